@@ -1,0 +1,29 @@
+cmake_minimum_required(VERSION 3.22)
+project(feedrelay VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(OpenSSL 3.0 REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(absl REQUIRED)
+find_package(GTest REQUIRED)
+
+enable_testing()
+include(cmake/modules.cmake)
+
+# Each module may depend only on the modules before it.
+foreach(directory
+    src/base src/wire src/security src/feed src/transport src/storage src/routing src/node src/archive
+    src/media src/runtime src/admin src/cli lab tests bench)
+  if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

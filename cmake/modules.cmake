@@ -1,0 +1,15 @@
+# Builds the static library feedrelay_NAME from the current directory's sources, and the test program NAME_test from
+# tests/NAME/. The remaining arguments are the libraries that the module depends on.
+function(add_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(feedrelay_${name} STATIC ${sources})
+  target_include_directories(feedrelay_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(feedrelay_${name} PUBLIC ${ARGN})
+
+  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE feedrelay_${name} GTest::gtest_main rapidcheck)
+    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  endif()
+endfunction()

@@ -1,0 +1,1 @@
+add_module(base fmt::fmt spdlog::spdlog absl::flat_hash_map Threads::Threads)

@@ -1,0 +1,30 @@
+// Errors that a caller can handle are returned as Result. A violated invariant aborts through FEEDRELAY_CHECK.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+#include <tl/expected.hpp>
+#include <utility>
+
+namespace feedrelay {
+
+struct Error {
+  std::string message;
+};
+
+template <class Value = void>
+using Result = tl::expected<Value, Error>;
+
+template <class... Arguments>
+tl::unexpected<Error> make_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return tl::unexpected(Error{fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+[[noreturn]] void abort_on_failed_check(const char* condition, const char* file, int line);
+
+}  // namespace feedrelay
+
+// Active in every build type.
+#define FEEDRELAY_CHECK(condition) \
+  ((condition) ? static_cast<void>(0) : ::feedrelay::abort_on_failed_check(#condition, __FILE__, __LINE__))

@@ -1,0 +1,24 @@
+// The receiver of a subscription's packets and events, in stream order.
+#pragma once
+
+#include <span>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "wire/media_key.h"
+#include "wire/packet.h"
+
+namespace feedrelay {
+
+class ReleaseListener {
+ public:
+  virtual ~ReleaseListener() = default;
+  // `packets` have consecutive sequence numbers, and their slot is now. Packet::decrypt with `key` gives the payloads.
+  virtual void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) = 0;
+  virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;
+  // Not called for the first epoch of a subscription.
+  virtual void on_epoch_changed(Instant now, EpochId epoch) = 0;
+  virtual void on_signal_changed(Instant now, bool has_signal) = 0;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,50 @@
+// Stamps one feed's packets and serves them to the venue's ingests.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "node/status.h"
+#include "routing/network_config.h"
+#include "routing/verdict.h"
+#include "transport/environment.h"
+
+namespace feedrelay {
+
+struct PublisherOptions {
+  std::string feed;
+  std::vector<NodeContact> ingests;
+  Sequence first_sequence = 0;
+  // Called when the verdict changes. After a final refusal the publisher does nothing more.
+  std::function<void(Instant now, const Verdict& verdict)> on_verdict;
+};
+
+// One instance is one epoch.
+class Publisher final : public Node {
+ public:
+  Publisher(const Environment& environment, PublisherOptions options);
+  ~Publisher() override;
+
+  // Publishes `payload` with the timestamp `arrival_time`, which is not after `now`. Timestamps never decrease.
+  // Packets published before the feed is accepted are kept until their slots. Fails, without using a sequence number,
+  // if the payload exceeds kMaxPayloadBytes or the input exceeds four times the declared bitrate.
+  Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe);
+
+  EpochId get_epoch() const;
+  // When the slot of the last published packet passes. Exiting earlier may lose packets.
+  Instant get_drain_time() const;
+  // Tells the ingests that the publisher is gone.
+  void close();
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  Instant poll(Instant now) override;
+  NodeStatus get_status(Instant now) const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,65 @@
+// An ingest, a gateway or an edge, or the live input of an archive.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "node/status.h"
+#include "routing/network_config.h"
+#include "transport/environment.h"
+
+namespace feedrelay {
+
+// Carries work between the workers of a relay.
+class Executor {
+ public:
+  using Task = std::function<void(Instant now)>;
+  virtual ~Executor() = default;
+  // Callable from any worker. Runs `task` later on the thread of worker `worker_index`, in the order posted, and then
+  // polls that worker.
+  virtual void post(size_t worker_index, Task task) = 0;
+};
+
+// Receives the feeds that an archive records, on worker 0.
+class FeedTap {
+ public:
+  virtual ~FeedTap() = default;
+  // Packets come in arrival order. Those that miss their slots never come.
+  virtual void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) = 0;
+};
+
+// Worker 0 pulls feeds from upstream and runs routing and admission. Every worker serves its share of the downstream
+// peers. Workers share nothing but immutable packets.
+class Relay {
+ public:
+  // `environments` has one entry per worker, each with that worker's Network. The node is the one in `config` that the
+  // credentials name. `executor` may be null if there is one worker.
+  Relay(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config, Executor* executor);
+  ~Relay();
+
+  Node& get_worker(size_t worker_index);
+
+  // The following two are called on the thread of worker `worker_index`.
+  NodeStatus get_status(Instant now, size_t worker_index) const;
+  // `busy_fraction` is the share of the last few hundred milliseconds that the worker spent working.
+  void set_utilization(size_t worker_index, double busy_fraction);
+
+  // The rest are called on the thread of worker 0.
+  // Applies new feeds, nodes, routes, rates, revocations and draining. The node's own role and addresses must not
+  // change.
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
+  // Pulls `feeds` whether or not a downstream peer wants them, and passes their packets to `tap`.
+  void set_tap(Instant now, std::vector<std::string> feeds, FeedTap* tap);
+  // Asks all downstream peers to move to other nodes, as `draining` in the configuration does.
+  void start_draining(Instant now);
+  // True once no downstream peer pulls from a draining node.
+  bool is_drained() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,37 @@
+// Snapshots of a node's state, for metrics and status pages. Counters count from the start of the node.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "transport/endpoint.h"
+#include "transport/link_status.h"
+
+namespace feedrelay {
+
+struct FeedStatus {
+  std::string name;
+  std::optional<EpochId> epoch;
+  bool has_signal = false;  // The publisher's heartbeats arrive.
+  std::string upstream;
+  Duration margin{};  // Time until the slot of the oldest packet that is still missing.
+  uint64_t received_packets = 0;
+  uint64_t received_payload_bytes = 0;
+  uint64_t duplicate_packets = 0;
+  uint64_t upstream_changes = 0;
+};
+
+// One worker's view. Only worker 0 has feeds and upstream links.
+struct NodeStatus {
+  std::vector<FeedStatus> feeds;
+  std::vector<LinkStatus> links;  // Links to nodes. Links to subscribers appear only in `subscriber_count` and `sent`.
+  size_t subscriber_count = 0;
+  SendCounters sent;
+  EndpointCounters endpoint;
+  uint64_t invalid_messages = 0;
+};
+
+}  // namespace feedrelay

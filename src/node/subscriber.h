@@ -1,0 +1,48 @@
+// One subscription: finds edges, repairs loss, and releases each packet at its slot.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "feed/release_listener.h"
+#include "node/status.h"
+#include "routing/network_config.h"
+#include "routing/verdict.h"
+#include "transport/environment.h"
+
+namespace feedrelay {
+
+class SubscriberListener : public ReleaseListener {
+ public:
+  // The subscriber retries by itself, unless the refusal is final. Failover reports nothing.
+  virtual void on_verdict(Instant now, const Verdict& verdict) = 0;
+};
+
+struct SubscriberOptions {
+  std::string feed;
+  std::vector<NodeContact> gateways;
+  // Packets whose slots lie within this interval are released together, at most this much early. A host that serves
+  // thousands of subscriptions raises it to save calls.
+  Duration release_granularity = 200us;
+};
+
+// Callbacks run inside receive and poll. They must not destroy the subscriber.
+class Subscriber final : public Node {
+ public:
+  Subscriber(const Environment& environment, SubscriberOptions options, SubscriberListener& listener);
+  ~Subscriber() override;
+
+  // Tells the edges that the subscription has ended.
+  void close();
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  Instant poll(Instant now) override;
+  NodeStatus get_status(Instant now) const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,85 @@
+// The contents of network.toml and of a client profile, as plain values.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/units.h"
+#include "security/credentials.h"
+#include "transport/bonding_mode.h"
+
+namespace feedrelay {
+
+enum class Role : uint8_t { kIngest, kGateway, kEdge, kArchive };
+
+struct NodeConfig {
+  std::string name;
+  Role role = Role::kEdge;
+  std::string region;
+  std::string venue;  // Ingests only.
+  // Where others reach the node, one address per path. Path i of a link joins address i of both ends; the end with
+  // fewer addresses reuses them in turn. Two gateways of one region use path 0 only.
+  std::vector<SocketAddress> addresses;
+  std::vector<SocketAddress> listen_addresses;  // What the node binds, if not `addresses`.
+  std::vector<SocketAddress> bulk_addresses;    // Archives only: saving, rebuild and replay.
+  std::vector<SocketAddress> bulk_listen_addresses;
+  std::optional<SocketAddress> admin_address;
+  DataRate uplink_rate = kUnlimitedRate;
+  size_t worker_count = 0;  // 0: chosen from the role and the core count.
+  bool is_draining = false;
+};
+
+struct FeedConfig {
+  std::string name;
+  std::string venue;
+  DataRate bitrate;  // Declared, of the payload.
+};
+
+// Replaces the addresses that node `from` dials to reach node `to`, for NAT and tunnels.
+struct RouteOverride {
+  std::string from;
+  std::string to;
+  std::vector<SocketAddress> addresses;
+  std::vector<SocketAddress> bulk_addresses;
+};
+
+struct NetworkConfig {
+  Duration delay = 2500ms;
+  BondingMode bonding = BondingMode::kAuto;
+  // Capacity of path i between any two regions in each direction, shared by their gateways. Missing: unlimited.
+  std::vector<DataRate> path_rates;
+  std::vector<NodeConfig> nodes;
+  std::vector<FeedConfig> feeds;
+  std::vector<RouteOverride> route_overrides;
+  std::vector<std::string> revoked_serials;
+  // Both are on in production. Off, they show the failure that they prevent: journal/path-control.md.
+  bool damps_paths = true;
+  bool suppresses_reports = true;
+
+  const NodeConfig* find_node(std::string_view name) const;
+  const FeedConfig* find_feed(std::string_view name) const;
+  // The paths from `from` to `to`, with route overrides applied.
+  std::vector<Route> get_routes(const NodeConfig& from, const NodeConfig& to) const;
+};
+
+struct NodeContact {
+  std::string name;
+  std::vector<SocketAddress> addresses;  // One per path.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(name, addresses);
+  }
+};
+
+struct Profile {
+  CredentialsPem credentials;
+  std::vector<NodeContact> ingests;   // For publishing: the venue's ingests.
+  std::vector<NodeContact> gateways;  // For subscribing: the region's gateways, which direct subscribers to edges.
+  std::vector<NodeContact> archives;  // For saving and replay: bulk addresses, nearest first.
+};
+
+}  // namespace feedrelay

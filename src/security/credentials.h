@@ -1,0 +1,37 @@
+// A certificate, its private key and the network's trust anchor.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+
+#include "base/error.h"
+#include "security/identity.h"
+
+namespace feedrelay {
+
+struct CredentialsPem {
+  std::string trust_anchor;
+  std::string certificate;
+  std::string private_key;
+};
+
+// Immutable and cheap to copy; threads may share it.
+class Credentials {
+ public:
+  static Result<Credentials> load(const CredentialsPem& pem);
+
+  const Identity& get_identity() const;
+  // TLS 1.3 only, for both ends: requires a peer certificate that the trust anchor signed; no tickets, no early data.
+  // It does not check validity periods: the caller compares Identity::expiry with its own time.
+  SSL_CTX* get_tls_context() const;
+
+ private:
+  struct State;
+  std::shared_ptr<const State> state_;
+};
+
+Result<Identity> read_identity(const X509* certificate);
+
+}  // namespace feedrelay

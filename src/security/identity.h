@@ -1,0 +1,32 @@
+// What a certificate says about its holder.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/units.h"
+
+namespace feedrelay {
+
+// Each list holds feed names, in which `*` matches any text.
+struct Grant {
+  std::vector<std::string> publish_feeds;
+  std::vector<std::string> subscribe_feeds;
+  std::vector<std::string> replay_feeds;
+  uint32_t priority = 0;           // Higher goes first when capacity is short.
+  uint32_t max_subscriptions = 0;  // 0: unlimited.
+};
+
+bool matches_feed(const std::vector<std::string>& patterns, std::string_view feed);
+
+struct Identity {
+  std::string name;
+  bool is_node = false;  // A relay or archive, named as in network.toml. Otherwise a client, limited by `grant`.
+  Grant grant;
+  std::string serial;  // Lower-case hexadecimal. Revocation lists it.
+  WallTime expiry;
+};
+
+}  // namespace feedrelay

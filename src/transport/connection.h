@@ -1,0 +1,66 @@
+// An authenticated, encrypted and unreliable channel to one peer, over one to four paths.
+#pragma once
+
+#include <span>
+
+#include "base/address.h"
+#include "security/identity.h"
+#include "wire/packet.h"
+
+namespace feedrelay {
+
+inline constexpr size_t kMaxPaths = 4;
+// What sealing adds to a message. A datagram of kMaxMessageBytes is as large as one with 1,316 bytes of media.
+inline constexpr size_t kControlOverheadBytes = 35;
+inline constexpr size_t kMaxMessageBytes = 1316 + kMediaHeaderBytes + kTagBytes - kControlOverheadBytes;
+
+enum class CloseReason : uint8_t {
+  kClosedByPeer,
+  kIdleTimeout,       // Nothing authentic arrived for the idle timeout.
+  kHandshakeTimeout,  // The peer did not answer.
+  kUntrusted,         // One side did not accept the other's certificate or name.
+  kExpired,           // A certificate has expired.
+  kRevoked,
+};
+
+// Callbacks run inside Endpoint::receive and Endpoint::poll. They may send, dial and close.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+  // The dialled connection is established. Not called for accepted connections.
+  virtual void on_connected(Instant /*now*/) {}
+  // `message` is not empty and is no replay.
+  virtual void on_message(Instant now, size_t path_index, Bytes message) = 0;
+  // `packets` are authentic; they may be duplicates. Retain them with PacketRef.
+  virtual void on_media(Instant /*now*/, size_t /*path_index*/, std::span<const Packet* const> /*packets*/) {}
+  // The last callback. The Connection must not be used afterwards.
+  virtual void on_closed(Instant now, CloseReason reason) = 0;
+};
+
+// Owned by its Endpoint. It sends no keepalives: its user does.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  virtual bool is_established() const = 0;
+  // Valid once established.
+  virtual const Identity& get_peer() const = 0;
+  // Null if the path has no validated address. The acceptor learns each path from the dialler's messages on it.
+  virtual const Route* find_route(size_t path_index) const = 0;
+
+  // Sends each of `messages`, of 1 to kMaxMessageBytes, as a datagram. The send functions do nothing on a path
+  // without a route, or before the connection is established.
+  virtual void send_messages(size_t path_index, std::span<const Bytes> messages) = 0;
+  void send_message(size_t path_index, Bytes message) { send_messages(path_index, {&message, 1}); }
+  // Sends `packets`, followed by `trailing_message` unless it is empty, in one call of Network::send.
+  virtual void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) = 0;
+
+  // Media datagrams carry no connection ID. After this call, those from this connection's remote addresses are
+  // verified with its key and passed to on_media.
+  virtual void enable_media_input() = 0;
+
+  // Tells the peer, and ends all callbacks. The Connection must not be used afterwards.
+  virtual void close(CloseReason reason = CloseReason::kClosedByPeer) = 0;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,55 @@
+// All connections of one worker: dials, accepts and demultiplexes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "transport/connection.h"
+#include "transport/environment.h"
+
+namespace feedrelay {
+
+struct DialOptions {
+  std::string peer_name;      // The peer must hold a node certificate with this name.
+  std::vector<Route> routes;  // One per path, at most kMaxPaths.
+  uint8_t worker_index = 0;   // The peer's worker, modulo its worker count. Datagrams to a dialler go to its worker 0.
+  Duration handshake_timeout = 5s;
+};
+
+struct EndpointCounters {
+  uint64_t malformed_datagrams = 0;
+  uint64_t unauthenticated_datagrams = 0;
+  uint64_t replayed_datagrams = 0;
+  uint64_t completed_handshakes = 0;
+  uint64_t failed_handshakes = 0;
+  uint64_t dropped_handshakes = 0;  // Over the queue or rate limit.
+};
+
+class Endpoint final : public Node {
+ public:
+  // Called with each established incoming connection. Returns its handler, or null to close it.
+  using AcceptCallback = std::function<ConnectionHandler*(Instant now, Connection& connection)>;
+
+  // Without `accept`, the endpoint only dials. Destruction sends nothing and calls no handler.
+  explicit Endpoint(const Environment& environment, AcceptCallback accept = {}, Duration idle_timeout = 15s);
+  ~Endpoint() override;
+
+  // `handler` must stay valid until on_closed or Connection::close. No callback runs during this call.
+  Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler);
+  // Closes, and from now on refuses, connections whose peer certificate has one of `serials`.
+  void set_revoked_serials(Instant now, std::vector<std::string> serials);
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  // Constant time when nothing is due.
+  Instant poll(Instant now) override;
+
+  const EndpointCounters& get_counters() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace feedrelay

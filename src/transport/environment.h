@@ -1,0 +1,23 @@
+// What a host supplies to protocol code.
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+#include "security/credentials.h"
+#include "wire/datagram.h"
+
+namespace feedrelay {
+
+struct Environment {
+  Network* network = nullptr;  // Outlives the node.
+  Credentials credentials;
+  uint64_t seed = 0;  // Must differ between nodes and between restarts of a node.
+  // The same moment on both clocks. Protocol code never reads the wall clock again, so a step cannot affect it.
+  Instant start_time;
+  WallTime start_wall_time;
+
+  WallTime get_wall_time(Instant now) const { return start_wall_time + (now - start_time); }
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,1 @@
+add_module(wire feedrelay_base OpenSSL::Crypto)

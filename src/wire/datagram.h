@@ -1,0 +1,54 @@
+// The boundary between protocol code, which does no I/O, and its host: the daemon, the load generator or the simulator.
+#pragma once
+
+#include <span>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/units.h"
+#include "wire/packet.h"
+
+namespace feedrelay {
+
+// Byte 0 of every datagram: the protocol version in the high four bits, and the type in the low four.
+enum class DatagramType : uint8_t { kMedia = 0x10, kControl = 0x11, kHandshake = 0x12, kCookie = 0x13 };
+
+// Byte 1 of every datagram, modulo the receiver's worker count, selects the worker that must receive it.
+inline constexpr size_t kWorkerByteOffset = 1;
+
+// One UDP payload: `body` followed by `tag`. The two are apart because the body of a media datagram is the same for
+// every peer.
+struct Datagram {
+  Bytes body;
+  const uint8_t* tag = nullptr;  // The last kTagBytes. Null if the datagram is too short to have them.
+  // Set if `body` is this packet's body, which is therefore already parsed and hashed. A host may retain the packet
+  // instead of copying the body, and pass it on to a receiver. The receiver still verifies `tag`.
+  const Packet* packet = nullptr;
+
+  static Datagram from_bytes(Bytes bytes) {
+    if (bytes.size() < kTagBytes) return {bytes};
+    return {bytes.first(bytes.size() - kTagBytes), bytes.last(kTagBytes).data()};
+  }
+  size_t get_size() const { return body.size() + (tag != nullptr ? kTagBytes : 0); }
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Sends `datagrams` in order, or drops them; never blocks and never calls back. They are valid only during the call.
+  // Consecutive calls with the same packets are a fan-out: only the tags differ.
+  virtual void send(const Route& route, std::span<const Datagram> datagrams) = 0;
+};
+
+// A single-threaded state machine. `now` never decreases.
+class Node {
+ public:
+  virtual ~Node() = default;
+  // `now` must be read after the datagrams have arrived, because clock estimation relies on it.
+  virtual void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) = 0;
+  // Does the work that is due and returns the next deadline. Call it at that deadline, and once after any number of
+  // other calls on the node.
+  virtual Instant poll(Instant now) = 0;
+};
+
+}  // namespace feedrelay

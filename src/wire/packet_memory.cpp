@@ -1,0 +1,104 @@
+#include "wire/packet_memory.h"
+
+#include <sys/mman.h>
+
+#include <atomic>
+#include <cstdint>
+#include <cstdlib>
+#include <mutex>
+#include <new>
+#include <vector>
+
+#include "base/error.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kChunkBytes = size_t{64} << 10;
+constexpr size_t kSlabBytes = size_t{2} << 20;
+constexpr size_t kCacheLineBytes = 64;
+// A node with little traffic stays on small pages, of which it touches few.
+constexpr size_t kSmallPageSlabCount = 4;
+
+struct alignas(kCacheLineBytes) ChunkHeader {
+  std::atomic<uint32_t> reference_count{1};
+};
+
+// Holds the peak number of chunks for the life of the process. The mutex is taken once per chunk.
+class ChunkPool {
+ public:
+  ChunkHeader* take_chunk() {
+    const std::lock_guard lock(mutex_);
+    if (free_chunks_.empty()) add_slab();
+    void* chunk = free_chunks_.back();
+    free_chunks_.pop_back();
+    return new (chunk) ChunkHeader;
+  }
+
+  void return_chunk(ChunkHeader* chunk) {
+    const std::lock_guard lock(mutex_);
+    free_chunks_.push_back(chunk);
+  }
+
+ private:
+  void add_slab() {
+    auto* slab = static_cast<uint8_t*>(std::aligned_alloc(kSlabBytes, kSlabBytes));
+    FEEDRELAY_CHECK(slab != nullptr);
+    slabs_.push_back(slab);
+    madvise(slab, kSlabBytes, slabs_.size() > kSmallPageSlabCount ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    for (size_t offset = kSlabBytes; offset > 0; offset -= kChunkBytes)
+      free_chunks_.push_back(slab + offset - kChunkBytes);
+  }
+
+  std::mutex mutex_;
+  std::vector<void*> slabs_;
+  std::vector<void*> free_chunks_;
+};
+
+// Never destroyed, because packets may be released during static destruction.
+ChunkPool& get_pool() {
+  static auto* const pool = new ChunkPool;
+  return *pool;
+}
+
+ChunkHeader* find_chunk(const void* memory) {
+  const auto* bytes = static_cast<const uint8_t*>(memory);
+  return reinterpret_cast<ChunkHeader*>(
+      const_cast<uint8_t*>(bytes - reinterpret_cast<uintptr_t>(memory) % kChunkBytes));
+}
+
+// Holds one reference to the chunk that its thread allocates from.
+struct ThreadArena {
+  ChunkHeader* chunk = nullptr;
+  size_t used_bytes = kChunkBytes;
+
+  ~ThreadArena() {
+    if (chunk != nullptr) release_packet_memory(chunk);
+  }
+};
+
+}  // namespace
+
+void* allocate_packet_memory(size_t size) {
+  thread_local ThreadArena arena;
+  size = (size + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes;
+  if (arena.used_bytes + size > kChunkBytes) {
+    if (arena.chunk != nullptr) release_packet_memory(arena.chunk);
+    arena.chunk = get_pool().take_chunk();
+    arena.used_bytes = sizeof(ChunkHeader);
+  }
+  void* memory = reinterpret_cast<uint8_t*>(arena.chunk) + arena.used_bytes;
+  arena.used_bytes += size;
+  return memory;
+}
+
+void retain_packet_memory(const void* memory) {
+  find_chunk(memory)->reference_count.fetch_add(1, std::memory_order_relaxed);
+}
+
+void release_packet_memory(const void* memory) {
+  ChunkHeader* chunk = find_chunk(memory);
+  if (chunk->reference_count.fetch_sub(1, std::memory_order_acq_rel) == 1) get_pool().return_chunk(chunk);
+}
+
+}  // namespace feedrelay
