@@ -15,13 +15,15 @@ namespace feedrelay {
 
 enum class Role : uint8_t { kIngest, kGateway, kEdge, kArchive };
 
+// "ingest", "gateway", "edge" or "archive".
+std::string_view get_role_name(Role role);
+
 struct NodeConfig {
   std::string name;
   Role role = Role::kEdge;
   std::string region;
   std::string venue;  // Ingests only.
-  // Where others reach the node, one address per path. Path i of a link joins address i of both ends; the end with
-  // fewer addresses reuses them in turn. Two gateways of one region use path 0 only.
+  // Where others reach the node, one address per path. Path i of a link joins address i of both ends.
   std::vector<SocketAddress> addresses;
   std::vector<SocketAddress> listen_addresses;  // What the node binds, if not `addresses`.
   std::vector<SocketAddress> bulk_addresses;    // Archives only: saving, rebuild and replay.
@@ -30,6 +32,9 @@ struct NodeConfig {
   DataRate uplink_rate = kUnlimitedRate;
   size_t worker_count = 0;  // 0: chosen from the role and the core count.
   bool is_draining = false;
+
+  const std::vector<SocketAddress>& get_listen_addresses() const;
+  const std::vector<SocketAddress>& get_bulk_listen_addresses() const;
 };
 
 struct FeedConfig {
@@ -59,10 +64,16 @@ struct NetworkConfig {
   bool damps_paths = true;
   bool suppresses_reports = true;
 
+  // Linear searches, of a few microseconds at 1,000 nodes. Null if there is no such name.
   const NodeConfig* find_node(std::string_view name) const;
   const FeedConfig* find_feed(std::string_view name) const;
-  // The paths from `from` to `to`, with route overrides applied.
+  // The paths from `from` to `to`. Between regions there is one per address of the end with more addresses, and the
+  // other end reuses its addresses in turn. Within a region there is one per address of the end with fewer, but two
+  // gateways use path 0 only. A route override sets the remote addresses and with them the number of paths.
+  // Route::local is the listen address of `from`.
   std::vector<Route> get_routes(const NodeConfig& from, const NodeConfig& to) const;
+  // The same between the bulk addresses of two archives.
+  std::vector<Route> get_bulk_routes(const NodeConfig& from, const NodeConfig& to) const;
 };
 
 struct NodeContact {

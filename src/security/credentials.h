@@ -20,6 +20,7 @@ struct CredentialsPem {
 // Immutable and cheap to copy; threads may share it.
 class Credentials {
  public:
+  // Fails unless the trust anchor signed the certificate and the private key belongs to it.
   static Result<Credentials> load(const CredentialsPem& pem);
 
   const Identity& get_identity() const;
@@ -32,6 +33,7 @@ class Credentials {
   std::shared_ptr<const State> state_;
 };
 
+// Does not verify the signature.
 Result<Identity> read_identity(const X509* certificate);
 
 }  // namespace feedrelay

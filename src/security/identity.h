@@ -6,9 +6,18 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "base/units.h"
 
 namespace feedrelay {
+
+inline constexpr size_t kMaxNameBytes = 64;
+
+// Names of nodes, clients, feeds, venues and regions start with a letter or digit and consist of letters, digits and
+// `._:-`, so that they are safe in paths, URLs, metrics and logs.
+Result<> validate_name(std::string_view name);
+// A name that may also contain `*`.
+Result<> validate_feed_pattern(std::string_view pattern);
 
 // Each list holds feed names, in which `*` matches any text.
 struct Grant {

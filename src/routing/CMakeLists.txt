@@ -1,0 +1,1 @@
+add_module(routing feedrelay_security)

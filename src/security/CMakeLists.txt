@@ -1,0 +1,1 @@
+add_module(security feedrelay_wire OpenSSL::SSL)
