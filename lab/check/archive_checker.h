@@ -1,0 +1,69 @@
+// Judges saving and replay against the lab's record and clock. One thread calls it; every `now` is true time.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "lab/check/publication_record.h"
+#include "lab/check/totals.h"
+#include "wire/packet.h"
+
+namespace feedrelay::lab {
+
+struct ArchiveTotals {
+  uint64_t saved_packets = 0;
+  uint64_t unsaved_packets = 0;
+  uint64_t lost_packets = 0;
+  uint64_t replay_errors = 0;
+  Histogram save_lag;
+  FailureLog failures;
+};
+
+class ArchiveChecker {
+ public:
+  // Both arguments outlive the checker.
+  ArchiveChecker(const Plan& plan, const PublicationRecord& record);
+
+  // The publisher of `feed_index` was told that `range` is saved. Ranges may repeat and overlap.
+  void on_saved(Duration now, size_t feed_index, EpochId epoch, SequenceRange range);
+  // True if every packet that a running publisher has published is saved.
+  bool is_saving_complete() const;
+
+  // Returns the replay's ID. It must return every packet of the feed that is saved at `now`.
+  size_t begin_replay(Duration now, size_t feed_index);
+  // Calls for different replays may run on different threads, between calls of the other functions.
+  void on_replay_packet(size_t replay_id, const PacketHeader& header, Bytes payload);
+  // In place of on_replay_packet, where only the payloads are visible.
+  void on_replay_payload(size_t replay_id, Bytes payload);
+  // `error` is empty if the replay claims to be complete.
+  void end_replay(Duration now, size_t replay_id, const std::string& error);
+
+  ArchiveTotals finish(Duration now);
+
+ private:
+  struct Replay {
+    size_t feed_index = 0;
+    Duration begin_time{};
+    PacketIndex next_index = 0;
+    uint64_t packet_count = 0;
+    std::vector<SequenceRange> skipped_ranges;  // Packet indexes.
+    uint64_t error_count = 0;
+    std::string first_error;
+    bool has_ended = false;
+  };
+
+  void check_replay_packet(Replay& replay, PacketIndex index, Bytes payload);
+  // Whether a fault could delay the saving of `feed_index` at some time from `begin` to `end`.
+  bool is_saving_disturbed(size_t feed_index, Duration begin, Duration end) const;
+  // The packets before the result must end up saved.
+  bool must_be_saved(size_t feed_index, PacketIndex index) const;
+
+  const Plan& plan_;
+  const PublicationRecord& record_;
+  std::vector<std::vector<Duration>> save_times_;  // By feed and packet index; kForever if unsaved.
+  std::vector<std::vector<bool>> is_lost_;
+  std::vector<Replay> replays_;
+  ArchiveTotals totals_;
+};
+
+}  // namespace feedrelay::lab

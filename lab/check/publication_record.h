@@ -1,0 +1,77 @@
+// The lab's own record of what was published. It holds no pointers, so processes may share its memory.
+#pragma once
+
+#include <atomic>
+#include <span>
+#include <vector>
+
+#include "lab/scenario/plan.h"
+
+namespace feedrelay::lab {
+
+// A packet's position among all packets of its feed, across epochs.
+using PacketIndex = uint64_t;
+
+struct PublishedPacket {
+  Duration time{};  // True time. The slot is this plus the delay.
+  WallTime timestamp;
+  uint16_t payload_bytes = 0;
+  bool is_keyframe = false;
+};
+
+struct PublishedEpoch {
+  EpochId id{};
+  Sequence first_sequence = 0;
+  PacketIndex first_index = 0;
+
+  PacketIndex get_index(Sequence sequence) const { return first_index + (sequence - first_sequence); }
+  Sequence get_sequence(PacketIndex index) const { return first_sequence + (index - first_index); }
+};
+
+// A view of one feed's record: one writer at a time, which may be killed at any moment, and any number of readers.
+class FeedRecord {
+ public:
+  void begin_epoch(EpochId id, Sequence first_sequence);
+  void append_packet(const PublishedPacket& packet);
+
+  std::span<const PublishedPacket> get_packets() const {
+    return packets_.first(counts_->packets.load(std::memory_order_acquire));
+  }
+  std::span<const PublishedEpoch> get_epochs() const {
+    return epochs_.first(counts_->epochs.load(std::memory_order_acquire));
+  }
+  // Null if the lab never started that epoch.
+  const PublishedEpoch* find_epoch(EpochId id) const;
+  const PublishedEpoch& get_epoch_of(PacketIndex index) const;
+  // The index after the last packet of `epoch` so far.
+  PacketIndex get_end_index(const PublishedEpoch& epoch) const;
+  // The first packet published at or after `time`, or the packet count.
+  PacketIndex find_first_index(Duration time) const;
+
+ private:
+  friend class PublicationRecord;
+  struct alignas(64) Counts {
+    std::atomic<uint64_t> packets;
+    std::atomic<uint64_t> epochs;
+  };
+
+  Counts* counts_ = nullptr;
+  std::span<PublishedEpoch> epochs_;
+  std::span<PublishedPacket> packets_;
+};
+
+class PublicationRecord {
+ public:
+  static size_t get_required_bytes(const Plan& plan);
+  // `memory` has get_required_bytes, is aligned to 64 bytes, outlives the record, and was zero-filled before the run.
+  PublicationRecord(const Plan& plan, void* memory);
+
+  // Synthetic feeds only.
+  FeedRecord& get_feed(size_t feed_index) { return feeds_[feed_index]; }
+  const FeedRecord& get_feed(size_t feed_index) const { return feeds_[feed_index]; }
+
+ private:
+  std::vector<FeedRecord> feeds_;
+};
+
+}  // namespace feedrelay::lab

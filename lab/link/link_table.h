@@ -1,0 +1,76 @@
+// The emulated links between any two hosts of a plan, with all scheduled faults.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <tuple>
+
+#include "lab/link/backbone_meter.h"
+#include "lab/link/channel.h"
+
+namespace feedrelay::lab {
+
+struct Host {
+  enum class Kind : uint8_t {
+    kNode,        // `index` is into Plan::nodes.
+    kPublisher,   // `index` is into Plan::feeds.
+    kSubscriber,  // `index` is into Plan::subscriptions.
+    kViewer,      // A replay or outside client without an access link; `index` is its region.
+  };
+  Kind kind = Kind::kNode;
+  size_t index = 0;
+
+  auto operator<=>(const Host&) const = default;
+};
+
+// The links that one flow crosses in one direction.
+class EmulatedRoute {
+ public:
+  // The caller sets `index` and `ip_bytes` of each of `packets`. On return they are the packets that arrive, sorted by
+  // `arrival_time`. Across calls, only reordered packets arrive out of order.
+  void transmit(Duration now, std::vector<Transit>& packets);
+
+ private:
+  friend class LinkTable;
+  std::vector<Channel*> channels_;
+  const Channel* backbone_channel_ = nullptr;
+  BackboneMeter meter_;
+  bool is_bulk_ = false;
+  Duration last_arrival_time_ = -kForever;
+};
+
+// Each thread has its own table, and they share the queues and the meter. Channels are created on demand.
+class LinkTable {
+ public:
+  static size_t count_queues(const Plan& plan);
+  // All arguments outlive the table. `queues` has count_queues entries and `meter` count_meter_intervals.
+  LinkTable(const Plan& plan, std::span<RateQueue> queues, BackboneMeter meter);
+
+  // `path_index` selects the backbone path between regions, and the venue link between a publisher and an archive.
+  // A route from an edge to a subscriber includes the edge's uplink. The route is valid for as long as the table.
+  EmulatedRoute make_route(Host from, Host to, size_t path_index);
+  // True if the route has no link at all, so that a real host needs no emulator on it.
+  bool is_direct(Host from, Host to) const;
+  // Applies a cut, impair or flap event to one of the members that Plan::select_subscriptions chose.
+  void add_subscription_fault(const PlannedEvent& event, size_t subscription_index);
+
+ private:
+  struct Hop;
+  // The link's queue index, and the two hosts if their own faults apply to it.
+  using ChannelKey = std::tuple<size_t, std::optional<Host>, std::optional<Host>>;
+
+  std::vector<Hop> list_hops(Host from, Host to, size_t path_index) const;
+  size_t get_region(Host host) const;
+  bool has_faults(Host host) const;
+  Channel& get_channel(const Hop& hop, Host from, Host to);
+  void add_fault(Channel& channel, const PlannedEvent& event, const Hop& hop, Host from, Host to) const;
+
+  const Plan& plan_;
+  std::span<RateQueue> queues_;
+  BackboneMeter meter_;
+  std::vector<const PlannedEvent*> link_faults_;
+  std::map<ChannelKey, std::unique_ptr<Channel>> channels_;
+  std::multimap<size_t, const PlannedEvent*> subscription_faults_;
+};
+
+}  // namespace feedrelay::lab

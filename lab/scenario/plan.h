@@ -1,0 +1,114 @@
+// Everything that a scenario and its seed determine. Every process that builds a plan from them gets the same one.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/scenario.h"
+#include "routing/network_config.h"
+#include "security/identity.h"
+
+namespace feedrelay::lab {
+
+// The error of every clock of one host.
+struct ClockError {
+  Duration offset{};
+  double drift = 0;  // 1e-6 is one part per million fast.
+
+  Duration to_local(Duration time) const { return time + offset + scale_duration(time, drift); }
+  // The earliest time at which the clock reads `local` or more, to within a few nanoseconds.
+  Duration to_true(Duration local) const {
+    return local - offset - scale_duration(local - offset, drift / (1 + drift)) + 3ns;
+  }
+};
+
+struct PlannedNode {
+  std::string target_name;  // "edge:1:0".
+  std::string name;         // "edge-1-0", in the network's configuration.
+  Role role = Role::kEdge;
+  size_t region = 0;
+  size_t venue = 0;  // Ingests only.
+  size_t index = 0;  // The last position of `target_name`.
+  ClockError clock;
+};
+
+struct PlannedFeed {
+  std::string name;
+  size_t venue = 0;
+  size_t region = 0;
+  DataRate bitrate;
+  size_t gop_frames = 1;
+  size_t first_gop_frames = 1;  // Shorter than `gop_frames` unless keyframes are aligned.
+  double keyframe_ratio = 1;
+  Sequence start_sequence = 0;
+};
+
+struct PlannedSubscription {
+  size_t feed = 0;
+  size_t region = 0;
+  size_t rights_holder = 0;
+  Duration request_time{};
+  ClockError clock;
+};
+
+struct PlannedReplay {
+  size_t feed = 0;
+  size_t region = 0;
+  Duration time{};
+};
+
+// A scenario event with its target resolved. The host undoes it at get_end_time(). The plan has already turned join
+// events into `subscriptions`, replay events into `replays`, and each leave event into one event per leaver.
+// LinkTable applies cut, impair and flap, and SyntheticSource applies bitrate.
+struct PlannedEvent : Event {
+  size_t id = 0;                   // The index in Plan::events.
+  std::vector<size_t> nodes;       // Indexes into Plan::nodes.
+  std::vector<size_t> publishers;  // Indexes into Plan::feeds.
+
+  bool is_link_fault() const { return action == Action::kCut || action == Action::kImpair || action == Action::kFlap; }
+  // If true, the members are known only at `time`: see Plan::select_subscriptions.
+  bool targets_subscriptions() const {
+    return action == Action::kLeave || target.kind == TargetKind::kAccess || target.kind == TargetKind::kSubscribers;
+  }
+};
+
+struct Plan {
+  Scenario scenario;
+  std::vector<PlannedNode> nodes;  // In the order of NetworkConfig::nodes.
+  std::vector<PlannedFeed> feeds;  // The scenario.feeds.count synthetic feeds, then the external ones.
+  std::vector<PlannedSubscription> subscriptions;
+  std::vector<PlannedReplay> replays;
+  std::vector<PlannedEvent> events;  // By time.
+
+  // When the last slot has passed and the subscribers have had time to report it.
+  Duration get_end_time() const { return scenario.duration + scenario.delay + 500ms; }
+  // The number of addresses of a gateway, and of bulk addresses of an archive. Other nodes have one address.
+  size_t get_path_count() const { return std::max<size_t>(1, scenario.paths.size()); }
+  // A generator that depends only on the seed and the arguments.
+  Random make_random(std::string_view purpose, uint64_t index = 0) const;
+
+  // The members of `event`. `is_admitted` is true for a subscription that is accepted and has not left.
+  std::vector<size_t> select_subscriptions(const PlannedEvent& event,
+                                           const std::function<bool(size_t)>& is_admitted) const;
+  // The wall-clock step of one node or subscription in a clock_step event.
+  Duration draw_clock_step(const PlannedEvent& event, size_t member_index) const;
+  // The value of every link key of one link, with defaults. An unlimited rate is that of kUnlimitedRate.
+  std::array<double, kLinkKeyCount> draw_link_values(const LinkSettings& settings, std::string_view purpose,
+                                                     uint64_t index) const;
+
+  // The configuration that an operator would write, without any address.
+  NetworkConfig make_network_config() const;
+  Identity make_node_identity(size_t node_index) const;
+  // "venue-N", which may publish the venue's feeds.
+  Identity make_venue_identity(size_t venue) const;
+  // A client that may subscribe to and replay any feed.
+  static Identity make_viewer_identity(std::string name);
+};
+
+Plan make_plan(const Scenario& scenario);
+
+// A profile without credentials, from the addresses in `config`. It lists ingests only if `venue` is given.
+Profile make_profile(const Plan& plan, const NetworkConfig& config, size_t region, std::optional<size_t> venue);
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,169 @@
+// A scenario file as plain values, before anything is drawn from the seed. docs/lab.md describes the keys.
+// Throughout the lab, a Duration called a time is true time since scenario time zero.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/random.h"
+#include "transport/bonding_mode.h"
+
+namespace feedrelay::lab {
+
+// The end of an event that is never undone.
+inline constexpr Duration kForever = kNever.time_since_epoch();
+
+// A number, or a [min, max] pair from which each item draws its own value.
+struct NumberRange {
+  double minimum = 0;
+  double maximum = 0;
+
+  NumberRange(double value = 0) : minimum(value), maximum(value) {}
+  NumberRange(double low, double high) : minimum(low), maximum(high) {}
+  double draw_value(Random& random) const { return minimum + (maximum - minimum) * random.draw_fraction(); }
+};
+
+enum LinkKey : uint8_t {
+  kRttMs,
+  kJitterMs,
+  kLossPercent,
+  kLossBurstPackets,
+  kReorderPercent,
+  kDuplicatePercent,
+  kRateMbps,
+  kQueueMs,
+  kMtuBytes,
+  kLinkKeyCount,
+};
+
+// The link keys that a table sets, indexed by LinkKey.
+using LinkSettings = std::array<std::optional<NumberRange>, kLinkKeyCount>;
+
+struct Topology {
+  size_t venues = 1;
+  size_t ingests_per_venue = 2;
+  size_t regions = 1;
+  size_t gateways_per_region = 2;
+  size_t edges_per_region = 2;
+  size_t archives = 0;
+  std::optional<double> edge_uplink_mbps;
+  double edge_queue_ms = 50;
+};
+
+struct FeedSettings {
+  size_t count = 0;
+  NumberRange bitrate_mbps = 1;
+  NumberRange gop_ms = 1000;
+  NumberRange keyframe_ratio = 1;
+  NumberRange payload_bytes = 1316;
+  bool keyframes_aligned = false;
+  Sequence min_start_sequence = 0;
+  Sequence max_start_sequence = 0;
+};
+
+struct ExternalFeed {
+  std::string name;
+  size_t venue = 0;
+  NumberRange bitrate_mbps;
+};
+
+enum class Action : uint8_t {
+  kCut,
+  kImpair,
+  kFlap,
+  kKill,
+  kPause,
+  kWipeDisk,
+  kClockStep,
+  kBitrate,
+  kStall,
+  kJoin,
+  kLeave,
+  kReplay,
+  kDrain,       // A relay drains and exits, as on SIGTERM; it restarts when the event is undone.
+  kChangePort,  // A subscriber's source port changes, as after a NAT rebinding.
+};
+
+enum class Direction : uint8_t { kBoth, kForward, kReverse };
+
+enum class TargetKind : uint8_t {
+  kNone,
+  kPath,
+  kVenueLink,
+  kIngest,
+  kGateway,
+  kEdge,
+  kArchive,
+  kPublisher,
+  kAccess,
+  kSubscribers,
+};
+
+// An empty position is `*`.
+struct Target {
+  TargetKind kind = TargetKind::kNone;
+  std::optional<size_t> group;  // The venue or region, in targets with two positions.
+  std::optional<size_t> index;
+  std::optional<double> percent;  // In place of `index`.
+};
+
+struct Event {
+  Duration time{};
+  std::optional<Duration> duration;
+  Action action = Action::kCut;
+  Target target;
+  bool gaps_allowed = false;
+  Direction direction = Direction::kBoth;  // cut, impair, flap.
+  LinkSettings link;                       // impair.
+  Duration period{};                       // flap.
+  bool power_loss = false;                 // kill.
+  NumberRange offset_ms;                   // clock_step.
+  double percent = 100;                    // bitrate.
+  size_t count = 0;                        // join, leave, replay.
+  Duration over{};                         // join, leave.
+  std::vector<size_t> feeds;               // join, replay. Empty: all.
+  std::vector<size_t> regions;             // join, and path targets. Empty: all.
+
+  Duration get_end_time() const { return duration ? time + *duration : kForever; }
+};
+
+struct Expectations {
+  uint64_t max_missed_packets = 0;
+  std::optional<double> min_admitted_percent;
+  std::optional<double> max_backbone_overhead;
+  std::optional<double> max_backbone_overhead_2s;
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 0;
+  Duration duration{};
+  Duration delay = 2500ms;
+  BondingMode bonding = BondingMode::kAuto;
+  bool damps_paths = true;
+  bool suppresses_reports = true;
+  Topology topology;
+  FeedSettings feeds;
+  std::vector<ExternalFeed> external_feeds;
+  std::vector<LinkSettings> paths;
+  LinkSettings venue_links;
+  LinkSettings access_links;
+  NumberRange clock_offset_ms;
+  NumberRange clock_drift_ppm;
+  size_t rights_holders = 1;
+  size_t subscriptions = 0;
+  double zipf_exponent = 0;
+  std::vector<Event> events;
+  Expectations expect;
+};
+
+// Errors name `file_name` and the line.
+Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name);
+Result<Scenario> load_scenario(const std::string& path);
+
+}  // namespace feedrelay::lab
