@@ -1,4 +1,4 @@
-foreach(directory scenario link check simulate run)
+foreach(directory scenario link check simulate preload emulator run)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

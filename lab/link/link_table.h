@@ -7,21 +7,9 @@
 
 #include "lab/link/backbone_meter.h"
 #include "lab/link/channel.h"
+#include "lab/scenario/event_driver.h"
 
 namespace feedrelay::lab {
-
-struct Host {
-  enum class Kind : uint8_t {
-    kNode,        // `index` is into Plan::nodes.
-    kPublisher,   // `index` is into Plan::feeds.
-    kSubscriber,  // `index` is into Plan::subscriptions.
-    kViewer,      // A replay or outside client without an access link; `index` is its region.
-  };
-  Kind kind = Kind::kNode;
-  size_t index = 0;
-
-  auto operator<=>(const Host&) const = default;
-};
 
 // The links that one flow crosses in one direction.
 class EmulatedRoute {
