@@ -1,0 +1,35 @@
+#include "runtime/clock.h"
+
+#include <ctime>
+
+namespace feedrelay {
+namespace {
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+}  // namespace
+
+Instant read_monotonic_clock() { return Instant{read_clock(CLOCK_MONOTONIC)}; }
+
+WallTime read_wall_clock() { return WallTime{read_clock(CLOCK_REALTIME)}; }
+
+ClockPair read_clock_pair() {
+  constexpr int kSampleCount = 3;
+  ClockPair best;
+  Duration best_interval = Duration::max();
+  for (int sample = 0; sample < kSampleCount; ++sample) {
+    const Instant before = read_monotonic_clock();
+    const WallTime wall_time = read_wall_clock();
+    const Duration interval = read_monotonic_clock() - before;
+    if (interval >= best_interval) continue;
+    best_interval = interval;
+    best = {before + interval / 2, wall_time};
+  }
+  return best;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,27 @@
+// Delivers signals as callbacks of an event loop.
+#pragma once
+
+#include <csignal>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "runtime/event_loop.h"
+
+namespace feedrelay {
+
+// Works whichever threads exist already. At most one instance may exist at a time.
+class SignalWatcher {
+ public:
+  using Callback = std::function<void(Instant now, int signal_number)>;
+
+  SignalWatcher(EventLoop& loop, const std::vector<int>& signal_numbers, Callback on_signal);
+  // Restores the previous handlers.
+  ~SignalWatcher();
+
+ private:
+  std::map<int, struct sigaction> previous_actions_;
+  Watcher watcher_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,81 @@
+#include "runtime/staging_buffer.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kNoEntry = SIZE_MAX;
+// Each discontinuity costs every later peer an iovec. Beyond this many, a contiguous copy is cheaper.
+constexpr size_t kMaxFragmentCount = 8;
+
+uint16_t hash_digest(const Block& digest) { return load_integer<uint16_t>(digest.data()); }
+
+}  // namespace
+
+StagingBuffer::StagingBuffer() { entries_.reserve(kMaxEntryCount); }
+
+std::span<uint8_t* const> StagingBuffer::stage(std::span<const Datagram> datagrams) {
+  ++call_count_;
+  if (used_bytes_ + kMaxBytes > kCapacityBytes || entries_.size() + kMaxDatagramCount > kMaxEntryCount) {
+    used_bytes_ = 0;
+    entries_.clear();
+  }
+  if (!find_staged_packets(datagrams)) std::fill_n(addresses_.begin(), datagrams.size(), nullptr);
+
+  size_t retained_bytes = used_bytes_;
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    const Datagram& datagram = datagrams[index];
+    if (addresses_[index] == nullptr) {
+      addresses_[index] = append_body(datagram);
+      if (datagram.packet != nullptr) retained_bytes = used_bytes_;
+    }
+    if (datagram.tag != nullptr) std::memcpy(addresses_[index] + datagram.body.size(), datagram.tag, kTagBytes);
+  }
+  used_bytes_ = retained_bytes;  // Trailing control datagrams are overwritten by the next call.
+  return std::span(addresses_).first(datagrams.size());
+}
+
+// Sets the address of every staged packet, and null for the rest. Returns false if they are too fragmented.
+bool StagingBuffer::find_staged_packets(std::span<const Datagram> datagrams) {
+  size_t fragment_count = 0;
+  size_t expected_index = kNoEntry;
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    const size_t entry_index = find_entry(datagrams[index], expected_index);
+    addresses_[index] = nullptr;
+    if (entry_index == kNoEntry) continue;
+    if (entry_index != expected_index && ++fragment_count > kMaxFragmentCount) return false;
+    entries_[entry_index].last_call = call_count_;
+    addresses_[index] = storage_->data() + entries_[entry_index].offset;
+    expected_index = entry_index + 1;
+  }
+  return true;
+}
+
+size_t StagingBuffer::find_entry(const Datagram& datagram, size_t expected_index) const {
+  if (datagram.packet == nullptr) return kNoEntry;
+  const Block& digest = datagram.packet->get_digest();
+  const auto is_match = [&](size_t index) {
+    return index < entries_.size() && std::memcmp(entries_[index].digest.data(), digest.data(), digest.size()) == 0 &&
+           entries_[index].body_size == datagram.body.size() && entries_[index].last_call != call_count_;
+  };
+  if (is_match(expected_index)) return expected_index;
+  const size_t index = entry_index_[hash_digest(digest) % kIndexSize];
+  return is_match(index) ? index : kNoEntry;
+}
+
+uint8_t* StagingBuffer::append_body(const Datagram& datagram) {
+  uint8_t* address = storage_->data() + used_bytes_;
+  std::copy(datagram.body.begin(), datagram.body.end(), address);
+  if (datagram.packet != nullptr && datagram.tag != nullptr) {
+    const Block& digest = datagram.packet->get_digest();
+    entry_index_[hash_digest(digest) % kIndexSize] = static_cast<uint16_t>(entries_.size());
+    entries_.push_back(
+        {digest, static_cast<uint32_t>(used_bytes_), static_cast<uint32_t>(datagram.body.size()), call_count_});
+    ++copied_packet_count_;
+  }
+  used_bytes_ += datagram.get_size();
+  return address;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,56 @@
+// Lays datagrams out contiguously for sending, and keeps media packets there so that a fan-out rewrites only the tags.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "wire/datagram.h"
+
+namespace feedrelay {
+
+class StagingBuffer {
+ public:
+  // The limits of one call of stage.
+  static constexpr size_t kMaxDatagramCount = 128;
+  static constexpr size_t kMaxBytes = size_t{128} << 10;
+
+  StagingBuffer();
+
+  // Returns the address of each datagram's bytes, tag included. Runs of datagrams are mostly adjacent. The result is
+  // valid until the next call.
+  std::span<uint8_t* const> stage(std::span<const Datagram> datagrams);
+
+  // Media packets whose bodies were copied, because they were not staged already.
+  uint64_t get_copied_packet_count() const { return copied_packet_count_; }
+
+ private:
+  // Small enough to stay in the L2 cache beside the kernel's copy.
+  static constexpr size_t kCapacityBytes = 3 * kMaxBytes;
+  static constexpr size_t kMaxEntryCount = 1024;
+  static constexpr size_t kIndexSize = 4096;
+  using Storage = std::array<uint8_t, kCapacityBytes>;
+
+  // Packets are recognized by digest, because the address of a released packet is reused.
+  struct Entry {
+    Block digest;
+    uint32_t offset;
+    uint32_t body_size;
+    uint64_t last_call;  // One copy cannot hold two tags, so it serves once per call.
+  };
+
+  bool find_staged_packets(std::span<const Datagram> datagrams);
+  size_t find_entry(const Datagram& datagram, size_t expected_index) const;
+  uint8_t* append_body(const Datagram& datagram);
+
+  std::unique_ptr<Storage> storage_ = std::make_unique_for_overwrite<Storage>();
+  size_t used_bytes_ = 0;
+  std::vector<Entry> entries_;                      // In storage order.
+  std::array<uint16_t, kIndexSize> entry_index_{};  // Direct-mapped by digest; may be stale.
+  std::array<uint8_t*, kMaxDatagramCount> addresses_{};
+  uint64_t call_count_ = 0;
+  uint64_t copied_packet_count_ = 0;
+};
+
+}  // namespace feedrelay

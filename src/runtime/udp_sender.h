@@ -1,0 +1,23 @@
+// Batched, non-blocking UDP sending.
+#pragma once
+
+#include <span>
+
+#include "runtime/udp_socket.h"
+
+namespace feedrelay {
+
+struct UdpSendCounters {
+  uint64_t datagrams = 0;
+  uint64_t bytes = 0;     // Of UDP payload.
+  uint64_t messages = 0;  // A GSO batch is one message.
+  uint64_t failed_datagrams = 0;
+  uint64_t refused_gso_batches = 0;  // Their datagrams were then sent one by one.
+};
+
+// Sends `datagrams` to route.remote in order, with runs of equal size as GSO batches. A wildcard socket sends from the
+// IP address of route.local unless that is unspecified. Datagrams that the kernel refuses are dropped and counted.
+void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
+                    UdpSendCounters& counters);
+
+}  // namespace feedrelay

@@ -1,0 +1,207 @@
+#include "runtime/udp_socket.h"
+
+#include <linux/filter.h>
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <memory>
+
+#include "runtime/clock.h"
+#include "runtime/native_address.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kReceiveBatchSize = 16;
+constexpr size_t kMaxReceiveBytes = 65536;
+// Hashing this many media packets takes about half a millisecond.
+constexpr size_t kDatagramsPerReceiveCall = 384;
+
+bool set_option(int descriptor, int level, int name, int value) {
+  return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
+}
+
+// Returns false if the host's limit is below `bytes`.
+bool set_buffer_size(int descriptor, int privileged_name, int name, int bytes) {
+  if (set_option(descriptor, SOL_SOCKET, privileged_name, bytes)) return true;
+  set_option(descriptor, SOL_SOCKET, name, bytes);
+  int doubled_bytes = 0;  // socket(7): the kernel doubles the value, to allow for its own overhead.
+  socklen_t size = sizeof doubled_bytes;
+  getsockopt(descriptor, SOL_SOCKET, name, &doubled_bytes, &size);
+  return doubled_bytes / 2 >= bytes;
+}
+
+void set_buffer_sizes(int descriptor, int bytes) {
+  const bool has_receive_buffer = set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, bytes);
+  const bool has_send_buffer = set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, bytes);
+  static std::atomic_flag has_warned;
+  if ((has_receive_buffer && has_send_buffer) || has_warned.test_and_set()) return;
+  spdlog::warn(
+      "the host limits UDP socket buffers to less than {0} bytes, so bursts may be dropped and need repair; "
+      "run: sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}",
+      bytes);
+}
+
+// For UDP, a reuseport program sees the payload and returns an index into the group, which is in order of binding.
+bool attach_steering_program(int descriptor, size_t socket_count) {
+  std::array<sock_filter, 3> instructions{{
+      {BPF_LD | BPF_B | BPF_ABS, 0, 0, kWorkerByteOffset},
+      {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<uint32_t>(socket_count)},
+      {BPF_RET | BPF_A, 0, 0, 0},
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
+}
+
+// The storage of one recvmmsg call. Payload pages are touched only when the kernel writes to them.
+class ReceiveBatch {
+ public:
+  ReceiveBatch() {
+    for (size_t index = 0; index < kReceiveBatchSize; ++index) {
+      slots_[index].vector = {&(*payloads_)[index * kMaxReceiveBytes], kMaxReceiveBytes};
+      reset_header(index);
+    }
+  }
+
+  size_t read_messages(int descriptor) {
+    for (size_t index = 0; index < message_count_; ++index) reset_header(index);
+    const int count = recvmmsg(descriptor, headers_.data(), kReceiveBatchSize, MSG_DONTWAIT, nullptr);
+    return message_count_ = static_cast<size_t>(std::max(count, 0));
+  }
+
+  // Returns the datagram count.
+  size_t deliver_messages(const SocketAddress& local, const UdpSocket::ReceiveCallback& on_receive) {
+    const Instant now = read_monotonic_clock();
+    size_t datagram_count = 0;
+    Route run_route;
+    const auto deliver_run = [&] {
+      if (!run_.empty()) on_receive(now, run_route, run_);
+      datagram_count += run_.size();
+      run_.clear();
+    };
+    for (size_t index = 0; index < message_count_; ++index) {
+      Route route{local, slots_[index].source.to_address()};
+      const size_t segment_bytes = read_control_messages(headers_[index].msg_hdr, route.local);
+      if (route != run_route) deliver_run();
+      run_route = route;
+      append_segments({&(*payloads_)[index * kMaxReceiveBytes], headers_[index].msg_len}, segment_bytes);
+    }
+    deliver_run();
+    return datagram_count;
+  }
+
+ private:
+  struct Slot {
+    NativeAddress source;
+    iovec vector{};
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> control{};
+  };
+  using Payloads = std::array<uint8_t, kReceiveBatchSize * kMaxReceiveBytes>;
+
+  void reset_header(size_t index) {
+    Slot& slot = slots_[index];
+    headers_[index].msg_hdr = {&slot.source,        sizeof slot.source, &slot.vector, 1,
+                               slot.control.data(), slot.control.size()};
+  }
+
+  // Sets the IP address of `local` if the kernel reports one, and returns the GRO segment size.
+  static size_t read_control_messages(msghdr& header, SocketAddress& local) {
+    size_t segment_bytes = kMaxReceiveBytes;
+    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+      const uint8_t* data = CMSG_DATA(control);
+      if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+        segment_bytes = load_integer<uint32_t>(data);
+      } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
+        local = SocketAddress::from_ipv4(ntohl(load_integer<in_pktinfo>(data).ipi_addr.s_addr), local.port);
+      } else if (control->cmsg_level == SOL_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
+        std::memcpy(local.ip.data(), data + offsetof(in6_pktinfo, ipi6_addr), local.ip.size());
+      }
+    }
+    return segment_bytes;
+  }
+
+  void append_segments(Bytes payload, size_t segment_bytes) {
+    do {
+      const Bytes segment = payload.first(std::min(segment_bytes, payload.size()));
+      run_.push_back(Datagram::from_bytes(segment));
+      payload = payload.subspan(segment.size());
+    } while (!payload.empty());
+  }
+
+  std::unique_ptr<Payloads> payloads_ = std::make_unique_for_overwrite<Payloads>();
+  std::array<Slot, kReceiveBatchSize> slots_;
+  std::array<mmsghdr, kReceiveBatchSize> headers_{};
+  size_t message_count_ = 0;
+  std::vector<Datagram> run_;
+};
+
+}  // namespace
+
+Result<UdpSocket> UdpSocket::create(const SocketAddress& address, const UdpSocketOptions& options, bool joins_group) {
+  NativeAddress native = NativeAddress::from_address(address);
+  UdpSocket result;
+  result.descriptor_ = FileDescriptor(socket(native.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  result.is_wildcard_ = feedrelay::is_wildcard(address);
+  result.reports_local_address_ = options.reports_local_address;
+  const int descriptor = result.get_descriptor();
+  if (descriptor < 0) return make_error("cannot create a UDP socket for {}: {}", address.to_string(), describe_errno());
+
+  set_buffer_sizes(descriptor, options.buffer_bytes);
+  set_option(descriptor, SOL_UDP, UDP_GRO, 1);
+  if (!address.is_ipv4()) set_option(descriptor, SOL_IPV6, IPV6_V6ONLY, 0);
+  if (result.is_wildcard_ && options.reports_local_address) {
+    set_option(descriptor, address.is_ipv4() ? SOL_IP : SOL_IPV6, address.is_ipv4() ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
+  }
+  if (joins_group) set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+  socklen_t size = native.get_size();
+  if (bind(descriptor, &native.generic, size) != 0 || getsockname(descriptor, &native.generic, &size) != 0) {
+    return make_error("cannot bind UDP address {}: {}", address.to_string(), describe_errno());
+  }
+  result.address_ = native.to_address();
+  return result;
+}
+
+Result<UdpSocket> UdpSocket::open(const SocketAddress& address, const UdpSocketOptions& options) {
+  return create(address, options, false);
+}
+
+Result<std::vector<UdpSocket>> UdpSocket::open_group(const SocketAddress& address, size_t count,
+                                                     const UdpSocketOptions& options) {
+  std::vector<UdpSocket> group;
+  while (group.size() < count) {
+    // The first socket binds exclusively and only then allows sharing, so a second group on the port fails to open.
+    if (group.size() == 1) set_option(group[0].get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+    Result<UdpSocket> member = create(group.empty() ? address : group[0].address_, options, !group.empty());
+    if (!member) return tl::unexpected(member.error());
+    group.push_back(std::move(*member));
+  }
+  if (count > 1 && !attach_steering_program(group[0].get_descriptor(), count)) {
+    return make_error("cannot distribute UDP address {} over {} workers: {}", address.to_string(), count,
+                      describe_errno());
+  }
+  return group;
+}
+
+uint64_t UdpSocket::read_drop_count() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  getsockopt(get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_DROPS];
+}
+
+size_t UdpSocket::receive(const ReceiveCallback& on_receive) const {
+  thread_local ReceiveBatch batch;
+  const SocketAddress local = reports_local_address_ ? address_ : SocketAddress{};
+  size_t datagram_count = 0;
+  size_t message_count = 0;
+  do {
+    message_count = batch.read_messages(get_descriptor());
+    datagram_count += batch.deliver_messages(local, on_receive);
+  } while (message_count == kReceiveBatchSize && datagram_count < kDatagramsPerReceiveCall);
+  return datagram_count;
+}
+
+}  // namespace feedrelay

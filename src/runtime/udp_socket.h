@@ -1,0 +1,55 @@
+// A non-blocking UDP socket with batched receiving. Its buffers belong to the thread, so a socket costs no memory.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "base/address.h"
+#include "runtime/file_descriptor.h"
+#include "wire/datagram.h"
+
+namespace feedrelay {
+
+// Holds 100 ms at 1.3 Gbit/s, or several unpaced 2 MB keyframes. The kernel allocates only what is queued.
+inline constexpr int kDefaultSocketBufferBytes = 16 << 20;
+
+struct UdpSocketOptions {
+  int buffer_bytes = kDefaultSocketBufferBytes;  // For each direction.
+  // On a wildcard socket, reports in Route::local the address that each datagram was sent to. If false, Route::local
+  // is always the default, so that the host may change its address.
+  bool reports_local_address = true;
+};
+
+class UdpSocket {
+ public:
+  // `datagrams` are valid only during the call, which must not receive from any socket.
+  using ReceiveCallback = std::function<void(Instant now, const Route& route, std::span<const Datagram> datagrams)>;
+
+  // Port 0 selects a free port. [::] receives IPv4 too.
+  static Result<UdpSocket> open(const SocketAddress& address, const UdpSocketOptions& options = {});
+  // Opens `count` sockets on one port. Socket i receives the datagrams whose worker byte is i, modulo `count`. Fails
+  // if any other socket is bound to the port, including another group.
+  static Result<std::vector<UdpSocket>> open_group(const SocketAddress& address, size_t count,
+                                                   const UdpSocketOptions& options = {});
+
+  int get_descriptor() const { return descriptor_.get(); }
+  const SocketAddress& get_address() const { return address_; }
+  bool is_wildcard() const { return is_wildcard_; }
+  // Datagrams and GRO batches that the kernel dropped, mostly because the receive buffer was full.
+  uint64_t read_drop_count() const;
+
+  // Passes queued datagrams to `on_receive`, in runs that share a route, and returns their count. The body and the tag
+  // of each are adjacent in memory. It stops after a few hundred datagrams, so that the caller's timers stay on time.
+  size_t receive(const ReceiveCallback& on_receive) const;
+
+ private:
+  static Result<UdpSocket> create(const SocketAddress& address, const UdpSocketOptions& options, bool joins_group);
+
+  FileDescriptor descriptor_;
+  SocketAddress address_;
+  bool is_wildcard_ = false;
+  bool reports_local_address_ = true;
+};
+
+}  // namespace feedrelay
