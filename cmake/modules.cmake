@@ -1,7 +1,8 @@
-# Builds the static library feedrelay_NAME from the current directory's sources, and the test program NAME_test from
-# tests/NAME/. The remaining arguments are the libraries that the module depends on.
+# Builds the static library feedrelay_NAME from the current directory's sources except main.cpp, and the test program
+# NAME_test from tests/NAME/. The remaining arguments are the libraries that the module depends on.
 function(add_module name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(feedrelay_${name} STATIC ${sources})
   target_include_directories(feedrelay_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(feedrelay_${name} PUBLIC ${ARGN})

@@ -1,0 +1,27 @@
+// network.toml. docs/configuration.md describes its keys.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "routing/network_config.h"
+
+namespace feedrelay {
+
+// Errors name the file, the line and the cause. `file_name` is used for nothing else.
+Result<NetworkConfig> parse_network_config(std::string_view text, std::string file_name);
+Result<NetworkConfig> load_network_config(const std::filesystem::path& path);
+// The inverse of parse_network_config.
+std::string format_network_config(const NetworkConfig& config);
+
+// Returns the certificate serial in `text`, in the form of Identity::serial.
+Result<std::string> parse_serial(std::string_view text);
+// The table to append to network.toml to revoke `serial`.
+std::string format_revocation(std::string_view serial);
+
+// Fails if node `node_name` would have to restart to go from `running` to `reloaded`.
+Result<> validate_reload(const NetworkConfig& running, const NetworkConfig& reloaded, std::string_view node_name);
+
+}  // namespace feedrelay

@@ -1,0 +1,12 @@
+file(READ initial_network.toml initial_network)
+file(CONFIGURE OUTPUT initial_network.inc CONTENT "R\"toml(@initial_network@)toml\"\n" @ONLY)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS initial_network.toml)
+
+# Not a library: the linker would drop the subcommands, which register themselves.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(feedrelay ${sources})
+target_include_directories(feedrelay PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_compile_definitions(feedrelay PRIVATE FEEDRELAY_VERSION="${PROJECT_VERSION}")
+target_link_libraries(feedrelay PRIVATE
+  feedrelay_admin
+)
