@@ -1,0 +1,67 @@
+// Runs one Relay as a daemon: worker threads, the admin server, configuration reload and draining.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "monitoring/node_monitor.h"
+#include "node/relay.h"
+#include "runtime/worker_pool.h"
+
+namespace feedrelay {
+
+struct NodeSetup {
+  std::filesystem::path config_path;
+  std::shared_ptr<const NetworkConfig> config;
+  NodeConfig node;
+  Credentials credentials;
+};
+
+// Reads the configuration and the node's key. Every failure is a configuration error.
+Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, const std::string& node_name);
+
+// What an archive adds to its relay. Each may be empty.
+struct RelayHooks {
+  // Called on the admin server's thread and on the thread of run.
+  std::function<void(StatusReport& report)> write_status;
+  // Called on the thread of run: per feed, the age of the oldest packet that has arrived but is not yet synced.
+  std::function<std::map<std::string, Duration>()> get_save_lags;
+  // Called on the thread of worker 0, after Relay::set_config.
+  std::function<void(Instant now, const std::shared_ptr<const NetworkConfig>& config)> on_reload;
+};
+
+class RelayHost {
+ public:
+  // Binds the node's UDP addresses and creates the relay.
+  static Result<std::unique_ptr<RelayHost>> open(NodeSetup setup);
+
+  // Before and after run, the calling thread may act as worker 0, for instance to call Relay::set_tap or to add a Timer.
+  Relay& get_relay() { return relay_; }
+  EventLoop& get_worker_loop() { return workers_->get_loop(0); }
+
+  // Starts the workers and the admin server, and handles signals on the calling thread. SIGHUP reloads the
+  // configuration. SIGTERM and SIGINT start draining; run returns once the relay is drained, after a timeout, or at a
+  // second signal. All threads have ended when it returns.
+  Result<> run(RelayHooks hooks = {});
+  // Makes run return without draining. Callable from any thread.
+  void stop() { control_loop_.stop(); }
+
+ private:
+  RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers);
+
+  void write_status(StatusReport& report) const;
+  void reload_config();
+  void start_draining();
+
+  NodeSetup setup_;
+  RelayHooks hooks_;
+  EventLoop control_loop_;
+  std::unique_ptr<WorkerPool> workers_;
+  Relay relay_;
+  NodeMonitor monitor_;
+};
+
+}  // namespace feedrelay

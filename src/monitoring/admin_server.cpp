@@ -1,0 +1,93 @@
+#include "monitoring/admin_server.h"
+
+#include <fmt/format.h>
+#include <microhttpd.h>
+#include <spdlog/spdlog.h>
+
+#include "monitoring/dashboard_assets.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/native_address.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr unsigned kMaxConnectionCount = 128;
+constexpr unsigned kIdleTimeoutSeconds = 10;
+constexpr const char* kPlainText = "text/plain; charset=utf-8";
+constexpr const char* kJson = "application/json";
+
+struct Response {
+  unsigned status_code;
+  const char* content_type;
+  std::string body;
+};
+
+Response create_report_response(const AdminOptions& options, std::string_view path) {
+  StatusReport report;
+  const StatusSection root = report.get_root();
+  root.add_text("name", options.name);
+  root.add_state("role", "The role of this process.", options.role);
+  root.add_state("version", "The version of this process.", FEEDRELAY_VERSION);
+  options.write_status(report);
+  if (path == "/metrics") return {MHD_HTTP_OK, "text/plain; version=0.0.4; charset=utf-8", report.format_metrics()};
+  if (path == "/status") return {MHD_HTTP_OK, kJson, report.format_json()};
+  if (report.get_problems().empty()) return {MHD_HTTP_OK, kPlainText, "healthy\n"};
+  return {MHD_HTTP_SERVICE_UNAVAILABLE, kPlainText, fmt::format("{}\n", fmt::join(report.get_problems(), "\n"))};
+}
+
+Response create_response(const AdminOptions& options, std::string_view method, std::string_view path) {
+  if (method != "GET" && method != "HEAD") {
+    return {MHD_HTTP_METHOD_NOT_ALLOWED, kPlainText, "only GET and HEAD are allowed\n"};
+  }
+  if (path == "/metrics" || path == "/status" || path == "/health") return create_report_response(options, path);
+  if (options.format_network_view) {
+    if (path == "/network") return {MHD_HTTP_OK, kJson, options.format_network_view()};
+    if (const auto asset = find_dashboard_asset(path))
+      return {MHD_HTTP_OK, asset->content_type, std::string(asset->body)};
+  }
+  return {MHD_HTTP_NOT_FOUND, kPlainText,
+          "not found; every process serves /metrics, /status and /health, and a gateway also / and /network\n"};
+}
+
+MHD_Result handle_request(void* options, MHD_Connection* connection, const char* path, const char* method,
+                          const char* /*version*/, const char* /*upload*/, size_t* /*upload_size*/, void** /*state*/) {
+  Response response = create_response(*static_cast<const AdminOptions*>(options), method, path);
+  MHD_Response* reply =
+      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY);
+  MHD_add_response_header(reply, "Content-Type", response.content_type);
+  MHD_add_response_header(reply, "Allow", "GET, HEAD");
+  MHD_add_response_header(reply, "Cache-Control", "no-store");
+  MHD_add_response_header(reply, "X-Content-Type-Options", "nosniff");
+  MHD_add_response_header(reply, "Content-Security-Policy", "default-src 'self'");
+  const MHD_Result result = MHD_queue_response(connection, response.status_code, reply);
+  MHD_destroy_response(reply);
+  return result;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminOptions options) {
+  std::unique_ptr<AdminServer> server(new AdminServer);
+  server->options_ = std::move(options);
+  SocketAddress& address = server->options_.address;
+  NativeAddress native = NativeAddress::from_address(address);
+  const unsigned flags = MHD_USE_EPOLL_INTERNAL_THREAD | MHD_USE_ITC | (address.is_ipv4() ? 0 : MHD_USE_DUAL_STACK);
+  server->daemon_ = MHD_start_daemon(flags, address.port, nullptr, nullptr, handle_request, &server->options_,  //
+                                     MHD_OPTION_SOCK_ADDR, &native.generic,                                     //
+                                     MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                          //
+                                     MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds, MHD_OPTION_END);
+  if (server->daemon_ == nullptr) {
+    return make_error("cannot listen on the admin address {}: {}", address.to_string(), describe_errno());
+  }
+  address.port = MHD_get_daemon_info(server->daemon_, MHD_DAEMON_INFO_BIND_PORT)->port;
+  spdlog::info("serving status at {}", server->get_url());
+  return server;
+}
+
+AdminServer::~AdminServer() {
+  if (daemon_ != nullptr) MHD_stop_daemon(daemon_);
+}
+
+std::string AdminServer::get_url() const { return "http://" + options_.address.to_string(); }
+
+}  // namespace feedrelay

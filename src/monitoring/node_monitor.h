@@ -1,0 +1,54 @@
+// Samples the workers of a relay, publisher or subscriber, and derives their rates and health.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "monitoring/status_report.h"
+#include "node/status.h"
+#include "runtime/sampler.h"
+#include "runtime/udp_network.h"
+
+namespace feedrelay {
+
+struct FeedFlow {
+  DataRate bitrate;
+  bool is_flowing = false;  // The feed has a signal, and packets have arrived recently.
+};
+
+// The state of all workers. Rates cover the last two seconds.
+struct NodeSample {
+  Instant time;  // Of the oldest part.
+  NodeStatus status;
+  UdpCounters udp;
+  std::vector<double> busy_fractions;  // Per worker.
+  DataRate send_rate;                  // Of UDP payload.
+  std::map<std::string, FeedFlow> feed_flows;
+  std::map<std::string, std::vector<DataRate>> upstream_path_rates;  // By peer.
+};
+
+// The reasons why a node in this state is not healthy at `now`.
+std::vector<std::string> find_problems(Instant now, const NodeSample& sample);
+
+class NodeMonitor {
+ public:
+  using StatusFunction = std::function<NodeStatus(Instant now)>;
+
+  // Calls `get_status`, and `on_utilization` if set, now and then on `loop` every kSampleInterval. The monitor owns the
+  // loop's busy fraction measurement. Add all workers before any other thread uses the monitor.
+  void add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
+                  std::function<void(double busy_fraction)> on_utilization = {});
+
+  // These two are callable from any thread.
+  NodeSample get_sample() const;
+  // Adds the feeds, links, counters and problems.
+  void write_status(StatusReport& report) const;
+
+ private:
+  std::list<Sampler<NodeSample>> workers_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,106 @@
+#include "runtime/event_loop.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <numeric>
+#include <optional>
+#include <thread>
+
+#include "runtime/clock.h"
+#include "runtime/signal_watcher.h"
+
+namespace feedrelay {
+namespace {
+
+TEST(EventLoop, RunsTimersInDeadlineOrderAndNeverEarly) {
+  EventLoop loop;
+  const Instant start = read_monotonic_clock();
+  std::vector<int> order;
+  std::list<Timer> timers;
+  for (const int step : {3, 1, 2}) {
+    const Instant deadline = start + step * 300us;
+    const auto on_expiry = [&, step, deadline](Instant now) {
+      EXPECT_GE(now, deadline);
+      order.push_back(step);
+      return kNever;
+    };
+    timers.emplace_back(loop, on_expiry, deadline);
+  }
+  while (order.size() < 3) loop.run_once();
+  EXPECT_EQ(order, (std::vector{1, 2, 3}));
+}
+
+TEST(EventLoop, SleepsThroughASubMillisecondDeadlineInOneIteration) {
+  EventLoop loop;
+  const Instant deadline = read_monotonic_clock() + 400us;
+  loop.run_once();  // The first iteration does not wait.
+  loop.run_once(deadline);
+  EXPECT_GE(read_monotonic_clock(), deadline);
+}
+
+TEST(EventLoop, AnOverdueTimerDoesNotStarveTasks) {
+  EventLoop loop;
+  const Timer timer(
+      loop,
+      [&](Instant) {
+        loop.post([&](Instant) { loop.stop(); });
+        return kLongAgo;
+      },
+      kLongAgo);
+  loop.run();
+  EXPECT_LT(timer.get_deadline(), read_monotonic_clock());
+}
+
+TEST(EventLoop, RunsTasksFromAnotherThreadInOrderAndPollsAfterThem) {
+  constexpr int kTaskCount = 10'000;
+  EventLoop loop;
+  std::vector<int> order;
+  const Poller poller(loop, [&](Instant) {
+    if (order.size() == kTaskCount) loop.stop();
+    return kNever;
+  });
+  const std::jthread producer([&] {
+    for (int index = 0; index < kTaskCount; ++index) loop.post([&order, index](Instant) { order.push_back(index); });
+  });
+  loop.run();
+  std::vector<int> expected(kTaskCount);
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(order, expected);
+}
+
+TEST(EventLoop, DoesNotCallAWatcherDestroyedInTheSameIteration) {
+  EventLoop loop;
+  const std::array descriptors{FileDescriptor(eventfd(1, 0)), FileDescriptor(eventfd(1, 0))};
+  std::array<std::optional<Watcher>, 2> watchers;
+  int call_count = 0;
+  for (size_t index = 0; index < 2; ++index) {
+    watchers[index].emplace(loop, descriptors[index].get(), [&, index](Instant) {
+      ++call_count;
+      watchers[1 - index].reset();
+    });
+  }
+  loop.run_once();
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST(EventLoop, CountsCallbacksAsBusyAndWaitingAsIdle) {
+  EventLoop loop;
+  loop.post([](Instant) { std::this_thread::sleep_for(20ms); });
+  loop.run_once();
+  EXPECT_EQ(loop.measure_busy_fraction(read_monotonic_clock()), 1);
+  loop.run_once(read_monotonic_clock() + 500ms);
+  EXPECT_LT(loop.measure_busy_fraction(read_monotonic_clock()), 0.5);
+}
+
+TEST(SignalWatcher, ReportsASignalRaisedOnAnotherThread) {
+  EventLoop loop;
+  int received_signal = 0;
+  const SignalWatcher signals(loop, {SIGUSR1, SIGUSR2}, [&](Instant, int number) { received_signal = number; });
+  std::jthread([] { EXPECT_EQ(raise(SIGUSR2), 0); }).join();
+  loop.run_once();
+  EXPECT_EQ(received_signal, SIGUSR2);
+}
+
+}  // namespace
+}  // namespace feedrelay
