@@ -1,0 +1,48 @@
+// An archive's store and its bulk service: saving, rebuild and replay.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "archive/status.h"
+#include "node/relay.h"
+#include "routing/network_config.h"
+#include "storage/disk.h"
+#include "transport/environment.h"
+
+namespace feedrelay {
+
+struct ArchiveOptions {
+  // Called from the first poll, and whenever the set changes. The host passes `feeds` and get_tap() to Relay::set_tap.
+  std::function<void(Instant now, std::vector<std::string> feeds)> on_recorded_feeds;
+  uint64_t segment_bytes = uint64_t{256} << 20;
+  DataRate scrub_rate = DataRate::from_mbps(200);
+};
+
+// The node on the bulk addresses of the archive that the credentials name. Its host also runs a Relay with the same
+// credentials on the archive's ordinary addresses, on the same thread or another.
+class Archive final : public Node {
+ public:
+  Archive(const Environment& environment, std::shared_ptr<const NetworkConfig> config, ArchiveOptions options,
+          std::unique_ptr<Disk> disk);
+  ~Archive() override;
+
+  // May be used from another thread. The archive needs no poll after it.
+  FeedTap& get_tap();
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
+  // Set if the directory cannot be used, for instance because a later version wrote it. The archive then does nothing.
+  std::optional<Error> get_open_error() const;
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  Instant poll(Instant now) override;
+  ArchiveStatus get_status(Instant now) const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,49 @@
+// The publisher's side of saving: keeps each packet in a spool until two archives have synced it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "archive/status.h"
+#include "routing/network_config.h"
+#include "storage/disk.h"
+#include "transport/environment.h"
+
+namespace feedrelay {
+
+struct SaverOptions {
+  std::string feed;
+  std::vector<NodeContact> archives;  // Not empty: without archives, use no Saver.
+  uint64_t max_spool_bytes = uint64_t{64} << 30;
+  // Ranges come in any order, each packet once. They include epochs that earlier publishers left in the spool, of
+  // which those publishers may have reported a part.
+  std::function<void(Instant now, EpochId epoch, SequenceRange range)> on_saved;
+  // Called when an alarm is raised or cleared. The saver also logs it.
+  std::function<void(Instant now, const Alarm& alarm, bool is_raised)> on_alarm;
+};
+
+// Needs a socket of its own: `environment.network` is not the Publisher's.
+class Saver final : public Node {
+ public:
+  Saver(const Environment& environment, SaverOptions options, std::unique_ptr<Disk> spool);
+  ~Saver() override;
+
+  // Call it for every packet that Publisher::publish accepts, in that order. The next poll writes it to the spool.
+  void add_packet(Instant now, const PacketHeader& header, Bytes payload);
+  // Drops the unsaved packets of `epoch`. For a publisher that was refused before it was ever accepted.
+  void discard_epoch(EpochId epoch);
+  // True when every packet is saved and has left the spool. Exiting earlier leaves the rest to the next publisher.
+  bool is_drained() const;
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  Instant poll(Instant now) override;
+  SaverStatus get_status(Instant now) const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,41 @@
+// The part of a feed's recording that a client asks for, and what the archives hold of it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace feedrelay {
+
+// A packet is selected if it meets all conditions that are set.
+struct Selection {
+  std::string feed;
+  std::optional<WallTime> from;  // Inclusive.
+  std::optional<WallTime> to;    // Exclusive.
+  std::optional<EpochId> epoch;
+  // Both inclusive. They need `epoch` if the feed has several.
+  std::optional<Sequence> first_sequence;
+  std::optional<Sequence> last_sequence;
+  bool starts_at_keyframe = false;  // Moves `from` back to the last keyframe at or before it.
+};
+
+struct RecordedEpoch {
+  EpochId epoch{};
+  // Of the whole epoch, not of the selection.
+  WallTime first_timestamp;
+  WallTime last_timestamp;
+  bool is_recording = false;
+  SequenceRange range;                 // The selected packets.
+  std::vector<SequenceRange> missing;  // The parts of `range` that no reachable archive holds.
+};
+
+struct Listing {
+  std::vector<RecordedEpoch> epochs;  // By first timestamp.
+  // Why the listing may lack saved packets. Empty if the archives vouch for it.
+  std::vector<std::string> problems;
+};
+
+}  // namespace feedrelay

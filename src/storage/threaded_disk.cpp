@@ -1,0 +1,102 @@
+#include "storage/threaded_disk.h"
+
+#include <pthread.h>
+
+#include <array>
+#include <condition_variable>
+#include <csignal>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kPollInterval = 1ms;
+
+class ThreadedDisk final : public Disk {
+ public:
+  ThreadedDisk(std::unique_ptr<FileSystem> file_system, size_t reader_count) : file_system_(std::move(file_system)) {
+    // The threads inherit a full signal mask, so that signals reach the host's threads.
+    sigset_t all_signals;
+    sigset_t host_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &host_signals);
+    threads_.emplace_back([this] { run_jobs(get_queue(DiskQueue::kWrite)); });
+    while (threads_.size() <= reader_count) threads_.emplace_back([this] { run_jobs(get_queue(DiskQueue::kRead)); });
+    pthread_sigmask(SIG_SETMASK, &host_signals, nullptr);
+  }
+
+  ~ThreadedDisk() override {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopping_ = true;
+      get_queue(DiskQueue::kRead).jobs.clear();
+    }
+    for (Queue& queue : queues_) queue.condition.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+  }
+
+  void submit(DiskQueue queue, Job job) override {
+    ++outstanding_count_;
+    {
+      const std::lock_guard lock(mutex_);
+      get_queue(queue).jobs.push_back(std::move(job));
+    }
+    get_queue(queue).condition.notify_one();
+  }
+
+  void run_completions(Instant now) override {
+    if (outstanding_count_ == 0) return;
+    std::vector<Completion> completions;
+    {
+      const std::lock_guard lock(mutex_);
+      completions.swap(completions_);
+    }
+    outstanding_count_ -= completions.size();
+    for (const Completion& completion : completions) {
+      if (completion) completion(now);
+    }
+  }
+
+  Instant get_deadline(Instant now) override { return outstanding_count_ > 0 ? now + kPollInterval : kNever; }
+
+ private:
+  struct Queue {
+    std::deque<Job> jobs;
+    std::condition_variable condition;
+  };
+
+  Queue& get_queue(DiskQueue queue) { return queues_[static_cast<size_t>(queue)]; }
+
+  void run_jobs(Queue& queue) {
+    pthread_setname_np(pthread_self(), "disk");
+    std::unique_lock lock(mutex_);
+    while (true) {
+      queue.condition.wait(lock, [&] { return is_stopping_ || !queue.jobs.empty(); });
+      if (queue.jobs.empty()) return;
+      Job job = std::move(queue.jobs.front());
+      queue.jobs.pop_front();
+      lock.unlock();
+      Completion completion = std::exchange(job, {})(*file_system_);
+      lock.lock();
+      completions_.push_back(std::move(completion));
+    }
+  }
+
+  const std::unique_ptr<FileSystem> file_system_;
+  size_t outstanding_count_ = 0;  // Used by the node's thread only.
+  std::mutex mutex_;
+  std::array<Queue, 2> queues_;
+  std::vector<Completion> completions_;
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> make_threaded_disk(std::unique_ptr<FileSystem> file_system, size_t reader_count) {
+  return std::make_unique<ThreadedDisk>(std::move(file_system), reader_count);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,14 @@
+// Runs disk jobs on threads of its own.
+#pragma once
+
+#include <memory>
+
+#include "storage/disk.h"
+
+namespace feedrelay {
+
+// The disk needs no wake-up from its host: while jobs are outstanding, its deadline is a millisecond away.
+// Destruction waits for the submitted write jobs.
+std::unique_ptr<Disk> make_threaded_disk(std::unique_ptr<FileSystem> file_system, size_t reader_count);
+
+}  // namespace feedrelay
