@@ -91,13 +91,11 @@ Result<Credentials> load_node_credentials(const std::filesystem::path& config_pa
 Result<> save_node_credentials(const std::filesystem::path& config_path, std::string_view node_name,
                                const CredentialsPem& credentials) {
   const std::filesystem::path path = get_node_key_path(config_path, node_name);
-  std::error_code error;
-  std::filesystem::create_directories(path.parent_path(), error);
-  if (error) return make_error("cannot create {}: {}", path.parent_path().string(), error.message());
-  return create_text_file(
-      path,
-      "# The private key of one feedrelay node. Copy it to that node's host only.\n" + format_credentials(credentials),
-      kPrivateFileMode);
+  const std::string text =
+      "# The private key of one feedrelay node. Copy it to that node's host only.\n" + format_credentials(credentials);
+  return create_directory_tree(path.parent_path()).and_then([&] {
+    return create_text_file(path, text, kPrivateFileMode);
+  });
 }
 
 std::filesystem::path get_authority_path(const std::filesystem::path& config_path) {

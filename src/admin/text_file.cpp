@@ -55,6 +55,13 @@ Result<std::string> read_text_file(const std::filesystem::path& path) {
   return text;
 }
 
+Result<> create_directory_tree(const std::filesystem::path& path) {
+  std::error_code error;
+  create_directories(path, error);
+  if (error) return make_error("cannot create directory {}: {}", path.string(), error.message());
+  return {};
+}
+
 Result<> create_text_file(const std::filesystem::path& path, std::string_view text, mode_t mode) {
   return install_text_file(path, text, mode, link);
 }

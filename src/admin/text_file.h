@@ -16,6 +16,8 @@ inline constexpr mode_t kPublicFileMode = 0644;
 inline constexpr mode_t kPrivateFileMode = 0600;
 
 Result<std::string> read_text_file(const std::filesystem::path& path);
+// Succeeds if `path` is a directory already.
+Result<> create_directory_tree(const std::filesystem::path& path);
 
 // After either call, and after a crash during it, `path` holds all of `text` or is unchanged.
 // Fails if `path` exists.

@@ -8,5 +8,6 @@ add_executable(feedrelay ${sources})
 target_include_directories(feedrelay PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(feedrelay PRIVATE FEEDRELAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(feedrelay PRIVATE
+  absl::time
   feedrelay_admin
 )

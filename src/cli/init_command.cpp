@@ -4,6 +4,7 @@
 
 #include "admin/config_file.h"
 #include "admin/credential_files.h"
+#include "admin/grant_record.h"
 #include "admin/text_file.h"
 #include "cli/command.h"
 
@@ -38,9 +39,10 @@ Result<> issue_missing_keys(const std::filesystem::path& config_path, const Netw
   for (const NodeConfig& node : config.nodes) {
     const std::filesystem::path path = get_node_key_path(config_path, node.name);
     if (exists(path)) continue;
-    Result<> saved =
-        authority.issue({.name = node.name, .is_node = true, .expiry = expiry})
-            .and_then([&](const CredentialsPem& pem) { return save_node_credentials(config_path, node.name, pem); });
+    const CredentialsPem pem = authority.issue({.name = node.name, .is_node = true, .expiry = expiry}).value();
+    Result<> saved = save_grant_record(config_path, Credentials::load(pem).value().get_identity()).and_then([&] {
+      return save_node_credentials(config_path, node.name, pem);
+    });
     if (!saved) return saved;
     fmt::print("created {}\n", path.string());
   }
@@ -49,12 +51,8 @@ Result<> issue_missing_keys(const std::filesystem::path& config_path, const Netw
 
 ExitStatus run_init(const std::filesystem::path& directory) {
   const std::filesystem::path config_path = directory / "network.toml";
-  std::error_code error;
-  create_directories(directory, error);
-  if (error) {
-    return report_failure(ExitStatus::kBadUsage,
-                          {fmt::format("cannot create {}: {}", directory.string(), error.message())});
-  }
+  const Result<> prepared = create_directory_tree(directory);
+  if (!prepared) return report_failure(ExitStatus::kBadUsage, prepared.error());
   if (!exists(config_path)) {
     const Result<> created = create_text_file(config_path, kInitialNetwork);
     if (!created) return report_failure(ExitStatus::kFailure, created.error());

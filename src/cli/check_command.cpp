@@ -1,0 +1,59 @@
+// feedrelay check: validates files without starting anything.
+#include <CLI/CLI.hpp>
+
+#include "admin/config_file.h"
+#include "admin/credential_files.h"
+#include "admin/grant_record.h"
+#include "cli/command.h"
+
+namespace feedrelay {
+namespace {
+
+struct CheckOptions {
+  std::string config_path;
+  std::optional<std::string> node_name;
+  std::optional<std::string> profile_path;
+};
+
+std::string describe_credentials(const Credentials& credentials) {
+  return describe_identity(credentials.get_identity());
+}
+
+Result<std::string> describe_file(const CheckOptions& options) {
+  if (options.profile_path) {
+    return load_profile(*options.profile_path)
+        .and_then([](const Profile& profile) { return Credentials::load(profile.credentials); })
+        .map(describe_credentials);
+  }
+  const Result<NetworkConfig> config = load_network_config(options.config_path);
+  if (!config) return tl::unexpected(config.error());
+  if (!options.node_name) return format_network_config(*config);
+  if (config->find_node(*options.node_name) == nullptr) {
+    return make_error("{} has no node named \"{}\"", options.config_path, *options.node_name);
+  }
+  return load_node_credentials(options.config_path, *options.node_name).map(describe_credentials);
+}
+
+ExitStatus run_check(const CheckOptions& options) {
+  const Result<std::string> description = describe_file(options);
+  if (!description) return report_failure(ExitStatus::kBadUsage, description.error());
+  fmt::print("{}", *description);
+  return ExitStatus::kSuccess;
+}
+
+CommandAction define_command(CLI::App& command) {
+  auto options = std::make_shared<CheckOptions>();
+  CLI::App* file = command.add_option_group("File")->require_option(1);
+  file->set_help_all_flag();
+  CLI::Option* config =
+      file->add_option("--config", options->config_path, "A network.toml; prints it as it was understood");
+  file->add_option("--profile", options->profile_path, "A client profile; prints its grant");
+  command.add_option("--node", options->node_name, "Also check this node's key, and print its identity instead")
+      ->needs(config);
+  return [options] { return run_check(*options); };
+}
+
+const CommandRegistration kRegistration("check", "Validate a configuration, a node's key or a profile", define_command);
+
+}  // namespace
+}  // namespace feedrelay
