@@ -1,0 +1,1 @@
+add_module(transport feedrelay_security feedrelay_wire absl::inlined_vector)

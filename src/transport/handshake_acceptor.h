@@ -1,0 +1,92 @@
+// The acceptor's side of all handshakes of one endpoint: cookies, half-open state and the queue of TLS work.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "base/random.h"
+#include "transport/address_cookie.h"
+#include "transport/endpoint.h"
+#include "transport/tls_session.h"
+#include "wire/handshake_datagram.h"
+
+namespace feedrelay {
+
+// A control datagram that arrived before its connection was established.
+struct EarlyDatagram {
+  Route route;
+  Buffer bytes;
+};
+
+struct AcceptedHandshake {
+  ConnectionId local_id{};
+  std::vector<std::optional<Route>> routes;  // One per path. Set where a cookie has validated the remote address.
+  std::vector<EarlyDatagram> early_datagrams;
+  HandshakeResult result;
+};
+
+class HandshakeAcceptor {
+ public:
+  static constexpr int kHandshakesPerSecond = 1000;
+  static constexpr int kHandshakeBurst = 256;
+  // One second of work. Once the queue is half full, one source network may hold only kQueueShare entries.
+  static constexpr size_t kMaxQueuedHandshakes = 1024;
+  static constexpr size_t kQueueShare = 32;
+  // Queued handshakes included. The oldest is evicted.
+  static constexpr size_t kMaxHalfOpenHandshakes = 3072;
+  static constexpr Duration kHalfOpenTimeout = 5s;
+  static constexpr size_t kMaxEarlyBytes = size_t{32} << 10;
+
+  HandshakeAcceptor(const Environment& environment, EndpointCounters& counters);
+
+  // Returns false, and replies with a cookie, unless `header` has a valid one. Changes no state.
+  bool validate_address(Instant now, const Route& route, const HandshakeHeader& header);
+  // `datagram` has passed validate_address. Does no TLS work.
+  void receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  // Keeps a control datagram until the handshake with `local_id` completes. False if there is none, or no room.
+  bool keep_early_datagram(ConnectionId local_id, const Route& route, const Datagram& datagram);
+
+  // Runs at most one TLS step, and returns the handshake if that completes it.
+  std::optional<AcceptedHandshake> poll(Instant now);
+  Instant get_deadline() const;
+
+ private:
+  struct HalfOpen {
+    AcceptedHandshake accepted;
+    Instant expiry_time;
+    uint64_t source_network = 0;
+    uint32_t session_id = 0;
+    std::optional<TlsSession> tls;  // Unset while the handshake waits in start_queue_.
+    Buffer input_flight;            // Not empty while the handshake waits in either queue.
+    Buffer server_hello;
+    FlightAssembler assembler;
+    size_t early_bytes = 0;
+    size_t retransmission_count = 0;
+  };
+  using Iterator = std::list<HalfOpen>::iterator;
+
+  void enqueue_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  void start_handshake(Iterator handshake);
+  std::optional<AcceptedHandshake> finish_handshake(Iterator handshake);
+  void send_on_path(const HalfOpen& handshake, size_t path_index, Flight flight, Bytes bytes, size_t copy_count);
+  void send_on_all_paths(const HalfOpen& handshake, Flight flight, Bytes bytes);
+  void dequeue_handshake(Iterator handshake);
+  void erase_handshake(Iterator handshake);
+
+  const Environment& environment_;
+  EndpointCounters& counters_;
+  Random random_;
+  CookieIssuer cookies_;
+  std::list<HalfOpen> handshakes_;  // Oldest first.
+  absl::flat_hash_map<ConnectionId, Iterator> handshakes_by_id_;
+  std::deque<Iterator> start_queue_;
+  std::deque<Iterator> finish_queue_;
+  absl::flat_hash_map<uint64_t, size_t> queued_counts_;  // Entries of start_queue_ per source network.
+  Instant next_start_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

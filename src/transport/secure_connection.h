@@ -1,0 +1,97 @@
+// The implementation of Connection. secure_connection.cpp has its life cycle and receive side, and
+// secure_connection_send.cpp its send side.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "transport/connection_table.h"
+#include "transport/dial_handshake.h"
+#include "transport/handshake_acceptor.h"
+#include "wire/block_cipher.h"
+#include "wire/control_datagram.h"
+#include "wire/replay_window.h"
+
+namespace feedrelay {
+
+static_assert(kControlOverheadBytes == kControlHeaderBytes + kTagBytes);
+
+class SecureConnection final : public Connection {
+ public:
+  SecureConnection(ConnectionTable& table, ConnectionId local_id, size_t path_count)
+      : table_(table), network_(*table.get_environment().network), paths_(path_count), local_id_(local_id) {}
+
+  // Exactly one of these two is called first.
+  void start_dialling(Instant now, const DialOptions& options, ConnectionHandler& handler);
+  void start_accepted(Instant now, AcceptedHandshake handshake, const Endpoint::AcceptCallback& accept);
+
+  // At the acceptor, `datagram` has a valid cookie.
+  void receive_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  // The body of `datagram` has at most kControlHeaderBytes + kMaxMessageBytes.
+  void receive_control(Instant now, const Route& route, const ControlHeader& header, const Datagram& datagram);
+  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams);
+  void poll(Instant now);
+
+  bool is_established() const override { return phase_ == Phase::kEstablished; }
+  const Identity& get_peer() const override { return peer_; }
+  const Route* find_route(size_t path_index) const override;
+  void send_messages(size_t path_index, std::span<const Bytes> messages) override;
+  void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
+  void enable_media_input() override;
+  void close(CloseReason reason) override;
+
+ private:
+  enum class Phase : uint8_t { kDialling, kEstablished, kClosed };
+
+  struct AddressChallenge {
+    Route route;
+    Block token;
+    Instant next_send_time = kLongAgo;
+  };
+
+  struct PathState {
+    std::optional<Route> route;
+    // Where this path's datagrams arrive. It tells apart the media of two paths with one remote address.
+    SocketAddress arrival_address;
+    uint64_t next_counter = 0;
+    std::unique_ptr<AddressChallenge> challenge;
+    ControlCipher send_cipher;
+    ControlCipher receive_cipher;
+    ReplayWindow replay_window;
+  };
+
+  bool is_dialler() const { return is_dialler_id(local_id_); }
+  void install_keys(Instant now, HandshakeResult result);
+  void complete_dialling(Instant now, HandshakeResult result);
+  void record_authentic_input(Instant now);
+  void receive_frame(Instant now, size_t path_index, Bytes frame);
+  void observe_route(Instant now, size_t path_index, const Route& route);
+  void set_route(size_t path_index, const Route& route);
+  size_t find_media_path(const Route& route) const;
+  void add_media_sources();
+  // Closes without telling the peer or the handler.
+  void discard();
+  // Closes, and tells both the peer and the handler.
+  void fail(Instant now, CloseReason reason);
+
+  Datagram seal_plaintext(size_t path_index, bool is_frame, Bytes plaintext, uint8_t* output);
+  void send_frame(size_t path_index, const Route& route, Bytes frame);
+  void send_frame_on_all_paths(Bytes frame);
+
+  ConnectionTable& table_;
+  Network& network_;
+  std::vector<PathState> paths_;
+  ConnectionHandler* handler_ = nullptr;
+  Phase phase_ = Phase::kDialling;
+  bool is_media_input_enabled_ = false;
+  uint8_t peer_worker_index_ = 0;
+  ConnectionId local_id_;
+  Instant last_input_time_;
+  std::unique_ptr<DialHandshake> handshake_;
+  BlockCipher send_tag_cipher_;
+  BlockCipher receive_tag_cipher_;
+  Identity peer_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,72 @@
+// The send side of SecureConnection.
+#include "transport/media_tags.h"
+#include "transport/secure_connection.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxControlDatagramBytes = kMaxMessageBytes + kControlOverheadBytes;
+constexpr size_t kFrameCopyCount = 2;
+
+// Returns room for `count` elements, valid until this thread's next call with the same type. All connections of a
+// thread can share it, because Network::send never calls back.
+template <class Element>
+Element* get_scratch(size_t count) {
+  thread_local std::vector<Element> elements;
+  if (elements.size() < count) elements.resize(count);
+  return elements.data();
+}
+
+}  // namespace
+
+Datagram SecureConnection::seal_plaintext(size_t path_index, bool is_frame, Bytes plaintext, uint8_t* output) {
+  FEEDRELAY_CHECK(!plaintext.empty() && plaintext.size() <= kMaxMessageBytes);
+  PathState& path = paths_[path_index];
+  const ControlHeader header{.worker_index = peer_worker_index_,
+                             .connection_id = get_opposite_id(local_id_),
+                             .path_index = static_cast<uint8_t>(path_index),
+                             .is_frame = is_frame,
+                             .counter = path.next_counter++};
+  return path.send_cipher.seal(header, plaintext, output);
+}
+
+void SecureConnection::send_messages(size_t path_index, std::span<const Bytes> messages) {
+  const Route* route = find_route(path_index);
+  if (!is_established() || route == nullptr || messages.empty()) return;
+  auto* datagrams = get_scratch<Datagram>(messages.size());
+  auto* output = get_scratch<uint8_t>(messages.size() * kMaxControlDatagramBytes);
+  for (size_t index = 0; index < messages.size(); ++index) {
+    datagrams[index] = seal_plaintext(path_index, false, messages[index], output);
+    output += datagrams[index].get_size();
+  }
+  network_.send(*route, {datagrams, messages.size()});
+}
+
+void SecureConnection::send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) {
+  const Route* route = find_route(path_index);
+  if (!is_established() || route == nullptr) return;
+  size_t datagram_count = packets.size();
+  auto* datagrams = get_scratch<Datagram>(datagram_count + 1);
+  tag_packets(send_tag_cipher_, packets, get_scratch<Block>(datagram_count), datagrams);
+  if (!trailing_message.empty()) {
+    datagrams[datagram_count++] =
+        seal_plaintext(path_index, false, trailing_message, get_scratch<uint8_t>(kMaxControlDatagramBytes));
+  }
+  if (datagram_count > 0) network_.send(*route, {datagrams, datagram_count});
+}
+
+void SecureConnection::send_frame(size_t path_index, const Route& route, Bytes frame) {
+  const Datagram datagram = seal_plaintext(path_index, true, frame, get_scratch<uint8_t>(kMaxControlDatagramBytes));
+  network_.send(route, {&datagram, 1});
+}
+
+// Each copy has its own counter, so that the peer does not count a replay.
+void SecureConnection::send_frame_on_all_paths(Bytes frame) {
+  if (!is_established()) return;
+  for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
+    const Route* route = find_route(path_index);
+    for (size_t copy = 0; route != nullptr && copy < kFrameCopyCount; ++copy) send_frame(path_index, *route, frame);
+  }
+}
+
+}  // namespace feedrelay
