@@ -3,3 +3,6 @@ foreach(directory scenario link check simulate preload emulator run)
     add_subdirectory(${directory})
   endif()
 endforeach()
+
+add_executable(feedrelay-lab main.cpp)
+target_link_libraries(feedrelay-lab PRIVATE feedrelay_lab_check)

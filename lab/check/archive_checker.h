@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "lab/check/excuses.h"
 #include "lab/check/publication_record.h"
 #include "lab/check/totals.h"
 #include "wire/packet.h"
@@ -26,10 +27,11 @@ class ArchiveChecker {
 
   // The publisher of `feed_index` was told that `range` is saved. Ranges may repeat and overlap.
   void on_saved(Duration now, size_t feed_index, EpochId epoch, SequenceRange range);
-  // True if every packet that a running publisher has published is saved.
+  // True if every packet that can still be saved is saved.
   bool is_saving_complete() const;
 
-  // Returns the replay's ID. It must return every packet of the feed that is saved at `now`.
+  // Returns the replay's ID. It must return every packet of the feed that is saved at `now`. What a replay that
+  // begins after the last slot omits is lost.
   size_t begin_replay(Duration now, size_t feed_index);
   // Calls for different replays may run on different threads, between calls of the other functions.
   void on_replay_packet(size_t replay_id, const PacketHeader& header, Bytes payload);
@@ -45,23 +47,29 @@ class ArchiveChecker {
     size_t feed_index = 0;
     Duration begin_time{};
     PacketIndex next_index = 0;
-    uint64_t packet_count = 0;
     std::vector<SequenceRange> skipped_ranges;  // Packet indexes.
     uint64_t error_count = 0;
     std::string first_error;
     bool has_ended = false;
   };
 
-  void check_replay_packet(Replay& replay, PacketIndex index, Bytes payload);
-  // Whether a fault could delay the saving of `feed_index` at some time from `begin` to `end`.
-  bool is_saving_disturbed(size_t feed_index, Duration begin, Duration end) const;
-  // The packets before the result must end up saved.
-  bool must_be_saved(size_t feed_index, PacketIndex index) const;
+  struct Feed {
+    std::vector<Duration> save_times;  // By packet index.
+    std::vector<bool> is_lost;
+    std::vector<ExcuseWindow> outages;
+
+    Duration get_save_time(PacketIndex index) const { return index < save_times.size() ? save_times[index] : kForever; }
+  };
+
+  std::vector<ExcuseWindow> find_outages(size_t feed_index) const;
+  SequenceRange find_unsaved_packets(size_t feed_index) const;
+  void check_replay_packet(Replay& replay, PacketIndex index, const PacketHeader* header, Bytes payload);
+  void add_failure(const std::string& kind, Duration now, size_t feed_index, SequenceRange packets,
+                   std::string_view message);
 
   const Plan& plan_;
   const PublicationRecord& record_;
-  std::vector<std::vector<Duration>> save_times_;  // By feed and packet index; kForever if unsaved.
-  std::vector<std::vector<bool>> is_lost_;
+  std::vector<Feed> feeds_;
   std::vector<Replay> replays_;
   ArchiveTotals totals_;
 };

@@ -1,6 +1,7 @@
 // Judges every packet and event of a subscription against the lab's record and clock. Every `now` is true time.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <span>
 #include <string>
@@ -26,10 +27,16 @@ class Checker {
  private:
   friend class SubscriptionChecker;
   // A packet whose header and payload equal the source's. Equal digests mean equal bytes.
-  struct VerifiedPacket {
+  struct alignas(64) VerifiedPacket {
     Block digest{};
     MediaKey key;
+    PacketIndex index = ~PacketIndex{0};
     Duration time{};
+    uint64_t payload_bytes = 0;
+
+    bool matches(const Packet& packet, const MediaKey& packet_key, PacketIndex packet_index) const {
+      return index == packet_index && digest == packet.get_digest() && key == packet_key;
+    }
   };
 
   const std::vector<ExcuseWindow>& get_network_excuses(size_t feed_index, size_t region);
@@ -58,39 +65,47 @@ class SubscriptionChecker {
   // The last call: the subscription leaves, or the run has reached Plan::get_end_time.
   void finish(Duration now);
 
-  bool is_accepted() const { return outcome_.accept_time_ns != kForever.count(); }
+  bool is_accepted() const { return outcome_.accept_time != kForever; }
 
  private:
-  enum class Absence : uint8_t { kReported, kUnreported, kEpochEnded };
+  enum class Absence : uint8_t {
+    kReported,
+    kUnreported,
+    kImplied,  // By an epoch change, or by the end of the subscription: no later release made a report due.
+  };
 
-  // False if the packet repeats or goes back.
-  bool advance_to(Duration now, PacketIndex index);
+  void check_packet(Duration now, const Packet& packet, const MediaKey& key);
+  // Prepares for the release of packet `index`. False if it repeats or goes back.
+  bool begin_release(Duration now, PacketIndex index);
+  void count_released(Duration now, Duration publish_time, uint64_t count);
+  void count_corrupt(Duration now);
+  void count_unknown(Duration now, std::string_view description);
   void start_stream(Duration now, PacketIndex index, bool is_released);
   void skip_to(Duration now, PacketIndex index);
   void count_absent(Duration now, PacketIndex end, Absence absence);
-  void count_released(Duration now, Duration publish_time, uint64_t count);
-  void count_corrupt(Duration now, std::string_view description);
-  bool verify_packet(const Packet& packet, const MediaKey& key, PacketIndex index) const;
-  void check_signal_loss(Duration now, PacketIndex begin, PacketIndex end);
-  void check_start(Duration now, Duration start_time);
-  void check_answer(Duration now);
+  void end_absence(Duration now);
+  void finish_without_start(Duration now);
+  Duration get_start_deadline() const;
+  void check_answer(Duration now, bool is_resolved);
+  // Whether an excuse window overlaps the times from `begin` to `end`.
   bool is_excused(Duration begin, Duration end) const;
-  std::string describe_packets(PacketIndex begin, PacketIndex end) const;
-  void add_failure(const std::string& kind, Duration now, std::string_view message);
+  // `packets`, unless empty, are named at the start of the message.
+  void add_failure(const std::string& kind, Duration now, SequenceRange packets, std::string_view message);
 
   Checker& checker_;
   const FeedRecord& record_;
   size_t feed_index_;
-  PacketIndex next_index_ = 0;  // Every owed packet before it is counted.
-  bool has_started_ = false;
-  const PublishedEpoch* epoch_ = nullptr;  // Of the last packet that was released or reported.
+  Duration delay_;
+  PacketIndex next_index_ = 0;             // Every owed packet before it is counted.
+  const PublishedEpoch* epoch_ = nullptr;  // Of the last packet that was released or reported. Null before the start.
   size_t unmatched_epoch_changes_ = 0;
-  PacketIndex absence_begin_ = 0;             // The packets from here to `next_index_` were not released.
-  std::vector<SequenceRange> absent_ranges_;  // Packet indexes; only the most recent ranges.
+  std::optional<PacketIndex> absence_begin_;  // The packets from here to `next_index_` were not released.
+  std::deque<SequenceRange> absent_ranges_;   // Packet indexes of the most recent absences.
   Duration request_time_;
   Duration queue_time_ = kForever;
-  Duration signal_lost_time_ = kForever;
-  Duration signal_restored_time_ = kForever;
+  bool has_signal_ = true;
+  Duration signal_lost_time_ = kForever;  // The first report that no release with signal has followed.
+  Duration resume_time_ = kForever;       // The first release since the signal was last lost.
   std::vector<ExcuseWindow> excuses_;
   std::vector<ExcuseWindow> freezes_;
   SubscriptionOutcome outcome_;

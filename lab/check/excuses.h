@@ -1,7 +1,6 @@
 // Decides which subscriptions an event with gaps_allowed really leaves without a healthy path.
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "lab/scenario/plan.h"
@@ -13,6 +12,11 @@ struct ExcuseWindow {
   Duration begin{};
   Duration end{};
 };
+
+bool overlaps_window(const std::vector<ExcuseWindow>& windows, Duration begin, Duration end);
+
+// When the target of `event` counts as healthy again.
+Duration get_recovery_time(const Event& event);
 
 ExcuseWindow get_excuse_window(const Plan& plan, const PlannedEvent& event);
 

@@ -43,10 +43,14 @@ class FeedRecord {
   // Null if the lab never started that epoch.
   const PublishedEpoch* find_epoch(EpochId id) const;
   const PublishedEpoch& get_epoch_of(PacketIndex index) const;
+  // Empty if `epoch` is null or has not published `sequence`.
+  std::optional<PacketIndex> find_index(const PublishedEpoch* epoch, Sequence sequence) const;
   // The index after the last packet of `epoch` so far.
   PacketIndex get_end_index(const PublishedEpoch& epoch) const;
   // The first packet published at or after `time`, or the packet count.
   PacketIndex find_first_index(Duration time) const;
+  // The sequence numbers and times of a non-empty range of packet indexes, for messages.
+  std::string describe_packets(SequenceRange indexes) const;
 
  private:
   friend class PublicationRecord;

@@ -5,14 +5,17 @@
 
 #include "base/bytes.h"
 #include "lab/check/publication_record.h"
+#include "wire/packet.h"
 
 namespace feedrelay::lab {
 
-inline constexpr Duration kFrameInterval = 20ms;
-
 // The payload's first eight bytes, as far as it has them, are `index`.
 void fill_payload(uint64_t seed, size_t feed_index, PacketIndex index, MutableBytes payload);
-bool is_payload_intact(uint64_t seed, size_t feed_index, PacketIndex index, Bytes payload);
+// The index that `payload` claims. If it is too short to say, the first one from `next_index` on that it may have.
+PacketIndex read_payload_index(Bytes payload, PacketIndex next_index);
+// Whether `header`, if given, and `payload` equal those of the published packet `index`.
+bool is_packet_intact(const Plan& plan, size_t feed_index, const FeedRecord& record, PacketIndex index,
+                      const PacketHeader* header, Bytes payload);
 
 // One instance is one epoch. It applies the plan's bitrate events by itself.
 class SyntheticSource {
@@ -31,6 +34,7 @@ class SyntheticSource {
   void skip_frames(Duration time);
 
  private:
+  void advance_frame();
   size_t draw_payload_size();
   double get_frame_bytes(bool is_keyframe) const;
 
@@ -43,6 +47,7 @@ class SyntheticSource {
   size_t next_gop_frames_;
   double carried_bytes_ = 0;
   size_t next_payload_size_;
+  std::vector<const PlannedEvent*> bitrate_events_;
 };
 
 }  // namespace feedrelay::lab

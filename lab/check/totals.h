@@ -1,8 +1,7 @@
-// What checkers have counted. Totals of several threads or processes merge into one.
+// What checkers have counted. Totals of several threads merge into one.
 #pragma once
 
 #include <map>
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -21,6 +20,9 @@ struct Histogram {
   double get_quantile_ms(double fraction) const;
 };
 
+// The kind of failure that only max_missed_packets judges.
+inline constexpr char kMissedFailure[] = "missed";
+
 // Counts violations by kind, and keeps the earliest few messages of each kind.
 struct FailureLog {
   struct Kind {
@@ -30,6 +32,8 @@ struct FailureLog {
   std::map<std::string, Kind> kinds;
 
   void add_failure(const std::string& kind, Duration time, std::string message);
+  // Counts the failure and returns true if its message would not be kept, so that the caller need not format it.
+  bool count_without_example(const std::string& kind, Duration time);
   void merge(const FailureLog& other);
 };
 
@@ -47,16 +51,24 @@ struct PacketCounts {
   uint64_t unreported = 0;
 };
 
-// Times are in nanoseconds; that of kForever means never.
+inline constexpr std::pair<const char*, uint64_t PacketCounts::*> kPacketCounters[] = {
+    {"owed", &PacketCounts::owed},           {"on_time", &PacketCounts::on_time},
+    {"missed", &PacketCounts::missed},       {"excused", &PacketCounts::excused},
+    {"late", &PacketCounts::late},           {"early", &PacketCounts::early},
+    {"duplicate", &PacketCounts::duplicate}, {"out_of_order", &PacketCounts::out_of_order},
+    {"corrupt", &PacketCounts::corrupt},     {"unreported", &PacketCounts::unreported},
+};
+
+// kForever means never.
 struct SubscriptionOutcome {
   size_t index = 0;
-  int64_t accept_time_ns = kForever.count();
-  int64_t leave_time_ns = kForever.count();
+  Duration accept_time = kForever;
+  Duration leave_time = kForever;
   bool is_answered = false;
   bool is_admitted = false;
   bool was_queued = false;
-  std::string refusal_reason;                      // The last one.
-  std::vector<int64_t> capacity_verdict_times_ns;  // When it was queued or refused for capacity.
+  std::string refusal_reason;  // The last one.
+  std::vector<Duration> capacity_refusal_times;
 };
 
 struct CheckTotals {
@@ -69,8 +81,5 @@ struct CheckTotals {
 
   void merge(const CheckTotals& other);
 };
-
-void to_json(nlohmann::json& json, const CheckTotals& totals);
-void from_json(const nlohmann::json& json, CheckTotals& totals);
 
 }  // namespace feedrelay::lab

@@ -32,6 +32,7 @@ struct LinkFault {
   Action action = Action::kCut;
   Duration period{};
   std::array<std::optional<double>, kLinkKeyCount> values;
+  bool has_own_queue = false;  // Its rate limits this channel alone, not all that share the link.
 };
 
 class Channel {
@@ -50,6 +51,7 @@ class Channel {
   void reorder_packets(std::vector<Transit>& packets);
   void duplicate_packets(std::vector<Transit>& packets);
   void start_loss_burst(Duration now);
+  void end_loss_burst();
   // The number of failures before a success of `probability`.
   uint64_t draw_skip_count(double probability);
 
@@ -64,6 +66,8 @@ class Channel {
   uint64_t packets_until_reorder_ = 0;
   uint64_t packets_until_duplicate_ = 0;
   RateQueue* queue_;
+  RateQueue* shared_queue_;
+  RateQueue own_queue_;
   LinkValues base_values_;
   std::vector<LinkFault> faults_;
 };

@@ -43,15 +43,29 @@ class LinkTable {
   void add_subscription_fault(const PlannedEvent& event, size_t subscription_index);
 
  private:
-  struct Hop;
+  // One direction of one link.
+  struct Hop {
+    TargetKind kind = TargetKind::kNone;  // kPath, kVenueLink, kAccess, kEdge for an uplink, or kNone for a LAN.
+    size_t group = 0;                     // The venue, or the lower-numbered region.
+    size_t far_region = 0;
+    size_t index = 0;
+    bool is_forward = true;
+    std::optional<Host> faulty_sender;
+    std::optional<Host> faulty_receiver;
+  };
   // The link's queue index, and the two hosts if their own faults apply to it.
   using ChannelKey = std::tuple<size_t, std::optional<Host>, std::optional<Host>>;
 
   std::vector<Hop> list_hops(Host from, Host to, size_t path_index) const;
+  std::optional<Hop> find_local_hop(Host host, Host peer, size_t path_index, bool is_sending) const;
+  bool has_role(Host host, Role role) const;
+  size_t get_queue_index(const Hop& hop) const;
+  LinkValues draw_values(const Hop& hop, size_t link_index) const;
   size_t get_region(Host host) const;
   bool has_faults(Host host) const;
-  Channel& get_channel(const Hop& hop, Host from, Host to);
-  void add_fault(Channel& channel, const PlannedEvent& event, const Hop& hop, Host from, Host to) const;
+  Channel& get_channel(const Hop& hop);
+  void add_host_faults(Channel& channel, Host host, bool is_sending) const;
+  LinkFault make_fault(const PlannedEvent& event, uint64_t item) const;
 
   const Plan& plan_;
   std::span<RateQueue> queues_;
@@ -59,6 +73,8 @@ class LinkTable {
   std::vector<const PlannedEvent*> link_faults_;
   std::map<ChannelKey, std::unique_ptr<Channel>> channels_;
   std::multimap<size_t, const PlannedEvent*> subscription_faults_;
+  // Each subscription's channels, and whether they lead to the subscriber.
+  std::multimap<size_t, std::pair<Channel*, bool>> access_channels_;
 };
 
 }  // namespace feedrelay::lab

@@ -66,7 +66,8 @@ struct PlannedEvent : Event {
   std::vector<size_t> nodes;       // Indexes into Plan::nodes.
   std::vector<size_t> publishers;  // Indexes into Plan::feeds.
 
-  bool is_link_fault() const { return action == Action::kCut || action == Action::kImpair || action == Action::kFlap; }
+  bool targets_node(size_t node_index) const;
+  bool targets_publisher(size_t feed_index) const;
   // If true, the members are known only at `time`: see Plan::select_subscriptions.
   bool targets_subscriptions() const {
     return action == Action::kLeave || target.kind == TargetKind::kAccess || target.kind == TargetKind::kSubscribers;
@@ -83,8 +84,10 @@ struct Plan {
 
   // When the last slot has passed and the subscribers have had time to report it.
   Duration get_end_time() const { return scenario.duration + scenario.delay + 500ms; }
-  // The number of addresses of a gateway, and of bulk addresses of an archive. Other nodes have one address.
+  // The number of addresses of a gateway. Other nodes have one address.
   size_t get_path_count() const { return std::max<size_t>(1, scenario.paths.size()); }
+  // Of an archive: enough for a publisher to combine different venue links with different paths.
+  size_t get_bulk_address_count() const;
   // A generator that depends only on the seed and the arguments.
   Random make_random(std::string_view purpose, uint64_t index = 0) const;
 
@@ -96,6 +99,9 @@ struct Plan {
   // The value of every link key of one link, with defaults. An unlimited rate is that of kUnlimitedRate.
   std::array<double, kLinkKeyCount> draw_link_values(const LinkSettings& settings, std::string_view purpose,
                                                      uint64_t index) const;
+
+  // One draw serves all pairs of regions, since the configuration has one rate per path.
+  std::array<double, kLinkKeyCount> draw_path_values(size_t path_index) const;
 
   // The configuration that an operator would write, without any address.
   NetworkConfig make_network_config() const;

@@ -18,6 +18,8 @@ namespace feedrelay::lab {
 // The end of an event that is never undone.
 inline constexpr Duration kForever = kNever.time_since_epoch();
 
+inline constexpr Duration kFrameInterval = 20ms;
+
 // A number, or a [min, max] pair from which each item draws its own value.
 struct NumberRange {
   double minimum = 0;
@@ -110,6 +112,10 @@ struct Target {
   std::optional<size_t> group;  // The venue or region, in targets with two positions.
   std::optional<size_t> index;
   std::optional<double> percent;  // In place of `index`.
+
+  bool matches(TargetKind item_kind, size_t item_group, size_t item_index) const {
+    return kind == item_kind && group.value_or(item_group) == item_group && index.value_or(item_index) == item_index;
+  }
 };
 
 struct Event {
@@ -130,6 +136,16 @@ struct Event {
   std::vector<size_t> regions;             // join, and path targets. Empty: all.
 
   Duration get_end_time() const { return duration ? time + *duration : kForever; }
+  bool is_link_fault() const { return action == Action::kCut || action == Action::kImpair || action == Action::kFlap; }
+  bool stops_process() const {
+    return action == Action::kKill || action == Action::kWipeDisk || action == Action::kDrain;
+  }
+  bool pauses_process() const { return action == Action::kPause || action == Action::kStall; }
+  // Whether a path target covers the paths between two regions.
+  bool covers_regions(size_t first, size_t second) const {
+    return regions.empty() || (regions[0] == first && regions[1] == second) ||
+           (regions[0] == second && regions[1] == first);
+  }
 };
 
 struct Expectations {
@@ -161,6 +177,8 @@ struct Scenario {
   std::vector<Event> events;
   Expectations expect;
 };
+
+std::string get_feed_name(size_t feed_index);
 
 // Errors name `file_name` and the line.
 Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name);

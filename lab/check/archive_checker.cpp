@@ -1,0 +1,242 @@
+#include "lab/check/archive_checker.h"
+
+#include <algorithm>
+
+#include "lab/check/excuses.h"
+#include "lab/check/synthetic_source.h"
+
+namespace feedrelay::lab {
+namespace {
+
+constexpr Duration kSaveLimit = 5s;
+// A replay this short is dominated by its handshake, and says nothing about speed.
+constexpr Duration kMinTimedReplay = 5s;
+
+// Whether `event` touches anything between the feed's publisher and the archives.
+bool touches_saving(const Plan& plan, const PlannedEvent& event, size_t feed_index) {
+  if (!event.is_link_fault() && !event.stops_process() && !event.pauses_process()) return false;
+  const Target& target = event.target;
+  const size_t venue = plan.feeds[feed_index].venue;
+  return target.kind == TargetKind::kPath || target.kind == TargetKind::kArchive ||
+         event.targets_publisher(feed_index) ||
+         (target.kind == TargetKind::kVenueLink && target.group.value_or(venue) == venue);
+}
+
+// Whether two archives stay reachable over untouched links although all of `events` happen at once.
+bool has_two_archives(const Plan& plan, size_t feed_index, const std::vector<const PlannedEvent*>& events) {
+  const auto is_hit = [&](const auto& predicate) {
+    return std::any_of(events.begin(), events.end(), [&](const PlannedEvent* event) { return predicate(*event); });
+  };
+  const auto has_link = [&](TargetKind kind, size_t group, size_t count, size_t region) {
+    for (size_t index = 0; index < count; ++index) {
+      if (!is_hit([&](const auto& event) {
+            return event.target.matches(kind, group, index) &&
+                   event.covers_regions(plan.feeds[feed_index].region, region);
+          })) {
+        return true;
+      }
+    }
+    return false;
+  };
+  const PlannedFeed& feed = plan.feeds[feed_index];
+  if (is_hit([&](const auto& event) { return event.targets_publisher(feed_index); }) ||
+      !has_link(TargetKind::kVenueLink, feed.venue, plan.scenario.topology.ingests_per_venue, feed.region)) {
+    return false;
+  }
+  size_t reachable_count = 0;
+  for (size_t index = 0; index < plan.nodes.size(); ++index) {
+    const PlannedNode& node = plan.nodes[index];
+    if (node.role != Role::kArchive || is_hit([&](const auto& event) { return event.targets_node(index); })) continue;
+    if (node.region == feed.region || has_link(TargetKind::kPath, 0, plan.get_path_count(), node.region))
+      ++reachable_count;
+  }
+  return reachable_count >= 2;
+}
+
+}  // namespace
+
+ArchiveChecker::ArchiveChecker(const Plan& plan, const PublicationRecord& record)
+    : plan_(plan), record_(record), feeds_(plan.scenario.feeds.count) {
+  for (size_t index = 0; index < feeds_.size(); ++index) feeds_[index].outages = find_outages(index);
+}
+
+// The times at which fewer than two archives are reachable.
+std::vector<ExcuseWindow> ArchiveChecker::find_outages(size_t feed_index) const {
+  std::vector<const PlannedEvent*> faults;
+  std::vector<Duration> times;
+  for (const PlannedEvent& event : plan_.events) {
+    if (!touches_saving(plan_, event, feed_index)) continue;
+    faults.push_back(&event);
+    times.insert(times.end(), {event.time, get_recovery_time(event)});
+  }
+  std::sort(times.begin(), times.end());
+  std::vector<ExcuseWindow> outages;
+  for (size_t index = 0; index + 1 < times.size(); ++index) {
+    std::vector<const PlannedEvent*> active;
+    std::copy_if(faults.begin(), faults.end(), std::back_inserter(active), [&](const PlannedEvent* event) {
+      return event->time <= times[index] && times[index] < get_recovery_time(*event);
+    });
+    if (!has_two_archives(plan_, feed_index, active)) outages.push_back({times[index], times[index + 1]});
+  }
+  return outages;
+}
+
+void ArchiveChecker::on_saved(Duration now, size_t feed_index, EpochId epoch_id, SequenceRange range) {
+  const FeedRecord& record = record_.get_feed(feed_index);
+  const PublishedEpoch* epoch = record.find_epoch(epoch_id);
+  const std::optional<PacketIndex> first = record.find_index(epoch, range.begin);
+  const std::optional<PacketIndex> last = record.find_index(epoch, range.end - 1);
+  if (range.is_empty() || !first || !last) {
+    return totals_.failures.add_failure("invalid_save", now,
+                                        fmt::format("{}: sequences [{}, {}) were never published",
+                                                    plan_.feeds[feed_index].name, range.begin, range.end));
+  }
+  Feed& feed = feeds_[feed_index];
+  const std::span packets = record.get_packets();
+  feed.save_times.resize(packets.size(), kForever);
+  bool is_overdue = false;
+  for (PacketIndex index = *first; index <= *last; ++index) {
+    if (feed.save_times[index] != kForever) continue;
+    feed.save_times[index] = now;
+    ++totals_.saved_packets;
+    const Duration time = packets[index].time;
+    totals_.save_lag.add_sample(std::max(Duration{}, now - time));
+    // The backlog of an outage has no deadline, but packets published after it do.
+    is_overdue |= now > time + kSaveLimit && !overlaps_window(feed.outages, time, time + kSaveLimit);
+  }
+  if (is_overdue)
+    add_failure("save_lag", now, feed_index, {*first, *last + 1}, "saved more than 5 s after publication");
+}
+
+bool ArchiveChecker::is_saving_complete() const {
+  for (size_t index = 0; index < feeds_.size(); ++index) {
+    if (!find_unsaved_packets(index).is_empty()) return false;
+  }
+  return true;
+}
+
+// From the first to the last packet that must be saved and is not.
+SequenceRange ArchiveChecker::find_unsaved_packets(size_t feed_index) const {
+  const Feed& feed = feeds_[feed_index];
+  const std::span packets = record_.get_feed(feed_index).get_packets();
+  // A packet that is unsaved at the start of an endless outage stays so, and a killed publisher loses its newest input.
+  std::vector<ExcuseWindow> exempt;
+  if (!feed.outages.empty() && feed.outages.back().end >= kForever) {
+    Duration begin = kForever;
+    for (auto outage = feed.outages.rbegin(); outage != feed.outages.rend() && outage->end + kSaveLimit >= begin;
+         ++outage) {
+      begin = outage->begin;
+    }
+    exempt.push_back({begin - kSaveLimit, kForever});
+  }
+  for (const PlannedEvent& event : plan_.events) {
+    if (!event.stops_process() || !event.targets_publisher(feed_index)) continue;
+    exempt.push_back({event.action == Action::kWipeDisk ? Duration{} : event.time - kSaveLimit, event.time});
+  }
+  SequenceRange unsaved{packets.size(), 0};
+  for (PacketIndex index = 0; index < packets.size(); ++index) {
+    if (feed.get_save_time(index) != kForever || overlaps_window(exempt, packets[index].time, packets[index].time))
+      continue;
+    unsaved = {std::min(unsaved.begin, index), index + 1};
+  }
+  return unsaved;
+}
+
+size_t ArchiveChecker::begin_replay(Duration now, size_t feed_index) {
+  replays_.push_back({.feed_index = feed_index, .begin_time = now});
+  return replays_.size() - 1;
+}
+
+void ArchiveChecker::on_replay_packet(size_t replay_id, const PacketHeader& header, Bytes payload) {
+  Replay& replay = replays_[replay_id];
+  const FeedRecord& record = record_.get_feed(replay.feed_index);
+  check_replay_packet(replay,
+                      record.find_index(record.find_epoch(header.epoch), header.sequence).value_or(~PacketIndex{0}),
+                      &header, payload);
+}
+
+void ArchiveChecker::on_replay_payload(size_t replay_id, Bytes payload) {
+  Replay& replay = replays_[replay_id];
+  check_replay_packet(replay, read_payload_index(payload, replay.next_index), nullptr, payload);
+}
+
+void ArchiveChecker::check_replay_packet(Replay& replay, PacketIndex index, const PacketHeader* header, Bytes payload) {
+  const FeedRecord& record = record_.get_feed(replay.feed_index);
+  std::string error;
+  if (index >= record.get_packets().size()) {
+    error = "returned a packet that was never published";
+  } else if (index < replay.next_index) {
+    error = record.describe_packets({index, index + 1}) + ": repeated or out of order";
+  } else if (!is_packet_intact(plan_, replay.feed_index, record, index, header, payload)) {
+    error = record.describe_packets({index, index + 1}) + ": corrupt";
+  } else {
+    if (index > replay.next_index) replay.skipped_ranges.push_back({replay.next_index, index});
+    replay.next_index = index + 1;
+    return;
+  }
+  if (replay.error_count++ == 0) replay.first_error = error;
+}
+
+void ArchiveChecker::end_replay(Duration now, size_t replay_id, const std::string& error) {
+  Replay& replay = replays_[replay_id];
+  replay.has_ended = true;
+  Feed& feed = feeds_[replay.feed_index];
+  const std::span packets = record_.get_feed(replay.feed_index).get_packets();
+  // A replay may state that it is incomplete while faults keep it from reaching or vouching for the packets.
+  const bool is_final = replay.begin_time >= plan_.scenario.duration + plan_.scenario.delay;
+  const bool is_disturbed = overlaps_window(feed.outages, replay.begin_time, now);
+  if (replay.error_count > 0) {
+    totals_.replay_errors += replay.error_count;
+    add_failure("replay", now, replay.feed_index, {}, replay.first_error);
+  }
+
+  SequenceRange omitted{packets.size(), 0};
+  replay.skipped_ranges.push_back({replay.next_index, packets.size()});
+  feed.is_lost.resize(packets.size());
+  for (const SequenceRange& range : replay.skipped_ranges) {
+    for (PacketIndex index = range.begin; index < range.end; ++index) {
+      if (feed.get_save_time(index) > replay.begin_time) continue;
+      omitted = {std::min(omitted.begin, index), index + 1};
+      if (is_final) feed.is_lost[index] = true;
+    }
+  }
+  if (!omitted.is_empty() && (is_final || error.empty() || !is_disturbed)) {
+    ++totals_.replay_errors;
+    add_failure("replay", now, replay.feed_index, omitted,
+                fmt::format("saved, but not returned by the replay from {:.3f} s ({})", to_seconds(replay.begin_time),
+                            error.empty() ? "which claims to be complete" : error));
+  }
+  const Duration recorded = replay.next_index > 0 ? packets[replay.next_index - 1].time - packets.front().time : 0s;
+  if (!is_disturbed && now - replay.begin_time > std::max(recorded, kMinTimedReplay)) {
+    add_failure(
+        "replay_speed", now, replay.feed_index, {},
+        fmt::format("replaying {:.1f} s took {:.1f} s", to_seconds(recorded), to_seconds(now - replay.begin_time)));
+  }
+}
+
+ArchiveTotals ArchiveChecker::finish(Duration now) {
+  if (plan_.scenario.topology.archives == 0) return totals_;
+  for (size_t id = 0; id < replays_.size(); ++id) {
+    if (replays_[id].has_ended) continue;
+    ++totals_.replay_errors;
+    add_failure("replay", now, replays_[id].feed_index, {}, "the replay never ended");
+  }
+  for (size_t index = 0; index < feeds_.size(); ++index) {
+    totals_.unsaved_packets += record_.get_feed(index).get_packets().size();
+    totals_.lost_packets += std::count(feeds_[index].is_lost.begin(), feeds_[index].is_lost.end(), true);
+    if (const SequenceRange unsaved = find_unsaved_packets(index); !unsaved.is_empty()) {
+      add_failure("unsaved", now, index, unsaved, "some or all were never saved");
+    }
+  }
+  totals_.unsaved_packets -= totals_.saved_packets;
+  return totals_;
+}
+
+void ArchiveChecker::add_failure(const std::string& kind, Duration now, size_t feed_index, SequenceRange packets,
+                                 std::string_view message) {
+  const std::string description =
+      packets.is_empty() ? "" : record_.get_feed(feed_index).describe_packets(packets) + ": ";
+  totals_.failures.add_failure(kind, now, fmt::format("{}: {}{}", plan_.feeds[feed_index].name, description, message));
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,93 @@
+#include "lab/check/capacity_check.h"
+
+#include <algorithm>
+#include <set>
+
+#include "lab/check/excuses.h"
+
+namespace feedrelay::lab {
+namespace {
+
+constexpr double kHeadroomFactor = 1.25;
+// The lab sees verdicts and departures at the subscribers, and the edges see them up to this much earlier or later.
+constexpr Duration kObservationSkew = 2s;
+
+// The sum of the bitrates of the subscriptions that have passed some point, over time.
+class CumulativeRate {
+ public:
+  void add_step(Duration time, DataRate rate) { steps_.emplace_back(time, rate.to_mbps()); }
+  void accumulate_steps() {
+    std::sort(steps_.begin(), steps_.end());
+    for (size_t index = 1; index < steps_.size(); ++index) steps_[index].second += steps_[index - 1].second;
+  }
+  double get_mbps(Duration time) const {
+    const auto end =
+        std::partition_point(steps_.begin(), steps_.end(), [&](const auto& step) { return step.first <= time; });
+    return end == steps_.begin() ? 0 : std::prev(end)->second;
+  }
+
+ private:
+  std::vector<std::pair<Duration, double>> steps_;
+};
+
+struct RegionLoad {
+  CumulativeRate accepted;
+  CumulativeRate departed;
+  std::vector<std::pair<const PlannedEvent*, size_t>> edge_faults;  // With the edge's node index.
+};
+
+std::vector<RegionLoad> list_region_loads(const Plan& plan, const std::vector<SubscriptionOutcome>& outcomes) {
+  std::vector<RegionLoad> regions(plan.scenario.topology.regions);
+  for (const SubscriptionOutcome& outcome : outcomes) {
+    if (outcome.accept_time == kForever) continue;
+    const PlannedSubscription& subscription = plan.subscriptions[outcome.index];
+    regions[subscription.region].accepted.add_step(outcome.accept_time, plan.feeds[subscription.feed].bitrate);
+    regions[subscription.region].departed.add_step(outcome.leave_time, plan.feeds[subscription.feed].bitrate);
+  }
+  for (RegionLoad& region : regions) {
+    region.accepted.accumulate_steps();
+    region.departed.accumulate_steps();
+  }
+  for (const PlannedEvent& event : plan.events) {
+    if (event.target.kind != TargetKind::kEdge || event.action == Action::kClockStep) continue;
+    for (const size_t node : event.nodes) regions[plan.nodes[node].region].edge_faults.emplace_back(&event, node);
+  }
+  return regions;
+}
+
+// The capacity of the region's working edges, less one edge.
+double get_usable_mbps(const Topology& topology, const RegionLoad& region, Duration time) {
+  std::set<size_t> failed_edges;
+  for (const auto& [event, node] : region.edge_faults) {
+    if (event->time <= time && time <= get_recovery_time(*event) + kObservationSkew) failed_edges.insert(node);
+  }
+  const size_t working_count = topology.edges_per_region - failed_edges.size();
+  if (!topology.edge_uplink_mbps) return working_count > 0 ? kUnlimitedRate.to_mbps() : 0;
+  return (static_cast<double>(working_count) - 1) * *topology.edge_uplink_mbps;
+}
+
+}  // namespace
+
+void check_capacity_refusals(const Plan& plan, Measurements& measurements) {
+  const std::vector<RegionLoad> regions = list_region_loads(plan, measurements.totals.outcomes);
+  for (const SubscriptionOutcome& outcome : measurements.totals.outcomes) {
+    const PlannedSubscription& subscription = plan.subscriptions[outcome.index];
+    const RegionLoad& region = regions[subscription.region];
+    for (const Duration time : outcome.capacity_refusal_times) {
+      const double load_mbps = region.accepted.get_mbps(time + kObservationSkew) -
+                               region.departed.get_mbps(time - kObservationSkew) +
+                               plan.feeds[subscription.feed].bitrate.to_mbps();
+      const double usable_mbps = get_usable_mbps(plan.scenario.topology, region, time);
+      if (kHeadroomFactor * load_mbps > usable_mbps) continue;
+      if (measurements.are_edges_saturated && measurements.are_edges_saturated(subscription.region, time)) continue;
+      measurements.totals.failures.add_failure(
+          "untrue_refusal", time,
+          fmt::format(
+              "subscription {} (region {}): refused ({}) although 1.25 times {:.1f} Mbit/s fits in {:.1f} Mbit/s",
+              outcome.index, subscription.region, outcome.refusal_reason, load_mbps, usable_mbps));
+      break;
+    }
+  }
+}
+
+}  // namespace feedrelay::lab

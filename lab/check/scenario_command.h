@@ -1,0 +1,19 @@
+// What the subcommands that execute a scenario have in common: SCENARIO, --report, --seed and the exit status.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <functional>
+#include <string>
+
+#include "lab/check/report.h"
+
+namespace feedrelay::lab {
+
+inline constexpr int kExitFailure = 1;
+inline constexpr int kExitBadUsage = 2;
+
+// `execute` runs when the subcommand is chosen, and `exit_status` is set afterwards. Returns the subcommand.
+CLI::App* add_scenario_command(CLI::App& app, const std::string& name, const std::string& description, int& exit_status,
+                               std::function<Result<Report>(const Plan&)> execute);
+
+}  // namespace feedrelay::lab

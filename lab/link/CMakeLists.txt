@@ -1,0 +1,1 @@
+add_module(lab_link feedrelay_lab_scenario)

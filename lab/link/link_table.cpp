@@ -1,0 +1,255 @@
+#include "lab/link/link_table.h"
+
+#include <algorithm>
+
+namespace feedrelay::lab {
+namespace {
+
+// Queues come in pairs, one per direction: the LAN's, then those of paths, venue links, uplinks and access links.
+struct LinkLayout {
+  size_t first_path = 1;
+  size_t first_venue_link;
+  size_t first_uplink;
+  size_t first_access_link;
+  size_t link_count;
+
+  explicit LinkLayout(const Plan& plan) {
+    const Topology& topology = plan.scenario.topology;
+    first_venue_link = first_path + topology.regions * topology.regions * plan.get_path_count();
+    first_uplink = first_venue_link + topology.venues * topology.ingests_per_venue;
+    first_access_link = first_uplink + plan.nodes.size();
+    link_count = first_access_link + plan.subscriptions.size();
+  }
+};
+
+bool covers_direction(const Event& event, bool is_forward) {
+  return event.direction != (is_forward ? Direction::kReverse : Direction::kForward);
+}
+
+// On an access link, forward leads to the subscriber. On a subscriber, forward is what it sends.
+bool covers_access_direction(const Event& event, bool leads_to_subscriber) {
+  return covers_direction(event, leads_to_subscriber == (event.target.kind == TargetKind::kAccess));
+}
+
+bool targets_host(const PlannedEvent& event, Host host) {
+  return (host.kind == Host::Kind::kNode && event.targets_node(host.index)) ||
+         (host.kind == Host::Kind::kPublisher && event.targets_publisher(host.index));
+}
+
+uint64_t hash_host(std::optional<Host> host) {
+  return host ? mix_bits(1 + static_cast<uint64_t>(host->kind) + (host->index << 8)) : 0;
+}
+
+void count_bytes(BackboneMeter meter, bool is_bulk, Duration now, const std::vector<Transit>& packets) {
+  if (now < 0s) return;
+  uint64_t bytes = 0;
+  for (const Transit& packet : packets) bytes += packet.ip_bytes;
+  BackboneInterval& interval = meter[std::min<size_t>(now / kMeterInterval, meter.size() - 1)];
+  (is_bulk ? interval.bulk_bytes : interval.live_bytes).fetch_add(bytes, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+// Every channel sees the packets at `now`, and their delays add up. Shared queues therefore see time only advance.
+void EmulatedRoute::transmit(Duration now, std::vector<Transit>& packets) {
+  for (Transit& packet : packets) {
+    packet.is_reordered = false;
+    packet.arrival_time = now;
+  }
+  for (Channel* channel : channels_) {
+    if (channel == backbone_channel_) count_bytes(meter_, is_bulk_, now, packets);
+    channel->transmit(now, packets);
+  }
+  bool has_reordered = false;
+  for (Transit& packet : packets) {
+    packet.arrival_time = std::max(packet.arrival_time, last_arrival_time_);
+    if (packet.is_reordered) {
+      has_reordered = true;
+    } else {
+      last_arrival_time_ = packet.arrival_time;
+    }
+  }
+  if (!has_reordered) return;
+  std::sort(packets.begin(), packets.end(), [](const Transit& first, const Transit& second) {
+    return std::tie(first.arrival_time, first.index) < std::tie(second.arrival_time, second.index);
+  });
+}
+
+size_t LinkTable::count_queues(const Plan& plan) { return 2 * LinkLayout(plan).link_count; }
+
+LinkTable::LinkTable(const Plan& plan, std::span<RateQueue> queues, BackboneMeter meter)
+    : plan_(plan), queues_(queues), meter_(meter) {
+  FEEDRELAY_CHECK(queues.size() == count_queues(plan) && meter.size() == count_meter_intervals(plan));
+  for (const PlannedEvent& event : plan.events) {
+    if (event.is_link_fault()) link_faults_.push_back(&event);
+  }
+}
+
+EmulatedRoute LinkTable::make_route(Host from, Host to, size_t path_index) {
+  EmulatedRoute route;
+  route.meter_ = meter_;
+  route.is_bulk_ = (has_role(from, Role::kArchive) || from.kind == Host::Kind::kViewer) &&
+                   (has_role(to, Role::kArchive) || to.kind == Host::Kind::kViewer);
+  for (const Hop& hop : list_hops(from, to, path_index)) {
+    route.channels_.push_back(&get_channel(hop));
+    if (hop.kind == TargetKind::kPath) route.backbone_channel_ = route.channels_.back();
+  }
+  return route;
+}
+
+bool LinkTable::is_direct(Host from, Host to) const { return list_hops(from, to, 0).empty(); }
+
+void LinkTable::add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
+  subscription_faults_.emplace(subscription_index, &event);
+  for (auto [entry, end] = access_channels_.equal_range(subscription_index); entry != end; ++entry) {
+    const auto [channel, leads_to_subscriber] = entry->second;
+    if (covers_access_direction(event, leads_to_subscriber)) channel->add_fault(make_fault(event, subscription_index));
+  }
+}
+
+std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path_index) const {
+  std::vector<Hop> hops;
+  if (const auto hop = find_local_hop(from, to, path_index, true)) hops.push_back(*hop);
+  if (const size_t source = get_region(from), destination = get_region(to); source != destination) {
+    hops.push_back({.kind = TargetKind::kPath,
+                    .group = std::min(source, destination),
+                    .far_region = std::max(source, destination),
+                    .index = path_index % plan_.get_path_count(),
+                    .is_forward = source < destination});
+  }
+  if (const auto hop = find_local_hop(to, from, path_index, false)) hops.push_back(*hop);
+
+  if (hops.empty() && (has_faults(from) || has_faults(to))) hops.emplace_back();
+  if (has_faults(from)) hops.front().faulty_sender = from;
+  if (has_faults(to)) hops.back().faulty_receiver = to;
+  if (has_role(from, Role::kEdge) && to.kind != Host::Kind::kNode && plan_.scenario.topology.edge_uplink_mbps) {
+    hops.insert(hops.begin(), {.kind = TargetKind::kEdge, .index = from.index});
+  }
+  return hops;
+}
+
+// The link between `host` and its region's LAN, if `peer` is beyond it.
+std::optional<LinkTable::Hop> LinkTable::find_local_hop(Host host, Host peer, size_t path_index,
+                                                        bool is_sending) const {
+  if (host.kind == Host::Kind::kSubscriber) {
+    return Hop{.kind = TargetKind::kAccess, .index = host.index, .is_forward = !is_sending};
+  }
+  Hop hop{.kind = TargetKind::kVenueLink, .is_forward = is_sending};
+  if (has_role(host, Role::kIngest) && peer.kind != Host::Kind::kPublisher) {
+    hop.group = plan_.nodes[host.index].venue;
+    hop.index = plan_.nodes[host.index].index;
+    return hop;
+  }
+  if (host.kind == Host::Kind::kPublisher && !has_role(peer, Role::kIngest)) {
+    const size_t path_count = plan_.get_path_count();
+    hop.group = plan_.feeds[host.index].venue;
+    hop.index = (path_index / path_count + path_index % path_count) % plan_.scenario.topology.ingests_per_venue;
+    return hop;
+  }
+  return std::nullopt;
+}
+
+bool LinkTable::has_role(Host host, Role role) const {
+  return host.kind == Host::Kind::kNode && plan_.nodes[host.index].role == role;
+}
+
+size_t LinkTable::get_queue_index(const Hop& hop) const {
+  const Topology& topology = plan_.scenario.topology;
+  const LinkLayout layout(plan_);
+  size_t link_index = 0;
+  if (hop.kind == TargetKind::kPath) {
+    link_index =
+        layout.first_path + (hop.group * topology.regions + hop.far_region) * plan_.get_path_count() + hop.index;
+  } else if (hop.kind == TargetKind::kVenueLink) {
+    link_index = layout.first_venue_link + hop.group * topology.ingests_per_venue + hop.index;
+  } else if (hop.kind == TargetKind::kEdge) {
+    link_index = layout.first_uplink + hop.index;
+  } else if (hop.kind == TargetKind::kAccess) {
+    link_index = layout.first_access_link + hop.index;
+  }
+  return 2 * link_index + (hop.is_forward ? 0 : 1);
+}
+
+LinkValues LinkTable::draw_values(const Hop& hop, size_t link_index) const {
+  if (hop.kind == TargetKind::kPath) return plan_.draw_path_values(hop.index);
+  LinkSettings settings;
+  if (hop.kind == TargetKind::kVenueLink) {
+    settings = plan_.scenario.venue_links;
+  } else if (hop.kind == TargetKind::kAccess) {
+    settings = plan_.scenario.access_links;
+  } else {
+    settings[kMtuBytes] = 65'535;
+  }
+  if (hop.kind == TargetKind::kEdge) {
+    settings[kRateMbps] = *plan_.scenario.topology.edge_uplink_mbps;
+    settings[kQueueMs] = plan_.scenario.topology.edge_queue_ms;
+  }
+  return plan_.draw_link_values(settings, "link", link_index);
+}
+
+size_t LinkTable::get_region(Host host) const {
+  switch (host.kind) {
+    case Host::Kind::kNode:
+      return plan_.nodes[host.index].region;
+    case Host::Kind::kPublisher:
+      return plan_.feeds[host.index].region;
+    case Host::Kind::kSubscriber:
+      return plan_.subscriptions[host.index].region;
+    case Host::Kind::kViewer:
+      break;
+  }
+  return host.index;
+}
+
+bool LinkTable::has_faults(Host host) const {
+  return std::any_of(link_faults_.begin(), link_faults_.end(),
+                     [&](const auto* event) { return targets_host(*event, host); });
+}
+
+Channel& LinkTable::get_channel(const Hop& hop) {
+  const size_t queue_index = get_queue_index(hop);
+  std::unique_ptr<Channel>& channel = channels_[{queue_index, hop.faulty_sender, hop.faulty_receiver}];
+  if (channel) return *channel;
+
+  const size_t link_index = queue_index / 2;
+  const uint64_t identity = queue_index + hash_host(hop.faulty_sender) + 3 * hash_host(hop.faulty_receiver);
+  channel = std::make_unique<Channel>(draw_values(hop, link_index), plan_.make_random("channel", identity),
+                                      queues_[queue_index]);
+  if (hop.kind == TargetKind::kPath || hop.kind == TargetKind::kVenueLink) {
+    for (const PlannedEvent* event : link_faults_) {
+      if (event->target.matches(hop.kind, hop.group, hop.index) && event->covers_regions(hop.group, hop.far_region) &&
+          covers_direction(*event, hop.is_forward)) {
+        channel->add_fault(make_fault(*event, link_index));
+      }
+    }
+  } else if (hop.kind == TargetKind::kAccess) {
+    access_channels_.emplace(hop.index, std::pair(channel.get(), hop.is_forward));
+    for (auto [entry, end] = subscription_faults_.equal_range(hop.index); entry != end; ++entry) {
+      const PlannedEvent& event = *entry->second;
+      if (covers_access_direction(event, hop.is_forward)) channel->add_fault(make_fault(event, hop.index));
+    }
+  }
+  if (hop.faulty_sender) add_host_faults(*channel, *hop.faulty_sender, true);
+  if (hop.faulty_receiver) add_host_faults(*channel, *hop.faulty_receiver, false);
+  return *channel;
+}
+
+void LinkTable::add_host_faults(Channel& channel, Host host, bool is_sending) const {
+  for (const PlannedEvent* event : link_faults_) {
+    if (!targets_host(*event, host) || !covers_direction(*event, is_sending)) continue;
+    LinkFault fault = make_fault(*event, host.index);
+    fault.has_own_queue = true;
+    channel.add_fault(fault);
+  }
+}
+
+LinkFault LinkTable::make_fault(const PlannedEvent& event, uint64_t item) const {
+  LinkFault fault{.begin = event.time, .end = event.get_end_time(), .action = event.action, .period = event.period};
+  const LinkValues values = plan_.draw_link_values(event.link, "impair", (event.id << 32) + item);
+  for (size_t key = 0; key < kLinkKeyCount; ++key) {
+    if (event.link[key]) fault.values[key] = values[key];
+  }
+  return fault;
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,1 @@
+add_module(lab_scenario feedrelay_routing feedrelay_admin)

@@ -1,0 +1,93 @@
+#include "lab/scenario/event_driver.h"
+
+#include <algorithm>
+
+namespace feedrelay::lab {
+
+EventDriver::EventDriver(const Plan& plan, EventHost& host)
+    : plan_(plan), host_(host), has_left_(plan.subscriptions.size()) {
+  for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
+    steps_.push_back({plan.subscriptions[index].request_time, StepKind::kRequest, index});
+  }
+  for (size_t index = 0; index < plan.replays.size(); ++index) {
+    steps_.push_back({plan.replays[index].time, StepKind::kReplay, index});
+  }
+  for (const PlannedEvent& event : plan.events) {
+    steps_.push_back({event.time, StepKind::kEvent, event.id});
+    if (event.duration) steps_.push_back({std::max(event.get_end_time(), event.time + 1ns), StepKind::kUndo, event.id});
+  }
+  std::sort(steps_.begin(), steps_.end());
+}
+
+Duration EventDriver::run_due_steps(Duration now) {
+  for (; next_step_ < steps_.size(); ++next_step_) {
+    const Step& step = steps_[next_step_];
+    if (step.time > now) return step.time;
+    switch (step.kind) {
+      case StepKind::kRequest:
+        host_.request_subscription(step.index);
+        break;
+      case StepKind::kReplay:
+        host_.start_replay(plan_.replays[step.index]);
+        break;
+      case StepKind::kEvent:
+        members_[step.index] = select_members(plan_.events[step.index]);
+        for (const Host host : members_[step.index]) begin_event(plan_.events[step.index], host);
+        break;
+      case StepKind::kUndo:
+        for (const Host host : members_[step.index]) undo_event(plan_.events[step.index], host);
+        break;
+    }
+  }
+  return kForever;
+}
+
+std::vector<Host> EventDriver::select_members(const PlannedEvent& event) {
+  std::vector<Host> members;
+  for (const size_t index : event.nodes) members.push_back({Host::Kind::kNode, index});
+  for (const size_t index : event.publishers) members.push_back({Host::Kind::kPublisher, index});
+  if (!event.targets_subscriptions()) return members;
+
+  // `*` also covers requests that are not yet accepted.
+  const bool is_wildcard = event.action != Action::kLeave && !event.target.percent;
+  const auto is_candidate = [&](size_t index) {
+    if (has_left_[index] || plan_.subscriptions[index].request_time > event.time) return false;
+    return is_wildcard || host_.is_admitted(index);
+  };
+  for (const size_t index : plan_.select_subscriptions(event, is_candidate)) {
+    members.push_back({Host::Kind::kSubscriber, index});
+  }
+  return members;
+}
+
+void EventDriver::begin_event(const PlannedEvent& event, Host host) {
+  if (host.kind == Host::Kind::kSubscriber) host_.add_subscription_event(host.index, event);
+  if (event.action == Action::kLeave) {
+    has_left_[host.index] = true;
+  } else if (event.action == Action::kClockStep) {
+    host_.step_clock(host, plan_.draw_clock_step(event, host.index));
+  } else if (event.stops_process()) {
+    ++depths_[host].stop;
+    host_.stop_process(host, event);
+  } else if (event.pauses_process()) {
+    Depths& depths = depths_[host];
+    if (++depths.pause == 1 && depths.stop == 0) host_.set_paused(host, true);
+  }
+}
+
+void EventDriver::undo_event(const PlannedEvent& event, Host host) {
+  if (host.kind == Host::Kind::kSubscriber && has_left_[host.index]) return;
+  if (event.action == Action::kClockStep) {
+    host_.step_clock(host, -plan_.draw_clock_step(event, host.index));
+  } else if (event.stops_process()) {
+    Depths& depths = depths_[host];
+    if (--depths.stop > 0) return;
+    host_.restart_process(host);
+    if (depths.pause > 0) host_.set_paused(host, true);
+  } else if (event.pauses_process()) {
+    Depths& depths = depths_[host];
+    if (--depths.pause == 0 && depths.stop == 0) host_.set_paused(host, false);
+  }
+}
+
+}  // namespace feedrelay::lab

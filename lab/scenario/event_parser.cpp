@@ -1,0 +1,180 @@
+#include "lab/scenario/event_parser.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "lab/scenario/value_parser.h"
+
+namespace feedrelay::lab {
+namespace {
+
+// In the order of the enumerations.
+constexpr std::string_view kActionNames[] = {"cut",       "impair",     "flap",    "kill",       "pause",
+                                             "wipe_disk", "clock_step", "bitrate", "stall",      "join",
+                                             "leave",     "replay",     "drain",   "change_port"};
+constexpr std::string_view kDirectionNames[] = {"both", "forward", "reverse"};
+
+struct TargetForm {
+  std::string_view name;
+  TargetKind kind;
+  std::string_view syntax;
+  std::optional<size_t> group_count;
+  std::optional<size_t> index_count;
+  bool takes_percent = false;
+};
+
+std::vector<TargetForm> list_target_forms(const Scenario& scenario) {
+  const Topology& topology = scenario.topology;
+  return {
+      {"path", TargetKind::kPath, "path:N", {}, scenario.paths.size()},
+      {"venue_link", TargetKind::kVenueLink, "venue_link:VENUE:N", topology.venues, topology.ingests_per_venue},
+      {"ingest", TargetKind::kIngest, "ingest:VENUE:N", topology.venues, topology.ingests_per_venue},
+      {"gateway", TargetKind::kGateway, "gateway:REGION:N", topology.regions, topology.gateways_per_region},
+      {"edge", TargetKind::kEdge, "edge:REGION:N or edge:REGION:P%", topology.regions, topology.edges_per_region, true},
+      {"archive", TargetKind::kArchive, "archive:N", {}, topology.archives},
+      {"publisher", TargetKind::kPublisher, "publisher:FEED", {}, scenario.feeds.count},
+      {"access", TargetKind::kAccess, "access:P%", {}, {}, true},
+      {"subscribers", TargetKind::kSubscribers, "subscribers:P%", {}, {}, true},
+  };
+}
+
+Result<std::optional<size_t>> parse_position(const std::string& text, size_t count) {
+  if (count == 0) return make_error("the scenario has no such item");
+  if (text == "*") return std::nullopt;
+  size_t index = 0;
+  if (!absl::SimpleAtoi(text, &index) || index >= count) {
+    return make_error("position \"{}\" must be * or an integer from 0 to {}", text, count - 1);
+  }
+  return index;
+}
+
+Result<Target> parse_positions(const TargetForm& form, const std::vector<std::string>& parts) {
+  if (parts.size() != (form.group_count ? 3 : 2)) return make_error("expected the form {}", form.syntax);
+  Target target{.kind = form.kind};
+  if (form.group_count) {
+    const auto group = parse_position(parts[1], *form.group_count);
+    if (!group) return tl::unexpected(group.error());
+    target.group = *group;
+  }
+  const std::string& last = parts.back();
+  if (form.takes_percent && last.ends_with('%')) {
+    double percent = 0;
+    if (!absl::SimpleAtod(last.substr(0, last.size() - 1), &percent) || !(percent > 0 && percent <= 100)) {
+      return make_error("\"{}\" must be a percentage above 0 and up to 100", last);
+    }
+    target.percent = percent;
+  } else if (form.index_count) {
+    const auto index = parse_position(last, *form.index_count);
+    if (!index) return tl::unexpected(index.error());
+    target.index = *index;
+  } else if (last != "*") {
+    return make_error("expected the form {}", form.syntax);
+  }
+  return target;
+}
+
+Result<Target> parse_target(const std::string& text, const Scenario& scenario) {
+  const std::vector<std::string> parts = absl::StrSplit(text, ':');
+  for (const TargetForm& form : list_target_forms(scenario)) {
+    if (form.name == parts[0]) return parse_positions(form, parts);
+  }
+  return make_error("unknown target {}", quote_toml_string(text));
+}
+
+bool is_applicable(Action action, TargetKind kind) {
+  const bool is_relay = kind == TargetKind::kIngest || kind == TargetKind::kGateway || kind == TargetKind::kEdge;
+  const bool is_process = is_relay || kind == TargetKind::kArchive || kind == TargetKind::kPublisher;
+  switch (action) {
+    case Action::kKill:
+    case Action::kWipeDisk:
+      return is_process;
+    case Action::kPause:
+    case Action::kClockStep:
+      return is_process || kind == TargetKind::kSubscribers;
+    case Action::kBitrate:
+      return kind == TargetKind::kPublisher;
+    case Action::kStall:
+    case Action::kChangePort:
+      return kind == TargetKind::kSubscribers;
+    case Action::kDrain:
+      return is_relay;
+    default:
+      return true;
+  }
+}
+
+std::vector<size_t> parse_indexes(TomlValue array, size_t count) {
+  std::vector<size_t> indexes;
+  for (const TomlValue element : array.get_elements()) indexes.push_back(parse_index(element, count));
+  if (array && indexes.empty()) array.reject("must not be empty");
+  return indexes;
+}
+
+void parse_untargeted_keys(TomlValue table, const Scenario& scenario, Event& event) {
+  event.count = parse_count(table["count"], 1, kMaxSubscriptions);
+  if (scenario.feeds.count == 0) table["action"].reject("there is no synthetic feed");
+  if (event.action != Action::kLeave) event.feeds = parse_indexes(table["feeds"], scenario.feeds.count);
+  if (event.action == Action::kJoin) event.regions = parse_indexes(table["regions"], scenario.topology.regions);
+  if (event.action == Action::kReplay) {
+    if (scenario.topology.archives == 0) table["action"].reject("the topology has no archives");
+  } else if (const auto value = table["over_s"]) {
+    event.over = parse_seconds(value, 0);
+    if (event.time + event.over > scenario.duration) value.reject("at_s plus over_s exceeds duration_s");
+  }
+}
+
+void parse_action_keys(TomlValue table, Event& event) {
+  if (event.is_link_fault()) {
+    if (const auto value = table["direction"])
+      event.direction = static_cast<Direction>(value.get_choice(kDirectionNames));
+  }
+  if (event.action == Action::kImpair) {
+    event.link = parse_link_settings(table);
+    const auto is_set = [](const auto& value) { return value.has_value(); };
+    if (std::none_of(event.link.begin(), event.link.end(), is_set)) table["action"].reject("impair needs a link key");
+  } else if (event.action == Action::kFlap) {
+    event.period = from_milliseconds(table["period_ms"].get_number(1, 3'600'000));
+  } else if (event.action == Action::kKill) {
+    if (const auto value = table["power_loss"]) event.power_loss = value.get_bool();
+  } else if (event.action == Action::kClockStep) {
+    event.offset_ms = parse_clock_offset(table["offset_ms"]);
+  } else if (event.action == Action::kBitrate) {
+    event.percent = table["percent"].get_number(1, 100);
+  }
+}
+
+void parse_targeted_keys(TomlValue table, const Scenario& scenario, Event& event) {
+  const TomlValue target = table["target"];
+  event.target = target.check(parse_target(target.get_string(), scenario));
+  if (!is_applicable(event.action, event.target.kind)) {
+    target.reject(fmt::format("action {} does not apply to it", kActionNames[static_cast<size_t>(event.action)]));
+  }
+  if (event.target.kind == TargetKind::kPath) {
+    event.regions = parse_indexes(table["regions"], scenario.topology.regions);
+    if (table["regions"] && (event.regions.size() != 2 || event.regions[0] == event.regions[1])) {
+      table["regions"].reject("must name two different regions");
+    }
+  }
+  if (const auto value = table["duration_s"]) event.duration = parse_seconds(value, 0);
+  if (const auto value = table["gaps_allowed"]) event.gaps_allowed = value.get_bool();
+  parse_action_keys(table, event);
+}
+
+}  // namespace
+
+Event parse_event(TomlValue table, const Scenario& scenario) {
+  Event event;
+  event.time = parse_seconds(table["at_s"], 0);
+  if (event.time > scenario.duration + scenario.delay) table["at_s"].reject("is after the end of the scenario");
+  event.action = static_cast<Action>(table["action"].get_choice(kActionNames));
+  if (event.action == Action::kJoin || event.action == Action::kLeave || event.action == Action::kReplay) {
+    parse_untargeted_keys(table, scenario, event);
+  } else {
+    parse_targeted_keys(table, scenario, event);
+  }
+  return event;
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,12 @@
+// Reads one [[events]] table.
+#pragma once
+
+#include "admin/toml_reader.h"
+#include "lab/scenario/scenario.h"
+
+namespace feedrelay::lab {
+
+// `scenario` is complete apart from its events. Keys that the action doesn't take stay unread, and so are errors.
+Event parse_event(TomlValue table, const Scenario& scenario);
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,131 @@
+#include "lab/scenario/scenario.h"
+
+#include <limits>
+#include <set>
+
+#include "admin/text_file.h"
+#include "lab/scenario/event_parser.h"
+#include "lab/scenario/value_parser.h"
+#include "security/identity.h"
+#include "transport/connection.h"
+
+namespace feedrelay::lab {
+namespace {
+
+constexpr int64_t kMaxInteger = std::numeric_limits<int64_t>::max();
+constexpr double kMaxBitrateMbps = 10'000;
+
+Topology parse_topology(TomlValue table) {
+  Topology topology;
+  topology.venues = parse_count(table["venues"], 1, 1000);
+  topology.ingests_per_venue = parse_count(table["ingests_per_venue"], 1, 16);
+  topology.regions = parse_count(table["regions"], 1, 16);
+  topology.gateways_per_region = parse_count(table["gateways_per_region"], 1, 64);
+  topology.edges_per_region = parse_count(table["edges_per_region"], 1, 10'000);
+  if (const auto value = table["archives"]) {
+    topology.archives = parse_count(value, 0, 64);
+    if (topology.archives == 1) value.reject("must be 0, or at least 2: saving a packet takes two archives");
+  }
+  if (const auto value = table["edge_uplink_mbps"]) topology.edge_uplink_mbps = value.get_number(0.001, kMaxRateMbps);
+  if (const auto value = table["edge_queue_ms"]) topology.edge_queue_ms = value.get_number(0, kMaxMilliseconds);
+  return topology;
+}
+
+FeedSettings parse_feeds(TomlValue table) {
+  FeedSettings feeds;
+  if (!table) return feeds;
+  feeds.count = parse_count(table["count"], 0, 10'000);
+  if (const auto value = table["bitrate_mbps"]; value || feeds.count > 0) {
+    feeds.bitrate_mbps = parse_range(value, 0.001, kMaxBitrateMbps);
+  }
+  if (const auto value = table["gop_ms"]) feeds.gop_ms = parse_range(value, 20, kMaxMilliseconds);
+  if (const auto value = table["keyframe_ratio"]) feeds.keyframe_ratio = parse_range(value, 1, 1000);
+  if (const auto value = table["payload_bytes"]) feeds.payload_bytes = parse_range(value, 1, kMaxPayloadBytes);
+  if (const auto value = table["keyframes_aligned"]) feeds.keyframes_aligned = value.get_bool();
+  if (const auto value = table["start_sequence"]) {
+    const auto [minimum, maximum] = split_pair(value);
+    feeds.min_start_sequence = parse_count(minimum, 0, kMaxInteger);
+    feeds.max_start_sequence = parse_count(maximum, static_cast<int64_t>(feeds.min_start_sequence), kMaxInteger);
+  }
+  return feeds;
+}
+
+void parse_external_feeds(TomlValue array, Scenario& scenario) {
+  std::set<std::string> names;
+  for (size_t index = 0; index < scenario.feeds.count; ++index) names.insert(get_feed_name(index));
+  for (const TomlValue table : array.get_elements()) {
+    ExternalFeed& feed = scenario.external_feeds.emplace_back();
+    feed.name = table["name"].get_string();
+    table["name"].check(validate_name(feed.name));
+    if (!names.insert(feed.name).second) table["name"].reject("another feed has this name");
+    feed.venue = parse_index(table["venue"], scenario.topology.venues);
+    feed.bitrate_mbps = parse_range(table["bitrate_mbps"], 0.001, kMaxBitrateMbps);
+  }
+}
+
+void parse_links(TomlValue root, Scenario& scenario) {
+  for (const TomlValue table : root["paths"].get_elements()) scenario.paths.push_back(parse_link_settings(table));
+  if (scenario.paths.size() > kMaxPaths) root["paths"].reject(fmt::format("at most {} paths are supported", kMaxPaths));
+  if (scenario.paths.empty() && scenario.topology.regions > 1) root["paths"].reject("several regions need a path");
+  scenario.venue_links = parse_link_settings(root["venue_links"]);
+  scenario.access_links = parse_link_settings(root["access_links"]);
+}
+
+void parse_subscribers(TomlValue table, Scenario& scenario) {
+  scenario.rights_holders = scenario.topology.regions;
+  if (const auto value = table["rights_holders"]) scenario.rights_holders = parse_count(value, 1, kMaxSubscriptions);
+  if (const auto value = table["zipf_exponent"]) scenario.zipf_exponent = value.get_number(0, 100);
+  if (const auto value = table["subscriptions"]) {
+    scenario.subscriptions = parse_count(value, 0, kMaxSubscriptions);
+    if (scenario.subscriptions > 0 && scenario.feeds.count == 0) value.reject("there is no synthetic feed");
+  }
+}
+
+Expectations parse_expectations(TomlValue table) {
+  Expectations expect;
+  if (const auto value = table["max_missed_packets"]) expect.max_missed_packets = parse_count(value, 0, kMaxInteger);
+  if (const auto value = table["min_admitted_percent"]) expect.min_admitted_percent = value.get_number(0, 100);
+  if (const auto value = table["max_backbone_overhead"]) expect.max_backbone_overhead = value.get_number(0, 1e6);
+  if (const auto value = table["max_backbone_overhead_2s"]) expect.max_backbone_overhead_2s = value.get_number(0, 1e6);
+  return expect;
+}
+
+void parse_top_level(TomlValue root, Scenario& scenario) {
+  scenario.name = root["name"].get_string();
+  if (const auto value = root["seed"]) scenario.seed = parse_count(value, 0, kMaxInteger);
+  scenario.duration = parse_seconds(root["duration_s"], 0.02);
+  if (const auto value = root["delay_ms"]) scenario.delay = from_milliseconds(value.get_number(1, kMaxMilliseconds));
+  constexpr std::string_view kBondingNames[] = {"auto", "broadcast", "backup"};
+  if (const auto value = root["bonding"]) scenario.bonding = static_cast<BondingMode>(value.get_choice(kBondingNames));
+  if (const auto value = root["damps_paths"]) scenario.damps_paths = value.get_bool();
+  if (const auto value = root["suppresses_reports"]) scenario.suppresses_reports = value.get_bool();
+}
+
+}  // namespace
+
+std::string get_feed_name(size_t feed_index) { return fmt::format("feed-{}", feed_index); }
+
+Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name) {
+  const auto document = TomlDocument::parse(text, file_name);
+  if (!document) return tl::unexpected(document.error());
+  const TomlValue root = document->get_root();
+
+  Scenario scenario;
+  parse_top_level(root, scenario);
+  scenario.topology = parse_topology(root["topology"]);
+  scenario.feeds = parse_feeds(root["feeds"]);
+  parse_external_feeds(root["external_feeds"], scenario);
+  parse_links(root, scenario);
+  if (const auto value = root["clocks"]["offset_ms"]) scenario.clock_offset_ms = parse_clock_offset(value);
+  if (const auto value = root["clocks"]["drift_ppm"]) scenario.clock_drift_ppm = parse_range(value, -10'000, 10'000);
+  parse_subscribers(root["subscribers"], scenario);
+  for (const TomlValue table : root["events"].get_elements()) scenario.events.push_back(parse_event(table, scenario));
+  scenario.expect = parse_expectations(root["expect"]);
+  return document->finish().map([&] { return std::move(scenario); });
+}
+
+Result<Scenario> load_scenario(const std::string& path) {
+  return read_text_file(path).and_then([&](const std::string& text) { return parse_scenario(text, path); });
+}
+
+}  // namespace feedrelay::lab
