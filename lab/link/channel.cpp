@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kMaxBurstDuration = 100ms;
 constexpr Duration kReorderDelay = 10ms;
 // Added to the times in a RateQueue, so that its initial zero lies before the warm-up.
-constexpr Duration kQueueTimeBias = 1h;
+constexpr Duration kQueueTimeBias = 24h;
 constexpr uint64_t kNoPacket = uint64_t{1} << 62;
 
 }  // namespace

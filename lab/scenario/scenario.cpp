@@ -110,7 +110,7 @@ Result<Scenario> parse_scenario(const std::string& text, const std::string& file
   if (!document) return tl::unexpected(document.error());
   const TomlValue root = document->get_root();
 
-  Scenario scenario;
+  Scenario scenario{.text = text};
   parse_top_level(root, scenario);
   scenario.topology = parse_topology(root["topology"]);
   scenario.feeds = parse_feeds(root["feeds"]);

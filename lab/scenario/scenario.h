@@ -156,6 +156,7 @@ struct Expectations {
 };
 
 struct Scenario {
+  std::string text;  // What it was parsed from.
   std::string name;
   uint64_t seed = 0;
   Duration duration{};
