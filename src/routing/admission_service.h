@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "routing/admission_status.h"
 #include "routing/network_config.h"
 #include "routing/verdict.h"
 #include "transport/connection.h"
@@ -46,7 +47,9 @@ class RelayAdmissionHost : public AdmissionHost {
 
 class RelayAdmissionService : public AdmissionService {
  public:
+  // An edge drains while its own entry has `is_draining`, or is missing.
   virtual void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) = 0;
+  virtual AdmissionStatus get_status(Instant now) const = 0;
 };
 
 // Runs on worker 0 of a gateway and of an edge, respectively.
@@ -73,6 +76,7 @@ class EdgeSelector : public AdmissionService {
  public:
   // Connected edges that have admitted the subscription or are expected to, best first. Empty until it is accepted.
   // The subscriber pulls from the first healthy one, and from a second one while packets are overdue or during a move.
+  // Any call other than set_pulling may change the list and disconnect an edge, also one that is being pulled from.
   virtual std::span<const PeerId> get_edges() const = 0;
   // The subscriber has started or stopped pulling from `edge`; the selector claims or releases capacity there.
   virtual void set_pulling(Instant now, PeerId edge, bool is_pulling) = 0;

@@ -112,6 +112,11 @@ std::string encode_private_key(const EVP_PKEY& key) {
   return get_written_text(*writer);
 }
 
+bool is_issued_by_trust_anchor(X509& certificate, X509_STORE& store) {
+  const X509* trust_anchor = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(X509_STORE_get0_objects(&store), 0));
+  return X509_verify(&certificate, X509_get0_pubkey(trust_anchor)) == 1;
+}
+
 Result<> add_grant_extension(X509& certificate, const Identity& identity) {
   if (Result<> valid = validate_grant(identity.grant); !valid) return valid;
   const Buffer message = encode_message(GrantMessage{identity.is_node, identity.grant});

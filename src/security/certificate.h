@@ -35,6 +35,9 @@ Result<KeyPointer> decode_private_key(const std::string& pem, const X509& certif
 std::string encode_certificate(const X509& certificate);
 std::string encode_private_key(const EVP_PKEY& key);
 
+// Checks only the signature, against the one certificate in `store`.
+bool is_issued_by_trust_anchor(X509& certificate, X509_STORE& store);
+
 // Adds the extension that holds Identity::is_node and Identity::grant.
 Result<> add_grant_extension(X509& certificate, const Identity& identity);
 

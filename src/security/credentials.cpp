@@ -16,10 +16,9 @@ constexpr size_t kMaxCertificateListBytes = kMaxGrantBytes + 1024;
 // Replaces OpenSSL's chain building with one signature check against the trust anchor, the only certificate in the
 // store. No other certificate is ever consulted, so a holder of an issued certificate cannot act as an authority.
 int verify_peer_certificate(X509_STORE_CTX* verification, void* /*context*/) {
-  const STACK_OF(X509_OBJECT)* anchors = X509_STORE_get0_objects(X509_STORE_CTX_get0_store(verification));
-  const X509* trust_anchor = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(anchors, 0));
+  X509_STORE* store = X509_STORE_CTX_get0_store(verification);
   X509* certificate = X509_STORE_CTX_get0_cert(verification);
-  if (X509_verify(certificate, X509_get0_pubkey(trust_anchor)) == 1 && read_identity(certificate)) return 1;
+  if (is_issued_by_trust_anchor(*certificate, *store) && read_identity(certificate)) return 1;
   X509_STORE_CTX_set_error(verification, X509_V_ERR_CERT_SIGNATURE_FAILURE);
   return 0;
 }

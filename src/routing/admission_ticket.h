@@ -1,0 +1,55 @@
+// Proof that a subscription was admitted. The admitting edge signs it with its certificate's key and attaches the
+// certificate, so that any edge can verify it with the trust anchor alone.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "routing/network_config.h"
+#include "security/credentials.h"
+
+namespace feedrelay {
+
+// What the signature covers. The verifier supplies these values itself; they are not in the ticket.
+struct TicketTerms {
+  std::string client_serial;
+  std::string feed;
+  std::string region;
+  uint64_t subscription_id = 0;
+  WallTime expiry;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(client_serial, feed, region, subscription_id, expiry);
+  }
+};
+
+class TicketAuthority {
+ public:
+  explicit TicketAuthority(Credentials credentials);
+
+  Buffer issue_ticket(const TicketTerms& terms) const;
+  // True if an edge whose certificate is not revoked has signed `terms`. The caller checks terms.expiry. The issuer
+  // may have been removed from `config`: its subscribers need their tickets at just that time.
+  bool verify_ticket(Bytes ticket, const TicketTerms& terms, const NetworkConfig& config);
+
+ private:
+  struct Issuer {
+    Identity identity;
+    std::shared_ptr<EVP_PKEY> key;
+  };
+
+  std::optional<Issuer> load_issuer(const Buffer& certificate_der) const;
+  const Issuer* find_issuer(const Buffer& certificate_der);
+
+  Credentials credentials_;
+  Buffer certificate_der_;
+  std::map<Buffer, Issuer> issuers_;  // Parsing and verifying a certificate costs several signature checks.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,133 @@
+#include "routing/directory_client.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kQueuedRepeatInterval = 1s;
+constexpr Duration kMinRedialInterval = 500ms;
+// After this many unanswered requests the gateway may have restarted, and needs a new connection.
+constexpr uint32_t kMaxUnansweredRequests = 8;
+constexpr uint32_t kHandshakeRoundTrips = 2;
+
+}  // namespace
+
+Duration get_retransmit_delay(Duration round_trip, uint32_t send_count) {
+  const Duration first_delay = scale_duration(round_trip, 1.25) + 15ms;
+  const uint32_t doublings = std::clamp(send_count, 3U, 8U) - 3;
+  return std::max(first_delay, std::min<Duration>(first_delay * (1 << doublings), 250ms));
+}
+
+Duration get_hedge_delay(Duration round_trip) { return (kHandshakeRoundTrips + 1) * round_trip + 20ms; }
+
+DirectoryClient::DirectoryClient(std::vector<NodeContact> gateways, uint64_t first_index, SubscriberHost& host)
+    : host_(host), next_index_(first_index >> 32) {
+  gateways_.reserve(gateways.size());
+  for (NodeContact& contact : gateways) gateways_.push_back({std::move(contact)});
+}
+
+void DirectoryClient::start_request(Instant now, PlacementRequest request) {
+  request.sequence = ++sequence_;
+  request_ = std::move(request);
+  dial_count_ = 0;
+  hedge_time_ = now;
+  for (Gateway& gateway : gateways_) {
+    if (!gateway.is_connected) continue;
+    gateway.send_time = now;
+    hedge_time_ = now + get_hedge_delay(round_trip_);
+  }
+}
+
+void DirectoryClient::close() {
+  request_.reset();
+  for (Gateway& gateway : gateways_) disconnect_gateway(gateway);
+}
+
+DirectoryClient::Gateway* DirectoryClient::find_gateway(PeerId peer) {
+  const auto gateway = std::ranges::find_if(gateways_, [peer](const Gateway& entry) { return entry.peer == peer; });
+  return gateway != gateways_.end() ? &*gateway : nullptr;
+}
+
+void DirectoryClient::disconnect_gateway(Gateway& gateway) {
+  if (gateway.peer) host_.disconnect(*gateway.peer);
+  gateway.peer.reset();
+  gateway.is_connected = false;
+}
+
+void DirectoryClient::add_peer(Instant now, PeerId peer) {
+  Gateway* gateway = find_gateway(peer);
+  if (gateway == nullptr) return;
+  // A handshake that waited for its gateway to come up says nothing about the round trip.
+  round_trip_ = std::min<Duration>((now - gateway->dial_time) / kHandshakeRoundTrips, 300ms);
+  gateway->is_connected = true;
+  gateway->send_time = now;
+  gateway->unanswered_count = 0;
+  gateway->rejection.reset();
+  hedge_time_ = std::max(hedge_time_, now + get_hedge_delay(round_trip_));
+}
+
+void DirectoryClient::remove_peer(Instant now, PeerId peer, CloseReason reason) {
+  Gateway* gateway = find_gateway(peer);
+  if (gateway == nullptr) return;
+  gateway->peer.reset();
+  gateway->is_connected = false;
+  const bool is_rejection =
+      reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked;
+  gateway->rejection = is_rejection ? std::optional(reason) : std::nullopt;
+  hedge_time_ = now;
+}
+
+std::optional<CloseReason> DirectoryClient::find_rejection() const {
+  const auto has_rejected = [](const Gateway& gateway) { return gateway.rejection.has_value(); };
+  return !gateways_.empty() && std::ranges::all_of(gateways_, has_rejected) ? gateways_[0].rejection : std::nullopt;
+}
+
+std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId peer, Bytes message) {
+  Gateway* gateway = find_gateway(peer);
+  std::optional<PlacementReply> reply = decode_message<PlacementReply>(message);
+  if (gateway == nullptr || !request_ || !reply || reply->sequence != sequence_) return std::nullopt;
+  for (Gateway& other : gateways_) {
+    if (&other != gateway) disconnect_gateway(other);
+  }
+  dial_count_ = 0;
+  gateway->unanswered_count = 0;
+  gateway->send_time = now + kQueuedRepeatInterval;
+  // A gateway that sees no edge may be the only one that is cut off from them.
+  const bool is_blind = reply->verdict.reason == get_reason_name(Denial::kNoEdgeAvailable) && gateways_.size() > 1;
+  hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_hedge_delay(round_trip_);
+  if (is_blind) disconnect_gateway(*gateway);
+  if (reply->verdict.decision != Decision::kQueued) request_.reset();
+  return reply;
+}
+
+void DirectoryClient::dial_next_gateway(Instant now) {
+  // Once every gateway has been dialled, the transport's retransmissions do the work.
+  hedge_time_ = now + (++dial_count_ < gateways_.size() ? get_hedge_delay(round_trip_) : kMinRedialInterval);
+  for (size_t step = 0; step < gateways_.size(); ++step) {
+    Gateway& gateway = gateways_[next_index_++ % gateways_.size()];
+    if (gateway.peer || now - gateway.dial_time < kMinRedialInterval) continue;
+    gateway.dial_time = now;
+    gateway.peer = host_.connect(now, gateway.contact, Role::kGateway);
+    return;
+  }
+}
+
+void DirectoryClient::send_request(Instant now, Gateway& gateway) {
+  if (++gateway.unanswered_count > kMaxUnansweredRequests) return disconnect_gateway(gateway);
+  host_.send_message(*gateway.peer, encode_message(*request_));
+  gateway.send_time = now + get_retransmit_delay(round_trip_, gateway.unanswered_count);
+}
+
+Instant DirectoryClient::poll(Instant now) {
+  if (!request_) return kNever;
+  if (now >= hedge_time_) dial_next_gateway(now);
+  Instant deadline = hedge_time_;
+  for (Gateway& gateway : gateways_) {
+    if (gateway.is_connected && now >= gateway.send_time) send_request(now, gateway);
+    if (gateway.is_connected) deadline = std::min(deadline, gateway.send_time);
+  }
+  return deadline;
+}
+
+}  // namespace feedrelay

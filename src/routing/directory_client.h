@@ -1,0 +1,65 @@
+// A subscriber's exchange with the directories of its region: dials gateways until one answers.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "routing/admission_messages.h"
+#include "routing/admission_service.h"
+
+namespace feedrelay {
+
+class DirectoryClient {
+ public:
+  // Asks the gateways in turn, starting at `first_index` modulo their count.
+  DirectoryClient(std::vector<NodeContact> gateways, uint64_t first_index, SubscriberHost& host);
+
+  // Sets the sequence number of `request`, and repeats it until a reply other than kQueued arrives.
+  void start_request(Instant now, PlacementRequest request);
+  bool has_request() const { return request_.has_value(); }
+  // Ends the request and closes all connections.
+  void close();
+
+  // These three ignore peers other than gateways.
+  void add_peer(Instant now, PeerId peer);
+  void remove_peer(Instant now, PeerId peer, CloseReason reason);
+  std::optional<PlacementReply> receive_reply(Instant now, PeerId peer, Bytes message);
+  Instant poll(Instant now);
+
+  // Estimated from the last handshake.
+  Duration get_round_trip() const { return round_trip_; }
+  // Set once every gateway has rejected the credentials.
+  std::optional<CloseReason> find_rejection() const;
+
+ private:
+  struct Gateway {
+    NodeContact contact;
+    std::optional<PeerId> peer;
+    bool is_connected = false;
+    Instant dial_time = kLongAgo;
+    Instant send_time = kNever;
+    uint32_t unanswered_count = 0;
+    std::optional<CloseReason> rejection;
+  };
+
+  Gateway* find_gateway(PeerId peer);
+  void disconnect_gateway(Gateway& gateway);
+  void dial_next_gateway(Instant now);
+  void send_request(Instant now, Gateway& gateway);
+
+  SubscriberHost& host_;
+  std::vector<Gateway> gateways_;
+  size_t next_index_ = 0;
+  std::optional<PlacementRequest> request_;
+  uint32_t sequence_ = 0;
+  Instant hedge_time_ = kNever;  // When to dial another gateway.
+  uint32_t dial_count_ = 0;      // Since the last reply.
+  Duration round_trip_ = 40ms;
+};
+
+// How long to wait for the answer to a message that has been sent `send_count` times.
+Duration get_retransmit_delay(Duration round_trip, uint32_t send_count);
+// How long to wait for a handshake before dialling another node as well.
+Duration get_hedge_delay(Duration round_trip);
+
+}  // namespace feedrelay

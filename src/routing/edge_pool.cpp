@@ -1,0 +1,154 @@
+#include "routing/edge_pool.h"
+
+#include <algorithm>
+
+#include "routing/directory_client.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxCandidates = 8;
+constexpr size_t kMaxExcludedNameBytes = 600;
+constexpr Duration kMinRedialInterval = 250ms;
+// Directories list a failed edge until its reports time out.
+constexpr Duration kFailureMemory = 2 * kEdgeReportTimeout;
+constexpr Duration kRenewalInterval = 2s;
+constexpr Duration kStandbyRenewalInterval = 4s;
+// While the edge denies the claim or suggests others, each reply brings current alternatives.
+constexpr Duration kUnwelcomeRenewalInterval = 300ms;
+
+}  // namespace
+
+void EdgeSession::set_kind(Instant now, ClaimKind new_kind) {
+  if (kind == new_kind) return;
+  kind = new_kind;
+  ++sequence;
+  is_confirmed = false;
+  send_time = now;
+}
+
+EdgePool::EdgePool(std::string feed, uint64_t subscription_id, SubscriberHost& host)
+    : host_(host), feed_(std::move(feed)), subscription_id_(subscription_id) {}
+
+EdgeSession* EdgePool::find_session(PeerId peer) {
+  const auto session = std::ranges::find(sessions_, peer, &EdgeSession::peer);
+  return session != sessions_.end() ? &*session : nullptr;
+}
+
+bool EdgePool::has_session(const std::string& name) const {
+  return std::ranges::any_of(sessions_, [&](const EdgeSession& session) { return session.contact.name == name; });
+}
+
+void EdgePool::move_to_front(EdgeSession& session) { std::rotate(sessions_.data(), &session, &session + 1); }
+
+void EdgePool::add_candidates(std::vector<NodeContact> edges) {
+  for (auto edge = edges.rbegin(); edge != edges.rend(); ++edge) {
+    if (edge->addresses.empty() || edge->addresses.size() > kMaxPaths || has_session(edge->name)) continue;
+    std::erase_if(candidates_, [&](const Candidate& candidate) { return candidate.contact.name == edge->name; });
+    candidates_.insert(candidates_.begin(), {std::move(*edge)});
+    if (candidates_.size() > kMaxCandidates) candidates_.pop_back();
+  }
+}
+
+bool EdgePool::Candidate::is_available(Instant now, bool includes_failed) const {
+  return failure_time == kLongAgo || (includes_failed && now - failure_time >= kMinRedialInterval);
+}
+
+bool EdgePool::has_candidate(Instant now, bool includes_failed) const {
+  return std::ranges::any_of(candidates_,
+                             [&](const Candidate& entry) { return entry.is_available(now, includes_failed); });
+}
+
+void EdgePool::dial_candidate(Instant now, bool includes_failed) {
+  const auto candidate = std::ranges::find_if(
+      candidates_, [&](const Candidate& entry) { return entry.is_available(now, includes_failed); });
+  if (candidate == candidates_.end()) return;
+  const PeerId peer = host_.connect(now, candidate->contact, Role::kEdge);
+  sessions_.push_back({std::move(candidate->contact), peer, now});
+  candidates_.erase(candidate);
+}
+
+void EdgePool::close_session(Instant now, EdgeSession& session, bool is_disconnected) {
+  if (!is_disconnected) host_.disconnect(session.peer);
+  if (candidates_.size() == kMaxCandidates) candidates_.pop_back();
+  candidates_.push_back({std::move(session.contact), now});
+  sessions_.erase(sessions_.begin() + (&session - sessions_.data()));
+}
+
+void EdgePool::clear() {
+  for (const EdgeSession& session : sessions_) host_.disconnect(session.peer);
+  sessions_.clear();
+  candidates_.clear();
+}
+
+std::vector<std::string> EdgePool::list_tried_edges(Instant now) const {
+  std::vector<std::string> names;
+  size_t size = 0;
+  const auto add_name = [&](const std::string& name) {
+    size += name.size() + 1;
+    if (size <= kMaxExcludedNameBytes) names.push_back(name);
+  };
+  for (const EdgeSession& session : sessions_) add_name(session.contact.name);
+  for (const Candidate& candidate : candidates_) {
+    if (now - candidate.failure_time < kFailureMemory) add_name(candidate.contact.name);
+  }
+  return names;
+}
+
+void EdgePool::add_peer(Instant now, EdgeSession& session) {
+  session.is_connected = true;
+  session.send_time = now;
+}
+
+bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, Random& random) {
+  if (reply.sequence != session.sequence) return false;
+  // Only the answer to a message that was sent once measures the round trip.
+  if (session.unanswered_count == 1) {
+    const Duration sample = now - session.unanswered_since;
+    round_trip_ = sample < round_trip_ ? sample : round_trip_ + (std::min<Duration>(sample, 1s) - round_trip_) / 4;
+  }
+  session.unanswered_since = kNever;
+  session.unanswered_count = 0;
+  session.is_confirmed = true;
+  session.has_seen_ticket = !ticket_.empty();
+  session.denial = reply.denial;
+  session.prefers_move = reply.prefers_move;
+  session.has_gateway = reply.has_gateway;
+  Duration interval = session.kind == ClaimKind::kStandby ? kStandbyRenewalInterval : kRenewalInterval;
+  const bool is_unwelcome = reply.denial != Denial::kNone || (reply.prefers_move && !reply.edges.empty());
+  if (is_unwelcome && session.kind != ClaimKind::kStandby) interval = kUnwelcomeRenewalInterval;
+  session.send_time = now + random.draw_duration(interval * 3 / 4, interval);
+  add_candidates(std::move(reply.edges));
+  if (!reply.ticket.empty() && reply.ticket != ticket_) {
+    ticket_ = std::move(reply.ticket);
+    ticket_expiry_ = reply.ticket_expiry;
+    for (EdgeSession& other : sessions_) {
+      other.has_seen_ticket = &other == &session;
+      if (&other != &session) ++other.sequence;
+    }
+  }
+  return true;
+}
+
+void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {
+  Claim claim{session.sequence, session.kind, feed_, subscription_id_, {}, ticket_expiry_, needs_alternatives};
+  if (!session.has_seen_ticket) claim.ticket = ticket_;
+  const Buffer message = encode_message(claim);
+  // A start or a failover waits for this message, so one lost datagram must not cost a retransmission delay.
+  const bool is_urgent = !session.is_confirmed && session.kind == ClaimKind::kPrimary;
+  for (int copy = 0; copy < (is_urgent ? 2 : 1); ++copy) host_.send_message(session.peer, message);
+  session.unanswered_since = std::min(session.unanswered_since, now);
+  session.send_time = now + get_retransmit_delay(round_trip_, ++session.unanswered_count);
+}
+
+Instant EdgePool::send_claims(Instant now, bool needs_alternatives) {
+  Instant deadline = kNever;
+  for (EdgeSession& session : sessions_) {
+    if (!session.is_connected) continue;
+    if (now >= session.send_time) send_claim(now, session, needs_alternatives);
+    deadline = std::min(deadline, session.send_time);
+  }
+  return deadline;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,91 @@
+// A subscriber's connections to edges, the claim on each, and the edges that it may dial next.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "routing/admission_messages.h"
+#include "routing/admission_service.h"
+
+namespace feedrelay {
+
+struct EdgeSession {
+  NodeContact contact;
+  PeerId peer{};
+  Instant dial_time;
+  bool is_connected = false;
+  bool is_healthy = false;  // As the host said at the last review.
+  bool is_pulled = false;
+
+  ClaimKind kind = ClaimKind::kStandby;
+  uint32_t sequence = 0;  // Changes with the contents of the claim.
+  bool is_confirmed = false;
+  bool has_seen_ticket = false;
+  Instant send_time = kNever;
+  Instant unanswered_since = kNever;
+  uint32_t unanswered_count = 0;
+
+  // From the last reply.
+  Denial denial = Denial::kNone;
+  bool prefers_move = false;
+  bool has_gateway = true;
+
+  bool is_usable() const { return is_connected && is_healthy && denial == Denial::kNone; }
+  bool is_preferred() const { return is_usable() && !prefers_move; }
+  // Makes the claim due at `now` if `new_kind` differs.
+  void set_kind(Instant now, ClaimKind new_kind);
+};
+
+class EdgePool {
+ public:
+  EdgePool(std::string feed, uint64_t subscription_id, SubscriberHost& host);
+
+  // The first one has the primary claim.
+  std::vector<EdgeSession>& get_sessions() { return sessions_; }
+  EdgeSession* find_session(PeerId peer);
+  void move_to_front(EdgeSession& session);
+
+  // Puts `edges` before the remembered candidates.
+  void add_candidates(std::vector<NodeContact> edges);
+  // With `includes_failed`, an edge whose last session failed counts too.
+  bool has_candidate(Instant now, bool includes_failed) const;
+  // Dials the best candidate, if there is one.
+  void dial_candidate(Instant now, bool includes_failed);
+  // Disconnects the session, unless the host has done so, and remembers its edge as a failed candidate.
+  void close_session(Instant now, EdgeSession& session, bool is_disconnected = false);
+  // Disconnects everything and forgets the candidates.
+  void clear();
+  // The edges that have a session or have just failed, as many as fit in a request.
+  std::vector<std::string> list_tried_edges(Instant now) const;
+
+  void add_peer(Instant now, EdgeSession& session);
+  // Returns false if `reply` answers an outdated claim.
+  bool apply_reply(Instant now, EdgeSession& session, ClaimReply reply, Random& random);
+  // Sends the claims that are due, and returns when the next one is.
+  Instant send_claims(Instant now, bool needs_alternatives);
+
+  Duration get_round_trip() const { return round_trip_; }
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+
+ private:
+  struct Candidate {
+    NodeContact contact;
+    Instant failure_time = kLongAgo;
+
+    bool is_available(Instant now, bool includes_failed) const;
+  };
+
+  bool has_session(const std::string& name) const;
+  void send_claim(Instant now, EdgeSession& session, bool needs_alternatives);
+
+  SubscriberHost& host_;
+  const std::string feed_;
+  const uint64_t subscription_id_;
+  Buffer ticket_;
+  WallTime ticket_expiry_;
+  Duration round_trip_{};
+  std::vector<EdgeSession> sessions_;
+  std::vector<Candidate> candidates_;  // Best first.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,197 @@
+// Existing subscriptions: failover, draining and recovery.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "routing/admission_policy.h"
+#include "tests/routing/fake_region.h"
+
+namespace feedrelay {
+namespace {
+
+void add_settled_subscribers(FakeRegion& region, size_t count) {
+  region.add_subscribers(count, 1s, 8);
+  region.run_for(4s);
+}
+
+void drain_edge(FakeRegion& region, const FakeHost& edge, bool is_draining) {
+  region.change_config([&](NetworkConfig& config) {
+    std::ranges::find(config.nodes, edge.name, &NodeConfig::name)->is_draining = is_draining;
+  });
+}
+
+TEST(Failover, UsesTheStandbyAndReportsNoVerdict) {
+  FakeRegion region({});
+  add_settled_subscribers(region, 100);
+  region.kill_host(region.get_edge(0));
+  region.run_for(5s);
+  EXPECT_LT(region.get_longest_outage(), 220ms);
+  for (const FakeHost* subscriber : region.get_subscribers()) {
+    EXPECT_EQ(subscriber->verdicts.size(), 1);
+    EXPECT_EQ(subscriber->count_links(Role::kEdge), 2);
+  }
+}
+
+TEST(Failover, FindsAThirdEdgeWhenTheStandbyFailsToo) {
+  FakeRegion region({.edge_count = 40, .uplink_mbps = 300, .loss_fraction = 0.03});
+  add_settled_subscribers(region, 300);
+  for (size_t index = 0; index < 16; ++index) region.kill_host(region.get_edge(index));
+  region.run_for(5s);
+  EXPECT_LT(region.get_longest_outage(), 900ms);
+  EXPECT_EQ(region.get_gateway(0).get_status().region_load, DataRate::from_mbps(3000));
+}
+
+TEST(Failover, NeedsNoDirectory) {
+  FakeRegion region({});
+  add_settled_subscribers(region, 60);
+  region.kill_host(region.get_gateway(0));
+  region.kill_host(region.get_gateway(1));
+  region.run_for(20s);
+  EXPECT_LT(region.get_longest_outage(), 50ms);
+  region.kill_host(region.get_edge(0));
+  region.kill_host(region.get_edge(1));
+  region.run_for(3s);
+  EXPECT_LT(region.get_longest_outage(), 600ms);
+}
+
+TEST(Failover, InAFullRegionOutranksTheQueueAndSpreadsOverTheRemainingEdges) {
+  FakeRegion region({.loss_fraction = 0.01});
+  add_settled_subscribers(region, 400);
+  for (size_t index = 0; index < 3; ++index) {
+    region.kill_host(region.get_edge(index));
+    region.run_for(6s);
+    for (const EdgeLoadStatus& edge : region.get_gateway(0).get_status().edges) {
+      EXPECT_LE(edge.load / edge.uplink_rate, kTargetFill) << edge.name;
+    }
+    region.start_node(region.get_edge(index));
+    region.run_for(2s);
+  }
+  EXPECT_EQ(region.count_accepted(), 240);
+  EXPECT_LT(region.get_longest_outage(), 900ms);
+  EXPECT_LE(region.get_peak_fill(), kMaxFill);
+}
+
+TEST(Failover, RedialsTheOnlyEdgeAfterItsRestart) {
+  FakeRegion region({.edge_count = 1});
+  add_settled_subscribers(region, 20);
+  region.kill_host(region.get_edge(0));
+  region.run_for(30s);
+  region.start_node(region.get_edge(0));
+  region.run_for(1s);
+  const AdmissionStatus status = region.get_edge(0).get_status();
+  EXPECT_EQ(status.failover_requests, 20);
+  EXPECT_EQ(status.accepted_requests, 0);
+}
+
+TEST(Failover, SubscriberResumesInAFullRegionAfterAStallOrACut) {
+  for (bool FakeHost::*fault : {&FakeHost::is_paused, &FakeHost::is_cut}) {
+    for (const Duration duration : {1s, 10s, 40s}) {
+      FakeRegion region({.edge_count = 2, .uplink_mbps = 100});
+      FakeHost& subscriber = region.add_subscriber("feed-0");
+      add_settled_subscribers(region, 12);
+      subscriber.*fault = true;
+      region.run_for(duration);
+      subscriber.*fault = false;
+      region.run_for(3s);
+      EXPECT_LT(subscriber.longest_outage, duration + 1s);
+      EXPECT_EQ(subscriber.verdicts.size(), 1);
+    }
+  }
+}
+
+TEST(Failover, BlackoutCausesFewHandshakes) {
+  FakeRegion region({.edge_count = 20, .loss_fraction = 0.01});
+  add_settled_subscribers(region, 200);
+  const size_t dial_count = region.count_dials();
+  region.is_blackout = true;
+  region.run_for(2s);
+  EXPECT_LT(region.count_dials() - dial_count, 10);
+  region.run_for(28s);
+  EXPECT_LT(region.count_dials() - dial_count, 200 * 3);
+  region.is_blackout = false;
+  region.run_for(5s);
+  for (const FakeHost* subscriber : region.get_subscribers()) EXPECT_EQ(subscriber->count_links(Role::kEdge), 2);
+}
+
+TEST(Draining, RollingRestartOfAFullRegionMovesEverySubscriberWithoutAnOutage) {
+  FakeRegion region({});
+  add_settled_subscribers(region, 240);
+  for (size_t index = 0; index < 4; ++index) {
+    FakeHost& edge = region.get_edge(index);
+    drain_edge(region, edge, true);
+    region.run_for(5s);
+    EXPECT_EQ(edge.get_status().edges[0].subscription_count, 0) << edge.name;
+    region.kill_host(edge);
+    drain_edge(region, edge, false);
+    region.start_node(edge);
+    region.run_for(1s);
+  }
+  EXPECT_LT(region.get_longest_outage(), 50ms);
+}
+
+TEST(Draining, EdgeThatIsRemovedFromTheConfigurationHandsOverItsSubscribers) {
+  FakeRegion region({});
+  add_settled_subscribers(region, 100);
+  region.change_config([](NetworkConfig& config) { config.nodes.pop_back(); });
+  region.run_for(5s);
+  EXPECT_EQ(region.get_edge(3).get_status().edges[0].subscription_count, 0);
+  EXPECT_LT(region.get_longest_outage(), 50ms);
+}
+
+TEST(Draining, LastEdgeKeepsItsSubscribers) {
+  FakeRegion region({.edge_count = 1});
+  add_settled_subscribers(region, 10);
+  drain_edge(region, region.get_edge(0), true);
+  region.run_for(10s);
+  EXPECT_EQ(region.get_edge(0).get_status().edges[0].subscription_count, 10);
+}
+
+TEST(Failover, RemovedFeedEndsTheSubscriptionWithAFinalRefusal) {
+  FakeRegion region({});
+  FakeHost& subscriber = region.add_subscriber("feed-7");
+  region.run_for(3s);
+  region.change_config([](NetworkConfig& config) { config.feeds.pop_back(); });
+  region.run_for(4s);
+  EXPECT_EQ(subscriber.verdicts.back().second.reason, "unknown_feed");
+}
+
+// One node at a time is killed, paused or cut off while more subscribers ask than fit.
+TEST(Failover, RandomFaultsSpareExistingSubscribersAndKeepTheBudget) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Random random(seed);
+    const RegionOptions options{.gateway_count = 2 + random.draw_index(3),
+                                .edge_count = 2 + random.draw_index(5),
+                                .uplink_mbps = 250,
+                                .round_trip = random.draw_duration(5ms, 40ms),
+                                .loss_fraction = 0.03 * random.draw_fraction(),
+                                .seed = seed};
+    const size_t budget = 20 * (options.edge_count - 1);
+    FakeRegion region(options);
+    for (int round = 0; round < 6; ++round) {
+      region.add_subscribers(budget / 3, random.draw_duration(1ms, 1s), 8);
+      const bool is_edge = random.draw_index(3) > 0;
+      FakeHost& node = is_edge ? region.get_edge(random.draw_index(options.edge_count))
+                               : region.get_gateway(random.draw_index(options.gateway_count));
+      const uint64_t fault = random.draw_index(3);
+      node.is_paused = fault == 0;
+      node.is_cut = fault == 1;
+      if (fault == 2) region.kill_host(node);
+      region.run_for(random.draw_duration(50ms, 6s));
+      node.is_paused = node.is_cut = false;
+      if (fault == 2) region.start_node(node);
+      region.run_for(2s);
+    }
+    region.run_for(12s);
+    EXPECT_LT(region.get_longest_outage(), 1s);
+    EXPECT_GE(region.count_accepted(), budget);
+    EXPECT_LE(region.count_accepted(), budget + budget / 20);
+    EXPECT_LE(region.get_peak_fill(), kMaxFill);
+    for (const FakeHost* subscriber : region.get_subscribers()) {
+      EXPECT_LT(subscriber->verdicts.at(0).first - subscriber->start_time, 2s);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace feedrelay
