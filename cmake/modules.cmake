@@ -6,6 +6,7 @@ function(add_module name)
   add_library(feedrelay_${name} STATIC ${sources})
   target_include_directories(feedrelay_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(feedrelay_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY FEEDRELAY_MODULES feedrelay_${name})
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   if(test_sources)

@@ -26,7 +26,7 @@ Result<Authority> load_or_create_authority(const std::filesystem::path& config_p
     return make_error("{} is missing, but {} holds keys that a new authority would not trust; restore the file",
                       path.string(), key_directory.string());
   }
-  const Authority authority = Authority::generate();
+  Authority authority = Authority::generate();
   return save_authority(config_path, authority).map([&] {
     fmt::print("created {}\n", path.string());
     return authority;

@@ -3,56 +3,13 @@
 #include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
+#include "admin/text_file.h"
+
 namespace feedrelay {
 namespace {
 
 // Uses every key, in the form that format_network_config writes.
-const std::string kCompleteText = R"(delay_ms = 600.5
-bonding = "backup"
-path_rates_mbps = [1200.5, inf]
-damp_paths = false
-suppress_reports = false
-
-[[nodes]]
-name = "ingest:0:0"
-role = "ingest"
-region = "east"
-venue = "stadium"
-addresses = ["127.0.0.1:7101"]
-
-[[nodes]]
-name = "gateway"
-role = "gateway"
-region = "east"
-addresses = ["127.0.0.1:7201", "[::1]:7202"]
-listen_addresses = ["[::]:7203"]
-admin_address = "127.0.0.1:7901"
-uplink_mbps = 10000
-workers = 4
-draining = true
-
-[[nodes]]
-name = "archive"
-role = "archive"
-region = "east"
-addresses = ["127.0.0.1:7401"]
-bulk_addresses = ["127.0.0.1:7501"]
-bulk_listen_addresses = ["0.0.0.0:7502"]
-
-[[feeds]]
-name = "feed-0"
-venue = "stadium"
-bitrate_mbps = 27.5
-
-[[route_overrides]]
-from = "gateway"
-to = "archive"
-addresses = ["127.0.0.1:7601"]
-bulk_addresses = ["127.0.0.1:7602"]
-
-[[revocations]]
-serial = "4f1c0a9be2d37765"
-)";
+const std::string kCompleteText = read_text_file("tests/fuzz/seeds/config/network.toml").value_or("");
 
 Result<NetworkConfig> parse_edited(const std::string& old_text, const std::string& new_text) {
   return parse_network_config(absl::StrReplaceAll(kCompleteText, {{old_text, new_text}}), "network.toml");

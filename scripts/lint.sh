@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Usage: lint.sh [FILE...]
+# Checks the format and style of the given files, or of all files that git tracks. Reports every failure.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-packages.sh build lint
+cmake --preset fuzz >/dev/null # Its compilation database is for clang, and covers every source file.
+files=$(git ls-files --cached --others --exclude-standard -- "$@")
+exit_status=0
+
+# Usage: check_files PATTERN XARGS_ARGUMENT...
+check_files() {
+  { grep -E "$1" <<<"$files" || true; } | xargs --no-run-if-empty "${@:2}" || exit_status=1
+}
+
+check_files '\.(cpp|h)$' clang-format --dry-run --Werror
+check_files '\.py$' /usr/bin/python3 -m black --check --diff --quiet
+check_files '\.py$' /usr/bin/python3 -m flake8
+check_files '^(bench|lab|packaging|scripts|src)/.*\.py$' /usr/bin/python3 -m mypy
+check_files '\.sh$|^\.ci/run$|^packaging/debian/(post|pre)' shellcheck
+check_files '\.cpp$' --max-args=1 --max-procs="$(nproc)" \
+  clang-tidy -p build/fuzz --quiet --extra-arg=-fno-caret-diagnostics
+exit "$exit_status"

@@ -1,0 +1,14 @@
+import pytest
+from local_network import LocalNetwork
+
+
+@pytest.fixture
+def network(tmp_path):
+    """A LocalNetwork with no process running yet."""
+    local_network = LocalNetwork(tmp_path / "network")
+    yield local_network
+    local_network.kill_processes()
+    for path in sorted(local_network.directory.glob("*.log")):
+        log = path.read_text(errors="replace")
+        print(f"--- {path.name}\n{log[-3000:]}")
+        assert "Sanitizer" not in log and "runtime error:" not in log and "check failed:" not in log, path.name

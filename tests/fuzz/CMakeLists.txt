@@ -1,0 +1,20 @@
+# Each NAME_fuzzer.cpp is a libFuzzer program, and a test that runs it briefly. It starts from the files in seeds/NAME/.
+get_property(modules GLOBAL PROPERTY FEEDRELAY_MODULES)
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+add_custom_target(fuzzers)
+
+foreach(source ${sources})
+  cmake_path(GET source STEM fuzzer)
+  add_executable(${fuzzer} ${source})
+  target_link_libraries(${fuzzer} PRIVATE ${modules})
+  target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${fuzzer})
+
+  string(REPLACE _fuzzer "" name ${fuzzer})
+  file(GLOB seeds CONFIGURE_DEPENDS seeds/${name}/*)
+  set(corpus_directory ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
+  file(COPY ${seeds} DESTINATION ${corpus_directory})
+  file(MAKE_DIRECTORY ${corpus_directory})
+  add_test(NAME ${fuzzer} COMMAND ${fuzzer} -max_total_time=10 -timeout=10 ${corpus_directory})
+  set_tests_properties(${fuzzer} PROPERTIES LABELS fuzz)
+endforeach()
