@@ -1,12 +1,14 @@
 // Runs one Relay as a daemon: worker threads, the admin server, configuration reload and draining.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 
+#include "daemon/telemetry_service.h"
+#include "monitoring/admin_server.h"
 #include "monitoring/node_monitor.h"
 #include "node/relay.h"
 #include "runtime/worker_pool.h"
@@ -25,10 +27,10 @@ Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, cons
 
 // What an archive adds to its relay. Each may be empty.
 struct RelayHooks {
-  // Called on the admin server's thread and on the thread of run.
+  // These two are called on the admin server's thread and on the thread of run.
   std::function<void(StatusReport& report)> write_status;
-  // Called on the thread of run: per feed, the age of the oldest packet that has arrived but is not yet synced.
-  std::function<std::map<std::string, Duration>()> get_save_lags;
+  // Per feed, the age of the oldest packet that has arrived but is not yet synced.
+  std::function<SaveLags()> get_save_lags;
   // Called on the thread of worker 0, after Relay::set_config.
   std::function<void(Instant now, const std::shared_ptr<const NetworkConfig>& config)> on_reload;
 };
@@ -38,7 +40,8 @@ class RelayHost {
   // Binds the node's UDP addresses and creates the relay.
   static Result<std::unique_ptr<RelayHost>> open(NodeSetup setup);
 
-  // Before and after run, the calling thread may act as worker 0, for instance to call Relay::set_tap or to add a Timer.
+  // Before and after run, the calling thread may act as worker 0, for instance to call Relay::set_tap or to add a
+  // Timer.
   Relay& get_relay() { return relay_; }
   EventLoop& get_worker_loop() { return workers_->get_loop(0); }
 
@@ -52,16 +55,25 @@ class RelayHost {
  private:
   RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers);
 
+  Result<std::unique_ptr<AdminServer>> start_admin_server();
   void write_status(StatusReport& report) const;
+  NodeSummary create_summary() const;
   void reload_config();
-  void start_draining();
+  void start_draining(Instant now);
 
-  NodeSetup setup_;
+  NodeSetup setup_;  // Only `config` changes, on the thread of run.
   RelayHooks hooks_;
+  std::atomic<bool> is_draining_by_config_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_config_current_ = true;
+
   EventLoop control_loop_;
   std::unique_ptr<WorkerPool> workers_;
   Relay relay_;
   NodeMonitor monitor_;
+  TelemetryService telemetry_;
+  Timer drain_check_;    // On worker 0.
+  Timer drain_timeout_;  // On the control loop.
 };
 
 }  // namespace feedrelay

@@ -1,0 +1,33 @@
+// Connects Telemetry to a running relay and to the admin server.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "monitoring/telemetry.h"
+#include "node/relay.h"
+#include "runtime/event_loop.h"
+
+namespace feedrelay {
+
+// Worker 0 only passes messages on; everything else runs on `control_loop` or on the caller of format_network_view.
+// Create it before the workers start, and destroy it after they have stopped.
+class TelemetryService {
+ public:
+  TelemetryService(std::string node_name, std::shared_ptr<const NetworkConfig> config, Relay& relay, Executor& workers,
+                   EventLoop& control_loop, std::function<NodeSummary()> summarize);
+
+  void set_config(std::shared_ptr<const NetworkConfig> config);
+  // Returns the latest view as JSON, and requests the next. Callable from any thread.
+  std::string format_network_view();
+
+ private:
+  std::string node_name_;
+  std::mutex mutex_;  // Guards config_ and telemetry_.
+  std::shared_ptr<const NetworkConfig> config_;
+  Telemetry telemetry_;
+  Poller poller_;
+};
+
+}  // namespace feedrelay

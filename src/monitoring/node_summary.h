@@ -1,0 +1,101 @@
+// The part of a node's state that travels to gateways for the network view.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "monitoring/node_monitor.h"
+#include "routing/network_config.h"
+#include "transport/link_status.h"
+
+namespace feedrelay {
+
+// Ratios travel as integers.
+inline constexpr double kPartsPerMillion = 1e6;
+
+using SaveLags = std::map<std::string, Duration>;  // By feed.
+
+struct RefusalSummary {
+  std::string reason;
+  uint64_t count = 0;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(reason, count);
+  }
+};
+
+struct LoadSummary {
+  std::string first_problem;  // Empty if the node is healthy.
+  uint32_t problem_count = 0;
+  bool is_draining = false;
+  uint32_t busy_ppm = 0;  // Of the busiest worker.
+  DataRate send_rate;
+  DataRate admitted_rate;  // Declared bitrates, on an edge or in a gateway's region.
+  DataRate budget_rate;    // Gateways only.
+  uint32_t subscription_count = 0;
+  uint32_t feed_count = 0;
+  uint32_t queue_length = 0;
+  std::vector<RefusalSummary> refusals;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(first_problem, problem_count, is_draining, busy_ppm, send_rate, admitted_rate, budget_rate,
+          subscription_count, feed_count, queue_length, refusals);
+  }
+};
+
+struct PathSummary {
+  PathState state = PathState::kDown;
+  Duration round_trip{};
+  uint32_t loss_ppm = 0;
+  DataRate rate;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(state, round_trip, loss_ppm, rate);
+  }
+};
+
+struct LinkSummary {
+  std::string upstream;
+  std::vector<PathSummary> paths;  // Empty while not connected.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(upstream, paths);
+  }
+};
+
+struct FeedSummary {
+  std::string name;
+  bool is_flowing = false;
+  DataRate bitrate;
+  Duration margin{};
+  std::optional<Duration> save_lag;  // Archives only.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(name, is_flowing, bitrate, margin, save_lag);
+  }
+};
+
+// Edges are too many to list their feeds and links, so they report `load` alone.
+struct NodeSummary {
+  std::optional<LoadSummary> load;
+  std::vector<LinkSummary> links;
+  std::vector<FeedSummary> feeds;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(load, links, feeds);
+  }
+};
+
+NodeSummary summarize_node(const NodeConfig& node, const NodeSample& sample, const std::vector<std::string>& problems,
+                           const SaveLags& save_lags);
+
+}  // namespace feedrelay
