@@ -2,6 +2,7 @@
 // fields in wire order. Integers are LEB128 (signed ones zigzag encoded); strings and vectors carry a count.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <limits>
 #include <optional>
@@ -13,6 +14,9 @@
 #include "base/units.h"
 
 namespace feedrelay {
+
+// Larger rates saturate, because converting a double of 2^64 or more to an integer is undefined.
+inline constexpr double kMaxEncodedRate = 0x1p63;
 
 class MessageWriter {
  public:
@@ -46,7 +50,8 @@ class MessageWriter {
     write(time.time_since_epoch());
   }
   void write(DataRate rate) {
-    write_unsigned(rate.bytes_per_second > 0 ? static_cast<uint64_t>(rate.bytes_per_second) : 0);
+    write_unsigned(rate.bytes_per_second > 0 ? static_cast<uint64_t>(std::min(rate.bytes_per_second, kMaxEncodedRate))
+                                             : 0);
   }
   void write(const std::string& text) { write_counted_bytes(text); }
   void write(const Buffer& bytes) { write_counted_bytes(bytes); }
@@ -97,6 +102,7 @@ class MessageReader {
     for (unsigned shift = 0; shift < 64 && !input_.empty(); shift += 7) {
       const uint8_t byte = input_.front();
       input_ = input_.subspan(1);
+      if (shift == 63 && byte > 1) break;
       value |= uint64_t{byte & 0x7fU} << shift;
       if (byte >= 0x80) continue;
       if (value <= maximum) return value;
@@ -137,7 +143,7 @@ class MessageReader {
     read(since_epoch);
     time = std::chrono::time_point<Clock, Duration>{since_epoch};
   }
-  void read(DataRate& rate) { rate = {static_cast<double>(read_unsigned())}; }
+  void read(DataRate& rate) { rate = {std::min(static_cast<double>(read_unsigned()), kMaxEncodedRate)}; }
   void read(std::string& text) { read_counted_bytes(text); }
   void read(Buffer& bytes) { read_counted_bytes(bytes); }
   template <size_t Size>

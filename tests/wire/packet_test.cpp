@@ -1,0 +1,84 @@
+#include "wire/packet.h"
+
+#include <gtest/gtest.h>
+#include <openssl/sha.h>
+
+#include <set>
+#include <thread>
+
+#include "wire/media_key.h"
+
+namespace feedrelay {
+namespace {
+
+const PacketHeader kHeader{.epoch = EpochId{0xfedcba9876543210},
+                           .sequence = Sequence{1} << 40,
+                           .timestamp = WallTime{1'800'000'000s},
+                           .is_keyframe = true};
+
+Buffer copy_body(const PacketRef& packet) { return {packet->get_body().begin(), packet->get_body().end()}; }
+
+Buffer decrypt_payload(const PacketRef& packet, const MediaKey& key) {
+  Buffer payload(kMaxPayloadBytes);
+  payload.resize(packet->decrypt(key, payload).size());
+  return payload;
+}
+
+TEST(PacketTest, HeaderAndPayloadRoundTripAtEverySize) {
+  const MediaKey key = MediaKey::generate();
+  for (size_t size = 0; size <= kMaxPayloadBytes; ++size) {
+    const Buffer payload(size, static_cast<uint8_t>(size));
+    const PacketRef sealed = Packet::seal(kHeader, payload, key);
+    const PacketRef parsed = Packet::parse(sealed->get_body());
+    ASSERT_TRUE(parsed);
+    const PacketHeader& header = parsed->get_header();
+    ASSERT_EQ(std::tie(header.epoch, header.sequence, header.timestamp, header.is_keyframe),
+              std::tie(kHeader.epoch, kHeader.sequence, kHeader.timestamp, kHeader.is_keyframe));
+    ASSERT_EQ(parsed->get_digest(), sealed->get_digest());
+    ASSERT_EQ(decrypt_payload(parsed, key), payload);
+  }
+}
+
+TEST(PacketTest, DigestIsTheStartOfTheBodysSha256) {
+  const PacketRef packet = Packet::seal(kHeader, Buffer(1316), MediaKey::generate());
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> hash;
+  SHA256(packet->get_body().data(), packet->get_body().size(), hash.data());
+  EXPECT_EQ(packet->get_digest(), load_integer<Block>(hash.data()));
+}
+
+TEST(PacketTest, NoKeystreamBlockRepeatsAcrossSequenceNumbersOrKeys) {
+  std::set<Block> blocks;
+  for (const MediaKey& key : {MediaKey::generate(), MediaKey::generate()}) {
+    for (Sequence sequence = 0; sequence < 100; ++sequence) {
+      const Buffer body = copy_body(Packet::seal({.sequence = sequence}, Buffer(kMaxPayloadBytes), key));
+      for (size_t offset = kMediaHeaderBytes; offset < body.size(); offset += sizeof(Block)) {
+        ASSERT_TRUE(blocks.insert(load_integer<Block>(&body[offset])).second);
+      }
+    }
+  }
+}
+
+TEST(PacketTest, MalformedBodiesAreRejected) {
+  const MediaKey key = MediaKey::generate();
+  Buffer body = copy_body(Packet::seal(kHeader, Buffer(kMaxPayloadBytes), key));
+  EXPECT_FALSE(Packet::parse(Bytes(body).first(kMediaHeaderBytes - 1)));
+  body.push_back(0);
+  EXPECT_FALSE(Packet::parse(body));
+  body.pop_back();
+  body[0] = 0x20;
+  EXPECT_FALSE(Packet::parse(body));
+  EXPECT_FALSE(Packet::parse(Packet::seal({.sequence = UINT64_MAX}, {}, key)->get_body()));
+  EXPECT_FALSE(Packet::parse(Packet::seal({.timestamp = WallTime{-1ns}}, {}, key)->get_body()));
+  EXPECT_FALSE(Packet::parse(Packet::seal({.timestamp = WallTime::max()}, {}, key)->get_body()));
+}
+
+TEST(PacketTest, RetainedPacketOutlivesItsThreadAndTheReuseOfOtherChunks) {
+  const MediaKey key = MediaKey::generate();
+  PacketRef retained;
+  std::thread([&] { retained = Packet::seal(kHeader, Buffer(1316, 1), key); }).join();
+  for (int index = 0; index < 10'000; ++index) Packet::seal(kHeader, Buffer(1316, 2), key);
+  EXPECT_EQ(decrypt_payload(retained, key), Buffer(1316, 1));
+}
+
+}  // namespace
+}  // namespace feedrelay
