@@ -1,0 +1,18 @@
+// The parsers of control and handshake datagrams: no input crashes them, and none opens without the key.
+#include "base/error.h"
+#include "wire/control_datagram.h"
+#include "wire/handshake_datagram.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace feedrelay;
+  const Datagram datagram = Datagram::from_bytes({data, size});
+  if (const auto header = ControlHeader::parse(datagram)) {
+    Buffer plaintext(size - kControlHeaderBytes - kTagBytes);
+    FEEDRELAY_CHECK(ControlCipher().open(*header, datagram, plaintext.data()).empty());
+  }
+  if (const auto handshake = HandshakeDatagram::parse(datagram)) {
+    const std::optional<Buffer> flight = FlightAssembler().add_fragment(*handshake);
+    FEEDRELAY_CHECK(!flight || *flight == handshake->fragment);
+  }
+  return 0;
+}
