@@ -27,7 +27,8 @@ enum class CloseReason : uint8_t {
 class ConnectionHandler {
  public:
   virtual ~ConnectionHandler() = default;
-  // The dialled connection is established. Not called for accepted connections.
+  // The dialled connection is established. Not called for accepted connections. The acceptor is authenticated, but it
+  // may still refuse this end's certificate: on_closed then follows one round trip later.
   virtual void on_connected(Instant /*now*/) {}
   // `message` is not empty and is no replay.
   virtual void on_message(Instant now, size_t path_index, Bytes message) = 0;

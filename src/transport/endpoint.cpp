@@ -11,8 +11,8 @@ namespace feedrelay {
 namespace {
 
 bool has_type(const Datagram& datagram, DatagramType type) {
-  // Every media datagram that a host has parsed has `packet`, which spares a cache miss on the body.
   if (datagram.tag == nullptr || datagram.body.empty()) return false;
+  // Testing `packet` first avoids a cache miss on the body.
   return type == (datagram.packet != nullptr ? DatagramType::kMedia : DatagramType{datagram.body[0]});
 }
 

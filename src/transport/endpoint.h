@@ -25,6 +25,7 @@ struct EndpointCounters {
   uint64_t completed_handshakes = 0;
   uint64_t failed_handshakes = 0;
   uint64_t dropped_handshakes = 0;  // Over the queue or rate limit.
+  uint64_t cookie_replies = 0;      // Two per path of a handshake; far more means a flood from forged addresses.
 };
 
 class Endpoint final : public Node {

@@ -23,6 +23,7 @@ HandshakeAcceptor::HandshakeAcceptor(const Environment& environment, EndpointCou
 bool HandshakeAcceptor::validate_address(Instant now, const Route& route, const HandshakeHeader& header) {
   if (cookies_.verify_cookie(now, header.connection_id, route.remote, header.cookie)) return true;
   if (header.fragment_index != 0) return false;
+  ++counters_.cookie_replies;
   const HandshakeHeader reply{.connection_id = get_opposite_id(header.connection_id),
                               .path_index = header.path_index,
                               .path_count = header.path_count,

@@ -31,19 +31,20 @@ struct AcceptedHandshake {
 
 class HandshakeAcceptor {
  public:
-  static constexpr int kHandshakesPerSecond = 1000;
-  static constexpr int kHandshakeBurst = 256;
-  // One second of work. Once the queue is half full, one source network may hold only kQueueShare entries.
+  // A handshake takes about 0.6 ms, so a sustained flood takes less than a third of the worker.
+  static constexpr int kHandshakesPerSecond = 500;
+  static constexpr int kHandshakeBurst = 1000;
+  // Two seconds of work. Once the queue is half full, one source network may hold only kQueueShare entries.
   static constexpr size_t kMaxQueuedHandshakes = 1024;
   static constexpr size_t kQueueShare = 32;
   // Queued handshakes included. The oldest is evicted.
-  static constexpr size_t kMaxHalfOpenHandshakes = 3072;
+  static constexpr size_t kMaxHalfOpenHandshakes = 2048;
   static constexpr Duration kHalfOpenTimeout = 5s;
   static constexpr size_t kMaxEarlyBytes = size_t{32} << 10;
 
   HandshakeAcceptor(const Environment& environment, EndpointCounters& counters);
 
-  // Returns false, and replies with a cookie, unless `header` has a valid one. Changes no state.
+  // Returns false, and replies with a cookie, unless `header` has a valid one. Changes nothing but a counter.
   bool validate_address(Instant now, const Route& route, const HandshakeHeader& header);
   // `datagram` has passed validate_address. Does no TLS work.
   void receive(Instant now, const Route& route, const HandshakeDatagram& datagram);

@@ -203,6 +203,13 @@ TEST_F(HandshakeTest, AcceptorFromAnotherAuthorityIsUntrusted) {
   EXPECT_EQ(dial_until_closed(options), CloseReason::kUntrusted);
 }
 
+TEST_F(HandshakeTest, SignatureVerifiedForOneAuthorityIsNotValidForAnother) {
+  connect();
+  replace_credentials(client, issue_credentials(make_client_identity("client"), Authority::generate()));
+  EXPECT_EQ(dial_until_closed(options), CloseReason::kUntrusted);
+  EXPECT_EQ(server.get_counters().failed_handshakes, 0);
+}
+
 TEST_F(HandshakeTest, DiallerFromAnotherAuthorityIsToldThatItIsUntrusted) {
   const Credentials foreign = issue_credentials(make_client_identity("client"), Authority::generate());
   // This dialler accepts any acceptor, so that the acceptor gets to see its certificate.
