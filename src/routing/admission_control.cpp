@@ -89,6 +89,7 @@ class AdmissionControl final : public RelayAdmissionService {
       sample_utilization(now);
       expire_claims(now);
       reporter_.send_report(now, build_report(), holder_counts_);
+      for (auto& [id, request] : requests_) request.is_due = true;
     }
     return reporter_.get_report_time();
   }
@@ -119,6 +120,7 @@ class AdmissionControl final : public RelayAdmissionService {
     Client* client = nullptr;
     DataRate bitrate;
     Instant deadline;
+    bool is_due = false;  // A failover is checked one report after the one that counts it.
   };
 
   using SubscriptionKey = std::pair<HolderKey, uint64_t>;
@@ -160,7 +162,7 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     verify_ticket(now, client, ticket);
     if (client.held_kind == ClaimKind::kPrimary || is_admitted(now, client)) {
-      send_reply(now, client, apply_admitted_claim(client));
+      send_reply(now, client, apply_admitted_claim(now, client));
     } else if (client.claim.kind >= ClaimKind::kMove) {
       request_budget(now, client);
     } else {
@@ -185,11 +187,12 @@ class AdmissionControl final : public RelayAdmissionService {
   }
 
   // An admitted subscription is outside the region's budget and the queue: only this edge's uplink limits it.
-  Denial apply_admitted_claim(Client& client) {
+  Denial apply_admitted_claim(Instant now, Client& client) {
     const ClaimKind kind = client.claim.kind;
     const bool was_primary = client.held_kind == ClaimKind::kPrimary;
     if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
     if (kind == ClaimKind::kStandby) release_claim(client);
+    if (!was_primary && blocked_holders_.contains(get_holder_key(client.identity))) return Denial::kSubscriptionLimit;
     // The subscriber may have reconnected, or copied its ticket.
     const auto previous = subscriptions_.find(get_subscription_key(client));
     if (kind != ClaimKind::kStandby && previous != subscriptions_.end() && previous->second != &client) {
@@ -203,6 +206,8 @@ class AdmissionControl final : public RelayAdmissionService {
       ++status_.failover_requests;
     }
     hold_claim(client, kind >= ClaimKind::kMove ? ClaimKind::kPrimary : kind);
+    // Tickets outlive their subscriptions, so a holder could collect more of them than its limit allows.
+    if (kind >= ClaimKind::kMove && client.identity.grant.max_subscriptions > 0) open_request(now, client);
     return Denial::kNone;
   }
 
@@ -216,8 +221,13 @@ class AdmissionControl final : public RelayAdmissionService {
     Denial denial = get_local_denial(has_room(get_bitrate(client), kMaxFill) ? Denial::kNone : Denial::kEdgeFull);
     if (denial == Denial::kNone && !reporter_.has_gateway(now)) denial = Denial::kEdgeIsolated;
     if (denial != Denial::kNone) return send_reply(now, client, denial);
+    open_request(now, client);
+  }
+
+  void open_request(Instant now, Client& client) {
     client.request_id = ++last_request_id_;
-    requests_[client.request_id] = {&client, get_bitrate(client), now + kBudgetRequestTimeout};
+    requests_[client.request_id] = {&client, get_bitrate(client), now + kBudgetRequestTimeout,
+                                    client.held_kind != ClaimKind::kPrimary};
     reporter_.schedule_report(kRequestBatchTime);
   }
 
@@ -225,6 +235,10 @@ class AdmissionControl final : public RelayAdmissionService {
     const auto request = requests_.find(decision.id);
     if (request == requests_.end()) return;
     Client& client = *request->second.client;
+    if (client.held_kind == ClaimKind::kPrimary) {
+      if (decision.denial != Denial::kSubscriptionLimit) return hold_claim(client, ClaimKind::kPrimary);
+      blocked_holders_[get_holder_key(client.identity)] = now + kClaimLease;
+    }
     release_claim(client);
     // Failovers that arrived in the meantime go first.
     if (decision.denial == Denial::kNone && !has_room(get_bitrate(client), kMaxFill)) {
@@ -241,7 +255,7 @@ class AdmissionControl final : public RelayAdmissionService {
 
   void release_claim(Client& client) { hold_claim(client, ClaimKind::kStandby); }
 
-  // The only function that changes what a client holds.
+  // The only function that changes what a client holds. Ends its open request.
   void hold_claim(Client& client, ClaimKind kind) {
     requests_.erase(std::exchange(client.request_id, 0));
     const ClaimKind previous_kind = std::exchange(client.held_kind, kind);
@@ -319,6 +333,7 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     if (now < lease_scan_time_) return;
     lease_scan_time_ = now + kLeaseScanInterval;
+    std::erase_if(blocked_holders_, [now](const auto& entry) { return entry.second <= now; });
     for (auto& [peer, client] : clients_) {
       if (now - client.claim_time >= kClaimLease) release_claim(client);
     }
@@ -332,9 +347,10 @@ class AdmissionControl final : public RelayAdmissionService {
     std::ranges::sort(report.feeds);
     for (const auto& [id, request] : requests_) {
       if (report.requests.size() == EdgeReport::kMaxRequests) break;
+      if (!request.is_due) continue;
       const Identity& identity = request.client->identity;
-      report.requests.push_back(
-          {id, request.bitrate, get_holder_key(identity), identity.grant.max_subscriptions, identity.grant.priority});
+      report.requests.push_back({id, request.bitrate, get_holder_key(identity), identity.grant.max_subscriptions,
+                                 identity.grant.priority, request.client->held_kind == ClaimKind::kPrimary});
     }
     return report;
   }
@@ -351,6 +367,7 @@ class AdmissionControl final : public RelayAdmissionService {
   std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that may pull.
   std::map<uint64_t, OpenRequest> requests_;
   uint64_t last_request_id_ = 0;
+  std::map<HolderKey, Instant> blocked_holders_;  // Until when their tickets are not honoured.
   // These count primary claims.
   std::map<std::string, uint32_t> feed_counts_;
   std::map<HolderKey, uint32_t> holder_counts_;

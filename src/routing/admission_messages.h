@@ -93,10 +93,11 @@ struct BudgetRequest {
   HolderKey holder = 0;
   uint32_t max_subscriptions = 0;
   uint32_t priority = 0;
+  bool is_failover = false;  // Already served. Asks only whether the holder abuses its tickets.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, bitrate, holder, max_subscriptions, priority);
+    visit(id, bitrate, holder, max_subscriptions, priority, is_failover);
   }
 };
 

@@ -127,7 +127,7 @@ class Directory final : public RelayAdmissionService {
     for (const BudgetRequest& request : report.requests) {
       const bool is_granted = std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0;
       const Denial denial = is_granted ? Denial::kNone : region_.check_budget(now, totals_, request);
-      if (!is_granted && denial == Denial::kNone) {
+      if (!is_granted && !request.is_failover && denial == Denial::kNone) {
         edge.report.requests.push_back(request);
         totals_.load += request.bitrate;
       }

@@ -63,7 +63,6 @@ void DirectoryClient::add_peer(Instant now, PeerId peer) {
   gateway->is_connected = true;
   gateway->send_time = now;
   gateway->unanswered_count = 0;
-  gateway->rejection.reset();
   hedge_time_ = std::max(hedge_time_, now + get_hedge_delay(round_trip_));
 }
 
@@ -91,6 +90,7 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
     if (&other != gateway) disconnect_gateway(other);
   }
   dial_count_ = 0;
+  gateway->rejection.reset();
   gateway->unanswered_count = 0;
   gateway->send_time = now + kQueuedRepeatInterval;
   // A gateway that sees no edge may be the only one that is cut off from them.

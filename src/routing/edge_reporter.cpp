@@ -105,7 +105,7 @@ std::vector<NodeContact> EdgeReporter::draw_alternatives(Instant now, Random& ra
     if (!gateway.is_live(now) || gateway.reply.edges.empty()) continue;
     // Between two replies many subscribers may ask; rotation keeps them from all choosing the same edge.
     std::vector<NodeContact> edges = gateway.reply.edges;
-    std::ranges::rotate(edges, edges.begin() + static_cast<ptrdiff_t>(random.draw_index(edges.size())));
+    std::rotate(edges.begin(), edges.begin() + static_cast<ptrdiff_t>(random.draw_index(edges.size())), edges.end());
     return edges;
   }
   return {};

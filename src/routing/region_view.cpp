@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFailoverTime = 3s;
 // Until then, a failed edge is the one for which the reserve was kept. Afterwards the region reserves another.
 constexpr Duration kReserveRenewalTime = 120s;
+// A subscription that fails over repeatedly stays counted on each edge that it could not tell.
+constexpr uint64_t kMaxClaimsPerSubscription = 4;
 
 bool contains_request(const std::vector<BudgetRequest>& requests, uint64_t id) {
   return std::ranges::any_of(requests, [id](const BudgetRequest& request) { return request.id == id; });
@@ -127,7 +129,12 @@ RegionTotals RegionView::compute_totals(Instant now) const {
 }
 
 Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request) const {
-  if (request.max_subscriptions > 0 && count_subscriptions(now, request.holder) >= request.max_subscriptions) {
+  if (request.is_failover) {
+    const uint64_t count = count_subscriptions(now - kEdgeReportTimeout, request.holder);
+    return count > kMaxClaimsPerSubscription * request.max_subscriptions ? Denial::kSubscriptionLimit : Denial::kNone;
+  }
+  if (request.max_subscriptions > 0 &&
+      count_subscriptions(now - kFailoverTime, request.holder) >= request.max_subscriptions) {
     return Denial::kSubscriptionLimit;
   }
   if (totals.live_edge_count == 0 || totals.budget == DataRate{}) return Denial::kNoEdgeAvailable;
@@ -139,10 +146,10 @@ Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const B
   return Denial::kNone;
 }
 
-uint64_t RegionView::count_subscriptions(Instant now, HolderKey holder) const {
+uint64_t RegionView::count_subscriptions(Instant oldest_report_time, HolderKey holder) const {
   uint64_t count = 0;
   for (const EdgeView& edge : edges_) {
-    if (now - edge.report_time >= kFailoverTime) continue;
+    if (edge.report_time <= oldest_report_time) continue;
     if (const auto entry = edge.holder_counts.find(holder); entry != edge.holder_counts.end()) count += entry->second;
     count += static_cast<uint64_t>(std::ranges::count(edge.report.requests, holder, &BudgetRequest::holder));
   }

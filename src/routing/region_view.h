@@ -65,7 +65,7 @@ class RegionView {
   Denial check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request) const;
 
  private:
-  uint64_t count_subscriptions(Instant now, HolderKey holder) const;
+  uint64_t count_subscriptions(Instant oldest_report_time, HolderKey holder) const;
 
   std::vector<EdgeView> edges_;  // Ascending by name.
   uint32_t gateway_count_ = 1;

@@ -71,6 +71,20 @@ TEST(Failover, InAFullRegionOutranksTheQueueAndSpreadsOverTheRemainingEdges) {
   EXPECT_LE(region.get_peak_fill(), kMaxFill);
 }
 
+TEST(Failover, IsNotHinderedByTheSubscriptionLimit) {
+  FakeRegion region({});
+  for (int index = 0; index < 12; ++index) {
+    region.add_subscriber("feed-0", Grant{.subscribe_feeds = {"*"}, .max_subscriptions = 12});
+  }
+  for (int round = 0; round < 3; ++round) {
+    region.run_for(2s);
+    region.kill_host(*region.get_subscribers()[0]->find_pulled_edge());
+  }
+  region.run_for(5s);
+  EXPECT_EQ(region.get_gateway(0).get_status().region_load, DataRate::from_mbps(120));
+  EXPECT_LT(region.get_longest_outage(), 500ms);
+}
+
 TEST(Failover, RedialsTheOnlyEdgeAfterItsRestart) {
   FakeRegion region({.edge_count = 1});
   add_settled_subscribers(region, 20);

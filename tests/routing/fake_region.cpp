@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "tests/support/test_credentials.h"
+
 namespace feedrelay {
 namespace {
 
@@ -78,8 +80,7 @@ FakeHost& FakeRegion::add_node(const std::string& name, Role role) {
   FakeHost& node = *hosts_.emplace_back(std::make_unique<FakeHost>(*this));
   node.name = name;
   node.role = role;
-  node.credentials =
-      *Credentials::load(*authority_.issue({.name = name, .is_node = true, .expiry = WallTime{1000000h}}));
+  node.credentials = issue_credentials(make_node_identity(name));
   node.identity = node.credentials->get_identity();
   nodes_[name] = &node;
   change_config([&](NetworkConfig& config) {
@@ -95,7 +96,7 @@ FakeHost& FakeRegion::add_node(const std::string& name, Role role) {
 void FakeRegion::add_edge() { start_node(add_node("edge-" + std::to_string(options_.edge_count++), Role::kEdge)); }
 
 Environment FakeRegion::make_environment(const Credentials& credentials) {
-  return {nullptr, credentials, random_.draw_bits(), now_, WallTime{400000h + now_.time_since_epoch()}};
+  return {nullptr, credentials, random_.draw_bits(), now_, kTestStartWallTime + now_.time_since_epoch()};
 }
 
 void FakeRegion::start_node(FakeHost& node) {

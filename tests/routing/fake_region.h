@@ -9,7 +9,6 @@
 
 #include "base/random.h"
 #include "routing/admission_service.h"
-#include "security/authority.h"
 
 namespace feedrelay {
 
@@ -125,7 +124,6 @@ class FakeRegion {
 
   RegionOptions options_;
   Random random_;
-  Authority authority_ = Authority::generate();
   std::shared_ptr<const NetworkConfig> config_;
   Instant now_{1h};
   uint64_t last_peer_ = 0;
