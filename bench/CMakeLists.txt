@@ -1,1 +1,3 @@
 add_subdirectory(micro)
+add_executable(fan_out_bench fan_out_bench.cpp)
+target_link_libraries(fan_out_bench PRIVATE feedrelay_runtime)

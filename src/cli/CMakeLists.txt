@@ -2,6 +2,8 @@ file(READ initial_network.toml initial_network)
 file(CONFIGURE OUTPUT initial_network.inc CONTENT "R\"toml(@initial_network@)toml\"\n" @ONLY)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS initial_network.toml)
 
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+
 # Not a library: the linker would drop the subcommands, which register themselves.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(feedrelay ${sources})
@@ -10,4 +12,6 @@ target_compile_definitions(feedrelay PRIVATE FEEDRELAY_VERSION="${PROJECT_VERSIO
 target_link_libraries(feedrelay PRIVATE
   absl::time
   feedrelay_admin
+  feedrelay_monitoring
+  PkgConfig::httplib
 )

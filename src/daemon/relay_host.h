@@ -29,7 +29,7 @@ Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, cons
 struct RelayHooks {
   // These two are called on the admin server's thread and on the thread of run.
   std::function<void(StatusReport& report)> write_status;
-  // Per feed, the age of the oldest packet that has arrived but is not yet synced.
+  // Per feed, the age of the oldest unsaved packet.
   std::function<SaveLags()> get_save_lags;
   // Called on the thread of worker 0, after Relay::set_config.
   std::function<void(Instant now, const std::shared_ptr<const NetworkConfig>& config)> on_reload;

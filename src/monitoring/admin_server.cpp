@@ -66,6 +66,14 @@ MHD_Result handle_request(void* options, MHD_Connection* connection, const char*
 
 }  // namespace
 
+SocketAddress get_admin_address(const NodeConfig& node) {
+  const SocketAddress& first = node.get_listen_addresses().at(0);
+  // Nodes on one host may share a port number across 127.0.0.0/8.
+  const bool is_loopback =
+      first.is_ipv4() && ntohl(NativeAddress::from_address(first).ipv4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  return node.admin_address.value_or(is_loopback ? first : SocketAddress::from_ipv4(INADDR_LOOPBACK, first.port));
+}
+
 Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminOptions options) {
   std::unique_ptr<AdminServer> server(new AdminServer);
   server->options_ = std::move(options);

@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "base/error.h"
 #include "monitoring/status_report.h"
+#include "routing/network_config.h"
 
 struct MHD_Daemon;
 
@@ -22,6 +23,9 @@ struct AdminOptions {
   std::function<void(StatusReport& report)> write_status;
   std::function<std::string()> format_network_view;  // Gateways only.
 };
+
+// The node's admin_address. By default, loopback with the port number of its first UDP address.
+SocketAddress get_admin_address(const NodeConfig& node);
 
 // Destroy it before whatever its callbacks use.
 class AdminServer {

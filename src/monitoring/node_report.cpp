@@ -44,6 +44,26 @@ void write_links(const StatusSection& root, const std::vector<LinkStatus>& links
   }
 }
 
+void write_admission(const StatusSection& section, const AdmissionStatus& admission) {
+  const DataRate load = admission.edges.size() == 1 ? admission.edges[0].load : admission.region_load;
+  section.add_gauge("load_bytes_per_second", "Declared bitrates admitted on this edge, or in this gateway's region.",
+                    load.bytes_per_second);
+  section.add_gauge("budget_bytes_per_second", "On a gateway, the load up to which its region admits newcomers.",
+                    admission.region_budget.bytes_per_second);
+  section.add_gauge("queue_length", "Requests that wait for an answer.", static_cast<double>(admission.queue_length));
+  section.add_counter("accepted_requests", "New subscriptions directed or admitted.", admission.accepted_requests);
+  section.add_counter("failover_requests", "Existing subscriptions directed or admitted.", admission.failover_requests);
+  section.add_counter("queued_requests", "Requests that were queued.", admission.queued_requests);
+  section.add_counter("invalid_messages", "Malformed admission messages.", admission.invalid_messages);
+  section.add_counter("invalid_tickets", "Proofs of admission that did not verify.", admission.invalid_tickets);
+  uint64_t refusal_count = 0;
+  for (const auto& [reason, count] : admission.refusals) {
+    section.add_item("reason", reason).add_counter("refusals", "Requests refused for this reason.", count);
+    refusal_count += count;
+  }
+  section.add_counter("refusals", "Requests refused for any reason.", refusal_count);
+}
+
 }  // namespace
 
 std::string_view get_path_state_name(PathState state) {
@@ -78,6 +98,7 @@ void write_node_sample(const StatusSection& root, const NodeSample& sample) {
   }
   root.add_gauge("subscribers", "Connected subscribers.", static_cast<double>(status.subscriber_count));
   root.add_counter("invalid_messages", "Authentic control messages that were malformed.", status.invalid_messages);
+  if (status.admission) write_admission(root.add_section("admission"), *status.admission);
   write_counters(root.add_section("sent"), status.sent, kSendCounterFields);
   write_counters(root.add_section("endpoint"), status.endpoint, kEndpointCounterFields);
 

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "routing/admission_status.h"
 #include "transport/endpoint.h"
 #include "transport/link_status.h"
 
@@ -32,6 +33,7 @@ struct NodeStatus {
   SendCounters sent;
   EndpointCounters endpoint;
   uint64_t invalid_messages = 0;
+  std::optional<AdmissionStatus> admission;  // Worker 0 of a gateway or an edge.
 };
 
 }  // namespace feedrelay

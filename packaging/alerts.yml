@@ -1,0 +1,90 @@
+# Prometheus alert rules for feedrelay. They expect the scrape job "feedrelay" and a scrape interval of 15 s or less.
+groups:
+  - name: feedrelay
+    rules:
+      - alert: FeedrelayUnreachable
+        expr: up{job="feedrelay"} == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: FeedrelayUnhealthy
+        expr: feedrelay_healthy == 0 unless feedrelay_draining == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is unhealthy; its /health names the cause"
+
+      - alert: FeedrelayFeedNotFlowing
+        expr: count by (feed) (feedrelay_feed_flowing == 0)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Feed {{ $labels.feed }} does not reach {{ $value }} processes that request it"
+
+      - alert: FeedrelayGaps
+        expr: increase(feedrelay_delivery_gap_packets_total[1m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Subscriber {{ $labels.instance }} has missed packets"
+
+      # A fifth of the default delay. Scale it with delay_ms.
+      - alert: FeedrelayLowMargin
+        expr: min by (feed) (feedrelay_feed_margin_seconds and feedrelay_feed_flowing == 1) < 0.5
+        labels: { severity: warning }
+        annotations:
+          summary: "Feed {{ $labels.feed }} has only {{ $value }} s left for repairs"
+
+      - alert: FeedrelayPathImpaired
+        expr: feedrelay_upstream_path_state{state!="healthy"} == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Path {{ $labels.path }} from {{ $labels.upstream }} to {{ $labels.instance }} is {{ $labels.state }}"
+
+      - alert: FeedrelayLinkDown
+        expr: feedrelay_upstream_healthy == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no usable path from {{ $labels.upstream }}"
+
+      - alert: FeedrelaySaveLag
+        expr: feedrelay_saving_lag_seconds > 5
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Publisher {{ $labels.instance }} has packets that are unsaved after {{ $value }} s"
+
+      - alert: FeedrelayRegionNearlyFull
+        expr: feedrelay_admission_load_bytes_per_second / (feedrelay_admission_budget_bytes_per_second > 0) > 0.9
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The region of {{ $labels.instance }} has admitted {{ $value | humanizePercentage }} of its budget"
+
+      - alert: FeedrelayRefusals
+        expr: increase(feedrelay_admission_refusals_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses subscriptions; its /status lists the reasons"
+
+      - alert: FeedrelayWorkerSaturated
+        expr: avg_over_time(feedrelay_worker_busy_ratio[1m]) > 0.85
+        labels: { severity: warning }
+        annotations:
+          summary: "Worker {{ $labels.worker }} of {{ $labels.instance }} is near saturation"
+
+      - alert: FeedrelayHostDrops
+        expr: rate(feedrelay_udp_receive_drops_total[1m]) + rate(feedrelay_udp_failed_datagrams_total[1m]) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The kernel of {{ $labels.instance }} drops datagrams; check its log and its socket buffer limits"
+
+      - alert: FeedrelayReloadFailed
+        expr: feedrelay_config_current == 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} rejected its new configuration and runs with the old one"

@@ -1,0 +1,14 @@
+// The document behind /network, the dashboard and `feedrelay status`. docs/monitoring.md lists its fields.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "monitoring/telemetry.h"
+#include "routing/network_config.h"
+
+namespace feedrelay {
+
+// Lists every configured node, feed and path between regions, whether or not a summary mentions it.
+nlohmann::json create_network_view(const NetworkConfig& config, const NodeSummaries& summaries);
+
+}  // namespace feedrelay

@@ -1,0 +1,69 @@
+#include "monitoring/node_summary.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// These keep a LoadSummary within one datagram.
+constexpr size_t kMaxProblemBytes = 160;
+constexpr size_t kMaxRefusalReasonCount = 16;
+
+uint32_t to_parts_per_million(double ratio) {
+  return static_cast<uint32_t>(std::clamp(ratio, 0.0, 1.0) * kPartsPerMillion);
+}
+
+void add_admission(LoadSummary& load, Role role, const AdmissionStatus& admission) {
+  load.admitted_rate = admission.region_load;
+  load.budget_rate = admission.region_budget;
+  load.queue_length = static_cast<uint32_t>(admission.queue_length);
+  if (role == Role::kEdge && !admission.edges.empty()) {
+    load.admitted_rate = admission.edges[0].load;
+    load.subscription_count = static_cast<uint32_t>(admission.edges[0].subscription_count);
+  }
+  for (const auto& [reason, count] : admission.refusals) {
+    if (load.refusals.size() < kMaxRefusalReasonCount) load.refusals.push_back({reason, count});
+  }
+}
+
+LoadSummary summarize_load(const NodeConfig& node, const NodeSample& sample, const std::vector<std::string>& problems) {
+  LoadSummary load{
+      .first_problem = problems.empty() ? "" : problems[0].substr(0, kMaxProblemBytes),
+      .problem_count = static_cast<uint32_t>(problems.size()),
+      .is_draining = node.is_draining,
+      .busy_ppm = to_parts_per_million(*std::max_element(sample.busy_fractions.begin(), sample.busy_fractions.end())),
+      .send_rate = sample.send_rate,
+      .feed_count = static_cast<uint32_t>(sample.status.feeds.size()),
+  };
+  if (sample.status.admission) add_admission(load, node.role, *sample.status.admission);
+  return load;
+}
+
+LinkSummary summarize_link(const LinkStatus& link, const std::vector<DataRate>& rates) {
+  LinkSummary summary{link.peer};
+  for (size_t index = 0; index < std::min(link.paths.size(), rates.size()); ++index) {
+    const PathStatus& path = link.paths[index];
+    summary.paths.push_back({path.state, path.round_trip, to_parts_per_million(path.loss_fraction), rates[index]});
+  }
+  return summary;
+}
+
+}  // namespace
+
+NodeSummary summarize_node(const NodeConfig& node, const NodeSample& sample, const std::vector<std::string>& problems,
+                           const SaveLags& save_lags) {
+  NodeSummary summary{summarize_load(node, sample, problems)};
+  if (node.role == Role::kEdge) return summary;
+  for (const LinkStatus& link : sample.status.links) {
+    if (node.role != Role::kGateway || !link.is_upstream) continue;
+    summary.links.push_back(summarize_link(link, sample.upstream_path_rates.at(link.peer)));
+  }
+  for (const FeedStatus& feed : sample.status.feeds) {
+    const FeedFlow& flow = sample.feed_flows.at(feed.name);
+    summary.feeds.push_back({feed.name, flow.is_flowing, flow.bitrate, feed.margin});
+    if (const auto lag = save_lags.find(feed.name); lag != save_lags.end()) summary.feeds.back().save_lag = lag->second;
+  }
+  return summary;
+}
+
+}  // namespace feedrelay

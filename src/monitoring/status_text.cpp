@@ -1,0 +1,155 @@
+#include "monitoring/status_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+
+namespace feedrelay {
+namespace {
+
+using nlohmann::json;
+
+// Lists the edges of a large network only where they need attention.
+constexpr size_t kMaxNodeRowCount = 40;
+
+std::string format_text(const json& value) {
+  std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  std::replace_if(
+      text.begin(), text.end(), [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
+  return text;
+}
+std::string format_rate(const json& value) { return fmt::format("{:.1f}", DataRate{value.get<double>()}.to_mbps()); }
+std::string format_milliseconds(const json& value) { return fmt::format("{:.0f} ms", value.get<double>() * 1000); }
+std::string format_percent(const json& value) { return fmt::format("{:.1f}%", value.get<double>() * 100); }
+std::string format_counts(const json& counts) {
+  std::vector<std::string> entries;
+  for (const auto& entry : counts.items()) entries.push_back(format_text(entry.key()) + "=" + entry.value().dump());
+  return fmt::format("{}", fmt::join(entries, " "));
+}
+
+struct Column {
+  const char* title;
+  const char* key;
+  std::string (*format)(const json& value) = format_text;
+};
+
+std::string format_table(const std::vector<Column>& columns, const json& items) {
+  if (items.empty()) return "";
+  std::vector<std::string> lines(items.size() + 1);
+  for (const Column& column : columns) {
+    std::vector<std::string> cells{column.title};
+    size_t width = cells[0].size();
+    for (const json& item : items) {
+      const json value = item.value(column.key, json());
+      width = std::max(width, cells.emplace_back(value.is_null() ? "-" : column.format(value)).size());
+    }
+    for (size_t row = 0; row < lines.size(); ++row) lines[row] += fmt::format("{:{}}", cells[row], width + 2);
+  }
+  for (std::string& line : lines) line.erase(line.find_last_not_of(' ') + 1);
+  return fmt::format("\n{}\n", fmt::join(lines, "\n"));
+}
+
+std::string format_paths(const char* sender_title, const json& paths) {
+  return format_table({{sender_title, "from"},
+                       {"TO", "to"},
+                       {"PATH", "index"},
+                       {"STATE", "state"},
+                       {"ROUND TRIP", "round_trip_seconds", format_milliseconds},
+                       {"LOSS", "loss_ratio", format_percent},
+                       {"MBIT/S", "bytes_per_second", format_rate}},
+                      paths);
+}
+
+// One row per path of each link of a process.
+json list_paths(const json& status) {
+  json rows = json::array();
+  for (const bool is_upstream : {true, false}) {
+    for (const json& link : status.value(is_upstream ? "upstreams" : "downstreams", json::array())) {
+      for (json path : link.value("paths", json::array({{{"state", "not_connected"}}}))) {
+        path.update({{"peer", link.at("name")}, {"side", is_upstream ? "upstream" : "downstream"}});
+        rows.push_back(std::move(path));
+      }
+    }
+  }
+  return rows;
+}
+
+json select_unhealthy(const json& items) {
+  json selected = json::array();
+  std::copy_if(items.begin(), items.end(), std::back_inserter(selected),
+               [](const json& item) { return item.at("state") != "healthy"; });
+  return selected;
+}
+
+std::string format_nodes(const json& nodes) {
+  const json unhealthy_nodes = select_unhealthy(nodes);
+  return format_table({{"NODE", "name"},
+                       {"ROLE", "role"},
+                       {"REGION", "region"},
+                       {"STATE", "state"},
+                       {"CPU", "busy_ratio", format_percent},
+                       {"MBIT/S", "sent_bytes_per_second", format_rate},
+                       {"SUBSCRIPTIONS", "subscriptions"},
+                       {"PROBLEM", "problem"}},
+                      nodes.size() <= kMaxNodeRowCount ? nodes : unhealthy_nodes) +
+         fmt::format("\n{} of {} nodes are healthy.\n", nodes.size() - unhealthy_nodes.size(), nodes.size());
+}
+
+}  // namespace
+
+std::string format_process_status(const json& status) {
+  std::string text = fmt::format("{} {} is {}\n", format_text(status.at("role")), format_text(status.at("name")),
+                                 status.at("healthy").get<bool>() ? "healthy" : "unhealthy");
+  for (const json& problem : status.at("problems")) text += fmt::format("  {}\n", format_text(problem));
+  text += format_table({{"FEED", "name"},
+                        {"FLOWING", "flowing"},
+                        {"MBIT/S", "bytes_per_second", format_rate},
+                        {"MARGIN", "margin_seconds", format_milliseconds},
+                        {"UPSTREAM", "upstream"}},
+                       status.value("feeds", json::array()));
+  return text + format_table({{"PEER", "peer"},
+                              {"SIDE", "side"},
+                              {"PATH", "name"},
+                              {"STATE", "state"},
+                              {"ROUND TRIP", "round_trip_seconds", format_milliseconds},
+                              {"LOSS", "loss_ratio", format_percent}},
+                             list_paths(status));
+}
+
+std::string format_network_status(const json& view) {
+  std::string text = fmt::format("The network as gateway {} sees it\n", format_text(view.at("gateway")));
+  text += format_table({{"REGION", "name"},
+                        {"NODES", "nodes"},
+                        {"HEALTHY", "healthy_nodes"},
+                        {"SUBSCRIPTIONS", "subscriptions"},
+                        {"MBIT/S", "sent_bytes_per_second", format_rate},
+                        {"QUEUED", "queue_length"},
+                        {"REFUSALS", "refusals", format_counts}},
+                       view.at("regions"));
+  text += format_paths("FROM", view.at("paths"));
+  text += format_paths("INGEST", select_unhealthy(view.at("venue_links")));
+  text += format_table({{"FEED", "name"},
+                        {"VENUE", "venue"},
+                        {"STATE", "state"},
+                        {"MBIT/S", "bytes_per_second", format_rate},
+                        {"MARGIN", "margin_seconds", format_milliseconds},
+                        {"SAVE LAG", "save_lag_seconds", format_milliseconds}},
+                       view.at("feeds"));
+  return text + format_nodes(view.at("nodes"));
+}
+
+bool is_network_healthy(const json& view) {
+  const auto is_failed = [](const json& item) {
+    const json& state = item.at("state");
+    return state == "unhealthy" || state == "unreachable" || state == "down" || state == "small_mtu";
+  };
+  const auto has_failure = [&](const char* key) {
+    return std::any_of(view.at(key).begin(), view.at(key).end(), is_failed);
+  };
+  return !has_failure("nodes") && !has_failure("paths") && !has_failure("venue_links");
+}
+
+}  // namespace feedrelay

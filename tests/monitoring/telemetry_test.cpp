@@ -1,0 +1,200 @@
+#include "monitoring/telemetry.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "base/random.h"
+#include "monitoring/network_view.h"
+#include "monitoring/status_text.h"
+#include "transport/connection.h"
+
+namespace feedrelay {
+namespace {
+
+using testing::HasSubstr;
+
+// Three regions with 2 gateways, 2 ingests, an archive and 329 edges each: 1,002 nodes, with 64 feeds and 2 paths.
+std::shared_ptr<const NetworkConfig> create_config() {
+  auto config = std::make_shared<NetworkConfig>();
+  for (const char* region : {"a", "b", "c"}) {
+    for (const auto& [role, count] :
+         {std::pair{Role::kGateway, 2}, {Role::kIngest, 2}, {Role::kArchive, 1}, {Role::kEdge, 329}}) {
+      for (int index = 0; index < count; ++index) {
+        config->nodes.push_back({.name = fmt::format("{}:{}:{}", get_role_name(role), region, index),
+                                 .role = role,
+                                 .region = region,
+                                 .addresses = std::vector<SocketAddress>(role == Role::kGateway ? 2 : 1)});
+      }
+    }
+  }
+  for (int index = 0; index < 64; ++index)
+    config->feeds.push_back({fmt::format("feed-{}", index), "venue", DataRate::from_mbps(30)});
+  return config;
+}
+
+NodeSummary create_summary(const NetworkConfig& config, const NodeConfig& node) {
+  const DataRate rate = DataRate::from_mbps(100);
+  NodeSummary summary{LoadSummary{.busy_ppm = 300'000, .send_rate = rate, .admitted_rate = rate}};
+  if (node.role == Role::kEdge) {
+    summary.load->subscription_count = 4;
+    return summary;
+  }
+  for (const FeedConfig& feed : config.feeds) summary.feeds.push_back({feed.name, true, feed.bitrate, 2s});
+  for (const NodeConfig& upstream : config.nodes) {
+    if (node.role != Role::kGateway || upstream.role > Role::kGateway) continue;
+    summary.links.push_back(
+        {upstream.name, {{PathState::kHealthy, 150ms, 10'000, rate}, {PathState::kHealthy, 160ms}}});
+  }
+  return summary;
+}
+
+class TelemetryTest : public testing::Test {
+ protected:
+  struct Message {
+    std::string from;
+    std::string to;
+    Buffer bytes;
+  };
+
+  TelemetryTest() {
+    for (const NodeConfig& node : config_->nodes) {
+      const NodeSummary& summary = summaries_[node.name] = create_summary(*config_, node);
+      nodes_.try_emplace(
+          node.name, node.name, config_, [&summary] { return summary; },
+          [this, &node](const std::string& peer, Buffer bytes) {
+            messages_.push_back({node.name, peer, std::move(bytes)});
+          });
+    }
+  }
+
+  void deliver_messages() {
+    for (; !messages_.empty(); messages_.pop_front()) {
+      const Message& message = messages_.front();
+      EXPECT_LE(message.bytes.size(), kMaxMessageBytes);
+      total_bytes_ += message.bytes.size();
+      if (config_->find_node(message.from)->region != config_->find_node(message.to)->region)
+        backbone_bytes_ += message.bytes.size();
+      if (dead_nodes_.contains(message.to) || random_.draw_fraction() < loss_fraction_) continue;
+      nodes_.at(message.to).receive_message(now_, message.from, message.bytes);
+    }
+  }
+
+  void run_seconds(int count, bool is_watched = true) {
+    for (int step = 0; step < 10 * count; ++step, now_ += 100ms) {
+      if (is_watched && step % 10 == 0) get_viewer().request_summaries(now_);
+      for (auto& [name, node] : nodes_) node.poll(now_);
+      deliver_messages();
+    }
+  }
+
+  Telemetry& get_viewer() { return nodes_.at("gateway:a:0"); }
+  nlohmann::json get_view() {
+    nlohmann::json view = create_network_view(*config_, get_viewer().get_summaries(now_));
+    view["gateway"] = "gateway:a:0";
+    return view;
+  }
+
+  std::shared_ptr<const NetworkConfig> config_ = create_config();
+  NodeSummaries summaries_;
+  std::map<std::string, Telemetry> nodes_;
+  std::deque<Message> messages_;
+  std::set<std::string> dead_nodes_;
+  Instant now_{1h};
+  Random random_{1};
+  double loss_fraction_ = 0;
+  size_t total_bytes_ = 0;
+  size_t backbone_bytes_ = 0;
+};
+
+TEST_F(TelemetryTest, OneRequestCollectsEveryNodeWithLittleBackboneTraffic) {
+  EXPECT_EQ(get_viewer().get_summaries(now_).size(), 1);
+  run_seconds(1);
+  EXPECT_TRUE(get_viewer().is_settled(now_));
+  EXPECT_EQ(create_network_view(*config_, get_viewer().get_summaries(now_)), create_network_view(*config_, summaries_));
+  EXPECT_EQ(get_viewer().get_summaries(now_).at("gateway:c:1").feeds.size(), 64);
+  EXPECT_TRUE(is_network_healthy(get_view()));
+  EXPECT_LT(backbone_bytes_, 60'000);
+  RecordProperty("backbone_bytes", static_cast<int>(backbone_bytes_));
+}
+
+TEST_F(TelemetryTest, SendsNothingWhileNobodyWatchesAndNoMoreForManyWatchers) {
+  run_seconds(1);
+  const size_t bytes_per_refresh = std::exchange(total_bytes_, 0);
+  run_seconds(10, false);
+  EXPECT_EQ(total_bytes_, 0);
+  for (int watcher = 0; watcher < 100; ++watcher) get_viewer().request_summaries(now_);
+  EXPECT_FALSE(get_viewer().is_settled(now_));
+  run_seconds(1);
+  EXPECT_EQ(total_bytes_, bytes_per_refresh);
+}
+
+TEST_F(TelemetryTest, ReportsOnlyTheDeadNodesWhicheverGatewayCollects) {
+  for (const char* gateway : {"gateway:b:0", "gateway:b:1"}) {
+    dead_nodes_ = {gateway, "edge:c:7"};
+    for (int second = 0; second < 7; ++second) {
+      run_seconds(1);
+      EXPECT_TRUE(second < 2 || get_viewer().get_summaries(now_).contains("edge:b:0"));
+    }
+    const NodeSummaries summaries = get_viewer().get_summaries(now_);
+    for (const NodeConfig& node : config_->nodes)
+      EXPECT_NE(summaries.contains(node.name), dead_nodes_.contains(node.name)) << node.name;
+    EXPECT_FALSE(is_network_healthy(get_view()));
+    EXPECT_THAT(format_network_status(get_view()), HasSubstr("1000 of 1002 nodes are healthy"));
+  }
+}
+
+TEST_F(TelemetryTest, LossDoesNotMakeNodesLookDead) {
+  loss_fraction_ = 0.01;
+  run_seconds(4);
+  for (int second = 0; second < 10; ++second) {
+    run_seconds(1);
+    EXPECT_EQ(get_viewer().get_summaries(now_).size(), config_->nodes.size());
+  }
+}
+
+TEST_F(TelemetryTest, ANodeCannotReportForAnotherOrRequestSummaries) {
+  get_viewer().request_summaries(now_);
+  const Buffer request = messages_.front().bytes;
+  messages_.clear();
+  get_viewer().receive_message(now_, "edge:a:1", request);
+  ASSERT_TRUE(messages_.empty());
+
+  nodes_.at("edge:a:0").receive_message(now_, "gateway:a:0", request);
+  for (const char* sender : {"edge:a:1", "gateway:b:0", "unknown"})
+    get_viewer().receive_message(now_, sender, messages_.at(0).bytes);
+  EXPECT_FALSE(get_viewer().get_summaries(now_).contains("edge:a:0"));
+  deliver_messages();
+  EXPECT_TRUE(get_viewer().get_summaries(now_).contains("edge:a:0"));
+}
+
+TEST_F(TelemetryTest, APathIsDownOnlyIfItIsDownOnEveryLink) {
+  for (const char* gateway : {"gateway:b:0", "gateway:b:1"}) {
+    for (LinkSummary& link : summaries_[gateway].links) {
+      if (link.upstream == "gateway:a:0") link.paths.clear();
+      if (link.upstream == "gateway:a:1") link.paths[1].state = PathState::kDown;
+    }
+  }
+  run_seconds(1);
+  EXPECT_EQ(get_view()["paths"][0], R"({"from": "a", "to": "b", "index": 0, "state": "healthy", "loss_ratio": 0.01,
+    "round_trip_seconds": 0.15, "bytes_per_second": 25000000, "capacity_bytes_per_second": null})"_json);
+  EXPECT_EQ(get_view()["paths"][1]["state"], "down");
+  EXPECT_FALSE(is_network_healthy(get_view()));
+}
+
+TEST_F(TelemetryTest, AFeedShowsItsWorstMarginAndWhereItStalls) {
+  summaries_["gateway:c:0"].feeds[0].margin = 400ms;
+  summaries_["gateway:b:1"].feeds[0].is_flowing = false;
+  summaries_["archive:b:0"].feeds[0].save_lag = 7s;
+  summaries_["archive:c:0"].feeds[0].save_lag = 1s;
+  run_seconds(1);
+  const nlohmann::json feed = get_view()["feeds"][0];
+  EXPECT_EQ(feed["state"], "degraded");
+  EXPECT_EQ(feed["stalled_nodes"], R"(["gateway:b:1"])"_json);
+  EXPECT_EQ(feed["margin_seconds"], 0.4);
+  EXPECT_EQ(feed["save_lag_seconds"], 7);
+}
+
+}  // namespace
+}  // namespace feedrelay
