@@ -155,6 +155,7 @@ Result<UdpSocket> UdpSocket::create(const SocketAddress& address, const UdpSocke
   if (result.is_wildcard_ && options.reports_local_address) {
     set_option(descriptor, address.is_ipv4() ? SOL_IP : SOL_IPV6, address.is_ipv4() ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
   }
+  if (options.reuses_address) set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
   if (joins_group) set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
   socklen_t size = native.get_size();
   if (bind(descriptor, &native.generic, size) != 0 || getsockname(descriptor, &native.generic, &size) != 0) {

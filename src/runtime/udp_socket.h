@@ -19,6 +19,7 @@ struct UdpSocketOptions {
   // On a wildcard socket, reports in Route::local the address that each datagram was sent to. If false, Route::local
   // is always the default, so that the host may change its address.
   bool reports_local_address = true;
+  bool reuses_address = false;  // Lets other processes bind the address too, as receivers of a multicast group do.
 };
 
 class UdpSocket {

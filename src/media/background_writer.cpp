@@ -1,0 +1,125 @@
+#include "media/background_writer.h"
+
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "base/units.h"
+
+namespace feedrelay {
+namespace {
+
+// 15 s of a feed at 35 Mbit/s.
+constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+constexpr size_t kMaxWriteBytes = size_t{1} << 20;
+constexpr Duration kProgressTimeout = 3s;
+// A pause after each write collects the next one, which saves wake-ups.
+constexpr Duration kWriteInterval = 5ms;
+
+}  // namespace
+
+struct BackgroundWriter::State {
+  std::string path;
+  FileDescriptor descriptor;
+  bool must_truncate = false;
+
+  std::mutex mutex;
+  std::condition_variable has_changed;
+  Buffer queue;
+  size_t unwritten_bytes = 0;  // In the queue or in a write.
+  Result<> result;
+  bool is_closed = false;
+
+  void write_queue() {
+    Buffer bytes;
+    while (take_queue(bytes)) {
+      if (std::exchange(must_truncate, false) && ftruncate(descriptor.get(), 0) != 0 && errno != EINVAL) {
+        return record_write(-1);
+      }
+      for (size_t offset = 0; offset < bytes.size();) {
+        const ssize_t size = write(descriptor.get(), &bytes[offset], std::min(kMaxWriteBytes, bytes.size() - offset));
+        if (size < 0 && errno == EINTR) continue;
+        record_write(size);
+        if (size < 0) return;
+        offset += static_cast<size_t>(size);
+      }
+      std::this_thread::sleep_for(kWriteInterval);
+    }
+  }
+
+  // Waits for queued bytes. Returns false if the writer is closed.
+  bool take_queue(Buffer& bytes) {
+    std::unique_lock lock(mutex);
+    has_changed.wait(lock, [this] { return is_closed || !queue.empty(); });
+    bytes.clear();
+    bytes.swap(queue);
+    return !is_closed;
+  }
+
+  void record_write(ssize_t size) {
+    const int error = errno;
+    const std::lock_guard lock(mutex);
+    if (size < 0) result = make_error("cannot write to \"{}\": {}", path, describe_errno(error));
+    unwritten_bytes -= static_cast<size_t>(std::max<ssize_t>(size, 0));
+    has_changed.notify_all();
+  }
+};
+
+Result<FileDescriptor> open_for_writing(const std::string& path, int flags) {
+  FileDescriptor descriptor(path == "-" ? dup(STDOUT_FILENO)
+                                        : open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0666));
+  if (!descriptor.is_open()) return make_error("cannot open \"{}\" for writing: {}", path, describe_errno());
+  return descriptor;
+}
+
+BackgroundWriter::BackgroundWriter(std::string path, FileDescriptor descriptor, Mode mode)
+    : state_(std::make_shared<State>()) {
+  state_->path = std::move(path);
+  state_->descriptor = std::move(descriptor);
+  state_->must_truncate = mode == Mode::kReplace;
+  std::thread([state = state_] { state->write_queue(); }).detach();
+}
+
+BackgroundWriter::~BackgroundWriter() {
+  const std::lock_guard lock(state_->mutex);
+  state_->is_closed = true;
+  state_->has_changed.notify_all();
+}
+
+Result<bool> BackgroundWriter::append(std::span<const Bytes> parts) {
+  const std::lock_guard lock(state_->mutex);
+  if (!state_->result) return tl::unexpected(state_->result.error());
+  if (state_->unwritten_bytes > kMaxQueuedBytes) return false;
+  for (const Bytes part : parts) {
+    state_->queue.insert(state_->queue.end(), part.begin(), part.end());
+    state_->unwritten_bytes += part.size();
+  }
+  state_->has_changed.notify_all();
+  return true;
+}
+
+Result<bool> BackgroundWriter::append_immediately(Bytes bytes) {
+  if (const std::lock_guard lock(state_->mutex); state_->unwritten_bytes == 0 && !state_->must_truncate) {
+    const iovec vector{const_cast<uint8_t*>(bytes.data()), bytes.size()};
+    const ssize_t size = pwritev2(state_->descriptor.get(), &vector, 1, -1, RWF_NOWAIT);
+    bytes = bytes.subspan(static_cast<size_t>(std::max<ssize_t>(size, 0)));
+  }
+  return bytes.empty() ? true : append({&bytes, 1});
+}
+
+Result<> BackgroundWriter::flush() {
+  std::unique_lock lock(state_->mutex);
+  while (state_->result && state_->unwritten_bytes > 0) {
+    const size_t previous_bytes = state_->unwritten_bytes;
+    const auto has_progressed = [&] { return !state_->result || state_->unwritten_bytes != previous_bytes; };
+    if (!state_->has_changed.wait_for(lock, kProgressTimeout, has_progressed)) {
+      return make_error("\"{}\" is blocked; its last {} bytes were not written", state_->path, previous_bytes);
+    }
+  }
+  return state_->result;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,41 @@
+// Writes to a file from a thread of its own, so that a slow disk never blocks the caller.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "runtime/file_descriptor.h"
+
+namespace feedrelay {
+
+// Opens `path` for writing with the further `flags`, creating it if necessary. "-" is the standard output.
+Result<FileDescriptor> open_for_writing(const std::string& path, int flags);
+
+class BackgroundWriter {
+ public:
+  enum class Mode : uint8_t {
+    kAppend,
+    kReplace,  // A regular file is truncated before the first write, so that it survives a run that writes nothing.
+  };
+
+  // `path` is for messages.
+  BackgroundWriter(std::string path, FileDescriptor descriptor, Mode mode);
+  BackgroundWriter(const BackgroundWriter&) = delete;
+  ~BackgroundWriter();
+
+  // Queues all of `parts`, or none and returns false if the queue is full. Fails once a write has failed.
+  Result<bool> append(std::span<const Bytes> parts);
+  // Like append, but writes at once if nothing is queued and the kernel can do so without blocking, as for a socket.
+  Result<bool> append_immediately(Bytes bytes);
+  // Waits until the queue is written. Fails if that makes no progress for some seconds.
+  Result<> flush();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;  // Shared with the thread, which is detached because a write may never return.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,61 @@
+#include "media/event_writer.h"
+
+#include <absl/time/time.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/clock.h"
+
+namespace feedrelay {
+
+EventFields describe_range(EpochId epoch, SequenceRange range) {
+  return {{"epoch", static_cast<uint64_t>(epoch)}, {"first_sequence", range.begin}, {"last_sequence", range.end - 1}};
+}
+
+std::string format_event_time(WallTime time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixNanos(time.time_since_epoch().count()),
+                          absl::UTCTimeZone());
+}
+
+Result<EventWriter> EventWriter::open(const std::string& path) {
+  EventWriter events;
+  if (path.empty()) return events;
+  Result<FileDescriptor> descriptor = open_for_writing(path, O_APPEND);
+  if (!descriptor) return tl::unexpected(descriptor.error());
+  events.writer_ = std::make_unique<BackgroundWriter>(path, std::move(*descriptor), BackgroundWriter::Mode::kAppend);
+  return events;
+}
+
+void EventWriter::write_event(std::string_view name, const EventFields& fields) {
+  if (!writer_) return;
+  EventFields event{{"event", name}, {"time", format_event_time(read_wall_clock())}};
+  event.update(fields);
+  const std::string line = event.dump(-1, ' ', false, EventFields::error_handler_t::replace) + '\n';
+  const Bytes bytes(reinterpret_cast<const uint8_t*>(line.data()), line.size());
+  const Result<bool> is_queued = writer_->append_immediately(bytes);
+  if (is_queued.value_or(false) || !result_) return;
+  result_ =
+      make_error("events are being lost: {}", is_queued ? "the events file is blocked" : is_queued.error().message);
+  spdlog::error("{}", result_.error().message);
+}
+
+void EventWriter::write_verdict(std::string_view feed, const Verdict& verdict) {
+  if (verdict.decision == Decision::kAccepted) {
+    spdlog::info("feed \"{}\" is accepted", feed);
+    return write_event("accepted");
+  }
+  const char* name = verdict.decision == Decision::kQueued ? "queued" : "refused";
+  EventFields fields{{"reason", verdict.reason}};
+  if (verdict.retry_after)
+    fields["retry_after_ms"] = std::chrono::ceil<std::chrono::milliseconds>(*verdict.retry_after).count();
+  spdlog::log(verdict.is_final_refusal() ? spdlog::level::err : spdlog::level::warn, "feed \"{}\" is {}: {}{}", feed,
+              name, verdict.reason, verdict.is_final_refusal() ? "" : "; still trying");
+  write_event(name, fields);
+}
+
+Result<> EventWriter::flush() {
+  if (!writer_) return {};
+  return writer_->flush().and_then([this] { return result_; });
+}
+
+}  // namespace feedrelay

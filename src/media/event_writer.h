@@ -1,0 +1,39 @@
+// The --events file of a client: JSON Lines, each with an "event" and a "time" key.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "media/background_writer.h"
+#include "routing/verdict.h"
+
+namespace feedrelay {
+
+using EventFields = nlohmann::ordered_json;
+
+// "epoch", "first_sequence" and "last_sequence", for `gap` and `saved`. `range` is not empty.
+EventFields describe_range(EpochId epoch, SequenceRange range);
+// RFC 3339 in UTC, with microseconds.
+std::string format_event_time(WallTime time);
+
+// No call blocks, except flush. The first failure to write is logged.
+class EventWriter {
+ public:
+  // Appends to `path`, so that a restart keeps the record. "-" is the standard output; empty discards the events.
+  static Result<EventWriter> open(const std::string& path);
+
+  void write_event(std::string_view name, const EventFields& fields = EventFields::object());
+  // Writes `accepted`, `queued` or `refused`, and logs it.
+  void write_verdict(std::string_view feed, const Verdict& verdict);
+  // Call it before exiting. Fails if any event was not written.
+  Result<> flush();
+
+ private:
+  std::unique_ptr<BackgroundWriter> writer_;
+  Result<> result_;
+};
+
+}  // namespace feedrelay

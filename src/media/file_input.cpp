@@ -1,0 +1,143 @@
+#include "media/file_input.h"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <thread>
+
+#include "media/stream_pacer.h"
+#include "runtime/clock.h"
+
+namespace feedrelay {
+namespace {
+
+// The thread reads this far ahead of the schedule, so that a slow read does not delay a packet.
+constexpr Duration kReadAhead = 250ms;
+// A pipe that is silent for this long has its partial chunk published.
+constexpr int kIdleTimeoutMs = 100;
+constexpr size_t kReadBytes = 48 * kTsDatagramBytes;
+// Packets that are due within this interval are passed on together. Their timestamps stay exact.
+constexpr Duration kDeliveryInterval = 1ms;
+
+// Holds scheduled packets on the loop's thread until they are due.
+class DueQueue {
+ public:
+  DueQueue(EventLoop& loop, InputListener& listener)
+      : listener_(listener), timer_(loop, [this](Instant now) { return deliver_packets(now); }) {}
+
+  void add_packets(InputPackets packets) {
+    std::move(packets.begin(), packets.end(), std::back_inserter(packets_));
+    timer_.set_deadline(kLongAgo);
+  }
+
+  void set_end(const Result<>& result) {
+    end_result_ = result;
+    timer_.set_deadline(kLongAgo);
+  }
+
+ private:
+  Instant deliver_packets(Instant now) {
+    InputPackets due_packets;
+    for (; !packets_.empty() && packets_.front().arrival_time <= now; packets_.pop_front()) {
+      due_packets.push_back(std::move(packets_.front()));
+    }
+    if (!due_packets.empty()) listener_.on_packets(now, std::move(due_packets));
+    if (!packets_.empty()) return std::max(packets_.front().arrival_time, now + kDeliveryInterval);
+    if (end_result_) listener_.on_end(now, *end_result_);
+    return kNever;
+  }
+
+  InputListener& listener_;
+  std::deque<InputPacket> packets_;
+  std::optional<Result<>> end_result_;
+  Timer timer_;
+};
+
+class FileInput final : public Input {
+ public:
+  FileInput(std::string path, FileDescriptor descriptor, EventLoop& loop, InputListener& listener)
+      : path_(std::move(path)),
+        descriptor_(std::move(descriptor)),
+        loop_(loop),
+        queue_(std::make_shared<DueQueue>(loop, listener)) {}
+
+  void start(DataRate declared_rate) override {
+    thread_ = std::jthread([this, declared_rate](const std::stop_token& stop) {
+      StreamPacer pacer(declared_rate);
+      const Result<> result = read_stream(stop, pacer);
+      post_to_queue([result](DueQueue& queue) { queue.set_end(result); });
+    });
+  }
+
+ private:
+  // The task is dropped if the input is destroyed first.
+  template <class Task>
+  void post_to_queue(Task task) {
+    loop_.post([weak_queue = std::weak_ptr(queue_), task = std::move(task)](Instant) mutable {
+      if (const std::shared_ptr<DueQueue> queue = weak_queue.lock()) task(*queue);
+    });
+  }
+
+  Result<> read_stream(const std::stop_token& stop, StreamPacer& pacer) {
+    Buffer block(kReadBytes);
+    while (!stop.stop_requested()) {
+      if (read_monotonic_clock() + kReadAhead < scheduled_time_) {
+        std::this_thread::sleep_for(20ms);
+        continue;
+      }
+      pollfd entry{descriptor_.get(), POLLIN};
+      const int ready_count = poll(&entry, 1, kIdleTimeoutMs);
+      const ssize_t size = ready_count > 0 ? read(descriptor_.get(), block.data(), block.size()) : ready_count;
+      if (size < 0 && (errno == EINTR || errno == EAGAIN)) continue;
+      if (size < 0) return make_error("cannot read \"{}\": {}", path_, describe_errno());
+      schedule_bytes(pacer, Bytes(block).first(static_cast<size_t>(size)));
+      if (size == 0 && ready_count > 0) break;
+    }
+    return {};
+  }
+
+  // Chunks end at multiples of 1,316 bytes from the start of the stream. Empty `bytes` flushes.
+  void schedule_bytes(StreamPacer& pacer, Bytes bytes) {
+    const Instant now = read_monotonic_clock();
+    InputPackets packets;
+    if (bytes.empty()) {
+      if (!chunk_.empty()) pacer.add_chunk(now, std::exchange(chunk_, {}), packets);
+      pacer.flush(now, packets);
+    }
+    while (!bytes.empty()) {
+      const Bytes part = bytes.first(std::min(bytes.size(), kTsDatagramBytes - stream_offset_ % kTsDatagramBytes));
+      chunk_.insert(chunk_.end(), part.begin(), part.end());
+      bytes = bytes.subspan(part.size());
+      stream_offset_ += part.size();
+      if (stream_offset_ % kTsDatagramBytes == 0) pacer.add_chunk(now, std::exchange(chunk_, {}), packets);
+    }
+    if (packets.empty()) return;
+    scheduled_time_ = packets.back().arrival_time;
+    post_to_queue([batch = std::move(packets)](DueQueue& queue) mutable { queue.add_packets(std::move(batch)); });
+  }
+
+  std::string path_;
+  FileDescriptor descriptor_;
+  EventLoop& loop_;
+  std::shared_ptr<DueQueue> queue_;
+  // These three belong to the thread.
+  Buffer chunk_;
+  uint64_t stream_offset_ = 0;
+  Instant scheduled_time_ = kLongAgo;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Input>> open_file_input(const std::string& path, EventLoop& loop, InputListener& listener) {
+  // Without O_NONBLOCK, opening a FIFO would wait for its writer.
+  FileDescriptor descriptor(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_error("cannot open \"{}\": {}", path, describe_errno());
+  if (std::error_code error; std::filesystem::is_directory(path, error))
+    return make_error("\"{}\" is a directory", path);
+  return std::make_unique<FileInput>(path, std::move(descriptor), loop, listener);
+}
+
+}  // namespace feedrelay

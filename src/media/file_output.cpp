@@ -1,0 +1,93 @@
+#include "media/file_output.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <climits>
+
+#include "media/background_writer.h"
+
+namespace feedrelay {
+namespace {
+
+// The default of /proc/sys/fs/pipe-max-size: 300 ms at 27.5 Mbit/s.
+constexpr int kPipeBytes = 1 << 20;
+constexpr Duration kReopenInterval = 50ms;
+
+// A recording has no deadline, so a slow disk is bridged by a queue.
+class RecordingOutput final : public Output {
+ public:
+  RecordingOutput(const std::string& path, FileDescriptor descriptor)
+      : writer_(path, std::move(descriptor),
+                path == "-" ? BackgroundWriter::Mode::kAppend : BackgroundWriter::Mode::kReplace) {}
+
+  Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
+    return writer_.append(payloads).map([&](bool is_queued) { return is_queued ? payloads.size() : 0; });
+  }
+  Result<> finish() override { return writer_.flush(); }
+
+ private:
+  BackgroundWriter writer_;
+};
+
+// A pipe's reader is live, so nothing is queued beyond the pipe. The reader of a named pipe may leave and return.
+class PipeOutput final : public Output {
+ public:
+  explicit PipeOutput(std::string path) : path_(std::move(path)) {}
+
+  bool is_connected(Instant now) override {
+    if (descriptor_.is_open() || now < reopen_time_) return descriptor_.is_open();
+    reopen_time_ = now + kReopenInterval;
+    // fifo(7): a non-blocking open fails while there is no reader.
+    descriptor_ = open_for_writing(path_, O_NONBLOCK).value_or(FileDescriptor());
+    if (!descriptor_.is_open()) return false;
+    fcntl(descriptor_.get(), F_SETFL, O_NONBLOCK);
+    fcntl(descriptor_.get(), F_SETPIPE_SZ, kPipeBytes);
+    return true;
+  }
+
+  // pipe(7): a write of at most PIPE_BUF bytes is atomic, so no packet is ever written in part.
+  Result<size_t> write(Instant now, std::span<const Bytes> payloads) override {
+    size_t count = 0;
+    while (count < payloads.size() && is_connected(now)) {
+      vectors_.clear();
+      size_t size = 0;
+      for (const Bytes payload : payloads.subspan(count)) {
+        size += payload.size();
+        if (size > PIPE_BUF || vectors_.size() == IOV_MAX) break;
+        vectors_.push_back({const_cast<uint8_t*>(payload.data()), payload.size()});
+      }
+      if (writev(descriptor_.get(), vectors_.data(), static_cast<int>(vectors_.size())) < 0) return handle_error(count);
+      count += vectors_.size();
+    }
+    return count;
+  }
+
+ private:
+  Result<size_t> handle_error(size_t written_count) {
+    if (errno == EAGAIN) return written_count;
+    if (errno != EPIPE || path_ == "-") return make_error("cannot write to \"{}\": {}", path_, describe_errno());
+    descriptor_ = {};
+    return written_count;
+  }
+
+  std::string path_;
+  FileDescriptor descriptor_;
+  Instant reopen_time_ = kLongAgo;
+  std::vector<iovec> vectors_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Output>> open_file_output(const std::string& path) {
+  struct stat status {};
+  const bool exists = (path == "-" ? fstat(STDOUT_FILENO, &status) : stat(path.c_str(), &status)) == 0;
+  if (exists && S_ISFIFO(status.st_mode)) return std::make_unique<PipeOutput>(path);
+  if (path == "-" && isatty(STDOUT_FILENO) != 0) return make_error("the standard output is a terminal; redirect it");
+  Result<FileDescriptor> descriptor = open_for_writing(path, 0);
+  if (!descriptor) return tl::unexpected(descriptor.error());
+  return std::make_unique<RecordingOutput>(path, std::move(*descriptor));
+}
+
+}  // namespace feedrelay

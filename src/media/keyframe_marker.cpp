@@ -1,0 +1,140 @@
+#include "media/keyframe_marker.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// The longest interval between PATs that ETSI TR 101 290 allows.
+constexpr Duration kMaxPatInterval = 500ms;
+// Between start points in a stream without video that can be inspected.
+constexpr Duration kTimedStartInterval = 200ms;
+// DVB allows 5 s between keyframes. A stream that has shown longer intervals is given more time, up to the maximum.
+constexpr Duration kMinKeyframeTimeout = 5500ms;
+constexpr Duration kMaxKeyframeTimeout = 15s;
+// After this many keyframes directly behind a PAT, the multiplexer is assumed to write one for each.
+constexpr size_t kMinAlignedKeyframes = 3;
+// How far from its predicted time a keyframe may arrive.
+constexpr Duration kPredictionTolerance = 40ms;
+
+}  // namespace
+
+Duration get_hold_limit(Duration delay) { return std::min(kMaxPatInterval, std::max(delay / 32, (delay - 500ms) / 4)); }
+
+void KeyframeMarker::add_packet(InputPacket packet) {
+  const Instant arrival_time = packet.arrival_time;
+  const uint64_t datagram_index = first_held_index_ + held_packets_.size();
+  held_packets_.push_back(std::move(packet));
+  if (datagram_index == 0) {
+    start_time_ = arrival_time;
+    candidate_ = Candidate{.arrival_time = arrival_time, .has_pat = false};
+  }
+  for (const FramedPacket& framed : framer_.add_datagram(held_packets_.back().payload))
+    read_packet(arrival_time, framed);
+  apply_timed_fallback(arrival_time, datagram_index);
+}
+
+Instant KeyframeMarker::take_packets(Instant now, Duration hold_limit, InputPackets& output) {
+  for (; !held_packets_.empty(); held_packets_.pop_front(), ++first_held_index_) {
+    if (is_undecided(first_held_index_)) {
+      const Instant deadline = held_packets_.front().arrival_time + hold_limit;
+      if (deadline > now) return deadline;
+      expire_candidate();
+    }
+    output.push_back(std::move(held_packets_.front()));
+  }
+  return kNever;
+}
+
+void KeyframeMarker::read_packet(Instant arrival_time, const FramedPacket& framed) {
+  const TsPacket& packet = framed.packet;
+  programs_.add_packet(packet);
+  const std::optional<VideoStream>& video = programs_.get_video_stream();
+  if (packet.pid == kPatPid && packet.is_unit_start) {
+    read_pat(arrival_time, framed.datagram_index);
+  } else if (video && packet.pid == video->pid) {
+    read_video(arrival_time, packet, video->codec);
+  }
+}
+
+void KeyframeMarker::read_pat(Instant arrival_time, uint64_t datagram_index) {
+  if (pat_time_ != kLongAgo) pat_interval_ = arrival_time - pat_time_;
+  pat_time_ = arrival_time;
+  candidate_ = Candidate{datagram_index, arrival_time};
+}
+
+void KeyframeMarker::read_video(Instant arrival_time, const TsPacket& packet, VideoCodec codec) {
+  if (packet.is_unit_start) {
+    if (candidate_) ++candidate_->picture_count;
+    picture_ = Picture{PictureClassifier(codec), candidate_};
+  }
+  if (!picture_) return;
+  const std::optional<bool> is_keyframe =
+      packet.is_scrambled ? packet.is_random_access : picture_->classifier.add_bytes(packet.payload);
+  if (!is_keyframe) return;
+  if (*is_keyframe) read_keyframe(arrival_time);
+  picture_.reset();
+}
+
+void KeyframeMarker::read_keyframe(Instant arrival_time) {
+  if (keyframe_time_ != kLongAgo) keyframe_interval_ = arrival_time - keyframe_time_;
+  keyframe_time_ = arrival_time;
+  if (!picture_->candidate) return;
+  mark(picture_->candidate->datagram_index);
+  const bool is_aligned = picture_->candidate->picture_count == 1;
+  aligned_keyframe_count_ += is_aligned;
+  has_unaligned_keyframe_ |= !is_aligned;
+}
+
+// Makes start points in streams that would otherwise have none.
+void KeyframeMarker::apply_timed_fallback(Instant arrival_time, uint64_t datagram_index) {
+  const bool has_recent_pat = arrival_time - pat_time_ <= 2 * kMaxPatInterval;
+  const bool is_awaiting_pat = framer_.is_synchronized() && arrival_time - start_time_ < kMaxPatInterval;
+  if (!has_recent_pat) {
+    if (is_awaiting_pat) return;
+    if (candidate_ && !candidate_->has_pat) mark(candidate_->datagram_index);
+    candidate_.reset();
+    if (arrival_time - mark_time_ >= kTimedStartInterval) mark(datagram_index);
+    return;
+  }
+  if (!candidate_ || candidate_->arrival_time - mark_time_ < kTimedStartInterval) return;
+  const Duration timeout = std::clamp(keyframe_interval_ * 5 / 4, kMinKeyframeTimeout, kMaxKeyframeTimeout);
+  const bool has_no_keyframes = arrival_time - std::max(start_time_, keyframe_time_) > timeout;
+  const bool has_missed_keyframes = arrival_time - std::max(start_time_, mark_time_) > timeout;
+  if (programs_.is_without_video() || has_no_keyframes || has_missed_keyframes) mark(candidate_->datagram_index);
+}
+
+// Predicts from the last two intervals whether the next keyframe starts before the next PAT.
+bool KeyframeMarker::is_keyframe_expected(const Candidate& candidate) const {
+  if (keyframe_interval_ == Duration{}) return false;
+  const Instant expected_time = keyframe_time_ + keyframe_interval_;
+  return expected_time + kPredictionTolerance >= candidate.arrival_time &&
+         expected_time - kPredictionTolerance <= candidate.arrival_time + pat_interval_;
+}
+
+bool KeyframeMarker::is_undecided(uint64_t datagram_index) const {
+  const InputPacket& packet = held_packets_[datagram_index - first_held_index_];
+  if (packet.is_keyframe) return false;
+  if (framer_.has_partial_pat() && &packet == &held_packets_.back()) return true;
+  if (picture_ && picture_->candidate && picture_->candidate->datagram_index == datagram_index) return true;
+  if (!candidate_ || candidate_->datagram_index != datagram_index) return false;
+  const bool is_aligned = aligned_keyframe_count_ >= kMinAlignedKeyframes && !has_unaligned_keyframe_;
+  return !is_aligned || candidate_->picture_count == 0;
+}
+
+// The first held packet has reached the hold limit. A wrong mark starts a decoder early; a missing one delays a start.
+void KeyframeMarker::expire_candidate() {
+  if (candidate_ && candidate_->datagram_index == first_held_index_ && is_keyframe_expected(*candidate_)) {
+    mark(first_held_index_);
+  }
+}
+
+// Has no effect on a packet that has been taken.
+void KeyframeMarker::mark(uint64_t datagram_index) {
+  if (datagram_index < first_held_index_) return;
+  InputPacket& packet = held_packets_[datagram_index - first_held_index_];
+  packet.is_keyframe = true;
+  mark_time_ = std::max(mark_time_, packet.arrival_time);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,69 @@
+// Sets the keyframe flag on the packets at which a subscription may start.
+//
+// In MPEG-TS that is the datagram that holds the last PAT before a video keyframe. Whether a PAT is the last one shows
+// only later, so it and the packets behind it are held, for a bounded time. journal/keyframe-marking.md has the
+// reasons.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "media/input_packet.h"
+#include "media/program_tracker.h"
+#include "media/ts_framer.h"
+
+namespace feedrelay {
+
+// How much of the network's `delay` holding may take from repair.
+Duration get_hold_limit(Duration delay);
+
+class KeyframeMarker {
+ public:
+  void add_packet(InputPacket packet);
+  // Appends to `output`, in order, the packets whose flags are decided or that arrived `hold_limit` before `now`.
+  // Returns the deadline of the next call.
+  Instant take_packets(Instant now, Duration hold_limit, InputPackets& output);
+
+ private:
+  // A datagram with a PAT, or the first datagram of a stream whose PAT has not arrived yet.
+  struct Candidate {
+    uint64_t datagram_index = 0;
+    Instant arrival_time;
+    bool has_pat = true;
+    size_t picture_count = 0;  // Pictures that started after it.
+  };
+  // A picture that has started and is not classified yet.
+  struct Picture {
+    PictureClassifier classifier;
+    std::optional<Candidate> candidate;
+  };
+
+  void read_packet(Instant arrival_time, const FramedPacket& framed);
+  void read_pat(Instant arrival_time, uint64_t datagram_index);
+  void read_video(Instant arrival_time, const TsPacket& packet, VideoCodec codec);
+  void read_keyframe(Instant arrival_time);
+  void apply_timed_fallback(Instant arrival_time, uint64_t datagram_index);
+  bool is_keyframe_expected(const Candidate& candidate) const;
+  bool is_undecided(uint64_t datagram_index) const;
+  void expire_candidate();
+  void mark(uint64_t datagram_index);
+
+  TsFramer framer_;
+  ProgramTracker programs_;
+  std::deque<InputPacket> held_packets_;
+  uint64_t first_held_index_ = 0;
+  std::optional<Candidate> candidate_;
+  std::optional<Picture> picture_;
+
+  Instant start_time_ = kNever;
+  Instant pat_time_ = kLongAgo;
+  Duration pat_interval_{};
+  Instant keyframe_time_ = kLongAgo;
+  Duration keyframe_interval_{};
+  Instant mark_time_ = kLongAgo;
+  // Keyframes in a row that were the first picture after a PAT, and whether any was not.
+  size_t aligned_keyframe_count_ = 0;
+  bool has_unaligned_keyframe_ = false;
+};
+
+}  // namespace feedrelay

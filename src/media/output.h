@@ -1,0 +1,26 @@
+// Where a subscriber's packets go. No call blocks, except finish.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/units.h"
+#include "media/url.h"
+
+namespace feedrelay {
+
+class Output {
+ public:
+  virtual ~Output() = default;
+  // Whether a receiver is attached, as far as the protocol can tell.
+  virtual bool is_connected(Instant /*now*/) { return true; }
+  // Returns how many of the first `payloads` were taken. The rest may be offered again. An error is permanent.
+  virtual Result<size_t> write(Instant now, std::span<const Bytes> payloads) = 0;
+  // Waits, for a bounded time, until what was taken has left this process.
+  virtual Result<> finish() { return {}; }
+};
+
+Result<std::unique_ptr<Output>> open_output(Url url);
+
+}  // namespace feedrelay

@@ -1,0 +1,106 @@
+#include "media/program_tracker.h"
+
+// The table headers need psi.h first.
+#include <bitstream/mpeg/psi/psi.h>
+//
+#include <bitstream/mpeg/psi/pat.h>
+#include <bitstream/mpeg/psi/pmt.h>
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// libbitstream follows 12-bit lengths before it checks them, so a section is read from a buffer with room for any.
+constexpr size_t kSectionBufferBytes = 3 * 4096;
+
+// Appends `bytes` to `section`. If that completes it, calls `read_section` when it is valid and current, and clears it.
+template <class Reader>
+void extend_section(Buffer& section, Bytes bytes, const Reader& read_section) {
+  section.insert(section.end(), bytes.begin(), bytes.end());
+  if (section.size() < PSI_HEADER_SIZE) return;
+  const size_t length = psi_get_length(section.data());
+  if (length <= PSI_MAX_SIZE && section.size() < PSI_HEADER_SIZE + length) return;
+  section.resize(kSectionBufferBytes);
+  const uint8_t* data = section.data();
+  if (length <= PSI_MAX_SIZE && psi_get_syntax(data) && psi_validate(data) && psi_check_crc(data) &&
+      psi_get_current(data)) {
+    read_section(section);
+  }
+  section.clear();
+}
+
+template <class Reader>
+void assemble_section(Buffer& section, const TsPacket& packet, const Reader& read_section) {
+  if (!packet.is_unit_start) {
+    if (!section.empty()) extend_section(section, packet.payload, read_section);
+    return;
+  }
+  if (packet.payload.empty() || packet.payload[0] >= packet.payload.size()) return;
+  const size_t pointer_field = packet.payload[0];
+  if (!section.empty()) extend_section(section, packet.payload.subspan(1, pointer_field), read_section);
+  section.clear();
+  extend_section(section, packet.payload.subspan(1 + pointer_field), read_section);
+}
+
+std::optional<VideoCodec> get_video_codec(uint8_t stream_type) {
+  switch (stream_type) {
+    case PMT_STREAMTYPE_VIDEO_MPEG1:
+    case PMT_STREAMTYPE_VIDEO_MPEG2:
+      return VideoCodec::kMpeg2;
+    case PMT_STREAMTYPE_VIDEO_AVC:
+      return VideoCodec::kH264;
+    case PMT_STREAMTYPE_VIDEO_HEVC:
+      return VideoCodec::kHevc;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void ProgramTracker::add_packet(const TsPacket& packet) {
+  if (packet.pid == kPatPid) {
+    assemble_section(pat_section_, packet, [this](Buffer& section) { read_pat(section); });
+  } else if (const auto pmt = pmts_.find(packet.pid); pmt != pmts_.end()) {
+    assemble_section(pmt->second.section, packet,
+                     [&](Buffer& section) { pmt->second.has_arrived |= read_pmt(section); });
+  }
+}
+
+bool ProgramTracker::is_without_video() const {
+  return !video_stream_ && !pmts_.empty() &&
+         std::all_of(pmts_.begin(), pmts_.end(), [](const auto& entry) { return entry.second.has_arrived; });
+}
+
+void ProgramTracker::read_pat(Buffer& section) {
+  if (!pat_validate(section.data()) || psi_get_section(section.data()) != 0) return;
+  std::map<uint16_t, PmtState> pmts;
+  bool has_video_program = false;
+  for (uint8_t index = 0; const uint8_t* program = pat_get_program(section.data(), index); ++index) {
+    const uint16_t program_number = patn_get_program(program);
+    const uint16_t pid = patn_get_pid(program);
+    if (program_number == 0) continue;  // The network information table.
+    pmts[pid] = pmts_[pid];
+    has_video_program |= video_stream_ && video_stream_->program_number == program_number;
+  }
+  pmts_ = std::move(pmts);
+  if (!has_video_program) video_stream_.reset();
+}
+
+// Returns whether `section` is a PMT.
+bool ProgramTracker::read_pmt(Buffer& section) {
+  if (!pmt_validate(section.data())) return false;
+  const uint16_t program_number = pmt_get_program(section.data());
+  if (video_stream_ && video_stream_->program_number != program_number) return true;
+  video_stream_.reset();
+  for (uint8_t index = 0; const uint8_t* stream = pmt_get_es(section.data(), index); ++index) {
+    if (const std::optional<VideoCodec> codec = get_video_codec(pmtn_get_streamtype(stream))) {
+      video_stream_ = {program_number, pmtn_get_pid(stream), *codec};
+      break;
+    }
+  }
+  return true;
+}
+
+}  // namespace feedrelay

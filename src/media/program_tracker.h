@@ -1,0 +1,43 @@
+// Follows the PAT and the PMTs of an MPEG-TS stream to find its video stream.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "media/picture_classifier.h"
+#include "media/ts_packet.h"
+
+namespace feedrelay {
+
+inline constexpr uint16_t kPatPid = 0;
+
+struct VideoStream {
+  uint16_t program_number = 0;
+  uint16_t pid = 0;
+  VideoCodec codec = VideoCodec::kH264;
+};
+
+class ProgramTracker {
+ public:
+  void add_packet(const TsPacket& packet);
+
+  // Of several programs with video, the one whose PMT arrived first.
+  const std::optional<VideoStream>& get_video_stream() const { return video_stream_; }
+  // Every program's PMT has arrived, and none has video in a known codec.
+  bool is_without_video() const;
+
+ private:
+  struct PmtState {
+    Buffer section;
+    bool has_arrived = false;
+  };
+
+  void read_pat(Buffer& section);
+  bool read_pmt(Buffer& section);
+
+  Buffer pat_section_;
+  std::map<uint16_t, PmtState> pmts_;  // By PID.
+  std::optional<VideoStream> video_stream_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,150 @@
+#include "media/srt_options.h"
+
+#include <absl/strings/ascii.h>
+
+#include "runtime/native_address.h"
+
+namespace feedrelay {
+namespace {
+
+// ffmpeg gives latencies in microseconds and srt-live-transmit in milliseconds. Their useful ranges do not overlap.
+constexpr int64_t kMinMicrosecondValue = 10'000;
+constexpr size_t kMinPassphraseBytes = 10;
+constexpr size_t kMaxPassphraseBytes = 79;
+constexpr size_t kMaxStreamIdBytes = 512;
+
+// Moves URL options into a list of socket options.
+class SocketOptionReader {
+ public:
+  SocketOptionReader(UrlOptions& options, std::vector<SrtSocketOption>& list) : options_(options), list_(list) {}
+
+  template <class Value>
+  void add_value(std::string_view name, SRT_SOCKOPT id, Value value) {
+    list_.push_back({std::string(name), id, std::string(reinterpret_cast<const char*>(&value), sizeof value)});
+  }
+  template <class Integer = int32_t>
+  void read_integer(UrlOptions::Names names, SRT_SOCKOPT id) {
+    const std::optional<int64_t> value = options_.take_integer(names, -1, std::numeric_limits<Integer>::max());
+    if (value) add_value(*names.begin(), id, static_cast<Integer>(*value));
+  }
+  void read_latency(UrlOptions::Names names, SRT_SOCKOPT id) {
+    const std::optional<int64_t> value = options_.take_integer(names, -1, 60'000'000);
+    if (value)
+      add_value(*names.begin(), id, static_cast<int32_t>(*value < kMinMicrosecondValue ? *value : *value / 1000));
+  }
+  void read_boolean(UrlOptions::Names names, SRT_SOCKOPT id) {
+    if (const std::optional<bool> value = options_.take_boolean(names)) add_value(*names.begin(), id, *value);
+  }
+  void read_text(UrlOptions::Names names, SRT_SOCKOPT id, size_t min_size, size_t max_size) {
+    const std::string value = options_.take_text(names).value_or("");
+    if (value.empty()) return;
+    if (value.size() < min_size || value.size() > max_size) {
+      options_.add_error(
+          fmt::format("URL option \"{}\" must have {} to {} characters", *names.begin(), min_size, max_size));
+    }
+    list_.push_back({std::string(*names.begin()), id, value});
+  }
+
+ private:
+  UrlOptions& options_;
+  std::vector<SrtSocketOption>& list_;
+};
+
+// libsrt's buffer sizes depend on mss and fc, so the order matters.
+void read_socket_options(SocketOptionReader& reader) {
+  reader.read_integer({"mss"}, SRTO_MSS);
+  reader.read_integer({"fc", "ffs"}, SRTO_FC);
+  reader.read_integer({"sndbuf"}, SRTO_SNDBUF);
+  reader.read_integer({"rcvbuf"}, SRTO_RCVBUF);
+  reader.read_integer({"send_buffer_size"}, SRTO_UDP_SNDBUF);
+  reader.read_integer({"recv_buffer_size"}, SRTO_UDP_RCVBUF);
+  reader.read_latency({"latency", "tsbpddelay"}, SRTO_LATENCY);
+  reader.read_latency({"rcvlatency"}, SRTO_RCVLATENCY);
+  reader.read_latency({"peerlatency"}, SRTO_PEERLATENCY);
+  reader.read_latency({"snddropdelay"}, SRTO_SNDDROPDELAY);
+  reader.read_text({"passphrase"}, SRTO_PASSPHRASE, kMinPassphraseBytes, kMaxPassphraseBytes);
+  reader.read_integer({"pbkeylen"}, SRTO_PBKEYLEN);
+  reader.read_boolean({"enforcedencryption", "enforced_encryption"}, SRTO_ENFORCEDENCRYPTION);
+  reader.read_integer({"kmrefreshrate"}, SRTO_KMREFRESHRATE);
+  reader.read_integer({"kmpreannounce"}, SRTO_KMPREANNOUNCE);
+  reader.read_integer<int64_t>({"maxbw"}, SRTO_MAXBW);
+  reader.read_integer<int64_t>({"inputbw"}, SRTO_INPUTBW);
+  reader.read_integer<int64_t>({"mininputbw"}, SRTO_MININPUTBW);
+  reader.read_integer({"oheadbw"}, SRTO_OHEADBW);
+  reader.read_integer({"ipttl"}, SRTO_IPTTL);
+  reader.read_integer({"iptos"}, SRTO_IPTOS);
+  reader.read_integer({"ipv6only"}, SRTO_IPV6ONLY);
+  reader.read_integer({"conntimeo", "connect_timeout"}, SRTO_CONNTIMEO);
+  reader.read_integer({"peeridletimeo"}, SRTO_PEERIDLETIMEO);
+  reader.read_integer({"lossmaxttl"}, SRTO_LOSSMAXTTL);
+  reader.read_integer({"minversion"}, SRTO_MINVERSION);
+  reader.read_integer({"retransmitalgo"}, SRTO_RETRANSMITALGO);
+  reader.read_boolean({"tsbpdmode", "tsbpd"}, SRTO_TSBPDMODE);
+  reader.read_boolean({"tlpktdrop"}, SRTO_TLPKTDROP);
+  reader.read_boolean({"nakreport"}, SRTO_NAKREPORT);
+  reader.read_boolean({"drifttracer"}, SRTO_DRIFTTRACER);
+  reader.read_text({"packetfilter"}, SRTO_PACKETFILTER, 1, 512);
+}
+
+void require_live_mode(UrlOptions& options) {
+  const bool is_live =
+      absl::AsciiStrToLower(options.take_text({"transtype"}).value_or("live")) == "live" &&
+      absl::AsciiStrToLower(options.take_text({"congestion", "smoother"}).value_or("live")) == "live" &&
+      options.take_boolean({"messageapi"}).value_or(true);
+  if (!is_live) options.add_error("SRT is supported in live mode only; remove transtype, congestion and messageapi");
+}
+
+SrtMode read_mode(Url& url, bool is_wildcard_host) {
+  const std::string mode =
+      absl::AsciiStrToLower(url.options.take_text({"mode"}).value_or(is_wildcard_host ? "listener" : "caller"));
+  if (mode == "listener" || mode == "server") return SrtMode::kListener;
+  if (mode != "caller" && mode != "client" && mode != "rendezvous") {
+    url.options.add_error("URL option \"mode\" must be caller, listener or rendezvous");
+  } else if (url.host.empty()) {
+    url.options.add_error(fmt::format("SRT mode {} needs a host", mode));
+  }
+  return mode == "rendezvous" ? SrtMode::kRendezvous : SrtMode::kCaller;
+}
+
+Result<> read_local_address(Url& url, SrtOptions& result) {
+  const std::optional<std::string> adapter = url.options.take_text({"adapter", "localip"});
+  const std::optional<int64_t> port = url.options.take_integer({"port", "localport"}, 0, UINT16_MAX);
+  const bool is_caller = result.mode == SrtMode::kCaller;
+  if (is_caller && !adapter && !port) return {};
+  std::string host = result.remote_address.is_ipv4() ? "0.0.0.0" : "::";
+  if (result.mode == SrtMode::kListener) host = url.host;
+  return resolve_address(adapter.value_or(host), static_cast<uint16_t>(port.value_or(is_caller ? 0 : url.port)))
+      .map([&](const SocketAddress& address) { result.local_address = address; });
+}
+
+}  // namespace
+
+Result<SrtOptions> SrtOptions::read(Url& url) {
+  const Result<SocketAddress> address = resolve_address(url.host, url.port);
+  if (!address) return tl::unexpected(address.error());
+  SrtOptions result{.mode = read_mode(url, is_wildcard(*address)), .remote_address = *address};
+  UrlOptions& options = url.options;
+  result.stream_id = options.take_text({"streamid", "srt_streamid"}).value_or("");
+  if (result.stream_id.size() > kMaxStreamIdBytes) {
+    options.add_error(fmt::format("URL option \"streamid\" must have at most {} characters", kMaxStreamIdBytes));
+  }
+  result.max_message_bytes =
+      static_cast<size_t>(options.take_integer({"payloadsize", "payload_size", "pkt_size"}, 188, SRT_LIVE_MAX_PLSIZE)
+                              .value_or(SRT_LIVE_DEF_PLSIZE));
+
+  SocketOptionReader reader(options, result.socket_options);
+  reader.add_value("mode", SRTO_RENDEZVOUS, result.mode == SrtMode::kRendezvous);
+  reader.add_value("mode", SRTO_RCVSYN, false);
+  reader.add_value("mode", SRTO_SNDSYN, false);
+  reader.add_value("payloadsize", SRTO_PAYLOADSIZE, static_cast<int32_t>(result.max_message_bytes));
+  reader.add_value("ipv6only", SRTO_IPV6ONLY, int32_t{address->is_ipv4() ? -1 : 0});
+  read_socket_options(reader);
+  if (result.mode != SrtMode::kListener && !result.stream_id.empty()) {
+    result.socket_options.push_back({"streamid", SRTO_STREAMID, result.stream_id});
+  }
+  require_live_mode(options);
+  options.ignore_options({"timeout", "listen_timeout", "linger", "blocking"});
+  return read_local_address(url, result).and_then([&] { return options.finish(); }).map([&] { return result; });
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,37 @@
+// Gives each chunk of a file or pipe the time at which it is published: by PCR for MPEG-TS, otherwise at a fixed rate.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "media/input_packet.h"
+#include "media/ts_framer.h"
+
+namespace feedrelay {
+
+class StreamPacer {
+ public:
+  explicit StreamPacer(DataRate declared_rate) : rate_(declared_rate) {}
+
+  // Both append the chunks whose times are known to `output`. The times never decrease and are not before `now`, so a
+  // source that is no faster than real time is not held back. A chunk of MPEG-TS waits for the next PCR, or for flush.
+  void add_chunk(Instant now, Buffer chunk, InputPackets& output);
+  void flush(Instant now, InputPackets& output);
+
+ private:
+  std::optional<uint64_t> find_pcr(Bytes chunk);
+  void schedule_chunks(Instant now, Duration duration, InputPackets& output);
+
+  TsFramer framer_;
+  DataRate rate_;  // For chunks that are not between two PCRs: the rate between the last two, if there were any.
+  std::deque<Buffer> chunks_;
+  size_t queued_bytes_ = 0;
+  std::optional<uint16_t> pcr_pid_;
+  std::optional<uint64_t> previous_pcr_;
+  size_t bytes_since_pcr_ = 0;
+  Duration duration_since_pcr_{};  // Already given to chunks.
+  Instant ideal_time_ = kLongAgo;  // When the last chunk was due by the stream's own clock.
+  Instant scheduled_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

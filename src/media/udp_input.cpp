@@ -1,0 +1,206 @@
+#include "media/udp_input.h"
+
+#include <linux/filter.h>
+#include <netinet/udp.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <list>
+
+#include "media/arrival_clock.h"
+#include "media/multicast.h"
+#include "media/udp_options.h"
+#include "runtime/native_address.h"
+
+namespace feedrelay {
+namespace {
+
+// Kernel memory for two unpaced keyframes of 2 MB: a datagram of 1,316 bytes is charged about 2,300.
+constexpr size_t kMinQueueBytes = size_t{8} << 20;
+constexpr size_t kMaxSocketCount = 32;
+constexpr size_t kBatchSize = 32;
+// Above the largest payload with any RTP header, so that a datagram that is cut to this size is still refused.
+constexpr size_t kSlotBytes = 9216;
+constexpr size_t kMaxDatagramsPerPass = 512;
+
+struct StampedDatagram {
+  WallTime timestamp;
+  Buffer payload;
+};
+
+// Returns how many sockets together queue kMinQueueBytes, under the host's limit for one.
+size_t get_socket_count(const UdpSocket& socket) {
+  int buffer_bytes = 0;
+  socklen_t size = sizeof buffer_bytes;
+  getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
+  return std::min(kMaxSocketCount, (kMinQueueBytes - 1) / static_cast<size_t>(buffer_bytes) + 1);
+}
+
+Result<> steer_randomly(const std::vector<UdpSocket>& group) {
+  std::array<sock_filter, 3> instructions{{
+      {BPF_LD | BPF_W | BPF_ABS, 0, 0, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM)},
+      {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<uint32_t>(group.size())},
+      {BPF_RET | BPF_A, 0, 0, 0},
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (setsockopt(group[0].get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0)
+    return {};
+  return make_error("cannot spread the input over {} sockets: {}", group.size(), describe_errno());
+}
+
+// Where net.core.rmem_max is small, the port gets several sockets, and the kernel spreads the datagrams over them.
+Result<std::vector<UdpSocket>> open_unicast_sockets(const UdpOptions& options) {
+  SocketAddress address = options.address;
+  if (is_wildcard(address) && !options.interface.empty()) {
+    const Result<SocketAddress> interface_address = resolve_address(options.interface, address.port);
+    if (!interface_address) return tl::unexpected(interface_address.error());
+    address = *interface_address;
+  }
+  const Result<size_t> count = UdpSocket::open(address, options.socket).map(get_socket_count);
+  if (!count) return tl::unexpected(count.error());
+  Result<std::vector<UdpSocket>> group = UdpSocket::open_group(address, *count, options.socket);
+  if (!group || *count == 1) return group;
+  return steer_randomly(*group).map([&] { return std::move(*group); });
+}
+
+Result<std::vector<UdpSocket>> open_multicast_socket(const UdpOptions& options) {
+  const Result<unsigned> interface_index = find_interface_index(options.interface);
+  if (!interface_index) return tl::unexpected(interface_index.error());
+  Result<std::vector<UdpSocket>> group = UdpSocket::open_group(options.address, 1, options.socket);
+  if (!group) return group;
+  return join_multicast_group(group->front().get_descriptor(), options.address, *interface_index,
+                              options.allowed_sources)
+      .map([&] { return std::move(*group); });
+}
+
+class UdpInput final : public Input {
+ public:
+  UdpInput(UdpOptions options, std::vector<UdpSocket> sockets, EventLoop& loop, InputListener& listener)
+      : options_(std::move(options)),
+        sockets_(std::move(sockets)),
+        listener_(listener),
+        read_timer_(loop, [this](Instant) { return read_sockets(); }),
+        drop_timer_(
+            loop, [this](Instant now) { return report_drops(now); }, kLongAgo) {
+    for (const UdpSocket& socket : sockets_) {
+      const int enabled = 1;
+      const int disabled = 0;
+      setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled);
+      setsockopt(socket.get_descriptor(), SOL_UDP, UDP_GRO, &disabled, sizeof disabled);
+      watchers_.emplace_back(loop, socket.get_descriptor(), [this](Instant) { read_timer_.set_deadline(kLongAgo); });
+      poll_entries_.push_back({socket.get_descriptor(), POLLIN});
+    }
+  }
+
+ private:
+  struct Slot {
+    NativeAddress source;
+    iovec vector{};
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec))> control{};
+    std::array<uint8_t, kSlotBytes> payload{};
+  };
+
+  // With several sockets, the timestamps restore the order. A datagram is passed on after a further pass over all
+  // sockets, which finds every datagram that was queued before it.
+  Instant read_sockets() {
+    if (sockets_.size() == 1) {
+      read_socket(sockets_[0].get_descriptor());
+      deliver_datagrams(datagrams_.size());
+      return kNever;
+    }
+    WallTime safe_time = datagrams_.empty() ? WallTime::min() : datagrams_.back().timestamp;
+    poll(poll_entries_.data(), poll_entries_.size(), 0);
+    for (const pollfd& entry : poll_entries_) {
+      if (entry.revents != 0 && !read_socket(entry.fd)) safe_time = std::min(safe_time, datagrams_.back().timestamp);
+    }
+    std::stable_sort(datagrams_.begin(), datagrams_.end(),
+                     [](const auto& left, const auto& right) { return left.timestamp < right.timestamp; });
+    const auto is_safe = [&](const StampedDatagram& datagram) { return datagram.timestamp <= safe_time; };
+    deliver_datagrams(static_cast<size_t>(std::count_if(datagrams_.begin(), datagrams_.end(), is_safe)));
+    return datagrams_.empty() ? kNever : kLongAgo;
+  }
+
+  // Returns false if it kept datagrams and left more in the socket.
+  bool read_socket(int descriptor) {
+    const size_t previous_count = datagrams_.size();
+    for (size_t read_count = 0; read_count < kMaxDatagramsPerPass; read_count += kBatchSize) {
+      if (read_batch(descriptor) < kBatchSize) return true;
+    }
+    return datagrams_.size() == previous_count;
+  }
+
+  size_t read_batch(int descriptor) {
+    std::array<mmsghdr, kBatchSize> headers{};
+    for (size_t index = 0; index < kBatchSize; ++index) {
+      Slot& slot = slots_[index];
+      slot.vector = {slot.payload.data(), slot.payload.size()};
+      headers[index].msg_hdr = {&slot.source,        sizeof slot.source, &slot.vector, 1,
+                                slot.control.data(), slot.control.size()};
+    }
+    const auto count = static_cast<size_t>(std::max(0, recvmmsg(descriptor, headers.data(), kBatchSize, 0, nullptr)));
+    for (size_t index = 0; index < count; ++index) {
+      const Slot& slot = slots_[index];
+      if (!is_allowed(slot.source.to_address())) continue;
+      const cmsghdr* control = CMSG_FIRSTHDR(&headers[index].msg_hdr);
+      const timespec time = control != nullptr ? load_integer<timespec>(CMSG_DATA(control)) : timespec{};
+      datagrams_.push_back({WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)),
+                            Buffer(slot.payload.begin(), slot.payload.begin() + headers[index].msg_len)});
+    }
+    return count;
+  }
+
+  bool is_allowed(SocketAddress source) const {
+    source.port = 0;
+    const auto contains = [&](const auto& list) { return std::find(list.begin(), list.end(), source) != list.end(); };
+    return (options_.allowed_sources.empty() || contains(options_.allowed_sources)) &&
+           !contains(options_.blocked_sources);
+  }
+
+  void deliver_datagrams(size_t count) {
+    if (count == 0) return;
+    const ClockPair now = read_clock_pair();
+    InputPackets packets;
+    for (StampedDatagram& datagram : std::span(datagrams_).first(count)) {
+      packets.push_back({clock_.convert(datagram.timestamp, now), std::move(datagram.payload)});
+    }
+    datagrams_.erase(datagrams_.begin(), datagrams_.begin() + static_cast<ptrdiff_t>(count));
+    listener_.on_packets(now.monotonic_time, std::move(packets));
+  }
+
+  Instant report_drops(Instant now) {
+    uint64_t drop_count = 0;
+    for (const UdpSocket& socket : sockets_) drop_count += socket.read_drop_count();
+    if (drop_count != drop_count_) {
+      spdlog::error("the kernel dropped {} input datagrams on {}, before they were published; raise net.core.rmem_max",
+                    drop_count - std::exchange(drop_count_, drop_count), options_.address.to_string());
+    }
+    return now + 1s;
+  }
+
+  UdpOptions options_;
+  std::vector<UdpSocket> sockets_;
+  InputListener& listener_;
+  ArrivalClock clock_{read_clock_pair()};
+  std::vector<Slot> slots_{kBatchSize};
+  std::vector<StampedDatagram> datagrams_;
+  std::vector<pollfd> poll_entries_;
+  uint64_t drop_count_ = 0;
+  Timer read_timer_;
+  Timer drop_timer_;
+  std::list<Watcher> watchers_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Input>> open_udp_input(Url& url, EventLoop& loop, InputListener& listener) {
+  Result<UdpOptions> options = UdpOptions::read(url);
+  if (!options) return tl::unexpected(options.error());
+  options->address.port = options->local_port.value_or(options->address.port);
+  Result<std::vector<UdpSocket>> sockets =
+      is_multicast(options->address) ? open_multicast_socket(*options) : open_unicast_sockets(*options);
+  if (!sockets) return tl::unexpected(sockets.error());
+  return std::make_unique<UdpInput>(std::move(*options), std::move(*sockets), loop, listener);
+}
+
+}  // namespace feedrelay

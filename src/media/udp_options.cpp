@@ -1,0 +1,48 @@
+#include "media/udp_options.h"
+
+#include <absl/strings/str_split.h>
+
+#include "media/multicast.h"
+
+namespace feedrelay {
+namespace {
+
+std::vector<SocketAddress> take_addresses(UrlOptions& options, UrlOptions::Names names) {
+  std::vector<SocketAddress> addresses;
+  const std::vector<std::string> hosts = absl::StrSplit(options.take_text(names).value_or(""), ',', absl::SkipEmpty());
+  for (const std::string& host : hosts) {
+    const Result<SocketAddress> address = resolve_address(host, 0);
+    if (address) {
+      addresses.push_back(*address);
+    } else {
+      options.add_error(address.error().message);
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Result<UdpOptions> UdpOptions::read(Url& url) {
+  const Result<SocketAddress> address = resolve_address(url.host, url.port);
+  if (!address) return tl::unexpected(address.error());
+  UrlOptions& options = url.options;
+  UdpOptions result{.address = *address};
+  result.interface = options.take_text({"localaddr", "adapter", "miface"}).value_or("");
+  result.local_port = options.take_integer({"localport", "local_port", "localrtpport", "local_rtpport"}, 0, UINT16_MAX);
+  result.socket.buffer_bytes = static_cast<int>(
+      options.take_integer({"buffer_size", "rcvbuf", "sndbuf"}, 4096, 1 << 29).value_or(kDefaultSocketBufferBytes));
+  result.socket.reuses_address = options.take_boolean({"reuse", "reuse_socket"}).value_or(is_multicast(*address));
+  result.socket.reports_local_address = false;
+  result.time_to_live = options.take_integer({"ttl"}, 0, 255);
+  result.type_of_service = options.take_integer({"iptos"}, 0, 255);
+  if (const std::optional<int64_t> dscp = options.take_integer({"dscp"}, 0, 63)) result.type_of_service = *dscp << 2;
+  result.allows_broadcast = options.take_boolean({"broadcast"}).value_or(false);
+  result.allowed_sources = take_addresses(options, {"sources", "source"});
+  result.blocked_sources = take_addresses(options, {"block"});
+  options.ignore_options(
+      {"pkt_size", "fifo_size", "overrun_nonfatal", "timeout", "connect", "bitrate", "burst_bits", "multicast"});
+  return options.finish().map([&] { return result; });
+}
+
+}  // namespace feedrelay
