@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "tests/support/test_endpoint.h"
+#include "transport/handshake_acceptor.h"
 #include "wire/handshake_datagram.h"
 #include "wire/media_key.h"
 
@@ -63,7 +64,8 @@ struct Pair {
   void connect() {
     const Route route{SocketAddress::from_ipv4(1, 1), SocketAddress::from_ipv4(2, 2)};
     const size_t connection_count = acceptor.connections.size();
-    dialler.connections.push_back(&dialler.endpoint.dial(now += 1ms, {"acceptor", {route}}, dialler));
+    now += Duration{1s} / HandshakeAcceptor::kHandshakesPerSecond;
+    dialler.connections.push_back(&dialler.endpoint.dial(now, {"acceptor", {route}}, dialler));
     while (!dialler.queue.empty()) {
       acceptor_time += acceptor.receive_queue(now, dialler);
       dialler.receive_queue(now, acceptor);
