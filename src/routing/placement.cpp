@@ -63,6 +63,7 @@ double get_room(const EdgeView& edge, const PlacementQuery& query) {
 std::vector<NodeContact> draw_by_room(const std::vector<const EdgeView*>& edges, const PlacementQuery& query,
                                       size_t count, Random& random) {
   std::vector<std::pair<double, const EdgeView*>> draws;
+  draws.reserve(edges.size());
   for (const EdgeView* edge : edges) {
     draws.emplace_back(-std::log1p(-random.draw_fraction()) / get_room(*edge, query), edge);
   }

@@ -12,6 +12,8 @@ constexpr Duration kReserveRenewalTime = 120s;
 // A subscription that fails over repeatedly stays counted on each edge that it could not tell.
 constexpr uint64_t kMaxClaimsPerSubscription = 4;
 
+std::string_view get_edge_name(const EdgeView& edge) { return edge.contact.name; }
+
 bool contains_request(const std::vector<BudgetRequest>& requests, uint64_t id) {
   return std::ranges::any_of(requests, [id](const BudgetRequest& request) { return request.id == id; });
 }
@@ -50,13 +52,12 @@ void RegionView::set_config(Instant now, const NetworkConfig& config, const std:
       edge.unaccounted_until = now + kFailoverTime;
     }
   }
-  std::ranges::sort(edges, {}, [](const EdgeView& edge) { return std::string_view(edge.contact.name); });
+  std::ranges::sort(edges, {}, get_edge_name);
   edges_ = std::move(edges);
 }
 
 EdgeView* RegionView::find_edge(std::string_view name) {
-  const auto edge = std::ranges::lower_bound(edges_, name, {},
-                                             [](const EdgeView& view) { return std::string_view(view.contact.name); });
+  const auto edge = std::ranges::lower_bound(edges_, name, {}, get_edge_name);
   return edge != edges_.end() && edge->contact.name == name ? &*edge : nullptr;
 }
 

@@ -105,9 +105,9 @@ void FakeRegion::start_node(FakeHost& node) {
   poll_host(node);
 }
 
-FakeHost& FakeRegion::add_subscriber(const std::string& feed, std::optional<Grant> grant, const std::string& holder) {
+FakeHost& FakeRegion::add_subscriber(const std::string& feed, const Grant& grant, const std::string& holder) {
   FakeHost& subscriber = *hosts_.emplace_back(std::make_unique<FakeHost>(*this));
-  subscriber.identity = {holder, false, grant.value_or(Grant{.subscribe_feeds = {"*"}}), "serial-" + holder};
+  subscriber.identity = {holder, false, grant, "serial-" + holder};
   subscriber.start_time = now_;
   std::vector<NodeContact> gateways;
   for (const NodeConfig& node : config_->nodes) {

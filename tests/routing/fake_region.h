@@ -84,8 +84,7 @@ class FakeRegion {
   const std::vector<FakeHost*>& get_subscribers() const { return subscribers_; }
   Instant get_time() const { return now_; }
 
-  // Without `grant`, the subscriber may take any feed.
-  FakeHost& add_subscriber(const std::string& feed, std::optional<Grant> grant = {},
+  FakeHost& add_subscriber(const std::string& feed, const Grant& grant = {.subscribe_feeds = {"*"}},
                            const std::string& holder = "holder");
   // Adds `count` subscribers evenly over `duration`, with feeds drawn from the first `feed_count`.
   void add_subscribers(size_t count, Duration duration, size_t feed_count);
