@@ -31,7 +31,7 @@ include(cmake/modules.cmake)
 # Each module may depend only on the modules before it.
 foreach(directory
     src/base src/wire src/security src/feed src/transport src/storage src/routing src/node src/archive
-    src/runtime src/media src/admin src/monitoring src/daemon src/cli lab tests bench)
+    src/runtime src/media src/admin src/monitoring src/daemon src/cli lab tests bench packaging)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -22,6 +22,10 @@ def run_feedrelay(*arguments, expected_status=0):
     return result
 
 
+def describe_profile(path):
+    return dict(line.split(": ") for line in run_feedrelay("check", "--profile", path).stdout.splitlines())
+
+
 def wait_until(predicate, description, timeout_s=30):
     """Returns the first true result of `predicate`."""
     deadline = time.monotonic() + timeout_s

@@ -6,15 +6,11 @@ import stat
 import tomllib
 
 import pytest
-from local_network import run_feedrelay
+from local_network import describe_profile, run_feedrelay
 
 
 def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
-
-
-def describe_profile(path):
-    return dict(line.split(": ") for line in run_feedrelay("check", "--profile", path).stdout.splitlines())
 
 
 def test_version_and_usage():

@@ -1,0 +1,21 @@
+# Certificates and their verification
+
+**Problem.** A surge is thousands of handshakes in seconds, on the cores that also forward packets. Each must establish
+who the peer is and what it may do, without asking a central service.
+
+**Design.** One Ed25519 authority signs every certificate directly. A private extension holds the node flag and the
+grant, in the encoding of control messages. Revocation is a list of serials in `network.toml`.
+
+**Options.** Thread CPU time per mutual TLS 1.3 handshake over a BIO pair, OpenSSL 3.0, AMD EPYC; three alternating runs
+of 300 handshakes.
+
+| Verification | Acceptor | Bytes from dialler / acceptor |
+|---|---|---|
+| OpenSSL's chain building, with the chain sent automatically | 1,144 to 1,153 µs | 851 / 870 |
+| One signature check against the trust anchor; the leaf alone is sent | 802 to 814 µs | 581 / 600 |
+
+The second was chosen. It also makes "a client acts as an authority" impossible by construction, since no certificate but
+the anchor is ever an issuer, and it leaves expiry to the protocol's clock, which the simulator controls. The two changes
+were not timed apart. Decoding one PEM certificate takes 165 µs, so much of what remains is OpenSSL 3.0's key decoder.
+
+**Cost.** There are no intermediate authorities and no rotation of the authority: replacing it means new keys for all.

@@ -1,0 +1,31 @@
+# `cmake --install`, and the Debian package that `cpack` makes of the same files.
+include(GNUInstallDirs)
+
+function(install_unit subcommand extra_options)
+  set(unit ${CMAKE_CURRENT_BINARY_DIR}/feedrelay-${subcommand}@.service)
+  configure_file(node.service.in ${unit} @ONLY)
+  install(FILES ${unit} DESTINATION lib/systemd/system)
+endfunction()
+
+install(TARGETS feedrelay)
+install_unit(relay "")
+install_unit(archive " --data-dir /var/lib/feedrelay/%i")
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME feedrelay.conf)
+install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME feedrelay.conf)
+install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-feedrelay.conf)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "feedrelay maintainers <maintainers@users.noreply.bonded-multi-path-match-feed-relay.example>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "relay network for live video")
+set(CPACK_PACKAGE_DESCRIPTION "Carries live feeds from venues to subscribers over bonded lossy paths, releases
+each packet at a fixed delay, and archives every feed on two disks.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION video)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "procps, systemd | systemd-standalone-sysusers, systemd | systemd-standalone-tmpfiles")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)
