@@ -15,6 +15,7 @@ install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME feedrelay.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-feedrelay.conf)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/feedrelay)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
