@@ -33,6 +33,11 @@ class Publisher final : public Node {
   Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe);
 
   EpochId get_epoch() const;
+  // The network's delay and the feed's declared bitrate. Until the feed is accepted they are defaults.
+  Duration get_delay() const;
+  DataRate get_bitrate() const;
+  // Announces that no packet follows, so that a successor is accepted at once. Repairs go on.
+  void finish();
   // When the slot of the last published packet passes. Exiting earlier may lose packets.
   Instant get_drain_time() const;
   // Tells the ingests that the publisher is gone.

@@ -56,6 +56,10 @@ class Relay {
   void start_draining(Instant now);
   // True once no downstream peer pulls from a draining node.
   bool is_drained() const;
+  // Messages of the telemetry range travel between connected nodes, in both directions, once and on the best path.
+  using TelemetryHandler = std::function<void(Instant now, const std::string& peer, Bytes message)>;
+  void set_telemetry_handler(TelemetryHandler handler);
+  void send_telemetry(const std::string& peer, Bytes message);
 
  private:
   class State;

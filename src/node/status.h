@@ -25,6 +25,12 @@ struct FeedStatus {
   uint64_t upstream_changes = 0;
 };
 
+class Feed;
+class FeedPuller;
+
+// `puller` is null at the publisher.
+FeedStatus describe_feed(Instant now, const Feed& feed, const FeedPuller* puller);
+
 // One worker's view. Only worker 0 has feeds and upstream links.
 struct NodeStatus {
   std::vector<FeedStatus> feeds;

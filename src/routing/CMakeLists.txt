@@ -1,1 +1,1 @@
-add_module(routing feedrelay_security)
+add_module(routing feedrelay_transport)

@@ -1,1 +1,1 @@
-add_module(transport feedrelay_security feedrelay_wire absl::inlined_vector)
+add_module(transport feedrelay_security feedrelay_feed absl::inlined_vector)

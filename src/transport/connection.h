@@ -53,6 +53,11 @@ class Connection {
   // without a route, or before the connection is established.
   virtual void send_messages(size_t path_index, std::span<const Bytes> messages) = 0;
   void send_message(size_t path_index, Bytes message) { send_messages(path_index, {&message, 1}); }
+  void send_on_all_paths(Bytes message) {
+    for (size_t path_index = 0; path_index < kMaxPaths; ++path_index) {
+      if (find_route(path_index) != nullptr) send_message(path_index, message);
+    }
+  }
   // Sends `packets`, followed by `trailing_message` unless it is empty, in one call of Network::send.
   virtual void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) = 0;
 

@@ -1,0 +1,1 @@
+add_module(feed feedrelay_wire)

@@ -1,0 +1,139 @@
+#include "feed/epoch.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace feedrelay {
+namespace {
+
+// Far above any oscillator's drift, and too small for a decoder's buffer to notice.
+constexpr double kMaxSlewRate = 0.002;
+// Above the publisher's own limit of four times the declared bitrate.
+constexpr double kMaxBitrateFactor = 6;
+constexpr uint64_t kBurstAllowanceBytes = 32 << 20;
+// How far a timestamp may seem to lie in the future because of a wrong clock offset.
+constexpr Duration kMaxClockError = 2s;
+constexpr Duration kRateWindow = 1s;
+// A window with a keyframe in it overstates the mean rate by about this much.
+constexpr double kKeyframeRateAllowance = 1.15;
+constexpr double kTypicalPayloadBytes = 1316;
+constexpr size_t kMaxKeyCount = 64;
+
+}  // namespace
+
+EpochId make_epoch_id(std::string_view feed, uint64_t random_bits) {
+  constexpr uint64_t kFeedMask = 0xffff;
+  return EpochId{(random_bits & ~kFeedMask) | (hash_text(feed) & kFeedMask) | 1};
+}
+
+Epoch::Epoch(const EpochInfo& info, const FeedParameters& parameters)
+    : info_{.id = info.id,
+            .first_sequence = info.first_sequence,
+            .published_end = info.first_sequence,
+            .clock_offset = info.clock_offset},
+      arrival_margin_(parameters.delay) {
+  set_parameters(parameters);
+}
+
+void Epoch::set_parameters(const FeedParameters& parameters) {
+  if (parameters.bitrate != parameters_.bitrate) {
+    wire_rate_ = parameters.bitrate * (1 + kMediaOverheadBytes / kTypicalPayloadBytes);
+  }
+  parameters_ = parameters;
+  slot_offset_ = parameters.delay - info_.clock_offset;
+  max_payload_bytes_ = kBurstAllowanceBytes +
+                       static_cast<uint64_t>((parameters.bitrate * kMaxBitrateFactor).get_bytes(parameters.delay));
+}
+
+void Epoch::set_clock_offset(Instant now, Duration clock_offset) {
+  Duration change = clock_offset - info_.clock_offset;
+  if (is_slewing_) {
+    const Duration limit = scale_duration(now - clock_update_time_, kMaxSlewRate);
+    change = std::clamp(change, -limit, limit);
+  }
+  clock_update_time_ = now;
+  info_.clock_offset += change;
+  slot_offset_ = parameters_.delay - info_.clock_offset;
+}
+
+void Epoch::merge_info(Instant now, const EpochInfo& info) {
+  if (info.heartbeat > info_.heartbeat && get_slot(info.heartbeat) <= now + parameters_.delay + kMaxClockError) {
+    info_.heartbeat = info.heartbeat;
+    info_.published_end = info.published_end;
+    arrival_margin_ = get_last_slot() - now;
+  }
+  for (const KeyGeneration& key : info.keys) {
+    const auto position = std::partition_point(info_.keys.begin(), info_.keys.end(), [&](const KeyGeneration& held) {
+      return held.generation < key.generation;
+    });
+    const bool is_known = position != info_.keys.end() && position->generation == key.generation;
+    if (!is_known && info_.keys.size() < kMaxKeyCount) info_.keys.insert(position, key);
+  }
+}
+
+const MediaKey* Epoch::find_key(WallTime timestamp) const {
+  const uint64_t generation = get_key_generation(timestamp);
+  for (const KeyGeneration& key : info_.keys) {
+    if (key.generation == generation) return &key.key;
+  }
+  return nullptr;
+}
+
+const Packet* Epoch::find_start(Instant slot) const {
+  const Packet* last_before = ring_.find_last_before(get_timestamp(slot));
+  return last_before != nullptr ? last_before : ring_.find(ring_.get_span().begin);
+}
+
+Instant Epoch::find_first_missing_slot(Instant slot) const {
+  const Packet* start = find_start(slot);
+  if (start == nullptr) return info_.published_end > info_.first_sequence && get_last_slot() >= slot ? slot : kNever;
+  const Sequence start_sequence = start->get_header().sequence;
+  if (get_slot(*start) >= slot && start_sequence > info_.first_sequence) return slot;
+  const Sequence missing = ring_.find_missing(start_sequence);
+  const bool is_tail = missing == ring_.get_span().end;
+  if (is_tail && (missing >= info_.published_end || get_last_slot() < slot)) return kNever;
+  return std::max(slot, get_slot(*ring_.find(missing - 1)));
+}
+
+bool Epoch::insert(Instant now, const Packet& packet) {
+  const Duration time_left = get_slot(packet) - now;
+  if (time_left < 0s || time_left > parameters_.delay + kMaxClockError) return false;
+  if (ring_.get_payload_bytes() > max_payload_bytes_) return false;
+  const Sequence sequence = packet.get_header().sequence;
+  const SequenceRange span = ring_.get_span();
+  // After a long pause only the last expired packet is left, and it must not stretch the ring over the pause.
+  if (span.get_size() == 1 && sequence > span.end + PacketRing::kMaxSpan / 64) ring_.clear();
+  if (!ring_.insert(packet)) return false;
+  if (sequence < sendable_end) late_arrivals.push_back(sequence);
+  if (sequence >= span.end) measure_rate(packet);
+  return true;
+}
+
+void Epoch::measure_rate(const Packet& packet) {
+  const Duration elapsed = packet.get_header().timestamp - rate_window_start_;
+  if (elapsed >= kRateWindow) {
+    if (rate_window_payload_bytes_ > 0) {
+      const auto payload_bytes = static_cast<double>(rate_window_payload_bytes_);
+      const DataRate measured{payload_bytes / to_seconds(elapsed) / kKeyframeRateAllowance};
+      const double header_factor = 1 + static_cast<double>(rate_window_packets_ * kMediaOverheadBytes) / payload_bytes;
+      wire_rate_ = std::max(parameters_.bitrate, measured) * header_factor;
+    }
+    rate_window_start_ = packet.get_header().timestamp;
+    rate_window_packets_ = 0;
+    rate_window_payload_bytes_ = 0;
+  }
+  ++rate_window_packets_;
+  rate_window_payload_bytes_ += packet.get_payload_size();
+}
+
+void Epoch::expire(Instant now) {
+  const WallTime oldest_timestamp = get_timestamp(now);
+  ring_.expire(oldest_timestamp);
+  // The grace period covers downstream clocks that run slightly behind this one.
+  const uint64_t oldest_generation = get_key_generation(oldest_timestamp - 200ms);
+  while (info_.keys.size() > 1 && info_.keys.front().generation < oldest_generation)
+    info_.keys.erase(info_.keys.begin());
+}
+
+}  // namespace feedrelay

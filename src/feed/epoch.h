@@ -1,0 +1,83 @@
+// One run of a feed's publisher as a node knows it: its packets, keys, heartbeat and clock.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "feed/packet_ring.h"
+#include "wire/link_messages.h"
+
+namespace feedrelay {
+
+// A revoked client knows the current key and the next one, so it is locked out after two periods at most.
+inline constexpr Duration kKeyPeriod = 2s;
+
+constexpr uint64_t get_key_generation(WallTime timestamp) {
+  return static_cast<uint64_t>(timestamp.time_since_epoch() / kKeyPeriod);
+}
+
+// The low 16 bits of an epoch ID derive from the feed's name, so that a publisher cannot use another feed's ID.
+EpochId make_epoch_id(std::string_view feed, uint64_t random_bits);
+
+class Epoch {
+ public:
+  Epoch(const EpochInfo& info, const FeedParameters& parameters);
+
+  // The keys in it are those of packets that have not expired, in ascending order.
+  const EpochInfo& get_info() const { return info_; }
+  EpochId get_id() const { return info_.id; }
+  const PacketRing& get_ring() const { return ring_; }
+
+  Instant get_slot(WallTime timestamp) const { return Instant{timestamp.time_since_epoch()} + slot_offset_; }
+  Instant get_slot(const Packet& packet) const { return get_slot(packet.get_header().timestamp); }
+  // The inverse of get_slot.
+  WallTime get_timestamp(Instant slot) const { return WallTime{(slot - slot_offset_).time_since_epoch()}; }
+  // The slot of the newest moment at which the publisher is known to have run.
+  Instant get_last_slot() const { return get_slot(info_.heartbeat); }
+  // Time to the slot when the last heartbeat arrived: what the hops up to here have left of the delay.
+  Duration get_arrival_margin() const { return arrival_margin_; }
+  // The declared bitrate, or the measured one if that is higher, with all headers.
+  DataRate get_wire_rate() const { return wire_rate_; }
+  const MediaKey* find_key(WallTime timestamp) const;
+  uint64_t get_key_end() const { return info_.keys.empty() ? 0 : info_.keys.back().generation + 1; }
+
+  // The oldest packet that is needed for every slot from `slot` on: the last one before it, which proves that none in
+  // between is missing. If there is none, the first packet. Null if the ring is empty.
+  const Packet* find_start(Instant slot) const;
+  // A lower bound for the slot of the first missing packet from `slot` on, or kNever if none is missing.
+  Instant find_first_missing_slot(Instant slot) const;
+
+  // Takes the newer heartbeat and the unknown keys of `info`.
+  void merge_info(Instant now, const EpochInfo& info);
+  void set_clock_offset(Instant now, Duration clock_offset);
+  void set_parameters(const FeedParameters& parameters);
+  // From now on the clock offset changes gradually, so that releases keep their spacing.
+  void start_slewing() { is_slewing_ = true; }
+  // False for a duplicate, an expired packet, or one over the memory limit.
+  bool insert(Instant now, const Packet& packet);
+  void expire(Instant now);
+
+  // Packets before `sendable_end` have been offered to downstream peers. Those that arrive later are logged in
+  // `late_arrivals`. Both belong to the feed's FeedOutput.
+  Sequence sendable_end = 0;
+  std::vector<Sequence> late_arrivals;
+
+ private:
+  void measure_rate(const Packet& packet);
+
+  EpochInfo info_;
+  FeedParameters parameters_;
+  PacketRing ring_;
+  Duration slot_offset_{};
+  Duration arrival_margin_{};
+  uint64_t max_payload_bytes_ = 0;
+  bool is_slewing_ = false;
+  Instant clock_update_time_ = kLongAgo;
+
+  DataRate wire_rate_;
+  WallTime rate_window_start_;
+  uint64_t rate_window_packets_ = 0;
+  uint64_t rate_window_payload_bytes_ = 0;
+};
+
+}  // namespace feedrelay

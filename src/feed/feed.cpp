@@ -1,0 +1,85 @@
+#include "feed/feed.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+
+Epoch* Feed::find_epoch(EpochId id) const {
+  for (const auto& epoch : epochs_) {
+    if (epoch->get_id() == id) return epoch.get();
+  }
+  return nullptr;
+}
+
+const Epoch* Feed::find_newest_epoch() const {
+  const Epoch* newest = nullptr;
+  for (const auto& epoch : epochs_) {
+    if (newest == nullptr || epoch->get_last_slot() > newest->get_last_slot()) newest = epoch.get();
+  }
+  return newest;
+}
+
+Instant Feed::get_first_missing_slot(Instant now) const {
+  const Instant first_slot = std::max(demand.first_slot, now);
+  const Epoch* newest = find_newest_epoch();
+  if (newest == nullptr) return first_slot;
+  Instant slot = newest->get_last_slot();
+  if (const Packet* last = newest->get_ring().find(newest->get_ring().get_span().end - 1)) {
+    slot = std::max(slot, newest->get_slot(*last));
+  }
+  for (const auto& epoch : epochs_) slot = std::min(slot, epoch->find_first_missing_slot(first_slot));
+  return std::max(slot, first_slot);
+}
+
+Duration Feed::get_arrival_margin() const {
+  const Epoch* newest = find_newest_epoch();
+  return newest != nullptr ? newest->get_arrival_margin() : parameters_.delay;
+}
+
+DataRate Feed::get_wire_rate() const {
+  const Epoch* newest = find_newest_epoch();
+  return newest != nullptr ? newest->get_wire_rate() : parameters_.bitrate;
+}
+
+void Feed::set_parameters(const FeedParameters& parameters) {
+  parameters_ = parameters;
+  for (const auto& epoch : epochs_) epoch->set_parameters(parameters);
+}
+
+void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock) {
+  Epoch* epoch = find_epoch(info.id);
+  if (epoch == nullptr) {
+    if (epochs_.size() == kMaxEpochCount) {
+      epochs_.erase(std::min_element(epochs_.begin(), epochs_.end(), [](const auto& left, const auto& right) {
+        return left->get_last_slot() < right->get_last_slot();
+      }));
+    }
+    epoch = epochs_.emplace_back(std::make_unique<Epoch>(info, parameters_)).get();
+  }
+  if (updates_clock) epoch->set_clock_offset(now, info.clock_offset);
+  epoch->merge_info(now, info);
+}
+
+void Feed::insert(Instant now, std::span<const Packet* const> packets) {
+  Epoch* epoch = find_epoch(packets.front()->get_header().epoch);
+  if (epoch == nullptr) return;
+  for (const Packet* packet : packets) {
+    if (!epoch->insert(now, *packet)) {
+      ++counters_.duplicate_packets;
+      continue;
+    }
+    ++counters_.received_packets;
+    counters_.received_payload_bytes += packet->get_payload_size();
+    if (logs_arrivals) arrivals.emplace_back(packet);
+  }
+}
+
+void Feed::expire(Instant now) {
+  for (const auto& epoch : epochs_) epoch->expire(now);
+  if (epochs_.size() < 2) return;
+  // The last packets of an epoch can be newer than its last heartbeat, by at most a few progress intervals.
+  const Epoch* newest = find_newest_epoch();
+  std::erase_if(epochs_, [&](const auto& epoch) { return epoch.get() != newest && epoch->get_last_slot() + 1s < now; });
+}
+
+}  // namespace feedrelay

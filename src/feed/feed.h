@@ -1,0 +1,71 @@
+// One worker's copy of a feed.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "feed/epoch.h"
+
+namespace feedrelay {
+
+// What a node and its downstream peers want of a feed.
+struct Demand {
+  Instant first_slot = kNever;  // Every packet from this slot on.
+  Duration reserve{};           // The longest one-way delay from this node to a subscriber.
+};
+
+struct FeedCounters {
+  uint64_t received_packets = 0;
+  uint64_t received_payload_bytes = 0;
+  uint64_t duplicate_packets = 0;
+};
+
+class Feed {
+ public:
+  static constexpr size_t kMaxEpochCount = 3;
+
+  Feed(std::string name, const FeedParameters& parameters) : name_(std::move(name)), parameters_(parameters) {}
+
+  const std::string& get_name() const { return name_; }
+  const FeedParameters& get_parameters() const { return parameters_; }
+  const FeedCounters& get_counters() const { return counters_; }
+  // Changes with every new packet.
+  uint64_t get_version() const { return counters_.received_packets; }
+  // In order of discovery. Only merge_epoch and expire invalidate epochs.
+  const std::vector<std::unique_ptr<Epoch>>& get_epochs() const { return epochs_; }
+  Epoch* find_epoch(EpochId id) const;
+  // The epoch with the newest heartbeat, or null.
+  const Epoch* find_newest_epoch() const;
+
+  // A lower bound for the slot of the oldest packet that `demand` covers and the feed lacks, published or not.
+  Instant get_first_missing_slot(Instant now) const;
+  // As those of the newest epoch, or of the declared parameters without one.
+  Duration get_arrival_margin() const;
+  DataRate get_wire_rate() const;
+
+  void set_parameters(const FeedParameters& parameters);
+  // Adds or updates an epoch. An existing epoch keeps its clock offset unless `updates_clock`.
+  void merge_epoch(Instant now, const EpochInfo& info, bool updates_clock);
+  // `packets` are of one epoch; they are dropped if it is unknown.
+  void insert(Instant now, std::span<const Packet* const> packets);
+  void insert(Instant now, const Packet& packet) {
+    const Packet* pointer = &packet;
+    insert(now, {&pointer, 1});
+  }
+  void expire(Instant now);
+
+  Demand demand;
+  // While `logs_arrivals` is set, insert appends each new packet to `arrivals`, for the owner to take.
+  bool logs_arrivals = false;
+  std::vector<PacketRef> arrivals;
+
+ private:
+  std::string name_;
+  FeedParameters parameters_;
+  std::vector<std::unique_ptr<Epoch>> epochs_;
+  FeedCounters counters_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,51 @@
+// The packets of one epoch, indexed by sequence number.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "wire/packet.h"
+
+namespace feedrelay {
+
+// Grows in both directions, up to kMaxSpan sequence numbers. Unless it is empty, its first and last packets are held.
+class PacketRing {
+ public:
+  static constexpr uint64_t kMaxSpan = uint64_t{1} << 21;
+
+  bool is_empty() const { return span_.is_empty(); }
+  // From the first packet to the last.
+  SequenceRange get_span() const { return span_; }
+  uint64_t get_payload_bytes() const { return payload_bytes_; }
+
+  const Packet* find(Sequence sequence) const {
+    return span_.contains(sequence) ? slots_[sequence & mask_].get() : nullptr;
+  }
+  // The first held, or missing, sequence number from `sequence` on; get_span().end if the span has none.
+  Sequence find_held(Sequence sequence) const;
+  Sequence find_missing(Sequence sequence) const;
+  // The last packet with a timestamp before `time`, or null.
+  const Packet* find_last_before(WallTime time) const;
+  // Appends to `missing` the parts of `range` that are not held, until it has `max_count` elements.
+  void collect_missing(SequenceRange range, size_t max_count, std::vector<SequenceRange>& missing) const;
+
+  // False if `packet` is already held, or would make the span exceed kMaxSpan.
+  bool insert(const Packet& packet);
+  // Removes the packets with timestamps before `time`, except the last of them: that one shows whether the next
+  // packet is missing.
+  void expire(WallTime time);
+  void clear();
+
+ private:
+  Sequence find_bit(Sequence sequence, uint64_t inversion) const;
+  void grow(uint64_t span_size);
+  void remove_first();
+
+  std::vector<PacketRef> slots_;
+  std::vector<uint64_t> held_bits_;
+  uint64_t mask_ = 0;
+  SequenceRange span_;
+  uint64_t payload_bytes_ = 0;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,162 @@
+#include "feed/release_buffer.h"
+
+#include <algorithm>
+#include <array>
+
+namespace feedrelay {
+namespace {
+
+// The promised 20 ms, less an allowance for the error of the clock offset.
+constexpr Duration kMaxLateness = 18ms;
+constexpr Duration kCheckpointInterval = 200ms;
+// Longer than the time between heartbeats, so that a silent encoder is not taken for a lost signal.
+constexpr Duration kSignalTimeout = 400ms;
+constexpr size_t kMaxRunPackets = 256;
+
+}  // namespace
+
+Instant ReleaseBuffer::poll(Instant now) {
+  Instant deadline = kNever;
+  Epoch* epoch = current_ ? feed_.find_epoch(current_->epoch) : nullptr;
+  if (epoch != nullptr) deadline = release_due_packets(now, *epoch);
+  if (deadline == kNever) {
+    if (epoch != nullptr) deadline = report_lost_tail(now, *epoch);
+    const bool is_exhausted = epoch == nullptr || epoch->get_last_slot() <= now + granularity_;
+    deadline = std::min(deadline, is_exhausted ? find_next_epoch(now) : epoch->get_last_slot());
+    epoch = current_ ? feed_.find_epoch(current_->epoch) : nullptr;
+  } else {
+    deadline = std::min(deadline, report_lost_tail(now, *epoch));
+  }
+  return std::min(deadline, update_signal(now, epoch));
+}
+
+// Enters the epoch of the first packet that is due and may start it. Returns when to look again.
+Instant ReleaseBuffer::find_next_epoch(Instant now) {
+  Instant deadline = kNever;
+  for (const auto& epoch : feed_.get_epochs()) {
+    if (current_ && epoch->get_id() == current_->epoch) continue;
+    const PacketRing& ring = epoch->get_ring();
+    const auto left = std::find_if(left_positions_.begin(), left_positions_.end(),
+                                   [&](const Position& position) { return position.epoch == epoch->get_id(); });
+    const Sequence resume_sequence = left != left_positions_.end() ? left->next : epoch->get_info().first_sequence;
+    const Packet* expired =
+        ring.find_last_before(epoch->get_timestamp(std::max(feed_.demand.first_slot, now - kMaxLateness)));
+    const Sequence first = std::max(resume_sequence, expired != nullptr ? expired->get_header().sequence + 1 : 0);
+    for (Sequence sequence = ring.find_held(first); sequence < ring.get_span().end;
+         sequence = ring.find_held(sequence + 1)) {
+      const Packet& packet = *ring.find(sequence);
+      // Looking no further ahead keeps the scan short.
+      if (epoch->get_slot(packet) > now + granularity_) {
+        deadline = std::min(deadline, epoch->get_slot(packet));
+        break;
+      }
+      if (!current_ && (!packet.get_header().is_keyframe || epoch->find_key(packet.get_header().timestamp) == nullptr))
+        continue;
+      enter_epoch(now, *epoch, current_ ? resume_sequence : sequence);
+      return std::min(release_due_packets(now, *epoch), now + kCheckpointInterval);
+    }
+  }
+  return deadline;
+}
+
+void ReleaseBuffer::enter_epoch(Instant now, Epoch& epoch, Sequence next) {
+  std::erase_if(left_positions_, [&](const Position& position) { return position.epoch == epoch.get_id(); });
+  if (current_) {
+    if (left_positions_.size() > Feed::kMaxEpochCount) left_positions_.erase(left_positions_.begin());
+    left_positions_.push_back(*current_);
+    listener_.on_epoch_changed(now, epoch.get_id());
+  }
+  current_ = {epoch.get_id(), next};
+  checkpoints_.clear();
+  epoch.start_slewing();
+}
+
+// Returns the slot of the next held packet, or kNever.
+Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
+  const PacketRing& ring = epoch.get_ring();
+  std::array<const Packet*, kMaxRunPackets> run;
+  for (Sequence sequence = ring.find_held(current_->next); sequence < ring.get_span().end;) {
+    const Packet& first = *ring.find(sequence);
+    const Instant slot = epoch.get_slot(first);
+    // Releasing early across a hole would give up a packet that can still arrive in time.
+    if (slot > now + (sequence == current_->next ? granularity_ : 0s)) return slot;
+    const MediaKey* key = epoch.find_key(first.get_header().timestamp);
+    if (slot < now - kMaxLateness || key == nullptr) {
+      const Sequence next_held = ring.find_held(sequence + 1);
+      const bool ends_gap = next_held == ring.get_span().end || epoch.get_slot(*ring.find(next_held)) > now;
+      if (ends_gap) report_gap(now, sequence + 1);
+      sequence = next_held;
+      continue;
+    }
+    report_gap(now, sequence);
+    set_signal(now, true);
+
+    const WallTime key_end{kKeyPeriod * static_cast<int64_t>(get_key_generation(first.get_header().timestamp) + 1)};
+    const WallTime last_due = std::min(epoch.get_timestamp(now + granularity_), key_end - 1ns);
+    size_t run_size = 0;
+    for (const Packet* packet = &first;
+         run_size < run.size() && packet != nullptr && packet->get_header().timestamp <= last_due;
+         packet = ring.find(sequence + run_size)) {
+      run[run_size++] = packet;
+    }
+    current_->next = sequence + run_size;
+    last_release_time_ = now;
+    is_in_gap_ = false;
+    listener_.on_release(now, {run.data(), run_size}, *key);
+    sequence = ring.find_held(current_->next);
+  }
+  return kNever;
+}
+
+// Reports packets that heartbeats have announced and whose slots have passed, without waiting for a later packet.
+Instant ReleaseBuffer::report_lost_tail(Instant now, const Epoch& epoch) {
+  const Checkpoint newest{epoch.get_last_slot(), epoch.get_info().published_end};
+  if (newest.end > (checkpoints_.empty() ? current_->next : checkpoints_.back().end)) {
+    const size_t count = checkpoints_.size();
+    if (count >= 2 && checkpoints_[count - 1].slot - checkpoints_[count - 2].slot < kCheckpointInterval)
+      checkpoints_.pop_back();
+    checkpoints_.push_back(newest);
+  }
+  for (; !checkpoints_.empty(); checkpoints_.pop_front()) {
+    const Checkpoint& checkpoint = checkpoints_.front();
+    if (checkpoint.end <= current_->next) continue;
+    if (checkpoint.slot + kMaxLateness > now) return checkpoint.slot + kMaxLateness;
+    // The clock may have slewed since the checkpoint, so a held packet keeps its own slot.
+    const Sequence held = epoch.get_ring().find_held(current_->next);
+    report_gap(now, held < epoch.get_ring().get_span().end ? std::min(held, checkpoint.end) : checkpoint.end);
+  }
+  return kNever;
+}
+
+Instant ReleaseBuffer::update_signal(Instant now, const Epoch* epoch) {
+  if (!current_) return kNever;
+  // A silent encoder keeps the signal: its heartbeats go on, and they announce no packet.
+  const bool is_complete = epoch != nullptr && epoch->get_ring().find(current_->next) != nullptr;
+  const bool is_silent = epoch != nullptr && epoch->get_info().published_end <= current_->next;
+  const Instant vouched_until = is_silent || (is_complete && !is_in_gap_)
+                                    ? std::max(last_release_time_, epoch->get_last_slot())
+                                    : last_release_time_;
+  const Instant timeout = vouched_until + kSignalTimeout;
+  if (now >= timeout) {
+    set_signal(now, false);
+  } else if (is_silent && epoch->get_last_slot() > now) {
+    last_release_time_ = now;
+    set_signal(now, true);
+  }
+  return has_signal_ ? timeout : kNever;
+}
+
+void ReleaseBuffer::report_gap(Instant now, Sequence end) {
+  if (end <= current_->next) return;
+  listener_.on_gap(now, current_->epoch, {current_->next, end});
+  current_->next = end;
+  is_in_gap_ = true;
+}
+
+void ReleaseBuffer::set_signal(Instant now, bool has_signal) {
+  if (has_signal == has_signal_) return;
+  has_signal_ = has_signal;
+  listener_.on_signal_changed(now, has_signal);
+}
+
+}  // namespace feedrelay

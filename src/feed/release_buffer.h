@@ -1,0 +1,54 @@
+// Releases a feed's packets in order at their slots, and reports what it cannot release.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "feed/feed.h"
+#include "feed/release_listener.h"
+
+namespace feedrelay {
+
+class ReleaseBuffer {
+ public:
+  // Starts at the first keyframe that feed.demand covers. Releases packets up to `granularity` early.
+  ReleaseBuffer(Feed& feed, ReleaseListener& listener, Duration granularity)
+      : feed_(feed), listener_(listener), granularity_(granularity) {}
+
+  // Returns the next deadline.
+  Instant poll(Instant now);
+
+  bool has_signal() const { return current_ && has_signal_; }
+
+ private:
+  struct Position {
+    EpochId epoch{};
+    Sequence next = 0;
+  };
+  // Every packet before `end` has a slot no later than `slot`.
+  struct Checkpoint {
+    Instant slot;
+    Sequence end = 0;
+  };
+
+  Instant find_next_epoch(Instant now);
+  void enter_epoch(Instant now, Epoch& epoch, Sequence next);
+  Instant release_due_packets(Instant now, const Epoch& epoch);
+  Instant report_lost_tail(Instant now, const Epoch& epoch);
+  Instant update_signal(Instant now, const Epoch* epoch);
+  void report_gap(Instant now, Sequence end);
+  void set_signal(Instant now, bool has_signal);
+
+  Feed& feed_;
+  ReleaseListener& listener_;
+  Duration granularity_;
+  std::optional<Position> current_;
+  std::vector<Position> left_positions_;  // Where earlier epochs were left, in case one of them resumes.
+  std::deque<Checkpoint> checkpoints_;
+  Instant last_release_time_;
+  bool is_in_gap_ = false;
+  bool has_signal_ = true;
+};
+
+}  // namespace feedrelay

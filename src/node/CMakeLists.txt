@@ -1,0 +1,1 @@
+add_module(node feedrelay_routing)

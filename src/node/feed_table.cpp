@@ -1,0 +1,164 @@
+#include "node/feed_table.h"
+
+#include <algorithm>
+
+#include "transport/timing.h"
+
+namespace feedrelay {
+namespace {
+
+// An ingest has only one upstream per feed, so its value does not matter.
+double get_stall_fraction(Role role) { return role == Role::kGateway ? 0.2 : 0.28; }
+
+}  // namespace
+
+bool FeedTable::Entry::is_wanted() const {
+  return std::any_of(reserves.begin(), reserves.end(), [](const auto& reserve) { return reserve.has_value(); });
+}
+
+void FeedTable::set_config(std::shared_ptr<const NetworkConfig> config) {
+  config_ = std::move(config);
+  for (auto& [name, entry] : entries_) {
+    if (const FeedConfig* feed = config_->find_feed(name)) entry.feed.set_parameters({config_->delay, feed->bitrate});
+  }
+}
+
+Feed* FeedTable::open_feed(const std::string& name, size_t worker_index) {
+  const FeedConfig* config = config_->find_feed(name);
+  if (config == nullptr) return nullptr;
+  Entry& entry = entries_
+                     .try_emplace(name, name, FeedParameters{config_->delay, config->bitrate},
+                                  get_stall_fraction(role_), worker_count_ + 1)
+                     .first->second;
+  entry.reserves[worker_index] = 0s;
+  update_users(entry);
+  if (worker_index > 0 && worker_index < worker_count_) {
+    const std::shared_ptr<FeedUpdate> update = make_update(entry.feed);
+    update->is_snapshot = true;
+    for (const auto& epoch : entry.feed.get_epochs()) {
+      const PacketRing& ring = epoch->get_ring();
+      for (Sequence sequence = ring.find_held(0); sequence < ring.get_span().end;
+           sequence = ring.find_held(sequence + 1)) {
+        update->packets.emplace_back(ring.find(sequence));
+      }
+    }
+    send_update_(worker_index, update);
+  }
+  return &entry.feed;
+}
+
+void FeedTable::set_demand(const std::string& name, size_t worker_index, const Demand& demand) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end() || !found->second.reserves[worker_index]) return;
+  Entry& entry = found->second;
+  entry.reserves[worker_index] = demand.reserve;
+  update_users(entry);
+  if (demand.first_slot >= entry.feed.demand.first_slot) return;
+  entry.feed.demand.first_slot = demand.first_slot;
+  entry.puller.renew_pulls();
+  needs_review_ = true;
+}
+
+void FeedTable::close_feed(Instant now, const std::string& name, size_t worker_index) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  entry.reserves[worker_index].reset();
+  update_users(entry);
+  if (entry.is_wanted()) return;
+  entry.feed.demand = {};
+  entry.puller.stop(now);
+  needs_review_ = true;
+}
+
+void FeedTable::update_users(Entry& entry) {
+  Feed& feed = entry.feed;
+  feed.demand.reserve = std::max_element(entry.reserves.begin(), entry.reserves.end())->value_or(0s);
+  const bool logs_arrivals = std::any_of(entry.reserves.begin() + 1, entry.reserves.end(),
+                                         [](const auto& reserve) { return reserve.has_value(); });
+  if (logs_arrivals == feed.logs_arrivals) return;
+  feed.logs_arrivals = logs_arrivals;
+  feed.arrivals.clear();
+  std::erase(logging_entries_, &entry);
+  if (logs_arrivals) logging_entries_.push_back(&entry);
+}
+
+void FeedTable::set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap) {
+  tap_ = tap;
+  for (const auto& [name, entry] : entries_) {
+    if (std::find(feeds.begin(), feeds.end(), name) == feeds.end()) close_feed(now, name, worker_count_);
+  }
+  for (const std::string& name : feeds) {
+    if (open_feed(name, worker_count_) != nullptr) set_demand(name, worker_count_, {now + config_->delay / 2});
+  }
+}
+
+void FeedTable::forget_link(const LinkReceiver* link) {
+  for (auto& [name, entry] : entries_) entry.puller.forget_link(link);
+  needs_review_ = true;
+}
+
+Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
+  needs_review_ = false;
+  Instant deadline = kNever;
+  for (auto& [name, entry] : entries_) {
+    entry.feed.expire(now);
+    const Epoch* epoch = entry.feed.find_newest_epoch();
+    if (entry.feed.demand.first_slot != kNever) {
+      entry.puller.update(now, find_candidates(name));
+      deadline = std::min(deadline,
+                          align_deadline(now + entry.puller.get_review_interval(), entry.puller.get_review_interval()));
+    } else if (epoch != nullptr && epoch->get_last_slot() + 1s > now) {
+      deadline = std::min(deadline, now + 1s);
+    }
+  }
+  return deadline;
+}
+
+std::shared_ptr<FeedUpdate> FeedTable::make_update(const Feed& feed) const {
+  auto update = std::make_shared<FeedUpdate>(FeedUpdate{feed.get_name(), feed.get_parameters()});
+  for (const auto& epoch : feed.get_epochs()) update->epochs.push_back(epoch->get_info());
+  return update;
+}
+
+void FeedTable::forward_arrivals(Instant now) {
+  for (Entry* entry : logging_entries_) {
+    Feed& feed = entry->feed;
+    const Epoch* epoch = feed.find_newest_epoch();
+    // A heartbeat usually travels with packets. Alone, it wakes the workers only when it is much newer.
+    if (epoch == nullptr ||
+        (feed.arrivals.empty() && epoch->get_last_slot() - entry->forwarded_heartbeat_slot < config_->delay / 24))
+      continue;
+    entry->forwarded_heartbeat_slot = epoch->get_last_slot();
+    if (entry->reserves[worker_count_]) send_to_tap(now, feed);
+    std::shared_ptr<FeedUpdate> update;
+    for (size_t worker_index = 1; worker_index < worker_count_; ++worker_index) {
+      if (!entry->reserves[worker_index]) continue;
+      if (!update) {
+        update = make_update(feed);
+        update->packets.assign(std::make_move_iterator(feed.arrivals.begin()),
+                               std::make_move_iterator(feed.arrivals.end()));
+      }
+      send_update_(worker_index, update);
+    }
+    feed.arrivals.clear();
+  }
+}
+
+void FeedTable::send_to_tap(Instant now, const Feed& feed) {
+  std::array<uint8_t, kMaxPayloadBytes> payload;
+  for (const PacketRef& packet : feed.arrivals) {
+    const PacketHeader& header = packet->get_header();
+    const Epoch* epoch = feed.find_epoch(header.epoch);
+    const MediaKey* key = epoch != nullptr ? epoch->find_key(header.timestamp) : nullptr;
+    if (key != nullptr) tap_->on_packet(now, feed.get_name(), header, packet->decrypt(*key, payload));
+  }
+}
+
+void FeedTable::append_status(Instant now, std::vector<FeedStatus>& feeds) const {
+  for (const auto& [name, entry] : entries_) {
+    if (entry.is_wanted()) feeds.push_back(describe_feed(now, entry.feed, &entry.puller));
+  }
+}
+
+}  // namespace feedrelay

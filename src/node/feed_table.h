@@ -1,0 +1,75 @@
+// The feeds of a relay, on worker 0: who wants each of them, and where it is pulled from.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "node/relay.h"
+#include "transport/feed_puller.h"
+
+namespace feedrelay {
+
+// What another worker needs to bring its replica of a feed up to date.
+struct FeedUpdate {
+  std::string feed;
+  FeedParameters parameters;
+  std::vector<EpochInfo> epochs;
+  std::vector<PacketRef> packets;
+  bool is_snapshot = false;
+};
+
+class FeedTable {
+ public:
+  using UpdateSender = std::function<void(size_t worker_index, std::shared_ptr<const FeedUpdate> update)>;
+  using CandidateFinder = std::function<std::span<const FeedPuller::Candidate>(const std::string& feed)>;
+
+  FeedTable(Role role, size_t worker_count, UpdateSender send_update)
+      : role_(role), worker_count_(worker_count), send_update_(std::move(send_update)) {}
+
+  void set_config(std::shared_ptr<const NetworkConfig> config);
+  // Null if the configuration has no such feed. Feeds stay valid for as long as the table.
+  Feed* open_feed(const std::string& name, size_t worker_index);
+  void set_demand(const std::string& name, size_t worker_index, const Demand& demand);
+  void close_feed(Instant now, const std::string& name, size_t worker_index);
+  void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap);
+
+  void forget_link(const LinkReceiver* link);
+  // Reviews the upstream of every wanted feed, and drops expired packets. Returns when to call it again.
+  Instant review(Instant now, const CandidateFinder& find_candidates);
+  // True if a change of demand needs a review before it is due.
+  bool needs_review() const { return needs_review_; }
+  // Passes new packets on to the other workers and the tap.
+  void forward_arrivals(Instant now);
+  void append_status(Instant now, std::vector<FeedStatus>& feeds) const;
+
+ private:
+  struct Entry {
+    Entry(const std::string& name, const FeedParameters& parameters, double stall_fraction, size_t user_count)
+        : feed(name, parameters), puller(feed, stall_fraction), reserves(user_count) {}
+
+    bool is_wanted() const;
+
+    Feed feed;
+    FeedPuller puller;
+    // For each worker, and last for the tap: its Demand::reserve, or nullopt if it does not want the feed.
+    std::vector<std::optional<Duration>> reserves;
+    Instant forwarded_heartbeat_slot;
+  };
+
+  void update_users(Entry& entry);
+  std::shared_ptr<FeedUpdate> make_update(const Feed& feed) const;
+  void send_to_tap(Instant now, const Feed& feed);
+
+  Role role_;
+  size_t worker_count_;
+  UpdateSender send_update_;
+  std::shared_ptr<const NetworkConfig> config_;
+  std::map<std::string, Entry> entries_;
+  std::vector<Entry*> logging_entries_;
+  FeedTap* tap_ = nullptr;
+  bool needs_review_ = false;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,130 @@
+#include "node/publisher_gate.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "transport/timing.h"
+
+namespace feedrelay {
+namespace {
+
+// Longer than the interruption that a healthy path may have at the default delay, and short enough that a successor's
+// first packets still meet their slots.
+constexpr Duration kTakeoverTimeout = 700ms;
+// What the incumbent sent before it died may still be on its way when the successor asks.
+constexpr Duration kInFlightAllowance = 200ms;
+
+Duration get_idle_interval(Duration delay) { return get_failure_timeout(delay) / 2; }
+
+}  // namespace
+
+class PublisherGate::Session final : public ConnectionHandler {
+ public:
+  Session(PublisherGate& gate, Connection& accepted) : connection(&accepted), gate_(gate) {}
+
+  void close() {
+    if (link) gate_.on_change_(&*link);
+    link.reset();
+    if (connection != nullptr) std::exchange(connection, nullptr)->close();
+  }
+
+  Connection* connection;
+  PublishRequest request;
+  std::optional<LinkReceiver> link;  // While the publisher is accepted.
+  Instant first_request_time = kNever;
+
+ private:
+  void on_message(Instant now, size_t path_index, Bytes message) override {
+    if (link && link->receive_message(now, path_index, message)) return;
+    const auto new_request = decode_message<PublishRequest>(message);
+    if (!new_request) return;
+    if (!link) request = *new_request;
+    PublishReply reply{.verdict = link ? Verdict{} : gate_.decide(now, *this, request)};
+    if (reply.verdict.decision == Decision::kAccepted)
+      reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
+    connection->send_message(path_index, encode_message(reply));
+  }
+  void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override {
+    if (link) link->receive_media(now, path_index, packets);
+  }
+  void on_closed(Instant /*now*/, CloseReason /*reason*/) override {
+    connection = nullptr;
+    close();
+  }
+
+  PublisherGate& gate_;
+};
+
+PublisherGate::PublisherGate(std::string venue, std::function<void(const LinkReceiver*)> on_change)
+    : venue_(std::move(venue)), on_change_(std::move(on_change)) {}
+
+PublisherGate::~PublisherGate() = default;
+
+void PublisherGate::set_config(std::shared_ptr<const NetworkConfig> config) {
+  for (const auto& session : sessions_) {
+    if (!session->link) continue;
+    const FeedConfig* feed = config->find_feed(session->request.feed);
+    // A publisher learns new parameters when it reconnects.
+    const bool is_unchanged = feed != nullptr && feed->venue == venue_ && config->delay == config_->delay &&
+                              feed->bitrate == config_->find_feed(feed->name)->bitrate;
+    if (!is_unchanged) session->close();
+  }
+  config_ = std::move(config);
+}
+
+ConnectionHandler* PublisherGate::accept(Connection& connection) {
+  return sessions_.emplace_back(std::make_unique<Session>(*this, connection)).get();
+}
+
+PublisherGate::Session* PublisherGate::find_publisher(const std::string& feed) const {
+  const auto session = std::find_if(sessions_.begin(), sessions_.end(),
+                                    [&](const auto& held) { return held->link && held->request.feed == feed; });
+  return session != sessions_.end() ? session->get() : nullptr;
+}
+
+LinkReceiver* PublisherGate::find_link(const std::string& feed) const {
+  Session* session = find_publisher(feed);
+  return session != nullptr ? &*session->link : nullptr;
+}
+
+Verdict PublisherGate::decide(Instant now, Session& session, const PublishRequest& request) {
+  const Identity& identity = session.connection->get_peer();
+  if (!matches_feed(identity.grant.publish_feeds, request.feed)) return {Decision::kRefused, "forbidden"};
+  const FeedConfig* feed = config_->find_feed(request.feed);
+  if (feed == nullptr) return {Decision::kRefused, "unknown_feed"};
+  if (feed->venue != venue_) return {Decision::kRefused, "wrong_venue"};
+
+  session.first_request_time = std::min(session.first_request_time, now);
+  if (Session* incumbent = find_publisher(request.feed)) {
+    const LinkReceiver& link = *incumbent->link;
+    const bool is_rival = incumbent->request.epoch != request.epoch && link.get_condition() != LinkCondition::kDraining;
+    if (is_rival && now - link.get_last_heard_time() < kTakeoverTimeout) {
+      const bool is_alive = link.get_last_heard_time() > session.first_request_time + kInFlightAllowance;
+      return {is_alive ? Decision::kRefused : Decision::kQueued, "feed_in_use"};
+    }
+    incumbent->close();
+  }
+  spdlog::info("{} publishes {} in epoch {:016x}", identity.name, request.feed, static_cast<uint64_t>(request.epoch));
+  session.link.emplace(identity.name, 1, config_->delay, get_idle_interval(config_->delay));
+  session.link->attach(now, session.connection);
+  on_change_(nullptr);
+  return {};
+}
+
+void PublisherGate::append_status(Instant now, std::vector<LinkStatus>& links) const {
+  for (const auto& session : sessions_) {
+    if (session->link) links.push_back(session->link->get_status(now));
+  }
+}
+
+Instant PublisherGate::poll(Instant now) {
+  std::erase_if(sessions_, [](const auto& session) { return session->connection == nullptr; });
+  Instant deadline = kNever;
+  for (const auto& session : sessions_) {
+    if (session->link) deadline = std::min(deadline, session->link->poll(now));
+  }
+  return deadline;
+}
+
+}  // namespace feedrelay

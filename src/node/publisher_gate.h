@@ -1,0 +1,39 @@
+// The part of an ingest that admits publishers: one per feed, within its grant.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "node/publish_messages.h"
+#include "routing/network_config.h"
+#include "transport/link_receiver.h"
+
+namespace feedrelay {
+
+class PublisherGate {
+ public:
+  // `on_change` is called when a feed's publisher changes, with the link that is about to be destroyed, if any.
+  PublisherGate(std::string venue, std::function<void(const LinkReceiver* removed_link)> on_change);
+  ~PublisherGate();
+
+  // Drops the publishers of feeds that `config` no longer has.
+  void set_config(std::shared_ptr<const NetworkConfig> config);
+  ConnectionHandler* accept(Connection& connection);
+  LinkReceiver* find_link(const std::string& feed) const;
+  void append_status(Instant now, std::vector<LinkStatus>& links) const;
+  Instant poll(Instant now);
+
+ private:
+  class Session;
+
+  Session* find_publisher(const std::string& feed) const;
+  Verdict decide(Instant now, Session& session, const PublishRequest& request);
+
+  std::string venue_;
+  std::function<void(const LinkReceiver*)> on_change_;
+  std::shared_ptr<const NetworkConfig> config_;
+  std::vector<std::unique_ptr<Session>> sessions_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,66 @@
+#include "node/publisher_session.h"
+
+#include "node/dial_options.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kRequestInterval = 50ms;
+constexpr Duration kRefusedRequestInterval = 500ms;
+
+}  // namespace
+
+PublisherSession::PublisherSession(Endpoint& endpoint, Scheduler& scheduler, const NodeContact& ingest,
+                                   PublishRequest request)
+    : scheduler_(scheduler), request_(std::move(request)), dialer_(endpoint, make_dial_options(ingest, 0), *this) {}
+
+std::optional<PublishReply> PublisherSession::get_reply() const {
+  const std::optional<CloseReason> error = dialer_.get_dial_error();
+  const char* reason = error == CloseReason::kUntrusted ? "untrusted"
+                       : error == CloseReason::kExpired ? "certificate_expired"
+                       : error == CloseReason::kRevoked ? "certificate_revoked"
+                                                        : nullptr;
+  return reason != nullptr ? PublishReply{.verdict = {Decision::kRefused, reason}} : reply_;
+}
+
+void PublisherSession::on_connected(Instant now) {
+  reply_.reset();
+  next_request_time_ = now;
+  last_heard_time_ = now + 1s;  // The first reply may take the rest of a handshake over a slow path.
+  sender_.emplace(now, scheduler_, *dialer_.get_connection());
+}
+
+void PublisherSession::on_message(Instant now, size_t path_index, Bytes message) {
+  last_heard_time_ = now;
+  if (auto reply = decode_message<PublishReply>(message)) {
+    reply_ = std::move(reply);
+  } else {
+    sender_->receive_message(now, path_index, message);
+  }
+}
+
+void PublisherSession::on_closed(Instant /*now*/, CloseReason /*reason*/) {
+  sender_.reset();
+  reply_.reset();
+}
+
+Instant PublisherSession::poll(Instant now, Duration delay) {
+  const bool is_accepted = reply_ && reply_->verdict.decision == Decision::kAccepted;
+  const bool is_refused = reply_ && reply_->verdict.decision == Decision::kRefused;
+  failure_time_ = last_heard_time_ + 2 * (is_accepted ? get_keepalive_interval(delay) : kRefusedRequestInterval);
+  const Instant deadline = dialer_.poll(now, failure_time_);
+  if (!sender_ || is_accepted) return deadline;
+  if (now >= next_request_time_) {
+    dialer_.get_connection()->send_on_all_paths(encode_message(request_));
+    next_request_time_ = now + (is_refused ? kRefusedRequestInterval : kRequestInterval);
+  }
+  return std::min(deadline, next_request_time_);
+}
+
+LinkStatus PublisherSession::get_status(Instant now) const {
+  LinkStatus status = sender_ ? sender_->get_status() : LinkStatus{.peer = dialer_.get_options().peer_name};
+  status.is_healthy = status.is_healthy && now < failure_time_;
+  return status;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,192 @@
+#include "node/relay.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "node/feed_providers.h"
+#include "node/relay_core.h"
+
+namespace feedrelay {
+
+// Joins the core and the workers, and carries each call to the thread that must run it.
+class Relay::State final : public WorkerOwner, public DownstreamPeers {
+ public:
+  class Shard final : public Node {
+   public:
+    Shard(State& state, size_t index, const Environment& environment)
+        : replicas(index > 0 ? std::make_unique<ReplicaFeedProvider>(state.feeds, *state.executor_, index) : nullptr),
+          worker(index, environment, replicas ? *replicas : static_cast<FeedProvider&>(state.table_provider_), state),
+          state_(state) {}
+
+    void set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config) {
+      if (replicas) replicas->set_config(config);
+      worker.set_config(now, config);
+    }
+
+    void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override {
+      worker.get_endpoint().receive(now, route, datagrams);
+    }
+
+    Instant poll(Instant now) override {
+      if (replicas) return worker.poll(now);
+      // The core passes new packets to the other workers before this one starts to send. It runs again for the demand
+      // that this worker's peers have added.
+      state_.core->poll(now);
+      const Instant worker_deadline = worker.poll(now);
+      const Instant core_deadline = state_.core->poll(now);
+      return std::min({worker_deadline, core_deadline, worker.get_endpoint().poll(now)});
+    }
+
+    std::unique_ptr<ReplicaFeedProvider> replicas;
+    RelayWorker worker;
+    std::atomic<double> utilization = 0;
+
+   private:
+    State& state_;
+  };
+
+  State(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config, Executor* executor)
+      : feeds(config->find_node(environments.front().credentials.get_identity().name)->role, environments.size(),
+              [this](size_t index, std::shared_ptr<const FeedUpdate> update) {
+                executor_->post(index, [this, index, update = std::move(update)](Instant now) {
+                  shards[index]->replicas->apply_update(now, *update);
+                });
+              }),
+        name_(environments.front().credentials.get_identity().name),
+        executor_(executor),
+        config_(std::move(config)),
+        table_provider_(feeds) {
+    const Instant now = environments.front().start_time;
+    for (const Environment& environment : environments) {
+      shards.push_back(std::make_unique<Shard>(*this, shards.size(), environment));
+      shards.back()->set_config(now, config_);
+    }
+    core.emplace(environments.front(), config_, feeds, shards.front()->worker, *this);
+    core->set_config(now, config_);
+  }
+
+  ~State() override {
+    core.reset();
+    shards.clear();
+  }
+
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
+    if (is_stopping_ || config->find_node(name_) == nullptr) config = make_draining_config(*config);
+    config_ = std::move(config);
+    core->set_config(now, config_);
+    shards.front()->set_config(now, config_);
+    for (size_t index = 1; index < shards.size(); ++index) {
+      executor_->post(index,
+                      [this, index, config = config_](Instant later) { shards[index]->set_config(later, config); });
+    }
+  }
+
+  void start_draining(Instant now) {
+    is_stopping_ = true;
+    set_config(now, config_);
+  }
+
+  bool is_drained() const { return config_->find_node(name_)->is_draining && get_total_demand().bytes_per_second == 0; }
+
+  FeedTable feeds;
+  std::vector<std::unique_ptr<Shard>> shards;
+  std::optional<RelayCore> core;
+
+ private:
+  // A node that the configuration no longer lists keeps its old entry, and drains.
+  std::shared_ptr<const NetworkConfig> make_draining_config(NetworkConfig config) const {
+    if (config.find_node(name_) == nullptr) config.nodes.push_back(*config_->find_node(name_));
+    for (NodeConfig& node : config.nodes) node.is_draining |= node.name == name_;
+    return std::make_shared<const NetworkConfig>(std::move(config));
+  }
+
+  // Runs `task`, which the worker of `peer` has made, on worker 0.
+  template <class Task>
+  void run_on_core(Instant now, PeerId peer, Task task) {
+    if (get_worker_index(peer) == 0) return task(now);
+    executor_->post(0, std::move(task));
+  }
+
+  // Runs task(worker), which the core has made, on the worker of `peer`.
+  template <class Task>
+  void run_on_worker(PeerId peer, Task task) {
+    RelayWorker& worker = shards[get_worker_index(peer)]->worker;
+    if (get_worker_index(peer) == 0) return task(worker);
+    executor_->post(get_worker_index(peer), [&worker, task = std::move(task)](Instant /*now*/) { task(worker); });
+  }
+
+  void on_peer_added(Instant now, PeerId peer, const Identity& identity) override {
+    run_on_core(now, peer, [this, peer, identity](Instant later) { core->add_peer(later, peer, identity); });
+  }
+  void on_peer_removed(Instant now, PeerId peer, CloseReason reason) override {
+    run_on_core(now, peer, [this, peer, reason](Instant later) { core->remove_peer(later, peer, reason); });
+  }
+  void on_peer_message(Instant now, PeerId peer, Bytes message) override {
+    run_on_core(now, peer, [this, peer, copy = Buffer(message.begin(), message.end())](Instant later) {
+      core->receive_message(later, peer, copy);
+    });
+  }
+  ConnectionHandler* accept_publisher(Connection& connection) override { return core->accept_publisher(connection); }
+  DataRate get_total_demand() const override {
+    DataRate total;
+    for (const auto& shard : shards) total += shard->worker.get_demand();
+    return total;
+  }
+
+  void send_on_all_paths(PeerId peer, Bytes message) override {
+    run_on_worker(peer, [peer, copy = Buffer(message.begin(), message.end())](RelayWorker& worker) {
+      worker.send_on_all_paths(peer, copy);
+    });
+  }
+  void send_on_best_path(PeerId peer, Bytes message) override {
+    run_on_worker(peer, [peer, copy = Buffer(message.begin(), message.end())](RelayWorker& worker) {
+      worker.send_on_best_path(peer, copy);
+    });
+  }
+  void set_permitted_feed(PeerId peer, const std::string& feed) override {
+    run_on_worker(peer, [peer, feed](RelayWorker& worker) { worker.set_permitted_feed(peer, feed); });
+  }
+  double get_utilization() const override {
+    double utilization = 0;
+    for (const auto& shard : shards)
+      utilization = std::max(utilization, shard->utilization.load(std::memory_order_relaxed));
+    return utilization;
+  }
+
+  std::string name_;
+  Executor* executor_;
+  std::shared_ptr<const NetworkConfig> config_;
+  TableFeedProvider table_provider_;
+  bool is_stopping_ = false;
+};
+
+Relay::Relay(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config,
+             Executor* executor)
+    : state_(std::make_unique<State>(environments, std::move(config), executor)) {}
+Relay::~Relay() = default;
+
+Node& Relay::get_worker(size_t worker_index) { return *state_->shards.at(worker_index); }
+
+NodeStatus Relay::get_status(Instant now, size_t worker_index) const {
+  NodeStatus status;
+  if (worker_index == 0) state_->core->append_status(now, status);
+  state_->shards.at(worker_index)->worker.append_status(status);
+  return status;
+}
+
+void Relay::set_utilization(size_t worker_index, double busy_fraction) {
+  state_->shards.at(worker_index)->utilization.store(busy_fraction, std::memory_order_relaxed);
+}
+
+void Relay::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
+  state_->set_config(now, std::move(config));
+}
+void Relay::set_tap(Instant now, std::vector<std::string> feeds, FeedTap* tap) {
+  state_->feeds.set_tap(now, feeds, tap);
+}
+void Relay::start_draining(Instant now) { state_->start_draining(now); }
+bool Relay::is_drained() const { return state_->is_drained(); }
+void Relay::set_telemetry_handler(TelemetryHandler handler) { state_->core->set_telemetry_handler(std::move(handler)); }
+void Relay::send_telemetry(const std::string& peer, Bytes message) { state_->core->send_telemetry(peer, message); }
+
+}  // namespace feedrelay

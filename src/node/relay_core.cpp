@@ -1,0 +1,127 @@
+#include "node/relay_core.h"
+
+namespace feedrelay {
+namespace {
+
+// In place of a worker's index, in the ID of a connection that this node has dialled.
+constexpr size_t kUpstreamMarker = 0xff;
+
+}  // namespace
+
+RelayCore::RelayCore(const Environment& environment, std::shared_ptr<const NetworkConfig> config, FeedTable& feeds,
+                     RelayWorker& worker, DownstreamPeers& peers)
+    : role_(config->find_node(environment.credentials.get_identity().name)->role),
+      feeds_(feeds),
+      peers_(peers),
+      router_(environment, worker.get_endpoint(), *this,
+              [&worker](const std::string& name) { return worker.find_node_link(name); }) {
+  if (role_ == Role::kIngest) {
+    gate_.emplace(config->find_node(environment.credentials.get_identity().name)->venue,
+                  [this](const LinkReceiver* removed_link) { feeds_.forget_link(removed_link); });
+  }
+  if (role_ == Role::kGateway) admission_ = create_directory(environment, config, *this);
+  if (role_ == Role::kEdge) admission_ = create_admission_control(environment, config, *this);
+}
+
+void RelayCore::set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config) {
+  feeds_.set_config(config);
+  router_.set_config(config, [&](Upstream& upstream) {
+    on_connection_changed(now, upstream, nullptr);
+    feeds_.forget_link(&upstream.get_link());
+  });
+  if (gate_) gate_->set_config(config);
+  if (admission_) admission_->set_config(now, config);
+  review_time_ = kLongAgo;
+}
+
+Instant RelayCore::poll(Instant now) {
+  if (now >= review_time_ || feeds_.needs_review()) review(now);
+  feeds_.forward_arrivals(now);
+  return std::min(review_time_, admission_ ? admission_->poll(now) : kNever);
+}
+
+void RelayCore::review(Instant now) {
+  review_time_ = router_.review(now);
+  FeedPuller::Candidate publisher;
+  const Instant feed_deadline =
+      feeds_.review(now, [&](const std::string& feed) -> std::span<const FeedPuller::Candidate> {
+        if (!gate_) return router_.find_candidates(feed);
+        publisher.link = gate_->find_link(feed);
+        return {&publisher, publisher.link != nullptr ? 1U : 0U};
+      });
+  review_time_ = std::min({review_time_, feed_deadline, router_.poll(now), gate_ ? gate_->poll(now) : kNever});
+}
+
+void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
+  if (identity.is_node) {
+    node_names_[peer] = identity.name;
+    node_peers_[identity.name] = peer;
+  }
+  if (admission_) admission_->add_peer(now, peer, identity);
+}
+
+void RelayCore::remove_peer(Instant now, PeerId peer, CloseReason reason) {
+  if (const auto name = node_names_.extract(peer)) node_peers_.erase(name.mapped());
+  if (admission_) admission_->remove_peer(now, peer, reason);
+}
+
+void RelayCore::receive_message(Instant now, PeerId peer, Bytes message) {
+  const auto name = node_names_.find(peer);
+  dispatch_message(now, peer, name != node_names_.end() ? &name->second : nullptr, message);
+}
+
+void RelayCore::on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) {
+  review_time_ = kLongAgo;
+  if (role_ != Role::kEdge) return;
+  if (upstream.peer_id)
+    admission_->remove_peer(now, *std::exchange(upstream.peer_id, std::nullopt), CloseReason::kClosedByPeer);
+  if (connection == nullptr) return;
+  upstream.peer_id = PeerId{++upstream_peer_count_ << 8 | kUpstreamMarker};
+  admission_->add_peer(now, *upstream.peer_id, connection->get_peer());
+}
+
+void RelayCore::on_upstream_message(Instant now, Upstream& upstream, Bytes message) {
+  bool has_changed = false;
+  if (!router_.receive_link_state(now, upstream, message, has_changed))
+    dispatch_message(now, upstream.peer_id, &upstream.get_options().peer_name, message);
+  if (has_changed) review_time_ = std::min(review_time_, now + 2ms);
+}
+
+// `node_name` is null for a client.
+void RelayCore::dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message) {
+  const uint8_t type = message.front();
+  if (type >= kFirstTelemetryMessageType && node_name != nullptr) {
+    if (telemetry_handler_) telemetry_handler_(now, *node_name, message);
+  } else if (type >= kFirstAdmissionMessageType && type < kFirstArchiveMessageType && admission_ && peer) {
+    admission_->receive_message(now, *peer, message);
+  } else {
+    ++invalid_message_count_;
+  }
+}
+
+void RelayCore::send_message(PeerId peer, Bytes message) {
+  if (get_worker_index(peer) != kUpstreamMarker) {
+    peers_.send_on_all_paths(peer, message);
+  } else if (const Upstream* upstream = router_.find_upstream(peer);
+             upstream != nullptr && upstream->get_connection() != nullptr) {
+    upstream->get_connection()->send_on_all_paths(message);
+  }
+}
+
+void RelayCore::send_telemetry(const std::string& peer, Bytes message) {
+  if (const auto downstream = node_peers_.find(peer); downstream != node_peers_.end()) {
+    peers_.send_on_best_path(downstream->second, message);
+  } else if (Upstream* upstream = router_.find_upstream(peer)) {
+    upstream->get_link().send_message(message);
+  }
+}
+
+void RelayCore::append_status(Instant now, NodeStatus& status) const {
+  feeds_.append_status(now, status.feeds);
+  router_.append_status(now, status.links);
+  if (gate_) gate_->append_status(now, status.links);
+  if (admission_) status.admission = admission_->get_status(now);
+  status.invalid_messages += invalid_message_count_;
+}
+
+}  // namespace feedrelay

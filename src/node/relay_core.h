@@ -1,0 +1,70 @@
+// The part of a relay that runs on worker 0 only: it pulls feeds, and hosts routing and admission.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "node/feed_table.h"
+#include "node/publisher_gate.h"
+#include "node/relay_worker.h"
+#include "node/upstream_router.h"
+#include "routing/admission_service.h"
+
+namespace feedrelay {
+
+// How the core reaches the downstream peers of any worker.
+class DownstreamPeers {
+ public:
+  virtual ~DownstreamPeers() = default;
+  virtual void send_on_all_paths(PeerId peer, Bytes message) = 0;
+  virtual void send_on_best_path(PeerId peer, Bytes message) = 0;
+  virtual void set_permitted_feed(PeerId peer, const std::string& feed) = 0;
+  virtual double get_utilization() const = 0;
+};
+
+class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
+ public:
+  RelayCore(const Environment& environment, std::shared_ptr<const NetworkConfig> config, FeedTable& feeds,
+            RelayWorker& worker, DownstreamPeers& peers);
+
+  void set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config);
+  Instant poll(Instant now);
+  void append_status(Instant now, NodeStatus& status) const;
+
+  // Events of the downstream peers of all workers.
+  void add_peer(Instant now, PeerId peer, const Identity& identity);
+  void remove_peer(Instant now, PeerId peer, CloseReason reason);
+  void receive_message(Instant now, PeerId peer, Bytes message);
+  ConnectionHandler* accept_publisher(Connection& connection) { return gate_->accept(connection); }
+
+  void set_telemetry_handler(Relay::TelemetryHandler handler) { telemetry_handler_ = std::move(handler); }
+  void send_telemetry(const std::string& peer, Bytes message);
+
+ private:
+  void on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) override;
+  void on_upstream_message(Instant now, Upstream& upstream, Bytes message) override;
+  void send_message(PeerId peer, Bytes message) override;
+  void set_permitted_feed(PeerId peer, const std::string& feed) override { peers_.set_permitted_feed(peer, feed); }
+  double get_utilization() const override { return peers_.get_utilization(); }
+
+  void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
+  void review(Instant now);
+
+  Role role_;
+  FeedTable& feeds_;
+  DownstreamPeers& peers_;
+  UpstreamRouter router_;
+  std::optional<PublisherGate> gate_;
+  std::unique_ptr<RelayAdmissionService> admission_;
+  Relay::TelemetryHandler telemetry_handler_;
+
+  absl::flat_hash_map<PeerId, std::string> node_names_;
+  absl::flat_hash_map<std::string, PeerId> node_peers_;
+  uint64_t upstream_peer_count_ = 0;
+  uint64_t invalid_message_count_ = 0;
+  Instant review_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,140 @@
+#include "node/relay_worker.h"
+
+#include <spdlog/spdlog.h>
+
+namespace feedrelay {
+namespace {
+
+// Of a configured uplink. The rest is for control messages and handshakes.
+constexpr double kMediaShare = 0.975;
+
+}  // namespace
+
+class RelayWorker::Peer final : public ConnectionHandler {
+ public:
+  Peer(RelayWorker& worker, PeerId peer_id, Connection& accepted)
+      : id(peer_id), connection(accepted), worker_(worker) {}
+
+  PeerId id;
+  Connection& connection;
+  std::string node_name;           // Empty for a client.
+  std::optional<LinkSender> link;  // A gateway's clients have none.
+
+ private:
+  void on_message(Instant now, size_t path_index, Bytes message) override {
+    if (message.front() >= kFirstAdmissionMessageType) {
+      worker_.owner_.on_peer_message(now, id, message);
+    } else if (!link || !link->receive_message(now, path_index, message)) {
+      ++worker_.invalid_message_count_;
+    }
+  }
+  void on_closed(Instant now, CloseReason reason) override { worker_.remove_peer(now, *this, reason); }
+
+  RelayWorker& worker_;
+};
+
+RelayWorker::RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner)
+    : index_(index),
+      name_(environment.credentials.get_identity().name),
+      owner_(owner),
+      endpoint_(environment, [this](Instant now, Connection& connection) { return accept(now, connection); }),
+      scheduler_(feeds, mix_bits(environment.seed + index)) {}
+
+RelayWorker::~RelayWorker() = default;
+
+void RelayWorker::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
+  const std::shared_ptr<const NetworkConfig> previous = std::exchange(config_, std::move(config));
+  self_ = config_->find_node(name_);
+  scheduler_.set_policy({config_->bonding, config_->damps_paths, config_->suppresses_reports});
+  scheduler_.set_draining(self_->is_draining);
+  endpoint_.set_revoked_serials(now, config_->revoked_serials);
+  if (!previous) return;
+  for (const FeedConfig& feed : previous->feeds) {
+    if (config_->find_feed(feed.name) == nullptr) scheduler_.close_output(now, feed.name);
+  }
+}
+
+ConnectionHandler* RelayWorker::accept(Instant now, Connection& connection) {
+  const Identity& identity = connection.get_peer();
+  if (identity.is_node && config_->find_node(identity.name) == nullptr) {
+    spdlog::debug("refused node {}, which is not in the configuration", identity.name);
+    return nullptr;
+  }
+  if (self_->role == Role::kArchive) return nullptr;
+  if (self_->role == Role::kIngest && !identity.is_node)
+    return index_ == 0 ? owner_.accept_publisher(connection) : nullptr;
+
+  const PeerId id{++peer_count_ << 8 | index_};
+  Peer& peer = *(peers_[id] = std::make_unique<Peer>(*this, id, connection));
+  if (identity.is_node || self_->role == Role::kEdge) peer.link.emplace(now, scheduler_, connection);
+  if (identity.is_node) {
+    // A node always dials the same worker, so this finds the connection from before its restart.
+    if (const auto previous = node_peers_.find(identity.name); previous != node_peers_.end()) {
+      previous->second->connection.close();
+      remove_peer(now, *previous->second, CloseReason::kClosedByPeer);
+    }
+    peer.node_name = identity.name;
+    node_peers_[identity.name] = &peer;
+  }
+  owner_.on_peer_added(now, id, identity);
+  return &peer;
+}
+
+void RelayWorker::remove_peer(Instant now, Peer& peer, CloseReason reason) {
+  peer.link.reset();
+  node_peers_.erase(peer.node_name);
+  removed_peers_.push_back(std::move(peers_.extract(peer.id).mapped()));
+  owner_.on_peer_removed(now, peer.id, reason);
+}
+
+RelayWorker::Peer* RelayWorker::find_peer(PeerId id) const {
+  const auto entry = peers_.find(id);
+  return entry != peers_.end() ? entry->second.get() : nullptr;
+}
+
+void RelayWorker::send_on_all_paths(PeerId peer, Bytes message) {
+  if (Peer* found = find_peer(peer)) found->connection.send_on_all_paths(message);
+}
+
+void RelayWorker::send_on_best_path(PeerId peer, Bytes message) {
+  Peer* found = find_peer(peer);
+  if (found != nullptr && found->link) found->link->send_message(message);
+}
+
+void RelayWorker::set_permitted_feed(PeerId peer, const std::string& feed) {
+  Peer* found = find_peer(peer);
+  if (found != nullptr && found->link) found->link->set_permitted_feed(feed);
+}
+
+LinkSender* RelayWorker::find_node_link(const std::string& name) const {
+  const auto entry = node_peers_.find(name);
+  return entry != node_peers_.end() ? &*entry->second->link : nullptr;
+}
+
+// Workers divide the uplink by their demand. The small constant lets an idle worker start.
+void RelayWorker::share_uplink() {
+  demand_bytes_per_second_.store(scheduler_.get_demand().bytes_per_second, std::memory_order_relaxed);
+  if (self_->uplink_rate >= kUnlimitedRate) return;
+  const DataRate minimum = self_->uplink_rate * 0.01;
+  scheduler_.set_uplink_rate(self_->uplink_rate *
+                             (kMediaShare * ((get_demand() + minimum) / (owner_.get_total_demand() + minimum))));
+}
+
+Instant RelayWorker::poll(Instant now) {
+  removed_peers_.clear();
+  share_uplink();
+  const Instant endpoint_deadline = endpoint_.poll(now);
+  return std::min(endpoint_deadline, scheduler_.poll(now));
+}
+
+void RelayWorker::append_status(NodeStatus& status) const {
+  for (const auto& [name, peer] : node_peers_) status.links.push_back(peer->link->get_status());
+  for (const auto& [id, peer] : peers_) {
+    if (peer->node_name.empty() && peer->link && peer->link->has_live_streams()) ++status.subscriber_count;
+  }
+  status.sent = scheduler_.get_counters();
+  status.endpoint = endpoint_.get_counters();
+  status.invalid_messages += invalid_message_count_;
+}
+
+}  // namespace feedrelay

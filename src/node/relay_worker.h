@@ -1,0 +1,77 @@
+// One worker of a relay: its endpoint, and the downstream peers that it serves.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "node/status.h"
+#include "routing/network_config.h"
+#include "transport/scheduler.h"
+
+namespace feedrelay {
+
+// What a worker needs from the rest of its relay. Called on the worker's thread.
+class WorkerOwner {
+ public:
+  virtual ~WorkerOwner() = default;
+  virtual void on_peer_added(Instant now, PeerId peer, const Identity& identity) = 0;
+  virtual void on_peer_removed(Instant now, PeerId peer, CloseReason reason) = 0;
+  // Messages that the peer's link does not handle.
+  virtual void on_peer_message(Instant now, PeerId peer, Bytes message) = 0;
+  // Only on worker 0 of an ingest.
+  virtual ConnectionHandler* accept_publisher(Connection& connection) = 0;
+  // The sum of all workers' get_demand().
+  virtual DataRate get_total_demand() const = 0;
+};
+
+// The low byte of a downstream peer's ID is the index of its worker.
+constexpr size_t get_worker_index(PeerId peer) { return static_cast<uint64_t>(peer) & 0xff; }
+
+class RelayWorker {
+ public:
+  RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner);
+  ~RelayWorker();
+
+  Endpoint& get_endpoint() { return endpoint_; }
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
+  Instant poll(Instant now);
+
+  void send_on_all_paths(PeerId peer, Bytes message);
+  void send_on_best_path(PeerId peer, Bytes message);
+  void set_permitted_feed(PeerId peer, const std::string& feed);
+  // The link to the node `name`, if this worker serves it.
+  LinkSender* find_node_link(const std::string& name) const;
+  void append_status(NodeStatus& status) const;
+
+  // Callable from any thread. The rate of the live streams, a few times a second.
+  DataRate get_demand() const { return {demand_bytes_per_second_.load(std::memory_order_relaxed)}; }
+
+ private:
+  class Peer;
+
+  ConnectionHandler* accept(Instant now, Connection& connection);
+  Peer* find_peer(PeerId id) const;
+  void remove_peer(Instant now, Peer& peer, CloseReason reason);
+  void share_uplink();
+
+  size_t index_;
+  std::string name_;
+  WorkerOwner& owner_;
+  std::shared_ptr<const NetworkConfig> config_;
+  const NodeConfig* self_ = nullptr;
+  Endpoint endpoint_;
+  Scheduler scheduler_;
+
+  uint64_t peer_count_ = 0;
+  absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
+  std::map<std::string, Peer*> node_peers_;
+  std::vector<std::unique_ptr<Peer>> removed_peers_;  // Destroyed once no callback of theirs is running.
+  uint64_t invalid_message_count_ = 0;
+  std::atomic<double> demand_bytes_per_second_ = 0;
+};
+
+}  // namespace feedrelay

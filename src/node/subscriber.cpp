@@ -1,0 +1,220 @@
+#include "node/subscriber.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "feed/release_buffer.h"
+#include "node/dial_options.h"
+#include "routing/admission_service.h"
+#include "transport/feed_puller.h"
+#include "transport/timing.h"
+
+namespace feedrelay {
+namespace {
+
+// Until an edge has told the real ones.
+constexpr FeedParameters kDefaultParameters{2500ms, DataRate::from_mbps(20)};
+// The first keyframe is at least this far from its slot. That leaves time to fetch a feed across an ocean and to repair
+// it, and still starts within one keyframe interval plus 1.5 s.
+constexpr Duration kJoinMargin = 1300ms;
+// With a short delay, the first keyframe is one that is stamped at least this long after the acceptance.
+constexpr Duration kRouteSetupTime = 500ms;
+constexpr Duration kStandbyProbeInterval = 1s;
+constexpr double kStallFraction = 0.36;
+
+}  // namespace
+
+class Subscriber::State final : public SubscriberHost {
+ public:
+  State(const Environment& environment, SubscriberOptions options, SubscriberListener& listener)
+      : listener_(listener),
+        random_(environment.seed),
+        feed_(options.feed, kDefaultParameters),
+        release_buffer_(feed_, listener, options.release_granularity),
+        puller_(feed_, kStallFraction),
+        endpoint_(environment),
+        selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+    endpoint_.receive(now, route, datagrams);
+  }
+
+  Instant poll(Instant now) {
+    if (is_closed_) return kNever;
+    const Instant release_deadline = release_buffer_.poll(now);
+    endpoint_.poll(now);
+    if (now >= review_time_) review(now);
+    return std::min({release_deadline, review_time_, endpoint_.poll(now)});
+  }
+
+  void close() {
+    is_closed_ = true;
+    for (const auto& peer : peers_) disconnect(peer->id);
+  }
+
+  NodeStatus get_status(Instant now) const {
+    NodeStatus status{.feeds = {describe_feed(now, feed_, &puller_)},
+                      .endpoint = endpoint_.get_counters(),
+                      .invalid_messages = invalid_message_count_};
+    for (const auto& peer : peers_) {
+      if (peer->link && peer->connection != nullptr) status.links.push_back(peer->link->get_status(now));
+    }
+    return status;
+  }
+
+ private:
+  struct Peer final : ConnectionHandler {
+    Peer(State& owner, PeerId peer_id) : state(owner), id(peer_id) {}
+
+    void on_connected(Instant now) override {
+      if (link) link->attach(now, connection);
+      state.review_time_ = now;
+      state.selector_->add_peer(now, id, connection->get_peer());
+    }
+    void on_message(Instant now, size_t path_index, Bytes message) override {
+      if (message.front() >= kFirstAdmissionMessageType) {
+        state.review_time_ = now;
+        state.selector_->receive_message(now, id, message);
+        // The message may be the permission that a pull is waiting for.
+        if (link && is_pulling && !link->find_upstream_missing_slot(state.feed_)) link->renew_pulls();
+      } else if (!link || !link->receive_message(now, path_index, message)) {
+        ++state.invalid_message_count_;
+      }
+    }
+    void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override {
+      link->receive_media(now, path_index, packets);
+    }
+    void on_closed(Instant now, CloseReason reason) override {
+      state.detach(*this);
+      state.selector_->remove_peer(now, id, reason);
+    }
+
+    State& state;
+    PeerId id;
+    Connection* connection = nullptr;  // Null once closed. The peer is then removed at the next review.
+    std::optional<LinkReceiver> link;  // To edges only.
+    bool was_healthy = true;
+    bool is_pulling = false;
+  };
+
+  Peer* find_peer(PeerId id) const {
+    const auto peer = std::find_if(peers_.begin(), peers_.end(),
+                                   [&](const auto& held) { return held->id == id && held->connection != nullptr; });
+    return peer != peers_.end() ? peer->get() : nullptr;
+  }
+
+  PeerId connect(Instant now, const NodeContact& node, Role role) override {
+    Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(*this, PeerId{++last_peer_id_}));
+    const DialOptions options =
+        make_dial_options(node, static_cast<uint8_t>(role == Role::kEdge ? random_.draw_bits() : 0));
+    if (role == Role::kEdge) {
+      peer.link.emplace(node.name, options.routes.size(), feed_.get_parameters().delay, kStandbyProbeInterval);
+      peer.link->adopt_feed_parameters();
+    }
+    peer.connection = &endpoint_.dial(now, options, peer);
+    return peer.id;
+  }
+
+  void disconnect(PeerId id) override {
+    Peer* peer = find_peer(id);
+    if (peer == nullptr) return;
+    peer->connection->close();
+    detach(*peer);
+  }
+
+  void detach(Peer& peer) {
+    peer.connection = nullptr;
+    review_time_ = kLongAgo;
+    if (!peer.link) return;
+    peer.link->attach(kLongAgo, nullptr);
+    puller_.forget_link(&*peer.link);
+  }
+
+  void send_message(PeerId id, Bytes message) override {
+    if (Peer* peer = find_peer(id)) peer->connection->send_on_all_paths(message);
+  }
+
+  bool is_healthy(Instant now, PeerId edge) const override {
+    const Peer* peer = find_peer(edge);
+    if (peer == nullptr || !peer->link) return false;
+    return !peer->connection->is_established() ||
+           (peer->link->is_healthy(now) && !puller_.is_penalized(now, &*peer->link));
+  }
+
+  void report_verdict(Instant now, const Verdict& verdict) override { listener_.on_verdict(now, verdict); }
+
+  void review(Instant now) {
+    feed_.expire(now);
+    bool has_health_changed = false;
+    for (const auto& peer : peers_) {
+      if (!peer->link || peer->connection == nullptr) continue;
+      const bool is_peer_healthy = is_healthy(now, peer->id);
+      has_health_changed |= std::exchange(peer->was_healthy, is_peer_healthy) != is_peer_healthy;
+    }
+    if (has_health_changed) selector_->review_edges(now);
+    selector_->poll(now);
+    update_pulls(now);
+
+    const Instant selector_deadline = selector_->poll(now);
+    std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
+    const Duration interval = puller_.get_review_interval();
+    review_time_ = std::min(selector_deadline, acceptance_time_ ? align_deadline(now + interval, interval) : kNever);
+    for (const auto& peer : peers_) {
+      if (!peer->link) continue;
+      review_time_ = std::min(review_time_, peer->link->poll(now));
+      if (peer->link->is_healthy(now)) review_time_ = std::min(review_time_, peer->link->get_failure_time());
+    }
+  }
+
+  void update_pulls(Instant now) {
+    candidates_.clear();
+    const std::span<const PeerId> edges = selector_->get_edges();
+    for (const PeerId id : edges) {
+      if (Peer* peer = find_peer(id)) candidates_.push_back({&*peer->link});
+    }
+    for (const auto& peer : peers_) {
+      const bool is_listed = std::find(edges.begin(), edges.end(), peer->id) != edges.end();
+      if (peer->is_pulling && peer->connection != nullptr && !is_listed) candidates_.push_back({&*peer->link});
+    }
+    if (candidates_.empty()) return;
+
+    if (!acceptance_time_) acceptance_time_ = now;
+    const Duration delay = feed_.get_parameters().delay;
+    feed_.demand.first_slot = *acceptance_time_ + std::min(kJoinMargin, delay + kRouteSetupTime);
+    puller_.update(now, candidates_);
+    for (const auto& peer : peers_) {
+      if (!peer->link || peer->connection == nullptr) continue;
+      peer->link->set_timing(delay, kStandbyProbeInterval);
+      const bool is_pulling = &*peer->link == puller_.get_live_link() || &*peer->link == puller_.get_standby_link();
+      if (std::exchange(peer->is_pulling, is_pulling) != is_pulling) selector_->set_pulling(now, peer->id, is_pulling);
+    }
+  }
+
+  SubscriberListener& listener_;
+  Random random_;
+  Feed feed_;
+  ReleaseBuffer release_buffer_;
+  FeedPuller puller_;
+  Endpoint endpoint_;
+  std::vector<std::unique_ptr<Peer>> peers_;
+  uint64_t last_peer_id_ = 0;
+  std::vector<FeedPuller::Candidate> candidates_;
+  std::optional<Instant> acceptance_time_;
+  Instant review_time_ = kLongAgo;
+  uint64_t invalid_message_count_ = 0;
+  bool is_closed_ = false;
+  std::unique_ptr<EdgeSelector> selector_;
+};
+
+Subscriber::Subscriber(const Environment& environment, SubscriberOptions options, SubscriberListener& listener)
+    : state_(std::make_unique<State>(environment, std::move(options), listener)) {}
+Subscriber::~Subscriber() = default;
+
+void Subscriber::close() { state_->close(); }
+void Subscriber::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  state_->receive(now, route, datagrams);
+}
+Instant Subscriber::poll(Instant now) { return state_->poll(now); }
+NodeStatus Subscriber::get_status(Instant now) const { return state_->get_status(now); }
+
+}  // namespace feedrelay

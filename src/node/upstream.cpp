@@ -1,0 +1,50 @@
+#include "node/upstream.h"
+
+#include "routing/link_state.h"
+
+namespace feedrelay {
+namespace {
+
+// Three failures in quick succession.
+constexpr double kFlappingPenalty = 2.5;
+
+}  // namespace
+
+void Upstream::review_health(Instant now, bool damps) {
+  const LinkCondition condition = link_.get_condition();
+  if (damps) damper_.update(now, link_.is_healthy(now) && condition == LinkCondition::kGood);
+  if (condition == LinkCondition::kDraining) {
+    penalty_ = kDrainingPenalty;
+  } else if (condition == LinkCondition::kDegraded) {
+    penalty_ = kUnreliablePenalty;
+  } else if (damper_.is_held_down(now)) {
+    penalty_ = damper_.get_penalty(now) > kFlappingPenalty ? kUnreliablePenalty : kRecentFailurePenalty;
+  } else {
+    penalty_ = 0;
+  }
+}
+
+Instant Upstream::poll(Instant now) {
+  const Instant failure_time = link_.get_failure_time();
+  return std::min({link_.poll(now), dialer_.poll(now, failure_time), failure_time > now ? failure_time : kNever});
+}
+
+void Upstream::on_connected(Instant now) {
+  link_.attach(now, dialer_.get_connection());
+  listener_.on_connection_changed(now, *this, dialer_.get_connection());
+}
+
+void Upstream::on_message(Instant now, size_t path_index, Bytes message) {
+  if (!link_.receive_message(now, path_index, message)) listener_.on_upstream_message(now, *this, message);
+}
+
+void Upstream::on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {
+  link_.receive_media(now, path_index, packets);
+}
+
+void Upstream::on_closed(Instant now, CloseReason /*reason*/) {
+  link_.attach(now, nullptr);
+  listener_.on_connection_changed(now, *this, nullptr);
+}
+
+}  // namespace feedrelay

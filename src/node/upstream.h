@@ -1,0 +1,57 @@
+// A relay's link to one node that it can pull feeds from.
+#pragma once
+
+#include "base/ids.h"
+#include "transport/dialer.h"
+#include "transport/flap_damper.h"
+#include "transport/link_receiver.h"
+
+namespace feedrelay {
+
+class Upstream;
+
+class UpstreamListener {
+ public:
+  virtual ~UpstreamListener() = default;
+  // `connection` replaces the upstream's previous one, if any. It is null if that has closed.
+  virtual void on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) = 0;
+  // Messages that the link itself does not handle.
+  virtual void on_upstream_message(Instant now, Upstream& upstream, Bytes message) = 0;
+};
+
+class Upstream final : public ConnectionHandler {
+ public:
+  Upstream(Endpoint& endpoint, const DialOptions& options, Duration delay, Duration idle_interval,
+           UpstreamListener& listener)
+      : listener_(listener),
+        link_(options.peer_name, options.routes.size(), delay, idle_interval),
+        dialer_(endpoint, options, *this) {}
+
+  const DialOptions& get_options() const { return dialer_.get_options(); }
+  Connection* get_connection() const { return dialer_.get_connection(); }
+  LinkReceiver& get_link() { return link_; }
+  const LinkReceiver& get_link() const { return link_; }
+  // A link penalty of routing/link_state.h, as of the last call of review_health.
+  uint32_t get_penalty() const { return penalty_; }
+
+  void review_health(Instant now, bool damps);
+  Instant poll(Instant now);
+  void close() { dialer_.close(); }
+
+  // The ID of the current connection in the admission service.
+  std::optional<PeerId> peer_id;
+
+ private:
+  void on_connected(Instant now) override;
+  void on_message(Instant now, size_t path_index, Bytes message) override;
+  void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override;
+  void on_closed(Instant now, CloseReason reason) override;
+
+  UpstreamListener& listener_;
+  LinkReceiver link_;
+  FlapDamper damper_;
+  uint32_t penalty_ = 0;
+  Dialer dialer_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,177 @@
+#include "node/upstream_router.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kLinkStateInterval = 500ms;
+// A changed link state is sent this many more times, at consecutive reviews, against loss.
+constexpr int kLinkStateRepeats = 2;
+
+bool is_similar(const InboundLink& left, const InboundLink& right) {
+  return left.source == right.source && left.penalty == right.penalty && left.demand <= right.demand * 1.05 &&
+         right.demand <= left.demand * 1.05;
+}
+
+}  // namespace
+
+bool UpstreamRouter::is_upstream(const NodeConfig& node) const {
+  if (&node == self_ || self_->role == Role::kIngest) return false;
+  const bool is_local = node.region == self_->region;
+  if (self_->role == Role::kGateway) return node.role == Role::kGateway || (node.role == Role::kIngest && is_local);
+  return node.role == Role::kGateway && is_local;
+}
+
+void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
+                                const std::function<void(Upstream&)>& on_remove) {
+  const std::shared_ptr<const NetworkConfig> previous = std::exchange(config_, std::move(config));
+  self_ = config_->find_node(environment_.credentials.get_identity().name);
+  const bool is_gateway = self_->role == Role::kGateway;
+  // Gateways must know at once when a link fails, pulled from or not. Edges are many, and find out when they pull.
+  const Duration idle_interval =
+      is_gateway ? get_failure_timeout(config_->delay) / 4 : 2 * get_failure_timeout(config_->delay);
+  const auto worker_index = static_cast<uint8_t>(is_gateway ? 0 : hash_text(self_->name));
+
+  std::map<std::string, std::unique_ptr<Upstream>> upstreams;
+  gateways_.clear();
+  for (const NodeConfig& node : config_->nodes) {
+    if (!is_upstream(node)) continue;
+    if (node.role == Role::kGateway) gateways_.push_back(&node);
+    const DialOptions options{node.name, config_->get_routes(*self_, node), worker_index};
+    const auto held = upstreams_.find(node.name);
+    if (held != upstreams_.end() && held->second->get_options().routes == options.routes) {
+      held->second->get_link().set_timing(config_->delay, idle_interval);
+      upstreams.insert(upstreams_.extract(held));
+    } else {
+      upstreams[node.name] = std::make_unique<Upstream>(endpoint_, options, config_->delay, idle_interval, listener_);
+    }
+  }
+  for (const auto& [name, upstream] : upstreams_) {
+    on_remove(*upstream);
+    upstream->close();
+  }
+  upstreams_ = std::move(upstreams);
+  rankings_.clear();
+  if (!is_gateway) return;
+  if (!link_states_) link_states_.emplace();
+  link_states_->set_nodes(*config_, *self_);
+}
+
+Upstream* UpstreamRouter::find_upstream(const std::string& name) const {
+  const auto entry = upstreams_.find(name);
+  return entry != upstreams_.end() ? entry->second.get() : nullptr;
+}
+
+Upstream* UpstreamRouter::find_upstream(PeerId peer) const {
+  const auto entry = std::find_if(upstreams_.begin(), upstreams_.end(),
+                                  [&](const auto& held) { return held.second->peer_id == peer; });
+  return entry != upstreams_.end() ? entry->second.get() : nullptr;
+}
+
+bool UpstreamRouter::receive_link_state(Instant now, const Upstream& sender, Bytes message, bool& has_changed) {
+  const auto state = decode_message<LinkState>(message);
+  const bool is_from_gateway = std::any_of(gateways_.begin(), gateways_.end(), [&](const NodeConfig* node) {
+    return node->name == sender.get_options().peer_name;
+  });
+  if (!state || !link_states_ || !is_from_gateway) return false;
+  if (state->origin == make_node_key(self_->name)) return true;
+  const uint64_t version = link_states_->get_version();
+  if (link_states_->update(now, *state)) forward_link_state(*state, message, false);
+  has_changed = link_states_->get_version() != version;
+  return true;
+}
+
+// Another gateway's state goes only to those that do not hear it themselves, so that flooding is rare.
+void UpstreamRouter::forward_link_state(const LinkState& state, Bytes message, bool is_own) {
+  for (const NodeConfig* gateway : gateways_) {
+    const NodeKey key = make_node_key(gateway->name);
+    if (!is_own && (key == state.origin || link_states_->has_link(state.origin, key))) continue;
+    if (LinkSender* link = find_downstream_(gateway->name)) link->send_message(message);
+  }
+}
+
+void UpstreamRouter::publish_link_state(Instant now) {
+  LinkState state{make_node_key(self_->name), environment_.get_wall_time(now)};
+  for (const auto& [name, upstream] : upstreams_) {
+    const LinkReceiver& link = upstream->get_link();
+    if (link.is_healthy(now)) state.links.push_back({make_node_key(name), upstream->get_penalty(), link.get_demand()});
+  }
+  state.version = std::max(state.version, own_state_.version + 1ns);
+  if (!std::equal(state.links.begin(), state.links.end(), own_state_.links.begin(), own_state_.links.end(),
+                  is_similar)) {
+    state_repeat_count_ = kLinkStateRepeats;
+  } else if (now < next_state_time_) {
+    return;
+  } else if (state_repeat_count_ > 0) {
+    --state_repeat_count_;
+  }
+  next_state_time_ = now + (state_repeat_count_ > 0 ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
+  own_state_ = state;
+  link_states_->update(now, state);
+  // A gateway with more links than fit a message leaves some out; its peers then know fewer routes through it.
+  Buffer message = encode_message(state);
+  for (; message.size() > kMaxMessageBytes; message = encode_message(state)) state.links.pop_back();
+  forward_link_state(state, message, true);
+}
+
+Instant UpstreamRouter::review(Instant now) {
+  for (const auto& [name, upstream] : upstreams_) {
+    const uint32_t penalty = upstream->get_penalty();
+    upstream->review_health(now, config_->damps_paths);
+    if (upstream->get_penalty() != penalty && !link_states_) ++penalty_version_;
+  }
+  if (!link_states_) return kNever;
+  link_states_->expire(now);
+  publish_link_state(now);
+  for (const NodeConfig* gateway : gateways_) {
+    LinkSender* link =
+        gateway->region != self_->region && !config_->path_rates.empty() ? find_downstream_(gateway->name) : nullptr;
+    if (link != nullptr) link->set_shared_rates(config_->path_rates, link_states_->get_other_demand(*gateway));
+  }
+  const Duration interval = get_failure_timeout(config_->delay) / 4;
+  return align_deadline(now + interval, interval);
+}
+
+std::vector<FeedPuller::Candidate> UpstreamRouter::rank_upstreams(const FeedConfig& feed) const {
+  std::vector<FeedPuller::Candidate> candidates;
+  if (link_states_) {
+    for (const LinkStateTable::Option& option : link_states_->rank_upstreams(feed)) {
+      if (Upstream* upstream = find_upstream(option.node->name))
+        candidates.push_back({&upstream->get_link(), option.cost.has_value()});
+    }
+    return candidates;
+  }
+  const std::vector<uint32_t> ranks = rank_nodes(gateways_, feed.name);
+  std::multimap<uint32_t, Upstream*> by_cost;
+  for (size_t index = 0; index < gateways_.size(); ++index) {
+    Upstream* upstream = find_upstream(gateways_[index]->name);
+    by_cost.emplace(ranks[index] + upstream->get_penalty(), upstream);
+  }
+  for (const auto& [cost, upstream] : by_cost) candidates.push_back({&upstream->get_link()});
+  return candidates;
+}
+
+std::span<const FeedPuller::Candidate> UpstreamRouter::find_candidates(const std::string& feed) {
+  Ranking& ranking = rankings_[feed];
+  const uint64_t version = penalty_version_ + (link_states_ ? link_states_->get_version() : 0);
+  if (ranking.version != version) {
+    const FeedConfig* config = config_->find_feed(feed);
+    ranking = {version, config != nullptr ? rank_upstreams(*config) : std::vector<FeedPuller::Candidate>{}};
+  }
+  return ranking.candidates;
+}
+
+Instant UpstreamRouter::poll(Instant now) {
+  Instant deadline = kNever;
+  for (const auto& [name, upstream] : upstreams_) deadline = std::min(deadline, upstream->poll(now));
+  return deadline;
+}
+
+void UpstreamRouter::append_status(Instant now, std::vector<LinkStatus>& links) const {
+  for (const auto& [name, upstream] : upstreams_) links.push_back(upstream->get_link().get_status(now));
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,74 @@
+// The links of a gateway, an edge or an archive to its upstreams, and their order of preference for each feed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "node/upstream.h"
+#include "routing/link_state.h"
+#include "transport/feed_puller.h"
+#include "transport/link_sender.h"
+
+namespace feedrelay {
+
+// A gateway dials its region's ingests and all other gateways, and routes by link state. An edge or an archive dials
+// its region's gateways, and prefers the one that fetches the feed for the region.
+class UpstreamRouter {
+ public:
+  // Finds this node's link to a downstream node, or null.
+  using LinkFinder = std::function<LinkSender*(const std::string& name)>;
+
+  UpstreamRouter(const Environment& environment, Endpoint& endpoint, UpstreamListener& listener,
+                 LinkFinder find_downstream)
+      : environment_(environment),
+        endpoint_(endpoint),
+        listener_(listener),
+        find_downstream_(std::move(find_downstream)) {}
+
+  // Calls `on_remove` before it destroys an upstream that `config` no longer has.
+  void set_config(std::shared_ptr<const NetworkConfig> config, const std::function<void(Upstream&)>& on_remove);
+  Upstream* find_upstream(const std::string& name) const;
+  Upstream* find_upstream(PeerId peer) const;
+  // Returns false if `message` is no valid LinkState. Sets `has_changed` if routes may have changed.
+  bool receive_link_state(Instant now, const Upstream& sender, Bytes message, bool& has_changed);
+
+  // Updates the links' health and the link state. Returns when to call it again.
+  Instant review(Instant now);
+  // Valid until the next call.
+  std::span<const FeedPuller::Candidate> find_candidates(const std::string& feed);
+  // Sends the links' due reports.
+  Instant poll(Instant now);
+  void append_status(Instant now, std::vector<LinkStatus>& links) const;
+
+ private:
+  struct Ranking {
+    uint64_t version = 0;
+    std::vector<FeedPuller::Candidate> candidates;
+  };
+
+  bool is_upstream(const NodeConfig& node) const;
+  void publish_link_state(Instant now);
+  void forward_link_state(const LinkState& state, Bytes message, bool is_own);
+  std::vector<FeedPuller::Candidate> rank_upstreams(const FeedConfig& feed) const;
+
+  Environment environment_;
+  Endpoint& endpoint_;
+  UpstreamListener& listener_;
+  LinkFinder find_downstream_;
+  std::shared_ptr<const NetworkConfig> config_;
+  const NodeConfig* self_ = nullptr;
+  std::vector<const NodeConfig*> gateways_;  // The upstream ones.
+  std::map<std::string, std::unique_ptr<Upstream>> upstreams_;
+
+  std::optional<LinkStateTable> link_states_;  // On gateways.
+  LinkState own_state_;
+  Instant next_state_time_ = kLongAgo;
+  int state_repeat_count_ = 0;
+
+  uint64_t penalty_version_ = 1;
+  std::map<std::string, Ranking> rankings_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,95 @@
+#include "transport/feed_output.h"
+
+#include "transport/send_stream.h"
+#include "transport/timing.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxAdvertisedHoles = 24;
+
+}  // namespace
+
+FeedOutput::FeedOutput(Instant now, Feed& feed) : feed_(feed), deadline_(now) {
+  for (const auto& epoch : feed_.get_epochs()) epoch->sendable_end = epoch->get_ring().get_span().end;
+}
+
+FeedOutput::~FeedOutput() {
+  for (const auto& epoch : feed_.get_epochs()) {
+    epoch->sendable_end = 0;
+    epoch->late_arrivals.clear();
+  }
+}
+
+const FeedOutput::Summary& FeedOutput::get_summary(Instant now) {
+  if (now < summary_expiry_ && summary_.holes.size() == feed_.get_epochs().size()) return summary_;
+  summary_expiry_ = now + get_batch_timeout(feed_.get_arrival_margin()) / 2;
+  summary_.first_missing_slot = feed_.get_first_missing_slot(now);
+  summary_.holes.clear();
+  for (const auto& epoch : feed_.get_epochs()) {
+    std::vector<SequenceRange> holes;
+    if (const Packet* start = epoch->find_start(summary_.first_missing_slot)) {
+      epoch->get_ring().collect_missing({start->get_header().sequence, epoch->sendable_end}, kMaxAdvertisedHoles,
+                                        holes);
+    }
+    summary_.holes.push_back(encode_ranges(holes));
+  }
+  return summary_;
+}
+
+bool FeedOutput::advance(Instant now) {
+  if (now < deadline_ && seen_version_ == feed_.get_version()) return false;
+  seen_version_ = feed_.get_version();
+  deadline_ = kNever;
+  if (waiting_since_ == kNever) waiting_since_ = now;
+  bool has_advanced = false;
+  for (const auto& epoch : feed_.get_epochs()) has_advanced |= advance_epoch(now, *epoch);
+  if (deadline_ == kNever) {
+    waiting_since_ = kNever;
+  } else if (has_advanced) {
+    waiting_since_ = now;
+  }
+  return has_advanced;
+}
+
+bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
+  const PacketRing& ring = epoch.get_ring();
+  const Sequence begin = ring.find_held(epoch.sendable_end);
+  const Sequence end = ring.get_span().end;
+  if (begin == end && epoch.late_arrivals.empty()) return false;
+
+  Duration margin = begin < end ? epoch.get_slot(*ring.find(begin)) - now : epoch.get_arrival_margin();
+  margin -= feed_.demand.reserve;
+  const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin);
+  const Duration timeout = get_batch_timeout(margin);
+  const auto batch_packets = static_cast<size_t>(
+      std::clamp<double>(rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes, 2, kMaxBatchPackets));
+  // A stream sends the late arrivals in the same batch.
+  const size_t fresh_packets = batch_packets - std::min(epoch.late_arrivals.size(), batch_packets / 2);
+  bucket_.refill(now, rate, std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));
+  const Instant ready_time =
+      std::max(bucket_.get_ready_time(), end - begin >= fresh_packets ? now : waiting_since_ + timeout);
+  if (ready_time > now) {
+    deadline_ = std::min(deadline_, align_deadline(ready_time, timeout / 8));
+    return false;
+  }
+
+  epoch.sendable_end = std::max(epoch.sendable_end, std::min(end, begin + fresh_packets));
+  for (Sequence sequence = begin; sequence < epoch.sendable_end; ++sequence) {
+    if (const Packet* packet = ring.find(sequence)) bucket_.consume(static_cast<double>(packet->get_wire_size()));
+  }
+  forward_late_arrivals(epoch);
+  if (epoch.sendable_end < end) deadline_ = now;
+  return true;
+}
+
+void FeedOutput::forward_late_arrivals(Epoch& epoch) {
+  if (epoch.late_arrivals.empty()) return;
+  RangeSet late;
+  for (const Sequence sequence : epoch.late_arrivals) late.add({sequence, sequence + 1});
+  epoch.late_arrivals.clear();
+  for (SendStream* stream : streams_) stream->add_late_arrivals(epoch.get_id(), late);
+  summary_expiry_ = kLongAgo;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,315 @@
+#include "transport/link_receiver.h"
+
+#include <algorithm>
+
+#include "base/range_set.h"
+#include "transport/timing.h"
+
+namespace feedrelay {
+namespace {
+
+// At six bytes each, these fit one message together with the other fields.
+constexpr size_t kMaxMissingRanges = 160;
+constexpr size_t kReportHeaderBytes = 96;
+constexpr size_t kMaxKnownEpochs = 4096;
+
+}  // namespace
+
+LinkReceiver::LinkReceiver(std::string peer_name, size_t path_count, Duration delay, Duration idle_interval)
+    : peer_name_(std::move(peer_name)), delay_(delay), idle_interval_(idle_interval), paths_(path_count) {}
+
+void LinkReceiver::attach(Instant now, Connection* connection) {
+  connection_ = connection;
+  paths_.assign(paths_.size(), {});
+  clock_ = {};
+  condition_ = LinkCondition::kGood;
+  first_unechoed_time_ = kNever;
+  progress_interval_ = idle_interval_;
+  for (Pull& pull : pulls_) pull.upstream_missing_slot.reset();
+  last_heard_time_ = kLongAgo;
+  if (connection_ == nullptr) return;
+  connection_->enable_media_input();
+  mark_heard(now);
+  first_pull_time_ = now;
+  renew_pulls();
+}
+
+void LinkReceiver::set_timing(Duration delay, Duration idle_interval) {
+  delay_ = delay;
+  idle_interval_ = idle_interval;
+}
+
+LinkReceiver::Pull* LinkReceiver::find_pull(const std::string& feed) {
+  const auto pull =
+      std::find_if(pulls_.begin(), pulls_.end(), [&](const Pull& held) { return held.feed->get_name() == feed; });
+  return pull != pulls_.end() ? &*pull : nullptr;
+}
+
+void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
+  Pull* pull = find_pull(feed.get_name());
+  if (mode == (pull != nullptr ? pull->mode : PullMode::kNone)) return;
+  renew_pulls();
+  std::erase(cancelled_feeds_, feed.get_name());
+  if (mode == PullMode::kNone) {
+    cancelled_feeds_.push_back(feed.get_name());
+    pulls_.erase(pulls_.begin() + (pull - pulls_.data()));
+    // The upstream is about to slow down to the idle interval.
+    if (pulls_.empty()) progress_interval_ = idle_interval_;
+    return;
+  }
+  if (pulls_.empty() && is_healthy(now)) first_pull_time_ = now;
+  if (pull == nullptr) pull = &pulls_.emplace_back(Pull{.feed = &feed});
+  pull->mode = mode;
+}
+
+std::optional<Instant> LinkReceiver::find_upstream_missing_slot(const Feed& feed) const {
+  for (const Pull& pull : pulls_) {
+    if (pull.feed == &feed) return pull.upstream_missing_slot;
+  }
+  return std::nullopt;
+}
+
+Duration LinkReceiver::get_keepalive_period() const {
+  const Duration period = get_keepalive_interval(delay_);
+  if (pulls_.empty()) return std::max(period, idle_interval_);
+  // A pull that the upstream has not answered was lost, or is not permitted yet.
+  const bool has_unanswered_pull =
+      std::any_of(pulls_.begin(), pulls_.end(), [](const Pull& pull) { return !pull.upstream_missing_slot; });
+  return has_unanswered_pull ? period / 6 : period;
+}
+
+Instant LinkReceiver::get_failure_time() const {
+  if (connection_ == nullptr) return kLongAgo;
+  const Duration timeout = get_failure_timeout(delay_);
+  const Duration silence_timeout = std::max(timeout, progress_interval_ * 7 / 2);
+  // An idle link is probed rarely, but once it is pulled from, it has to answer promptly.
+  const Instant silence_time = pulls_.empty() ? last_heard_time_ + silence_timeout + (round_trip_ == 0s ? 1s : 0s)
+                               : last_heard_time_ > first_pull_time_
+                                   ? last_heard_time_ + std::min(silence_timeout, timeout * 5 / 4)
+                                   : first_pull_time_ + timeout + (round_trip_ == 0s ? timeout : round_trip_);
+  const Duration echo_timeout =
+      round_trip_ + progress_interval_ + (pulls_.empty() ? silence_timeout : timeout) + (round_trip_ == 0s ? 1s : 0s);
+  return std::min(silence_time, first_unechoed_time_ + echo_timeout);
+}
+
+void LinkReceiver::mark_heard(Instant now) {
+  if (!is_healthy(now)) recovery_time_ = now;
+  last_heard_time_ = now;
+}
+
+void LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {
+  mark_heard(now);
+  if (path_index >= paths_.size()) paths_.resize(path_index + 1);
+  InboundPath& path = paths_[path_index];
+  path.counts.received_count += packets.size();
+  while (!packets.empty()) {
+    const EpochId epoch = packets.front()->get_header().epoch;
+    size_t run_size = 0;
+    for (; run_size < packets.size() && packets[run_size]->get_header().epoch == epoch; ++run_size) {
+      path.counts.received_bytes += packets[run_size]->get_wire_size();
+    }
+    if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end())
+      feed->second->insert(now, packets.first(run_size));
+    packets = packets.subspan(run_size);
+  }
+}
+
+void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgress& progress) {
+  InboundPath& path = paths_[path_index];
+  path.last_progress = Echo{progress.send_time, now};
+  path.settle_time = progress.settle_time;
+  path.counts.sent_count = progress.sent_count;
+  path.echoed_counts = path.counts;
+  path.status.state = static_cast<PathState>(progress.path_state);
+  path.status.loss_fraction = progress.loss_permille / 1000.0;
+  if (!progress.echo) return;
+  if (progress.echo->send_time > path.last_echoed_time) {
+    path.last_echoed_time = progress.echo->send_time;
+    path.outbound_transit = progress.echo->receive_time - progress.echo->send_time;
+    if (path.last_echoed_time >= first_unechoed_time_) first_unechoed_time_ = kNever;
+  }
+  // An old echo would mix samples from before and after some drift.
+  if (now - path.last_echoed_time > 5s) return;
+  const Duration inbound_transit = now - progress.send_time;
+  clock_.add_sample(now, path_index, inbound_transit, path.outbound_transit);
+  const Duration sample = std::clamp<Duration>(inbound_transit + path.outbound_transit, 1us, 10s);
+  Duration& round_trip = path.status.round_trip;
+  round_trip = round_trip == 0s ? sample : round_trip + std::min<Duration>(sample - round_trip, 50ms) / 4;
+  round_trip_ = round_trip;
+  for (const InboundPath& other : paths_) {
+    if (now - other.last_echoed_time < 1s) round_trip_ = std::min(round_trip_, other.status.round_trip);
+  }
+}
+
+bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message) {
+  const auto progress = decode_message<LinkProgress>(message);
+  if (!progress) return false;
+  const bool was_healthy = is_healthy(now);
+  mark_heard(now);
+  if (path_index >= paths_.size()) paths_.resize(path_index + 1);
+  InboundPath& path = paths_[path_index];
+  ++path.counts.received_count;
+  path.counts.padded_count += progress->is_padded ? 1 : 0;
+  if (path.last_progress && progress->send_time < path.last_progress->send_time) return true;
+  const bool is_first_part = !path.last_progress || progress->send_time > path.last_progress->send_time;
+  measure_path(now, path_index, *progress);
+  progress_interval_ = std::clamp<Duration>(progress->interval, 0s, 2s);
+  condition_ = progress->condition;
+  if (!was_healthy) recovery_time_ = now;
+
+  // Renewing in answer to a progress message gives the sender a fresh sample, and saves a timer.
+  const bool is_unechoed = now - first_unechoed_time_ > round_trip_ + progress_interval_;
+  const bool is_renewal_due = now - keepalive_time_ >= get_keepalive_period() * 3 / 4;
+  const bool is_renewing = is_renewal_due && progress->entries.size() == pulls_.size() && cancelled_feeds_.empty() &&
+                           (pulls_.empty() || pulls_.front().upstream_missing_slot);
+  if (is_renewing) keepalive_time_ = now;
+  std::vector<FeedRequest> requests;
+  if (const std::optional<Duration> offset = clock_.get_offset()) {
+    for (const FeedProgress& entry : progress->entries) {
+      if (auto request = apply_progress(now, entry, progress->send_time + *offset, is_renewing))
+        requests.push_back(std::move(*request));
+    }
+  }
+  const bool wants_echo = (progress->wants_report || is_unechoed) && is_first_part;
+  if (!requests.empty() || is_renewing || wants_echo) send_report(now, path_index, std::move(requests));
+  return true;
+}
+
+// Returns the request that answers `progress`, if one is needed. `send_time` is on the local clock.
+std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
+                                                        bool is_renewing) {
+  Pull* pull = find_pull(progress.feed);
+  if (pull == nullptr) return FeedRequest{.feed = progress.feed};
+  Feed& feed = *pull->feed;
+  const bool is_first_answer = !pull->upstream_missing_slot;
+  pull->upstream_missing_slot = send_time + std::clamp<Duration>(progress.margin, -1h, 1h);
+  if (adopts_feed_parameters_ && progress.parameters.delay > 0s && progress.parameters.delay < 1h) {
+    feed.set_parameters(progress.parameters);
+    delay_ = progress.parameters.delay;
+  }
+  // Packets of an epoch that only the standby knows would not come, and must not count as progress.
+  if (pull->mode != PullMode::kLive) return is_renewing ? std::optional(build_request(now, *pull)) : std::nullopt;
+
+  bool has_news = is_first_answer;
+  if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();
+  for (const EpochProgress& entry : progress.epochs) {
+    if (entry.info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(entry.info.id))) continue;
+    EpochInfo info = entry.info;
+    info.clock_offset -= *clock_.get_offset();
+    feed.merge_epoch(now, info, true);
+    feeds_by_epoch_[info.id] = &feed;
+    has_news |= !info.keys.empty();
+  }
+
+  // After a pause, the socket holds messages whose ranges can no longer be repaired in time.
+  const bool is_stale = now - send_time > round_trip_ + get_failure_timeout(delay_);
+  std::vector<std::pair<EpochId, std::vector<SequenceRange>>> missing_by_epoch;
+  for (const EpochProgress& entry : progress.epochs) {
+    const Epoch* epoch = feed.find_epoch(entry.info.id);
+    if (epoch == nullptr || is_stale) continue;
+    auto missing = find_missing(now, *epoch, entry, kMaxMissingRanges / progress.epochs.size());
+    if (!missing.empty()) missing_by_epoch.emplace_back(entry.info.id, std::move(missing));
+  }
+  if (missing_by_epoch.empty() && !has_news && !is_renewing) return std::nullopt;
+  FeedRequest request = build_request(now, *pull);
+  for (EpochRequest& epoch_request : request.epochs) {
+    for (const auto& [id, missing] : missing_by_epoch) {
+      if (id == epoch_request.id) epoch_request.missing = encode_ranges(missing);
+    }
+  }
+  return request;
+}
+
+std::vector<SequenceRange> LinkReceiver::find_missing(Instant now, const Epoch& epoch, const EpochProgress& progress,
+                                                      size_t max_count) const {
+  const PacketRing& ring = epoch.get_ring();
+  SequenceRange range = progress.settled;
+  // A hole before a packet that a repair cannot reach in time is itself out of reach.
+  if (const Packet* unreachable = ring.find_last_before(epoch.get_timestamp(now + round_trip_))) {
+    range.begin = std::max(range.begin, unreachable->get_header().sequence);
+  }
+  std::vector<SequenceRange> missing;
+  ring.collect_missing(range, max_count, missing);
+  const auto holes = missing.empty() ? std::nullopt : decode_ranges(progress.holes);
+  if (!holes || holes->empty()) return missing;
+
+  RangeSet wanted;
+  for (const SequenceRange part : missing) wanted.add(part);
+  for (const SequenceRange hole : *holes) wanted.remove(hole);
+  missing = wanted.get_ranges();
+  missing.resize(std::min(missing.size(), max_count));
+  return missing;
+}
+
+FeedRequest LinkReceiver::build_request(Instant now, const Pull& pull) const {
+  const Feed& feed = *pull.feed;
+  FeedRequest request{.feed = feed.get_name(),
+                      .mode = pull.mode,
+                      .margin = feed.get_first_missing_slot(now) - now,
+                      .reserve = feed.demand.reserve};
+  for (const auto& epoch : feed.get_epochs()) {
+    request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end, epoch->get_key_end()});
+  }
+  return request;
+}
+
+void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries) {
+  const InboundPath& path = paths_[path_index];
+  LinkReport report{.send_time = now,
+                    .echo = path.last_progress,
+                    .counts = path.echoed_counts,
+                    .settle_time = path.settle_time,
+                    .idle_interval = idle_interval_};
+  send_in_parts(report, std::move(entries), kMaxMessageBytes - kReportHeaderBytes,
+                [&](const LinkReport& part) { connection_->send_message(path_index, encode_message(part)); });
+  first_unechoed_time_ = std::min(first_unechoed_time_, now);
+}
+
+void LinkReceiver::send_keepalive(Instant now) {
+  keepalive_time_ = now;
+  std::vector<FeedRequest> requests;
+  for (const Pull& pull : pulls_) requests.push_back(build_request(now, pull));
+  for (std::string& feed : cancelled_feeds_) requests.push_back({.feed = std::move(feed)});
+  cancelled_feeds_.clear();
+  for (size_t index = 0; index < paths_.size(); ++index) send_report(now, index, requests);
+}
+
+Instant LinkReceiver::poll(Instant now) {
+  if (connection_ == nullptr) return kNever;
+  const Duration period = get_keepalive_period();
+  // An idle link renews in answer to its probes, so the timer waits a little longer than they do.
+  const Duration timer_period = pulls_.empty() ? period * 5 / 4 : period;
+  if (now >= keepalive_time_ + timer_period) send_keepalive(now);
+  return align_deadline(keepalive_time_ + timer_period, period / 2);
+}
+
+void LinkReceiver::send_message(Bytes message) {
+  const auto newest = std::max_element(
+      paths_.begin(), paths_.end(),
+      [](const InboundPath& left, const InboundPath& right) { return left.last_echoed_time < right.last_echoed_time; });
+  if (connection_ != nullptr) connection_->send_message(static_cast<size_t>(newest - paths_.begin()), message);
+}
+
+DataRate LinkReceiver::get_demand() const {
+  DataRate demand;
+  for (const Pull& pull : pulls_) {
+    if (pull.mode == PullMode::kLive) demand += pull.feed->get_wire_rate();
+  }
+  return demand;
+}
+
+LinkStatus LinkReceiver::get_status(Instant now) const {
+  LinkStatus status{
+      .peer = peer_name_, .is_upstream = true, .is_healthy = is_healthy(now) && condition_ != LinkCondition::kDegraded};
+  for (const Pull& pull : pulls_) status.feed_count += pull.mode == PullMode::kLive ? 1 : 0;
+  if (connection_ == nullptr) return status;
+  for (const InboundPath& path : paths_) {
+    PathStatus& entry = status.paths.emplace_back(path.status);
+    entry.media_bytes = path.counts.received_bytes;
+    const Duration timeout = std::max(get_failure_timeout(delay_), progress_interval_ * 7 / 2);
+    if (!path.last_progress || now - path.last_progress->receive_time > timeout) entry.state = PathState::kDown;
+  }
+  return status;
+}
+
+}  // namespace feedrelay

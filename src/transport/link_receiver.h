@@ -1,0 +1,108 @@
+// The receiving end of a link: pulls feeds, reports what they lack, and judges the upstream's health.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "feed/feed.h"
+#include "transport/clock_estimator.h"
+#include "transport/connection.h"
+#include "transport/link_status.h"
+
+namespace feedrelay {
+
+class LinkReceiver {
+ public:
+  // While the link pulls nothing, it is probed every `idle_interval`.
+  LinkReceiver(std::string peer_name, size_t path_count, Duration delay, Duration idle_interval);
+
+  // Starts over on `connection`, which is established, or on none. The pulls stay.
+  void attach(Instant now, Connection* connection);
+  void set_timing(Duration delay, Duration idle_interval);
+  // A subscriber learns the delay and the bitrate from its edge; a relay has its own configuration.
+  void adopt_feed_parameters() { adopts_feed_parameters_ = true; }
+
+  // `feed` must outlive the link.
+  void set_pull(Instant now, Feed& feed, PullMode mode);
+  // Sends every pull at the next poll, and not only at the next keepalive.
+  void renew_pulls() { keepalive_time_ = kLongAgo; }
+  // The slot of the oldest packet of `feed` that the upstream lacks. nullopt until it has answered the pull.
+  std::optional<Instant> find_upstream_missing_slot(const Feed& feed) const;
+
+  // Sends a message of another protocol, on the path that was heard last.
+  void send_message(Bytes message);
+
+  // Returns false if `message` is no valid LinkProgress.
+  bool receive_message(Instant now, size_t path_index, Bytes message);
+  void receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets);
+  Instant poll(Instant now);
+
+  // The upstream is healthy until this time: it is heard, and it hears this end.
+  Instant get_failure_time() const;
+  bool is_healthy(Instant now) const { return now < get_failure_time(); }
+  Instant get_last_heard_time() const { return last_heard_time_; }
+  // When the link last became healthy.
+  Instant get_recovery_time() const { return recovery_time_; }
+  LinkCondition get_condition() const { return condition_; }
+  Duration get_round_trip() const { return round_trip_; }
+  const std::string& get_peer_name() const { return peer_name_; }
+  // The sum of the live pulls' rates.
+  DataRate get_demand() const;
+  LinkStatus get_status(Instant now) const;
+
+ private:
+  struct Pull {
+    Feed* feed = nullptr;
+    PullMode mode = PullMode::kNone;
+    std::optional<Instant> upstream_missing_slot;
+  };
+  struct InboundPath {
+    std::optional<Echo> last_progress;
+    Duration settle_time{};
+    PathCounts counts;         // Running.
+    PathCounts echoed_counts;  // At last_progress.
+    Instant last_echoed_time = kLongAgo;
+    Duration outbound_transit{};
+    PathStatus status;
+  };
+
+  Pull* find_pull(const std::string& feed);
+  void mark_heard(Instant now);
+  void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
+  std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
+                                            bool is_renewing);
+  std::vector<SequenceRange> find_missing(Instant now, const Epoch& epoch, const EpochProgress& progress,
+                                          size_t max_count) const;
+  FeedRequest build_request(Instant now, const Pull& pull) const;
+  void send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries);
+  void send_keepalive(Instant now);
+  Duration get_keepalive_period() const;
+
+  std::string peer_name_;
+  Connection* connection_ = nullptr;
+  Duration delay_;
+  Duration idle_interval_;
+  bool adopts_feed_parameters_ = false;
+
+  std::vector<Pull> pulls_;
+  std::vector<std::string> cancelled_feeds_;
+  absl::flat_hash_map<EpochId, Feed*> feeds_by_epoch_;
+
+  std::vector<InboundPath> paths_;
+  ClockEstimator clock_;
+  Duration round_trip_{};
+  Duration progress_interval_{};
+  LinkCondition condition_ = LinkCondition::kGood;
+
+  Instant last_heard_time_ = kLongAgo;
+  Instant first_pull_time_ = kLongAgo;    // When the link last went from idle to pulling.
+  Instant first_unechoed_time_ = kNever;  // Of the oldest report that no later progress message has echoed.
+  Instant recovery_time_ = kNever;
+  Instant keepalive_time_ = kLongAgo;  // When the pulls were last renewed.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,323 @@
+#include "transport/link_sender.h"
+
+#include <algorithm>
+
+#include "transport/scheduler.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr double kBatchBytes = kMaxBatchPackets * kFullPacketBytes;
+// Rates as multiples of the link's demand. The guarantee is served before any other link's excess. The cap bounds what
+// a peer can obtain with loss reports.
+constexpr double kGuaranteeFactor = 1.1;
+constexpr double kCapFactor = 2.5;
+constexpr double kCopyFactor = 1.5;
+// Above the feed's own pacing, so that a stream that keeps up is not paced twice.
+constexpr double kPacingHeadroom = 1.1;
+// Ten times what a receiver with 64 feeds on four paths sends at the shortest progress interval.
+constexpr DataRate kMaxNodeReportRate{200'000};
+constexpr DataRate kMaxClientReportRate{2'000};
+constexpr Duration kDegradedAfter = 500ms;
+// What the fields of a LinkProgress before its entries can take.
+constexpr size_t kProgressHeaderBytes = 80;
+// Feeds are described on this many paths. The other paths are only probed.
+constexpr size_t kDescribingPathCount = 2;
+
+}  // namespace
+
+LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection)
+    : scheduler_(scheduler),
+      connection_(connection),
+      paths_(scheduler.draw_seed()),
+      last_report_time_(now),
+      id_(scheduler.add_link(*this)) {}
+
+LinkSender::~LinkSender() { scheduler_.remove_link(*this); }
+
+void LinkSender::set_permitted_feed(const std::string& feed) {
+  permitted_feed_ = feed;
+  std::erase_if(streams_, [&](const auto& stream) { return stream->get_feed().get_name() != feed; });
+}
+
+void LinkSender::remove_streams_of(const FeedOutput& output) {
+  std::erase_if(streams_, [&](const auto& stream) { return &stream->get_output() == &output; });
+}
+
+bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) {
+  const DataRate report_rate = connection_.get_peer().is_node ? kMaxNodeReportRate : kMaxClientReportRate;
+  report_bucket_.refill(now, report_rate, report_rate.get_bytes(200ms));
+  if (report_bucket_.get_balance() < 0) return false;
+  report_bucket_.consume(1);
+  const auto report = decode_message<LinkReport>(message);
+  if (!report) return false;
+
+  last_report_time_ = now;
+  const Duration idle_interval = std::clamp<Duration>(report->idle_interval, 5ms, 2s);
+  // Until the peer has echoed a progress message it has no clock offset, and this end no round trip.
+  needs_progress_ |= !has_report_ || idle_interval < idle_interval_;
+  has_report_ = true;
+  idle_interval_ = idle_interval;
+  const bool had_round_trip = paths_.get_best_path().has_round_trip();
+  paths_.receive_report(now, path_index, *report, load_);
+  if (!had_round_trip) update_load(now);
+
+  // A report that was overtaken may still list holes, but must not undo a newer change of mode.
+  const bool is_newest = report->send_time >= newest_report_send_time_;
+  newest_report_send_time_ = std::max(newest_report_send_time_, report->send_time);
+  const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
+  for (const FeedRequest& request : report->entries) {
+    const auto stream = std::find_if(streams_.begin(), streams_.end(),
+                                     [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
+    const bool is_same_mode =
+        stream != streams_.end() && request.mode == ((*stream)->is_live() ? PullMode::kLive : PullMode::kStandby);
+    if (is_newest || is_same_mode) apply_request(now, request, horizon);
+  }
+  if (needs_progress_) send_progress(now);
+  if (!report->entries.empty()) scheduler_.wake_link(now, *this);
+  scheduler_.schedule_timer(*this);
+  return true;
+}
+
+void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon) {
+  auto stream = std::find_if(streams_.begin(), streams_.end(),
+                             [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
+  if (request.mode != PullMode::kLive && request.mode != PullMode::kStandby) {
+    if (stream != streams_.end()) streams_.erase(stream);
+    return;
+  }
+  if (stream == streams_.end()) {
+    if (!connection_.get_peer().is_node && request.feed != permitted_feed_) return;
+    FeedOutput* output = scheduler_.open_output(now, request.feed);
+    if (output == nullptr) return;
+    stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
+  }
+  needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay());
+  scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
+}
+
+void LinkSender::update_load(Instant now) {
+  std::erase_if(streams_, [&](const auto& stream) {
+    return now - stream->get_request_time() > get_pull_timeout(stream->get_feed().get_parameters().delay);
+  });
+  load_ = {.slack = 1h, .interval = idle_interval_};
+  for (const auto& stream : streams_) {
+    const Feed& feed = stream->get_feed();
+    // A feed that is catching up has little margin, but must not make the link frantic.
+    const Duration slack =
+        std::max(feed.get_arrival_margin() - stream->get_demand().reserve, feed.get_parameters().delay / 4);
+    load_.slack = std::min(load_.slack, slack);
+    if (stream->is_live()) load_.demand += feed.get_wire_rate();
+    stream->update_overload(now, paths_.is_constrained());
+  }
+  if (!streams_.empty()) {
+    Duration interval = get_progress_interval(load_.slack, paths_.get_best_path().get_round_trip());
+    // A failing path wastes what is sent until it is noticed, so a busy link with a choice of paths probes more often.
+    if (paths_.get_count() > 1 && has_live_streams())
+      interval = std::clamp(load_.demand.get_duration(3 * kBatchBytes), interval / 3, interval);
+    load_.interval = std::min(load_.interval, interval);
+  }
+  // With one path, the peer answers only when it has something to say.
+  LinkLoad probed_load = load_;
+  if (paths_.get_count() == 1) probed_load.interval += get_keepalive_interval(load_.slack);
+  paths_.update(now, probed_load, scheduler_.get_policy());
+  degraded_since_ = paths_.is_degraded() ? std::min(degraded_since_, now) : kNever;
+}
+
+bool LinkSender::is_within_guarantee(Instant now) {
+  guarantee_bucket_.refill(now, load_.demand * kGuaranteeFactor, load_.demand.get_bytes(250ms) + kBatchBytes);
+  return guarantee_bucket_.get_balance() >= 0;
+}
+
+SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
+  SendStream* most_urgent = nullptr;
+  const Duration one_way_delay = get_one_way_delay();
+  for (const auto& stream : streams_) {
+    needs_progress_ |= stream->open_new_epochs(now, one_way_delay);
+    const std::optional<Instant> next_slot = stream->find_next_slot(now + one_way_delay);
+    if (next_slot && (most_urgent == nullptr || *next_slot < slot)) {
+      most_urgent = stream.get();
+      slot = *next_slot;
+    }
+  }
+  return most_urgent;
+}
+
+bool LinkSender::is_rate_available(Instant now, Duration margin) {
+  const DataRate rate = load_.demand * (get_pacing_factor(margin) * kPacingHeadroom);
+  pacing_bucket_.refill(now, rate, std::max(std::min(rate.get_bytes(40ms), kBatchBytes), rate.get_bytes(5ms)));
+  cap_bucket_.refill(now, load_.demand * kCapFactor, load_.demand.get_bytes(1s) + 32 * kBatchBytes);
+  send_deadline_ = std::max(pacing_bucket_.get_ready_time(), cap_bucket_.get_ready_time());
+  return send_deadline_ <= now;
+}
+
+bool LinkSender::send_batch(Instant now) {
+  send_deadline_ = kNever;
+  Instant slot;
+  SendStream* stream = find_most_urgent_stream(now, slot);
+  if (needs_progress_) {
+    // This may remove streams.
+    send_progress(now);
+    stream = find_most_urgent_stream(now, slot);
+  }
+  if (stream == nullptr || !is_rate_available(now, slot - now - stream->get_demand().reserve)) return false;
+  const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_);
+  if (!path_index) return false;
+  send_deadline_ = kNever;
+
+  Batch batch;
+  const auto feed_batch_limit =
+      static_cast<size_t>(stream->get_feed().get_wire_rate().get_bytes(60ms) / kFullPacketBytes) + 4;
+  stream->take_batch(
+      now, std::min(paths_.get_batch_limit(*path_index), slot - now < 800ms ? kMaxBatchPackets : feed_batch_limit),
+      batch);
+  // Appending the progress message to a batch saves a system call.
+  const bool adds_progress =
+      streams_.size() == 1 && paths_.get_count() == 1 && now - last_progress_time_ >= load_.interval * 3 / 4;
+  send_packets(now, *path_index, batch.get_packets(), adds_progress);
+  const auto bytes = static_cast<double>(batch.wire_bytes);
+  pacing_bucket_.consume(bytes);
+  cap_bucket_.consume(bytes);
+  guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
+  send_redundancy(now, *stream, batch, *path_index);
+  if (adds_progress) update_load(now);
+  return true;
+}
+
+void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets,
+                              bool adds_progress) {
+  size_t wire_bytes = 0;
+  for (const Packet* packet : packets) wire_bytes += packet->get_wire_size();
+  Path& path = paths_.get_path(path_index);
+  path.record_media(now, packets.size(), wire_bytes);
+  scheduler_.charge_uplink(wire_bytes);
+  Buffer message;
+  if (adds_progress) {
+    last_progress_time_ = now;
+    LinkProgress progress = prepare_progress(now, path_index);
+    progress.entries = describe_streams(now, progress);
+    path.stamp_progress(now, progress);
+    message = encode_message(progress);
+  }
+  connection_.send_media(path_index, packets, message);
+}
+
+void LinkSender::send_redundancy(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) {
+  const Path& path = paths_.get_path(path_index);
+  const Duration round_time = path.get_round_trip() + load_.interval * 3 / 2 + get_reorder_allowance(load_.slack) + 1ms;
+  const BondingMode bonding = scheduler_.get_policy().bonding;
+  const auto packets = batch.get_packets();
+  for (const bool is_repair : {true, false}) {
+    const auto part = is_repair ? packets.first(batch.repair_count) : packets.subspan(batch.repair_count);
+    if (part.empty()) continue;
+    const Duration time_left = batch.epoch->get_slot(*part.front()) - now - stream.get_demand().reserve;
+    const int64_t later_rounds = time_left / round_time;
+    size_t copy_count =
+        paths_.is_constrained() && part.size() > 4 ? 0 : count_copies(later_rounds, path.get_loss(), is_repair) - 1;
+
+    // A cut is noticed only a round later, so the last round but one already needs a second path.
+    const bool needs_second_path =
+        bonding == BondingMode::kAuto && !is_repair && later_rounds < 2 && !paths_.is_constrained();
+    size_t path_count = bonding == BondingMode::kBroadcast ? kMaxPaths : needs_second_path ? 1 : 0;
+    for (const uint8_t other : paths_.get_ranking()) {
+      if (other == path_index || path_count == 0 || !paths_.has_capacity(now, other)) continue;
+      if (paths_.is_constrained() && later_rounds >= 2 && pacing_bucket_.get_balance() < 0) continue;
+      scheduler_.get_counters().redundant_packets += part.size();
+      send_packets(now, other, part, false);
+      --path_count;
+      copy_count -= std::min<size_t>(copy_count, 1);
+    }
+    if (copy_count > 0 && time_left > 0s) copies_.add(now, part, copy_count, time_left);
+  }
+}
+
+void LinkSender::send_copy(Instant now, uint8_t path_index, std::span<const Packet* const> packets) {
+  copy_bucket_.refill(now, load_.demand * kCopyFactor, load_.demand.get_bytes(200ms) + kBatchBytes);
+  // The last part of the budget is kept for small batches: those are repairs of random loss, which gain the most.
+  if (copy_bucket_.get_balance() < (packets.size() > 4 ? load_.demand.get_bytes(50ms) : 0)) return;
+  copy_bucket_.consume(static_cast<double>(packets.size() * packets.front()->get_wire_size()));
+  scheduler_.get_counters().redundant_packets += packets.size();
+  send_packets(now, path_index, packets, false);
+}
+
+void LinkSender::handle_timers(Instant now) {
+  copies_.send_due_copies(now, [&](size_t path_rank, std::span<const Packet* const> packets) {
+    const PathList& ranking = paths_.get_ranking();
+    const bool is_backup = scheduler_.get_policy().bonding == BondingMode::kBackup;
+    send_copy(now, ranking[is_backup ? 0 : path_rank % ranking.size()], packets);
+  });
+  if (has_report_ && now >= last_progress_time_ + load_.interval) send_progress(now);
+}
+
+Instant LinkSender::get_deadline() const {
+  // A peer that has gone silent is not probed until it speaks again.
+  const bool is_probing =
+      has_report_ && (!streams_.empty() || last_progress_time_ < last_report_time_ + 3s + 4 * idle_interval_);
+  const Instant progress_time =
+      is_probing ? align_deadline(last_progress_time_ + load_.interval, load_.interval) : kNever;
+  const Instant send_time =
+      send_deadline_ == kNever ? kNever : align_deadline(send_deadline_, std::min<Duration>(load_.interval / 8, 4ms));
+  return std::min({progress_time, send_time, copies_.get_deadline()});
+}
+
+LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
+  const bool is_degraded = now - degraded_since_ > kDegradedAfter;
+  return {.settle_time = paths_.get_settle_time(now, path_index, load_),
+          .interval = load_.interval,
+          .condition = scheduler_.is_draining() ? LinkCondition::kDraining
+                       : is_degraded            ? LinkCondition::kDegraded
+                                                : LinkCondition::kGood,
+          .wants_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip()};
+}
+
+std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkProgress& progress) {
+  std::vector<FeedProgress> entries;
+  entries.reserve(streams_.size());
+  const Instant reachable_slot = now + 3 * get_one_way_delay();
+  for (const auto& stream : streams_) {
+    entries.push_back(stream->describe_progress(now, now - progress.settle_time, reachable_slot,
+                                                scheduler_.get_policy().suppresses_reports));
+  }
+  return entries;
+}
+
+void LinkSender::send_progress(Instant now) {
+  update_load(now);
+  for (const auto& stream : streams_) stream->open_new_epochs(now, get_one_way_delay());
+  needs_progress_ = false;
+  last_progress_time_ = now;
+  const PathList& ranking = paths_.get_ranking();
+  for (uint8_t index = 0; index < paths_.get_count(); ++index) {
+    Path& path = paths_.get_path(index);
+    LinkProgress progress = prepare_progress(now, index);
+    const auto rank = static_cast<size_t>(std::find(ranking.begin(), ranking.end(), index) - ranking.begin());
+    // With no usable path, the first one to return must carry the feeds' progress at once.
+    const bool describes_feeds =
+        rank < std::min(kDescribingPathCount, ranking.size()) || !paths_.get_best_path().is_usable();
+    const auto send = [&](LinkProgress& message) {
+      path.stamp_progress(now, message);
+      Buffer encoded = encode_message(message);
+      if (message.is_padded) encoded.resize(kMaxMessageBytes);
+      connection_.send_message(index, encoded);
+    };
+    // On a single busy path the media itself shows that full-size packets pass.
+    const bool checks_mtu = paths_.get_count() > 1 || !has_live_streams() || path.get_state() != PathState::kHealthy;
+    if (checks_mtu && path.is_padding_due(now)) {
+      progress.is_padded = true;
+      send(progress);
+      progress.is_padded = false;
+    }
+    send_in_parts(progress, describes_feeds ? describe_streams(now, progress) : std::vector<FeedProgress>{},
+                  kMaxMessageBytes - kProgressHeaderBytes, send);
+  }
+}
+
+LinkStatus LinkSender::get_status() const {
+  LinkStatus status{.peer = connection_.get_peer().name, .is_healthy = !paths_.is_degraded()};
+  for (const auto& stream : streams_) status.feed_count += stream->is_live() ? 1 : 0;
+  for (size_t index = 0; index < paths_.get_count(); ++index)
+    status.paths.push_back(paths_.get_path(index).get_status());
+  return status;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,97 @@
+// The sending end of a link: serves the peer's pulls, earliest slot first, within the rates of its paths.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "transport/connection.h"
+#include "transport/path_set.h"
+#include "transport/redundancy.h"
+#include "transport/send_stream.h"
+
+namespace feedrelay {
+
+class Scheduler;
+
+class LinkSender {
+ public:
+  // A peer that is a node may pull any feed. A client may pull only the feed given to set_permitted_feed.
+  LinkSender(Instant now, Scheduler& scheduler, Connection& connection);
+  ~LinkSender();
+  LinkSender(const LinkSender&) = delete;
+  LinkSender& operator=(const LinkSender&) = delete;
+
+  // Returns false if `message` is no valid LinkReport.
+  bool receive_message(Instant now, size_t path_index, Bytes message);
+  void set_permitted_feed(const std::string& feed);
+  void set_shared_rates(const std::vector<DataRate>& path_rates, DataRate other_demand) {
+    paths_.set_shared_rates(path_rates, other_demand);
+  }
+  // Sends a message of another protocol on the best path.
+  void send_message(Bytes message) { connection_.send_message(paths_.get_ranking().front(), message); }
+
+  Instant get_last_report_time() const { return last_report_time_; }
+  DataRate get_demand() const { return load_.demand; }
+  bool has_live_streams() const { return load_.demand.bytes_per_second > 0; }
+  LinkStatus get_status() const;
+
+ private:
+  friend class Scheduler;
+
+  // For the scheduler.
+  // Sends one batch, or returns false and sets send_deadline_.
+  bool send_batch(Instant now);
+  bool has_work(Instant now) {
+    Instant slot;
+    return find_most_urgent_stream(now, slot) != nullptr;
+  }
+  // Sends due progress messages and copies.
+  void handle_timers(Instant now);
+  Instant get_deadline() const;
+  // True while the link has used no more than its feeds' rate and a small share for repairs.
+  bool is_within_guarantee(Instant now);
+  void remove_streams_of(const FeedOutput& output);
+
+  void apply_request(Instant now, const FeedRequest& request, Instant horizon);
+  void update_load(Instant now);
+  Duration get_one_way_delay() const { return paths_.get_best_path().get_round_trip() / 2; }
+  SendStream* find_most_urgent_stream(Instant now, Instant& slot);
+  bool is_rate_available(Instant now, Duration margin);
+  void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
+  void send_redundancy(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
+  void send_copy(Instant now, uint8_t path_index, std::span<const Packet* const> packets);
+  void send_progress(Instant now);
+  LinkProgress prepare_progress(Instant now, uint8_t path_index);
+  std::vector<FeedProgress> describe_streams(Instant now, const LinkProgress& progress);
+
+  Scheduler& scheduler_;
+  Connection& connection_;
+  PathSet paths_;
+  LinkLoad load_;
+  std::vector<std::unique_ptr<SendStream>> streams_;
+  std::string permitted_feed_;
+  CopyQueue copies_;
+
+  TokenBucket pacing_bucket_;
+  TokenBucket guarantee_bucket_;
+  TokenBucket cap_bucket_;
+  TokenBucket copy_bucket_;
+  TokenBucket report_bucket_;
+
+  Duration idle_interval_ = 1s;
+  Instant last_report_time_;
+  Instant newest_report_send_time_ = kLongAgo;
+  Instant last_progress_time_ = kLongAgo;
+  Instant send_deadline_ = kNever;
+  Instant degraded_since_ = kNever;
+  bool has_report_ = false;
+  bool needs_progress_ = false;
+
+  // The scheduler's bookkeeping.
+  uint64_t id_;
+  bool is_queued_ = false;
+  Instant timer_deadline_ = kNever;
+};
+
+}  // namespace feedrelay

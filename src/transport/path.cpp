@@ -1,0 +1,156 @@
+#include "transport/path.h"
+
+#include <cmath>
+
+#include "transport/timing.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kRecentLossWindow = 300ms;
+constexpr Duration kLongLossWindow = 8s;
+// After twice this, a longer route counts as the path's normal delay and no longer as a queue.
+constexpr Duration kBaseTransitWindow = 15s;
+constexpr Duration kRateWindow = 100ms;
+constexpr Duration kDeliveryRateHalfLife = 1s;
+constexpr Duration kPaddingInterval = 500ms;
+constexpr uint64_t kMaxUnconfirmedPadding = 4;
+
+// Above the 5% that a healthy path may lose: the sender may be causing it, and stops raising its rate.
+constexpr double kCongestionLoss = 0.08;
+constexpr Duration kCongestionQueueDelay = 25ms;
+// The path is left for any better one.
+constexpr double kUnhealthyLoss = 0.16;
+
+Duration get_unhealthy_queue_delay(const LinkLoad& load) { return std::clamp<Duration>(load.slack / 24, 60ms, 200ms); }
+
+}  // namespace
+
+void Path::LossWindow::add(double decay, double sent_count, double lost_count) {
+  sent = sent * decay + sent_count;
+  lost = lost * decay + lost_count;
+}
+
+bool Path::is_padding_due(Instant now) const {
+  // A lost probe is repeated soon, so that a small MTU is told from random loss quickly.
+  const bool is_suspect =
+      unconfirmed_padding_count_ > 0 && state_ != PathState::kSmallMtu && state_ != PathState::kDown;
+  return now - last_padding_time_ >= (is_suspect ? std::min(kPaddingInterval, round_trip_ + 100ms) : kPaddingInterval);
+}
+
+void Path::stamp_progress(Instant now, LinkProgress& progress) {
+  progress.send_time = now;
+  progress.echo = last_report_;
+  progress.sent_count = ++sent_count_;
+  progress.path_state = static_cast<uint8_t>(state_);
+  progress.loss_permille = static_cast<uint16_t>(1000 * get_loss());
+  if (progress.is_padded) {
+    last_padding_time_ = now;
+    if (state_ != PathState::kDown) ++unconfirmed_padding_count_;
+  }
+}
+
+void Path::record_media(Instant now, size_t packet_count, size_t wire_bytes) {
+  sent_count_ += packet_count;
+  media_bytes_ += wire_bytes;
+  last_media_time_ = now;
+  bucket.consume(static_cast<double>(wire_bytes));
+}
+
+void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad& load) {
+  if (last_report_ && report.send_time < last_report_->send_time) return;
+  last_report_ = Echo{report.send_time, now};
+  if (!report.echo || report.echo->send_time > now || report.counts.sent_count > sent_count_) return;
+  if (last_echo_ && report.echo->send_time <= last_echo_->send_time) return;
+  measure_delay(now, report);
+  measure_delivery(report, load);
+  adjust_capacity(now, load);
+  if (report.counts.padded_count > last_counts_.padded_count) unconfirmed_padding_count_ = 0;
+  last_counts_ = report.counts;
+  last_echo_ = report.echo;
+}
+
+void Path::measure_delay(Instant now, const LinkReport& report) {
+  const Duration transit = report.echo->receive_time - report.echo->send_time;
+  const Duration round_trip = std::clamp<Duration>(transit + (now - report.send_time), 0s, 10s);
+  if (!has_round_trip_) {
+    has_round_trip_ = true;
+    round_trip_ = round_trip;
+    transit_ = base_transit_ = previous_base_transit_ = transit;
+    base_window_end_ = now + kBaseTransitWindow;
+    return;
+  }
+  // A sample from a peer that was paused says nothing about the path, so one sample has a limited effect.
+  const Duration error = std::clamp<Duration>(transit - transit_, -1s, 100ms);
+  transit_ += error / 4;
+  transit_deviation_ += (std::chrono::abs(error) - transit_deviation_) / 8;
+  round_trip_ += std::min<Duration>(round_trip - round_trip_, 100ms) / 4;
+  if (now >= base_window_end_) {
+    previous_base_transit_ = std::exchange(base_transit_, transit);
+    base_window_end_ = now + kBaseTransitWindow;
+  }
+  base_transit_ = std::min(base_transit_, transit);
+}
+
+void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
+  const Instant receive_time = report.echo->receive_time;
+  const Duration elapsed = last_echo_ ? report.echo->send_time - last_echo_->send_time : 0s;
+  // What an outage swallowed says nothing about loss or capacity.
+  const bool follows_outage = !last_echo_ || state_ == PathState::kDown || elapsed > get_probe_timeout(load) + 300ms;
+  if (!follows_outage) {
+    const auto sent = static_cast<double>(report.counts.sent_count - last_counts_.sent_count);
+    const double lost = sent - static_cast<double>(report.counts.received_count - last_counts_.received_count);
+    recent_loss_.add(std::exp(-to_seconds(elapsed) / to_seconds(kRecentLossWindow)), sent, lost);
+    // A path that is left after heavy loss carries only probes, which must be able to outweigh that history.
+    const double history_limit = 100 * std::max(sent, 1.0) * std::max(1.0, 0.08 / std::max(to_seconds(elapsed), 0.001));
+    const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kLongLossWindow));
+    long_loss_.add(std::min(decay, std::max(0.9, history_limit / (long_loss_.sent + 1))), sent, lost);
+    const Duration window = receive_time - rate_window_start_;
+    if (window < kRateWindow) return;
+    const DataRate rate{static_cast<double>(report.counts.received_bytes - rate_window_bytes_) / to_seconds(window)};
+    delivery_rate_ =
+        std::max(rate, delivery_rate_ * std::exp2(-to_seconds(window) / to_seconds(kDeliveryRateHalfLife)));
+  }
+  rate_window_start_ = receive_time;
+  rate_window_bytes_ = report.counts.received_bytes;
+}
+
+// While the path shows congestion, its capacity is slightly more than it delivers. That caps a full path near its real
+// capacity, yet lets the rate grow on one that merely has jitter or a few percent of random loss.
+void Path::adjust_capacity(Instant now, const LinkLoad& load) {
+  const Duration queue_delay = get_queue_delay();
+  if (recent_loss_.get_fraction() > kCongestionLoss || queue_delay > kCongestionQueueDelay) {
+    capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
+    capacity_change_time_ = now;
+  } else if (capacity_ < kUnlimitedRate && now - capacity_change_time_ > round_trip_ + kRateWindow) {
+    capacity_ = std::max(capacity_ * 1.2, load.demand * 0.25);
+    if (capacity_ > load.demand * 4) capacity_ = kUnlimitedRate;
+    capacity_change_time_ = now;
+  }
+}
+
+Duration Path::get_probe_timeout(const LinkLoad& load) const {
+  return load.interval * 7 / 2 + 30ms + std::min<Duration>(4 * transit_deviation_, load.slack / 16);
+}
+
+PathState Path::classify(Instant now, const LinkLoad& load) const {
+  if (!last_echo_ || now - last_echo_->send_time > round_trip_ + get_probe_timeout(load)) return PathState::kDown;
+  if (unconfirmed_padding_count_ > kMaxUnconfirmedPadding) return PathState::kSmallMtu;
+  if (load.demand.bytes_per_second > 0 && round_trip_ > 2 * load.slack) return PathState::kTooSlow;
+  if (get_queue_delay() > get_unhealthy_queue_delay(load)) return PathState::kCongested;
+  if (recent_loss_.get_fraction() > kUnhealthyLoss || get_loss() > kUnhealthyLoss) return PathState::kLossy;
+  return PathState::kHealthy;
+}
+
+void Path::update_state(Instant now, const LinkLoad& load, std::optional<double> hold_down_jitter) {
+  state_ = classify(now, load);
+  if (state_ == PathState::kDown)
+    unconfirmed_padding_count_ = std::min(unconfirmed_padding_count_, kMaxUnconfirmedPadding / 2);
+  if (!hold_down_jitter) return;
+  damper_.update(now, state_ == PathState::kHealthy, *hold_down_jitter);
+  if (state_ == PathState::kHealthy && damper_.is_held_down(now)) state_ = PathState::kDamped;
+}
+
+PathStatus Path::get_status() const { return {state_, round_trip_, get_loss(), media_bytes_}; }
+
+}  // namespace feedrelay

@@ -1,0 +1,140 @@
+#include "transport/path_set.h"
+
+#include <algorithm>
+
+#include "transport/timing.h"
+
+namespace feedrelay {
+namespace {
+
+// The rate, as a multiple of the demand, that a link may always use: enough for the repairs of a healthy path and for
+// slow catch-up. Below it, even damaged paths take load.
+constexpr double kMinimumRateFactor = 1.15;
+// Healthy paths take load until together they offer this multiple.
+constexpr double kComfortableRateFactor = 2.2;
+// Of a configured capacity. The rest is for control messages.
+constexpr double kMediaShare = 0.98;
+constexpr Duration kBurstDuration = 6ms;
+constexpr size_t kMinBatchPackets = 2;
+
+int get_tier(PathState state) {
+  switch (state) {
+    case PathState::kHealthy:
+      return 0;
+    case PathState::kDamped:
+      return 1;
+    case PathState::kTooSlow:
+      return 3;
+    default:
+      return 2;
+  }
+}
+
+}  // namespace
+
+void PathSet::receive_report(Instant now, size_t index, const LinkReport& report, const LinkLoad& load) {
+  if (index >= paths_.size()) {
+    paths_.resize(index + 1);
+    rates_.resize(index + 1, kUnlimitedRate);
+  }
+  paths_[index].receive_report(now, report, load);
+}
+
+void PathSet::update(Instant now, const LinkLoad& load, const LinkPolicy& policy) {
+  // Damping only ranks paths, so one path needs none.
+  const bool damps = policy.damps_paths && paths_.size() > 1;
+  for (Path& path : paths_)
+    path.update_state(now, load, damps ? std::optional(1 + random_.draw_fraction() / 4) : std::nullopt);
+  rank_paths(load);
+  assign_rates(load, policy.bonding);
+}
+
+void PathSet::rank_paths(const LinkLoad& load) {
+  const uint8_t previous_best = ranking_.front();
+  ranking_.clear();
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    if (paths_[index].is_usable()) ranking_.push_back(static_cast<uint8_t>(index));
+  }
+  if (ranking_.empty()) ranking_.push_back(previous_best);
+  // Loss costs its share of the bandwidth, and delay a share of the slack. The current path has a bonus against noise.
+  const auto get_cost = [&](uint8_t index) {
+    const Path& path = paths_[index];
+    const double delay_cost = 0.25 * to_seconds(path.get_round_trip()) / std::max(to_seconds(load.slack), 0.01);
+    return std::tuple(get_tier(path.get_state()), path.get_loss() + delay_cost - (index == previous_best ? 0.015 : 0),
+                      index);
+  };
+  std::sort(ranking_.begin(), ranking_.end(),
+            [&](uint8_t left, uint8_t right) { return get_cost(left) < get_cost(right); });
+}
+
+DataRate PathSet::get_rate_limit(uint8_t index) const {
+  return index < path_rates_.size() ? path_rates_[index] * share_ : kUnlimitedRate;
+}
+
+void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
+  const DataRate minimum = load.demand * kMinimumRateFactor;
+  const DataRate comfortable = bonding == BondingMode::kBackup ? minimum : load.demand * kComfortableRateFactor;
+  share_ = kMediaShare * (load.demand.bytes_per_second > 0 ? load.demand / (load.demand + other_demand_) : 1);
+  DataRate total;
+  active_count_ = 0;
+  for (const uint8_t index : ranking_) {
+    const Path& path = paths_[index];
+    rates_[index] =
+        std::min(get_rate_limit(index), std::max(path.get_capacity(), load.demand * 0.01 + DataRate{kFullPacketBytes}));
+    if (active_count_ > 0 && total >= (path.get_state() == PathState::kHealthy ? comfortable : minimum)) continue;
+    ++active_count_;
+    total += rates_[index];
+  }
+  is_constrained_ = total < load.demand * 1.6;
+  is_degraded_ = total < load.demand || get_tier(get_best_path().get_state()) > 1;
+  // Raises the estimated capacities towards the minimum. A path at its configured limit leaves the rest to the others.
+  for (size_t round = 0; round < active_count_ && total < minimum; ++round) {
+    DataRate adjustable;
+    for (size_t rank = 0; rank < active_count_; ++rank) {
+      if (rates_[ranking_[rank]] < get_rate_limit(ranking_[rank])) adjustable += rates_[ranking_[rank]];
+    }
+    if (adjustable.bytes_per_second <= 0) break;
+    const double factor = 1 + (minimum - total) / adjustable;
+    total = {};
+    for (size_t rank = 0; rank < active_count_; ++rank) {
+      const uint8_t index = ranking_[rank];
+      rates_[index] = std::min(get_rate_limit(index), rates_[index] * factor);
+      total += rates_[index];
+    }
+  }
+}
+
+bool PathSet::has_capacity(Instant now, uint8_t index) {
+  TokenBucket& bucket = paths_[index].bucket;
+  bucket.refill(now, rates_[index], rates_[index].get_bytes(kBurstDuration));
+  return bucket.get_balance() >= 0;
+}
+
+std::optional<uint8_t> PathSet::choose_path(Instant now, Instant& ready_time) {
+  ready_time = kNever;
+  for (size_t rank = 0; rank < active_count_; ++rank) {
+    const uint8_t index = ranking_[rank];
+    if (has_capacity(now, index)) return index;
+    ready_time = std::min(ready_time, paths_[index].bucket.get_ready_time());
+  }
+  return std::nullopt;
+}
+
+size_t PathSet::get_batch_limit(uint8_t index) const {
+  const double packet_count = rates_[index].get_bytes(kBurstDuration) / kFullPacketBytes;
+  return static_cast<size_t>(std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
+}
+
+Duration PathSet::get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const {
+  const Duration limit = std::max<Duration>(load.slack / 8, 0s);
+  Duration skew{};
+  for (size_t other = 0; other < paths_.size(); ++other) {
+    const Path& path = paths_[other];
+    if (other == index || !path.has_round_trip() || !paths_[index].has_round_trip()) continue;
+    const Duration lag = std::min(path.get_slow_transit() - paths_[index].get_typical_transit(), limit);
+    if (now - path.get_last_media_time() < lag + get_reorder_allowance(load.slack)) skew = std::max(skew, lag);
+  }
+  return skew + get_reorder_allowance(load.slack);
+}
+
+}  // namespace feedrelay

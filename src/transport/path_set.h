@@ -1,0 +1,73 @@
+// The paths of one link: ranks them, divides the load among them and says where each batch goes.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/random.h"
+#include "transport/bonding_mode.h"
+#include "transport/connection.h"
+#include "transport/path.h"
+
+namespace feedrelay {
+
+using PathList = absl::InlinedVector<uint8_t, kMaxPaths>;
+
+struct LinkPolicy {
+  BondingMode bonding = BondingMode::kAuto;
+  bool damps_paths = true;
+  bool suppresses_reports = true;
+};
+
+class PathSet {
+ public:
+  explicit PathSet(uint64_t seed) : random_(seed), paths_(1), rates_(1, kUnlimitedRate) {}
+
+  size_t get_count() const { return paths_.size(); }
+  Path& get_path(size_t index) { return paths_[index]; }
+  const Path& get_path(size_t index) const { return paths_[index]; }
+  void receive_report(Instant now, size_t index, const LinkReport& report, const LinkLoad& load);
+  // Path i has the configured capacity path_rates[i], or else none. Links that share the paths divide it by demand.
+  void set_shared_rates(const std::vector<DataRate>& path_rates, DataRate other_demand) {
+    path_rates_ = path_rates;
+    other_demand_ = other_demand;
+  }
+
+  // Ranks the paths and sets their rates.
+  void update(Instant now, const LinkLoad& load, const LinkPolicy& policy);
+
+  // The usable paths, best first. If none is usable, the one that was best last.
+  const PathList& get_ranking() const { return ranking_; }
+  const Path& get_best_path() const { return paths_[ranking_.front()]; }
+  // True if the paths are known to have little capacity to spare.
+  bool is_constrained() const { return is_constrained_; }
+  bool is_degraded() const { return is_degraded_; }
+
+  // The best path that carries load and is within its rate. Otherwise nullopt, with `ready_time` set.
+  std::optional<uint8_t> choose_path(Instant now, Instant& ready_time);
+  bool has_capacity(Instant now, uint8_t index);
+  // How many packets one burst on the path may have without overflowing a short queue.
+  size_t get_batch_limit(uint8_t index) const;
+  // How long before a message on path `index` a packet must have been sent, on any path, to arrive before it.
+  Duration get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const;
+
+ private:
+  void rank_paths(const LinkLoad& load);
+  void assign_rates(const LinkLoad& load, BondingMode bonding);
+  DataRate get_rate_limit(uint8_t index) const;
+
+  Random random_;
+  std::vector<Path> paths_;
+  std::vector<DataRate> rates_;
+  std::vector<DataRate> path_rates_;
+  DataRate other_demand_;
+  double share_ = 1;
+  PathList ranking_{0};
+  size_t active_count_ = 1;  // The first paths of ranking_ carry the load.
+  bool is_constrained_ = false;
+  bool is_degraded_ = false;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,154 @@
+#include "transport/scheduler.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// Bounds the time between two looks at the socket, and the age of `now`, to about half a millisecond.
+constexpr size_t kMaxBatchesPerPoll = 32;
+constexpr Duration kUplinkBurst = 4ms;
+constexpr Duration kReviewInterval = 100ms;
+// A peer that fails over, or a subscriber that is about to join, often wants a feed again at once.
+constexpr Duration kOutputLinger = 200ms;
+constexpr Duration kDemandResolution = 2ms;
+
+}  // namespace
+
+uint64_t Scheduler::add_link(LinkSender& link) {
+  links_[++last_link_id_] = &link;
+  return last_link_id_;
+}
+
+LinkSender* Scheduler::find_link(uint64_t id) const {
+  const auto entry = links_.find(id);
+  return entry != links_.end() ? entry->second : nullptr;
+}
+
+void Scheduler::wake_link(Instant now, LinkSender& link) {
+  if (link.is_queued_) return;
+  link.is_queued_ = true;
+  (link.is_within_guarantee(now) ? guaranteed_queue_ : excess_queue_).push_back(link.id_);
+}
+
+void Scheduler::schedule_timer(LinkSender& link) {
+  const Instant deadline = link.get_deadline();
+  if (deadline >= link.timer_deadline_) return;
+  link.timer_deadline_ = deadline;
+  timers_.emplace(deadline, link.id_);
+}
+
+FeedOutput* Scheduler::open_output(Instant now, const std::string& name) {
+  for (const Output& entry : outputs_) {
+    if (entry.output->get_feed().get_name() == name) return entry.output.get();
+  }
+  Feed* feed = provider_.open_feed(now, name);
+  if (feed == nullptr) return nullptr;
+  return outputs_.emplace_back(Output{std::make_unique<FeedOutput>(now, *feed), now}).output.get();
+}
+
+void Scheduler::close_output(Instant now, const std::string& name) {
+  const auto entry = std::find_if(outputs_.begin(), outputs_.end(),
+                                  [&](const Output& held) { return held.output->get_feed().get_name() == name; });
+  if (entry == outputs_.end()) return;
+  FeedOutput& output = *entry->output;
+  while (!output.get_streams().empty()) output.get_streams().back()->get_link().remove_streams_of(output);
+  Feed& feed = output.get_feed();
+  outputs_.erase(entry);
+  provider_.close_feed(now, feed);
+}
+
+void Scheduler::extend_demand(Instant now, FeedOutput& output, const Demand& demand) {
+  const Demand& held = output.get_feed().demand;
+  const bool is_earlier = held.first_slot > now && demand.first_slot < held.first_slot - kDemandResolution;
+  if (!is_earlier && demand.reserve < held.reserve + kDemandResolution) return;
+  provider_.set_demand(now, output.get_feed(),
+                       {std::min(held.first_slot, demand.first_slot), std::max(held.reserve, demand.reserve)});
+}
+
+Instant Scheduler::poll(Instant now) {
+  if (now >= review_time_) review_outputs(now);
+  run_timers(now);
+  // A feed's next batch waits until the last one has left, so that all peers get the same runs.
+  Instant deadline = guaranteed_queue_.size() < kMaxBatchesPerPoll ? advance_outputs(now) : kNever;
+  const bool was_backlogged = guaranteed_queue_.size() >= kMaxBatchesPerPoll;
+  deadline = std::min(deadline, serve_links(now));
+  if (was_backlogged && guaranteed_queue_.empty()) deadline = now;
+  if (!timers_.empty()) deadline = std::min(deadline, timers_.top().first);
+  return outputs_.empty() ? deadline : std::min(deadline, review_time_);
+}
+
+Instant Scheduler::advance_outputs(Instant now) {
+  Instant deadline = kNever;
+  for (const Output& entry : outputs_) {
+    if (entry.output->advance(now)) {
+      for (const SendStream* stream : entry.output->get_streams()) wake_link(now, stream->get_link());
+    }
+    deadline = std::min(deadline, entry.output->get_deadline());
+  }
+  return deadline;
+}
+
+void Scheduler::run_timers(Instant now) {
+  while (!timers_.empty() && timers_.top().first <= now) {
+    const auto [deadline, id] = timers_.top();
+    timers_.pop();
+    LinkSender* link = find_link(id);
+    if (link == nullptr || link->timer_deadline_ != deadline) continue;
+    link->timer_deadline_ = kNever;
+    link->handle_timers(now);
+    if (link->send_deadline_ <= now) {
+      link->send_deadline_ = kNever;
+      wake_link(now, *link);
+    }
+    schedule_timer(*link);
+  }
+}
+
+Instant Scheduler::serve_links(Instant now) {
+  uplink_bucket_.refill(now, uplink_rate_, uplink_rate_.get_bytes(kUplinkBurst));
+  for (size_t batch_count = 0; !guaranteed_queue_.empty() || !excess_queue_.empty();) {
+    if (uplink_bucket_.get_balance() < 0) return align_deadline(uplink_bucket_.get_ready_time(), kUplinkBurst / 2);
+    if (batch_count == kMaxBatchesPerPoll) return now;
+    // A link that waits in the excess queue earns its guarantee again meanwhile.
+    if (!guaranteed_queue_.empty() && !excess_queue_.empty()) {
+      LinkSender* waiting = find_link(excess_queue_.front());
+      if (waiting != nullptr)
+        (waiting->is_within_guarantee(now) ? guaranteed_queue_ : excess_queue_).push_back(waiting->id_);
+      excess_queue_.pop_front();
+    }
+    std::deque<uint64_t>& queue = guaranteed_queue_.empty() ? excess_queue_ : guaranteed_queue_;
+    LinkSender* link = find_link(queue.front());
+    queue.pop_front();
+    if (link == nullptr) continue;
+    link->is_queued_ = false;
+    if (link->send_batch(now)) {
+      ++batch_count;
+      if (link->has_work(now)) wake_link(now, *link);
+    }
+    schedule_timer(*link);
+  }
+  return kNever;
+}
+
+void Scheduler::review_outputs(Instant now) {
+  review_time_ = align_deadline(now + kReviewInterval, kReviewInterval);
+  demand_ = {};
+  std::vector<std::string> unused_feeds;
+  for (Output& entry : outputs_) {
+    Feed& feed = entry.output->get_feed();
+    Duration reserve{};
+    for (const SendStream* stream : entry.output->get_streams()) {
+      entry.last_stream_time = now;
+      reserve = std::max(reserve, stream->get_demand().reserve);
+      if (stream->is_live()) demand_ += feed.get_wire_rate();
+    }
+    if (now - entry.last_stream_time > kOutputLinger) unused_feeds.push_back(feed.get_name());
+    if (reserve < feed.demand.reserve - 4 * kDemandResolution)
+      provider_.set_demand(now, feed, {feed.demand.first_slot, reserve});
+    feed.expire(now);
+  }
+  for (const std::string& name : unused_feeds) close_output(now, name);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,94 @@
+// Everything that one worker sends downstream leaves through its scheduler.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+#include <queue>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "transport/link_sender.h"
+
+namespace feedrelay {
+
+// Supplies the feeds that peers pull.
+class FeedProvider {
+ public:
+  virtual ~FeedProvider() = default;
+  // Null if there is no such feed. The feed stays valid until close_feed.
+  virtual Feed* open_feed(Instant now, const std::string& name) = 0;
+  virtual void set_demand(Instant now, Feed& feed, const Demand& demand) = 0;
+  virtual void close_feed(Instant now, Feed& feed) = 0;
+};
+
+// Links take turns of one batch. When the uplink is full, links within their guaranteed rate go first, so that
+// repairs and catch-up of one peer cannot starve another.
+class Scheduler {
+ public:
+  Scheduler(FeedProvider& provider, uint64_t seed) : provider_(provider), random_(seed) {}
+
+  void set_policy(const LinkPolicy& policy) { policy_ = policy; }
+  void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  // Ends every stream of the feed `name`.
+  void close_output(Instant now, const std::string& name);
+
+  Instant poll(Instant now);
+
+  SendCounters& get_counters() { return counters_; }
+  const SendCounters& get_counters() const { return counters_; }
+  // The sum of the live streams' rates, a few times a second.
+  DataRate get_demand() const { return demand_; }
+  bool is_draining() const { return is_draining_; }
+
+ private:
+  friend class LinkSender;
+
+  struct Output {
+    std::unique_ptr<FeedOutput> output;
+    Instant last_stream_time;
+  };
+  using Timer = std::pair<Instant, uint64_t>;
+
+  // For LinkSender.
+  uint64_t add_link(LinkSender& link);
+  void remove_link(LinkSender& link) { links_.erase(link.id_); }
+  void wake_link(Instant now, LinkSender& link);
+  void schedule_timer(LinkSender& link);
+  FeedOutput* open_output(Instant now, const std::string& name);
+  void extend_demand(Instant now, FeedOutput& output, const Demand& demand);
+  void charge_uplink(size_t bytes) { uplink_bucket_.consume(static_cast<double>(bytes)); }
+  uint64_t draw_seed() { return random_.draw_bits(); }
+  const LinkPolicy& get_policy() const { return policy_; }
+
+  LinkSender* find_link(uint64_t id) const;
+  Instant advance_outputs(Instant now);
+  void run_timers(Instant now);
+  Instant serve_links(Instant now);
+  void review_outputs(Instant now);
+
+  FeedProvider& provider_;
+  Random random_;
+  LinkPolicy policy_;
+  bool is_draining_ = false;
+  SendCounters counters_;
+
+  std::vector<Output> outputs_;
+  DataRate demand_;
+  Instant review_time_ = kLongAgo;
+
+  uint64_t last_link_id_ = 0;
+  absl::flat_hash_map<uint64_t, LinkSender*> links_;
+  std::deque<uint64_t> guaranteed_queue_;
+  std::deque<uint64_t> excess_queue_;
+  // An entry is stale unless it equals its link's timer_deadline_.
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+
+  DataRate uplink_rate_ = kUnlimitedRate;
+  TokenBucket uplink_bucket_;
+};
+
+}  // namespace feedrelay

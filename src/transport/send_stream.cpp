@@ -1,0 +1,254 @@
+#include "transport/send_stream.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxRepairRanges = 4096;
+constexpr size_t kMaxKeysPerMessage = 5;
+// No settle time is longer, except at delays where a spurious repair is of no concern.
+constexpr size_t kMaxFreshSends = 256;
+// Covers the error of converting the peer's margin to local time.
+constexpr Duration kMarginAllowance = 5ms;
+
+void append_packet(Batch& batch, const Packet& packet) {
+  batch.packets[batch.size++] = &packet;
+  batch.wire_bytes += packet.get_wire_size();
+}
+
+// The first packet that is needed from `first_slot` on and has a slot from `reachable_slot` on.
+Sequence find_first_useful(const Epoch& epoch, Instant first_slot, Instant reachable_slot) {
+  const Packet* start = epoch.find_start(std::max(first_slot, reachable_slot));
+  if (start == nullptr) return epoch.get_ring().get_span().end;
+  const Sequence sequence = start->get_header().sequence;
+  return epoch.get_slot(*start) >= reachable_slot ? sequence : epoch.get_ring().find_held(sequence + 1);
+}
+
+}  // namespace
+
+SendStream::SendStream(FeedOutput& output, LinkSender& link, SendCounters& counters)
+    : output_(output), link_(link), counters_(counters) {
+  output_.add_stream(*this);
+}
+
+SendStream::EpochState& SendStream::get_state(EpochId id) {
+  for (EpochState& state : states_) {
+    if (state.id == id) return state;
+  }
+  // States of unknown epochs are kept while there is room: they say where a peer continues once the epoch is known.
+  if (states_.size() >= 2 * Feed::kMaxEpochCount) {
+    std::erase_if(states_, [&](const EpochState& state) { return get_feed().find_epoch(state.id) == nullptr; });
+  }
+  return states_.emplace_back(EpochState{.id = id});
+}
+
+bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay) {
+  const Duration delay = get_feed().get_parameters().delay;
+  const bool changes_mode = request.mode != mode_;
+  if (changes_mode) states_.clear();
+  mode_ = request.mode;
+  request_time_ = now;
+  demand_ = {
+      .first_slot = now + std::clamp<Duration>(request.margin, 0s, delay + 2s) - one_way_delay - kMarginAllowance,
+      .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + one_way_delay};
+  for (const EpochRequest& epoch_request : request.epochs) {
+    EpochState& state = get_state(epoch_request.id);
+    state.key_end = epoch_request.key_end;
+    if (!state.is_open) {
+      state.cursor = epoch_request.received_end;
+    } else if (horizon >= last_horizon_) {
+      queue_repairs(state, epoch_request, horizon);
+    }
+  }
+  last_horizon_ = std::max(last_horizon_, horizon);
+  return changes_mode;
+}
+
+void SendStream::queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon) {
+  std::erase_if(state.repair_sends, [&](const RepairSend& send) { return send.time <= horizon; });
+  if (request.missing.empty()) return;
+  ++counters_.loss_reports;
+  const auto missing = decode_ranges(request.missing);
+  if (!missing || missing->back().end > state.cursor) {
+    ++counters_.invalid_reports;
+    return;
+  }
+  for (const SequenceRange range : *missing) {
+    if (state.repairs.get_ranges().size() < kMaxRepairRanges) state.repairs.add(range);
+  }
+  for (const RepairSend& send : state.repair_sends) state.repairs.remove(send.range);
+}
+
+void SendStream::add_late_arrivals(EpochId epoch, const RangeSet& late) {
+  if (!is_live()) return;
+  EpochState& state = get_state(epoch);
+  if (!state.is_open || state.repairs.get_ranges().size() >= kMaxRepairRanges) return;
+  for (const SequenceRange range : late.get_ranges()) {
+    state.repairs.add({std::max(range.begin, state.start), std::min(range.end, state.cursor)});
+  }
+}
+
+bool SendStream::open_new_epochs(Instant now, Duration one_way_delay) {
+  if (!is_live()) return false;
+  bool has_opened = false;
+  for (const auto& epoch : get_feed().get_epochs()) {
+    EpochState& state = get_state(epoch->get_id());
+    if (state.is_open || epoch->get_ring().is_empty()) continue;
+    state.is_open = true;
+    // A peer's claim to have packets from the future must not silence its stream for good.
+    const Sequence claimed_end = std::min(state.cursor, epoch->get_ring().get_span().end + PacketRing::kMaxSpan);
+    state.start = state.cursor =
+        std::max(claimed_end, find_first_useful(*epoch, demand_.first_slot, now + one_way_delay));
+    has_opened = true;
+  }
+  return has_opened;
+}
+
+const Packet* SendStream::find_repair(EpochState& state, const Epoch& epoch, Instant arrival_time) {
+  const PacketRing& ring = epoch.get_ring();
+  while (!state.repairs.is_empty()) {
+    const SequenceRange range = state.repairs.get_ranges().front();
+    const Sequence held = ring.find_held(range.begin);
+    const Packet* packet = held < range.end ? ring.find(held) : nullptr;
+    if (packet != nullptr && epoch.get_slot(*packet) >= arrival_time) {
+      if (held > range.begin) state.repairs.remove({range.begin, held});
+      return packet;
+    }
+    if (packet != nullptr) ++counters_.expired_packets;
+    state.repairs.remove({range.begin, packet != nullptr ? held + 1 : range.end});
+  }
+  return nullptr;
+}
+
+const Packet* SendStream::find_fresh(EpochState& state, const Epoch& epoch, Instant arrival_time) {
+  const PacketRing& ring = epoch.get_ring();
+  while (state.cursor < epoch.sendable_end) {
+    const Sequence held = ring.find_held(state.cursor);
+    state.cursor = std::max(state.cursor, std::min(held, epoch.sendable_end));
+    const Packet* packet = held < epoch.sendable_end ? ring.find(held) : nullptr;
+    if (packet == nullptr || epoch.get_slot(*packet) >= arrival_time) return packet;
+    ++counters_.expired_packets;
+    ++state.cursor;
+  }
+  return nullptr;
+}
+
+std::optional<Instant> SendStream::find_next_slot(Instant arrival_time) {
+  next_slot_ = kNever;
+  std::optional<Instant> result;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    EpochState& state = states_[index];
+    const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
+    if (epoch == nullptr) continue;
+    const Packet* repair = find_repair(state, *epoch, arrival_time);
+    const Packet* fresh = find_fresh(state, *epoch, arrival_time);
+    if (repair == nullptr && fresh == nullptr) continue;
+    Instant slot = epoch->get_slot(repair != nullptr ? *repair : *fresh);
+    next_slot_ = std::min(next_slot_, slot);
+    // The repairs of an overloaded stream come after the fresh packets of all streams.
+    if (is_overloaded_)
+      slot = fresh != nullptr ? epoch->get_slot(*fresh) : arrival_time + get_feed().get_parameters().delay;
+    if (!result || slot < *result) {
+      result = slot;
+      next_state_index_ = index;
+    }
+  }
+  return result;
+}
+
+void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
+  EpochState& state = states_[next_state_index_];
+  batch.epoch = get_feed().find_epoch(state.id);
+  if (!is_overloaded_ || state.cursor >= batch.epoch->sendable_end) take_repairs(now, state, max_packets, batch);
+  batch.repair_count = batch.size;
+  take_fresh(now, state, max_packets, batch);
+  counters_.repair_packets += batch.repair_count;
+  counters_.fresh_packets += batch.size - batch.repair_count;
+  counters_.payload_bytes += batch.wire_bytes - batch.size * kMediaOverheadBytes;
+}
+
+void SendStream::take_repairs(Instant now, EpochState& state, size_t max_packets, Batch& batch) const {
+  while (batch.size < max_packets && !state.repairs.is_empty()) {
+    const uint64_t room = max_packets - batch.size;
+    SequenceRange range = is_overloaded_ ? state.repairs.get_ranges().back() : state.repairs.get_ranges().front();
+    if (range.get_size() > room)
+      range =
+          is_overloaded_ ? SequenceRange{range.end - room, range.end} : SequenceRange{range.begin, range.begin + room};
+    state.repairs.remove(range);
+    for (Sequence sequence = range.begin; sequence < range.end; ++sequence) {
+      if (const Packet* packet = batch.epoch->get_ring().find(sequence)) append_packet(batch, *packet);
+    }
+    if (state.repair_sends.size() < kMaxRepairRanges) state.repair_sends.push_back({now, range});
+  }
+}
+
+void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch) {
+  const Sequence previous_cursor = state.cursor;
+  for (; batch.size < max_packets && state.cursor < batch.epoch->sendable_end; ++state.cursor) {
+    if (const Packet* packet = batch.epoch->get_ring().find(state.cursor)) append_packet(batch, *packet);
+  }
+  if (state.cursor == previous_cursor) return;
+  if (state.fresh_sends.size() >= kMaxFreshSends) state.fresh_sends.erase(state.fresh_sends.begin());
+  state.fresh_sends.push_back({now, previous_cursor});
+}
+
+void SendStream::update_overload(Instant now, bool is_constrained) {
+  const Duration delay = get_feed().get_parameters().delay;
+  if (!is_overloaded_ && (!is_constrained || next_slot_ - now > delay / 8)) return;
+  uint64_t backlog_packets = 0;
+  for (const EpochState& state : states_) {
+    const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
+    if (epoch != nullptr)
+      backlog_packets +=
+          state.repairs.count_members() + epoch->sendable_end - std::min(state.cursor, epoch->sendable_end);
+  }
+  const double backlog_fraction =
+      static_cast<double>(backlog_packets) * kFullPacketBytes / get_feed().get_wire_rate().get_bytes(delay);
+  if (is_overloaded_) {
+    is_overloaded_ = backlog_fraction > 0.02;
+    return;
+  }
+  is_overloaded_ = backlog_fraction > 0.25;
+  if (!is_overloaded_) return;
+  for (EpochState& state : states_) {
+    const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
+    if (epoch == nullptr || state.cursor >= epoch->sendable_end) continue;
+    state.repairs.add({state.cursor, epoch->sendable_end});
+    state.cursor = epoch->sendable_end;
+  }
+}
+
+FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant reachable_slot,
+                                           bool advertises_holes) {
+  const Feed& feed = get_feed();
+  const FeedOutput::Summary& summary = output_.get_summary(now);
+  FeedProgress progress{
+      .feed = feed.get_name(), .parameters = feed.get_parameters(), .margin = summary.first_missing_slot - now};
+  for (size_t index = 0; index < feed.get_epochs().size(); ++index) {
+    const Epoch& epoch = *feed.get_epochs()[index];
+    const EpochInfo& info = epoch.get_info();
+    // The heartbeat of the newest epoch still tells a subscriber how long its gap is.
+    if (epoch.get_last_slot() + 500ms < now && &epoch != feed.find_newest_epoch()) continue;
+    EpochState& state = get_state(info.id);
+    EpochProgress& entry = progress.epochs.emplace_back();
+    entry.info = {info.id, info.first_sequence, info.published_end, info.heartbeat, info.clock_offset};
+    for (const KeyGeneration& key : info.keys) {
+      if (is_live() && key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
+        entry.info.keys.push_back(key);
+    }
+    if (!state.is_open) continue;
+
+    // A horizon that is an eighth of the delay older than this one can come only from a much faster path.
+    std::erase_if(state.fresh_sends,
+                  [&](const FreshSend& send) { return send.time < horizon - feed.get_parameters().delay / 8; });
+    const auto unsettled = std::partition_point(state.fresh_sends.begin(), state.fresh_sends.end(),
+                                                [&](const FreshSend& send) { return send.time <= horizon; });
+    entry.settled.end = unsettled != state.fresh_sends.end() ? unsettled->previous_cursor : state.cursor;
+    entry.settled.begin = std::min(entry.settled.end, find_first_useful(epoch, demand_.first_slot, reachable_slot));
+    if (advertises_holes) entry.holes = summary.holes[index];
+  }
+  return progress;
+}
+
+}  // namespace feedrelay

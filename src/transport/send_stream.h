@@ -1,0 +1,99 @@
+// One feed on one link: which packets the peer still has to be sent, and in which order.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/range_set.h"
+#include "transport/feed_output.h"
+#include "transport/link_status.h"
+#include "transport/timing.h"
+
+namespace feedrelay {
+
+class LinkSender;
+
+// Packets of one epoch: first the repairs, then the fresh ones.
+struct Batch {
+  std::array<const Packet*, kMaxBatchPackets> packets;
+  size_t size = 0;
+  size_t repair_count = 0;
+  size_t wire_bytes = 0;
+  const Epoch* epoch = nullptr;
+
+  std::span<const Packet* const> get_packets() const { return {packets.data(), size}; }
+};
+
+class SendStream {
+ public:
+  SendStream(FeedOutput& output, LinkSender& link, SendCounters& counters);
+  ~SendStream() { output_.remove_stream(*this); }
+  SendStream(const SendStream&) = delete;
+  SendStream& operator=(const SendStream&) = delete;
+
+  FeedOutput& get_output() const { return output_; }
+  const Feed& get_feed() const { return output_.get_feed(); }
+  LinkSender& get_link() const { return link_; }
+  bool is_live() const { return mode_ == PullMode::kLive; }
+  const Demand& get_demand() const { return demand_; }
+  Instant get_request_time() const { return request_time_; }
+
+  // `horizon` is the local time up to which the report covers what was sent. Returns true if the mode changed.
+  bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay);
+  void add_late_arrivals(EpochId epoch, const RangeSet& late);
+
+  // Returns true if the peer has to be told about a new epoch before it can use its packets.
+  bool open_new_epochs(Instant now, Duration one_way_delay);
+  // Drops what would arrive after its slot. Returns the slot of the packet to send next, or nullopt if there is none.
+  std::optional<Instant> find_next_slot(Instant arrival_time);
+  // Takes up to `max_packets` after find_next_slot has found one.
+  void take_batch(Instant now, size_t max_packets, Batch& batch);
+  // A peer that stays below the feed rate gets the newest packets first, so that it is not always about to miss.
+  void update_overload(Instant now, bool is_constrained);
+
+  // `reachable_slot` is the earliest slot that a repair could meet, if this message prompted it.
+  FeedProgress describe_progress(Instant now, Instant horizon, Instant reachable_slot, bool advertises_holes);
+
+ private:
+  struct FreshSend {
+    Instant time;
+    Sequence previous_cursor = 0;
+  };
+  struct RepairSend {
+    Instant time;
+    SequenceRange range;
+  };
+  struct EpochState {
+    EpochId id{};
+    bool is_open = false;
+    Sequence start = 0;   // Packets before it are sent only on request.
+    Sequence cursor = 0;  // The next fresh packet.
+    uint64_t key_end = 0;
+    RangeSet repairs;
+    std::vector<FreshSend> fresh_sends;    // The recent ones, oldest first.
+    std::vector<RepairSend> repair_sends;  // Those that no report has covered yet.
+  };
+
+  EpochState& get_state(EpochId id);
+  void queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon);
+  const Packet* find_repair(EpochState& state, const Epoch& epoch, Instant arrival_time);
+  const Packet* find_fresh(EpochState& state, const Epoch& epoch, Instant arrival_time);
+  void take_repairs(Instant now, EpochState& state, size_t max_packets, Batch& batch) const;
+  static void take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch);
+
+  FeedOutput& output_;
+  LinkSender& link_;
+  SendCounters& counters_;
+  PullMode mode_ = PullMode::kNone;
+  Demand demand_;
+  Instant request_time_;
+  Instant last_horizon_ = kLongAgo;
+  std::vector<EpochState> states_;
+  size_t next_state_index_ = 0;  // Set by find_next_slot.
+  Instant next_slot_ = kNever;
+  bool is_overloaded_ = false;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,55 @@
+// Every interval and timeout of a link, derived from the time that packets have left, so that one protocol serves
+// delays from 200 ms to many seconds. `slack` is the time to a fresh packet's slot, less the delay of the remaining
+// hops.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "base/units.h"
+
+namespace feedrelay {
+
+// The most packets that one UDP GSO send can take at 1,316 bytes of payload, leaving room for a progress message.
+inline constexpr size_t kMaxBatchPackets = 48;
+inline constexpr double kFullPacketBytes = 1387;
+
+// How long packets may wait for a full batch.
+constexpr Duration get_batch_timeout(Duration slack) {
+  return std::clamp<Duration>(slack > 800ms ? slack / 56 : slack / 160, 0ms, 40ms);
+}
+
+// Between progress messages. It adds to every repair round, so it is shorter where few rounds remain.
+constexpr Duration get_progress_interval(Duration slack, Duration round_trip) {
+  return std::clamp<Duration>(slack > 8 * round_trip ? slack / 32 : slack / 72, 2ms, 80ms);
+}
+
+// How long a packet may be overtaken before it counts as lost.
+constexpr Duration get_reorder_allowance(Duration slack) {
+  return slack > 800ms ? std::min<Duration>(slack / 128, 16ms) : 0ms;
+}
+
+// The silence after which a receiver gives up on its upstream: half of the interruption that a healthy path may have.
+constexpr Duration get_failure_timeout(Duration delay) { return std::clamp<Duration>(delay / 10, 60ms, 300ms); }
+
+// Between the reports that renew a receiver's pulls.
+constexpr Duration get_keepalive_interval(Duration delay) { return get_failure_timeout(delay); }
+
+// After which a pull that was not renewed ends.
+constexpr Duration get_pull_timeout(Duration delay) { return std::max<Duration>(2s, delay / 2); }
+
+// The send rate as a multiple of the feed rate, given the time to the oldest waiting packet's slot. It smooths
+// keyframes and catch-up while there is time, and stops doing so when there is none.
+constexpr double get_pacing_factor(Duration margin) {
+  const double urgency = 0.75 / std::max(to_seconds(margin), 0.15);
+  return 1.16 + urgency * urgency;
+}
+
+// Rounds `deadline` up to a grid of an eighth to a quarter of `interval`, so that timers share wake-ups.
+constexpr Instant align_deadline(Instant deadline, Duration interval) {
+  const auto grid =
+      static_cast<int64_t>(std::bit_floor(static_cast<uint64_t>(std::max<int64_t>(interval.count() / 4, 1))));
+  return Instant{Duration{(deadline.time_since_epoch().count() + grid - 1) & ~(grid - 1)}};
+}
+
+}  // namespace feedrelay
