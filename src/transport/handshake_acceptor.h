@@ -31,7 +31,7 @@ struct AcceptedHandshake {
 
 class HandshakeAcceptor {
  public:
-  // A handshake takes about 0.6 ms, so a sustained flood takes less than a third of the worker.
+  // A handshake takes less than 1 ms, so a sustained flood takes less than half of the worker.
   static constexpr int kHandshakesPerSecond = 500;
   static constexpr int kHandshakeBurst = 1000;
   // Two seconds of work. Once the queue is half full, one source network may hold only kQueueShare entries.
