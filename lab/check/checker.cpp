@@ -9,7 +9,6 @@
 namespace feedrelay::lab {
 namespace {
 
-constexpr Duration kReleaseTolerance = 20ms;
 constexpr Duration kAnswerLimit = 2s;
 constexpr Duration kQueueLimit = 30s;
 constexpr Duration kAdmissionLimit = 10s;

@@ -15,6 +15,8 @@
 
 namespace feedrelay::lab {
 
+inline constexpr Duration kReleaseTolerance = 20ms;
+
 // What the subscriptions of one thread share.
 class Checker {
  public:

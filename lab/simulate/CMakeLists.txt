@@ -1,0 +1,1 @@
+add_module(lab_simulate feedrelay_lab_check feedrelay_node)

@@ -1,0 +1,153 @@
+#include "lab/simulate/machine.h"
+
+#include <algorithm>
+
+#include "lab/simulate/log_context.h"
+#include "lab/simulate/virtual_network.h"
+
+namespace feedrelay::lab {
+namespace {
+
+// What a monotonic clock without error reads at time zero. It exceeds every clock offset.
+constexpr Instant kUptime{400 * 24h};
+constexpr uint16_t kFirstEphemeralPort = 32'768;
+constexpr size_t kSocketBufferBytes = size_t{4} << 20;
+// The least time between two turns of an event loop.
+constexpr Duration kWakeLatency = 20us;
+// A node that is overdue for this many turns, one second, would keep a real core busy.
+constexpr size_t kMaxOverduePolls = 1s / kWakeLatency;
+
+}  // namespace
+
+void Socket::attach_node(Node& node) {
+  node_ = &node;
+  wake_at(deadline_ = machine_.network_.get_now());
+}
+
+void Socket::post_task(std::function<void(Instant now)> task) {
+  tasks_.push_back(std::move(task));
+  wake_at(machine_.network_.get_now() + kWakeLatency);
+}
+
+void Socket::poll_node() {
+  const Instant now = machine_.enter();
+  const Instant deadline = node_->poll(now);
+  overdue_poll_count_ = deadline <= now ? overdue_poll_count_ + 1 : 0;
+  if (overdue_poll_count_ == kMaxOverduePolls)
+    machine_.network_.add_failure("busy_loop", machine_, "poll keeps returning past deadlines");
+  deadline_ = std::max(machine_.to_true_time(deadline), machine_.network_.get_now() + kWakeLatency);
+  wake_at(deadline_);
+}
+
+void Socket::send(const Route& route, std::span<const Datagram> datagrams) {
+  machine_.network_.send_datagrams(*this, route, datagrams);
+}
+
+void Socket::deliver_batch(DatagramBatch& batch) {
+  batch.route.local.port = local_port_;
+  if (!machine_.is_paused_) {
+    receive_batch(batch);
+    poll_node();
+  } else if (backlog_bytes_ < kSocketBufferBytes) {
+    backlog_bytes_ += batch.get_size_bytes();
+    backlog_.push_back(std::move(batch));
+  }
+}
+
+void Socket::receive_batch(const DatagramBatch& batch) {
+  thread_local std::vector<Datagram> datagrams;
+  batch.list_datagrams(datagrams);
+  node_->receive(machine_.enter(), batch.route, datagrams);
+}
+
+void Socket::run_pending_work() {
+  for (const auto& task : std::exchange(tasks_, {})) task(machine_.enter());
+  for (const DatagramBatch& batch : std::exchange(backlog_, {})) receive_batch(batch);
+  backlog_bytes_ = 0;
+  poll_node();
+}
+
+// A deadline that moves later keeps its earlier event, which then schedules the next.
+void Socket::wake_at(Duration time) {
+  if (time >= wake_time_) return;
+  wake_time_ = time;
+  machine_.network_.get_time().schedule(time, *this);
+}
+
+void Socket::on_time() {
+  const Duration now = machine_.network_.get_now();
+  if (now < wake_time_) return;
+  wake_time_ = kForever;
+  if (node_ == nullptr || machine_.is_paused_) return;
+  if (now >= deadline_ || !tasks_.empty()) {
+    run_pending_work();
+  } else {
+    wake_at(deadline_);
+  }
+}
+
+Machine::Machine(VirtualNetwork& network, size_t index, Host host, std::string name, ClockError clock)
+    : network_(network),
+      index_(index),
+      host_(host),
+      name_(std::move(name)),
+      clock_(clock),
+      next_port_(kFirstEphemeralPort) {}
+
+SocketAddress Machine::get_address(size_t path_index, uint16_t port) const {
+  return VirtualNetwork::make_address({index_, path_index}, port);
+}
+
+Instant Machine::enter() {
+  log_context = {network_.get_now(), name_};
+  return last_reading_ = std::max(last_reading_, kUptime + clock_.to_local(network_.get_now()));
+}
+
+Duration Machine::to_true_time(Instant instant) const {
+  if (instant >= kNever) return kForever;
+  return clock_.to_true(std::max(instant, last_reading_) - kUptime);
+}
+
+Socket& Machine::open_socket(uint16_t port) {
+  sockets_.push_back(std::make_unique<Socket>(*this, port != 0 ? port : next_port_++));
+  open_sockets_.push_back(sockets_.back().get());
+  return *sockets_.back();
+}
+
+Environment Machine::make_environment(Socket& socket, const Credentials& credentials) {
+  const Instant now = enter();
+  return {.network = &socket,
+          .credentials = credentials,
+          .seed = network_.draw_seed(),
+          .start_time = now,
+          .start_wall_time = kScenarioWallTime + (now - kUptime) + wall_step_};
+}
+
+void Machine::close_sockets() {
+  for (Socket* socket : std::exchange(open_sockets_, {})) {
+    socket->node_ = nullptr;
+    socket->tasks_.clear();
+    socket->backlog_.clear();
+  }
+  is_paused_ = false;
+}
+
+void Machine::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (is_paused) return;
+  for (Socket* socket : open_sockets_) socket->run_pending_work();
+}
+
+void Machine::rebind_ports() {
+  for (Socket* socket : open_sockets_) socket->public_port_ = next_port_++;
+}
+
+Socket* Machine::find_socket(uint16_t port, uint8_t worker_byte) {
+  // The sockets of a group were opened one after another.
+  const auto has_port = [&](const Socket* socket) { return socket->public_port_ == port; };
+  const auto first = std::find_if(open_sockets_.begin(), open_sockets_.end(), has_port);
+  const auto count = std::find_if_not(first, open_sockets_.end(), has_port) - first;
+  return count == 0 ? nullptr : first[count == 1 ? 0 : worker_byte % count];
+}
+
+}  // namespace feedrelay::lab

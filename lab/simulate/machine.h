@@ -1,0 +1,103 @@
+// A simulated host with its own clocks, and the sockets on which its nodes run.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "lab/link/link_table.h"
+#include "lab/simulate/datagram_batch.h"
+#include "lab/simulate/virtual_time.h"
+#include "transport/environment.h"
+
+namespace feedrelay::lab {
+
+// The wall clock's true reading at time zero: 2027-01-15.
+inline constexpr WallTime kScenarioWallTime{1'800'000'000s};
+
+class Machine;
+class VirtualNetwork;
+
+// One UDP socket, bound on all of its machine's addresses, and the event loop of the node behind it.
+class Socket final : public Network, private VirtualTime::Handler {
+ public:
+  Socket(Machine& machine, uint16_t port) : machine_(machine), local_port_(port), public_port_(port) {}
+
+  // `node` is polled at once. It must stay valid until the machine closes its sockets.
+  void attach_node(Node& node);
+  // Runs `task` on the node's loop soon, or when a pause ends, and then polls the node.
+  void post_task(std::function<void(Instant now)> task);
+  // Call it after any direct call on the node.
+  void poll_node();
+
+  void send(const Route& route, std::span<const Datagram> datagrams) override;
+
+ private:
+  friend class Machine;
+  friend class VirtualNetwork;
+
+  void deliver_batch(DatagramBatch& batch);
+  void receive_batch(const DatagramBatch& batch);
+  void run_pending_work();
+  void wake_at(Duration time);
+  void on_time() override;
+
+  Machine& machine_;
+  Node* node_ = nullptr;
+  uint16_t local_port_;
+  uint16_t public_port_;  // Differs from `local_port_` behind NAT.
+  Duration deadline_ = kForever;
+  Duration wake_time_ = kForever;  // The earliest event that is scheduled for this socket.
+  size_t overdue_poll_count_ = 0;
+  std::vector<std::function<void(Instant)>> tasks_;
+  std::vector<DatagramBatch> backlog_;  // Received while paused.
+  size_t backlog_bytes_ = 0;
+};
+
+class Machine {
+ public:
+  Machine(VirtualNetwork& network, size_t index, Host host, std::string name, ClockError clock);
+
+  const std::string& get_name() const { return name_; }
+  Host get_host() const { return host_; }
+  bool is_paused() const { return is_paused_; }
+  SocketAddress get_address(size_t path_index, uint16_t port) const;
+  // Reads the monotonic clock, and attributes the following log lines to this machine.
+  Instant enter();
+  // Port 0 picks an unused one. Sockets on one port form a group, in which a datagram's worker byte selects.
+  // The socket lives as long as the machine.
+  Socket& open_socket(uint16_t port = 0);
+  Environment make_environment(Socket& socket, const Credentials& credentials);
+
+  // The process ends: its nodes may be destroyed afterwards.
+  void close_sockets();
+  void set_paused(bool is_paused);
+  void step_wall_clock(Duration offset) { wall_step_ += offset; }
+  // A NAT drops its mappings and assigns new public ports.
+  void rebind_ports();
+
+ private:
+  friend class Socket;
+  friend class VirtualNetwork;
+
+  Socket* find_socket(uint16_t port, uint8_t worker_byte);
+  Duration to_true_time(Instant instant) const;
+
+  VirtualNetwork& network_;
+  size_t index_;
+  Host host_;
+  std::string name_;
+  ClockError clock_;
+  Duration wall_step_{};
+  bool is_paused_ = false;
+  uint16_t next_port_;
+  Instant last_reading_ = kLongAgo;
+  std::vector<Socket*> open_sockets_;
+  std::vector<std::unique_ptr<Socket>> sockets_;
+  absl::flat_hash_map<uint64_t, EmulatedRoute> routes_;  // By destination machine and path.
+};
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,59 @@
+#include "lab/simulate/publisher_process.h"
+
+namespace feedrelay::lab {
+
+PublisherProcess::PublisherProcess(World& world, size_t feed_index)
+    : Process(world.network.add_machine({Host::Kind::kPublisher, feed_index}, fmt::format("publisher-{}", feed_index))),
+      world_(world),
+      feed_index_(feed_index) {}
+
+void PublisherProcess::start() {
+  kill_publisher();
+  const PlannedFeed& feed = world_.plan.feeds[feed_index_];
+  const Profile profile = make_profile(world_.plan, *world_.config, feed.region, feed.venue);
+  socket_ = &machine_.open_socket();
+  environment_ = world_.make_environment(machine_, *socket_, world_.plan.make_venue_identity(feed.venue));
+  const auto check_verdict = [this](Instant, const Verdict& verdict) {
+    if (verdict.is_final_refusal()) world_.network.add_failure("publisher_refused", machine_, verdict.reason);
+  };
+  publisher_ = std::make_unique<Publisher>(environment_, PublisherOptions{.feed = feed.name,
+                                                                          .ingests = profile.ingests,
+                                                                          .first_sequence = feed.start_sequence,
+                                                                          .on_verdict = check_verdict});
+  socket_->attach_node(*publisher_);
+
+  const Duration now = world_.get_now();
+  world_.deadline_monitor.add_epoch(publisher_->get_epoch(), feed_index_, environment_.start_wall_time - now);
+  source_.emplace(world_.plan, feed_index_, world_.record.get_feed(feed_index_), publisher_->get_epoch(),
+                  std::max(now, Duration{}));
+  schedule_frame();
+}
+
+void PublisherProcess::stop(const Event& /*event*/) { kill_publisher(); }
+
+void PublisherProcess::kill_publisher() {
+  source_.reset();
+  publisher_.reset();
+  machine_.close_sockets();
+}
+
+void PublisherProcess::schedule_frame() { world_.network.get_time().schedule(source_->get_next_frame_time(), *this); }
+
+void PublisherProcess::on_time() {
+  const Duration time = world_.get_now();
+  // The event may belong to an instance that was killed.
+  if (!source_ || source_->get_next_frame_time() != time) return;
+  if (machine_.is_paused()) {
+    source_->skip_frames(time + 1ns);
+    return schedule_frame();
+  }
+  const Instant now = machine_.enter();
+  source_->emit_frame(time, environment_.get_wall_time(now), [&](Bytes payload, bool is_keyframe) {
+    const Result<PacketHeader> header = publisher_->publish(now, now, payload, is_keyframe);
+    if (!header) return world_.network.add_failure("publish_error", machine_, header.error().message);
+  });
+  socket_->poll_node();
+  schedule_frame();
+}
+
+}  // namespace feedrelay::lab

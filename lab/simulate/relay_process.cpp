@@ -1,0 +1,49 @@
+#include "lab/simulate/relay_process.h"
+
+namespace feedrelay::lab {
+namespace {
+
+constexpr Duration kDrainTimeout = 10s;
+constexpr Duration kDrainCheckInterval = 50ms;
+
+}  // namespace
+
+RelayProcess::RelayProcess(World& world, size_t node_index, size_t worker_count)
+    : Process(*world.node_machines[node_index]), world_(world), node_index_(node_index), sockets_(worker_count) {}
+
+void RelayProcess::start() {
+  kill_relay();
+  std::vector<Environment> environments;
+  for (Socket*& socket : sockets_) {
+    socket = &machine_.open_socket(kRelayPort);
+    environments.push_back(world_.make_environment(machine_, *socket, world_.plan.make_node_identity(node_index_)));
+  }
+  relay_ = std::make_unique<Relay>(environments, world_.config, static_cast<Executor*>(this));
+  for (size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->attach_node(relay_->get_worker(index));
+}
+
+void RelayProcess::stop(const Event& event) {
+  if (event.action != Action::kDrain || !relay_) return kill_relay();
+  post(0, [this](Instant now) { relay_->start_draining(now); });
+  exit_when_drained(sockets_[0], world_.get_now() + kDrainTimeout);
+}
+
+NodeStatus RelayProcess::get_status() { return relay_ ? relay_->get_status(machine_.enter(), 0) : NodeStatus{}; }
+
+void RelayProcess::post(size_t worker_index, Task task) { sockets_[worker_index]->post_task(std::move(task)); }
+
+void RelayProcess::kill_relay() {
+  relay_.reset();
+  machine_.close_sockets();
+}
+
+// Every start opens new sockets, so the first one identifies the instance.
+void RelayProcess::exit_when_drained(const Socket* instance, Duration timeout_time) {
+  world_.network.get_time().schedule_task(world_.get_now() + kDrainCheckInterval, [=, this] {
+    if (!relay_ || sockets_[0] != instance) return;
+    if (relay_->is_drained() || world_.get_now() >= timeout_time) return kill_relay();
+    exit_when_drained(instance, timeout_time);
+  });
+}
+
+}  // namespace feedrelay::lab

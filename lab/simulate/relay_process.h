@@ -1,0 +1,33 @@
+// A simulated ingest, gateway or edge, or the relay of an archive.
+#pragma once
+
+#include "lab/simulate/process.h"
+#include "lab/simulate/world.h"
+#include "node/relay.h"
+
+namespace feedrelay::lab {
+
+class RelayProcess : public Process, private Executor {
+ public:
+  RelayProcess(World& world, size_t node_index, size_t worker_count);
+
+  void start() override;
+  void stop(const Event& event) override;
+  // Worker 0's. Empty while the process is not running.
+  NodeStatus get_status();
+
+ protected:
+  void post(size_t worker_index, Task task) override;
+  void kill_relay();
+
+  World& world_;
+  size_t node_index_;
+  std::unique_ptr<Relay> relay_;
+
+ private:
+  void exit_when_drained(const Socket* instance, Duration timeout_time);
+
+  std::vector<Socket*> sockets_;  // One per worker.
+};
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,135 @@
+#include "lab/simulate/simulation.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "lab/simulate/log_context.h"
+#include "lab/simulate/publisher_process.h"
+#include "lab/simulate/relay_process.h"
+#include "lab/simulate/subscriber_process.h"
+
+namespace feedrelay::lab {
+namespace {
+
+// Nodes start at random times in the first second of the warm-up, and publishers in its third.
+constexpr Duration kWarmUp = 5s;
+constexpr Duration kStartSpread = 1s;
+constexpr int kMemorySampleCount = 12;
+
+void add_resource_usage(Measurements& measurements) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  measurements.cpu_seconds["simulator"] = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  measurements.peak_rss_mb["simulator"] = static_cast<double>(usage.ru_maxrss) / 1024;
+}
+
+}  // namespace
+
+Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
+    : plan_(plan),
+      world_(std::make_unique<World>(plan, -kWarmUp)),
+      driver_(plan, *this),
+      subscribers_(plan.subscriptions.size()) {
+  VirtualTime& time = world_->network.get_time();
+  Random random = plan.make_random("start times");
+  const auto schedule_start = [&](Process& process, Duration earliest) {
+    time.schedule_task(earliest + random.draw_duration(0s, kStartSpread), [&process] { process.start(); });
+  };
+  for (size_t index = 0; index < plan.nodes.size(); ++index) {
+    nodes_.push_back(std::make_unique<RelayProcess>(*world_, index, options.worker_count));
+    schedule_start(*nodes_.back(), -kWarmUp);
+  }
+  for (size_t index = 0; index < plan.scenario.feeds.count; ++index) {
+    publishers_.push_back(std::make_unique<PublisherProcess>(*world_, index));
+    schedule_start(*publishers_.back(), -3 * kStartSpread);
+  }
+  for (size_t region = 0; region < plan.scenario.topology.regions; ++region) {
+    region_profiles_.push_back(make_profile(plan, *world_->config, region, std::nullopt));
+  }
+  time.schedule_task(0s, [this] { run_steps(); });
+  for (int sample = 1; sample <= kMemorySampleCount; ++sample) {
+    time.schedule_task(plan.scenario.duration * sample / kMemorySampleCount, [this] { sample_memory(); });
+  }
+}
+
+Simulation::~Simulation() {
+  subscribers_.clear();
+  publishers_.clear();
+  nodes_.clear();
+  log_context = {};
+}
+
+void Simulation::run_until(Duration time) { world_->network.get_time().run_until(time); }
+
+NodeStatus Simulation::get_status(Host host) {
+  return host.kind == Host::Kind::kNode ? nodes_[host.index]->get_status() : subscribers_[host.index]->get_status();
+}
+
+Report Simulation::finish() {
+  run_until(plan_.get_end_time());
+  for (const auto& subscriber : subscribers_) subscriber->leave();
+
+  Measurements measurements{.totals = world_->checker.get_totals()};
+  add_resource_usage(measurements);
+  Report report = make_report(plan_, world_->record, world_->network.get_meter(), std::move(measurements));
+  report["simulation"] = {{"trace_digest", fmt::format("{:016x}", world_->network.get_trace_digest())},
+                          {"event_count", world_->network.get_time().get_event_count()},
+                          {"heap_mb", heap_samples_mb_}};
+  return report;
+}
+
+void Simulation::run_steps() {
+  world_->network.get_time().schedule_task(driver_.run_due_steps(world_->get_now()), [this] { run_steps(); });
+}
+
+void Simulation::sample_memory() {
+  const struct mallinfo2 heap = mallinfo2();
+  heap_samples_mb_.push_back(static_cast<double>(heap.uordblks + heap.hblkhd) / (1 << 20));
+}
+
+void Simulation::stop_process(Host host, const PlannedEvent& event) {
+  get_machine(host).enter();
+  spdlog::info("lab: {}", event.action == Action::kDrain ? "drain" : "kill");
+  get_process(host).stop(event);
+}
+
+void Simulation::restart_process(Host host) {
+  get_machine(host).enter();
+  spdlog::info("lab: restart");
+  get_process(host).start();
+}
+
+void Simulation::set_paused(Host host, bool is_paused) {
+  get_machine(host).enter();
+  spdlog::info("lab: {}", is_paused ? "pause" : "resume");
+  get_machine(host).set_paused(is_paused);
+}
+
+void Simulation::step_clock(Host host, Duration offset) { get_machine(host).step_wall_clock(offset); }
+
+void Simulation::request_subscription(size_t subscription_index) {
+  const Profile& profile = region_profiles_[plan_.subscriptions[subscription_index].region];
+  subscribers_[subscription_index] = std::make_unique<SubscriberProcess>(*world_, subscription_index, profile.gateways);
+}
+
+bool Simulation::is_admitted(size_t subscription_index) const {
+  return subscribers_[subscription_index]->is_admitted();
+}
+
+void Simulation::add_subscription_event(size_t subscription_index, const PlannedEvent& event) {
+  subscribers_[subscription_index]->add_event(event);
+}
+
+void Simulation::start_replay(const PlannedReplay& /*replay*/) {}
+
+Process& Simulation::get_process(Host host) {
+  return host.kind == Host::Kind::kNode ? *nodes_[host.index] : *publishers_[host.index];
+}
+
+Machine& Simulation::get_machine(Host host) {
+  return host.kind == Host::Kind::kSubscriber ? subscribers_[host.index]->get_machine()
+                                              : get_process(host).get_machine();
+}
+
+}  // namespace feedrelay::lab

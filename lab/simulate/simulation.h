@@ -1,0 +1,60 @@
+// Executes a plan with the real protocol code in virtual time. The same plan and options give the same run.
+#pragma once
+
+#include <memory>
+
+#include "lab/check/report.h"
+#include "lab/scenario/event_driver.h"
+#include "node/status.h"
+
+namespace feedrelay::lab {
+
+class Machine;
+class Process;
+class RelayProcess;
+class SubscriberProcess;
+class World;
+
+struct SimulationOptions {
+  size_t worker_count = 1;  // Of each relay.
+};
+
+class Simulation final : private EventHost {
+ public:
+  // `plan` outlives the simulation.
+  Simulation(const Plan& plan, const SimulationOptions& options);
+  ~Simulation() override;
+
+  // For tests that look inside the run. `time` is at most Plan::get_end_time.
+  void run_until(Duration time);
+  // Of a node or a subscriber.
+  NodeStatus get_status(Host host);
+  // Runs the rest.
+  Report finish();
+
+ private:
+  void stop_process(Host host, const PlannedEvent& event) override;
+  void restart_process(Host host) override;
+  void set_paused(Host host, bool is_paused) override;
+  void step_clock(Host host, Duration offset) override;
+  void request_subscription(size_t subscription_index) override;
+  bool is_admitted(size_t subscription_index) const override;
+  void add_subscription_event(size_t subscription_index, const PlannedEvent& event) override;
+  void start_replay(const PlannedReplay& replay) override;
+
+  void run_steps();
+  void sample_memory();
+  Process& get_process(Host host);
+  Machine& get_machine(Host host);
+
+  const Plan& plan_;
+  std::unique_ptr<World> world_;
+  EventDriver driver_;
+  std::vector<Profile> region_profiles_;
+  std::vector<std::unique_ptr<RelayProcess>> nodes_;
+  std::vector<std::unique_ptr<Process>> publishers_;
+  std::vector<std::unique_ptr<SubscriberProcess>> subscribers_;
+  std::vector<double> heap_samples_mb_;
+};
+
+}  // namespace feedrelay::lab

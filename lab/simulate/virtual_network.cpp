@@ -1,0 +1,105 @@
+#include "lab/simulate/virtual_network.h"
+
+namespace feedrelay::lab {
+namespace {
+
+constexpr uint32_t kFirstAddress = (uint32_t{10} << 24) + 1;
+// The time through two hosts' kernels, on top of the links.
+constexpr Duration kHostLatency = 50us;
+// Datagrams of one send call that arrive within this time are received together, as with interrupt coalescing.
+constexpr Duration kCoalescingInterval = 500us;
+
+VirtualNetwork::Interface find_interface(const SocketAddress& address) {
+  const uint32_t offset = __builtin_bswap32(load_integer<uint32_t>(&address.ip[12])) - kFirstAddress;
+  return {offset >> 8, offset & 0xff};
+}
+
+uint8_t get_worker_byte(const Datagram& datagram) {
+  // A media datagram's is always 0, and reading it would cost a cache miss.
+  return datagram.packet == nullptr && datagram.body.size() > kWorkerByteOffset ? datagram.body[kWorkerByteOffset] : 0;
+}
+
+}  // namespace
+
+VirtualNetwork::VirtualNetwork(const Plan& plan, Duration start_time, FailureLog& failures)
+    : time_(start_time),
+      failures_(failures),
+      random_(plan.make_random("node seeds")),
+      queues_(LinkTable::count_queues(plan)),
+      meter_(count_meter_intervals(plan)),
+      links_(plan, queues_, meter_) {}
+
+SocketAddress VirtualNetwork::make_address(Interface interface, uint16_t port) {
+  return SocketAddress::from_ipv4(
+      kFirstAddress + static_cast<uint32_t>((interface.machine_index << 8) + interface.path_index), port);
+}
+
+Machine& VirtualNetwork::add_machine(Host host, std::string name, ClockError clock) {
+  return machines_.emplace_back(*this, machines_.size(), host, std::move(name), clock);
+}
+
+void VirtualNetwork::send_datagrams(const Socket& socket, const Route& route, std::span<const Datagram> datagrams) {
+  Machine& sender = socket.machine_;
+  const Interface remote = find_interface(route.remote);
+  const Interface local =
+      route.local.ip == SocketAddress{}.ip ? Interface{sender.index_, 0} : find_interface(route.local);
+  if (remote.machine_index >= machines_.size() || local.machine_index != sender.index_) {
+    return add_failure("wrong_address", sender,
+                       fmt::format("sent from {} to {}", route.local.to_string(), route.remote.to_string()));
+  }
+  if (monitor_) monitor_(sender, datagrams);
+
+  transits_.resize(datagrams.size());
+  uint64_t total_bytes = 0;
+  for (uint32_t index = 0; index < datagrams.size(); ++index) {
+    transits_[index] = {.index = index,
+                        .ip_bytes = static_cast<uint16_t>(datagrams[index].get_size() + kIpAndUdpHeaderBytes)};
+    total_bytes += transits_[index].ip_bytes;
+  }
+  trace_digest_ = mix_bits(trace_digest_ + get_now().count() + (sender.index_ << 40) + (total_bytes << 20));
+  Machine& destination = machines_[remote.machine_index];
+  // An end with one address has index 0 on every path.
+  get_route(sender, destination, std::max(local.path_index, remote.path_index)).transmit(get_now(), transits_);
+
+  for (auto transit = transits_.begin(); transit != transits_.end();) {
+    Delivery& delivery = take_delivery();
+    delivery.destination = &destination;
+    delivery.worker_byte = get_worker_byte(datagrams[transit->index]);
+    delivery.batch.route = {.local = route.remote, .remote = make_address(local, socket.public_port_)};
+    const Duration limit = transit->arrival_time + kCoalescingInterval;
+    for (; transit != transits_.end() && transit->arrival_time <= limit &&
+           get_worker_byte(datagrams[transit->index]) == delivery.worker_byte;
+         ++transit) {
+      delivery.batch.append_datagram(datagrams[transit->index]);
+    }
+    time_.schedule(std::prev(transit)->arrival_time + kHostLatency, delivery);
+  }
+}
+
+void VirtualNetwork::Delivery::on_time() {
+  if (Socket* socket = destination->find_socket(batch.route.local.port, worker_byte)) socket->deliver_batch(batch);
+  batch.clear();
+  network->free_deliveries_.push_back(this);
+}
+
+void VirtualNetwork::add_failure(const std::string& kind, const Machine& machine, std::string_view message) {
+  failures_.add_failure(kind, get_now(), fmt::format("{}: {}", machine.get_name(), message));
+}
+
+EmulatedRoute& VirtualNetwork::get_route(Machine& sender, const Machine& destination, size_t path_index) {
+  const auto [entry, is_new] = sender.routes_.try_emplace((destination.index_ << 8) + path_index);
+  if (is_new) entry->second = links_.make_route(sender.host_, destination.host_, path_index);
+  return entry->second;
+}
+
+VirtualNetwork::Delivery& VirtualNetwork::take_delivery() {
+  if (free_deliveries_.empty()) {
+    deliveries_.emplace_back().network = this;
+    return deliveries_.back();
+  }
+  Delivery& delivery = *free_deliveries_.back();
+  free_deliveries_.pop_back();
+  return delivery;
+}
+
+}  // namespace feedrelay::lab

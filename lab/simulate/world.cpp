@@ -1,0 +1,55 @@
+#include "lab/simulate/world.h"
+
+#include <sys/mman.h>
+
+namespace feedrelay::lab {
+namespace {
+
+std::shared_ptr<void> map_zeroed_memory(size_t size) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  FEEDRELAY_CHECK(memory != MAP_FAILED);
+  return {memory, [size](void* mapping) { munmap(mapping, size); }};
+}
+
+std::vector<SocketAddress> list_addresses(const Machine& machine, size_t count, uint16_t port) {
+  std::vector<SocketAddress> addresses;
+  for (size_t index = 0; index < count; ++index) addresses.push_back(machine.get_address(index, port));
+  return addresses;
+}
+
+}  // namespace
+
+World::World(const Plan& plan, Duration start_time)
+    : plan(plan),
+      record_memory(map_zeroed_memory(PublicationRecord::get_required_bytes(plan))),
+      record(plan, record_memory.get()),
+      checker(plan, record),
+      archive_checker(plan, record),
+      network(plan, start_time, checker.get_totals().failures),
+      deadline_monitor(plan, record, network) {
+  NetworkConfig network_config = plan.make_network_config();
+  for (size_t index = 0; index < plan.nodes.size(); ++index) {
+    const PlannedNode& node = plan.nodes[index];
+    Machine& machine = network.add_machine({Host::Kind::kNode, index}, node.name, node.clock);
+    node_machines.push_back(&machine);
+    NodeConfig& entry = network_config.nodes[index];
+    entry.addresses = list_addresses(machine, node.role == Role::kGateway ? plan.get_path_count() : 1, kRelayPort);
+    if (node.role == Role::kArchive)
+      entry.bulk_addresses = list_addresses(machine, plan.get_bulk_address_count(), kBulkPort);
+  }
+  config = std::make_shared<const NetworkConfig>(std::move(network_config));
+}
+
+const Credentials& World::get_credentials(const Identity& identity) {
+  auto entry = credentials_.find(identity.name);
+  if (entry == credentials_.end()) {
+    entry = credentials_.emplace(identity.name, authority_.issue(identity).and_then(Credentials::load).value()).first;
+  }
+  return entry->second;
+}
+
+Environment World::make_environment(Machine& machine, Socket& socket, const Identity& identity) {
+  return machine.make_environment(socket, get_credentials(identity));
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,45 @@
+// What all processes of one simulation share.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "lab/check/archive_checker.h"
+#include "lab/check/checker.h"
+#include "lab/simulate/deadline_monitor.h"
+#include "lab/simulate/virtual_network.h"
+#include "security/authority.h"
+
+namespace feedrelay::lab {
+
+inline constexpr uint16_t kRelayPort = 9000;
+inline constexpr uint16_t kBulkPort = 9001;
+
+class World {
+ public:
+  // Creates a machine for each of the plan's nodes. `plan` outlives the world.
+  World(const Plan& plan, Duration start_time);
+
+  // Issued once for each name.
+  const Credentials& get_credentials(const Identity& identity);
+  Environment make_environment(Machine& machine, Socket& socket, const Identity& identity);
+  Duration get_now() const { return network.get_now(); }
+
+  const Plan& plan;
+  // Untouched pages cost nothing, and none of it counts as heap.
+  std::shared_ptr<void> record_memory;
+  PublicationRecord record;
+  Checker checker;
+  ArchiveChecker archive_checker;
+  VirtualNetwork network;
+  DeadlineMonitor deadline_monitor;
+  std::vector<Machine*> node_machines;
+  std::shared_ptr<const NetworkConfig> config;
+
+ private:
+  Authority authority_ = Authority::generate();
+  std::map<std::string, Credentials> credentials_;
+};
+
+}  // namespace feedrelay::lab
