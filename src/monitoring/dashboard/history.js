@@ -1,6 +1,6 @@
 // Recent values for charts. They are kept by the page, because gateways collect only while somebody is watching.
 
-const MIN_WINDOW_SECONDS = 20;
+const MIN_WINDOW_SECONDS = 10;
 const MAX_WINDOW_SECONDS = 300;
 const MAX_GAP_SECONDS = 4;
 

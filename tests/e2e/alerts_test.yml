@@ -1,0 +1,47 @@
+# Unit tests of packaging/alerts.yml, for `promtool test rules`.
+rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a draining node and an edge without a budget raise nothing
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_healthy{instance="e"}', values: 0x20 }
+      - { series: 'feedrelay_draining{instance="e"}', values: 1x20 }
+      - { series: 'feedrelay_admission_load_bytes_per_second{instance="e"}', values: 100x20 }
+      - { series: 'feedrelay_admission_budget_bytes_per_second{instance="e"}', values: 0x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 4m, exp_samples: [] }
+
+  - name: a dead feed raises one alert for all nodes, and no margin alert
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_feed_flowing{instance="a", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_feed_flowing{instance="b", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_feed_margin_seconds{instance="a", feed="match"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{ labels: '{alertname="FeedrelayFeedNotFlowing"}', value: 1 }]
+
+  - name: every other rule fires on its condition
+    interval: 15s
+    input_series:
+      - { series: 'up{job="feedrelay"}', values: 0x20 }
+      - { series: feedrelay_healthy, values: 0x20 }
+      - { series: feedrelay_delivery_gap_packets_total, values: 0+1x20 }
+      - { series: 'feedrelay_feed_flowing{feed="match"}', values: 1x20 }
+      - { series: 'feedrelay_feed_margin_seconds{feed="match"}', values: 0.2x20 }
+      - { series: 'feedrelay_upstream_path_state{state="small_mtu"}', values: 1x20 }
+      - { series: feedrelay_upstream_healthy, values: 0x20 }
+      - { series: feedrelay_saving_lag_seconds, values: 9x20 }
+      - { series: feedrelay_admission_load_bytes_per_second, values: 95x20 }
+      - { series: feedrelay_admission_budget_bytes_per_second, values: 100x20 }
+      - { series: feedrelay_admission_refusals_total, values: 0+1x20 }
+      - { series: feedrelay_worker_busy_ratio, values: 0.95x20 }
+      - { series: feedrelay_udp_receive_drops_total, values: 0+5x20 }
+      - { series: feedrelay_udp_failed_datagrams_total, values: 0x20 }
+      - { series: feedrelay_config_current, values: 0x20 }
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 4m
+        exp_samples: [{ labels: "{}", value: 12 }]
