@@ -1,0 +1,107 @@
+#include "feed/release_buffer.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "tests/support/test_feed.h"
+
+namespace feedrelay {
+namespace {
+
+using Log = std::vector<std::string>;
+
+constexpr EpochId kFirstEpoch{1};
+constexpr EpochId kSecondEpoch{2};
+
+// The delay is 1 s. Times in the log are in milliseconds.
+class ReleaseBufferTest : public testing::Test, public ReleaseListener {
+ protected:
+  ReleaseBufferTest() {
+    feed.demand.first_slot = Instant{};
+    merge_test_heartbeat(feed, kFirstEpoch, 1ns, 0);
+  }
+
+  void receive(Sequence sequence, Duration timestamp, bool is_keyframe = false, EpochId epoch = kFirstEpoch) {
+    feed.insert(now, *make_test_packet(epoch, sequence, timestamp, is_keyframe));
+  }
+  void run_until(Duration end) {
+    for (Instant deadline = buffer.poll(now); deadline <= Instant{end}; deadline = buffer.poll(now)) {
+      ASSERT_GT(deadline, now);
+      now = deadline;
+    }
+    now = Instant{end};
+  }
+
+  void on_release(Instant time, std::span<const Packet* const> packets, const MediaKey& /*key*/) override {
+    for (const Packet* packet : packets) record(time, fmt::format("packet {}", packet->get_header().sequence));
+  }
+  void on_gap(Instant time, EpochId /*epoch*/, SequenceRange range) override { record(time, fmt::format("gap {}-{}", range.begin, range.end - 1)); }
+  void on_epoch_changed(Instant time, EpochId /*epoch*/) override { record(time, "epoch"); }
+  void on_signal_changed(Instant time, bool has_signal) override { record(time, has_signal ? "restored" : "lost"); }
+  void record(Instant time, const std::string& event) { log.push_back(fmt::format("{:.0f} {}", to_milliseconds(time.time_since_epoch()), event)); }
+
+  Instant now;
+  Feed feed{"feed", kTestFeedParameters};
+  ReleaseBuffer buffer{feed, *this, 0s};
+  Log log;
+};
+
+TEST_F(ReleaseBufferTest, StartsAtAKeyframeAndReleasesInOrderAtTheSlots) {
+  receive(3, 30ms);
+  receive(0, 0ms);
+  receive(2, 20ms);
+  receive(1, 10ms, true);
+  run_until(1100ms);
+  EXPECT_EQ(log, (Log{"1010 packet 1", "1020 packet 2", "1030 packet 3"}));
+}
+
+TEST_F(ReleaseBufferTest, ReportsAGapBeforeTheNextPacketAndNeverFillsIt) {
+  receive(0, 0ms, true);
+  receive(3, 30ms);
+  receive(4, 40ms);
+  run_until(1035ms);
+  receive(2, 20ms);
+  run_until(1100ms);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1030 gap 1-2", "1030 packet 3", "1040 packet 4"}));
+}
+
+TEST_F(ReleaseBufferTest, ReportsPacketsThatAPauseHasMadeLateAsOneGap) {
+  for (int index = 0; index < 5; ++index) receive(index, index * 50ms, index == 0);
+  run_until(1010ms);
+  now = Instant{1190ms};
+  run_until(1300ms);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1190 gap 1-3", "1200 packet 4"}));
+}
+
+TEST_F(ReleaseBufferTest, ReportsALostTailThatAHeartbeatAnnounced) {
+  receive(0, 0ms, true);
+  merge_test_heartbeat(feed, kFirstEpoch, 100ms, 5);
+  run_until(3s);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1118 gap 1-4", "1500 lost"}));
+}
+
+TEST_F(ReleaseBufferTest, KeepsTheSignalOfASilentEncoder) {
+  receive(0, 0ms, true);
+  for (Duration time = 100ms; time <= 5s; time += 100ms) {
+    run_until(time);
+    merge_test_heartbeat(feed, kFirstEpoch, time, 1);
+  }
+  receive(1, 5s);
+  merge_test_heartbeat(feed, kFirstEpoch, 5001ms, 2);
+  run_until(6100ms);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "6000 packet 1"}));
+}
+
+TEST_F(ReleaseBufferTest, DrainsAnEpochAndThenSignalsItsSuccessor) {
+  receive(0, 0ms, true);
+  receive(1, 50ms);
+  merge_test_heartbeat(feed, kFirstEpoch, 60ms, 2);
+  run_until(900ms);
+  merge_test_heartbeat(feed, kSecondEpoch, 900ms, 1);
+  receive(0, 900ms, false, kSecondEpoch);
+  run_until(2s);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1050 packet 1", "1460 lost", "1900 epoch", "1900 restored", "1900 packet 0"}));
+}
+
+}  // namespace
+}  // namespace feedrelay
