@@ -16,17 +16,15 @@ constexpr size_t kMaxRunPackets = 256;
 }  // namespace
 
 Instant ReleaseBuffer::poll(Instant now) {
-  Instant deadline = kNever;
-  Epoch* epoch = current_ ? feed_.find_epoch(current_->epoch) : nullptr;
-  if (epoch != nullptr) deadline = release_due_packets(now, *epoch);
+  const auto find_current = [&]() { return current_ ? feed_.find_epoch(current_->epoch) : nullptr; };
+  const Epoch* epoch = find_current();
+  Instant deadline = epoch != nullptr ? release_due_packets(now, *epoch) : kNever;
   if (deadline == kNever) {
-    if (epoch != nullptr) deadline = report_lost_tail(now, *epoch);
     const bool is_exhausted = epoch == nullptr || epoch->get_last_slot() <= now + granularity_;
-    deadline = std::min(deadline, is_exhausted ? find_next_epoch(now) : epoch->get_last_slot());
-    epoch = current_ ? feed_.find_epoch(current_->epoch) : nullptr;
-  } else {
-    deadline = std::min(deadline, report_lost_tail(now, *epoch));
+    deadline = is_exhausted ? find_next_epoch(now) : epoch->get_last_slot();
+    epoch = find_current();
   }
+  if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
   return std::min(deadline, update_signal(now, epoch));
 }
 
