@@ -41,7 +41,8 @@ class AdmissionControl final : public RelayAdmissionService {
     AdmissionControl::set_config(environment.start_time, std::move(config));
   }
 
-  void set_config(Instant /*now*/, std::shared_ptr<const NetworkConfig> config) override {
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) override {
+    const bool was_draining = node_.is_draining;
     config_ = std::move(config);
     const NodeConfig* own = config_->find_node(node_.name);
     if (own != nullptr) node_ = *own;
@@ -51,6 +52,10 @@ class AdmissionControl final : public RelayAdmissionService {
       if (!client.claim.feed.empty() && config_->find_feed(client.claim.feed) == nullptr) release_claim(client);
     }
     update_load();
+    if (!node_.is_draining || was_draining) return;
+    for (auto& [peer, client] : clients_) {
+      if (client.held_kind == ClaimKind::kPrimary) send_reply(now, client, Denial::kNone);
+    }
   }
 
   void add_peer(Instant /*now*/, PeerId peer, const Identity& identity) override {
@@ -291,7 +296,7 @@ class AdmissionControl final : public RelayAdmissionService {
   }
 
   void send_reply(Instant now, Client& client, Denial denial) {
-    ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now)};
+    ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now), node_.is_draining};
     if (client.held_kind == ClaimKind::kPrimary) {
       client.is_overflow &= !is_attractive({});
       reply.prefers_move = node_.is_draining || client.is_overflow;

@@ -76,13 +76,14 @@ struct ClaimReply {
   Denial denial = Denial::kNone;
   bool prefers_move = false;  // The subscriber should use another edge if one has room.
   bool has_gateway = false;
+  bool is_draining = false;
   Buffer ticket;  // Empty unless the subscriber needs a new one.
   WallTime ticket_expiry;
   std::vector<NodeContact> edges;  // Alternatives with room.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sequence, denial, prefers_move, has_gateway, ticket, ticket_expiry, edges);
+    visit(sequence, denial, prefers_move, has_gateway, is_draining, ticket, ticket_expiry, edges);
   }
 };
 

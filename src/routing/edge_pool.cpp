@@ -114,6 +114,7 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.denial = reply.denial;
   session.prefers_move = reply.prefers_move;
   session.has_gateway = reply.has_gateway;
+  session.is_draining = reply.is_draining;
   Duration interval = session.kind == ClaimKind::kStandby ? kStandbyRenewalInterval : kRenewalInterval;
   const bool is_unwelcome = reply.denial != Denial::kNone || (reply.prefers_move && !reply.edges.empty());
   if (is_unwelcome && session.kind != ClaimKind::kStandby) interval = kUnwelcomeRenewalInterval;

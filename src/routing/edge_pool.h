@@ -29,6 +29,7 @@ struct EdgeSession {
   Denial denial = Denial::kNone;
   bool prefers_move = false;
   bool has_gateway = true;
+  bool is_draining = false;
 
   bool is_usable() const { return is_connected && is_healthy && denial == Denial::kNone; }
   bool is_preferred() const { return is_usable() && !prefers_move; }

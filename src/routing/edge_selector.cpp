@@ -15,7 +15,7 @@ constexpr size_t kMaxSessions = 4;
 // Without a usable edge. After a mass failure, many candidates are down and no directory knows yet.
 constexpr size_t kMaxUrgentSessions = 12;
 // An edge that is silent for this long may have restarted, and needs a new connection.
-constexpr Duration kSessionTimeout = 1500ms;
+constexpr Duration kSessionTimeout = 700ms;
 constexpr uint32_t kMinUnansweredClaims = 5;
 constexpr Duration kStandbyDelay = 400ms;
 constexpr Duration kMoveDelay = 50ms;
@@ -80,6 +80,9 @@ class Selector final : public EdgeSelector {
     session->is_pulled = is_pulling;
     // The claim must precede the pull. The rest waits for poll, since the caller may be iterating over get_edges().
     assign_claims(now);
+    // The reason may be that the primary edge drains, and that its notice was lost.
+    EdgeSession& primary = pool_.get_sessions()[0];
+    if (is_pulling && session != &primary && primary.unanswered_count == 0) primary.send_time = now;
     pool_.send_claims(now, needs_alternatives_);
     deadline_ = now;
   }
@@ -237,7 +240,7 @@ class Selector final : public EdgeSelector {
     choose_primary(now);
     assign_claims(now);
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
-    const bool has_primary = !sessions.empty() && sessions[0].is_usable();
+    const bool has_primary = !sessions.empty() && sessions[0].is_usable() && !is_claim_overdue(now, sessions[0]);
     const EdgeSession* standby = has_primary ? find_session(1, &EdgeSession::is_preferred) : nullptr;
     needs_alternatives_ = standby == nullptr;
     if (has_primary && sessions[0].is_confirmed) {
@@ -262,12 +265,21 @@ class Selector final : public EdgeSelector {
     }
   }
 
+  // A standby is probed rarely, so its first claim shows sooner than its health that it has failed too.
+  bool is_claim_overdue(Instant now, const EdgeSession& session) {
+    if (session.is_confirmed) return false;
+    const Instant overdue_time = std::min(session.unanswered_since, now) + get_response_timeout();
+    if (now < overdue_time) schedule_wakeup(overdue_time);
+    return now >= overdue_time;
+  }
+
   // A replaced primary does not get its position back by recovering, so the subscription does not oscillate.
   void choose_primary(Instant now) {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     if (sessions.empty()) return;
     EdgeSession* best = find_session(1, &EdgeSession::is_preferred);
-    if (sessions[0].is_usable()) {
+    const bool has_confirmed_spare = best != nullptr && best->unanswered_count == 0 && best->is_confirmed;
+    if (sessions[0].is_usable() && !(has_confirmed_spare && is_claim_overdue(now, sessions[0]))) {
       const bool is_moving =
           find_session(1, [](const EdgeSession& session) { return session.kind == ClaimKind::kMove; });
       if (sessions[0].prefers_move && best != nullptr && !is_moving) best->set_kind(now, ClaimKind::kMove);
@@ -285,7 +297,9 @@ class Selector final : public EdgeSelector {
       if (&session == sessions.data()) {
         session.set_kind(now, ClaimKind::kPrimary);
       } else if (session.kind != ClaimKind::kMove || !session.is_usable()) {
-        session.set_kind(now, session.is_pulled ? ClaimKind::kRepair : ClaimKind::kStandby);
+        // The subscriber leaves a draining edge for any other that serves it, so that takes a kMove claim.
+        const bool needs_repair = session.is_pulled && !sessions[0].is_draining;
+        session.set_kind(now, needs_repair ? ClaimKind::kRepair : ClaimKind::kStandby);
       }
     }
   }
