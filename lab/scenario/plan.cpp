@@ -249,6 +249,7 @@ NetworkConfig Plan::make_network_config() const {
     NodeConfig& entry = config.nodes.emplace_back();
     entry.name = node.name;
     entry.role = node.role;
+    if (node.role != Role::kArchive) entry.worker_count = scenario.topology.relay_workers;
     entry.region = fmt::format("region-{}", node.region);
     if (node.role == Role::kIngest) entry.venue = get_venue_name(node.venue);
     if (node.role == Role::kEdge && scenario.topology.edge_uplink_mbps) {

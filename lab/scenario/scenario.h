@@ -55,6 +55,7 @@ struct Topology {
   size_t archives = 0;
   std::optional<double> edge_uplink_mbps;
   double edge_queue_ms = 50;
+  size_t relay_workers = 0;  // 0: the host chooses.
 };
 
 struct FeedSettings {

@@ -1,23 +1,65 @@
 #include "lab/simulate/command.h"
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "lab/check/scenario_command.h"
 #include "lab/simulate/log_context.h"
 #include "lab/simulate/simulation.h"
+#include "lab/simulate/sweep.h"
 
 namespace feedrelay::lab {
+namespace {
+
+const CLI::Range kSeedRange(int64_t{0}, std::numeric_limits<int64_t>::max() / 2);
+
+void add_sweep_command(CLI::App& app, int& exit_status) {
+  struct Arguments {
+    int64_t first_seed = 0;
+    int64_t seed_count = 100;
+    size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App* command = app.add_subcommand("sweep", "Simulate the random scenarios of a range of seeds");
+  command->add_option("--first", arguments->first_seed, "The first seed")->check(kSeedRange)->capture_default_str();
+  command->add_option("--count", arguments->seed_count, "The number of seeds")
+      ->check(CLI::Range(1, 1'000'000'000))
+      ->capture_default_str();
+  command->add_option("--jobs", arguments->job_count, "Simulations at a time")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  command->callback([arguments, &exit_status] {
+    configure_simulation_logging();
+    const std::vector<uint64_t> failed_seeds =
+        sweep_seeds(arguments->first_seed, arguments->seed_count, arguments->job_count);
+    fmt::print("{} of {} seeds failed{}{}\n", failed_seeds.size(), arguments->seed_count,
+               failed_seeds.empty() ? "" : ": ", fmt::join(failed_seeds, " "));
+    exit_status = failed_seeds.empty() ? 0 : kExitFailure;
+  });
+}
+
+void add_generate_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("generate", "Print the random scenario of a seed");
+  const CLI::Option* seed = command->add_option("SEED", "A seed, as in sweep")->required()->check(kSeedRange);
+  const CLI::Option* reduce =
+      command->add_flag("--reduce", "Leave out the events that the seed's failure does not need");
+  command->callback([seed, reduce] {
+    configure_simulation_logging();
+    fmt::print("{}", (*reduce ? reduce_scenario : generate_scenario)(seed->as<uint64_t>()).get_text());
+  });
+}
+
+}  // namespace
 
 void add_simulate_commands(CLI::App& app, int& exit_status) {
-  const auto options = std::make_shared<SimulationOptions>();
-  const auto simulate = [options](const Plan& plan) -> Result<Report> {
+  add_scenario_command(app, "simulate", "Execute a scenario in virtual time", exit_status, [](const Plan& plan) {
     configure_simulation_logging();
-    return Simulation(plan, *options).finish();
-  };
-  add_scenario_command(app, "simulate", "Execute a scenario in virtual time", exit_status, simulate)
-      ->add_option("--workers", options->worker_count, "Workers of each relay")
-      ->check(CLI::Range(1, 64))
-      ->capture_default_str();
+    return Result<Report>(Simulation(plan).finish());
+  });
+  add_sweep_command(app, exit_status);
+  add_generate_command(app);
 }
 
 }  // namespace feedrelay::lab

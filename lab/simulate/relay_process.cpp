@@ -8,8 +8,11 @@ constexpr Duration kDrainCheckInterval = 50ms;
 
 }  // namespace
 
-RelayProcess::RelayProcess(World& world, size_t node_index, size_t worker_count)
-    : Process(*world.node_machines[node_index]), world_(world), node_index_(node_index), sockets_(worker_count) {}
+RelayProcess::RelayProcess(World& world, size_t node_index)
+    : Process(*world.node_machines[node_index]),
+      world_(world),
+      node_index_(node_index),
+      sockets_(std::max<size_t>(1, world.config->nodes[node_index].worker_count)) {}
 
 void RelayProcess::start() {
   kill_relay();

@@ -9,7 +9,7 @@ namespace feedrelay::lab {
 
 class RelayProcess : public Process, private Executor {
  public:
-  RelayProcess(World& world, size_t node_index, size_t worker_count);
+  RelayProcess(World& world, size_t node_index);
 
   void start() override;
   void stop(const Event& event) override;

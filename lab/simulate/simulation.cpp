@@ -26,7 +26,7 @@ void add_resource_usage(Measurements& measurements) {
 
 }  // namespace
 
-Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
+Simulation::Simulation(const Plan& plan)
     : plan_(plan),
       world_(std::make_unique<World>(plan, -kWarmUp)),
       driver_(plan, *this),
@@ -37,7 +37,7 @@ Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
     time.schedule_task(earliest + random.draw_duration(0s, kStartSpread), [&process] { process.start(); });
   };
   for (size_t index = 0; index < plan.nodes.size(); ++index) {
-    nodes_.push_back(std::make_unique<RelayProcess>(*world_, index, options.worker_count));
+    nodes_.push_back(std::make_unique<RelayProcess>(*world_, index));
     schedule_start(*nodes_.back(), -kWarmUp);
   }
   for (size_t index = 0; index < plan.scenario.feeds.count; ++index) {

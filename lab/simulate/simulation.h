@@ -1,4 +1,4 @@
-// Executes a plan with the real protocol code in virtual time. The same plan and options give the same run.
+// Executes a plan with the real protocol code in virtual time. The same plan gives the same run.
 #pragma once
 
 #include <memory>
@@ -15,14 +15,10 @@ class RelayProcess;
 class SubscriberProcess;
 class World;
 
-struct SimulationOptions {
-  size_t worker_count = 1;  // Of each relay.
-};
-
 class Simulation final : private EventHost {
  public:
   // `plan` outlives the simulation.
-  Simulation(const Plan& plan, const SimulationOptions& options);
+  explicit Simulation(const Plan& plan);
   ~Simulation() override;
 
   // For tests that look inside the run. `time` is at most Plan::get_end_time.
