@@ -5,5 +5,4 @@ foreach(directory scenario link check simulate preload emulator run)
 endforeach()
 
 add_executable(feedrelay-lab main.cpp)
-target_link_libraries(feedrelay-lab PRIVATE feedrelay_lab_check)
-target_link_libraries(feedrelay-lab PRIVATE $<TARGET_NAME_IF_EXISTS:feedrelay_lab_simulate>)
+target_link_libraries(feedrelay-lab PRIVATE feedrelay_lab_simulate)

@@ -16,9 +16,7 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Checks feedrelay's promises under loss, failure and surge", "feedrelay-lab");
   app.require_subcommand(1);
   int exit_status = 0;
-#ifdef FEEDRELAY_HAS_SIMULATOR
   add_simulate_commands(app, exit_status);
-#endif
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -44,7 +44,7 @@ void add_generate_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("generate", "Print the random scenario of a seed");
   const CLI::Option* seed = command->add_option("SEED", "A seed, as in sweep")->required()->check(kSeedRange);
   const CLI::Option* reduce =
-      command->add_flag("--reduce", "Leave out the events that the seed's failure does not need");
+      command->add_flag("--reduce")->description("Leave out the events that the seed's failure does not need");
   command->callback([seed, reduce] {
     configure_simulation_logging();
     fmt::print("{}", (*reduce ? reduce_scenario : generate_scenario)(seed->as<uint64_t>()).get_text());
