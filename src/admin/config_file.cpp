@@ -215,8 +215,8 @@ std::string format_network_config(const NetworkConfig& config) {
 
 Result<std::string> parse_serial(std::string_view text) {
   if (text.size() != kSerialDigitCount || !std::all_of(text.begin(), text.end(), absl::ascii_isxdigit)) {
-    return make_error("serial {:?} is invalid; expected the {} hexadecimal digits that `feedrelay grant` printed",
-                      text.substr(0, 2 * kSerialDigitCount), kSerialDigitCount);
+    return make_error("serial {} is invalid; expected the {} hexadecimal digits that `feedrelay grant` printed",
+                      quote_text(text), kSerialDigitCount);
   }
   return absl::AsciiStrToLower(std::string(text));
 }

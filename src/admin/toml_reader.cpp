@@ -36,7 +36,6 @@ using State = TomlDocument::State;
 
 // toml++ recurses once per segment of a dotted key, without a limit.
 constexpr size_t kMaxLineBytes = 16384;
-constexpr size_t kMaxQuotedBytes = 80;
 
 struct UnknownKey {
   const toml::table* table = nullptr;
@@ -105,8 +104,8 @@ Error describe_unknown_key(const State& state, const UnknownKey& unknown) {
   const std::string advice = similar != expected_keys.end()
                                  ? fmt::format("keys are case-sensitive: write \"{}\"", *similar)
                                  : fmt::format("expected one of: {}", fmt::join(expected_keys, ", "));
-  return {fmt::format("{}:{}: unknown key {:?}; {}", state.file_name, unknown.key->source().begin.line,
-                      key.substr(0, kMaxQuotedBytes), advice)};
+  return {fmt::format("{}:{}: unknown key {}; {}", state.file_name, unknown.key->source().begin.line, quote_text(key),
+                      advice)};
 }
 
 }  // namespace
@@ -181,8 +180,7 @@ size_t TomlValue::get_choice(std::span<const std::string_view> choices) const {
   for (size_t index = 0; index < choices.size(); ++index) {
     if (equals_ignoring_case(choices[index], text)) return index;
   }
-  reject(fmt::format("unknown value {:?}; expected one of: {}", text.substr(0, kMaxQuotedBytes),
-                     fmt::join(choices, ", ")));
+  reject(fmt::format("unknown value {}; expected one of: {}", quote_text(text), fmt::join(choices, ", ")));
   return 0;
 }
 

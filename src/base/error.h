@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <string>
+#include <string_view>
 #include <tl/expected.hpp>
 #include <utility>
 
@@ -20,6 +21,10 @@ template <class... Arguments>
 tl::unexpected<Error> make_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return tl::unexpected(Error{fmt::format(format, std::forward<Arguments>(arguments)...)});
 }
+
+// Untrusted text for a message: shortened, in quotation marks, with every byte but printable ASCII escaped. Use it
+// instead of {:?}, with which fmt 9 aborts on invalid UTF-8.
+std::string quote_text(std::string_view text);
 
 [[noreturn]] void abort_on_failed_check(const char* condition, const char* file, int line);
 

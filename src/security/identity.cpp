@@ -1,6 +1,5 @@
 #include "security/identity.h"
 
-#include <fmt/format.h>
 #include <fnmatch.h>
 
 #include <algorithm>
@@ -17,14 +16,6 @@ bool is_name_character(char character) {
   return is_alphanumeric(character) || std::string_view("._:-").find(character) != std::string_view::npos;
 }
 
-// {:?} of fmt 9 aborts on truncated UTF-8, and a peer chooses the name.
-std::string mask_non_ascii(std::string_view text) {
-  std::string masked(text);
-  std::replace_if(
-      masked.begin(), masked.end(), [](unsigned char byte) { return byte >= 0x80; }, '?');
-  return masked;
-}
-
 }  // namespace
 
 Result<> validate_name(std::string_view name) {
@@ -32,8 +23,8 @@ Result<> validate_name(std::string_view name) {
     return make_error("name has {} bytes; expected 1 to {}", name.size(), kMaxNameBytes);
   }
   if (!is_alphanumeric(name.front()) || !std::all_of(name.begin(), name.end(), is_name_character)) {
-    return make_error("name {:?} is invalid; expected an ASCII letter or digit, then letters, digits or . _ : -",
-                      mask_non_ascii(name));
+    return make_error("name {} is invalid; expected an ASCII letter or digit, then letters, digits or . _ : -",
+                      quote_text(name));
   }
   return {};
 }
@@ -42,8 +33,8 @@ Result<> validate_feed_pattern(std::string_view pattern) {
   std::string name(pattern);
   std::replace(name.begin(), name.end(), '*', 'x');
   if (validate_name(name)) return {};
-  return make_error("feed pattern {:?} is invalid; expected a name of 1 to {} ASCII letters, digits or . _ : - *",
-                    mask_non_ascii(pattern.substr(0, 2 * kMaxNameBytes)), kMaxNameBytes);
+  return make_error("feed pattern {} is invalid; expected a name of 1 to {} ASCII letters, digits or . _ : - *",
+                    quote_text(pattern), kMaxNameBytes);
 }
 
 bool matches_feed(const std::vector<std::string>& patterns, std::string_view feed) {

@@ -66,6 +66,12 @@ TEST(ConfigFile, NamesTheLineAndCauseOfAnError) {
   }
 }
 
+TEST(ConfigFile, QuotesInvalidUtf8AndShortensLongValues) {
+  EXPECT_TRUE(parse_serial("\xe0").error().message.starts_with(R"(serial "\xe0" is invalid)"));
+  const std::string message = parse_edited("backup", std::string(79, 'x') + "€").error().message;
+  EXPECT_NE(message.find(R"(xx\xe2...")"), std::string::npos) << message;
+}
+
 TEST(ConfigFile, RefusesEmptyAndOversizedInput) {
   EXPECT_EQ(parse_network_config("", "a").error().message, "a:1: nodes: expected at least one [[nodes]] table");
   EXPECT_EQ(parse_network_config(std::string(20'000, 'a'), "a").error().message, "a:1: line exceeds 16384 bytes");
