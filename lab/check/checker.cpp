@@ -50,6 +50,7 @@ void SubscriptionChecker::on_verdict(Duration now, const Verdict& verdict) {
     return;
   }
   check_answer(now, verdict.decision != Decision::kQueued);
+  if (!outcome_.is_answered) checker_.totals_.answer_time.add_sample(std::max(Duration{}, now - request_time_));
   outcome_.is_answered = true;
   if (verdict.decision == Decision::kAccepted) {
     outcome_.accept_time = now;
@@ -159,7 +160,10 @@ bool SubscriptionChecker::begin_release(Duration now, PacketIndex index) {
 void SubscriptionChecker::count_released(Duration now, Duration publish_time, uint64_t count) {
   PacketCounts& counts = checker_.totals_.packets;
   const Duration error = now - publish_time - delay_;
-  checker_.totals_.release_error.add_sample(std::chrono::abs(error), count);
+  std::vector<Histogram>& errors = checker_.totals_.release_errors;
+  const auto second = static_cast<size_t>(std::max(now, Duration{}) / 1s);
+  if (second >= errors.size()) errors.resize(second + 1);
+  errors[second].add_sample(std::chrono::abs(error), count);
   counts.owed += count;
   next_index_ += count;
   if (std::chrono::abs(error) <= kReleaseTolerance) {

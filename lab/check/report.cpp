@@ -17,6 +17,17 @@ Report format_quantiles(const Histogram& histogram, bool includes_p9999) {
   return quantiles;
 }
 
+void add_release_errors(const std::vector<Histogram>& seconds, Report& report) {
+  Histogram total;
+  Report by_second = Report::array();
+  for (const Histogram& second : seconds) {
+    total.merge(second);
+    by_second.push_back(format_quantiles(second, true));
+  }
+  report["release_error_ms"] = format_quantiles(total, true);
+  report["release_error_ms_by_second"] = by_second;
+}
+
 // `refused` counts the requests that were never accepted, by their last reason.
 Report format_subscriptions(const std::vector<SubscriptionOutcome>& outcomes) {
   std::map<std::string, uint64_t> refused;
@@ -108,8 +119,9 @@ Report make_report(const Plan& plan, const PublicationRecord& record, BackboneMe
   report["delivered_gbps"] =
       static_cast<double>(totals.delivered_payload_bytes) * 8e-9 / to_seconds(plan.scenario.duration);
   for (const auto& [name, counter] : kPacketCounters) report["packets"][name] = totals.packets.*counter;
-  report["release_error_ms"] = format_quantiles(totals.release_error, true);
+  add_release_errors(totals.release_errors, report);
   report["subscriptions"] = format_subscriptions(totals.outcomes);
+  report["answer_ms"] = format_quantiles(totals.answer_time, false);
   report["first_keyframe_ms"] = format_quantiles(totals.first_keyframe, false);
   report["backbone_overhead"] = overhead.total;
   report["backbone_overhead_2s"] = overhead.worst_window;

@@ -76,7 +76,11 @@ void FailureLog::merge(const FailureLog& other) {
 void CheckTotals::merge(const CheckTotals& other) {
   for (const auto& [name, counter] : kPacketCounters) packets.*counter += other.packets.*counter;
   delivered_payload_bytes += other.delivered_payload_bytes;
-  release_error.merge(other.release_error);
+  release_errors.resize(std::max(release_errors.size(), other.release_errors.size()));
+  for (size_t second = 0; second < other.release_errors.size(); ++second) {
+    release_errors[second].merge(other.release_errors[second]);
+  }
+  answer_time.merge(other.answer_time);
   first_keyframe.merge(other.first_keyframe);
   outcomes.insert(outcomes.end(), other.outcomes.begin(), other.outcomes.end());
   failures.merge(other.failures);

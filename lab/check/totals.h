@@ -74,7 +74,8 @@ struct SubscriptionOutcome {
 struct CheckTotals {
   PacketCounts packets;
   uint64_t delivered_payload_bytes = 0;
-  Histogram release_error;
+  std::vector<Histogram> release_errors;  // By the second of scenario time in which the packet was released.
+  Histogram answer_time;                  // From a request to its first verdict.
   Histogram first_keyframe;
   std::vector<SubscriptionOutcome> outcomes;
   FailureLog failures;
