@@ -18,4 +18,7 @@ The second was chosen. It also makes "a client acts as an authority" impossible 
 the anchor is ever an issuer, and it leaves expiry to the protocol's clock, which the simulator controls. The two changes
 were not timed apart. Decoding one PEM certificate takes 165 µs, so much of what remains is OpenSSL 3.0's key decoder.
 
+**Signature cache.** Each thread remembers the certificates that it has verified, by digest. In alternating runs of the
+whole connection layer, the acceptor went from 948, 758 and 906 µs to 782, 568 and 608 µs for a certificate that recurs.
+
 **Cost.** There are no intermediate authorities and no rotation of the authority: replacing it means new keys for all.

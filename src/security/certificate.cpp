@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <set>
 
 #include "security/credentials.h"
 #include "wire/codec.h"
@@ -114,7 +115,20 @@ std::string encode_private_key(const EVP_PKEY& key) {
 
 bool is_issued_by_trust_anchor(X509& certificate, X509_STORE& store) {
   const X509* trust_anchor = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(X509_STORE_get0_objects(&store), 0));
-  return X509_verify(&certificate, X509_get0_pubkey(trust_anchor)) == 1;
+  // Valid signatures are cached per thread: the same certificates recur, and a check takes a sixth of a handshake.
+  constexpr size_t kMaxCachedSignatures = 4096;
+  using Fingerprints = std::array<uint8_t, size_t{2} * SHA256_DIGEST_LENGTH>;
+  thread_local std::set<Fingerprints> valid_signatures;
+  Fingerprints fingerprints{};
+  if (X509_digest(&certificate, EVP_sha256(), fingerprints.data(), nullptr) != 1 ||
+      X509_pubkey_digest(trust_anchor, EVP_sha256(), &fingerprints[SHA256_DIGEST_LENGTH], nullptr) != 1) {
+    return false;
+  }
+  if (valid_signatures.contains(fingerprints)) return true;
+  if (X509_verify(&certificate, X509_get0_pubkey(trust_anchor)) != 1) return false;
+  if (valid_signatures.size() >= kMaxCachedSignatures) valid_signatures.clear();
+  valid_signatures.insert(fingerprints);
+  return true;
 }
 
 Result<> add_grant_extension(X509& certificate, const Identity& identity) {
