@@ -39,7 +39,7 @@ Instant KeyframeMarker::take_packets(Instant now, Duration hold_limit, InputPack
     if (is_undecided(first_held_index_)) {
       const Instant deadline = held_packets_.front().arrival_time + hold_limit;
       if (deadline > now) return deadline;
-      expire_candidate();
+      expire_candidate(now);
     }
     output.push_back(std::move(held_packets_.front()));
   }
@@ -123,10 +123,10 @@ bool KeyframeMarker::is_undecided(uint64_t datagram_index) const {
 }
 
 // The first held packet has reached the hold limit. A wrong mark starts a decoder early; a missing one delays a start.
-void KeyframeMarker::expire_candidate() {
-  if (candidate_ && candidate_->datagram_index == first_held_index_ && is_keyframe_expected(*candidate_)) {
+void KeyframeMarker::expire_candidate(Instant now) {
+  if (!candidate_ || candidate_->datagram_index != first_held_index_) return;
+  if (candidate_->has_pat ? is_keyframe_expected(*candidate_) : now - start_time_ >= kMaxPatInterval)
     mark(first_held_index_);
-  }
 }
 
 // Has no effect on a packet that has been taken.

@@ -45,7 +45,7 @@ class KeyframeMarker {
   void apply_timed_fallback(Instant arrival_time, uint64_t datagram_index);
   bool is_keyframe_expected(const Candidate& candidate) const;
   bool is_undecided(uint64_t datagram_index) const;
-  void expire_candidate();
+  void expire_candidate(Instant now);
   void mark(uint64_t datagram_index);
 
   TsFramer framer_;

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <srt/access_control.h>
 
+#include <algorithm>
+
 #include "runtime/clock.h"
 #include "runtime/native_address.h"
 
@@ -54,9 +56,11 @@ SrtConnector::~SrtConnector() {
   srt_cleanup();
 }
 
-void SrtConnector::wait_for_events() const {
-  SRT_EPOLL_EVENT event{};
-  srt_epoll_uwait(epoll_id_, &event, 1, kWaitTimeoutMs);
+void SrtConnector::wait_for_events() {
+  std::vector<SRT_EPOLL_EVENT> events(max_peer_count_ + 1);
+  srt_epoll_uwait(epoll_id_, events.data(), static_cast<int>(events.size()), kWaitTimeoutMs);
+  is_socket_ready_ =
+      std::any_of(events.begin(), events.end(), [this](const auto& event) { return event.fd == socket_; });
 }
 
 void SrtConnector::update_connections(Instant now) {
@@ -64,7 +68,7 @@ void SrtConnector::update_connections(Instant now) {
     if (srt_getsockstate(peer) != SRTS_CONNECTED) remove_peer(peer);
   }
   if (options_.mode == SrtMode::kListener) {
-    accept_callers();
+    if (is_socket_ready_) accept_caller();
   } else if (get_peers().empty()) {
     update_call(now);
   }
@@ -99,18 +103,13 @@ Result<> SrtConnector::open_socket() {
   return {};
 }
 
-void SrtConnector::accept_callers() {
-  while (srt_getsockstate(socket_) == SRTS_LISTENING) {
-    int32_t events = 0;
-    int size = sizeof events;
-    if (srt_getsockflag(socket_, SRTO_EVENT, &events, &size) != 0 || (events & SRT_EPOLL_IN) == 0) return;
-    NativeAddress address;
-    size = sizeof address;
-    const SRTSOCKET peer = srt_accept(socket_, &address.generic, &size);
-    if (peer == SRT_INVALID_SOCK) return;
-    if (const std::vector<SRTSOCKET> peers = get_peers(); peers.size() >= max_peer_count_) remove_peer(peers.front());
-    add_peer(peer, address.to_address());
-  }
+void SrtConnector::accept_caller() {
+  NativeAddress address;
+  int size = sizeof address;
+  const SRTSOCKET peer = srt_accept(socket_, &address.generic, &size);
+  if (peer == SRT_INVALID_SOCK) return;
+  if (const std::vector<SRTSOCKET> peers = get_peers(); peers.size() >= max_peer_count_) remove_peer(peers.front());
+  add_peer(peer, address.to_address());
 }
 
 void SrtConnector::update_call(Instant now) {

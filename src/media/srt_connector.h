@@ -20,7 +20,7 @@ class SrtConnector {
   ~SrtConnector();
 
   // Returns when a connection has data or changes, and at least ten times a second.
-  void wait_for_events() const;
+  void wait_for_events();
   void update_connections(Instant now);
 
   std::vector<SRTSOCKET> get_peers() const;
@@ -31,7 +31,7 @@ class SrtConnector {
   SrtConnector(SrtOptions options, std::string name, size_t max_peer_count);
 
   Result<> open_socket();
-  void accept_callers();
+  void accept_caller();
   void update_call(Instant now);
   void add_peer(SRTSOCKET socket, const SocketAddress& address);
   void remove_peer(SRTSOCKET socket);
@@ -44,6 +44,7 @@ class SrtConnector {
   size_t max_peer_count_;
   int epoll_id_ = -1;
   SRTSOCKET socket_ = SRT_INVALID_SOCK;  // Listens, or is calling.
+  bool is_socket_ready_ = false;
   Instant call_time_ = kLongAgo;
   std::string last_call_failure_;
   std::atomic<Instant> rejection_end_time_ = kLongAgo;

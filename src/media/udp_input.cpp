@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <list>
+#include <thread>
 
 #include "media/arrival_clock.h"
 #include "media/multicast.h"
@@ -91,6 +92,7 @@ class UdpInput final : public Input {
       watchers_.emplace_back(loop, socket.get_descriptor(), [this](Instant) { read_timer_.set_deadline(kLongAgo); });
       poll_entries_.push_back({socket.get_descriptor(), POLLIN});
     }
+    if (sockets_.size() > 1) discard_unstamped_datagrams();
   }
 
  private:
@@ -100,6 +102,13 @@ class UdpInput final : public Input {
     alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec))> control{};
     std::array<uint8_t, kSlotBytes> payload{};
   };
+
+  // The kernel turns timestamps on from a work queue. What it receives before that could not be put in order.
+  void discard_unstamped_datagrams() {
+    std::this_thread::sleep_for(50ms);
+    for (const UdpSocket& socket : sockets_) read_socket(socket.get_descriptor());
+    datagrams_.clear();
+  }
 
   // With several sockets, the timestamps restore the order. A datagram is passed on after a further pass over all
   // sockets, which finds every datagram that was queued before it.

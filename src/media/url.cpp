@@ -116,7 +116,12 @@ Result<> UrlOptions::finish() const {
 Result<Url> Url::parse(std::string_view text) {
   if (text.empty()) return make_error("the URL is empty");
   const size_t separator = text.find("://");
-  if (separator == std::string_view::npos) return Url{.path = std::string(text)};
+  if (separator == std::string_view::npos) {
+    // As a file name, a mistyped URL would be created, and logged with its passphrase.
+    const auto is_scheme_prefix = [&](std::string_view name) { return text.starts_with(std::string(name) + ":"); };
+    if (std::none_of(kSchemeNames.begin(), kSchemeNames.end(), is_scheme_prefix)) return Url{.path = std::string(text)};
+    return make_error("the URL's scheme must be followed by \"://\"");
+  }
   const std::string scheme_name = absl::AsciiStrToLower(std::string(text.substr(0, separator)));
   const auto* const name = std::find(kSchemeNames.begin(), kSchemeNames.end(), scheme_name);
   if (name == kSchemeNames.end()) {

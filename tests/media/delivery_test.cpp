@@ -1,0 +1,100 @@
+#include "media/delivery.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/media/scratch_file.h"
+
+namespace feedrelay {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr EpochId kEpoch{7};
+
+// Each payload is one byte: its sequence number.
+struct FakeOutput final : Output {
+  bool has_receiver = true;
+  size_t free_count = SIZE_MAX;
+  std::vector<int> sequences;
+
+  bool is_connected(Instant /*now*/) override { return has_receiver; }
+  Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
+    const size_t count = std::min(free_count, payloads.size());
+    for (const Bytes payload : payloads.first(count)) sequences.push_back(payload[0]);
+    free_count -= count;
+    return count;
+  }
+};
+
+class DeliveryTest : public testing::Test {
+ protected:
+  void release_packet(Duration time, uint8_t sequence, bool is_keyframe = false) {
+    const PacketRef packet = Packet::seal({kEpoch, sequence, WallTime(1s), is_keyframe}, {&sequence, 1}, key_);
+    const Packet* pointer = packet.get();
+    delivery_.on_release(Instant(time), {&pointer, 1}, key_);
+    delivery_.poll(Instant(time));
+  }
+
+  // Returns each event's name, with the range of a gap.
+  std::vector<std::string> finish_delivery() {
+    delivery_.finish(Instant(1h));
+    EXPECT_TRUE(events_.flush());
+    std::vector<std::string> names;
+    std::istringstream lines(file_.read_text());
+    for (std::string line; std::getline(lines, line);) {
+      last_event_ = EventFields::parse(line);
+      names.push_back(last_event_["event"]);
+      if (names.back() == "gap")
+        names.back() +=
+            fmt::format(" {}-{}", last_event_["first_sequence"].dump(), last_event_["last_sequence"].dump());
+    }
+    return names;
+  }
+
+  ScratchFile file_;
+  EventWriter events_ = EventWriter::open(file_.path).value();
+  MediaKey key_ = MediaKey::generate();
+  FakeOutput output_;
+  Delivery delivery_{output_, events_};
+  EventFields last_event_;
+};
+
+TEST_F(DeliveryTest, RetriesABriefBlockage) {
+  output_.free_count = 0;
+  release_packet(0ms, 0);
+  output_.free_count = 1;
+  delivery_.poll(Instant(9ms));
+  EXPECT_THAT(finish_delivery(), ElementsAre("started", "delivery_record"));
+  EXPECT_THAT(output_.sequences, ElementsAre(0));
+}
+
+TEST_F(DeliveryTest, ReportsWhatABlockedOutputMissesAsGapsInStreamOrder) {
+  output_.free_count = 1;
+  for (uint8_t sequence = 0; sequence < 4; ++sequence) release_packet(sequence * 8ms, sequence);
+  delivery_.on_gap(Instant(25ms), kEpoch, {4, 6});
+  release_packet(26ms, 6);
+  output_.free_count = SIZE_MAX;
+  release_packet(40ms, 7);
+  EXPECT_THAT(finish_delivery(), ElementsAre("started", "gap 1-3", "gap 4-5", "gap 6-6", "delivery_record"));
+  EXPECT_THAT(output_.sequences, ElementsAre(0, 7));
+  EXPECT_EQ(last_event_["released_packets"], 2);
+  EXPECT_EQ(last_event_["gap_packets"], 6);
+  EXPECT_EQ(last_event_["blocked_packets"], 4);
+  EXPECT_EQ(last_event_["last_packet"],
+            EventFields({{"epoch", 7}, {"sequence", 7}, {"timestamp", "1970-01-01T00:00:01.000000Z"}}));
+}
+
+TEST_F(DeliveryTest, StartsALateReceiverAtAKeyframe) {
+  output_.has_receiver = false;
+  release_packet(0ms, 0, true);
+  output_.has_receiver = true;
+  release_packet(1ms, 1);
+  release_packet(2ms, 2, true);
+  release_packet(3ms, 3);
+  EXPECT_THAT(finish_delivery(), ElementsAre("output_disconnected", "output_connected", "started", "delivery_record"));
+  EXPECT_THAT(output_.sequences, ElementsAre(2, 3));
+  EXPECT_EQ(last_event_["unread_packets"], 2);
+}
+
+}  // namespace
+}  // namespace feedrelay

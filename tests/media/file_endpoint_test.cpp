@@ -1,0 +1,80 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "tests/media/input_recorder.h"
+#include "tests/media/scratch_file.h"
+
+namespace feedrelay {
+namespace {
+
+TEST(FileEndpoints, CarryEveryByteNoFasterThanTheDeclaredRate) {
+  const ScratchFile file;
+  std::vector<Buffer> payloads = create_numbered_payloads(101);
+  payloads.back().resize(100);
+  const std::unique_ptr<Output> output = open_test_output(file.path);
+  ASSERT_EQ(write_payloads(*output, payloads), payloads.size());
+  ASSERT_TRUE(output->finish());
+
+  InputRecorder recorder(file.path);
+  recorder.get_input().start(DataRate{1316 * 1000});
+  ASSERT_TRUE(recorder.run_until([&] { return recorder.end_result.has_value(); }));
+  EXPECT_TRUE(*recorder.end_result);
+  EXPECT_EQ(recorder.payloads, payloads);
+  EXPECT_GE(recorder.arrival_times.back() - recorder.arrival_times.front(), 90ms);
+}
+
+TEST(FileOutput, ReplacesAFileOnlyOnceItHasData) {
+  const ScratchFile file;
+  std::ofstream(file.path) << "an earlier recording";
+  const std::unique_ptr<Output> output = open_test_output(file.path);
+  ASSERT_TRUE(output->finish());
+  EXPECT_EQ(file.read_text(), "an earlier recording");
+  write_payloads(*output, {{'n', 'e', 'w'}});
+  ASSERT_TRUE(output->finish());
+  EXPECT_EQ(file.read_text(), "new");
+}
+
+TEST(FileOutput, ReportsAFullDisk) {
+  const std::unique_ptr<Output> output = open_test_output("/dev/full");
+  write_payloads(*output, create_numbered_payloads(1));
+  EXPECT_THAT(output->finish().error().message, testing::HasSubstr("No space left"));
+}
+
+TEST(PipeOutput, TakesWholePacketsWithoutBlockingAndOutlivesItsReader) {
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  const std::unique_ptr<Output> output = open_test_output(file.path);
+  const std::vector<Buffer> payloads = create_numbered_payloads(2000);
+  Buffer bytes(2000 * 1316);
+  for (const Duration time : {0s, 2s}) {
+    EXPECT_FALSE(output->is_connected(Instant(time)));
+    FileDescriptor reader(open(file.path.c_str(), O_RDONLY | O_NONBLOCK));
+    ASSERT_TRUE(output->is_connected(Instant(time + 1s)));
+    const size_t count = write_payloads(*output, payloads);
+    EXPECT_THAT(count, testing::AllOf(testing::Gt(0), testing::Lt(payloads.size())));
+    EXPECT_EQ(read(reader.get(), bytes.data(), bytes.size()), count * 1316);
+    reader = {};
+    std::signal(SIGPIPE, SIG_IGN);
+    EXPECT_EQ(output->write(Instant(time + 1s), std::array{Bytes(payloads[0])}).value(), 0);
+  }
+}
+
+TEST(PipeInput, WaitsForItsWriterAndPublishesAPartialChunk) {
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  InputRecorder recorder(file.path);
+  recorder.get_input().start(DataRate::from_mbps(10));
+  EXPECT_FALSE(recorder.run_until([&] { return recorder.end_result.has_value(); }, 200ms));
+  std::ofstream writer(file.path);
+  writer << "abc" << std::flush;
+  ASSERT_TRUE(recorder.wait_for_packets(1));
+  EXPECT_THAT(recorder.payloads[0], testing::ElementsAre('a', 'b', 'c'));
+  writer.close();
+  EXPECT_TRUE(recorder.run_until([&] { return recorder.end_result.has_value(); }));
+}
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,71 @@
+// Runs an input on an event loop and keeps what it delivers.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "media/input.h"
+#include "media/output.h"
+#include "runtime/clock.h"
+#include "runtime/udp_socket.h"
+
+namespace feedrelay {
+
+class InputRecorder final : public InputListener {
+ public:
+  explicit InputRecorder(const std::string& url) : input_(open_input(Url::parse(url).value(), loop_, *this).value()) {}
+
+  void on_packets(Instant /*now*/, InputPackets batch) override {
+    for (InputPacket& packet : batch) {
+      arrival_times.push_back(packet.arrival_time);
+      payloads.push_back(std::move(packet.payload));
+    }
+  }
+  void on_end(Instant /*now*/, const Result<>& result) override { end_result = result; }
+
+  Input& get_input() { return *input_; }
+  // Returns false after `timeout`.
+  bool run_until(const std::function<bool()>& is_done, Duration timeout = 20s) {
+    for (const Instant deadline = read_monotonic_clock() + timeout; !is_done();) {
+      if (read_monotonic_clock() > deadline) return false;
+      loop_.run_once(read_monotonic_clock() + 5ms);
+    }
+    return true;
+  }
+  bool wait_for_packets(size_t count) {
+    return run_until([&] { return payloads.size() >= count; });
+  }
+
+  std::vector<Buffer> payloads;
+  std::vector<Instant> arrival_times;
+  std::optional<Result<>> end_result;
+
+ private:
+  EventLoop loop_;
+  std::unique_ptr<Input> input_;
+};
+
+// Even, as RIST's simple profile needs.
+inline uint16_t find_free_port() {
+  while (true) {
+    const uint16_t port = UdpSocket::open(SocketAddress::parse("127.0.0.1:0").value()).value().get_address().port;
+    if (port % 2 == 0) return port;
+  }
+}
+
+inline std::unique_ptr<Output> open_test_output(const std::string& url) {
+  return open_output(Url::parse(url).value()).value();
+}
+
+// Each starts with its index.
+inline std::vector<Buffer> create_numbered_payloads(size_t count, size_t size = 1316) {
+  std::vector<Buffer> payloads(count, Buffer(size, 0xa5));
+  for (size_t index = 0; index < count; ++index) store_integer(payloads[index].data(), index);
+  return payloads;
+}
+
+inline size_t write_payloads(Output& output, const std::vector<Buffer>& payloads) {
+  return output.write(read_monotonic_clock(), std::vector<Bytes>(payloads.begin(), payloads.end())).value();
+}
+
+}  // namespace feedrelay

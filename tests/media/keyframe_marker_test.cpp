@@ -1,0 +1,156 @@
+#include "media/keyframe_marker.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/media/ts_builder.h"
+
+namespace feedrelay {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+enum class Indicator : uint8_t { kNever, kAlways, kAudioOnly };
+
+// One frame every 20 ms. Frames are numbered from 0.
+struct StreamShape {
+  int frame_count = 250;
+  int pat_period = 5;
+  int keyframe_period = 50;
+  int first_keyframe = 23;
+  Indicator indicator = Indicator::kNever;
+  uint8_t stream_type = PMT_STREAMTYPE_VIDEO_AVC;
+};
+
+Buffer build_frame(const StreamShape& shape, int frame) {
+  const bool is_keyframe = frame >= shape.first_keyframe && (frame - shape.first_keyframe) % shape.keyframe_period == 0;
+  const Buffer tables =
+      frame % shape.pat_period == 0 ? concatenate({build_pat(), build_pmt(shape.stream_type, 20)}) : Buffer();
+  const Buffer picture = build_pes({kH264Sps, is_keyframe ? kH264IdrSlice : kH264PredictedSlice});
+  return concatenate({tables, build_ts_unit(kVideoPid, picture, shape.indicator == Indicator::kAlways, 12),
+                      build_ts_unit(kAudioPid, build_pes({kH264IdrSlice}), shape.indicator != Indicator::kNever)});
+}
+
+struct MarkingResult {
+  std::vector<int> marked_indexes;
+  std::vector<Duration> hold_times;
+};
+
+// Passes `payloads` at intervals of `interval`, and checks that they come out unchanged and within `hold_limit`.
+MarkingResult run_marker(const std::vector<Buffer>& payloads, Duration interval, Duration hold_limit) {
+  KeyframeMarker marker;
+  MarkingResult result;
+  InputPackets output;
+  Instant deadline = kNever;
+  const auto take_packets = [&](Instant now) {
+    deadline = marker.take_packets(now, hold_limit, output);
+    while (result.hold_times.size() < output.size())
+      result.hold_times.push_back(now - output[result.hold_times.size()].arrival_time);
+  };
+  for (size_t index = 0; index < payloads.size(); ++index) {
+    const Instant now(interval * index);
+    while (deadline < now) take_packets(deadline);
+    marker.add_packet({now, payloads[index]});
+    take_packets(now);
+  }
+  while (deadline != kNever) take_packets(deadline);
+  EXPECT_EQ(output.size(), payloads.size());
+  for (size_t index = 0; index < output.size(); ++index) {
+    EXPECT_EQ(output[index].payload, payloads[index]);
+    EXPECT_EQ(output[index].arrival_time, Instant(interval * index));
+    EXPECT_LE(result.hold_times[index], hold_limit);
+    if (output[index].is_keyframe) result.marked_indexes.push_back(static_cast<int>(index));
+  }
+  return result;
+}
+
+// One datagram per frame.
+MarkingResult mark_frames(const StreamShape& shape, Duration hold_limit = 500ms) {
+  std::vector<Buffer> payloads;
+  payloads.reserve(static_cast<size_t>(shape.frame_count));
+  for (int frame = 0; frame < shape.frame_count; ++frame) payloads.push_back(build_frame(shape, frame));
+  return run_marker(payloads, 20ms, hold_limit);
+}
+
+TEST(KeyframeMarker, MarksTheLastPatBeforeEachKeyframeWhateverTheRandomAccessIndicatorSays) {
+  for (const Indicator indicator : {Indicator::kNever, Indicator::kAlways, Indicator::kAudioOnly}) {
+    EXPECT_THAT(mark_frames({.indicator = indicator}).marked_indexes, ElementsAre(20, 70, 120, 170, 220));
+  }
+}
+
+TEST(KeyframeMarker, HandlesTheLongestPatInterval) {
+  EXPECT_THAT(mark_frames({.pat_period = 25, .first_keyframe = 49}).marked_indexes, ElementsAre(25, 75, 125, 175, 225));
+}
+
+TEST(KeyframeMarker, PredictsKeyframesWhenTheHoldLimitIsShort) {
+  const StreamShape shape{.pat_period = 25, .first_keyframe = 37};
+  EXPECT_THAT(mark_frames(shape, 10ms).marked_indexes, ElementsAre(125, 175, 225));
+}
+
+TEST(KeyframeMarker, StopsHoldingOnceEveryKeyframeHasItsOwnPat) {
+  const MarkingResult result = mark_frames({.first_keyframe = 20});
+  EXPECT_THAT(result.marked_indexes, ElementsAre(20, 70, 120, 170, 220));
+  EXPECT_EQ(*std::max_element(result.hold_times.begin() + 121, result.hold_times.end()), Duration{});
+}
+
+TEST(KeyframeMarker, MarksWhereThePatStartsWhenPacketsSpanDatagrams) {
+  for (const size_t datagram_size : {size_t{1472}, size_t{1000}, size_t{751}}) {
+    Buffer stream;
+    std::vector<int> expected_indexes;
+    for (int frame = 0; frame < 250; ++frame) {
+      if (frame % 50 == 20) expected_indexes.push_back(static_cast<int>(stream.size() / datagram_size));
+      stream = concatenate({stream, build_frame({}, frame)});
+    }
+    std::vector<Buffer> payloads;
+    for (Bytes rest = stream; !rest.empty(); rest = rest.subspan(payloads.back().size())) {
+      const Bytes part = rest.first(std::min(datagram_size, rest.size()));
+      payloads.emplace_back(part.begin(), part.end());
+    }
+    EXPECT_EQ(run_marker(payloads, 10ms, 500ms).marked_indexes, expected_indexes) << datagram_size;
+  }
+}
+
+TEST(KeyframeMarker, LooksBehindAnRtpHeader) {
+  std::vector<Buffer> payloads;
+  payloads.reserve(100);
+  for (int frame = 0; frame < 100; ++frame) {
+    payloads.push_back(concatenate({Buffer(12, 0x80), build_frame({}, frame), build_ts_packet({})}));
+  }
+  EXPECT_THAT(run_marker(payloads, 20ms, 500ms).marked_indexes, ElementsAre(20, 70));
+}
+
+TEST(KeyframeMarker, FallsBackToPatsWhenTheVideoHasNoKeyframes) {
+  EXPECT_THAT(mark_frames({.frame_count = 270, .first_keyframe = 1000}).marked_indexes, IsEmpty());
+  EXPECT_THAT(mark_frames({.frame_count = 300, .first_keyframe = 1000}).marked_indexes, ElementsAre(275, 285, 295));
+}
+
+TEST(KeyframeMarker, LearnsALongKeyframeInterval) {
+  const std::vector<int> marked =
+      mark_frames({.frame_count = 1600, .keyframe_period = 500, .first_keyframe = 0}).marked_indexes;
+  EXPECT_THAT(std::vector(std::upper_bound(marked.begin(), marked.end(), 500), marked.end()), ElementsAre(1000, 1500));
+}
+
+TEST(KeyframeMarker, MarksPatsOfAStreamWithoutVideo) {
+  const StreamShape shape{.frame_count = 30, .stream_type = PMT_STREAMTYPE_AUDIO_MPEG2};
+  EXPECT_THAT(mark_frames(shape).marked_indexes, ElementsAre(0, 10, 20));
+}
+
+TEST(KeyframeMarker, MarksOtherDataByTimeAndNeverHoldsIt) {
+  const MarkingResult result = run_marker(std::vector(50, Buffer(1316, 1)), 10ms, 500ms);
+  EXPECT_THAT(result.marked_indexes, ElementsAre(0, 20, 40));
+  EXPECT_THAT(result.hold_times, testing::Each(Duration{}));
+}
+
+TEST(KeyframeMarker, StartsAtTheFirstPacketOfAStreamWithoutTables) {
+  EXPECT_THAT(run_marker(std::vector(30, build_ts_packet({})), 30ms, 500ms).marked_indexes, ElementsAre(0, 17, 24));
+}
+
+TEST(KeyframeMarker, LimitsTheHoldByTheDelay) {
+  EXPECT_EQ(get_hold_limit(10s), 500ms);
+  EXPECT_EQ(get_hold_limit(2500ms), 500ms);
+  EXPECT_EQ(get_hold_limit(1s), 125ms);
+  EXPECT_EQ(get_hold_limit(320ms), 10ms);
+}
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,58 @@
+#include "media/stream_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/media/ts_builder.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr uint64_t kTicksPerMillisecond = 27'000;
+constexpr uint64_t kPcrModulus = uint64_t{300} << 33;
+
+class StreamPacerTest : public testing::Test {
+ protected:
+  // Adds three chunks without a PCR and one with it, and returns the last one's time in milliseconds.
+  double add_interval(Duration now, uint64_t pcr) {
+    for (int index = 0; index < 3; ++index) pacer_.add_chunk(Instant(now), build_ts_packet({}), packets_);
+    pacer_.add_chunk(Instant(now), build_ts_packet({.pid = kVideoPid, .pcr = pcr % kPcrModulus}), packets_);
+    return get_time(0);
+  }
+  double get_time(size_t index_from_end) const {
+    return to_milliseconds(packets_[packets_.size() - 1 - index_from_end].arrival_time.time_since_epoch());
+  }
+
+  StreamPacer pacer_{DataRate{188'000}};  // One packet per millisecond.
+  InputPackets packets_;
+};
+
+TEST_F(StreamPacerTest, SpreadsChunksBetweenPcrsAcrossTheWrap) {
+  const uint64_t first_pcr = kPcrModulus - 50 * kTicksPerMillisecond;
+  const double start = add_interval(0ms, first_pcr);
+  EXPECT_NEAR(add_interval(0ms, first_pcr + 40 * kTicksPerMillisecond), start + 40, 0.01);
+  EXPECT_NEAR(add_interval(0ms, first_pcr + 120 * kTicksPerMillisecond), start + 120, 0.01);
+  EXPECT_NEAR(get_time(1), start + 100, 0.01);
+}
+
+TEST_F(StreamPacerTest, KeepsThePreviousRateAcrossASplice) {
+  add_interval(0ms, 1000 * kTicksPerMillisecond);
+  const double start = add_interval(0ms, 1040 * kTicksPerMillisecond);
+  EXPECT_NEAR(add_interval(0ms, 0), start + 40, 0.01);
+  EXPECT_NEAR(add_interval(0ms, 3'600'000 * kTicksPerMillisecond), start + 80, 0.01);
+}
+
+TEST_F(StreamPacerTest, CatchesUpGraduallyAfterAStall) {
+  const double start = add_interval(0ms, 0);
+  EXPECT_NEAR(add_interval(500ms, 44 * kTicksPerMillisecond), 540, 0.01);
+  for (uint64_t index = 2; index < 200; ++index) add_interval(500ms, index * 44 * kTicksPerMillisecond);
+  EXPECT_NEAR(get_time(0), start + 199 * 44, 0.01);
+}
+
+TEST_F(StreamPacerTest, PacesOtherDataAtTheDeclaredRate) {
+  for (int index = 0; index < 10; ++index) pacer_.add_chunk(Instant(), Buffer(376, 1), packets_);
+  ASSERT_EQ(packets_.size(), 10);
+  EXPECT_NEAR(get_time(0), 20, 0.01);
+}
+
+}  // namespace
+}  // namespace feedrelay

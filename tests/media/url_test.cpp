@@ -1,0 +1,80 @@
+#include "media/url.h"
+
+#include <gmock/gmock.h>
+
+#include "media/output.h"
+#include "media/srt_options.h"
+
+namespace feedrelay {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+std::string get_output_error(std::string_view text) {
+  const Result<std::unique_ptr<Output>> output = Url::parse(text).and_then(open_output);
+  return output ? "no error" : output.error().message;
+}
+
+SrtOptions read_srt_options(std::string_view text) {
+  Url url = Url::parse(text).value();
+  return SrtOptions::read(url).value();
+}
+
+TEST(Url, ParsesTheUsualForms) {
+  for (const char* text : {"udp://127.0.0.1:5000", "udp://@:5000", "srt://:9000", "rtp://[::1]:5004",
+                           "rist://@[::]:8000", "-", "a b.ts"}) {
+    EXPECT_EQ(Url::parse(text).value().to_string(), text);
+  }
+  EXPECT_EQ(Url::parse("UDP://localhost:1/?TTL=3").value().options.take_integer({"ttl"}, 0, 9), 3);
+  EXPECT_EQ(Url::parse("file:///tmp/a%20b.ts").value().path, "/tmp/a b.ts");
+  EXPECT_EQ(Url::parse("file://con").value().path, "-");
+}
+
+TEST(Url, KeepsAStreamIdVerbatim) {
+  EXPECT_EQ(read_srt_options("srt://127.0.0.1:1?streamid=#!::u=a+b,r=x%26y&latency=1").stream_id, "#!::u=a+b,r=x&y");
+}
+
+TEST(Url, NamesTheCauseOfEachError) {
+  const std::map<std::string, std::string> causes{
+      {"", "empty"},
+      {"http://127.0.0.1:1", "unknown URL scheme"},
+      {"udp://127.0.0.1", "port"},
+      {"udp://127.0.0.1:65536", "port"},
+      {"udp://::1:5000", "brackets"},
+      {"udp://:5000", "needs the host"},
+      {"udp://127.0.0.1:1?tll=1", "unknown URL option \"tll\""},
+      {"udp://127.0.0.1:1?ttl=256", "0 to 255"},
+      {"udp://127.0.0.1:1?ttl=1&ttl=2", "twice"},
+      {"udp://127.0.0.1:1?reuse=maybe", "1 or 0"},
+      {"rtp://127.0.0.1:1?fec=prompeg", "unknown URL option \"fec\""},
+      {"srt://:1?mode=caller", "needs a host"},
+      {"srt://127.0.0.1:1?mode=master", "caller, listener or rendezvous"},
+      {"srt://127.0.0.1:1?transtype=file", "live mode"},
+      {"srt://127.0.0.1:1?pbkeylen=17", "pbkeylen"},
+      {"rist://127.0.0.1:1?profile=simple", "even port"},
+      {"rist://127.0.0.1:2?aes-type=128", "needs \"secret\""},
+      {"/nonexistent/feed.ts", "No such file"},
+  };
+  for (const auto& [text, cause] : causes) EXPECT_THAT(get_output_error(text), HasSubstr(cause)) << text;
+}
+
+TEST(Url, KeepsSecretsOutOfErrors) {
+  for (const char* text : {"srt://127.0.0.1:1?passphrase=hidden", "srt://127.0.0.1:1?passphrase=0123456789&hidden",
+                           "srt://127.0.0.1:1?pasphrase=hidden", "srt://127.0.0.1:1&passphrase=hidden",
+                           "srt://user:hidden@127.0.0.1:1", "srtt://127.0.0.1:1?passphrase=hidden",
+                           "srt:/127.0.0.1:1?passphrase=hidden", "rist://127.0.0.1:2?secret=hidden&aes-type=1"}) {
+    EXPECT_THAT(get_output_error(text), testing::AllOf(Not(HasSubstr("hidden")), Not("no error"))) << text;
+  }
+}
+
+TEST(SrtOptions, ReadsLatencyInTheUnitsOfEitherTool) {
+  for (const char* text : {"srt://:1?latency=250", "srt://:1?latency=250000"}) {
+    const SrtOptions options = read_srt_options(text);
+    EXPECT_EQ(options.mode, SrtMode::kListener);
+    EXPECT_EQ(options.socket_options.back().value, std::string("\xfa\0\0\0", 4));
+  }
+}
+
+}  // namespace
+}  // namespace feedrelay
