@@ -13,5 +13,6 @@ target_link_libraries(feedrelay PRIVATE
   absl::time
   feedrelay_admin
   feedrelay_daemon
+  feedrelay_media
   PkgConfig::httplib
 )

@@ -1,0 +1,40 @@
+#include "cli/client_setup.h"
+
+#include <CLI/CLI.hpp>
+
+#include "admin/credential_files.h"
+
+namespace feedrelay {
+
+void add_client_options(CLI::App& command, ClientArguments& arguments) {
+  command.add_option("--profile", arguments.profile_path, "The profile that `feedrelay grant` wrote")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--feed", arguments.feed, "The feed's name")->type_name("NAME")->required();
+  command
+      .add_option("--events", arguments.events_path,
+                  "Append events to this file as JSON Lines; - is the standard output")
+      ->type_name("FILE");
+  command
+      .add_option("--admin", arguments.admin_address,
+                  "Serve /metrics, /status and /health here; port 0 is any free port")
+      ->type_name("IP:PORT")
+      ->capture_default_str();
+}
+
+Result<ClientSetup> ClientSetup::load(const ClientArguments& arguments) {
+  if (const Result<> valid = validate_name(arguments.feed); !valid)
+    return make_error("--feed: {}", valid.error().message);
+  Result<Url> url = Url::parse(arguments.url);
+  if (!url) return tl::unexpected(url.error());
+  const Result<SocketAddress> admin_address = SocketAddress::parse(arguments.admin_address);
+  if (!admin_address) return make_error("--admin: {}", admin_address.error().message);
+  const Result<Profile> profile = load_profile(arguments.profile_path);
+  if (!profile) return tl::unexpected(profile.error());
+  Result<EventWriter> events = EventWriter::open(arguments.events_path);
+  if (!events) return make_error("--events: {}", events.error().message);
+  return ClientSetup{arguments.feed,  *profile,           Credentials::load(profile->credentials).value(),
+                     std::move(*url), std::move(*events), *admin_address};
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,153 @@
+// feedrelay subscribe: releases one feed's packets to an output, each at its slot.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/client_setup.h"
+#include "cli/command.h"
+#include "media/delivery.h"
+#include "monitoring/node_monitor.h"
+#include "node/subscriber.h"
+#include "runtime/host_environment.h"
+#include "runtime/signal_watcher.h"
+
+namespace feedrelay {
+namespace {
+
+struct SubscribeArguments : ClientArguments {
+  // Each wake-up costs more CPU than the packets that it releases: docs/inputs-and-outputs.md has the figures.
+  double granularity_ms = 1;
+};
+
+struct SubscriptionSample {
+  DeliveryCounters counters;
+  Verdict verdict;
+};
+
+void write_subscription_status(const SubscriptionSample& sample, StatusReport& report) {
+  const StatusSection section = report.get_root().add_section("delivery");
+  const DeliveryCounters& counters = sample.counters;
+  section.add_counter("released_packets", "Packets that the output took.", counters.released_packets);
+  section.add_counter("released_bytes", "Payload bytes that the output took.", counters.released_bytes);
+  section.add_counter("gap_packets", "Packets reported as gaps.", counters.gap_packets);
+  section.add_counter("blocked_packets", "Packets in gaps because the output was blocked.", counters.blocked_packets);
+  section.add_counter("unread_packets", "Packets that no receiver was connected for.", counters.unread_packets);
+  section.add_counter("signal_losses", "Times that the signal was lost.", counters.signal_loss_count);
+  if (sample.verdict.decision != Decision::kAccepted) {
+    report.add_problem(fmt::format("the subscription is not accepted: {}", sample.verdict.reason));
+  }
+}
+
+class SubscribeSession final : public SubscriberListener {
+ public:
+  SubscribeSession(ClientSetup& setup, Duration granularity, UdpNetwork& network, Output& output)
+      : setup_(setup),
+        network_(network),
+        output_(output),
+        delivery_(output, setup.events),
+        subscriber_(create_host_environment(network, setup.credentials),
+                    {setup.feed, setup.profile.gateways, granularity}, *this) {}
+
+  ExitStatus run() {
+    const HostedNode hosted_subscriber(loop_, network_, subscriber_);
+    // After the subscriber's poller, so that it writes in the same iteration what the subscriber releases.
+    const Poller delivery_poller(loop_, [this](Instant now) { return poll_delivery(now); });
+    const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [this](Instant, int) { loop_.stop(); });
+    NodeMonitor monitor;
+    monitor.add_worker(loop_, network_, [this](Instant now) { return subscriber_.get_status(now); });
+    const Sampler<SubscriptionSample> sampler(loop_, [this](Instant) {
+      return SubscriptionSample{delivery_.get_counters(), verdict_};
+    });
+    const auto admin_server =
+        AdminServer::start({setup_.admin_address, setup_.feed, "subscriber", [&](StatusReport& report) {
+                              monitor.write_status(report);
+                              write_subscription_status(*sampler.get_latest(), report);
+                            }});
+    if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
+    loop_.run();
+    subscriber_.close();
+    subscriber_.poll(read_monotonic_clock());
+    return finish();
+  }
+
+  void on_verdict(Instant /*now*/, const Verdict& verdict) override {
+    verdict_ = verdict;
+    setup_.events.write_verdict(setup_.feed, verdict);
+    if (verdict.is_final_refusal()) loop_.stop();
+  }
+  void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) override {
+    delivery_.on_release(now, packets, key);
+  }
+  void on_gap(Instant now, EpochId epoch, SequenceRange range) override { delivery_.on_gap(now, epoch, range); }
+  void on_epoch_changed(Instant now, EpochId epoch) override { delivery_.on_epoch_changed(now, epoch); }
+  void on_signal_changed(Instant now, bool has_signal) override { delivery_.on_signal_changed(now, has_signal); }
+
+ private:
+  Instant poll_delivery(Instant now) {
+    const Instant deadline = delivery_.poll(now);
+    if (!delivery_.get_result()) loop_.stop();
+    return deadline;
+  }
+
+  ExitStatus finish() {
+    delivery_.finish(read_monotonic_clock());
+    const Result<> written = delivery_.get_result().and_then([this] { return output_.finish(); });
+    const Result<> recorded = setup_.events.flush();
+    if (!written || !recorded)
+      return report_failure(ExitStatus::kFailure, written ? recorded.error() : written.error());
+    return verdict_.is_final_refusal() ? ExitStatus::kRefused : ExitStatus::kSuccess;
+  }
+
+  ClientSetup& setup_;
+  UdpNetwork& network_;
+  Output& output_;
+  EventLoop loop_;
+  Verdict verdict_{Decision::kQueued, "no answer yet"};
+  Delivery delivery_;
+  Subscriber subscriber_;
+};
+
+Result<> check_setup(const SubscribeArguments& arguments, const ClientSetup& setup) {
+  if (setup.profile.gateways.empty()) {
+    return make_error("{} names no gateways, so it cannot subscribe; it is not a rights-holder's profile",
+                      arguments.profile_path);
+  }
+  if (setup.url.scheme == Scheme::kFile && setup.url.path == arguments.events_path) {
+    return make_error("--output and --events are both \"{}\"", arguments.events_path);
+  }
+  return {};
+}
+
+ExitStatus run_subscribe(const SubscribeArguments& arguments) {
+  Result<ClientSetup> setup = ClientSetup::load(arguments);
+  const Result<> checked = setup.and_then([&](const ClientSetup& loaded) { return check_setup(arguments, loaded); });
+  if (!checked) return report_failure(ExitStatus::kBadUsage, checked.error());
+  const Result<std::unique_ptr<Output>> output = open_output(setup->url);
+  if (!output)
+    return report_failure(ExitStatus::kBadUsage,
+                          {fmt::format("--output {}: {}", setup->url.to_string(), output.error().message)});
+  const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
+  if (!network) return report_failure(ExitStatus::kFailure, network.error());
+  spdlog::info("subscribing to feed \"{}\" for {}", setup->feed, setup->url.to_string());
+  return SubscribeSession(*setup, from_milliseconds(arguments.granularity_ms), **network, **output).run();
+}
+
+CommandAction define_command(CLI::App& command) {
+  auto arguments = std::make_shared<SubscribeArguments>();
+  add_client_options(command, *arguments);
+  command.add_option("--output", arguments->url, "udp://, rtp://, srt:// or rist://HOST:PORT[?OPTIONS], a file, or -")
+      ->type_name("URL")
+      ->required();
+  command
+      .add_option("--granularity-ms", arguments->granularity_ms,
+                  "Packets due within this interval leave together; less is smoother and costs more CPU")
+      ->check(CLI::Range(0.0, 10.0))
+      ->capture_default_str();
+  command.footer("Runs until SIGINT or SIGTERM (exit status 0) or a final refusal (3). It retries all else by itself.");
+  return [arguments] { return run_subscribe(*arguments); };
+}
+
+const CommandRegistration kRegistration("subscribe", "Receive a feed and pass it to a decoder", define_command);
+
+}  // namespace
+}  // namespace feedrelay
