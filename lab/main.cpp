@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "lab/check/scenario_command.h"
+#include "lab/run/command.h"
 #include "lab/simulate/command.h"
 
 int main(int argument_count, char** arguments) {
@@ -17,6 +18,7 @@ int main(int argument_count, char** arguments) {
   app.require_subcommand(1);
   int exit_status = 0;
   add_simulate_commands(app, exit_status);
+  add_run_commands(app, exit_status);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -59,6 +59,8 @@ PacketRef Packet::parse(Bytes body) {
   return PacketRef(packet);
 }
 
+Sequence Packet::read_sequence(Bytes body) { return load_integer<Sequence>(&body[kSequenceOffset]); }
+
 PacketRef Packet::seal(const PacketHeader& header, Bytes payload, const MediaKey& key) {
   FEEDRELAY_CHECK(payload.size() <= kMaxPayloadBytes);
   Packet* packet = allocate(kMediaHeaderBytes + payload.size());

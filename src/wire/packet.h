@@ -37,6 +37,8 @@ class Packet {
  public:
   // Copies, parses and hashes `body`, a media datagram without its tag. Returns null if it is malformed.
   static PacketRef parse(Bytes body);
+  // The sequence number in `body`, which has at least kMediaHeaderBytes. It is not authenticated.
+  static Sequence read_sequence(Bytes body);
   // Encrypts `payload`, of at most kMaxPayloadBytes.
   static PacketRef seal(const PacketHeader& header, Bytes payload, const MediaKey& key);
 

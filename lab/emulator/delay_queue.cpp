@@ -1,0 +1,61 @@
+#include "lab/emulator/delay_queue.h"
+
+#include <algorithm>
+
+namespace feedrelay::lab {
+namespace {
+
+// After a stall, the loop's other timers run between slices of the backlog.
+constexpr Duration kMaxDeliveryTime = 1ms;
+
+}  // namespace
+
+DelayQueue::DelayQueue(EventLoop& loop, const ScenarioClock& clock, Duration granularity)
+    : clock_(clock),
+      granularity_(granularity),
+      timer_(loop, [this](Instant now) { return deliver_due_batches(now); }) {}
+
+void DelayQueue::transmit(Instant now, EmulatedRoute& link, const Route& route, std::span<const Datagram> datagrams,
+                          const ArrivalCallback& on_arrival) {
+  transits_.resize(datagrams.size());
+  for (uint32_t index = 0; index < datagrams.size(); ++index) {
+    const auto ip_bytes = static_cast<uint16_t>(datagrams[index].get_size() + kIpAndUdpHeaderBytes);
+    transits_[index] = {.index = index, .ip_bytes = ip_bytes};
+  }
+  const Duration time = clock_.to_scenario_time(now);
+  link.transmit(time, transits_);
+
+  for (auto begin = transits_.begin(); begin != transits_.end();) {
+    const Duration limit = begin->arrival_time + granularity_;
+    const auto end = std::partition_point(begin, transits_.end(),
+                                          [&](const Transit& transit) { return transit.arrival_time <= limit; });
+    DatagramBatch& batch = take_batch(static_cast<size_t>(end - begin));
+    batch.route = route;
+    for (; begin != end; ++begin) batch.append_datagram(datagrams[begin->index]);
+    arrivals_.push({now + (std::prev(end)->arrival_time - time), next_order_++, &batch, &on_arrival});
+  }
+  if (!arrivals_.empty() && arrivals_.top().time < timer_.get_deadline()) timer_.set_deadline(arrivals_.top().time);
+}
+
+DatagramBatch& DelayQueue::take_batch(size_t datagram_count) {
+  std::vector<DatagramBatch*>& free_batches = free_batches_[datagram_count > 1];
+  if (free_batches.empty()) return batches_.emplace_back();
+  DatagramBatch& batch = *free_batches.back();
+  free_batches.pop_back();
+  return batch;
+}
+
+Instant DelayQueue::deliver_due_batches(Instant now) {
+  const Instant end_time = now + kMaxDeliveryTime;
+  for (; !arrivals_.empty() && arrivals_.top().time <= now && now < end_time; now = read_monotonic_clock()) {
+    const Arrival arrival = arrivals_.top();
+    arrivals_.pop();
+    std::vector<DatagramBatch*>& free_batches = free_batches_[arrival.batch->get_datagram_count() > 1];
+    (*arrival.callback)(now, *arrival.batch);
+    arrival.batch->clear();
+    free_batches.push_back(arrival.batch);
+  }
+  return arrivals_.empty() ? kNever : arrivals_.top().time;
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,54 @@
+// Holds the datagrams that are in flight on the emulated links of one thread.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <queue>
+#include <vector>
+
+#include "lab/emulator/datagram_batch.h"
+#include "lab/emulator/scenario_clock.h"
+#include "lab/link/link_table.h"
+#include "runtime/event_loop.h"
+
+namespace feedrelay::lab {
+
+class DelayQueue {
+ public:
+  // May transmit, and may move from `batch`.
+  using ArrivalCallback = std::function<void(Instant now, DatagramBatch& batch)>;
+
+  // Datagrams of one call that arrive within `granularity` stay in one batch, which arrives with the last of them.
+  DelayQueue(EventLoop& loop, const ScenarioClock& clock, Duration granularity);
+
+  // Passes `datagrams` through `link`, and later the survivors to `on_arrival`, which must stay valid until then.
+  // `route` is copied to the batches.
+  void transmit(Instant now, EmulatedRoute& link, const Route& route, std::span<const Datagram> datagrams,
+                const ArrivalCallback& on_arrival);
+
+ private:
+  struct Arrival {
+    Instant time;
+    uint64_t order = 0;
+    DatagramBatch* batch = nullptr;
+    const ArrivalCallback* callback = nullptr;
+
+    bool operator>(const Arrival& other) const { return std::pair(time, order) > std::pair(other.time, other.order); }
+  };
+
+  DatagramBatch& take_batch(size_t datagram_count);
+  Instant deliver_due_batches(Instant now);
+
+  const ScenarioClock& clock_;
+  Duration granularity_;
+  std::vector<Transit> transits_;
+  std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals_;
+  uint64_t next_order_ = 0;
+  std::deque<DatagramBatch> batches_;
+  // Last in, first out, so that a reused batch is still in the cache. Single datagrams, which are mostly small, have
+  // their own list, so that they do not occupy large buffers.
+  std::array<std::vector<DatagramBatch*>, 2> free_batches_;
+  Timer timer_;
+};
+
+}  // namespace feedrelay::lab

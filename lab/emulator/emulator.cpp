@@ -1,0 +1,169 @@
+#include "lab/emulator/emulator.h"
+
+#include <list>
+#include <map>
+#include <optional>
+#include <thread>
+
+#include "lab/emulator/delay_queue.h"
+#include "lab/emulator/thread_setup.h"
+#include "runtime/udp_sender.h"
+
+namespace feedrelay::lab {
+namespace {
+
+// A batch that a rate limit has spread out is split into pieces of this length.
+constexpr Duration kBatchGranularity = 500us;
+
+}  // namespace
+
+class Emulator::Worker {
+ public:
+  explicit Worker(SharedLinks& links) : table_(links.make_table()), queue_(loop_, links.clock, kBatchGranularity) {}
+  ~Worker() { stop(); }
+
+  Result<SocketAddress> add_forwarding(Forwarding forwarding) {
+    Result<UdpSocket> socket = UdpSocket::open(forwarding.listen_address);
+    if (!socket) return tl::unexpected(socket.error());
+    Listener& listener = listeners_.emplace_back(Listener{std::move(forwarding), std::move(*socket)});
+    watchers_.emplace_back(loop_, listener.socket.get_descriptor(), [this, &listener](Instant) {
+      listener.socket.receive([&](Instant now, const Route& route, std::span<const Datagram> datagrams) {
+        Flow* flow = find_or_create_flow(listener, route.remote);
+        const Route target_route{.remote = listener.forwarding.target_address};
+        if (flow != nullptr) queue_.transmit(now, flow->link_to_target, target_route, datagrams, flow->send_to_target);
+      });
+    });
+    return listener.socket.get_address();
+  }
+
+  void start() {
+    thread_ = std::thread([this] {
+      set_up_thread("emulator");
+      loop_.run();
+      cpu_time_ = read_thread_cpu_time();
+    });
+  }
+
+  Result<Duration> stop() {
+    if (thread_.joinable()) {
+      loop_.stop();
+      thread_.join();
+    }
+    if (error_) return tl::unexpected(*error_);
+    return cpu_time_;
+  }
+
+  void add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
+    loop_.post(
+        [this, &event, subscription_index](Instant) { table_.add_subscription_fault(event, subscription_index); });
+  }
+
+  void change_ports(Host client) {
+    loop_.post([this, client](Instant) {
+      for (auto& [key, flow] : flows_) {
+        if (flow.client == client) open_flow_socket(*key.first, key.second, flow);
+      }
+    });
+  }
+
+ private:
+  struct Listener {
+    Forwarding forwarding;
+    UdpSocket socket;
+  };
+
+  // The traffic between one client and one target. It lasts as long as the emulator.
+  struct Flow {
+    Host client;
+    EmulatedRoute link_to_target;
+    EmulatedRoute link_to_client;
+    DelayQueue::ArrivalCallback send_to_target;
+    DelayQueue::ArrivalCallback send_to_client;
+    UdpSocket socket;
+    std::optional<Watcher> watcher;
+  };
+
+  Flow* find_or_create_flow(const Listener& listener, const SocketAddress& client_address) {
+    const auto [entry, is_new] = flows_.try_emplace({&listener, client_address});
+    Flow& flow = entry->second;
+    if (!is_new) return &flow;
+    if (!open_flow_socket(listener, client_address, flow)) {
+      flows_.erase(entry);
+      return nullptr;
+    }
+    const Forwarding& forwarding = listener.forwarding;
+    flow.client = forwarding.identify_client(client_address);
+    flow.link_to_target = table_.make_route(flow.client, forwarding.target, forwarding.path_index);
+    flow.link_to_client = table_.make_route(forwarding.target, flow.client, forwarding.path_index);
+    flow.send_to_target = [this, &flow](Instant, DatagramBatch& batch) { send_batch(flow.socket, batch); };
+    flow.send_to_client = [this, &listener](Instant, DatagramBatch& batch) { send_batch(listener.socket, batch); };
+    return &flow;
+  }
+
+  bool open_flow_socket(const Listener& listener, const SocketAddress& client_address, Flow& flow) {
+    Result<UdpSocket> socket = UdpSocket::open({.ip = listener.socket.get_address().ip});
+    if (!socket) {
+      error_ = socket.error();
+      return false;
+    }
+    flow.watcher.reset();
+    flow.socket = std::move(*socket);
+    flow.watcher.emplace(loop_, flow.socket.get_descriptor(), [this, &flow, client_address](Instant) {
+      flow.socket.receive([&](Instant now, const Route&, std::span<const Datagram> datagrams) {
+        queue_.transmit(now, flow.link_to_client, {.remote = client_address}, datagrams, flow.send_to_client);
+      });
+    });
+    return true;
+  }
+
+  void send_batch(const UdpSocket& socket, const DatagramBatch& batch) {
+    send_datagrams(socket, batch.route, batch.list_datagrams(datagrams_), send_counters_);
+  }
+
+  EventLoop loop_;
+  LinkTable table_;
+  DelayQueue queue_;
+  std::list<Listener> listeners_;
+  std::list<Watcher> watchers_;
+  std::map<std::pair<const Listener*, SocketAddress>, Flow> flows_;
+  std::vector<Datagram> datagrams_;
+  UdpSendCounters send_counters_;
+  std::optional<Error> error_;
+  Duration cpu_time_{};
+  std::thread thread_;
+};
+
+Emulator::Emulator(SharedLinks& links, size_t thread_count) {
+  while (workers_.size() < thread_count) workers_.push_back(std::make_unique<Worker>(links));
+}
+
+Emulator::~Emulator() = default;
+
+Result<SocketAddress> Emulator::add_forwarding(Forwarding forwarding) {
+  // Hashed, because in turn would put the same path of every link, and so most of the traffic, on one thread.
+  return workers_[mix_bits(++forwarding_count_) % workers_.size()]->add_forwarding(std::move(forwarding));
+}
+
+void Emulator::start() {
+  for (const auto& worker : workers_) worker->start();
+}
+
+Result<Duration> Emulator::stop() {
+  Duration cpu_time{};
+  for (const auto& worker : workers_) {
+    const Result<Duration> result = worker->stop();
+    if (!result) return make_error("the link emulator dropped a client: {}", result.error().message);
+    cpu_time += *result;
+  }
+  return cpu_time;
+}
+
+void Emulator::add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
+  for (const auto& worker : workers_) worker->add_subscription_fault(event, subscription_index);
+}
+
+void Emulator::change_ports(Host client) {
+  for (const auto& worker : workers_) worker->change_ports(client);
+}
+
+}  // namespace feedrelay::lab

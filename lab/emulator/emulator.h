@@ -1,0 +1,47 @@
+// A UDP proxy with NAT that passes traffic through emulated links. It never looks inside a datagram.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/error.h"
+#include "lab/emulator/shared_links.h"
+
+namespace feedrelay::lab {
+
+// Forwards what a client sends to `listen_address` to `target_address`, from a port of that client's own, and forwards
+// the replies back.
+struct Forwarding {
+  SocketAddress listen_address;  // Port 0 selects a free port.
+  SocketAddress target_address;
+  // The host that a new client stands for. Called on an emulator thread.
+  std::function<Host(const SocketAddress& client)> identify_client;
+  Host target;
+  size_t path_index = 0;
+};
+
+class Emulator {
+ public:
+  // `links` outlives the emulator.
+  Emulator(SharedLinks& links, size_t thread_count);
+  ~Emulator();
+
+  // Returns the bound listen address. Call it only before start.
+  Result<SocketAddress> add_forwarding(Forwarding forwarding);
+  void start();
+  // Returns the CPU time of the threads, and fails if a client was dropped for lack of a socket.
+  Result<Duration> stop();
+
+  // `event` outlives the emulator.
+  void add_subscription_fault(const PlannedEvent& event, size_t subscription_index);
+  // Gives the flows of `client` new source ports, as a NAT rebinding does.
+  void change_ports(Host client);
+
+ private:
+  class Worker;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  size_t forwarding_count_ = 0;
+};
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,25 @@
+// Scheduling and CPU accounting of the lab's own threads.
+#pragma once
+
+#include <pthread.h>
+#include <sys/prctl.h>
+
+#include <ctime>
+
+#include "base/units.h"
+
+namespace feedrelay::lab {
+
+// Names the calling thread, and reduces its timer slack from 50 us to 1 us.
+inline void set_up_thread(const char* name) {
+  pthread_setname_np(pthread_self(), name);
+  prctl(PR_SET_TIMERSLACK, 1000);
+}
+
+inline Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+}  // namespace feedrelay::lab

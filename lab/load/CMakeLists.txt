@@ -1,0 +1,1 @@
+add_module(lab_load feedrelay_lab_emulator feedrelay_lab_check feedrelay_node absl::flat_hash_map)

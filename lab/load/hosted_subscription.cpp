@@ -1,0 +1,187 @@
+#include "lab/load/hosted_subscription.h"
+
+#include <netinet/in.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+namespace feedrelay::lab {
+namespace {
+
+constexpr Duration kArrivalGranularity = 2ms;
+constexpr Duration kReleaseGranularity = 1ms;
+// As many full-size datagrams as the socket of a stopped `feedrelay subscribe` holds.
+constexpr size_t kMaxHeldDatagramCount = kDefaultSocketBufferBytes / 1500;
+
+bool is_handshake(const Datagram& datagram) {
+  return datagram.packet == nullptr && !datagram.body.empty() &&
+         datagram.body[0] == static_cast<uint8_t>(DatagramType::kHandshake);
+}
+
+}  // namespace
+
+LoadContext::LoadContext(const LoadSetup& load_setup)
+    : setup(load_setup),
+      plan(setup.links.plan),
+      clock(setup.links.clock),
+      links(setup.links.make_table()),
+      delay_queue(loop, clock, kArrivalGranularity),
+      packet_cache(plan),
+      checker(plan, setup.record) {}
+
+HostedSubscription::HostedSubscription(LoadContext& context, size_t index, std::atomic<bool>& is_admitted, Instant now)
+    : context_(context),
+      index_(index),
+      planned_(context.plan.subscriptions[index]),
+      is_admitted_(is_admitted),
+      timer_(context.loop, [this](Instant time) { return poll_subscriber(time); }),
+      on_inbound_arrival_([this](Instant time, DatagramBatch& batch) { handle_arrival(time, batch); }),
+      on_outbound_arrival_([this](Instant, DatagramBatch& batch) {
+        send_datagrams(socket_, batch.route, batch.list_datagrams(context_.sent_datagrams), context_.send_counters);
+      }),
+      checker_(context.checker, index, context.clock.to_scenario_time(now)) {
+  context_.slow_tasks.emplace_back([this](Instant time) { start_subscriber(time); });
+}
+
+void HostedSubscription::apply_event(Instant now, const PlannedEvent& event) {
+  if (has_finished_) return;
+  checker_.add_event(event);
+  if (event.is_link_fault()) context_.links.add_subscription_fault(event, index_);
+  if (event.action == Action::kChangePort) open_socket(now);
+  if (event.action == Action::kLeave) {
+    if (is_running()) subscriber_->close();
+    finish(now);
+    watcher_.reset();
+    subscriber_.reset();
+  }
+}
+
+void HostedSubscription::set_stalled(Instant now, bool is_stalled) {
+  is_stalled_ = is_stalled;
+  deliver_held_batches(now);
+}
+
+void HostedSubscription::finish(Instant now) {
+  if (!std::exchange(has_finished_, true)) checker_.finish(context_.clock.to_scenario_time(now));
+  is_admitted_ = false;
+}
+
+void HostedSubscription::open_socket(Instant now) {
+  Result<UdpSocket> socket = UdpSocket::open(context_.setup.local_addresses[index_]);
+  if (!socket) {
+    context_.checker.get_totals().failures.add_failure("lab", context_.clock.to_scenario_time(now),
+                                                       socket.error().message);
+    return;
+  }
+  watcher_.reset();
+  socket_ = std::move(*socket);
+  if (const int is_on = 0; !context_.setup.uses_gro) {
+    FEEDRELAY_CHECK(setsockopt(socket_.get_descriptor(), SOL_UDP, UDP_GRO, &is_on, sizeof is_on) == 0);
+  }
+  watcher_.emplace(context_.loop, socket_.get_descriptor(), [this](Instant) { read_socket(); });
+}
+
+void HostedSubscription::start_subscriber(Instant now) {
+  open_socket(now);
+  if (!watcher_) return;
+  const ClockPair start = read_clock_pair();
+  const Instant local_time = to_local(start.monotonic_time);
+  const Environment environment{.network = this,
+                                .credentials = context_.setup.credentials[planned_.rights_holder],
+                                .seed = context_.plan.make_random("subscriber", index_).draw_bits(),
+                                .start_time = local_time,
+                                .start_wall_time = start.wall_time + (local_time - start.monotonic_time)};
+  SubscriberOptions options{.feed = context_.plan.feeds[planned_.feed].name,
+                            .gateways = context_.setup.gateways[planned_.region],
+                            .release_granularity = kReleaseGranularity};
+  subscriber_.emplace(environment, std::move(options), static_cast<SubscriberListener&>(*this));
+  timer_.set_deadline(poll_subscriber(start.monotonic_time));
+}
+
+void HostedSubscription::read_socket() {
+  ++context_.socket_read_count;
+  socket_.receive([this](Instant now, const Route& route, std::span<const Datagram> datagrams) {
+    Peer* peer = find_peer(&RelayAddress::listen_address, route.remote);
+    if (peer == nullptr) return;
+    context_.delay_queue.transmit(now, peer->inbound_link, {.remote = peer->address.advertised_address},
+                                  context_.packet_cache.attach_packets(planned_.feed, datagrams), on_inbound_arrival_);
+  });
+}
+
+void HostedSubscription::send(const Route& route, std::span<const Datagram> datagrams) {
+  Peer* peer = find_peer(&RelayAddress::advertised_address, route.remote);
+  if (peer == nullptr) {
+    const auto entry = context_.setup.relay_addresses.find(route.remote);
+    if (entry == context_.setup.relay_addresses.end()) return;
+    const Host subscriber{Host::Kind::kSubscriber, index_};
+    const Host relay{Host::Kind::kNode, entry->second.node_index};
+    peer = &peers_.emplace_back(Peer{entry->second, context_.links.make_route(relay, subscriber, 0),
+                                     context_.links.make_route(subscriber, relay, 0)});
+  }
+  context_.delay_queue.transmit(read_monotonic_clock(), peer->outbound_link, {.remote = peer->address.listen_address},
+                                datagrams, on_outbound_arrival_);
+}
+
+// The newest peers are the edges, which carry nearly all the traffic.
+HostedSubscription::Peer* HostedSubscription::find_peer(SocketAddress RelayAddress::*member,
+                                                        const SocketAddress& address) {
+  const auto found =
+      std::find_if(peers_.rbegin(), peers_.rend(), [&](const Peer& peer) { return peer.address.*member == address; });
+  return found == peers_.rend() ? nullptr : &*found;
+}
+
+void HostedSubscription::handle_arrival(Instant now, DatagramBatch& batch) {
+  if (!subscriber_) return;
+  const std::span<const Datagram> datagrams = batch.list_datagrams(context_.received_datagrams);
+  if (!is_stalled_ && !is_handshake(datagrams.front())) {
+    subscriber_->receive(to_local(now), batch.route, datagrams);
+    timer_.set_deadline(poll_subscriber(now));
+  } else if (held_datagram_count_ < kMaxHeldDatagramCount) {
+    if (held_batches_.empty()) context_.slow_tasks.emplace_back([this](Instant time) { deliver_held_batches(time); });
+    held_datagram_count_ += datagrams.size();
+    held_batches_.push_back(std::move(batch));
+  }
+}
+
+void HostedSubscription::deliver_held_batches(Instant now) {
+  if (!is_running()) return;
+  for (const DatagramBatch& batch : std::exchange(held_batches_, {})) {
+    subscriber_->receive(to_local(now), batch.route, batch.list_datagrams(context_.received_datagrams));
+  }
+  held_datagram_count_ = 0;
+  timer_.set_deadline(poll_subscriber(now));
+}
+
+Instant HostedSubscription::poll_subscriber(Instant now) {
+  if (!is_running()) return kNever;
+  const Instant deadline = subscriber_->poll(to_local(now));
+  if (deadline >= kNever) return kNever;
+  return context_.clock.to_instant(planned_.clock.to_true(context_.clock.to_scenario_time(deadline)));
+}
+
+Instant HostedSubscription::to_local(Instant now) const {
+  return context_.clock.to_instant(planned_.clock.to_local(context_.clock.to_scenario_time(now)));
+}
+
+// The listener's functions ignore the subscriber's clock, and read the true one.
+void HostedSubscription::on_verdict(Instant /*now*/, const Verdict& verdict) {
+  checker_.on_verdict(context_.clock.read_time(), verdict);
+  is_admitted_ = checker_.is_accepted();
+}
+
+void HostedSubscription::on_release(Instant /*now*/, std::span<const Packet* const> packets, const MediaKey& key) {
+  checker_.on_release(context_.clock.read_time(), packets, key);
+}
+
+void HostedSubscription::on_gap(Instant /*now*/, EpochId epoch, SequenceRange range) {
+  checker_.on_gap(context_.clock.read_time(), epoch, range);
+}
+
+void HostedSubscription::on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) {
+  checker_.on_epoch_changed(context_.clock.read_time());
+}
+
+void HostedSubscription::on_signal_changed(Instant /*now*/, bool has_signal) {
+  checker_.on_signal_changed(context_.clock.read_time(), has_signal);
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,92 @@
+// One subscription of the load generator: a real Subscriber with its own socket, clock and emulated access link.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <optional>
+
+#include "lab/check/checker.h"
+#include "lab/emulator/delay_queue.h"
+#include "lab/load/load_setup.h"
+#include "lab/load/packet_cache.h"
+#include "node/subscriber.h"
+#include "runtime/udp_sender.h"
+
+namespace feedrelay::lab {
+
+// What the subscriptions of one thread share.
+struct LoadContext {
+  explicit LoadContext(const LoadSetup& load_setup);
+
+  const LoadSetup& setup;
+  const Plan& plan;
+  const ScenarioClock& clock;
+  EventLoop loop;
+  LinkTable links;
+  DelayQueue delay_queue;
+  PacketCache packet_cache;
+  Checker checker;
+  // Work with public-key operations. The thread runs it in slices, between releases.
+  std::deque<EventLoop::Callback> slow_tasks;
+  size_t socket_read_count = 0;
+  UdpSendCounters send_counters;
+  std::vector<Datagram> received_datagrams;
+  std::vector<Datagram> sent_datagrams;
+};
+
+// It must exist for as long as the context's loop runs. Every `now` is true time.
+class HostedSubscription final : private Network, private SubscriberListener {
+ public:
+  // Requests the subscription, and keeps `is_admitted` up to date.
+  HostedSubscription(LoadContext& context, size_t index, std::atomic<bool>& is_admitted, Instant now);
+
+  // Executes a link fault, leave or change_port, and tells the checker.
+  void apply_event(Instant now, const PlannedEvent& event);
+  // While stalled, the subscriber does not run, and datagrams accumulate as they would in its socket.
+  void set_stalled(Instant now, bool is_stalled);
+  void finish(Instant now);
+
+ private:
+  struct Peer {
+    RelayAddress address;
+    EmulatedRoute inbound_link;
+    EmulatedRoute outbound_link;
+  };
+
+  void open_socket(Instant now);
+  void start_subscriber(Instant now);
+  void read_socket();
+  void handle_arrival(Instant now, DatagramBatch& batch);
+  void deliver_held_batches(Instant now);
+  // Returns the next deadline.
+  Instant poll_subscriber(Instant now);
+  Peer* find_peer(SocketAddress RelayAddress::*member, const SocketAddress& address);
+  Instant to_local(Instant now) const;
+  bool is_running() const { return subscriber_ && !is_stalled_; }
+
+  void send(const Route& route, std::span<const Datagram> datagrams) override;
+  void on_verdict(Instant now, const Verdict& verdict) override;
+  void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) override;
+  void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
+  void on_epoch_changed(Instant now, EpochId epoch) override;
+  void on_signal_changed(Instant now, bool has_signal) override;
+
+  LoadContext& context_;
+  size_t index_;
+  PlannedSubscription planned_;
+  std::atomic<bool>& is_admitted_;
+  bool is_stalled_ = false;
+  bool has_finished_ = false;
+  UdpSocket socket_;
+  std::optional<Watcher> watcher_;
+  Timer timer_;
+  std::vector<Peer> peers_;
+  DelayQueue::ArrivalCallback on_inbound_arrival_;
+  DelayQueue::ArrivalCallback on_outbound_arrival_;
+  std::vector<DatagramBatch> held_batches_;
+  size_t held_datagram_count_ = 0;
+  SubscriptionChecker checker_;
+  std::optional<Subscriber> subscriber_;
+};
+
+}  // namespace feedrelay::lab

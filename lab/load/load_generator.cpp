@@ -1,0 +1,157 @@
+#include "lab/load/load_generator.h"
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "lab/emulator/thread_setup.h"
+#include "lab/load/hosted_subscription.h"
+#include "lab/load/thread_assignment.h"
+
+namespace feedrelay::lab {
+namespace {
+
+// A thread never waits on its sockets, because on loopback the sending edge would pay for each wake-up.
+constexpr Duration kPollInterval = 500us;
+// After a round that read this many sockets, more may be ready.
+constexpr size_t kBusySocketReadCount = 32;
+constexpr Duration kSlowTaskSlice = 500us;
+constexpr Duration kLagProbeInterval = 2ms;
+constexpr Duration kProgressInterval = 1s;
+
+}  // namespace
+
+class LoadGenerator::Worker {
+ public:
+  explicit Worker(const LoadSetup& setup) : context_(setup), thread_([this] { run(); }) {}
+  ~Worker() {
+    request_stop();
+    join();
+  }
+
+  void post_request(size_t index, std::atomic<bool>& is_admitted) {
+    context_.loop.post([this, index, &is_admitted](Instant now) {
+      subscriptions_.try_emplace(index, context_, index, is_admitted, now);
+    });
+  }
+
+  void post_task(size_t index, std::function<void(Instant now, HostedSubscription&)> task) {
+    context_.loop.post([this, index, task = std::move(task)](Instant now) { task(now, subscriptions_.at(index)); });
+  }
+
+  LoadProgress get_progress() const {
+    const std::lock_guard lock(progress_mutex_);
+    return progress_;
+  }
+
+  void request_stop() { is_stopping_ = true; }
+
+  const LoadResult& join() {
+    if (thread_.joinable()) thread_.join();
+    return result_;
+  }
+
+ private:
+  void run() {
+    set_up_thread("load");
+    Instant probe_time = read_monotonic_clock();
+    const Timer lag_probe(
+        context_.loop,
+        [&](Instant now) {
+          result_.max_timer_lag = std::max(result_.max_timer_lag, now - probe_time);
+          return probe_time = now + kLagProbeInterval;
+        },
+        probe_time);
+    const Timer progress_timer(
+        context_.loop, [this](Instant now) { return update_progress(now); }, probe_time + kProgressInterval);
+
+    while (!is_stopping_) run_round();
+
+    const Instant now = read_monotonic_clock();
+    result_.cpu_time = read_thread_cpu_time();
+    for (auto& [index, subscription] : subscriptions_) subscription.finish(now);
+    result_.totals = std::move(context_.checker.get_totals());
+    subscriptions_.clear();
+  }
+
+  void run_round() {
+    const Instant start_time = read_monotonic_clock();
+    context_.socket_read_count = 0;
+    context_.loop.run_once(kLongAgo);
+
+    Instant now = read_monotonic_clock();
+    for (const Instant end_time = now + kSlowTaskSlice; !context_.slow_tasks.empty() && now < end_time;) {
+      context_.slow_tasks.front()(now);
+      context_.slow_tasks.pop_front();
+      now = read_monotonic_clock();
+    }
+    if (context_.socket_read_count < kBusySocketReadCount)
+      std::this_thread::sleep_for(start_time + kPollInterval - now);
+  }
+
+  Instant update_progress(Instant now) {
+    const Duration cpu_time = read_thread_cpu_time();
+    const double busy_fraction = to_seconds(cpu_time - result_.cpu_time) / to_seconds(kProgressInterval);
+    result_.max_busy_fraction = std::max(result_.max_busy_fraction, busy_fraction);
+    result_.cpu_time = cpu_time;
+    const std::lock_guard lock(progress_mutex_);
+    progress_ = {};
+    progress_.add_totals(context_.checker.get_totals());
+    return now + kProgressInterval;
+  }
+
+  LoadContext context_;
+  std::map<size_t, HostedSubscription> subscriptions_;
+  mutable std::mutex progress_mutex_;
+  LoadProgress progress_;
+  LoadResult result_;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+};
+
+LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
+    : setup_(std::move(setup)),
+      thread_indexes_(assign_threads(setup_.links.plan, thread_count)),
+      is_admitted_(thread_indexes_.size()) {
+  while (workers_.size() < thread_count) workers_.push_back(std::make_unique<Worker>(setup_));
+}
+
+LoadGenerator::~LoadGenerator() = default;
+
+void LoadGenerator::request_subscription(size_t subscription_index) {
+  get_worker(subscription_index).post_request(subscription_index, is_admitted_[subscription_index]);
+}
+
+void LoadGenerator::apply_event(size_t subscription_index, const PlannedEvent& event) {
+  get_worker(subscription_index).post_task(subscription_index, [&event](Instant now, HostedSubscription& subscription) {
+    subscription.apply_event(now, event);
+  });
+}
+
+void LoadGenerator::set_stalled(size_t subscription_index, bool is_stalled) {
+  get_worker(subscription_index)
+      .post_task(subscription_index, [is_stalled](Instant now, HostedSubscription& subscription) {
+        subscription.set_stalled(now, is_stalled);
+      });
+}
+
+LoadProgress LoadGenerator::get_progress() const {
+  LoadProgress progress;
+  for (const auto& worker : workers_) progress += worker->get_progress();
+  return progress;
+}
+
+LoadResult LoadGenerator::finish() {
+  for (const auto& worker : workers_) worker->request_stop();
+  LoadResult result;
+  for (const auto& worker : workers_) {
+    const LoadResult& part = worker->join();
+    result.totals.merge(part.totals);
+    result.cpu_time += part.cpu_time;
+    result.max_busy_fraction = std::max(result.max_busy_fraction, part.max_busy_fraction);
+    result.max_timer_lag = std::max(result.max_timer_lag, part.max_timer_lag);
+  }
+  return result;
+}
+
+}  // namespace feedrelay::lab

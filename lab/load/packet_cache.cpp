@@ -1,0 +1,42 @@
+#include "lab/load/packet_cache.h"
+
+#include <bit>
+#include <numeric>
+
+namespace feedrelay::lab {
+namespace {
+
+bool has_body(const PacketRef& packet, Bytes body) {
+  return packet && packet->get_body().size() == body.size() &&
+         std::memcmp(packet->get_body().data(), body.data(), body.size()) == 0;
+}
+
+}  // namespace
+
+std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::span<const Datagram> datagrams) {
+  std::vector<PacketRef>& ring = get_ring(feed_index);
+  evicted_packets_.clear();
+  datagrams_.assign(datagrams.begin(), datagrams.end());
+  for (Datagram& datagram : datagrams_) {
+    const Bytes body = datagram.body;
+    if (body.size() < kMediaHeaderBytes || body[0] != static_cast<uint8_t>(DatagramType::kMedia)) continue;
+    PacketRef& entry = ring[Packet::read_sequence(body) & (ring.size() - 1)];
+    if (!has_body(entry, body)) evicted_packets_.push_back(std::exchange(entry, Packet::parse(body)));
+    datagram.packet = entry.get();
+  }
+  return datagrams_;
+}
+
+// A ring holds one delay of the feed, which is as far back as a joiner or a repair can reach.
+std::vector<PacketRef>& PacketCache::get_ring(size_t feed_index) {
+  std::vector<PacketRef>& ring = rings_[feed_index];
+  if (ring.empty()) {
+    const NumberRange& payload_bytes = plan_.scenario.feeds.payload_bytes;
+    const double packet_count = plan_.feeds[feed_index].bitrate.get_bytes(plan_.scenario.delay) /
+                                std::midpoint(payload_bytes.minimum, payload_bytes.maximum);
+    ring.resize(std::bit_ceil(static_cast<size_t>(packet_count) + 1));
+  }
+  return ring;
+}
+
+}  // namespace feedrelay::lab

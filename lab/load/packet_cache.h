@@ -1,0 +1,28 @@
+// Recognizes media datagrams whose body this thread has already parsed and hashed for another subscription.
+#pragma once
+
+#include <vector>
+
+#include "lab/scenario/plan.h"
+#include "wire/datagram.h"
+
+namespace feedrelay::lab {
+
+class PacketCache {
+ public:
+  explicit PacketCache(const Plan& plan) : plan_(plan), rings_(plan.feeds.size()) {}
+
+  // Returns `datagrams`, with Datagram::packet set on those that are well-formed media. A packet is reused only if
+  // every byte of its body is equal. The result is valid until the next call.
+  std::span<const Datagram> attach_packets(size_t feed_index, std::span<const Datagram> datagrams);
+
+ private:
+  std::vector<PacketRef>& get_ring(size_t feed_index);
+
+  const Plan& plan_;
+  std::vector<std::vector<PacketRef>> rings_;  // By feed, then by sequence number modulo a power of two.
+  std::vector<Datagram> datagrams_;
+  std::vector<PacketRef> evicted_packets_;  // The result may still refer to them.
+};
+
+}  // namespace feedrelay::lab

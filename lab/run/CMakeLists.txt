@@ -1,0 +1,8 @@
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+add_module(lab_run feedrelay_lab_load feedrelay_admin PkgConfig::httplib)
+add_dependencies(feedrelay_lab_run feedrelay_lab_preload)
+if(TARGET feedrelay_archive)
+  target_link_libraries(feedrelay_lab_run PUBLIC feedrelay_archive)
+else()
+  target_link_options(feedrelay_lab_run PUBLIC -no-pie -Wl,--unresolved-symbols=ignore-all)
+endif()

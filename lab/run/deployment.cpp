@@ -1,0 +1,106 @@
+#include "lab/run/deployment.h"
+
+#include "admin/config_file.h"
+#include "admin/credential_files.h"
+#include "admin/text_file.h"
+
+namespace feedrelay::lab {
+namespace {
+
+class DeploymentWriter {
+ public:
+  DeploymentWriter(const Plan& plan, const Workspace& workspace, Wiring& wiring)
+      : plan_(plan), workspace_(workspace), wiring_(wiring) {}
+
+  Result<> write_nodes(const Sizing& sizing) {
+    Result<> result = wiring_.connect_nodes(sizing).and_then([&](const NetworkConfig& config) {
+      return create_text_file(workspace_.get_config_path(), format_network_config(config));
+    });
+    for (size_t index = 0; result && index < plan_.nodes.size(); ++index) {
+      result = save_node_credentials(workspace_.get_config_path(), plan_.nodes[index].name,
+                                     issue_credentials(plan_.make_node_identity(index)));
+    }
+    return result;
+  }
+
+  Result<> write_publishers() {
+    Result<> result = create_text_file(workspace_.get_scenario_path(), plan_.scenario.text);
+    std::vector<CredentialsPem> venues;
+    for (size_t venue = 0; result && venue < plan_.scenario.topology.venues; ++venue) {
+      const Identity identity = plan_.make_venue_identity(venue);
+      venues.push_back(issue_credentials(identity));
+      result = write_profile(workspace_.get_public_profile_path(identity.name),
+                             wiring_.connect_publisher(venue, std::nullopt), venues.back());
+    }
+    for (size_t index = 0; result && index < plan_.scenario.feeds.count; ++index) {
+      const size_t venue = plan_.feeds[index].venue;
+      result = write_profile(workspace_.get_profile_path(get_publisher_name(index)),
+                             wiring_.connect_publisher(venue, index), venues[venue]);
+    }
+    return result;
+  }
+
+  Result<> write_viewers(std::vector<Profile>& profiles) {
+    for (size_t region = 0; region < plan_.scenario.topology.regions; ++region) {
+      const std::string name = fmt::format("region-{}", region);
+      const CredentialsPem credentials = issue_credentials(Plan::make_viewer_identity(name));
+      const Result<Profile> profile = wiring_.connect_viewer(region);
+      if (Result<> result = write_profile(workspace_.get_public_profile_path(name), profile, credentials); !result) {
+        return result;
+      }
+      profiles.emplace_back(*profile).credentials = credentials;
+    }
+    return {};
+  }
+
+  Result<> write_subscribers(const std::set<size_t>& process_subscriptions, std::vector<Credentials>& rights_holders) {
+    std::vector<CredentialsPem> pems;
+    for (size_t index = 0; index < std::min(plan_.scenario.rights_holders, plan_.subscriptions.size()); ++index) {
+      pems.push_back(issue_credentials(Plan::make_viewer_identity(fmt::format("rights-holder-{}", index))));
+      rights_holders.push_back(Credentials::load(pems.back()).value());
+    }
+    for (const size_t index : process_subscriptions) {
+      Result<> result =
+          write_profile(workspace_.get_profile_path(get_subscriber_name(index)), wiring_.connect_subscriber(index),
+                        pems[plan_.subscriptions[index].rights_holder]);
+      if (!result) return result;
+    }
+    return {};
+  }
+
+ private:
+  CredentialsPem issue_credentials(const Identity& identity) const { return authority_.issue(identity).value(); }
+
+  static Result<> write_profile(const std::filesystem::path& path, Result<Profile> profile,
+                                const CredentialsPem& credentials) {
+    if (!profile) return tl::unexpected(profile.error());
+    profile->credentials = credentials;
+    std::error_code ignored;
+    std::filesystem::remove(path, ignored);
+    return save_profile(path, *profile);
+  }
+
+  const Plan& plan_;
+  const Workspace& workspace_;
+  Wiring& wiring_;
+  Authority authority_ = Authority::generate();
+};
+
+}  // namespace
+
+std::string get_publisher_name(size_t feed_index) { return fmt::format("publisher-{}", feed_index); }
+std::string get_subscriber_name(size_t subscription_index) { return fmt::format("subscriber-{}", subscription_index); }
+
+Result<Deployment> write_deployment(const Plan& plan, const Sizing& sizing,
+                                    const std::set<size_t>& process_subscriptions, const Workspace& workspace,
+                                    Wiring& wiring) {
+  DeploymentWriter writer(plan, workspace, wiring);
+  Deployment deployment;
+  return writer.write_nodes(sizing)
+      .and_then([&] { return writer.write_publishers(); })
+      .and_then([&] { return writer.write_viewers(deployment.viewer_profiles); })
+      .and_then([&] { return writer.write_subscribers(process_subscriptions, deployment.rights_holders); })
+      .map([&] { return std::move(deployment); });
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,134 @@
+#include "lab/run/host_resources.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/check/publication_record.h"
+#include "lab/run/proc_file.h"
+#include "runtime/file_descriptor.h"
+
+namespace feedrelay::lab {
+namespace {
+
+// What one thread carries with about half of its time to spare. A subscription also has a cost that is independent of
+// its bitrate.
+constexpr DataRate kEdgeWorkerLoad = DataRate::from_mbps(14'000);
+constexpr DataRate kLoadThreadLoad = DataRate::from_mbps(5'000);
+constexpr DataRate kForwardingThreadLoad = DataRate::from_mbps(1'000);
+constexpr DataRate kSubscriptionFixedLoad = DataRate::from_mbps(5);
+constexpr size_t kMaxSubscriberProcessCount = 16;
+constexpr size_t kMaxArchiveCopyCount = 3;
+constexpr double kProcessMemoryBytes = 8e6;
+constexpr double kSubscriptionMemoryBytes = 200e3;
+constexpr int kNiceValue = -10;
+
+size_t count_threads(DataRate load, DataRate thread_load, size_t max_count) {
+  return std::clamp<size_t>(static_cast<size_t>(std::ceil(load / thread_load)), 1, std::max<size_t>(max_count, 1));
+}
+
+DataRate sum_feed_bitrates(const Plan& plan) {
+  DataRate total;
+  for (const PlannedFeed& feed : plan.feeds) total += feed.bitrate;
+  return total;
+}
+
+DataRate sum_subscription_load(const Plan& plan) {
+  DataRate total;
+  for (const PlannedSubscription& subscription : plan.subscriptions) {
+    total += plan.feeds[subscription.feed].bitrate + kSubscriptionFixedLoad;
+  }
+  return total;
+}
+
+// Every node holds a little more than one delay of the feeds that it carries.
+double estimate_memory_bytes(const Plan& plan) {
+  const Topology& topology = plan.scenario.topology;
+  const DataRate feed_bitrate = sum_feed_bitrates(plan);
+  const auto edge_count = static_cast<double>(topology.regions * topology.edges_per_region);
+  const size_t publisher_and_load_copy_count = 3;
+  const auto copy_count = static_cast<double>(publisher_and_load_copy_count + topology.ingests_per_venue +
+                                              topology.regions * topology.gateways_per_region + topology.archives);
+  const DataRate held_bitrate =
+      feed_bitrate * copy_count + std::min(feed_bitrate * edge_count, sum_subscription_load(plan));
+  return held_bitrate.get_bytes(plan.scenario.delay + 1s) +
+         kProcessMemoryBytes * static_cast<double>(plan.nodes.size() + plan.feeds.size()) +
+         kSubscriptionMemoryBytes * static_cast<double>(plan.subscriptions.size()) +
+         static_cast<double>(PublicationRecord::get_required_bytes(plan));
+}
+
+// The archives' copies and a spool that may hold everything, with a tenth more for their formats.
+double estimate_disk_bytes(const Plan& plan) {
+  const size_t archive_count = plan.scenario.topology.archives;
+  if (archive_count == 0) return 0;
+  const auto copy_count = static_cast<double>(std::min(archive_count, kMaxArchiveCopyCount) + 1);
+  return 1.1 * copy_count * sum_feed_bitrates(plan).get_bytes(plan.scenario.duration);
+}
+
+}  // namespace
+
+size_t count_cores() {
+  cpu_set_t cores;
+  FEEDRELAY_CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return static_cast<size_t>(CPU_COUNT(&cores));
+}
+
+Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_count) {
+  const Topology& topology = plan.scenario.topology;
+  const size_t edge_count = std::max<size_t>(1, topology.regions * topology.edges_per_region);
+  const size_t gateway_count = topology.regions * topology.gateways_per_region;
+  const DataRate load = sum_subscription_load(plan);
+  const DataRate edge_load = load * (1.0 / static_cast<double>(edge_count));
+  const DataRate feed_bitrate = sum_feed_bitrates(plan);
+  // A process per subscription costs about a hundred times more than the load generator does.
+  const size_t process_count = std::min({kMaxSubscriberProcessCount, core_count, (plan.subscriptions.size() + 1) / 2});
+  return {
+      .edge_worker_count = options.edge_worker_count.value_or(
+          count_threads(edge_load, kEdgeWorkerLoad, core_count * 3 / 4 / edge_count)),
+      .gateway_worker_count = count_threads(feed_bitrate, kForwardingThreadLoad, core_count / 2 / gateway_count),
+      .load_thread_count = options.load_thread_count.value_or(count_threads(load, kLoadThreadLoad, core_count / 2)),
+      .emulator_thread_count = count_threads(feed_bitrate * static_cast<double>(topology.regions + 1),
+                                             kForwardingThreadLoad, core_count / 5),
+      .subscriber_process_count =
+          std::min(options.subscriber_process_count.value_or(process_count), plan.subscriptions.size()),
+      .concurrent_replay_count = std::max<size_t>(4, core_count / 2),
+  };
+}
+
+Result<> check_free_space(const Plan& plan, const std::filesystem::path& directory) {
+  const double needed_memory_bytes = estimate_memory_bytes(plan);
+  const double free_memory_bytes = read_proc_bytes("/proc/meminfo", "MemAvailable:");
+  if (needed_memory_bytes > free_memory_bytes) {
+    return make_error("the scenario needs about {:.1f} GB of memory, but only {:.1f} GB is available",
+                      needed_memory_bytes / 1e9, free_memory_bytes / 1e9);
+  }
+  std::error_code error;
+  const auto free_disk_bytes = static_cast<double>(std::filesystem::space(directory, error).available);
+  if (error) return make_error("cannot read the free disk space of {}: {}", directory.string(), error.message());
+  if (const double needed_disk_bytes = estimate_disk_bytes(plan); needed_disk_bytes > free_disk_bytes) {
+    return make_error("the scenario needs about {:.1f} GB of disk, but only {:.1f} GB is free in {}; use --work-dir",
+                      needed_disk_bytes / 1e9, free_disk_bytes / 1e9, directory.string());
+  }
+  return {};
+}
+
+Result<> reserve_descriptors(size_t descriptor_count) {
+  rlimit limit{};
+  FEEDRELAY_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  if (limit.rlim_max <= descriptor_count) {
+    return make_error("the scenario needs about {} open files, but the hard limit (ulimit -Hn) is {}", descriptor_count,
+                      limit.rlim_max);
+  }
+  limit.rlim_cur = limit.rlim_max;
+  FEEDRELAY_CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+  // Growing the descriptor table later would block the growing thread for an RCU grace period, tens of milliseconds.
+  const FileDescriptor last_descriptor(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(descriptor_count)));
+  return {};
+}
+
+void raise_priority() { setpriority(PRIO_PROCESS, 0, std::min(kNiceValue, getpriority(PRIO_PROCESS, 0))); }
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,45 @@
+#include "lab/run/saturation_monitor.h"
+
+#include <algorithm>
+
+namespace feedrelay::lab {
+namespace {
+
+// Of the workers of the running edges, on average.
+constexpr double kSaturatedBusyFraction = 0.7;
+constexpr Duration kTimeTolerance = 2s;
+
+}  // namespace
+
+SaturationMonitor::SaturationMonitor(const Plan& plan, size_t edge_worker_count)
+    : plan_(plan),
+      edge_worker_count_(edge_worker_count),
+      cpu_times_(plan.scenario.topology.regions),
+      saturated_times_(cpu_times_.size()) {}
+
+void SaturationMonitor::sample_edges(Duration time, Cluster& cluster) {
+  std::vector<Duration> cpu_times(cpu_times_.size());
+  std::vector<size_t> worker_counts(cpu_times_.size());
+  for (size_t index = 0; index < plan_.nodes.size(); ++index) {
+    const PlannedNode& node = plan_.nodes[index];
+    if (node.role != Role::kEdge) continue;
+    const ManagedProcess& process = cluster.get_process({Host::Kind::kNode, index});
+    cpu_times[node.region] += process.read_cpu_time();
+    if (process.is_running()) worker_counts[node.region] += edge_worker_count_;
+  }
+  const Duration elapsed = time - std::exchange(sample_time_, time);
+  for (size_t region = 0; region < cpu_times.size() && elapsed > 0s; ++region) {
+    const Duration threshold =
+        scale_duration(elapsed, kSaturatedBusyFraction * static_cast<double>(worker_counts[region]));
+    if (cpu_times[region] - cpu_times_[region] > threshold) saturated_times_[region].push_back(time);
+  }
+  cpu_times_ = std::move(cpu_times);
+}
+
+bool SaturationMonitor::is_saturated(size_t region, Duration time) const {
+  const std::vector<Duration>& times = saturated_times_[region];
+  const auto first = std::lower_bound(times.begin(), times.end(), time - kTimeTolerance);
+  return first != times.end() && *first <= time + kTimeTolerance;
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,26 @@
+// Records, from outside, when a region's edges are near CPU saturation, which justifies refusals.
+#pragma once
+
+#include <vector>
+
+#include "lab/run/cluster.h"
+
+namespace feedrelay::lab {
+
+class SaturationMonitor {
+ public:
+  SaturationMonitor(const Plan& plan, size_t edge_worker_count);
+
+  // Call it about once a second.
+  void sample_edges(Duration time, Cluster& cluster);
+  bool is_saturated(size_t region, Duration time) const;
+
+ private:
+  const Plan& plan_;
+  size_t edge_worker_count_;
+  Duration sample_time_{};
+  std::vector<Duration> cpu_times_;                     // By region.
+  std::vector<std::vector<Duration>> saturated_times_;  // By region.
+};
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,125 @@
+#include "lab/run/synthetic_publisher.h"
+
+#include "admin/credential_files.h"
+#include "archive/directories.h"
+#include "archive/saver.h"
+#include "lab/check/synthetic_source.h"
+#include "lab/run/publisher_channel.h"
+#include "node/publisher.h"
+#include "runtime/host_environment.h"
+#include "runtime/udp_network.h"
+
+namespace feedrelay::lab {
+namespace {
+
+// Until time zero is set, the publisher looks at the scenario clock this often.
+constexpr Duration kStartPollInterval = 50ms;
+// A longer delay means that the process was paused, and its encoder has discarded the frames.
+constexpr Duration kMaxFrameLag = 200ms;
+
+class SyntheticPublisher {
+ public:
+  SyntheticPublisher(const Plan& plan, size_t feed_index, PublicationMemory& shared, const Profile& profile,
+                     UdpNetwork& network)
+      : plan_(plan),
+        feed_index_(feed_index),
+        clock_(shared.clock),
+        profile_(profile),
+        environment_(create_host_environment(network, Credentials::load(profile.credentials).value())),
+        publisher_(environment_, {.feed = plan.feeds[feed_index].name,
+                                  .ingests = profile.ingests,
+                                  .first_sequence = plan.feeds[feed_index].start_sequence,
+                                  .on_verdict = [this](Instant, const Verdict& verdict) { handle_verdict(verdict); }}),
+        hosted_publisher_(loop_, network, publisher_),
+        source_(plan, feed_index, shared.record.get_feed(feed_index), publisher_.get_epoch(),
+                std::max(Duration{}, clock_.read_time())),
+        frame_timer_(
+            loop_, [this](Instant now) { return publish_due_frame(now); }, kLongAgo) {}
+
+  Result<> start_saving(const std::string& spool_directory) {
+    const std::string& feed = plan_.feeds[feed_index_].name;
+    auto spool = open_spool_disk(spool_directory, profile_.credentials.trust_anchor, feed);
+    if (!spool) return tl::unexpected(spool.error());
+    auto network = UdpNetwork::open_client();
+    if (!network) return tl::unexpected(network.error());
+    saver_network_ = std::move(*network);
+    const auto on_saved = [this](Instant, EpochId epoch, SequenceRange range) {
+      send_notice({.kind = PublisherNotice::Kind::kSaved, .epoch = epoch, .range = range});
+    };
+    saver_.emplace(create_host_environment(*saver_network_, environment_.credentials),
+                   SaverOptions{.feed = feed, .archives = profile_.archives, .on_saved = on_saved}, std::move(*spool));
+    hosted_saver_.emplace(loop_, *saver_network_, *saver_);
+    return {};
+  }
+
+  Result<> run() {
+    loop_.run();
+    return result_;
+  }
+
+ private:
+  Instant publish_due_frame(Instant now) {
+    const Duration time = clock_.to_scenario_time(now);
+    source_.skip_frames(std::min(time - kMaxFrameLag, plan_.scenario.duration));
+    if (source_.get_next_frame_time() <= time) {
+      source_.emit_frame(time, environment_.get_wall_time(now), [&](Bytes payload, bool is_keyframe) {
+        const Result<PacketHeader> header = publisher_.publish(now, now, payload, is_keyframe);
+        if (!header) return stop_with_error(header.error());
+        if (saver_) saver_->add_packet(now, *header, payload);
+      });
+    }
+    return now + std::min(source_.get_next_frame_time() - time, kStartPollInterval);
+  }
+
+  void handle_verdict(const Verdict& verdict) {
+    if (verdict.decision == Decision::kAccepted) send_notice({.kind = PublisherNotice::Kind::kAccepted});
+    if (verdict.is_final_refusal()) stop_with_error({"the feed was refused: " + verdict.reason});
+  }
+
+  void send_notice(PublisherNotice notice) const {
+    notice.feed_index = feed_index_;
+    notice.time = clock_.read_time();
+    FEEDRELAY_CHECK(write(STDOUT_FILENO, &notice, sizeof notice) == sizeof notice);
+  }
+
+  void stop_with_error(const Error& error) {
+    result_ = tl::unexpected(error);
+    loop_.stop();
+  }
+
+  const Plan& plan_;
+  size_t feed_index_;
+  const ScenarioClock& clock_;
+  const Profile& profile_;
+  EventLoop loop_;
+  Environment environment_;
+  Publisher publisher_;
+  HostedNode hosted_publisher_;
+  std::unique_ptr<UdpNetwork> saver_network_;
+  std::optional<Saver> saver_;
+  std::optional<HostedNode> hosted_saver_;
+  SyntheticSource source_;
+  Timer frame_timer_;
+  Result<> result_;
+};
+
+}  // namespace
+
+Result<> run_synthetic_publisher(const SyntheticPublisherOptions& options) {
+  Result<Scenario> scenario = load_scenario(options.scenario_path);
+  if (!scenario) return tl::unexpected(scenario.error());
+  scenario->seed = options.seed;
+  const Plan plan = make_plan(*scenario);
+  const Result<Profile> profile = load_profile(options.profile_path);
+  if (!profile) return tl::unexpected(profile.error());
+  const auto network = UdpNetwork::open_client();
+  if (!network) return tl::unexpected(network.error());
+
+  const SharedMemory memory{FileDescriptor(options.memory_descriptor)};
+  PublicationMemory shared(plan, memory);
+  SyntheticPublisher publisher(plan, options.feed_index, shared, *profile, **network);
+  const Result<> saving = profile->archives.empty() ? Result<>() : publisher.start_saving(options.spool_directory);
+  return saving.and_then([&] { return publisher.run(); });
+}
+
+}  // namespace feedrelay::lab
