@@ -1,0 +1,65 @@
+# Placement, the regional budget and failover
+
+The figures come from the fake region of `tests/routing/fake_region.h` (virtual time, 40 ms round trip), with one
+mechanism removed at a time and seeds 1 to 3 or 1 to 5.
+
+## Who gives away the last capacity
+
+The budget is regional, edges admit, and several gateways direct subscribers independently. Admitting too many loses the
+reserve for an edge failure; admitting too few refuses people who would have fitted.
+
+| Option | Admitted of 600, with room for 240 | Verdict |
+|---|---|---|
+| Each directory checks reported load plus its own placements; edges check only themselves | 340, 340, 340 in a simultaneous burst; 250, 250, 241 over 1 s | Loses the whole reserve in a burst. A modified client can also skip the directory |
+| Each edge leases a fixed share of the budget | Not built | 30 edges of 60 Mbit/s have shares of 46 Mbit/s: 120 feeds of 10 Mbit/s fit, where 139 must. Uneven shares need a protocol to move them |
+| The edge asks one gateway, the coordinator, for each newcomer | 240 in all six runs | Chosen |
+
+The request rides in the edge's load report, so a grant becomes reported load in one step and is never counted twice or
+not at all. All gateways get the reports, so any can coordinate at once. It costs one round trip within the region. The
+same request enforces subscription limits and priorities, which per-edge shares could not.
+
+"Capacity less one edge" must not be computed from the live edges. In `join-surge.toml` a region needs about 13,750
+Mbit/s; six edges give a budget of 16,800, and five give 13,440. The failed edge is the one that the reserve was for, so
+it counts for two more minutes.
+
+## Placement
+
+| Option | Pairs of feed and edge (32 feeds, 4 edges, 320 joins at once) | Fullest of 6 edges (900 joins of one feed in 100 ms, 4 gateways) |
+|---|---|---|
+| Least loaded edge | 121, 120, 118 | 152, 151, 151 |
+| Prefer carriers, from reports only | 32, 32, 32 | 850, 850, 850 |
+| Also count the gateway's own recent placements | 43, 41, 43 | 211, 212, 210 |
+| Count them once per gateway, without rendezvous hashing | 57, 58, 58 | 171, 172, 170 |
+| The same with rendezvous hashing (chosen) | 40, 45, 40 | 171, 172, 170 |
+
+## Proof of admission
+
+A MAC under a key that gateways hand to edges would be smaller and faster than a signature. But an edge that restarts
+while the issuing gateway is down cannot get that key, and those are the failures in which tickets matter. So the edge
+signs, and attaches its certificate. The standby verifies the ticket when it is first contacted, not during a failover.
+
+A client can keep tickets of ended subscriptions. The first defence ended failovers of a holder with more than twice its
+limit. Two edge failures 2 s apart then cut honest subscribers off for 7 s, because they were still counted on both dead
+edges. The check now counts live edges only and allows four times the limit. A second mistake: checked in the report
+that first mentioned them, 20 collected tickets passed, since their count had not arrived yet. They are now checked one
+report later.
+
+## When the standby dies too
+
+For about a second no directory knows which edges are dead. With 16 of 40 edges killed and 3% loss, the longest time
+without an edge among 300 subscribers was:
+
+| Search | Milliseconds |
+|---|---|
+| Two dials per round, at most six connections | 1096, 816, 760, 811, 820 |
+| Two, then four per round, at most twelve (chosen) | 600, 560, 600, 540, 540 |
+| The same, without first asking whether the old edges still answer | 491, 700, 420, 420, 488 |
+
+The last is about 100 ms faster, but in a 30 s blackout of the feed its 200 subscribers made 60,032 handshakes instead
+of 253.
+
+## Draining
+
+At first an edge suggested any other edge below its maximum. In a full region six subscribers kept trying edges that had
+no room for a move, and were still there 5 s later. Suggestions now leave out edges with less than a quarter of the best
+one's room, and a subscriber that is asked to move fetches new ones every 300 ms.
