@@ -1,0 +1,61 @@
+// feedrelay publish: stamps an encoder's packets, sends them to the venue's ingests, and has them saved.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "archive/directories.h"
+#include "cli/publish_session.h"
+
+namespace feedrelay {
+namespace {
+
+struct PublishArguments : ClientArguments {
+  std::string spool_directory;
+};
+
+ExitStatus run_publish(const PublishArguments& arguments) {
+  Result<ClientSetup> setup = ClientSetup::load(arguments);
+  if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
+  const Profile& profile = setup->profile;
+  if (profile.ingests.empty()) {
+    return report_failure(ExitStatus::kBadUsage,
+                          {fmt::format("{} names no ingests, so it cannot publish; it is not a venue's profile",
+                                       arguments.profile_path)});
+  }
+  const Result<std::unique_ptr<UdpNetwork>> live_network = UdpNetwork::open_client();
+  const Result<std::unique_ptr<UdpNetwork>> bulk_network = UdpNetwork::open_client();
+  if (!live_network || !bulk_network) {
+    return report_failure(ExitStatus::kFailure, live_network ? bulk_network.error() : live_network.error());
+  }
+
+  PublishSession session(*setup, **live_network);
+  if (const Result<> opened = session.open_input(); !opened) {
+    return report_failure(ExitStatus::kBadUsage,
+                          {fmt::format("--input {}: {}", setup->url.to_string(), opened.error().message)});
+  }
+  spdlog::info("publishing feed \"{}\" from {}", setup->feed, setup->url.to_string());
+  return session.run();
+}
+
+CommandAction define_command(CLI::App& command) {
+  auto arguments = std::make_shared<PublishArguments>();
+  add_client_options(command, *arguments);
+  command.add_option("--input", arguments->url, "udp://, rtp://, srt:// or rist://HOST:PORT[?OPTIONS], a file, or -")
+      ->type_name("URL")
+      ->required();
+  command
+      .add_option("--spool-dir", arguments->spool_directory,
+                  "Keeps packets until they are saved; the default is ~/.local/state/feedrelay/spool")
+      ->type_name("DIR");
+  command.footer(
+      "Runs until the input ends, SIGINT or SIGTERM (exit status 0), or a final refusal (3). Before it exits, it "
+      "waits\n"
+      "until the last packet is delivered and saved.");
+  return [arguments] { return run_publish(*arguments); };
+}
+
+const CommandRegistration kRegistration("publish", "Send an encoder's stream into the network as a feed",
+                                        define_command);
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,171 @@
+#include "cli/publish_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "monitoring/node_monitor.h"
+#include "runtime/host_environment.h"
+#include "runtime/signal_watcher.h"
+
+namespace feedrelay {
+namespace {
+
+// After a signal, saving gets this long. After the end of a file, it goes on until it has made no progress this long.
+constexpr Duration kSavingTimeout = 5s;
+constexpr Duration kDrainCheckInterval = 20ms;
+constexpr Duration kRejectionLogInterval = 5s;
+
+}  // namespace
+
+PublishSession::PublishSession(ClientSetup& setup, UdpNetwork& network)
+    : setup_(setup),
+      network_(network),
+      publisher_(create_host_environment(network, setup.credentials),
+                 {.feed = setup.feed,
+                  .ingests = setup.profile.ingests,
+                  .on_verdict = [this](Instant, const Verdict& verdict) { handle_verdict(verdict); }}),
+      drain_timer_(loop_, [this](Instant now) { return check_drain(now); }) {}
+
+Result<> PublishSession::open_input() {
+  return feedrelay::open_input(setup_.url, loop_, *this).map([this](std::unique_ptr<Input> input) {
+    input_ = std::move(input);
+  });
+}
+
+ExitStatus PublishSession::run() {
+  // Before the nodes' pollers, so that they send in the same iteration what it publishes.
+  const Poller marker_poller(loop_, [this](Instant now) { return publish_packets(now); });
+  const HostedNode hosted_publisher(loop_, network_, publisher_);
+  const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [this](Instant now, int) { handle_signal(now); });
+  NodeMonitor monitor;
+  monitor.add_worker(loop_, network_, [this](Instant now) { return publisher_.get_status(now); });
+  const Sampler<Sample> sampler(loop_, [this](Instant now) { return take_sample(now); });
+  const auto admin_server =
+      AdminServer::start({setup_.admin_address, setup_.feed, "publisher", [&](StatusReport& report) {
+                            monitor.write_status(report);
+                            write_status(*sampler.get_latest(), report);
+                          }});
+  if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
+  loop_.run();
+  return finish();
+}
+
+void PublishSession::on_packets(Instant now, InputPackets packets) {
+  for (InputPacket& packet : packets) {
+    if (packet.payload.size() <= kMaxPayloadBytes) {
+      marker_.add_packet(std::move(packet));
+    } else {
+      reject_packet(now,
+                    fmt::format("it has {} bytes or more, and the limit is {}; set the encoder's packet size to {}",
+                                packet.payload.size(), kMaxPayloadBytes, kTsDatagramBytes));
+    }
+  }
+}
+
+void PublishSession::on_end(Instant now, const Result<>& result) {
+  input_result_ = result;
+  spdlog::info("the input has ended");
+  end_input(now);
+}
+
+void PublishSession::write_status(const Sample& sample, StatusReport& report) {
+  const StatusSection input = report.get_root().add_section("input");
+  input.add_counter("published_packets", "Input packets that were published.", sample.published_packets);
+  input.add_counter("keyframes", "Published packets at which a subscription can start.", sample.keyframes);
+  input.add_counter("rejected_packets", "Input packets that were too large or too fast.", sample.rejected_packets);
+  if (sample.verdict.decision != Decision::kAccepted) {
+    report.add_problem(fmt::format("the feed is not accepted: {}", sample.verdict.reason));
+  }
+  if (!sample.saving) return;
+  const StatusSection saving = report.get_root().add_section("saving");
+  saving.add_counter("saved_packets", "Packets that two archives have synced.", sample.saving->saved_packets);
+  saving.add_counter("unspooled_packets", "Packets that the spool could not take.", sample.saving->unspooled_packets);
+  saving.add_gauge("unsaved_packets", "Packets not saved yet.", static_cast<double>(sample.saving->unsaved_packets));
+  saving.add_gauge("spool_bytes", "The spool's size.", static_cast<double>(sample.saving->spool_bytes));
+  saving.add_gauge("lag_seconds", "The age of the oldest unsaved packet.", to_seconds(sample.saving->save_lag));
+  saving.add_gauge("reachable_archives", "Archives that answer.",
+                   static_cast<double>(sample.saving->reachable_archives));
+  for (const Alarm& alarm : sample.saving->alarms) report.add_problem(alarm.message);
+}
+
+PublishSession::Sample PublishSession::take_sample(Instant /*now*/) const {
+  Sample sample = sample_;
+  return sample;
+}
+
+void PublishSession::handle_verdict(const Verdict& verdict) {
+  sample_.verdict = verdict;
+  setup_.events.write_verdict(setup_.feed, verdict);
+  // Not at once: this runs inside a call on the publisher.
+  if (verdict.is_final_refusal()) loop_.post([this](Instant now) { end_input(now); });
+  if (verdict.decision != Decision::kAccepted || std::exchange(was_accepted_, true) || !input_) return;
+  input_->start(publisher_.get_bitrate());
+  setup_.events.write_event("ready", {{"epoch", static_cast<uint64_t>(publisher_.get_epoch())}});
+}
+
+void PublishSession::handle_signal(Instant now) {
+  if (std::exchange(has_signal_arrived_, true)) return loop_.stop();
+  spdlog::info("stopping once the published packets are delivered; a second signal stops at once");
+  end_input(now);
+}
+
+void PublishSession::end_input(Instant now) {
+  if (!end_time_) end_time_ = now;
+  drain_timer_.set_deadline(kLongAgo);
+}
+
+Instant PublishSession::publish_packets(Instant now) {
+  const Instant deadline =
+      marker_.take_packets(now, end_time_ ? Duration{} : get_hold_limit(publisher_.get_delay()), marked_packets_);
+  if (is_publisher_finished_ || sample_.verdict.is_final_refusal()) marked_packets_.clear();
+  for (const InputPacket& packet : marked_packets_) {
+    const Result<PacketHeader> header =
+        publisher_.publish(now, packet.arrival_time, packet.payload, packet.is_keyframe);
+    if (!header) {
+      reject_packet(now, header.error().message);
+      continue;
+    }
+    ++sample_.published_packets;
+    sample_.keyframes += packet.is_keyframe ? 1 : 0;
+  }
+  marked_packets_.clear();
+  return deadline;
+}
+
+void PublishSession::reject_packet(Instant now, const std::string& cause) {
+  ++sample_.rejected_packets;
+  if (now < next_rejection_log_time_) return;
+  next_rejection_log_time_ = now + kRejectionLogInterval;
+  spdlog::error("an input packet was not published ({} in total): {}", sample_.rejected_packets, cause);
+  setup_.events.write_event("input_rejected", {{"reason", cause}, {"rejected_packets", sample_.rejected_packets}});
+}
+
+Instant PublishSession::check_drain(Instant now) {
+  // Packets that an input's thread has posted are published before the next check.
+  if (std::exchange(input_, nullptr)) return now + kDrainCheckInterval;
+  if (!std::exchange(is_publisher_finished_, true)) publisher_.finish();
+  const bool is_live = was_accepted_ && !sample_.verdict.is_final_refusal();
+  if (is_live && now < publisher_.get_drain_time()) return now + kDrainCheckInterval;
+  if (!std::exchange(is_publisher_closed_, true)) {
+    publisher_.close();
+  }
+  loop_.stop();
+  return now + kDrainCheckInterval;
+}
+
+ExitStatus PublishSession::finish() {
+  const Sample sample = take_sample(read_monotonic_clock());
+  spdlog::info("published {} packets; rejected {}", sample.published_packets, sample.rejected_packets);
+  if (sample.saving && sample.saving->unsaved_packets > 0) {
+    spdlog::warn("{} packets are not saved yet; the next publisher of this feed with this spool directory saves them",
+                 sample.saving->unsaved_packets);
+  }
+  const Result<> recorded = setup_.events.flush();
+  if (!input_result_ || !recorded)
+    return report_failure(ExitStatus::kFailure, input_result_ ? recorded.error() : input_result_.error());
+  if (sample.verdict.is_final_refusal()) return ExitStatus::kRefused;
+  if (sample.rejected_packets == 0 || has_signal_arrived_) return ExitStatus::kSuccess;
+  return report_failure(ExitStatus::kFailure,
+                        {fmt::format("{} packets of the input were not published", sample.rejected_packets)});
+}
+
+}  // namespace feedrelay
