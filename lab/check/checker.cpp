@@ -25,7 +25,10 @@ bool is_machine_readable(const std::string& reason) {
 }  // namespace
 
 Checker::Checker(const Plan& plan, const PublicationRecord& record)
-    : plan_(plan), record_(record), verified_packets_(plan.scenario.feeds.count) {}
+    : plan_(plan),
+      record_(record),
+      error_interval_(get_error_interval(plan)),
+      verified_packets_(plan.scenario.feeds.count) {}
 
 const std::vector<ExcuseWindow>& Checker::get_network_excuses(size_t feed_index, size_t region) {
   const auto [entry, is_new] = network_excuses_.try_emplace({feed_index, region});
@@ -161,7 +164,7 @@ void SubscriptionChecker::count_released(Duration now, Duration publish_time, ui
   PacketCounts& counts = checker_.totals_.packets;
   const Duration error = now - publish_time - delay_;
   std::vector<Histogram>& errors = checker_.totals_.release_errors;
-  const auto second = static_cast<size_t>(std::max(now, Duration{}) / 1s);
+  const auto second = static_cast<size_t>(std::max(now, Duration{}) / checker_.error_interval_);
   if (second >= errors.size()) errors.resize(second + 1);
   errors[second].add_sample(std::chrono::abs(error), count);
   counts.owed += count;

@@ -17,6 +17,9 @@ namespace feedrelay::lab {
 
 inline constexpr Duration kReleaseTolerance = 20ms;
 
+// The span of one entry of CheckTotals::release_errors: a second, unless that would make more than 200 entries.
+inline Duration get_error_interval(const Plan& plan) { return 1s * (1 + plan.get_end_time() / 200s); }
+
 // What the subscriptions of one thread share.
 class Checker {
  public:
@@ -45,6 +48,7 @@ class Checker {
 
   const Plan& plan_;
   const PublicationRecord& record_;
+  Duration error_interval_;
   CheckTotals totals_;
   std::vector<std::vector<VerifiedPacket>> verified_packets_;  // A ring per feed.
   std::map<std::pair<size_t, size_t>, std::vector<ExcuseWindow>> network_excuses_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/check/capacity_check.h"
+#include "lab/check/checker.h"
 #include "lab/check/overhead.h"
 
 namespace feedrelay::lab {
@@ -121,6 +122,7 @@ Report make_report(const Plan& plan, const PublicationRecord& record, BackboneMe
   for (const auto& [name, counter] : kPacketCounters) report["packets"][name] = totals.packets.*counter;
   add_release_errors(totals.release_errors, report);
   report["subscriptions"] = format_subscriptions(totals.outcomes);
+  report["release_error_interval_s"] = to_seconds(get_error_interval(plan));
   report["answer_ms"] = format_quantiles(totals.answer_time, false);
   report["first_keyframe_ms"] = format_quantiles(totals.first_keyframe, false);
   report["backbone_overhead"] = overhead.total;

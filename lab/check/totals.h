@@ -74,7 +74,7 @@ struct SubscriptionOutcome {
 struct CheckTotals {
   PacketCounts packets;
   uint64_t delivered_payload_bytes = 0;
-  std::vector<Histogram> release_errors;  // By the second of scenario time in which the packet was released.
+  std::vector<Histogram> release_errors;  // By the time of release, in steps of get_error_interval.
   Histogram answer_time;                  // From a request to its first verdict.
   Histogram first_keyframe;
   std::vector<SubscriptionOutcome> outcomes;

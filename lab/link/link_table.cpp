@@ -110,7 +110,7 @@ void LinkTable::add_subscription_fault(const PlannedEvent& event, size_t subscri
 std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path_index) const {
   std::vector<Hop> hops;
   if (const auto hop = find_local_hop(from, to, path_index, true)) hops.push_back(*hop);
-  if (const size_t source = get_region(from), destination = get_region(to); source != destination) {
+  if (const size_t source = get_region(plan_, from), destination = get_region(plan_, to); source != destination) {
     hops.push_back({.kind = TargetKind::kPath,
                     .group = std::min(source, destination),
                     .far_region = std::max(source, destination),
@@ -185,20 +185,6 @@ LinkValues LinkTable::draw_values(const Hop& hop, size_t link_index) const {
     settings[kQueueMs] = plan_.scenario.topology.edge_queue_ms;
   }
   return plan_.draw_link_values(settings, "link", link_index);
-}
-
-size_t LinkTable::get_region(Host host) const {
-  switch (host.kind) {
-    case Host::Kind::kNode:
-      return plan_.nodes[host.index].region;
-    case Host::Kind::kPublisher:
-      return plan_.feeds[host.index].region;
-    case Host::Kind::kSubscriber:
-      return plan_.subscriptions[host.index].region;
-    case Host::Kind::kViewer:
-      break;
-  }
-  return host.index;
 }
 
 bool LinkTable::has_faults(Host host) const {

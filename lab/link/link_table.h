@@ -61,7 +61,6 @@ class LinkTable {
   bool has_role(Host host, Role role) const;
   size_t get_queue_index(const Hop& hop) const;
   LinkValues draw_values(const Hop& hop, size_t link_index) const;
-  size_t get_region(Host host) const;
   bool has_faults(Host host) const;
   Channel& get_channel(const Hop& hop);
   void add_host_faults(Channel& channel, Host host, bool is_sending) const;

@@ -4,6 +4,20 @@
 
 namespace feedrelay::lab {
 
+size_t get_region(const Plan& plan, Host host) {
+  switch (host.kind) {
+    case Host::Kind::kNode:
+      return plan.nodes[host.index].region;
+    case Host::Kind::kPublisher:
+      return plan.feeds[host.index].region;
+    case Host::Kind::kSubscriber:
+      return plan.subscriptions[host.index].region;
+    case Host::Kind::kViewer:
+      break;
+  }
+  return host.index;
+}
+
 EventDriver::EventDriver(const Plan& plan, EventHost& host)
     : plan_(plan), host_(host), has_left_(plan.subscriptions.size()) {
   for (size_t index = 0; index < plan.subscriptions.size(); ++index) {

@@ -21,6 +21,8 @@ struct Host {
   auto operator<=>(const Host&) const = default;
 };
 
+size_t get_region(const Plan& plan, Host host);
+
 // The host has started all nodes and publishers before time zero.
 class EventHost {
  public:

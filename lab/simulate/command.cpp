@@ -14,12 +14,15 @@ namespace feedrelay::lab {
 namespace {
 
 const CLI::Range kSeedRange(int64_t{0}, std::numeric_limits<int64_t>::max() / 2);
+const CLI::Range kJobRange(1, 1024);
+
+size_t count_cores() { return std::max(1U, std::thread::hardware_concurrency()); }
 
 void add_sweep_command(CLI::App& app, int& exit_status) {
   struct Arguments {
     int64_t first_seed = 0;
     int64_t seed_count = 100;
-    size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+    size_t job_count = count_cores();
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command = app.add_subcommand("sweep", "Simulate the random scenarios of a range of seeds");
@@ -27,9 +30,7 @@ void add_sweep_command(CLI::App& app, int& exit_status) {
   command->add_option("--count", arguments->seed_count, "The number of seeds")
       ->check(CLI::Range(1, 1'000'000'000))
       ->capture_default_str();
-  command->add_option("--jobs", arguments->job_count, "Simulations at a time")
-      ->check(CLI::Range(1, 1024))
-      ->capture_default_str();
+  command->add_option("--jobs", arguments->job_count, "Simulations at a time")->check(kJobRange)->capture_default_str();
   command->callback([arguments, &exit_status] {
     configure_simulation_logging();
     const std::vector<uint64_t> failed_seeds =
@@ -54,10 +55,15 @@ void add_generate_command(CLI::App& app) {
 }  // namespace
 
 void add_simulate_commands(CLI::App& app, int& exit_status) {
-  add_scenario_command(app, "simulate", "Execute a scenario in virtual time", exit_status, [](const Plan& plan) {
+  const auto options = std::make_shared<SimulationOptions>(SimulationOptions{.thread_count = count_cores()});
+  const auto simulate = [options](const Plan& plan) -> Result<Report> {
     configure_simulation_logging();
-    return Result<Report>(Simulation(plan).finish());
-  });
+    return Simulation(plan, *options).finish();
+  };
+  add_scenario_command(app, "simulate", "Execute a scenario in virtual time", exit_status, simulate)
+      ->add_option("--jobs", options->thread_count, "Threads for a large scenario; the result is the same")
+      ->check(kJobRange)
+      ->capture_default_str();
   add_sweep_command(app, exit_status);
   add_generate_command(app);
 }

@@ -4,17 +4,11 @@
 
 namespace feedrelay::lab {
 
-DeadlineMonitor::DeadlineMonitor(const Plan& plan, const PublicationRecord& record, VirtualNetwork& network)
-    : plan_(plan), record_(record), network_(network) {
-  network.set_monitor(
-      [this](const Machine& sender, std::span<const Datagram> datagrams) { check_datagrams(sender, datagrams); });
-}
-
 void DeadlineMonitor::add_epoch(EpochId epoch, size_t feed_index, WallTime zero_timestamp) {
   epochs_[epoch] = {feed_index, zero_timestamp};
 }
 
-void DeadlineMonitor::check_request(const Machine& requester, EpochId epoch, Sequence sequence) {
+void DeadlineMonitor::check_request(const Machine& requester, EpochId epoch, Sequence sequence) const {
   const size_t feed_index = epochs_.at(epoch).feed_index;
   const FeedRecord& record = record_.get_feed(feed_index);
   if (const auto index = record.find_index(record.find_epoch(epoch), sequence)) {
@@ -22,7 +16,7 @@ void DeadlineMonitor::check_request(const Machine& requester, EpochId epoch, Seq
   }
 }
 
-void DeadlineMonitor::check_datagrams(const Machine& sender, std::span<const Datagram> datagrams) {
+void DeadlineMonitor::check_datagrams(const Machine& sender, std::span<const Datagram> datagrams) const {
   const PacketHeader* checked = nullptr;
   for (const Datagram& datagram : datagrams) {
     if (datagram.packet == nullptr) continue;
@@ -35,12 +29,11 @@ void DeadlineMonitor::check_datagrams(const Machine& sender, std::span<const Dat
 }
 
 void DeadlineMonitor::check_time(const char* kind, const Machine& machine, size_t feed_index, Sequence sequence,
-                                 Duration publish_time) {
-  const Duration lateness = network_.get_now() - publish_time - plan_.scenario.delay;
+                                 Duration publish_time) const {
+  const Duration lateness = machine.get_now() - publish_time - plan_.scenario.delay;
   if (lateness <= kReleaseTolerance) return;
-  network_.add_failure(kind, machine,
-                       fmt::format("{} sequence {}, {:.1f} ms after its slot", plan_.feeds[feed_index].name, sequence,
-                                   to_milliseconds(lateness)));
+  machine.add_failure(kind, fmt::format("{} sequence {}, {:.1f} ms after its slot", plan_.feeds[feed_index].name,
+                                        sequence, to_milliseconds(lateness)));
 }
 
 }  // namespace feedrelay::lab

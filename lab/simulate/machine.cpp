@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "lab/simulate/log_context.h"
-#include "lab/simulate/virtual_network.h"
+#include "lab/simulate/shard.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -21,26 +21,25 @@ constexpr size_t kMaxOverduePolls = 1s / kWakeLatency;
 
 void Socket::attach_node(Node& node) {
   node_ = &node;
-  wake_at(deadline_ = machine_.network_.get_now());
+  wake_at(deadline_ = machine_.get_now());
 }
 
 void Socket::post_task(std::function<void(Instant now)> task) {
   tasks_.push_back(std::move(task));
-  wake_at(machine_.network_.get_now() + kWakeLatency);
+  wake_at(machine_.get_now() + kWakeLatency);
 }
 
 void Socket::poll_node() {
   const Instant now = machine_.enter();
   const Instant deadline = node_->poll(now);
   overdue_poll_count_ = deadline <= now ? overdue_poll_count_ + 1 : 0;
-  if (overdue_poll_count_ == kMaxOverduePolls)
-    machine_.network_.add_failure("busy_loop", machine_, "poll keeps returning past deadlines");
-  deadline_ = std::max(machine_.to_true_time(deadline), machine_.network_.get_now() + kWakeLatency);
+  if (overdue_poll_count_ == kMaxOverduePolls) machine_.add_failure("busy_loop", "poll keeps returning past deadlines");
+  deadline_ = std::max(machine_.to_true_time(deadline), machine_.get_now() + kWakeLatency);
   wake_at(deadline_);
 }
 
 void Socket::send(const Route& route, std::span<const Datagram> datagrams) {
-  machine_.network_.send_datagrams(*this, route, datagrams);
+  machine_.shard_.send_datagrams(*this, route, datagrams);
 }
 
 void Socket::deliver_batch(DatagramBatch& batch) {
@@ -71,11 +70,11 @@ void Socket::run_pending_work() {
 void Socket::wake_at(Duration time) {
   if (time >= wake_time_) return;
   wake_time_ = time;
-  machine_.network_.get_time().schedule(time, *this);
+  machine_.shard_.get_time().schedule(time, *this);
 }
 
 void Socket::on_time() {
-  const Duration now = machine_.network_.get_now();
+  const Duration now = machine_.get_now();
   if (now < wake_time_) return;
   wake_time_ = kForever;
   if (node_ == nullptr || machine_.is_paused_) return;
@@ -86,8 +85,8 @@ void Socket::on_time() {
   }
 }
 
-Machine::Machine(VirtualNetwork& network, size_t index, Host host, std::string name, ClockError clock)
-    : network_(network),
+Machine::Machine(Shard& shard, size_t index, Host host, std::string name, ClockError clock)
+    : shard_(shard),
       index_(index),
       host_(host),
       name_(std::move(name)),
@@ -95,17 +94,23 @@ Machine::Machine(VirtualNetwork& network, size_t index, Host host, std::string n
       next_port_(kFirstEphemeralPort) {}
 
 SocketAddress Machine::get_address(size_t path_index, uint16_t port) const {
-  return VirtualNetwork::make_address({index_, path_index}, port);
+  return Shard::make_address({index_, path_index}, port);
 }
 
+Duration Machine::get_now() const { return shard_.get_now(); }
+
 Instant Machine::enter() {
-  log_context = {network_.get_now(), name_};
-  return last_reading_ = std::max(last_reading_, kUptime + clock_.to_local(network_.get_now()));
+  log_context = {get_now(), name_};
+  return last_reading_ = std::max(last_reading_, kUptime + clock_.to_local(get_now()));
 }
 
 Duration Machine::to_true_time(Instant instant) const {
   if (instant >= kNever) return kForever;
   return clock_.to_true(std::max(instant, last_reading_) - kUptime);
+}
+
+void Machine::add_failure(const std::string& kind, std::string_view message) const {
+  shard_.get_checker().get_totals().failures.add_failure(kind, get_now(), fmt::format("{}: {}", name_, message));
 }
 
 Socket& Machine::open_socket(uint16_t port) {
@@ -118,7 +123,7 @@ Environment Machine::make_environment(Socket& socket, const Credentials& credent
   const Instant now = enter();
   return {.network = &socket,
           .credentials = credentials,
-          .seed = network_.draw_seed(),
+          .seed = shard_.draw_seed(),
           .start_time = now,
           .start_wall_time = kScenarioWallTime + (now - kUptime) + wall_step_};
 }

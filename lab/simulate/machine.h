@@ -19,7 +19,7 @@ namespace feedrelay::lab {
 inline constexpr WallTime kScenarioWallTime{1'800'000'000s};
 
 class Machine;
-class VirtualNetwork;
+class Shard;
 
 // One UDP socket, bound on all of its machine's addresses, and the event loop of the node behind it.
 class Socket final : public Network, private VirtualTime::Handler {
@@ -37,7 +37,7 @@ class Socket final : public Network, private VirtualTime::Handler {
 
  private:
   friend class Machine;
-  friend class VirtualNetwork;
+  friend class Shard;
 
   void deliver_batch(DatagramBatch& batch);
   void receive_batch(const DatagramBatch& batch);
@@ -59,14 +59,18 @@ class Socket final : public Network, private VirtualTime::Handler {
 
 class Machine {
  public:
-  Machine(VirtualNetwork& network, size_t index, Host host, std::string name, ClockError clock);
+  Machine(Shard& shard, size_t index, Host host, std::string name, ClockError clock);
 
   const std::string& get_name() const { return name_; }
+  Shard& get_shard() const { return shard_; }
   Host get_host() const { return host_; }
+  // True time.
+  Duration get_now() const;
   bool is_paused() const { return is_paused_; }
   SocketAddress get_address(size_t path_index, uint16_t port) const;
   // Reads the monotonic clock, and attributes the following log lines to this machine.
   Instant enter();
+  void add_failure(const std::string& kind, std::string_view message) const;
   // Port 0 picks an unused one. Sockets on one port form a group, in which a datagram's worker byte selects.
   // The socket lives as long as the machine.
   Socket& open_socket(uint16_t port = 0);
@@ -81,12 +85,12 @@ class Machine {
 
  private:
   friend class Socket;
-  friend class VirtualNetwork;
+  friend class Shard;
 
   Socket* find_socket(uint16_t port, uint8_t worker_byte);
   Duration to_true_time(Instant instant) const;
 
-  VirtualNetwork& network_;
+  Shard& shard_;
   size_t index_;
   Host host_;
   std::string name_;

@@ -3,7 +3,7 @@
 namespace feedrelay::lab {
 
 PublisherProcess::PublisherProcess(World& world, size_t feed_index)
-    : Process(world.network.add_machine({Host::Kind::kPublisher, feed_index}, fmt::format("publisher-{}", feed_index))),
+    : Process(world.cluster.add_machine({Host::Kind::kPublisher, feed_index}, fmt::format("publisher-{}", feed_index))),
       world_(world),
       feed_index_(feed_index) {}
 
@@ -14,7 +14,7 @@ void PublisherProcess::start() {
   socket_ = &machine_.open_socket();
   environment_ = world_.make_environment(machine_, *socket_, world_.plan.make_venue_identity(feed.venue));
   const auto check_verdict = [this](Instant, const Verdict& verdict) {
-    if (verdict.is_final_refusal()) world_.network.add_failure("publisher_refused", machine_, verdict.reason);
+    if (verdict.is_final_refusal()) machine_.add_failure("publisher_refused", verdict.reason);
   };
   publisher_ = std::make_unique<Publisher>(environment_, PublisherOptions{.feed = feed.name,
                                                                           .ingests = profile.ingests,
@@ -22,8 +22,9 @@ void PublisherProcess::start() {
                                                                           .on_verdict = check_verdict});
   socket_->attach_node(*publisher_);
 
-  const Duration now = world_.get_now();
-  world_.deadline_monitor.add_epoch(publisher_->get_epoch(), feed_index_, environment_.start_wall_time - now);
+  const Duration now = machine_.get_now();
+  world_.cluster.get_deadline_monitor().add_epoch(publisher_->get_epoch(), feed_index_,
+                                                  environment_.start_wall_time - now);
   source_.emplace(world_.plan, feed_index_, world_.record.get_feed(feed_index_), publisher_->get_epoch(),
                   std::max(now, Duration{}));
   schedule_frame();
@@ -37,10 +38,12 @@ void PublisherProcess::kill_publisher() {
   machine_.close_sockets();
 }
 
-void PublisherProcess::schedule_frame() { world_.network.get_time().schedule(source_->get_next_frame_time(), *this); }
+void PublisherProcess::schedule_frame() {
+  machine_.get_shard().get_time().schedule(source_->get_next_frame_time(), *this);
+}
 
 void PublisherProcess::on_time() {
-  const Duration time = world_.get_now();
+  const Duration time = machine_.get_now();
   // The event may belong to an instance that was killed.
   if (!source_ || source_->get_next_frame_time() != time) return;
   if (machine_.is_paused()) {
@@ -50,7 +53,7 @@ void PublisherProcess::on_time() {
   const Instant now = machine_.enter();
   source_->emit_frame(time, environment_.get_wall_time(now), [&](Bytes payload, bool is_keyframe) {
     const Result<PacketHeader> header = publisher_->publish(now, now, payload, is_keyframe);
-    if (!header) return world_.network.add_failure("publish_error", machine_, header.error().message);
+    if (!header) return machine_.add_failure("publish_error", header.error().message);
   });
   socket_->poll_node();
   schedule_frame();

@@ -28,7 +28,7 @@ void RelayProcess::start() {
 void RelayProcess::stop(const Event& event) {
   if (event.action != Action::kDrain || !relay_) return kill_relay();
   post(0, [this](Instant now) { relay_->start_draining(now); });
-  exit_when_drained(sockets_[0], world_.get_now() + kDrainTimeout);
+  exit_when_drained(sockets_[0], machine_.get_now() + kDrainTimeout);
 }
 
 NodeStatus RelayProcess::get_status() { return relay_ ? relay_->get_status(machine_.enter(), 0) : NodeStatus{}; }
@@ -42,9 +42,9 @@ void RelayProcess::kill_relay() {
 
 // Every start opens new sockets, so the first one identifies the instance.
 void RelayProcess::exit_when_drained(const Socket* instance, Duration timeout_time) {
-  world_.network.get_time().schedule_task(world_.get_now() + kDrainCheckInterval, [=, this] {
+  machine_.get_shard().get_time().schedule_task(machine_.get_now() + kDrainCheckInterval, [=, this] {
     if (!relay_ || sockets_[0] != instance) return;
-    if (relay_->is_drained() || world_.get_now() >= timeout_time) return kill_relay();
+    if (relay_->is_drained() || machine_.get_now() >= timeout_time) return kill_relay();
     exit_when_drained(instance, timeout_time);
   });
 }

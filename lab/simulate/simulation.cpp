@@ -26,15 +26,15 @@ void add_resource_usage(Measurements& measurements) {
 
 }  // namespace
 
-Simulation::Simulation(const Plan& plan)
+Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
     : plan_(plan),
-      world_(std::make_unique<World>(plan, -kWarmUp)),
+      world_(std::make_unique<World>(plan, -kWarmUp, options)),
       driver_(plan, *this),
       subscribers_(plan.subscriptions.size()) {
-  VirtualTime& time = world_->network.get_time();
+  Cluster& cluster = world_->cluster;
   Random random = plan.make_random("start times");
   const auto schedule_start = [&](Process& process, Duration earliest) {
-    time.schedule_task(earliest + random.draw_duration(0s, kStartSpread), [&process] { process.start(); });
+    cluster.schedule_task(earliest + random.draw_duration(0s, kStartSpread), [&process] { process.start(); });
   };
   for (size_t index = 0; index < plan.nodes.size(); ++index) {
     nodes_.push_back(std::make_unique<RelayProcess>(*world_, index));
@@ -47,9 +47,9 @@ Simulation::Simulation(const Plan& plan)
   for (size_t region = 0; region < plan.scenario.topology.regions; ++region) {
     region_profiles_.push_back(make_profile(plan, *world_->config, region, std::nullopt));
   }
-  time.schedule_task(0s, [this] { run_steps(); });
+  cluster.schedule_task(0s, [this] { run_steps(); });
   for (int sample = 1; sample <= kMemorySampleCount; ++sample) {
-    time.schedule_task(plan.scenario.duration * sample / kMemorySampleCount, [this] { sample_memory(); });
+    cluster.schedule_task(plan.scenario.duration * sample / kMemorySampleCount, [this] { sample_memory(); });
   }
 }
 
@@ -60,7 +60,7 @@ Simulation::~Simulation() {
   log_context = {};
 }
 
-void Simulation::run_until(Duration time) { world_->network.get_time().run_until(time); }
+void Simulation::run_until(Duration time) { world_->cluster.run_until(time); }
 
 NodeStatus Simulation::get_status(Host host) {
   return host.kind == Host::Kind::kNode ? nodes_[host.index]->get_status() : subscribers_[host.index]->get_status();
@@ -70,17 +70,16 @@ Report Simulation::finish() {
   run_until(plan_.get_end_time());
   for (const auto& subscriber : subscribers_) subscriber->leave();
 
-  Measurements measurements{.totals = world_->checker.get_totals()};
+  Measurements measurements{.totals = world_->cluster.merge_totals()};
   add_resource_usage(measurements);
-  Report report = make_report(plan_, world_->record, world_->network.get_meter(), std::move(measurements));
-  report["simulation"] = {{"trace_digest", fmt::format("{:016x}", world_->network.get_trace_digest())},
-                          {"event_count", world_->network.get_time().get_event_count()},
+  Report report = make_report(plan_, world_->record, world_->cluster.get_meter(), std::move(measurements));
+  report["simulation"] = {{"trace_digest", fmt::format("{:016x}", world_->cluster.get_trace_digest())},
                           {"heap_mb", heap_samples_mb_}};
   return report;
 }
 
 void Simulation::run_steps() {
-  world_->network.get_time().schedule_task(driver_.run_due_steps(world_->get_now()), [this] { run_steps(); });
+  world_->cluster.schedule_task(driver_.run_due_steps(world_->cluster.get_now()), [this] { run_steps(); });
 }
 
 void Simulation::sample_memory() {

@@ -5,11 +5,11 @@
 
 #include "lab/check/report.h"
 #include "lab/scenario/event_driver.h"
+#include "lab/simulate/cluster.h"
 #include "node/status.h"
 
 namespace feedrelay::lab {
 
-class Machine;
 class Process;
 class RelayProcess;
 class SubscriberProcess;
@@ -18,7 +18,7 @@ class World;
 class Simulation final : private EventHost {
  public:
   // `plan` outlives the simulation.
-  explicit Simulation(const Plan& plan);
+  explicit Simulation(const Plan& plan, const SimulationOptions& options = {});
   ~Simulation() override;
 
   // For tests that look inside the run. `time` is at most Plan::get_end_time.

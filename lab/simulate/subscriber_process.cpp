@@ -6,10 +6,10 @@ namespace feedrelay::lab {
 
 SubscriberProcess::SubscriberProcess(World& world, size_t subscription_index, std::vector<NodeContact> gateways)
     : world_(world),
-      machine_(world.network.add_machine({Host::Kind::kSubscriber, subscription_index},
+      machine_(world.cluster.add_machine({Host::Kind::kSubscriber, subscription_index},
                                          fmt::format("subscriber-{}", subscription_index),
                                          world.plan.subscriptions[subscription_index].clock)),
-      checker_(world.checker, subscription_index, world.get_now()) {
+      checker_(machine_.get_shard().get_checker(), subscription_index, machine_.get_now()) {
   const PlannedSubscription& subscription = world.plan.subscriptions[subscription_index];
   const Identity identity = Plan::make_viewer_identity(fmt::format("rights-holder-{}", subscription.rights_holder));
   Socket& socket = machine_.open_socket();
@@ -26,14 +26,14 @@ NodeStatus SubscriberProcess::get_status() {
 
 void SubscriberProcess::add_event(const PlannedEvent& event) {
   checker_.add_event(event);
-  if (event.is_link_fault()) world_.network.get_links().add_subscription_fault(event, machine_.get_host().index);
+  if (event.is_link_fault()) world_.cluster.add_subscription_fault(event, machine_.get_host().index);
   if (event.action == Action::kChangePort) machine_.rebind_ports();
   if (event.action == Action::kLeave) leave();
 }
 
 void SubscriberProcess::leave() {
   if (!subscriber_) return;
-  checker_.finish(world_.get_now());
+  checker_.finish(machine_.get_now());
   machine_.enter();
   if (!machine_.is_paused()) subscriber_->close();
   subscriber_.reset();
@@ -42,26 +42,26 @@ void SubscriberProcess::leave() {
 
 void SubscriberProcess::on_verdict(Instant /*now*/, const Verdict& verdict) {
   spdlog::debug("lab: verdict {} {}", static_cast<int>(verdict.decision), verdict.reason);
-  checker_.on_verdict(world_.get_now(), verdict);
+  checker_.on_verdict(machine_.get_now(), verdict);
 }
 
 void SubscriberProcess::on_release(Instant /*now*/, std::span<const Packet* const> packets, const MediaKey& key) {
-  checker_.on_release(world_.get_now(), packets, key);
+  checker_.on_release(machine_.get_now(), packets, key);
 }
 
 void SubscriberProcess::on_gap(Instant /*now*/, EpochId epoch, SequenceRange range) {
   spdlog::debug("lab: gap [{}, {})", range.begin, range.end);
-  checker_.on_gap(world_.get_now(), epoch, range);
+  checker_.on_gap(machine_.get_now(), epoch, range);
 }
 
 void SubscriberProcess::on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) {
   spdlog::debug("lab: epoch_changed");
-  checker_.on_epoch_changed(world_.get_now());
+  checker_.on_epoch_changed(machine_.get_now());
 }
 
 void SubscriberProcess::on_signal_changed(Instant /*now*/, bool has_signal) {
   spdlog::debug("lab: {}", has_signal ? "signal_restored" : "signal_lost");
-  checker_.on_signal_changed(world_.get_now(), has_signal);
+  checker_.on_signal_changed(machine_.get_now(), has_signal);
 }
 
 }  // namespace feedrelay::lab

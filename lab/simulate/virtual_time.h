@@ -21,7 +21,8 @@ class VirtualTime {
   explicit VirtualTime(Duration start_time) : now_(start_time) {}
 
   Duration get_now() const { return now_; }
-  uint64_t get_event_count() const { return event_count_; }
+  // Of the next event.
+  Duration get_next_time() const { return events_.empty() ? Duration::max() : events_.top().time; }
 
   // Events run by time, and simultaneous ones in the order of scheduling. A time in the past means now.
   // `handler` must stay valid until it has run.

@@ -19,18 +19,16 @@ std::vector<SocketAddress> list_addresses(const Machine& machine, size_t count, 
 
 }  // namespace
 
-World::World(const Plan& plan, Duration start_time)
+World::World(const Plan& plan, Duration start_time, const SimulationOptions& options)
     : plan(plan),
       record_memory(map_zeroed_memory(PublicationRecord::get_required_bytes(plan))),
       record(plan, record_memory.get()),
-      checker(plan, record),
       archive_checker(plan, record),
-      network(plan, start_time, checker.get_totals().failures),
-      deadline_monitor(plan, record, network) {
+      cluster(plan, record, start_time, options) {
   NetworkConfig network_config = plan.make_network_config();
   for (size_t index = 0; index < plan.nodes.size(); ++index) {
     const PlannedNode& node = plan.nodes[index];
-    Machine& machine = network.add_machine({Host::Kind::kNode, index}, node.name, node.clock);
+    Machine& machine = cluster.add_machine({Host::Kind::kNode, index}, node.name, node.clock);
     node_machines.push_back(&machine);
     NodeConfig& entry = network_config.nodes[index];
     entry.addresses = list_addresses(machine, node.role == Role::kGateway ? plan.get_path_count() : 1, kRelayPort);
@@ -49,7 +47,12 @@ const Credentials& World::get_credentials(const Identity& identity) {
 }
 
 Environment World::make_environment(Machine& machine, Socket& socket, const Identity& identity) {
-  return machine.make_environment(socket, get_credentials(identity));
+  Environment environment = machine.make_environment(socket, get_credentials(identity));
+  environment.on_packets_requested = [&monitor = cluster.get_deadline_monitor(), &machine](EpochId epoch,
+                                                                                           SequenceRange range) {
+    monitor.check_request(machine, epoch, range.begin);
+  };
+  return environment;
 }
 
 }  // namespace feedrelay::lab

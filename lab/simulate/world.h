@@ -6,9 +6,7 @@
 #include <string>
 
 #include "lab/check/archive_checker.h"
-#include "lab/check/checker.h"
-#include "lab/simulate/deadline_monitor.h"
-#include "lab/simulate/virtual_network.h"
+#include "lab/simulate/cluster.h"
 #include "security/authority.h"
 
 namespace feedrelay::lab {
@@ -19,21 +17,18 @@ inline constexpr uint16_t kBulkPort = 9001;
 class World {
  public:
   // Creates a machine for each of the plan's nodes. `plan` outlives the world.
-  World(const Plan& plan, Duration start_time);
+  World(const Plan& plan, Duration start_time, const SimulationOptions& options);
 
   // Issued once for each name.
   const Credentials& get_credentials(const Identity& identity);
   Environment make_environment(Machine& machine, Socket& socket, const Identity& identity);
-  Duration get_now() const { return network.get_now(); }
 
   const Plan& plan;
   // Untouched pages cost nothing, and none of it counts as heap.
   std::shared_ptr<void> record_memory;
   PublicationRecord record;
-  Checker checker;
   ArchiveChecker archive_checker;
-  VirtualNetwork network;
-  DeadlineMonitor deadline_monitor;
+  Cluster cluster;
   std::vector<Machine*> node_machines;
   std::shared_ptr<const NetworkConfig> config;
 

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "security/identity.h"
+#include "transport/environment.h"
 #include "wire/packet.h"
 
 namespace feedrelay {
@@ -43,6 +44,7 @@ class Connection {
  public:
   virtual ~Connection() = default;
 
+  virtual const Environment& get_environment() const = 0;
   virtual bool is_established() const = 0;
   // Valid once established.
   virtual const Identity& get_peer() const = 0;

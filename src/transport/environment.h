@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
+#include "base/ids.h"
 #include "base/units.h"
 #include "security/credentials.h"
 #include "wire/datagram.h"
@@ -16,6 +18,8 @@ struct Environment {
   // The same moment on both clocks. Protocol code never reads the wall clock again, so a step cannot affect it.
   Instant start_time;
   WallTime start_wall_time;
+  // If set, sees each range that a loss report asks for, so that the simulator can check it against the true slots.
+  std::function<void(EpochId epoch, SequenceRange range)> on_packets_requested;
 
   WallTime get_wall_time(Instant now) const { return start_wall_time + (now - start_time); }
 };

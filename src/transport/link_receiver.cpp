@@ -208,6 +208,9 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
     const Epoch* epoch = feed.find_epoch(entry.info.id);
     if (epoch == nullptr || is_stale) continue;
     auto missing = find_missing(now, *epoch, entry, kMaxMissingRanges / progress.epochs.size());
+    if (const auto& observe = connection_->get_environment().on_packets_requested) {
+      for (const SequenceRange range : missing) observe(entry.info.id, range);
+    }
     if (!missing.empty()) missing_by_epoch.emplace_back(entry.info.id, std::move(missing));
   }
   if (missing_by_epoch.empty() && !has_news && !is_renewing) return std::nullopt;

@@ -33,6 +33,7 @@ class SecureConnection final : public Connection {
   void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams);
   void poll(Instant now);
 
+  const Environment& get_environment() const override { return table_.get_environment(); }
   bool is_established() const override { return phase_ == Phase::kEstablished; }
   const Identity& get_peer() const override { return peer_; }
   const Route* find_route(size_t path_index) const override;

@@ -1,4 +1,4 @@
-#include "lab/simulate/virtual_network.h"
+#include "lab/simulate/shard.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -9,7 +9,7 @@ constexpr Duration kHostLatency = 50us;
 // Datagrams of one send call that arrive within this time are received together, as with interrupt coalescing.
 constexpr Duration kCoalescingInterval = 500us;
 
-VirtualNetwork::Interface find_interface(const SocketAddress& address) {
+Shard::Interface find_interface(const SocketAddress& address) {
   const uint32_t offset = __builtin_bswap32(load_integer<uint32_t>(&address.ip[12])) - kFirstAddress;
   return {offset >> 8, offset & 0xff};
 }
@@ -21,33 +21,28 @@ uint8_t get_worker_byte(const Datagram& datagram) {
 
 }  // namespace
 
-VirtualNetwork::VirtualNetwork(const Plan& plan, Duration start_time, FailureLog& failures)
-    : time_(start_time),
-      failures_(failures),
-      random_(plan.make_random("node seeds")),
-      queues_(LinkTable::count_queues(plan)),
-      meter_(count_meter_intervals(plan)),
-      links_(plan, queues_, meter_) {}
+Shard::Shard(ShardContext& context, size_t index, Duration start_time)
+    : context_(context),
+      time_(start_time),
+      random_(context.plan.make_random("node seeds", index)),
+      links_(context.plan, context.queues, context.meter),
+      checker_(context.plan, context.record) {}
 
-SocketAddress VirtualNetwork::make_address(Interface interface, uint16_t port) {
+SocketAddress Shard::make_address(Interface interface, uint16_t port) {
   return SocketAddress::from_ipv4(
       kFirstAddress + static_cast<uint32_t>((interface.machine_index << 8) + interface.path_index), port);
 }
 
-Machine& VirtualNetwork::add_machine(Host host, std::string name, ClockError clock) {
-  return machines_.emplace_back(*this, machines_.size(), host, std::move(name), clock);
-}
-
-void VirtualNetwork::send_datagrams(const Socket& socket, const Route& route, std::span<const Datagram> datagrams) {
+void Shard::send_datagrams(const Socket& socket, const Route& route, std::span<const Datagram> datagrams) {
   Machine& sender = socket.machine_;
   const Interface remote = find_interface(route.remote);
   const Interface local =
       route.local.ip == SocketAddress{}.ip ? Interface{sender.index_, 0} : find_interface(route.local);
-  if (remote.machine_index >= machines_.size() || local.machine_index != sender.index_) {
-    return add_failure("wrong_address", sender,
-                       fmt::format("sent from {} to {}", route.local.to_string(), route.remote.to_string()));
+  if (remote.machine_index >= context_.machines.size() || local.machine_index != sender.index_) {
+    return sender.add_failure("wrong_address",
+                              fmt::format("sent from {} to {}", route.local.to_string(), route.remote.to_string()));
   }
-  if (monitor_) monitor_(sender, datagrams);
+  context_.deadline_monitor.check_datagrams(sender, datagrams);
 
   transits_.resize(datagrams.size());
   uint64_t total_bytes = 0;
@@ -57,7 +52,7 @@ void VirtualNetwork::send_datagrams(const Socket& socket, const Route& route, st
     total_bytes += transits_[index].ip_bytes;
   }
   trace_digest_ = mix_bits(trace_digest_ + get_now().count() + (sender.index_ << 40) + (total_bytes << 20));
-  Machine& destination = machines_[remote.machine_index];
+  Machine& destination = context_.machines[remote.machine_index];
   // An end with one address has index 0 on every path.
   get_route(sender, destination, std::max(local.path_index, remote.path_index)).transmit(get_now(), transits_);
 
@@ -72,29 +67,47 @@ void VirtualNetwork::send_datagrams(const Socket& socket, const Route& route, st
          ++transit) {
       delivery.batch.append_datagram(datagrams[transit->index]);
     }
-    time_.schedule(std::prev(transit)->arrival_time + kHostLatency, delivery);
+    const Duration time = std::prev(transit)->arrival_time + kHostLatency;
+    if (&destination.shard_ == this) {
+      time_.schedule(time, delivery);
+    } else {
+      outbox_.push_back({std::max(time, get_now() + kShardLatency), &destination.shard_, &delivery});
+    }
   }
 }
 
-void VirtualNetwork::Delivery::on_time() {
+void Shard::Delivery::on_time() {
   if (Socket* socket = destination->find_socket(batch.route.local.port, worker_byte)) socket->deliver_batch(batch);
   batch.clear();
-  network->free_deliveries_.push_back(this);
+  if (&destination->shard_ == owner) {
+    owner->free_deliveries_.push_back(this);
+  } else {
+    destination->shard_.borrowed_deliveries_.emplace_back(owner, this);
+  }
 }
 
-void VirtualNetwork::add_failure(const std::string& kind, const Machine& machine, std::string_view message) {
-  failures_.add_failure(kind, get_now(), fmt::format("{}: {}", machine.get_name(), message));
+void Shard::forward_outbox() {
+  for (const Transfer& transfer : outbox_) transfer.shard->inbox_.push_back(transfer);
+  outbox_.clear();
+  for (const auto& [owner, delivery] : borrowed_deliveries_) owner->free_deliveries_.push_back(delivery);
+  borrowed_deliveries_.clear();
 }
 
-EmulatedRoute& VirtualNetwork::get_route(Machine& sender, const Machine& destination, size_t path_index) {
+void Shard::run_until(Duration time) {
+  for (const Transfer& transfer : inbox_) time_.schedule(transfer.time, *transfer.delivery);
+  inbox_.clear();
+  time_.run_until(time);
+}
+
+EmulatedRoute& Shard::get_route(Machine& sender, const Machine& destination, size_t path_index) {
   const auto [entry, is_new] = sender.routes_.try_emplace((destination.index_ << 8) + path_index);
   if (is_new) entry->second = links_.make_route(sender.host_, destination.host_, path_index);
   return entry->second;
 }
 
-VirtualNetwork::Delivery& VirtualNetwork::take_delivery() {
+Shard::Delivery& Shard::take_delivery() {
   if (free_deliveries_.empty()) {
-    deliveries_.emplace_back().network = this;
+    deliveries_.emplace_back().owner = this;
     return deliveries_.back();
   }
   Delivery& delivery = *free_deliveries_.back();
