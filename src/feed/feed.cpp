@@ -60,9 +60,10 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock) {
   epoch->merge_info(now, info);
 }
 
-void Feed::insert(Instant now, std::span<const Packet* const> packets) {
+size_t Feed::insert(Instant now, std::span<const Packet* const> packets) {
   Epoch* epoch = find_epoch(packets.front()->get_header().epoch);
-  if (epoch == nullptr) return;
+  if (epoch == nullptr) return 0;
+  const uint64_t previous_count = counters_.received_packets;
   for (const Packet* packet : packets) {
     if (!epoch->insert(now, *packet)) {
       ++counters_.duplicate_packets;
@@ -72,6 +73,7 @@ void Feed::insert(Instant now, std::span<const Packet* const> packets) {
     counters_.received_payload_bytes += packet->get_payload_size();
     if (logs_arrivals) arrivals.emplace_back(packet);
   }
+  return counters_.received_packets - previous_count;
 }
 
 void Feed::expire(Instant now) {

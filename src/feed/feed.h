@@ -48,8 +48,8 @@ class Feed {
   void set_parameters(const FeedParameters& parameters);
   // Adds or updates an epoch. An existing epoch keeps its clock offset unless `updates_clock`.
   void merge_epoch(Instant now, const EpochInfo& info, bool updates_clock);
-  // `packets` are of one epoch; they are dropped if it is unknown.
-  void insert(Instant now, std::span<const Packet* const> packets);
+  // `packets` are of one epoch; they are dropped if it is unknown. Returns how many were new.
+  size_t insert(Instant now, std::span<const Packet* const> packets);
   void insert(Instant now, const Packet& packet) {
     const Packet* pointer = &packet;
     insert(now, {&pointer, 1});

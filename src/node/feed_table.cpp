@@ -8,7 +8,7 @@ namespace feedrelay {
 namespace {
 
 // An ingest has only one upstream per feed, so its value does not matter.
-double get_stall_fraction(Role role) { return role == Role::kGateway ? 0.2 : 0.28; }
+double get_lag_fraction(Role role) { return role == Role::kGateway ? 0.2 : 0.27; }
 
 }  // namespace
 
@@ -27,8 +27,8 @@ Feed* FeedTable::open_feed(const std::string& name, size_t worker_index) {
   const FeedConfig* config = config_->find_feed(name);
   if (config == nullptr) return nullptr;
   Entry& entry = entries_
-                     .try_emplace(name, name, FeedParameters{config_->delay, config->bitrate},
-                                  get_stall_fraction(role_), worker_count_ + 1)
+                     .try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}, get_lag_fraction(role_),
+                                  worker_count_ + 1)
                      .first->second;
   entry.reserves[worker_index] = 0s;
   update_users(entry);

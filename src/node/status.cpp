@@ -17,7 +17,7 @@ FeedStatus describe_feed(Instant now, const Feed& feed, const FeedPuller* puller
     status.has_signal = epoch->get_last_slot() - now > epoch->get_arrival_margin() - 1s && status.margin > 0s;
   }
   if (puller != nullptr) {
-    if (puller->get_live_link() != nullptr) status.upstream = puller->get_live_link()->get_peer_name();
+    if (const LinkReceiver* link = puller->get_primary_link()) status.upstream = link->get_peer_name();
     status.upstream_changes = puller->get_change_count();
   }
   return status;

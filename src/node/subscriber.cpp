@@ -20,7 +20,7 @@ constexpr Duration kJoinMargin = 1300ms;
 // With a short delay, the first keyframe is one that is stamped at least this long after the acceptance.
 constexpr Duration kRouteSetupTime = 500ms;
 constexpr Duration kStandbyProbeInterval = 1s;
-constexpr double kStallFraction = 0.36;
+constexpr double kLagFraction = 0.33;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ class Subscriber::State final : public SubscriberHost {
         random_(environment.seed),
         feed_(options.feed, kDefaultParameters),
         release_buffer_(feed_, listener, options.release_granularity),
-        puller_(feed_, kStallFraction),
+        puller_(feed_, kLagFraction),
         endpoint_(environment),
         selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
 
@@ -185,7 +185,7 @@ class Subscriber::State final : public SubscriberHost {
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
       peer->link->set_timing(delay, kStandbyProbeInterval);
-      const bool is_pulling = &*peer->link == puller_.get_live_link() || &*peer->link == puller_.get_standby_link();
+      const bool is_pulling = puller_.is_pulling_from(&*peer->link);
       if (std::exchange(peer->is_pulling, is_pulling) != is_pulling) selector_->set_pulling(now, peer->id, is_pulling);
     }
   }

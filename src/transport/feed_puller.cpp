@@ -9,170 +9,271 @@
 namespace feedrelay {
 namespace {
 
-// Longer than a repair round across an ocean, which stalls a feed in the ordinary course.
-constexpr Duration kMinStallTimeout = 250ms;
-constexpr Duration kMaxBudget = 2500ms;
+constexpr size_t kMaxLiveSources = 3;
+constexpr size_t kMaxStandbys = 6;
+// A source that delivers less than this share of the new packets is not needed.
+constexpr double kUsefulShare = 0.15;
+// If several sources together have not stopped the lag by then, the fault is on this node's own link.
+constexpr int kMaxWindows = 3;
 // A better upstream must stay better for this long before the feed moves to it.
 constexpr Duration kMoveDelay = 400ms;
-constexpr Duration kStandbyTrial = 1500ms;
+constexpr Duration kMoveTimeout = 1500ms;
 constexpr Duration kFirstPenalty = 3s;
 constexpr Duration kMaxPenalty = 48s;
 
 }  // namespace
 
-Duration FeedPuller::get_budget() const { return std::min(feed_.get_parameters().delay, kMaxBudget); }
+Duration FeedPuller::get_failure_timeout() const {
+  return feedrelay::get_failure_timeout(feed_.get_parameters().delay);
+}
 
-Duration FeedPuller::get_review_interval() const { return get_failure_timeout(feed_.get_parameters().delay) / 4; }
+Duration FeedPuller::get_review_interval() const { return get_failure_timeout() / 4; }
 
 void FeedPuller::update(Instant now, std::span<const Candidate> candidates) {
-  const auto is_working = [&](const LinkReceiver* link) {
-    return std::any_of(candidates.begin(), candidates.end(), [&](const Candidate& candidate) {
-      return candidate.link == link && candidate.has_route && link->is_healthy(now);
-    });
-  };
-  if (standby_ != nullptr && !standby_->is_healthy(now)) set_standby(now, nullptr);
-  LinkReceiver* preferred = find_preferred(now, candidates);
+  candidates_ = candidates;
+  monitor_.update(now, feed_);
+  drop_sources(now, [&](const Source& source) {
+    return source.link != get_primary_link() && !source.link->is_healthy(now) &&
+           now - source.link->get_failure_time() > get_review_interval();
+  });
+  LinkReceiver* preferred = find_preferred(now);
   if (preferred == nullptr) return;
-  if (live_ == nullptr || (!is_working(live_) && (is_working(preferred) || !live_->is_healthy(now)))) {
-    // When all links fail together, the first one to return is no better than the live one, which is about to.
-    if (live_ == nullptr || now - preferred->get_recovery_time() >= get_review_interval()) set_live(now, preferred);
-    return;
+  if (count_sources(PullMode::kLive) == 0) keep_only(now, *preferred);
+  for (Source& source : sources_) {
+    const bool is_ahead = source.link->find_upstream_missing_slot(feed_).value_or(kLongAgo) >
+                          monitor_.get_missing_slot() + get_failure_timeout() / 2;
+    source.ahead_since = is_ahead ? std::min(source.ahead_since, now) : kNever;
   }
 
-  const Instant missing_slot = feed_.get_first_missing_slot(now);
-  if (is_overdue(now, missing_slot)) {
-    move_wanted_since_ = kNever;
-    review_stall(now, missing_slot, candidates);
-  } else if (preferred != live_) {
-    review_move(now, missing_slot, *preferred);
-  } else {
-    move_wanted_since_ = kNever;
-    set_standby(now, nullptr);
+  replace_failed_source(now, *preferred);
+  if (monitor_.is_falling()) {
+    widen_standbys(now);
+    promote_standby(now);
+  }
+  if (count_sources(PullMode::kLive) > 1) {
+    choose_among_live_sources(now);
+  } else if (monitor_.get_severity() < 1) {
+    if (monitor_.get_severity() < 0.5) promotion_count_ = 0;
+    move_to_preferred(now, *preferred);
   }
 }
 
-LinkReceiver* FeedPuller::find_preferred(Instant now, std::span<const Candidate> candidates) const {
-  const auto get_rank = [&](const Candidate& candidate) {
-    return std::tuple(!candidate.has_route, candidate.link->get_condition() == LinkCondition::kDraining,
-                      is_penalized(now, candidate.link));
+FeedPuller::Rank FeedPuller::get_rank(Instant now, const LinkReceiver* link) const {
+  const auto candidate =
+      std::find_if(candidates_.begin(), candidates_.end(), [&](const Candidate& held) { return held.link == link; });
+  return {!link->is_healthy(now), candidate == candidates_.end() || !candidate->has_route,
+          link->get_condition() == LinkCondition::kDraining, is_penalized(now, link), candidate - candidates_.begin()};
+}
+
+bool FeedPuller::is_working(Instant now, const LinkReceiver* link) const {
+  const Rank rank = get_rank(now, link);
+  return !std::get<0>(rank) && !std::get<1>(rank);
+}
+
+LinkReceiver* FeedPuller::find_preferred(Instant now) const {
+  LinkReceiver* best = nullptr;
+  for (const Candidate& candidate : candidates_) {
+    if (!candidate.link->is_healthy(now)) continue;
+    if (best == nullptr || get_rank(now, candidate.link) < get_rank(now, best)) best = candidate.link;
+    // No later candidate can have a better rank.
+    if (best == candidate.link && candidate.has_route && best->get_condition() == LinkCondition::kGood &&
+        !is_penalized(now, best))
+      break;
+  }
+  return best;
+}
+
+size_t FeedPuller::count_sources(PullMode mode) const {
+  return static_cast<size_t>(
+      std::count_if(sources_.begin(), sources_.end(), [&](const Source& source) { return source.mode == mode; }));
+}
+
+// Also breaks a loop: two gateways that chose each other on stale link state both stall, and the routes then lead out.
+void FeedPuller::replace_failed_source(Instant now, LinkReceiver& preferred) {
+  bool has_working_source = false;
+  for (const Source& source : sources_) {
+    if (source.mode != PullMode::kLive) continue;
+    if (source.link == &preferred) return;
+    has_working_source |= is_working(now, source.link);
+  }
+  const bool is_stalled =
+      now - monitor_.get_progress_time() > get_failure_timeout() && now - window_start_ > get_review_interval();
+  if (has_working_source && !is_stalled) return;
+  if (!is_working(now, &preferred) && sources_.front().link->is_healthy(now)) return;
+  // When all paths fail together, the links time out one after another, and return one after another.
+  if (!preferred.is_responsive(now) || now - preferred.get_recovery_time() < get_review_interval()) return;
+  set_mode(now, preferred, PullMode::kLive);
+}
+
+void FeedPuller::widen_standbys(Instant now) {
+  // After the delay has passed, the feed is probably off the air, and is watched at little cost.
+  const bool is_off_air = now - monitor_.get_progress_time() > 2 * feed_.get_parameters().delay;
+  const size_t wanted_count =
+      is_off_air ? 1 : std::min(kMaxStandbys, static_cast<size_t>(4 * monitor_.get_severity()) - 2);
+  if (candidates_.size() > sources_.size() && count_sources(PullMode::kStandby) >= wanted_count) {
+    drop_sources(now, [&](const Source& source) {
+      return source.mode == PullMode::kStandby && source.ahead_since == kNever &&
+             now - source.since > 2 * (get_failure_timeout() + source.link->get_round_trip());
+    });
+  }
+  for (size_t step = 0; step < candidates_.size() && count_sources(PullMode::kStandby) < wanted_count; ++step) {
+    LinkReceiver* link = candidates_[next_standby_index_++ % candidates_.size()].link;
+    if (!is_pulling_from(link) && is_working(now, link)) set_mode(now, *link, PullMode::kStandby);
+  }
+}
+
+void FeedPuller::promote_standby(Instant now) {
+  // If promotions have not helped before, further ones only add load to this node's own link.
+  const Duration confirmation = get_review_interval() * ((1 << std::min(std::max(promotion_count_ - 1, 0) * 2, 8)) - 1);
+  const Source* best = nullptr;
+  for (const Source& source : sources_) {
+    if (source.mode == PullMode::kLive) {
+      // A source that has only just been added, or has only just got the packets, needs a round trip to deliver.
+      const Instant start = std::max({source.since, source.link->get_recovery_time(),
+                                      source.ahead_since == kNever ? kLongAgo : source.ahead_since});
+      const Duration round_trip = std::min(source.link->get_round_trip(), get_failure_timeout());
+      if (now - start < round_trip + get_review_interval() && source.link->is_healthy(now)) return;
+    } else if (source.ahead_since != kNever && now - source.ahead_since > confirmation &&
+               (best == nullptr || get_rank(now, source.link) < get_rank(now, best->link))) {
+      best = &source;
+    }
+  }
+  if (best == nullptr) return;
+  ++promotion_count_;
+  is_primary_blamed_ = true;
+  set_mode(now, *best->link, PullMode::kLive);
+}
+
+void FeedPuller::choose_among_live_sources(Instant now) {
+  Duration window{};
+  uint64_t total_count = 0;
+  const auto count_packets = [&](const Source& source) {
+    return source.link->count_new_packets(feed_) - source.window_start_count;
   };
-  const Candidate* best = nullptr;
-  for (const Candidate& candidate : candidates) {
-    if (candidate.link->is_healthy(now) && (best == nullptr || get_rank(candidate) < get_rank(*best)))
-      best = &candidate;
+  for (const Source& source : sources_) {
+    if (source.mode != PullMode::kLive) continue;
+    window =
+        std::max(window, std::min(source.link->get_round_trip(), get_failure_timeout()) + 2 * get_review_interval());
+    total_count += count_packets(source);
   }
-  return best != nullptr ? best->link : nullptr;
-}
+  if (now - window_start_ < window) return;
 
-// The next healthy candidate after the standby, or after none the first.
-LinkReceiver* FeedPuller::find_alternative(Instant now, std::span<const Candidate> candidates) const {
-  const auto standby = std::find_if(candidates.begin(), candidates.end(),
-                                    [&](const Candidate& candidate) { return candidate.link == standby_; });
-  const size_t first_index = standby != candidates.end() ? static_cast<size_t>(standby - candidates.begin()) + 1 : 0;
-  for (size_t step = 0; step < candidates.size(); ++step) {
-    const Candidate& candidate = candidates[(first_index + step) % candidates.size()];
-    if (candidate.link != live_ && candidate.has_route && candidate.link->is_healthy(now)) return candidate.link;
-  }
-  return nullptr;
-}
-
-bool FeedPuller::is_overdue(Instant now, Instant missing_slot) {
-  // The slot of a packet that has expired advances with the clock, which is no progress.
-  if (missing_slot > last_missing_slot_ + 1ms && missing_slot > now) progress_time_ = now;
-  last_missing_slot_ = std::max(missing_slot, now);
-  const Duration budget = get_budget();
-  const Duration timeout =
-      std::max({kMinStallTimeout, scale_duration(budget, stall_fraction_), 2 * live_->get_round_trip()});
-  const Duration transit = std::clamp<Duration>(feed_.get_parameters().delay - feed_.get_arrival_margin(), 0s, budget);
-  const bool is_margin_low = missing_slot - now < budget / 2 - 2 * transit;
-  low_margin_since_ = is_margin_low ? std::min(low_margin_since_, now) : kNever;
-
-  const Instant start_time = std::max(live_since_, live_->get_recovery_time());
-  const bool is_stalled = now - std::max(progress_time_, start_time) > timeout;
-  const bool is_slow = is_margin_low && now - std::max(low_margin_since_, start_time) > timeout / 2;
-  if (!is_margin_low && progress_time_ == now) futile_change_count_ = 0;
-  return is_stalled || is_slow;
-}
-
-void FeedPuller::review_stall(Instant now, Instant missing_slot, std::span<const Candidate> candidates) {
-  const bool is_on_trial =
-      standby_ != nullptr && (standby_ahead_since_ != kNever || now - standby_since_ < kStandbyTrial);
-  if (!is_on_trial) set_standby(now, find_alternative(now, candidates));
-  if (standby_ == nullptr) return;
-  const Instant standby_slot = standby_->find_upstream_missing_slot(feed_).value_or(kLongAgo);
-  if (standby_slot < missing_slot + get_budget() / 8) {
-    standby_ahead_since_ = kNever;
+  const LinkReceiver* primary = get_primary_link();
+  const auto get_merit = [&](const Source& source) {
+    const bool is_useful =
+        static_cast<double>(count_packets(source)) >= kUsefulShare * static_cast<double>(total_count);
+    return std::tuple(source.mode != PullMode::kLive, !is_working(now, source.link), !is_useful,
+                      is_primary_blamed_ && source.link == primary, get_rank(now, source.link));
+  };
+  const Source& best =
+      *std::min_element(sources_.begin(), sources_.end(),
+                        [&](const Source& left, const Source& right) { return get_merit(left) < get_merit(right); });
+  const bool is_settled = count_packets(best) > 0 && !monitor_.is_falling();
+  if (!is_settled && ++window_count_ < kMaxWindows) {
+    start_window(now);
     return;
   }
-  // When a feed starts or resumes, the standby may merely hear of it first. And if changing has not helped before, the
-  // fault is on this node's own link, and further changes only add load to it.
-  standby_ahead_since_ = std::min(standby_ahead_since_, now);
-  if (now - standby_ahead_since_ < get_review_interval() * (2 << std::min(2 * futile_change_count_, 8))) return;
-  ++futile_change_count_;
-  penalize(now, live_);
-  set_live(now, standby_);
+  // Without a penalty, the feed would return to the preferred upstream at once.
+  for (const Source& source : sources_) {
+    const bool has_lost = source.mode == PullMode::kLive && source.link != best.link && count_packets(best) > 0;
+    if (has_lost && is_primary_blamed_ && source.link == primary) penalize(now, source.link);
+  }
+  keep_only(now, *best.link);
 }
 
-void FeedPuller::review_move(Instant now, Instant missing_slot, LinkReceiver& preferred) {
-  move_wanted_since_ = std::min(move_wanted_since_, now);
-  if (now - move_wanted_since_ < kMoveDelay && live_->get_condition() != LinkCondition::kDraining) return;
-  set_standby(now, &preferred);
-  // The standby is ready when it is about as complete as the live upstream.
-  const Instant live_slot = std::min(missing_slot, live_->find_upstream_missing_slot(feed_).value_or(missing_slot));
-  if (preferred.find_upstream_missing_slot(feed_).value_or(kLongAgo) >
-          std::max(live_slot - get_budget() / 10, now + 1ms) &&
-      now - standby_since_ > 2 * get_review_interval()) {
-    set_live(now, &preferred);
-  } else if (now - standby_since_ > kStandbyTrial) {
+void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
+  const LinkReceiver& primary = *get_primary_link();
+  next_standby_index_ = 0;
+  move_wanted_since_ = &preferred == &primary ? kNever : std::min(move_wanted_since_, now);
+  const bool is_moving = &preferred != &primary &&
+                         (now - move_wanted_since_ >= kMoveDelay || primary.get_condition() != LinkCondition::kGood);
+  drop_sources(now, [&](const Source& source) {
+    return source.mode == PullMode::kStandby && !(is_moving && source.link == &preferred);
+  });
+  if (!is_moving) return;
+  set_mode(now, preferred, PullMode::kStandby);
+
+  // The standby is ready when it is about as complete as the primary, and near enough to repair in time.
+  const Duration waiting_time = now - sources_.back().since;
+  const Instant primary_slot =
+      std::min(monitor_.get_missing_slot(), primary.find_upstream_missing_slot(feed_).value_or(kNever));
+  const bool is_complete = preferred.find_upstream_missing_slot(feed_).value_or(kLongAgo) >
+                           std::max(primary_slot - get_failure_timeout(), now + 1ms);
+  const bool is_near =
+      preferred.get_round_trip() < std::max(2 * primary.get_round_trip(), feed_.get_parameters().delay / 6);
+  if (is_complete && is_near && waiting_time > 2 * get_review_interval() + preferred.get_round_trip()) {
+    keep_only(now, preferred);
+  } else if (waiting_time > kMoveTimeout) {
     penalize(now, &preferred);
-    set_standby(now, nullptr);
   }
 }
 
-void FeedPuller::set_live(Instant now, LinkReceiver* link) {
-  if (link == live_) return;
-  if (link != nullptr) {
-    spdlog::debug("{}: upstream {} replaces {} with a margin of {:.0f} ms", feed_.get_name(), link->get_peer_name(),
-                  live_ != nullptr ? live_->get_peer_name() : "none",
-                  to_milliseconds(feed_.get_first_missing_slot(now) - now));
+void FeedPuller::set_mode(Instant now, LinkReceiver& link, PullMode mode) {
+  auto source = std::find_if(sources_.begin(), sources_.end(), [&](const Source& held) { return held.link == &link; });
+  if (source == sources_.end()) source = sources_.insert(source, {.link = &link});
+  if (source->mode == mode) return;
+  spdlog::debug("{}: {} is {} at a margin of {:.0f} ms", feed_.get_name(), link.get_peer_name(),
+                mode == PullMode::kLive ? "live" : "on standby", to_milliseconds(monitor_.get_missing_slot() - now));
+  source->mode = mode;
+  source->since = now;
+  link.set_pull(now, feed_, mode);
+  if (mode != PullMode::kLive) return;
+  start_window(now);
+  if (count_sources(PullMode::kLive) <= kMaxLiveSources) return;
+  const LinkReceiver* oldest =
+      std::min_element(sources_.begin() + 1, sources_.end(), [](const Source& left, const Source& right) {
+        return std::tuple(left.mode != PullMode::kLive, left.since) <
+               std::tuple(right.mode != PullMode::kLive, right.since);
+      })->link;
+  drop_sources(now, [&](const Source& held) { return held.link == oldest; });
+}
+
+template <class Predicate>
+void FeedPuller::drop_sources(Instant now, const Predicate& predicate) {
+  for (size_t index = sources_.size(); index-- > 0;) {
+    if (!predicate(sources_[index])) continue;
+    sources_[index].link->set_pull(now, feed_, PullMode::kNone);
+    sources_.erase(sources_.begin() + static_cast<ptrdiff_t>(index));
   }
-  if (link == standby_) standby_ = nullptr;
-  set_standby(now, nullptr);
-  if (live_ != nullptr) {
-    live_->set_pull(now, feed_, PullMode::kNone);
-    change_count_ += link != nullptr ? 1 : 0;
+}
+
+// Makes `link` the primary and the only live source.
+void FeedPuller::keep_only(Instant now, LinkReceiver& link) {
+  if (!sources_.empty() && get_primary_link() != &link) {
+    ++change_count_;
+    spdlog::debug("{}: {} replaces {}", feed_.get_name(), link.get_peer_name(), get_primary_link()->get_peer_name());
   }
-  live_ = link;
-  live_since_ = now;
+  drop_sources(now, [&](const Source& source) { return source.link != &link && source.mode == PullMode::kLive; });
+  set_mode(now, link, PullMode::kLive);
+  std::stable_partition(sources_.begin(), sources_.end(), [&](const Source& source) { return source.link == &link; });
+  window_count_ = 0;
+  is_primary_blamed_ = false;
   move_wanted_since_ = kNever;
-  if (live_ != nullptr) live_->set_pull(now, feed_, PullMode::kLive);
 }
 
-void FeedPuller::set_standby(Instant now, LinkReceiver* link) {
-  if (link == standby_) return;
-  if (standby_ != nullptr) standby_->set_pull(now, feed_, PullMode::kNone);
-  standby_ = link;
-  standby_since_ = now;
-  standby_ahead_since_ = kNever;
-  if (standby_ == nullptr) return;
-  spdlog::debug("{}: {} is on standby with a margin of {:.0f} ms", feed_.get_name(), link->get_peer_name(),
-                to_milliseconds(feed_.get_first_missing_slot(now) - now));
-  standby_->set_pull(now, feed_, PullMode::kStandby);
+void FeedPuller::start_window(Instant now) {
+  window_start_ = now;
+  for (Source& source : sources_) source.window_start_count = source.link->count_new_packets(feed_);
 }
 
 void FeedPuller::stop(Instant now) {
-  set_standby(now, nullptr);
-  set_live(now, nullptr);
+  drop_sources(now, [](const Source& /*source*/) { return true; });
+  monitor_.reset();
 }
 
 void FeedPuller::forget_link(const LinkReceiver* link) {
-  if (live_ == link) live_ = nullptr;
-  if (standby_ == link) standby_ = nullptr;
+  std::erase_if(sources_, [&](const Source& source) { return source.link == link; });
+  std::stable_partition(sources_.begin(), sources_.end(),
+                        [](const Source& source) { return source.mode == PullMode::kLive; });
   std::erase_if(penalties_, [&](const Penalty& penalty) { return penalty.link == link; });
 }
 
 void FeedPuller::renew_pulls() {
-  if (live_ != nullptr) live_->renew_pulls();
+  for (const Source& source : sources_) source.link->renew_pulls();
+}
+
+bool FeedPuller::is_pulling_from(const LinkReceiver* link) const {
+  return std::any_of(sources_.begin(), sources_.end(), [&](const Source& source) { return source.link == link; });
 }
 
 bool FeedPuller::is_penalized(Instant now, const LinkReceiver* link) const {

@@ -1,15 +1,17 @@
-// Chooses the upstream of one feed, and moves to another one when it fails, stalls or is no longer the best.
+// Chooses the upstreams of one feed.
 #pragma once
 
 #include <span>
 #include <vector>
 
 #include "transport/link_receiver.h"
+#include "transport/margin_monitor.h"
 
 namespace feedrelay {
 
-// One upstream is live. A second one is put on standby to take over without a pause, or to show whether it has packets
-// that the live one fails to deliver.
+// Normally one upstream is live. When it fails, a second one is made live beside it, and the one that delivers stays.
+// When the feed lags although the link works, the fault may be anywhere, so other upstreams are first put on standby,
+// which costs no media, and one is made live only if it has packets that this node lacks.
 class FeedPuller {
  public:
   struct Candidate {
@@ -17,9 +19,9 @@ class FeedPuller {
     bool has_route = true;  // False if the upstream is known to be cut off from the feed's venue.
   };
 
-  // The feed counts as stalled after `stall_fraction` of the delay without progress. Tiers further from the venue use
-  // larger fractions, so that the node nearest to a fault reacts first and the others need not.
-  FeedPuller(Feed& feed, double stall_fraction) : feed_(feed), stall_fraction_(stall_fraction) {}
+  // Tiers further from the venue use a larger `lag_fraction`, so that the node nearest to a fault reacts first and the
+  // others need not.
+  FeedPuller(Feed& feed, double lag_fraction) : feed_(feed), monitor_(lag_fraction) {}
 
   // `candidates` are in order of preference. Call it whenever their health changes, and at get_review_interval().
   void update(Instant now, std::span<const Candidate> candidates);
@@ -30,44 +32,60 @@ class FeedPuller {
   // The feed's demand has changed.
   void renew_pulls();
 
-  LinkReceiver* get_live_link() const { return live_; }
-  LinkReceiver* get_standby_link() const { return standby_; }
+  const LinkReceiver* get_primary_link() const { return sources_.empty() ? nullptr : sources_.front().link; }
+  bool is_pulling_from(const LinkReceiver* link) const;
   // True for a while after `link` has failed to deliver packets that another upstream had.
   bool is_penalized(Instant now, const LinkReceiver* link) const;
   uint64_t get_change_count() const { return change_count_; }
 
  private:
+  struct Source {
+    LinkReceiver* link = nullptr;
+    PullMode mode = PullMode::kNone;
+    Instant since;
+    Instant ahead_since = kNever;  // Since when it has had packets that this node lacks.
+    uint64_t window_start_count = 0;
+  };
   struct Penalty {
     const LinkReceiver* link = nullptr;
     Instant end;
     Duration duration{};
   };
+  // Lower is better.
+  using Rank = std::tuple<bool, bool, bool, bool, size_t>;
 
-  LinkReceiver* find_preferred(Instant now, std::span<const Candidate> candidates) const;
-  LinkReceiver* find_alternative(Instant now, std::span<const Candidate> candidates) const;
-  bool is_overdue(Instant now, Instant missing_slot);
-  void review_stall(Instant now, Instant missing_slot, std::span<const Candidate> candidates);
-  void review_move(Instant now, Instant missing_slot, LinkReceiver& preferred);
-  void set_live(Instant now, LinkReceiver* link);
-  void set_standby(Instant now, LinkReceiver* link);
+  Rank get_rank(Instant now, const LinkReceiver* link) const;
+  bool is_working(Instant now, const LinkReceiver* link) const;
+  LinkReceiver* find_preferred(Instant now) const;
+  Duration get_failure_timeout() const;
+  size_t count_sources(PullMode mode) const;
+
+  void replace_failed_source(Instant now, LinkReceiver& preferred);
+  void widen_standbys(Instant now);
+  void promote_standby(Instant now);
+  void choose_among_live_sources(Instant now);
+  void move_to_preferred(Instant now, LinkReceiver& preferred);
+
+  void set_mode(Instant now, LinkReceiver& link, PullMode mode);
+  template <class Predicate>
+  void drop_sources(Instant now, const Predicate& predicate);
+  void keep_only(Instant now, LinkReceiver& link);
+  void start_window(Instant now);
   void penalize(Instant now, const LinkReceiver* link);
-  Duration get_budget() const;
 
   Feed& feed_;
-  double stall_fraction_;
-  LinkReceiver* live_ = nullptr;
-  LinkReceiver* standby_ = nullptr;
+  MarginMonitor monitor_;
+  std::span<const Candidate> candidates_;  // Valid during update.
+  std::vector<Source> sources_;            // The first is the primary, which is live.
   std::vector<Penalty> penalties_;
   uint64_t change_count_ = 0;
 
-  Instant live_since_;
-  Instant standby_since_;
-  Instant standby_ahead_since_ = kNever;
-  Instant last_missing_slot_ = kLongAgo;
-  Instant progress_time_;
-  Instant low_margin_since_ = kNever;
+  Instant window_start_;  // Live sources are compared by the new packets that they deliver in a window.
+  int window_count_ = 0;
+  bool is_primary_blamed_ = false;
+  int promotion_count_ = 0;  // Since the feed last had its usual margin.
+  size_t next_standby_index_ = 0;
   Instant move_wanted_since_ = kNever;
-  int futile_change_count_ = 0;  // Changes of upstream since the feed was last on time.
 };
 
 }  // namespace feedrelay

@@ -25,7 +25,7 @@ void LinkReceiver::attach(Instant now, Connection* connection) {
   condition_ = LinkCondition::kGood;
   first_unechoed_time_ = kNever;
   progress_interval_ = idle_interval_;
-  for (Pull& pull : pulls_) pull.upstream_missing_slot.reset();
+  for (Pull& pull : pulls_) pull = {.feed = pull.feed, .mode = pull.mode, .new_packet_count = pull.new_packet_count};
   last_heard_time_ = kLongAgo;
   if (connection_ == nullptr) return;
   connection_->enable_media_input();
@@ -60,13 +60,24 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
   if (pulls_.empty() && is_healthy(now)) first_pull_time_ = now;
   if (pull == nullptr) pull = &pulls_.emplace_back(Pull{.feed = &feed});
   pull->mode = mode;
+  // The pull is repeated quickly until it is answered.
+  pull->is_answered = false;
+}
+
+size_t LinkReceiver::find_pull_index(const Feed& feed) const {
+  return static_cast<size_t>(
+      std::find_if(pulls_.begin(), pulls_.end(), [&](const Pull& pull) { return pull.feed == &feed; }) -
+      pulls_.begin());
 }
 
 std::optional<Instant> LinkReceiver::find_upstream_missing_slot(const Feed& feed) const {
-  for (const Pull& pull : pulls_) {
-    if (pull.feed == &feed) return pull.upstream_missing_slot;
-  }
-  return std::nullopt;
+  const size_t index = find_pull_index(feed);
+  return index < pulls_.size() ? pulls_[index].upstream_missing_slot : std::nullopt;
+}
+
+uint64_t LinkReceiver::count_new_packets(const Feed& feed) const {
+  const size_t index = find_pull_index(feed);
+  return index < pulls_.size() ? pulls_[index].new_packet_count : 0;
 }
 
 Duration LinkReceiver::get_keepalive_period() const {
@@ -74,7 +85,7 @@ Duration LinkReceiver::get_keepalive_period() const {
   if (pulls_.empty()) return std::max(period, idle_interval_);
   // A pull that the upstream has not answered was lost, or is not permitted yet.
   const bool has_unanswered_pull =
-      std::any_of(pulls_.begin(), pulls_.end(), [](const Pull& pull) { return !pull.upstream_missing_slot; });
+      std::any_of(pulls_.begin(), pulls_.end(), [](const Pull& pull) { return !pull.is_answered; });
   return has_unanswered_pull ? period / 6 : period;
 }
 
@@ -108,8 +119,11 @@ void LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const
     for (; run_size < packets.size() && packets[run_size]->get_header().epoch == epoch; ++run_size) {
       path.counts.received_bytes += packets[run_size]->get_wire_size();
     }
-    if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end())
-      feed->second->insert(now, packets.first(run_size));
+    if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
+      const size_t new_count = feed->second->insert(now, packets.first(run_size));
+      if (const size_t index = find_pull_index(*feed->second); index < pulls_.size())
+        pulls_[index].new_packet_count += new_count;
+    }
     packets = packets.subspan(run_size);
   }
 }
@@ -161,7 +175,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   const bool is_unechoed = now - first_unechoed_time_ > round_trip_ + progress_interval_;
   const bool is_renewal_due = now - keepalive_time_ >= get_keepalive_period() * 3 / 4;
   const bool is_renewing = is_renewal_due && progress->entries.size() == pulls_.size() && cancelled_feeds_.empty() &&
-                           (pulls_.empty() || pulls_.front().upstream_missing_slot);
+                           (pulls_.empty() || pulls_.front().is_answered);
   if (is_renewing) keepalive_time_ = now;
   std::vector<FeedRequest> requests;
   if (const std::optional<Duration> offset = clock_.get_offset()) {
@@ -181,7 +195,7 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   Pull* pull = find_pull(progress.feed);
   if (pull == nullptr) return FeedRequest{.feed = progress.feed};
   Feed& feed = *pull->feed;
-  const bool is_first_answer = !pull->upstream_missing_slot;
+  const bool is_first_answer = !std::exchange(pull->is_answered, progress.mode == pull->mode);
   pull->upstream_missing_slot = send_time + std::clamp<Duration>(progress.margin, -1h, 1h);
   if (adopts_feed_parameters_ && progress.parameters.delay > 0s && progress.parameters.delay < 1h) {
     feed.set_parameters(progress.parameters);

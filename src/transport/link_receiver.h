@@ -32,6 +32,8 @@ class LinkReceiver {
   void renew_pulls() { keepalive_time_ = kLongAgo; }
   // The slot of the oldest packet of `feed` that the upstream lacks. nullopt until it has answered the pull.
   std::optional<Instant> find_upstream_missing_slot(const Feed& feed) const;
+  // How many packets of `feed` this link was the first to deliver, during the current pull.
+  uint64_t count_new_packets(const Feed& feed) const;
 
   // Sends a message of another protocol, on the path that was heard last.
   void send_message(Bytes message);
@@ -44,6 +46,8 @@ class LinkReceiver {
   // The upstream is healthy until this time: it is heard, and it hears this end.
   Instant get_failure_time() const;
   bool is_healthy(Instant now) const { return now < get_failure_time(); }
+  // False once a progress message is overdue, which is well before the link counts as failed.
+  bool is_responsive(Instant now) const { return now - last_heard_time_ < progress_interval_ * 5 / 2 + 10ms; }
   Instant get_last_heard_time() const { return last_heard_time_; }
   // When the link last became healthy.
   Instant get_recovery_time() const { return recovery_time_; }
@@ -59,6 +63,8 @@ class LinkReceiver {
     Feed* feed = nullptr;
     PullMode mode = PullMode::kNone;
     std::optional<Instant> upstream_missing_slot;
+    uint64_t new_packet_count = 0;
+    bool is_answered = false;
   };
   struct InboundPath {
     std::optional<Echo> last_progress;
@@ -71,6 +77,7 @@ class LinkReceiver {
   };
 
   Pull* find_pull(const std::string& feed);
+  size_t find_pull_index(const Feed& feed) const;
   void mark_heard(Instant now);
   void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
   std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,

@@ -65,13 +65,19 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   // A report that was overtaken may still list holes, but must not undo a newer change of mode.
   const bool is_newest = report->send_time >= newest_report_send_time_;
   newest_report_send_time_ = std::max(newest_report_send_time_, report->send_time);
-  const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
+  ReportTiming timing{kLongAgo, now, get_one_way_delay()};
+  if (report->echo) {
+    timing.horizon = std::min(now, report->echo->send_time - report->settle_time);
+    // The whole round trip may have been spent on the way back.
+    timing.earliest_send_time =
+        std::clamp(report->echo->send_time + (report->send_time - report->echo->receive_time), now - 2s, now);
+  }
   for (const FeedRequest& request : report->entries) {
     const auto stream = std::find_if(streams_.begin(), streams_.end(),
                                      [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
     const bool is_same_mode =
         stream != streams_.end() && request.mode == ((*stream)->is_live() ? PullMode::kLive : PullMode::kStandby);
-    if (is_newest || is_same_mode) apply_request(now, request, horizon);
+    if (is_newest || is_same_mode) apply_request(now, request, timing);
   }
   if (needs_progress_) send_progress(now);
   if (!report->entries.empty()) scheduler_.wake_link(now, *this);
@@ -79,7 +85,7 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   return true;
 }
 
-void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon) {
+void LinkSender::apply_request(Instant now, const FeedRequest& request, const ReportTiming& timing) {
   auto stream = std::find_if(streams_.begin(), streams_.end(),
                              [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
   if (request.mode != PullMode::kLive && request.mode != PullMode::kStandby) {
@@ -92,7 +98,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant 
     if (output == nullptr) return;
     stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
   }
-  needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay());
+  needs_progress_ |= (*stream)->apply_request(now, request, timing);
   scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
 }
 

@@ -18,7 +18,11 @@ constexpr uint64_t kMaxUnconfirmedPadding = 4;
 
 // Above the 5% that a healthy path may lose: the sender may be causing it, and stops raising its rate.
 constexpr double kCongestionLoss = 0.08;
+constexpr Duration kShortQueueDelay = 9ms;
+// Congestion even without loss.
 constexpr Duration kCongestionQueueDelay = 25ms;
+// Fewer lost packets may be a burst or two on a healthy path.
+constexpr double kLongestBurstPackets = 60;
 // The path is left for any better one.
 constexpr double kUnhealthyLoss = 0.16;
 
@@ -119,8 +123,14 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
 // capacity, yet lets the rate grow on one that merely has jitter or a few percent of random loss.
 void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   const Duration queue_delay = get_queue_delay();
-  if (recent_loss_.get_fraction() > kCongestionLoss || queue_delay > kCongestionQueueDelay) {
+  const double loss = recent_loss_.get_fraction();
+  const bool has_full_queue = loss > kCongestionLoss && queue_delay > kShortQueueDelay;
+  if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
+    capacity_change_time_ = now;
+  } else if (loss > kUnhealthyLoss && recent_loss_.lost > kLongestBurstPackets) {
+    // A policer, or random loss. Sending more than arrives harms little in the first case, and is needed in the second.
+    capacity_ = delivery_rate_ * (1.08 / (1 - std::min(loss, 0.5) * 0.7));
     capacity_change_time_ = now;
   } else if (capacity_ < kUnlimitedRate && now - capacity_change_time_ > round_trip_ + kRateWindow) {
     capacity_ = std::max(capacity_ * 1.2, load.demand * 0.25);
@@ -138,7 +148,9 @@ PathState Path::classify(Instant now, const LinkLoad& load) const {
   if (unconfirmed_padding_count_ > kMaxUnconfirmedPadding) return PathState::kSmallMtu;
   if (load.demand.bytes_per_second > 0 && round_trip_ > 2 * load.slack) return PathState::kTooSlow;
   if (get_queue_delay() > get_unhealthy_queue_delay(load)) return PathState::kCongested;
-  if (recent_loss_.get_fraction() > kUnhealthyLoss || get_loss() > kUnhealthyLoss) return PathState::kLossy;
+  const bool is_recently_lossy =
+      recent_loss_.get_fraction() > kUnhealthyLoss && recent_loss_.lost > kLongestBurstPackets;
+  if (is_recently_lossy || get_loss() > kUnhealthyLoss) return PathState::kLossy;
   return PathState::kHealthy;
 }
 

@@ -43,25 +43,25 @@ SendStream::EpochState& SendStream::get_state(EpochId id) {
   return states_.emplace_back(EpochState{.id = id});
 }
 
-bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay) {
+bool SendStream::apply_request(Instant now, const FeedRequest& request, const ReportTiming& timing) {
   const Duration delay = get_feed().get_parameters().delay;
   const bool changes_mode = request.mode != mode_;
   if (changes_mode) states_.clear();
   mode_ = request.mode;
   request_time_ = now;
   demand_ = {
-      .first_slot = now + std::clamp<Duration>(request.margin, 0s, delay + 2s) - one_way_delay - kMarginAllowance,
-      .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + one_way_delay};
+      .first_slot = timing.earliest_send_time + std::clamp<Duration>(request.margin, 0s, delay + 2s) - kMarginAllowance,
+      .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + timing.one_way_delay};
   for (const EpochRequest& epoch_request : request.epochs) {
     EpochState& state = get_state(epoch_request.id);
     state.key_end = epoch_request.key_end;
     if (!state.is_open) {
       state.cursor = epoch_request.received_end;
-    } else if (horizon >= last_horizon_) {
-      queue_repairs(state, epoch_request, horizon);
+    } else if (timing.horizon >= last_horizon_) {
+      queue_repairs(state, epoch_request, timing.horizon);
     }
   }
-  last_horizon_ = std::max(last_horizon_, horizon);
+  last_horizon_ = std::max(last_horizon_, timing.horizon);
   return changes_mode;
 }
 
@@ -223,8 +223,10 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
                                            bool advertises_holes) {
   const Feed& feed = get_feed();
   const FeedOutput::Summary& summary = output_.get_summary(now);
-  FeedProgress progress{
-      .feed = feed.get_name(), .parameters = feed.get_parameters(), .margin = summary.first_missing_slot - now};
+  FeedProgress progress{.feed = feed.get_name(),
+                        .mode = mode_,
+                        .parameters = feed.get_parameters(),
+                        .margin = summary.first_missing_slot - now};
   for (size_t index = 0; index < feed.get_epochs().size(); ++index) {
     const Epoch& epoch = *feed.get_epochs()[index];
     const EpochInfo& info = epoch.get_info();

@@ -85,15 +85,22 @@ struct FeedParameters {
   }
 };
 
+enum class PullMode : uint8_t {
+  kNone,
+  kStandby,  // The sender obtains the feed and reports progress, but sends no media.
+  kLive,
+};
+
 struct FeedProgress {
   std::string feed;
+  PullMode mode = PullMode::kNone;
   FeedParameters parameters;
   Duration margin{};  // From the send time to the slot of the oldest packet that the sender lacks.
   std::vector<EpochProgress> epochs;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, parameters, margin, epochs);
+    visit(feed, mode, parameters, margin, epochs);
   }
 };
 
@@ -123,12 +130,6 @@ struct LinkProgress {
     visit(send_time, echo, sent_count, settle_time, interval, condition, path_state, loss_permille, is_padded,
           wants_report, entries);
   }
-};
-
-enum class PullMode : uint8_t {
-  kNone,
-  kStandby,  // The sender obtains the feed and reports progress, but sends no media.
-  kLive,
 };
 
 struct EpochRequest {

@@ -1,0 +1,37 @@
+// Watches a feed's margin, the time until the slot of its oldest missing packet, for signs that delivery is failing.
+#pragma once
+
+#include "feed/feed.h"
+
+namespace feedrelay {
+
+// A stall and a trickle look alike: the margin falls below what it has been. Only the speed differs.
+class MarginMonitor {
+ public:
+  // The feed lags once it has lost `lag_fraction` of its usual margin.
+  explicit MarginMonitor(double lag_fraction) : lag_fraction_(lag_fraction) {}
+
+  void update(Instant now, const Feed& feed);
+  void reset() { *this = MarginMonitor(lag_fraction_); }
+
+  Instant get_missing_slot() const { return missing_slot_; }
+  // The loss of margin, as a multiple of the loss at which the feed lags.
+  double get_severity() const { return severity_; }
+  // True while the feed lags and is not recovering.
+  bool is_falling() const { return is_falling_; }
+  // When a missing packet or a heartbeat last arrived.
+  Instant get_progress_time() const { return progress_time_; }
+
+ private:
+  double lag_fraction_;
+  Instant update_time_ = kNever;
+  Instant missing_slot_ = kLongAgo;
+  Instant progress_time_;
+  Duration usual_margin_{};
+  Duration best_arrival_margin_{};
+  Duration lowest_margin_{};  // Since the feed began to lag.
+  double severity_ = 0;
+  bool is_falling_ = false;
+};
+
+}  // namespace feedrelay
