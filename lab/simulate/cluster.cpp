@@ -36,20 +36,20 @@ std::deque<Shard> make_shards(ShardContext& context, Duration start_time, const 
 
 }  // namespace
 
-Cluster::Cluster(const Plan& plan, const PublicationRecord& record, Duration start_time,
-                 const SimulationOptions& options)
+SimulatedCluster::SimulatedCluster(const Plan& plan, const PublicationRecord& record, Duration start_time,
+                                   const SimulationOptions& options)
     : context_{plan, record},
       control_(start_time),
       shards_(make_shards(context_, start_time, options)),
       loop_(options.thread_count, shards_.size(), [this](size_t index) { shards_[index].run_until(window_end_); }) {}
 
-Machine& Cluster::add_machine(Host host, std::string name, ClockError clock) {
+Machine& SimulatedCluster::add_machine(Host host, std::string name, ClockError clock) {
   return context_.machines.emplace_back(shards_[choose_shard(host)], context_.machines.size(), host, std::move(name),
                                         clock);
 }
 
 // A path's rate queue is used only by the senders in one region, so it stays within that region's shard.
-size_t Cluster::choose_shard(Host host) const {
+size_t SimulatedCluster::choose_shard(Host host) const {
   const Plan& plan = context_.plan;
   const size_t region_count = plan.scenario.topology.regions;
   if (shards_.size() == 1) return 0;
@@ -59,7 +59,7 @@ size_t Cluster::choose_shard(Host host) const {
   return get_region(plan, host);
 }
 
-void Cluster::run_until(Duration time) {
+void SimulatedCluster::run_until(Duration time) {
   do {
     window_end_ = std::min(time, control_.get_next_time());
     if (shards_.size() > 1) window_end_ = std::min(window_end_, get_now() + kShardLatency);
@@ -69,17 +69,17 @@ void Cluster::run_until(Duration time) {
   } while (get_now() < time);
 }
 
-void Cluster::add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
+void SimulatedCluster::add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
   for (Shard& shard : shards_) shard.get_links().add_subscription_fault(event, subscription_index);
 }
 
-CheckTotals Cluster::merge_totals() {
+CheckTotals SimulatedCluster::merge_totals() {
   CheckTotals totals;
   for (Shard& shard : shards_) totals.merge(shard.get_checker().get_totals());
   return totals;
 }
 
-uint64_t Cluster::get_trace_digest() const {
+uint64_t SimulatedCluster::get_trace_digest() const {
   uint64_t digest = 0;
   for (const Shard& shard : shards_) digest = mix_bits(digest + shard.get_trace_digest());
   return digest;

@@ -16,10 +16,11 @@ struct SimulationOptions {
   double min_sharded_deliveries = 3.5e7;
 };
 
-class Cluster {
+class SimulatedCluster {
  public:
   // `plan` and `record` outlive the cluster.
-  Cluster(const Plan& plan, const PublicationRecord& record, Duration start_time, const SimulationOptions& options);
+  SimulatedCluster(const Plan& plan, const PublicationRecord& record, Duration start_time,
+                   const SimulationOptions& options);
 
   // The machine lives as long as the cluster.
   Machine& add_machine(Host host, std::string name, ClockError clock = {});

@@ -42,7 +42,7 @@ void Socket::send(const Route& route, std::span<const Datagram> datagrams) {
   machine_.shard_.send_datagrams(*this, route, datagrams);
 }
 
-void Socket::deliver_batch(DatagramBatch& batch) {
+void Socket::deliver_batch(SimulatedBatch& batch) {
   batch.route.local.port = local_port_;
   if (!machine_.is_paused_) {
     receive_batch(batch);
@@ -53,7 +53,7 @@ void Socket::deliver_batch(DatagramBatch& batch) {
   }
 }
 
-void Socket::receive_batch(const DatagramBatch& batch) {
+void Socket::receive_batch(const SimulatedBatch& batch) {
   thread_local std::vector<Datagram> datagrams;
   batch.list_datagrams(datagrams);
   node_->receive(machine_.enter(), batch.route, datagrams);
@@ -61,7 +61,7 @@ void Socket::receive_batch(const DatagramBatch& batch) {
 
 void Socket::run_pending_work() {
   for (const auto& task : std::exchange(tasks_, {})) task(machine_.enter());
-  for (const DatagramBatch& batch : std::exchange(backlog_, {})) receive_batch(batch);
+  for (const SimulatedBatch& batch : std::exchange(backlog_, {})) receive_batch(batch);
   backlog_bytes_ = 0;
   poll_node();
 }

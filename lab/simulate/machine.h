@@ -9,7 +9,7 @@
 #include <string>
 
 #include "lab/link/link_table.h"
-#include "lab/simulate/datagram_batch.h"
+#include "lab/simulate/simulated_batch.h"
 #include "lab/simulate/virtual_time.h"
 #include "transport/environment.h"
 
@@ -39,8 +39,8 @@ class Socket final : public Network, private VirtualTime::Handler {
   friend class Machine;
   friend class Shard;
 
-  void deliver_batch(DatagramBatch& batch);
-  void receive_batch(const DatagramBatch& batch);
+  void deliver_batch(SimulatedBatch& batch);
+  void receive_batch(const SimulatedBatch& batch);
   void run_pending_work();
   void wake_at(Duration time);
   void on_time() override;
@@ -53,7 +53,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   Duration wake_time_ = kForever;  // The earliest event that is scheduled for this socket.
   size_t overdue_poll_count_ = 0;
   std::vector<std::function<void(Instant)>> tasks_;
-  std::vector<DatagramBatch> backlog_;  // Received while paused.
+  std::vector<SimulatedBatch> backlog_;  // Received while paused.
   size_t backlog_bytes_ = 0;
 };
 

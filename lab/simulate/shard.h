@@ -55,7 +55,7 @@ class Shard {
     Shard* owner = nullptr;
     Machine* destination = nullptr;
     uint8_t worker_byte = 0;
-    DatagramBatch batch;
+    SimulatedBatch batch;
 
     void on_time() override;
   };

@@ -31,7 +31,7 @@ Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
       world_(std::make_unique<World>(plan, -kWarmUp, options)),
       driver_(plan, *this),
       subscribers_(plan.subscriptions.size()) {
-  Cluster& cluster = world_->cluster;
+  SimulatedCluster& cluster = world_->cluster;
   Random random = plan.make_random("start times");
   const auto schedule_start = [&](Process& process, Duration earliest) {
     cluster.schedule_task(earliest + random.draw_duration(0s, kStartSpread), [&process] { process.start(); });

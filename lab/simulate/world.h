@@ -28,7 +28,7 @@ class World {
   std::shared_ptr<void> record_memory;
   PublicationRecord record;
   ArchiveChecker archive_checker;
-  Cluster cluster;
+  SimulatedCluster cluster;
   std::vector<Machine*> node_machines;
   std::shared_ptr<const NetworkConfig> config;
 

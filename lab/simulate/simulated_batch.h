@@ -8,7 +8,7 @@
 namespace feedrelay::lab {
 
 // Owns its datagrams. Media bodies are held by reference, and everything else is copied.
-class DatagramBatch {
+class SimulatedBatch {
  public:
   Route route;  // As the receiver sees it.
 

@@ -1,8 +1,8 @@
-#include "lab/simulate/datagram_batch.h"
+#include "lab/simulate/simulated_batch.h"
 
 namespace feedrelay::lab {
 
-void DatagramBatch::append_datagram(const Datagram& datagram) {
+void SimulatedBatch::append_datagram(const Datagram& datagram) {
   size_bytes_ += datagram.get_size();
   if (datagram.packet != nullptr) {
     entries_.push_back({.packet = PacketRef(datagram.packet),
@@ -16,13 +16,13 @@ void DatagramBatch::append_datagram(const Datagram& datagram) {
   if (datagram.tag != nullptr) copies_.insert(copies_.end(), datagram.tag, datagram.tag + kTagBytes);
 }
 
-void DatagramBatch::clear() {
+void SimulatedBatch::clear() {
   entries_.clear();
   copies_.clear();
   size_bytes_ = 0;
 }
 
-void DatagramBatch::list_datagrams(std::vector<Datagram>& datagrams) const {
+void SimulatedBatch::list_datagrams(std::vector<Datagram>& datagrams) const {
   datagrams.resize(entries_.size());
   for (size_t index = 0; index < entries_.size(); ++index) {
     const Entry& entry = entries_[index];
