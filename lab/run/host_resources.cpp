@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 #include <cmath>
+#include <latch>
+#include <thread>
 
 #include "lab/check/publication_record.h"
 #include "lab/run/proc_file.h"
@@ -24,6 +27,7 @@ constexpr size_t kMaxSubscriberProcessCount = 16;
 constexpr size_t kMaxArchiveCopyCount = 3;
 constexpr double kProcessMemoryBytes = 8e6;
 constexpr double kSubscriptionMemoryBytes = 200e3;
+constexpr double kPrefaultFactor = 1.5;
 constexpr int kNiceValue = -10;
 
 size_t count_threads(DataRate load, DataRate thread_load, size_t max_count) {
@@ -68,6 +72,8 @@ double estimate_disk_bytes(const Plan& plan) {
   return 1.1 * copy_count * sum_feed_bitrates(plan).get_bytes(plan.scenario.duration);
 }
 
+double read_free_memory_bytes() { return read_proc_bytes("/proc/meminfo", "MemAvailable:"); }
+
 }  // namespace
 
 size_t count_cores() {
@@ -100,7 +106,7 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
 
 Result<> check_free_space(const Plan& plan, const std::filesystem::path& directory) {
   const double needed_memory_bytes = estimate_memory_bytes(plan);
-  const double free_memory_bytes = read_proc_bytes("/proc/meminfo", "MemAvailable:");
+  const double free_memory_bytes = read_free_memory_bytes();
   if (needed_memory_bytes > free_memory_bytes) {
     return make_error("the scenario needs about {:.1f} GB of memory, but only {:.1f} GB is available",
                       needed_memory_bytes / 1e9, free_memory_bytes / 1e9);
@@ -113,6 +119,23 @@ Result<> check_free_space(const Plan& plan, const std::filesystem::path& directo
                       needed_disk_bytes / 1e9, free_disk_bytes / 1e9, directory.string());
   }
   return {};
+}
+
+void prefault_memory(const Plan& plan) {
+  const size_t thread_count = count_cores();
+  const double total_bytes = std::min(kPrefaultFactor * estimate_memory_bytes(plan), read_free_memory_bytes() / 2);
+  const size_t size = static_cast<size_t>(total_bytes) / thread_count;
+  std::latch all_touched(static_cast<ptrdiff_t>(thread_count));
+  std::vector<std::jthread> threads;
+  while (threads.size() < thread_count) {
+    threads.emplace_back([&] {
+      void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      madvise(memory, size, MADV_HUGEPAGE);
+      madvise(memory, size, MADV_POPULATE_WRITE);
+      all_touched.arrive_and_wait();
+      munmap(memory, size);
+    });
+  }
 }
 
 Result<> reserve_descriptors(size_t descriptor_count) {
