@@ -1,0 +1,78 @@
+// Where each stored packet is: one entry per block, searchable by sequence number, time and keyframe.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <vector>
+
+#include "storage/segment_format.h"
+
+namespace feedrelay {
+
+// The entries of a stream do not overlap, so `range` may be only a part of the block.
+struct IndexEntry {
+  SequenceRange range;
+  // Bounds of the packets' timestamps.
+  WallTime first_timestamp;
+  WallTime last_timestamp;
+  uint64_t segment_number = 0;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  bool has_keyframe = false;
+};
+
+class StreamIndex {
+ public:
+  const RangeSet& get_held() const { return held_; }
+  std::optional<Sequence> get_epoch_start() const { return epoch_start_; }
+  // The first entry that ends after `sequence`.
+  const IndexEntry* find_entry(Sequence sequence) const;
+  // The first entry whose last timestamp is not before `time`.
+  const IndexEntry* find_entry_at_time(WallTime time) const;
+  // The last entry with a keyframe that begins before `sequence`, within a few minutes of recording.
+  const IndexEntry* find_keyframe_entry(Sequence sequence) const;
+
+ private:
+  friend class LogIndex;
+
+  absl::btree_map<Sequence, IndexEntry> entries_;  // By range.end.
+  RangeSet held_;
+  std::optional<Sequence> epoch_start_;
+};
+
+struct SegmentUsage {
+  SegmentId id;
+  uint64_t size = 0;
+  uint64_t entry_count = 0;
+};
+
+class LogIndex {
+ public:
+  void set_segment_size(SegmentId segment, uint64_t size);
+  // The segment must have no entries.
+  void remove_segment(uint64_t segment_number);
+  // Indexes the packets of `block` that are not held yet.
+  void add_block(uint64_t segment_number, const BlockSummary& block);
+  // Returns the entries whose blocks no entry refers to any more.
+  std::vector<IndexEntry> remove_range(const StreamKey& stream, SequenceRange range);
+
+  // Empty for an unknown stream.
+  const StreamIndex& get_stream(const StreamKey& stream) const;
+  const std::map<StreamKey, StreamIndex>& get_streams() const { return streams_; }
+  const std::map<uint64_t, SegmentUsage>& get_segments() const { return segments_; }
+  uint64_t get_entry_count() const { return entry_count_; }
+  uint64_t get_file_bytes() const { return file_bytes_; }
+
+ private:
+  void insert_entry(StreamIndex& stream, IndexEntry entry, SequenceRange range);
+
+  std::map<StreamKey, StreamIndex> streams_;
+  std::map<uint64_t, SegmentUsage> segments_;
+  // How many entries beyond the first refer to the block at a segment number and offset. Nearly always empty.
+  std::map<std::pair<uint64_t, uint32_t>, uint64_t> extra_references_;
+  uint64_t entry_count_ = 0;
+  uint64_t file_bytes_ = 0;
+};
+
+}  // namespace feedrelay

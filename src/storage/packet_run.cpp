@@ -1,0 +1,64 @@
+#include "storage/packet_run.h"
+
+#include "base/error.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kSizeOffset = 8;
+constexpr size_t kRecordHeaderBytes = 10;
+constexpr uint16_t kKeyframeBit = 0x8000;
+
+size_t read_payload_size(const uint8_t* record) { return load_integer<uint16_t>(record + kSizeOffset) % kKeyframeBit; }
+
+}  // namespace
+
+PacketRecord PacketRun::Iterator::operator*() const {
+  return {.sequence = sequence_,
+          .timestamp = WallTime{Duration{load_integer<int64_t>(record_)}},
+          .is_keyframe = load_integer<uint16_t>(record_ + kSizeOffset) >= kKeyframeBit,
+          .payload = {record_ + kRecordHeaderBytes, read_payload_size(record_)}};
+}
+
+PacketRun::Iterator& PacketRun::Iterator::operator++() {
+  record_ += kRecordHeaderBytes + read_payload_size(record_);
+  ++sequence_;
+  return *this;
+}
+
+void PacketRun::append(const PacketRecord& record) {
+  if (range_.is_empty()) range_ = {record.sequence, record.sequence};
+  FEEDRELAY_CHECK(record.sequence == range_.end && record.payload.size() <= kMaxPayloadBytes);
+  std::array<uint8_t, kRecordHeaderBytes> header;
+  store_integer(header.data(), record.timestamp.time_since_epoch().count());
+  store_integer(&header[kSizeOffset],
+                static_cast<uint16_t>(record.payload.size() | (record.is_keyframe ? kKeyframeBit : 0)));
+  records_.insert(records_.end(), header.begin(), header.end());
+  records_.insert(records_.end(), record.payload.begin(), record.payload.end());
+  ++range_.end;
+}
+
+void PacketRun::trim(SequenceRange range) {
+  range = intersect_ranges(range, range_);
+  if (range == range_) return;
+  PacketRun trimmed;
+  trimmed.reserve_bytes(records_.size());
+  for (const PacketRecord record : *this) {
+    if (range.contains(record.sequence)) trimmed.append(record);
+  }
+  *this = std::move(trimmed);
+}
+
+bool PacketRun::is_well_formed() const {
+  size_t offset = 0;
+  uint64_t count = 0;
+  for (; offset + kRecordHeaderBytes <= records_.size(); ++count) {
+    const size_t payload_size = read_payload_size(&records_[offset]);
+    const Duration since_epoch{load_integer<int64_t>(&records_[offset])};
+    if (payload_size > kMaxPayloadBytes || since_epoch < 0s || since_epoch > kNever.time_since_epoch()) return false;
+    offset += kRecordHeaderBytes + payload_size;
+  }
+  return offset == records_.size() && !range_.is_empty() && range_.end <= kEndOfSequences && count == range_.get_size();
+}
+
+}  // namespace feedrelay

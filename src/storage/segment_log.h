@@ -1,0 +1,96 @@
+// An append-only, checksummed store of packets with group commit. Archives and spools both use it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "storage/disk.h"
+#include "storage/log_index.h"
+#include "storage/segment_writer.h"
+
+namespace feedrelay {
+
+struct LogOptions {
+  uint64_t segment_bytes = 0;
+  Duration commit_interval{};  // The least time between the starts of two writes.
+  // kSynced: the index holds only what survives power loss, and removed blocks are freed one by one.
+  // kBuffered: the index holds what survives SIGKILL, and only whole segments are freed.
+  Durability durability = Durability::kSynced;
+  uint64_t max_bytes = std::numeric_limits<uint64_t>::max();
+};
+
+struct LogCounters {
+  uint64_t commits = 0;
+  uint64_t write_failures = 0;
+  uint64_t dropped_packets = 0;  // Accepted by append, and lost in a failed write.
+  uint64_t damaged_blocks = 0;
+};
+
+class SegmentLog {
+ public:
+  using ReadCallback = std::function<void(Instant now, std::vector<PacketRun> runs)>;
+
+  // Starts recovery. The owner of `disk` runs its completions, and not after destroying the log.
+  SegmentLog(Disk& disk, LogOptions options, uint64_t seed);
+
+  bool is_open() const { return writer_ != nullptr; }
+  const std::optional<Error>& get_open_error() const { return open_error_; }
+  // Set from a failed write or sync until a write succeeds.
+  const std::optional<Error>& get_write_error() const { return write_error_; }
+
+  // False while the log is full, too far behind, or pausing after a failure.
+  bool is_accepting() const;
+  // Queues the packets of `run` that are neither held nor queued. Returns false, and drops them, unless is_accepting.
+  bool append(const StreamKey& stream, std::optional<Sequence> epoch_start, const PacketRun& run);
+  // Passes the held packets of `range` to `callback`, in order, from a completion. Damaged blocks leave the index.
+  void read(const StreamKey& stream, SequenceRange range, ReadCallback callback);
+  // Not durable: removed packets can reappear after a restart. Does not affect queued packets.
+  void remove(const StreamKey& stream, const RangeSet& ranges);
+  // Makes earlier buffered writes durable. Does nothing while a sync is running.
+  void start_sync();
+  Instant poll(Instant now);
+
+  // True if every write and every removal has been submitted, and every write has completed.
+  bool is_idle() const { return pending_.empty() && removed_blocks_.empty(); }
+  const LogIndex& get_index() const { return index_; }
+  // The packets that are queued or being written.
+  const RangeSet& get_pending(const StreamKey& stream) const;
+  size_t get_pending_bytes() const { return queued_bytes_ + writing_bytes_; }
+  // The streams whose held packets have changed since the last call, other than by remove.
+  std::set<StreamKey> take_changed_streams() { return std::exchange(changed_streams_, {}); }
+  const LogCounters& get_counters() const { return counters_; }
+
+ private:
+  void queue_packets(const StreamKey& stream, std::optional<Sequence> epoch_start, const PacketRun& run,
+                     const RangeSet& ranges);
+  void start_commit();
+  void finish_commit(Instant now, const std::vector<StoredBlock>& blocks, const Result<Commit>& commit);
+  void record_failure(Instant now, const Error& error);
+  void drop_damaged_entry(const StreamKey& stream, const IndexEntry& entry);
+  void free_removed_blocks();
+
+  Disk& disk_;
+  const LogOptions options_;
+  LogIndex index_;
+  std::shared_ptr<SegmentWriter> writer_;  // Used only inside jobs.
+  std::optional<Error> open_error_;
+  std::optional<Error> write_error_;
+
+  std::vector<StoredBlock> queued_blocks_;
+  std::map<StreamKey, RangeSet> pending_;
+  size_t queued_bytes_ = 0;
+  size_t writing_bytes_ = 0;
+  bool is_writing_ = false;
+  bool is_syncing_ = false;
+  bool is_pausing_ = false;
+  Instant next_commit_time_ = kLongAgo;
+
+  std::map<uint64_t, std::vector<Extent>> removed_blocks_;  // By segment number.
+  uint64_t first_unsynced_segment_ = 0;
+  std::set<StreamKey> changed_streams_;
+  LogCounters counters_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,67 @@
+#include "storage/segment_writer.h"
+
+namespace feedrelay {
+
+void write_index_file(FileSystem& file_system, SegmentId segment, const std::vector<BlockSummary>& blocks,
+                      Durability durability) {
+  Buffer bytes;
+  append_frame(bytes, blocks, {segment.salt, 0});
+  file_system.write(segment.get_index_name(), 0, bytes, durability);
+}
+
+SegmentWriter::SegmentWriter(uint64_t first_segment_number, uint64_t segment_bytes, Durability durability,
+                             uint64_t seed)
+    : segment_bytes_(segment_bytes),
+      durability_(durability),
+      random_(seed),
+      segment_{first_segment_number, random_.draw_bits()} {}
+
+Result<Commit> SegmentWriter::write_blocks(FileSystem& file_system, const std::vector<StoredBlock>& blocks) {
+  if (segment_size_ >= segment_bytes_) close_segment(file_system);
+  Commit commit{.segment = segment_};
+  buffer_.clear();
+  for (const StoredBlock& block : blocks) {
+    const size_t start = buffer_.size();
+    append_frame(buffer_, block, {segment_.salt, segment_size_ + start});
+    commit.blocks.push_back(summarize_block(block, segment_size_ + start, buffer_.size() - start));
+  }
+  const bool is_synced = durability_ == Durability::kSynced;
+  if (is_synced) buffer_.resize(align_to_sector(buffer_.size()));
+
+  Result<> written = file_system.write(segment_.get_log_name(), segment_size_, buffer_, durability_);
+  if (written && is_synced && segment_size_ == 0) written = file_system.sync_directory();
+  if (!written) {
+    abandon_segment(file_system);
+    return tl::unexpected(written.error());
+  }
+  segment_size_ += buffer_.size();
+  commit.segment_size = segment_size_;
+  segment_blocks_.insert(segment_blocks_.end(), commit.blocks.begin(), commit.blocks.end());
+  return commit;
+}
+
+void SegmentWriter::remove_segment(FileSystem& file_system, SegmentId segment) {
+  // The index goes first: a log without an index is found again, and an index without a log is not.
+  file_system.remove(segment.get_index_name());
+  file_system.remove(segment.get_log_name());
+  if (segment.number != segment_.number) return;
+  segment_blocks_.clear();
+  close_segment(file_system);
+}
+
+void SegmentWriter::close_segment(FileSystem& file_system) {
+  if (!segment_blocks_.empty()) write_index_file(file_system, segment_, segment_blocks_, durability_);
+  segment_ = {segment_.number + 1, random_.draw_bits()};
+  segment_size_ = 0;
+  segment_blocks_.clear();
+}
+
+// After a failed sync, Linux marks the pages clean, and a second sync succeeds without writing them. So the failed
+// tail is never retried, and is cut off so that recovery cannot take it for synced data.
+void SegmentWriter::abandon_segment(FileSystem& file_system) {
+  if (segment_size_ == 0) return remove_segment(file_system, segment_);
+  file_system.truncate(segment_.get_log_name(), segment_size_);
+  close_segment(file_system);
+}
+
+}  // namespace feedrelay

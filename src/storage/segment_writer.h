@@ -1,0 +1,44 @@
+// Appends blocks to segment files. Its calls block, so it is used only in jobs of the write queue.
+#pragma once
+
+#include <vector>
+
+#include "base/random.h"
+#include "storage/disk.h"
+#include "storage/segment_format.h"
+
+namespace feedrelay {
+
+// An index file only saves a scan, so a failure to write it is not an error.
+void write_index_file(FileSystem& file_system, SegmentId segment, const std::vector<BlockSummary>& blocks,
+                      Durability durability);
+
+struct Commit {
+  SegmentId segment;
+  uint64_t segment_size = 0;
+  std::vector<BlockSummary> blocks;
+};
+
+class SegmentWriter {
+ public:
+  SegmentWriter(uint64_t first_segment_number, uint64_t segment_bytes, Durability durability, uint64_t seed);
+
+  // With Durability::kSynced, success means that the blocks and the segment's name survive power loss. After a
+  // failure, none of `blocks` is stored and the next call starts a new segment.
+  Result<Commit> write_blocks(FileSystem& file_system, const std::vector<StoredBlock>& blocks);
+  void remove_segment(FileSystem& file_system, SegmentId segment);
+
+ private:
+  void close_segment(FileSystem& file_system);
+  void abandon_segment(FileSystem& file_system);
+
+  const uint64_t segment_bytes_;
+  const Durability durability_;
+  Random random_;
+  SegmentId segment_;
+  uint64_t segment_size_ = 0;
+  std::vector<BlockSummary> segment_blocks_;
+  Buffer buffer_;
+};
+
+}  // namespace feedrelay
