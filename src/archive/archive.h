@@ -16,7 +16,7 @@
 namespace feedrelay {
 
 struct ArchiveOptions {
-  // Called from the first poll, and whenever the set changes. The host passes `feeds` and get_tap() to Relay::set_tap.
+  // Called once the disk is open, and whenever the set changes. The host passes `feeds` and get_tap() to set_tap.
   std::function<void(Instant now, std::vector<std::string> feeds)> on_recorded_feeds;
   uint64_t segment_bytes = uint64_t{256} << 20;
   DataRate scrub_rate = DataRate::from_mbps(200);

@@ -12,7 +12,7 @@ namespace feedrelay {
 
 // A packet is selected if it meets all conditions that are set.
 struct Selection {
-  std::string feed;
+  std::string feed;              // For a listing it may be empty: all feeds that the grant allows.
   std::optional<WallTime> from;  // Inclusive.
   std::optional<WallTime> to;    // Exclusive.
   std::optional<EpochId> epoch;
@@ -23,6 +23,7 @@ struct Selection {
 };
 
 struct RecordedEpoch {
+  std::string feed;
   EpochId epoch{};
   // Of the whole epoch, not of the selection.
   WallTime first_timestamp;
@@ -33,9 +34,10 @@ struct RecordedEpoch {
 };
 
 struct Listing {
-  std::vector<RecordedEpoch> epochs;  // By first timestamp.
+  std::vector<RecordedEpoch> epochs;  // By feed, and then by first timestamp.
   // Why the listing may lack saved packets. Empty if the archives vouch for it.
   std::vector<std::string> problems;
+  bool is_still_growing = false;  // The feed is being recorded, and has not reached the end of the time range.
 };
 
 }  // namespace feedrelay

@@ -36,6 +36,7 @@ struct ArchivedFeedStatus {
 struct ArchivePeerStatus {
   std::string name;
   bool is_connected = false;
+  bool is_lost = false;  // Unreachable for so long that other archives take over its feeds.
 };
 
 struct ArchiveStatus {

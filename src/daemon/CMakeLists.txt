@@ -1,1 +1,1 @@
-add_module(daemon feedrelay_admin feedrelay_monitoring feedrelay_node)
+add_module(daemon feedrelay_archive feedrelay_admin feedrelay_monitoring feedrelay_node)

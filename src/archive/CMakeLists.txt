@@ -1,0 +1,1 @@
+add_module(archive feedrelay_storage feedrelay_transport feedrelay_routing)

@@ -1,0 +1,214 @@
+#include "archive/archive.h"
+
+#include <algorithm>
+#include <list>
+
+#include "archive/alarm_set.h"
+#include "archive/archive_session.h"
+#include "archive/live_recorder.h"
+#include "archive/scrubber.h"
+
+namespace feedrelay {
+namespace {
+
+// Bounds the memory that one holder's replays can take: about 50 MB each.
+constexpr size_t kMaxSessionsPerReplayClient = 256;
+// How far behind the live edge a stream is taken to be if its publisher is not connected.
+constexpr Duration kAssumedSaveLag = 1s;
+
+}  // namespace
+
+class Archive::State {
+ public:
+  State(const Environment& environment, ArchiveOptions options, std::unique_ptr<Disk> disk)
+      : endpoint(environment,
+                 [this](Instant now, Connection& connection) { return accept_connection(now, connection); }),
+        store(std::move(disk), options.segment_bytes, environment.seed),
+        name_(environment.credentials.get_identity().name),
+        options_(std::move(options)),
+        scrubber_(store.get_log(), options_.scrub_rate),
+        alarms_(name_) {}
+
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
+    config_ = std::move(config);
+    endpoint.set_revoked_serials(now, config_->revoked_serials);
+    if (replicas_) replicas_->set_config(now, *config_);
+  }
+
+  Instant poll(Instant now) {
+    store.run_completions(now);
+    if (!store.is_open()) return store.poll(now);
+    if (!replicas_) start_service(now);
+    endpoint.poll(now);
+    if (now >= collect_time_) {
+      collect_time_ = now + LiveRecorder::kCollectInterval;
+      store_live_packets();
+      update_alarms(now);
+    }
+    // Sessions go first, so that publishers' unsaved packets are requested before rebuilding fills the log's queue.
+    Instant deadline = collect_time_;
+    for (ArchiveSession& session : sessions_) deadline = std::min(deadline, session.poll(now));
+    sessions_.remove_if([](ArchiveSession& session) { return session.get_channel().get_close_reason().has_value(); });
+    deadline = std::min({deadline, replicas_->poll(now), scrubber_.poll(now), store.poll(now), endpoint.poll(now)});
+    announce_recorded_feeds(now);
+    return deadline;
+  }
+
+  ArchiveStatus get_status() const {
+    if (!replicas_) return {};
+    const SegmentLog& log = store.get_log();
+    ArchiveStatus status{.is_open = true,
+                         .is_caught_up = replicas_->is_caught_up(),
+                         .alarms = alarms_.get_alarms(),
+                         .peers = replicas_->describe_peers(),
+                         .stored_bytes = log.get_index().get_file_bytes(),
+                         .index_entries = log.get_index().get_entry_count(),
+                         .commits = log.get_counters().commits,
+                         .write_failures = log.get_counters().write_failures,
+                         .damaged_blocks = log.get_counters().damaged_blocks,
+                         .scrubbed_bytes = scrubber_.get_scrubbed_bytes(),
+                         .live_packets = live_count_,
+                         .dropped_live_packets = dropped_live_count_ + recorder.get_dropped_count(),
+                         .fetched_packets = ledger_.fetched_packet_count,
+                         .served_packets = context_->served_packet_count,
+                         .refused_requests = context_->refused_request_count};
+    for (const FeedConfig& feed : config_->feeds) status.feeds.push_back(describe_feed(feed.name));
+    return status;
+  }
+
+  Endpoint endpoint;
+  ArchiveStore store;
+  LiveRecorder recorder;
+
+ private:
+  void start_service(Instant now) {
+    replicas_.emplace(name_, endpoint, store, ledger_);
+    replicas_->set_config(now, *config_);
+    context_.emplace(SessionContext{store, ledger_, *replicas_, config_,
+                                    [this](const StreamKey& stream) { return find_save_lag(stream); }});
+  }
+
+  ConnectionHandler* accept_connection(Instant now, Connection& connection) {
+    const Identity& peer = connection.get_peer();
+    const auto session_count = std::ranges::count_if(sessions_, [&](const ArchiveSession& session) {
+      return session.get_peer().serial == peer.serial && !session.get_offer();
+    });
+    if (!context_ || static_cast<size_t>(session_count) >= kMaxSessionsPerReplayClient) return nullptr;
+    return &sessions_.emplace_back(now, connection, *context_).get_channel();
+  }
+
+  void store_live_packets() {
+    for (const auto& [stream, run] : recorder.take_runs()) {
+      (store.store_packets(stream, run) ? live_count_ : dropped_live_count_) += run.get_range().get_size();
+    }
+  }
+
+  void announce_recorded_feeds(Instant now) {
+    if (std::exchange(placement_version_, replicas_->get_placement_version()) == replicas_->get_placement_version())
+      return;
+    std::vector<std::string> feeds;
+    for (const FeedConfig& feed : config_->feeds) {
+      if (replicas_->is_replica(feed.name)) feeds.push_back(feed.name);
+    }
+    if (std::exchange(recorded_feeds_, feeds) != feeds && options_.on_recorded_feeds)
+      options_.on_recorded_feeds(now, feeds);
+  }
+
+  std::optional<Duration> find_save_lag(const StreamKey& stream) const {
+    for (const ArchiveSession& session : sessions_) {
+      const std::optional<SaveOffer>& offer = session.get_offer();
+      if (offer && offer->feed == stream.feed &&
+          std::ranges::count(offer->epochs, stream.epoch, &OfferedEpoch::epoch) > 0) {
+        return offer->save_lag;
+      }
+    }
+    return recorder.is_receiving(stream) ? std::optional(kAssumedSaveLag) : std::nullopt;
+  }
+
+  ArchivedFeedStatus describe_feed(const std::string& feed) const {
+    ArchivedFeedStatus status{.name = feed, .is_replica = replicas_->is_replica(feed)};
+    for (const ArchiveSession& session : sessions_) {
+      if (!session.get_offer() || session.get_offer()->feed != feed) continue;
+      status.has_publisher = true;
+      status.save_lag = std::max(status.save_lag, session.get_offer()->save_lag);
+    }
+    for (const StreamKey& stream : store.list_streams(feed)) {
+      const StreamKnowledge& knowledge = store.get_knowledge(stream);
+      status.stored_packets += store.get_held(stream).count_members();
+      if (!status.is_replica) continue;
+      status.missing_packets +=
+          knowledge.known.get_difference(knowledge.deleted).get_difference(store.get_held(stream)).count_members();
+    }
+    return status;
+  }
+
+  void update_alarms(Instant now) {
+    const SegmentLog& log = store.get_log();
+    const std::optional<Error>& write_error = log.get_write_error();
+    alarms_.set_alarm(now, "write_failed",
+                      write_error ? write_error->message + "; no packets are acknowledged until a write succeeds" : "");
+    alarms_.set_alarm(now, "manifest_failed", store.get_manifest_error() ? store.get_manifest_error()->message : "");
+
+    // Repair is automatic, but a disk that damages data deserves an operator's attention.
+    const uint64_t damaged_count = log.get_counters().damaged_blocks + (store.was_manifest_damaged() ? 1 : 0);
+    if (std::exchange(damaged_count_, damaged_count) != damaged_count) damage_time_ = now;
+    alarms_.set_alarm(
+        now, "damage_found",
+        now - damage_time_ > 10min
+            ? ""
+            : fmt::format("{} damaged blocks since start-up; they are fetched again from peers that have them",
+                          damaged_count));
+
+    std::string lost_peers;
+    for (const ArchivePeerStatus& peer : replicas_->describe_peers()) {
+      if (peer.is_lost) lost_peers += (lost_peers.empty() ? "unreachable: " : ", ") + peer.name;
+    }
+    alarms_.set_alarm(now, "peer_lost", lost_peers);
+  }
+
+  const std::string name_;
+  const ArchiveOptions options_;
+  std::shared_ptr<const NetworkConfig> config_;
+  BackfillLedger ledger_;
+  Scrubber scrubber_;
+  AlarmSet alarms_;
+  // These two are set once the store is open.
+  std::optional<ReplicaSet> replicas_;
+  std::optional<SessionContext> context_;
+  std::list<ArchiveSession> sessions_;
+
+  Instant collect_time_ = kLongAgo;
+  uint64_t placement_version_ = 0;
+  std::optional<std::vector<std::string>> recorded_feeds_;
+  uint64_t live_count_ = 0;
+  uint64_t dropped_live_count_ = 0;
+  uint64_t damaged_count_ = 0;
+  Instant damage_time_ = kLongAgo;
+};
+
+Archive::Archive(const Environment& environment, std::shared_ptr<const NetworkConfig> config, ArchiveOptions options,
+                 std::unique_ptr<Disk> disk)
+    : state_(std::make_unique<State>(environment, std::move(options), std::move(disk))) {
+  state_->set_config(environment.start_time, std::move(config));
+}
+
+Archive::~Archive() = default;
+
+FeedTap& Archive::get_tap() { return state_->recorder; }
+
+void Archive::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
+  state_->set_config(now, std::move(config));
+}
+
+std::optional<Error> Archive::get_open_error() const { return state_->store.get_open_error(); }
+
+// Until the store is open, the archive is silent, and diallers keep retransmitting their handshakes.
+void Archive::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  if (state_->store.is_open()) state_->endpoint.receive(now, route, datagrams);
+}
+
+Instant Archive::poll(Instant now) { return state_->poll(now); }
+
+ArchiveStatus Archive::get_status(Instant /*now*/) const { return state_->get_status(); }
+
+}  // namespace feedrelay

@@ -1,0 +1,139 @@
+#include "archive/archive_session.h"
+
+#include "archive/time_search.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxOfferedEpochs = 64;
+
+}  // namespace
+
+ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionContext& context)
+    : context_(context),
+      peer_(connection.get_peer()),
+      channel_(now, connection),
+      source_(context.store, context.ledger) {}
+
+Instant ArchiveSession::poll(Instant now) {
+  for (const Buffer& message : channel_.take_messages()) process_message(now, message);
+  if (offer_) {
+    send_report();
+    source_.send_requests(now, channel_);
+  }
+  if (listing_ != nullptr && listing_->reply.streams.size() == listing_->stream_count)
+    channel_.send(std::exchange(listing_, nullptr)->reply);
+  if (is_deleting_ && context_.store.are_deletions_synced()) {
+    is_deleting_ = false;
+    channel_.send(DeleteReply{});
+  }
+  context_.served_packet_count += server_.serve_requests(channel_, context_.store.get_log());
+  return channel_.poll(now);
+}
+
+void ArchiveSession::process_message(Instant now, Bytes message) {
+  if (source_.process_reply(now, message)) return;
+  if (auto fetch = decode_message<FetchRequest>(message)) {
+    if (check_grant(peer_.grant.replay_feeds, fetch->stream.feed, "replay"))
+      server_.add_request(channel_, std::move(*fetch));
+  } else if (auto offer = decode_message<SaveOffer>(message)) {
+    if (check_grant(peer_.grant.publish_feeds, offer->feed, "publish")) process_offer(std::move(*offer));
+  } else if (const auto list = decode_message<ListRequest>(message)) {
+    const bool lists_granted_feeds = list->feed.empty() && !peer_.grant.replay_feeds.empty();
+    if (lists_granted_feeds || check_grant(peer_.grant.replay_feeds, list->feed, "replay")) start_listing(*list);
+  } else if (const auto inventory = decode_message<InventoryRequest>(message)) {
+    if (check_archive()) send_inventory(*inventory);
+  } else if (const auto request = decode_message<DeleteRequest>(message); request && check_archive()) {
+    for (const Deletion& deletion : request->deletions)
+      context_.store.merge_knowledge(deletion.stream, {.deleted = deletion.ranges});
+    is_deleting_ = true;
+  }
+}
+
+bool ArchiveSession::is_peer_an_archive() const {
+  const NodeConfig* const node = peer_.is_node ? context_.config->find_node(peer_.name) : nullptr;
+  return node != nullptr && node->role == Role::kArchive;
+}
+
+bool ArchiveSession::check_archive() {
+  if (is_peer_an_archive()) return true;
+  send_refusal(fmt::format("{} is not an archive of this network", peer_.name));
+  return false;
+}
+
+bool ArchiveSession::check_grant(const std::vector<std::string>& patterns, const std::string& feed,
+                                 std::string_view action) {
+  if (peer_.is_node) return check_archive();
+  if (matches_feed(patterns, feed)) return true;
+  send_refusal(fmt::format("the grant of {} does not allow it to {} this feed", peer_.name, action));
+  return false;
+}
+
+void ArchiveSession::send_refusal(std::string reason) {
+  ++context_.refused_request_count;
+  channel_.send(RequestRefusal{std::move(reason)});
+}
+
+void ArchiveSession::process_offer(SaveOffer offer) {
+  if (offer.epochs.size() > kMaxOfferedEpochs) return channel_.close();
+  if (context_.config->find_feed(offer.feed) == nullptr) return send_refusal("network.toml does not declare this feed");
+  if (offer_ && offer_->send_time > offer.send_time) return;
+  source_.clear_available();
+  for (OfferedEpoch& epoch : offer.epochs) {
+    const StreamKey stream{offer.feed, epoch.epoch};
+    if (!context_.store.get_knowledge(stream).epoch_start) context_.store.merge_knowledge(stream, {epoch.epoch_start});
+    if (!epoch.overdue.is_empty()) source_.set_available(stream, std::move(epoch.overdue));
+  }
+  offer_ = std::move(offer);
+}
+
+void ArchiveSession::send_report() {
+  const ArchiveStore& store = context_.store;
+  const bool is_writable = !store.get_log().get_write_error();
+  const bool is_due =
+      report_.serial == 0 || report_.offer_time != offer_->send_time || report_.is_writable != is_writable;
+  if (!is_due && reported_version_ == store.get_version()) return;
+  reported_version_ = store.get_version();
+  std::vector<ReportedEpoch> epochs;
+  for (const OfferedEpoch& offered : offer_->epochs) {
+    const StreamKey stream{offer_->feed, offered.epoch};
+    const RangeSet unsaved{{offered.first_unsaved, kEndOfSequences}};
+    epochs.push_back({offered.epoch, store.get_held(stream).get_intersection(unsaved),
+                      store.get_knowledge(stream).deleted.get_intersection(unsaved)});
+  }
+  if (!is_writable) epochs.clear();
+  if (!is_due && epochs == report_.epochs) return;
+  report_ = {report_.serial + 1,
+             offer_->send_time,
+             store.get_disk_id(),
+             is_writable,
+             context_.replicas.is_replica(offer_->feed),
+             std::move(epochs)};
+  channel_.send(report_);
+}
+
+void ArchiveSession::start_listing(const ListRequest& request) {
+  if (listing_ != nullptr) return channel_.close();
+  std::vector<StreamKey> streams = context_.store.list_streams(request.feed);
+  std::erase_if(streams, [&](const StreamKey& stream) {
+    return !is_peer_an_archive() && !matches_feed(peer_.grant.replay_feeds, stream.feed);
+  });
+  listing_ = std::make_shared<PendingListing>(
+      PendingListing{{.has_compared = context_.replicas.has_compared()}, streams.size()});
+  for (const NodeConfig& node : context_.config->nodes) {
+    if (node.role == Role::kArchive) listing_->reply.archive_names.push_back(node.name);
+  }
+  for (const StreamKey& stream : streams) {
+    resolve_window(
+        context_.store.get_log(), request, {context_.store.summarize_stream(stream), context_.find_save_lag(stream)},
+        [listing = listing_](ListedStream resolved) { listing->reply.streams.push_back(std::move(resolved)); });
+  }
+}
+
+void ArchiveSession::send_inventory(const InventoryRequest& request) {
+  ArchiveStore& store = context_.store;
+  channel_.send(InventoryReply{store.get_version(), store.check_peer_mark(peer_.name, request),
+                               store.summarize_changes(request.known_version)});
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,62 @@
+// The archive's end of one incoming channel: from a publisher, a replay client, a peer archive or an operator.
+#pragma once
+
+#include <memory>
+
+#include "archive/backfill.h"
+#include "archive/replica_set.h"
+
+namespace feedrelay {
+
+struct SessionContext {
+  ArchiveStore& store;
+  BackfillLedger& ledger;
+  const ReplicaSet& replicas;
+  const std::shared_ptr<const NetworkConfig>& config;
+  // Returns the stream's save lag, or nullopt if it is not being recorded.
+  std::function<std::optional<Duration>(const StreamKey& stream)> find_save_lag;
+  uint64_t served_packet_count = 0;
+  uint64_t refused_request_count = 0;
+};
+
+class ArchiveSession {
+ public:
+  ArchiveSession(Instant now, Connection& connection, SessionContext& context);
+
+  Instant poll(Instant now);
+  BulkChannel& get_channel() { return channel_; }
+  const Identity& get_peer() const { return peer_; }
+  // The newest one, if the peer is a publisher.
+  const std::optional<SaveOffer>& get_offer() const { return offer_; }
+
+ private:
+  struct PendingListing {
+    ListReply reply;
+    size_t stream_count = 0;
+  };
+
+  void process_message(Instant now, Bytes message);
+  bool is_peer_an_archive() const;
+  // These two send a refusal if they return false.
+  bool check_archive();
+  bool check_grant(const std::vector<std::string>& patterns, const std::string& feed, std::string_view action);
+  void send_refusal(std::string reason);
+  void process_offer(SaveOffer offer);
+  void start_listing(const ListRequest& request);
+  void send_inventory(const InventoryRequest& request);
+  void send_report();
+
+  SessionContext& context_;
+  const Identity peer_;
+  BulkChannel channel_;
+  FetchServer server_;
+  BackfillSource source_;
+
+  std::optional<SaveOffer> offer_;
+  SaveReport report_;  // The last one sent.
+  uint64_t reported_version_ = 0;
+  std::shared_ptr<PendingListing> listing_;  // Shared with its reads.
+  bool is_deleting_ = false;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,45 @@
+// Fetches what an archive lacks from whoever has it: a peer archive or a publisher's spool.
+#pragma once
+
+#include <map>
+
+#include "archive/archive_store.h"
+#include "archive/fetch.h"
+
+namespace feedrelay {
+
+// Shared by an archive's sources, so that no packet is requested twice.
+struct BackfillLedger {
+  std::map<StreamKey, RangeSet> requested;
+  uint64_t fetched_packet_count = 0;
+};
+
+// One channel over which the archive can fetch.
+class BackfillSource {
+ public:
+  BackfillSource(ArchiveStore& store, BackfillLedger& ledger) : store_(store), ledger_(ledger) {}
+  BackfillSource(const BackfillSource&) = delete;
+  ~BackfillSource();
+
+  // Replaces what the source has of `stream`. An empty set stops fetching it.
+  void set_available(const StreamKey& stream, RangeSet ranges);
+  void clear_available() { available_.clear(); }
+  // Returns false if `message` is no reply to one of this source's requests.
+  bool process_reply(Instant now, Bytes message);
+  // Closes `channel` if it has stalled.
+  void send_requests(Instant now, BulkChannel& channel);
+  // True if the store holds everything that the source has.
+  bool is_exhausted() const { return available_.empty(); }
+
+ private:
+  void release_request(const FetchRequest& request);
+  size_t get_request_limit() const;
+
+  ArchiveStore& store_;
+  BackfillLedger& ledger_;
+  FetchClient client_;
+  std::map<StreamKey, RangeSet> available_;  // Pruned of what the store holds.
+  Instant scan_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

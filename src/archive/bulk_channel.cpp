@@ -1,0 +1,91 @@
+#include "archive/bulk_channel.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kDiallerSilenceTimeout = 2s;
+constexpr Duration kAcceptorSilenceTimeout = 6s;
+constexpr int kSilentRoundTrips = 4;
+constexpr size_t kMaxRetainedBytes = size_t{192} << 20;
+
+}  // namespace
+
+BulkChannel::BulkChannel(Instant now, Endpoint& endpoint, const DialOptions& options)
+    : connection_(&endpoint.dial(now, options, *this)), silence_timeout_(kDiallerSilenceTimeout), ack_time_(now) {
+  add_paths(options.routes.size());
+}
+
+BulkChannel::BulkChannel(Instant now, Connection& connection)
+    : connection_(&connection), silence_timeout_(kAcceptorSilenceTimeout), ack_time_(now) {}
+
+void BulkChannel::add_paths(size_t count) {
+  while (paths_.size() < count) paths_.push_back({BulkPathSender(outgoing_), {}});
+}
+
+void BulkChannel::close(CloseReason reason) {
+  if (connection_ == nullptr) return;
+  std::exchange(connection_, nullptr)->close(reason);
+  close_reason_ = reason;
+}
+
+void BulkChannel::on_closed(Instant /*now*/, CloseReason reason) {
+  connection_ = nullptr;
+  close_reason_ = reason;
+}
+
+void BulkChannel::send_bytes(Buffer message, BulkPriority priority) {
+  if (message.size() > kMaxBulkMessageBytes || outgoing_.get_retained_bytes() > kMaxRetainedBytes) return close();
+  outgoing_.add_message(std::move(message), priority);
+  deadline_ = kLongAgo;
+}
+
+void BulkChannel::on_message(Instant now, size_t path_index, Bytes message) {
+  add_paths(path_index + 1);
+  Path& path = paths_[path_index];
+  deadline_ = kLongAgo;
+  if (const std::optional<BulkFrame> frame = BulkFrame::decode(message)) {
+    if (frame->fragment.empty() || incoming_.add_fragment(*frame)) path.receiver.add_frame(now, *frame);
+  } else if (const std::optional<BulkAck> ack = decode_message<BulkAck>(message)) {
+    path.sender.process_ack(now, *ack);
+    ack_time_ = now;
+  }
+}
+
+Instant BulkChannel::poll(Instant now) {
+  if (!is_open()) return kNever;
+  if (now < deadline_) return deadline_;
+  Duration round_trip{};
+  for (const Path& path : paths_) round_trip = std::max(round_trip, path.sender.get_round_trip());
+  const Instant silence_time = ack_time_ + silence_timeout_ + kSilentRoundTrips * std::min<Duration>(round_trip, 1s);
+  if (now >= silence_time) {
+    close(CloseReason::kIdleTimeout);
+    return now;
+  }
+  deadline_ = std::min(silence_time, send_on_paths(now));
+  return deadline_;
+}
+
+// The best path sends first, so the others carry only what exceeds its rate.
+Instant BulkChannel::send_on_paths(Instant now) {
+  bool is_any_path_up = false;
+  std::array<size_t, kMaxPaths> order{};
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    BulkPathSender& sender = paths_[index].sender;
+    sender.detect_losses(now);
+    is_any_path_up |= sender.is_up();
+    size_t rank = index;
+    for (; rank > 0 && paths_[order[rank - 1]].sender.get_cost() > sender.get_cost(); --rank)
+      order[rank] = order[rank - 1];
+    order[rank] = index;
+  }
+  Instant deadline = kNever;
+  for (const size_t index : std::span(order).first(paths_.size())) {
+    deadline = std::min(deadline, paths_[index].receiver.send_ack(now, *connection_, index));
+    deadline = std::min(deadline, paths_[index].sender.send_frames(now, *connection_, index, is_any_path_up));
+  }
+  return deadline;
+}
+
+}  // namespace feedrelay

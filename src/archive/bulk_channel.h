@@ -1,0 +1,61 @@
+// Reliable, unordered messages of any size over all paths of a connection, at a rate that yields to live traffic.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "archive/bulk_path.h"
+#include "transport/endpoint.h"
+
+namespace feedrelay {
+
+// Calls nothing back: its owner takes the messages, and polls it afterwards. Destruction sends nothing, so close it
+// first unless its Endpoint is destroyed too.
+class BulkChannel final : public ConnectionHandler {
+ public:
+  // Dials. The channel closes if the peer is silent for two seconds and a few round trips.
+  BulkChannel(Instant now, Endpoint& endpoint, const DialOptions& options);
+  // Accepts. The dialler notices failures first, so this end waits longer.
+  BulkChannel(Instant now, Connection& connection);
+  BulkChannel(const BulkChannel&) = delete;
+
+  bool is_open() const { return connection_ != nullptr && connection_->is_established(); }
+  const std::optional<CloseReason>& get_close_reason() const { return close_reason_; }
+  void close(CloseReason reason = CloseReason::kClosedByPeer);
+
+  template <class Message>
+  void send(const Message& message) {
+    send_bytes(encode_message(message), BulkPriority::kControl);
+  }
+  // Closes the channel if the peer lets too much pile up.
+  void send_bytes(Buffer message, BulkPriority priority);
+  std::vector<Buffer> take_messages() { return incoming_.take_messages(); }
+  size_t get_unsent_bytes() const { return outgoing_.get_unsent_bytes(); }
+  bool has_partial_message() const { return incoming_.has_partial_message(); }
+  // Returns `now` if the channel has just closed.
+  Instant poll(Instant now);
+
+  void on_connected(Instant now) override { ack_time_ = now; }
+  void on_message(Instant now, size_t path_index, Bytes message) override;
+  void on_closed(Instant now, CloseReason reason) override;
+
+ private:
+  struct Path {
+    BulkPathSender sender;
+    BulkPathReceiver receiver;
+  };
+
+  void add_paths(size_t count);
+  Instant send_on_paths(Instant now);
+
+  Connection* connection_;
+  const Duration silence_timeout_;
+  std::optional<CloseReason> close_reason_;
+  OutgoingMessages outgoing_;
+  IncomingMessages incoming_;
+  std::vector<Path> paths_;
+  Instant ack_time_;
+  Instant deadline_ = kLongAgo;
+};
+
+}  // namespace feedrelay

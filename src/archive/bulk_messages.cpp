@@ -1,0 +1,87 @@
+#include "archive/bulk_messages.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace feedrelay {
+namespace {
+
+// Twice what a peer's full request window produces.
+constexpr size_t kMaxPartialBytes = size_t{128} << 20;
+// Bounds the count of partial messages and of the holes between completed ones.
+constexpr uint64_t kMaxMessageIdLead = 1 << 14;
+
+}  // namespace
+
+BulkFrame OutgoingMessages::Fragment::make_frame() const {
+  const Bytes tail = Bytes(message->bytes).subspan(index * BulkFrame::kFragmentBytes);
+  return {.message_id = message->id,
+          .message_size = static_cast<uint32_t>(message->bytes.size()),
+          .fragment_index = index,
+          .fragment = tail.first(std::min(tail.size(), BulkFrame::kFragmentBytes))};
+}
+
+void OutgoingMessages::add_message(Buffer bytes, BulkPriority priority) {
+  FEEDRELAY_CHECK(!bytes.empty());
+  unsent_bytes_ += bytes.size();
+  retained_bytes_ += bytes.size();
+  Message& message = messages_[next_id_];
+  message.id = next_id_++;
+  message.unacked_count = BulkFrame::count_fragments(bytes.size());
+  message.bytes = std::move(bytes);
+  unsent_[static_cast<size_t>(priority)].push_back(&message);
+}
+
+OutgoingMessages::Fragment OutgoingMessages::take_fragment() {
+  auto& [control, data] = unsent_;
+  if (control.empty() && !lost_.empty()) {
+    const Fragment fragment = lost_.front();
+    lost_.pop_front();
+    return fragment;
+  }
+  std::deque<Message*>& queue = control.empty() ? data : control;
+  Message& message = *queue.front();
+  const Fragment fragment{&message, message.next_index++};
+  if (message.next_index == BulkFrame::count_fragments(message.bytes.size())) queue.pop_front();
+  unsent_bytes_ -= fragment.make_frame().fragment.size();
+  return fragment;
+}
+
+void OutgoingMessages::add_ack(Fragment fragment) {
+  if (--fragment.message->unacked_count > 0) return;
+  retained_bytes_ -= fragment.message->bytes.size();
+  messages_.erase(uint64_t{fragment.message->id});
+}
+
+bool IncomingMessages::add_fragment(const BulkFrame& frame) {
+  auto found = partial_.find(frame.message_id);
+  if (found == partial_.end()) {
+    if (completed_ids_.contains(frame.message_id)) return true;
+    const uint64_t first_incomplete_id = completed_ids_.contains(0) ? completed_ids_.get_ranges().front().end : 0;
+    if (frame.message_size > kMaxBulkMessageBytes || partial_bytes_ + frame.message_size > kMaxPartialBytes ||
+        frame.message_id > first_incomplete_id + kMaxMessageIdLead) {
+      return false;
+    }
+    const size_t count = BulkFrame::count_fragments(frame.message_size);
+    found =
+        partial_.emplace(frame.message_id, PartialMessage{Buffer(frame.message_size), std::vector<bool>(count), count})
+            .first;
+    partial_bytes_ += frame.message_size;
+  }
+  PartialMessage& message = found->second;
+  if (frame.message_size != message.bytes.size()) return false;
+  if (message.has_fragment[frame.fragment_index]) return true;
+  message.has_fragment[frame.fragment_index] = true;
+  std::ranges::copy(frame.fragment, &message.bytes[frame.fragment_index * BulkFrame::kFragmentBytes]);
+  if (--message.missing_count > 0) return true;
+  partial_bytes_ -= frame.message_size;
+  complete_.push_back(std::move(message.bytes));
+  completed_ids_.add(SequenceRange{frame.message_id, frame.message_id + 1});
+  partial_.erase(found);
+  return true;
+}
+
+std::vector<Buffer> IncomingMessages::take_messages() { return std::exchange(complete_, {}); }
+
+}  // namespace feedrelay

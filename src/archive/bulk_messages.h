@@ -1,0 +1,76 @@
+// Splits the messages of a bulk channel into fragments, and joins them again.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "archive/bulk_frames.h"
+
+namespace feedrelay {
+
+inline constexpr size_t kMaxBulkMessageBytes = size_t{32} << 20;
+
+enum class BulkPriority : uint8_t { kControl, kData };
+
+class OutgoingMessages {
+  struct Message {
+    uint64_t id = 0;
+    Buffer bytes;
+    uint32_t next_index = 0;
+    size_t unacked_count = 0;
+  };
+
+ public:
+  // Valid until it is passed to add_ack.
+  struct Fragment {
+    Message* message = nullptr;
+    uint32_t index = 0;
+
+    // Without the packet number and the send time.
+    BulkFrame make_frame() const;
+  };
+
+  void add_message(Buffer bytes, BulkPriority priority);
+  bool has_fragment() const { return unsent_bytes_ > 0 || !lost_.empty(); }
+  // Control messages first, then lost fragments, then data. Pass the result to either add_ack or add_loss, once.
+  Fragment take_fragment();
+  void add_ack(Fragment fragment);
+  void add_loss(Fragment fragment) { lost_.push_back(fragment); }
+
+  size_t get_unsent_bytes() const { return unsent_bytes_; }
+  // Of the messages that are not completely acknowledged.
+  size_t get_retained_bytes() const { return retained_bytes_; }
+
+ private:
+  std::map<uint64_t, Message> messages_;
+  std::array<std::deque<Message*>, 2> unsent_;  // By priority.
+  std::deque<Fragment> lost_;
+  uint64_t next_id_ = 0;
+  size_t unsent_bytes_ = 0;
+  size_t retained_bytes_ = 0;
+};
+
+class IncomingMessages {
+ public:
+  // Returns false if the fragment exceeds a limit or contradicts an earlier one. It must then not be acknowledged.
+  bool add_fragment(const BulkFrame& frame);
+  // Each complete message once, in the order of completion.
+  std::vector<Buffer> take_messages();
+  bool has_partial_message() const { return !partial_.empty(); }
+
+ private:
+  struct PartialMessage {
+    Buffer bytes;
+    std::vector<bool> has_fragment;
+    size_t missing_count = 0;
+  };
+
+  std::map<uint64_t, PartialMessage> partial_;
+  std::vector<Buffer> complete_;
+  RangeSet completed_ids_;
+  size_t partial_bytes_ = 0;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,65 @@
+// One path of a bulk channel: pacing, loss detection and probing in one direction, acknowledgements in the other.
+#pragma once
+
+#include <deque>
+
+#include "archive/bulk_messages.h"
+#include "archive/bulk_rate.h"
+#include "base/token_bucket.h"
+
+namespace feedrelay {
+
+class BulkPathSender {
+ public:
+  explicit BulkPathSender(OutgoingMessages& messages) : messages_(messages) {}
+
+  void process_ack(Instant now, const BulkAck& ack);
+  // Returns lost fragments to the messages. A path that has stopped answering goes down.
+  void detect_losses(Instant now);
+  // Sends what the rate allows, or a probe if one is due. Returns the next deadline.
+  Instant send_frames(Instant now, Connection& connection, size_t path_index, bool is_any_path_up);
+
+  bool is_up() const { return is_up_; }
+  Duration get_round_trip() const { return rate_.get_round_trip(); }
+  // Lower is better.
+  double get_cost() const;
+
+ private:
+  struct SentPacket {
+    OutgoingMessages::Fragment fragment;  // Without a message for a probe.
+    Instant send_time;
+    uint32_t size = 0;  // 0 once acknowledged.
+  };
+
+  Bytes encode_packet(Instant now, OutgoingMessages::Fragment fragment, uint8_t* output);
+  // Returns when the rate allows more.
+  Instant send_fragments(Instant now, Connection& connection, size_t path_index);
+  Instant get_loss_time() const;
+  void drop_first_packet();
+
+  OutgoingMessages& messages_;
+  BulkRateController rate_;
+  TokenBucket tokens_;
+  std::deque<SentPacket> sent_;
+  uint64_t first_number_ = 0;  // Of sent_.front().
+  uint64_t acked_end_ = 0;     // One past the highest acknowledged packet number.
+  double in_flight_bytes_ = 0;
+  double loss_fraction_ = 0;
+  Instant send_time_ = kLongAgo;
+  bool is_up_ = false;
+};
+
+class BulkPathReceiver {
+ public:
+  void add_frame(Instant now, const BulkFrame& frame);
+  // Returns the next deadline.
+  Instant send_ack(Instant now, Connection& connection, size_t path_index);
+
+ private:
+  BulkAck ack_;
+  std::deque<uint64_t> recent_ack_ends_;
+  size_t unacked_count_ = 0;
+  Instant ack_time_ = kNever;
+};
+
+}  // namespace feedrelay

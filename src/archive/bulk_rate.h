@@ -1,0 +1,55 @@
+// The send rate of bulk traffic on one path. It backs off on queueing delay, before live traffic loses packets to the
+// queue, and ignores the random loss of an ocean path. journal/bulk-rate-control.md explains the constants.
+#pragma once
+
+#include <array>
+
+#include "base/units.h"
+
+namespace feedrelay {
+
+class BulkRateController {
+ public:
+  void add_round_trip_sample(Instant now, Duration sample);
+  void add_acked_bytes(size_t size);
+  void add_lost_packet() { ++lost_count_; }
+  // The sender had data that the rate held back. Only then is the rate adjusted.
+  void note_rate_limit(Instant now);
+  void note_timeout();
+  // Call it after each acknowledgement.
+  void update(Instant now);
+
+  DataRate get_rate() const { return rate_; }
+  // The limit of unacknowledged bytes.
+  double get_window_bytes() const;
+  Duration get_round_trip() const { return round_trip_; }
+
+ private:
+  static constexpr DataRate kInitialRate = DataRate::from_mbps(4);
+  static constexpr Duration kNoSample = 1h;
+
+  Duration get_base_delay() const { return std::min(base_delays_[0], base_delays_[1]); }
+  bool detect_heavy_loss(Instant now);
+  void reduce_rate(Instant now, DataRate delivery_rate);
+  void increase_rate(Instant now, Duration interval);
+
+  DataRate rate_ = kInitialRate;
+  Duration round_trip_{};
+  // The least round trips of the current and of the previous period.
+  std::array<Duration, 2> base_delays_{kNoSample, kNoSample};
+  Instant base_period_start_ = kLongAgo;
+
+  Instant interval_start_ = kLongAgo;
+  Duration interval_delay_ = kNoSample;
+  double interval_acked_bytes_ = 0;
+
+  Instant loss_window_start_ = kLongAgo;
+  uint64_t acked_count_ = 0;
+  uint64_t lost_count_ = 0;
+
+  Instant limit_time_ = kLongAgo;
+  Instant reduction_time_ = kLongAgo;
+  int delayed_round_count_ = 0;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,49 @@
+// An operator's deletion of a part of a feed's recording.
+#pragma once
+
+#include <set>
+
+#include "archive/recording_survey.h"
+
+namespace feedrelay {
+
+struct DeletionOptions {
+  Selection selection;
+  std::vector<NodeContact> archives;
+  bool is_dry_run = false;
+  Duration timeout = 15s;
+};
+
+struct DeletionResult {
+  std::vector<RecordedEpoch> epochs;  // What was selected.
+  // Set if nothing was deleted, or if fewer than two archives have confirmed it.
+  std::optional<Error> error;
+};
+
+// Needs an archive's credentials. It deletes only from a listing that the archives vouch for, so that no saved packet
+// of the selection is overlooked. Archives that are down learn of the deletion from their peers.
+class DeletionClient final : public Node {
+ public:
+  DeletionClient(const Environment& environment, const DeletionOptions& options);
+
+  // Set once the client has finished.
+  const std::optional<DeletionResult>& get_result() const { return result_; }
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  Instant poll(Instant now) override;
+
+ private:
+  Result<DeleteRequest> make_request();
+  void send_requests(Instant now);
+  void finish(std::optional<Error> error);
+
+  const DeletionOptions options_;
+  RecordingSurvey survey_;
+  std::optional<DeleteRequest> request_;
+  Instant expiry_time_;
+  std::set<size_t> asked_archives_;
+  std::set<size_t> confirmed_archives_;
+  std::optional<DeletionResult> result_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,66 @@
+#include "archive/directories.h"
+
+#include <algorithm>
+#include <cctype>
+#include <cstdlib>
+
+#include "base/random.h"
+#include "security/identity.h"
+#include "storage/posix_file_system.h"
+#include "storage/threaded_disk.h"
+
+namespace feedrelay {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kArchiveReaderCount = 6;
+constexpr size_t kSpoolReaderCount = 2;  // One of them may be busy with a sync.
+constexpr int kSpoolsPerFeed = 8;
+
+Result<fs::path> find_default_spool_root() {
+  const char* const state_home = std::getenv("XDG_STATE_HOME");
+  if (state_home != nullptr && *state_home == '/') return fs::path(state_home) / "feedrelay/spool";
+  const char* const home = std::getenv("HOME");
+  if (home != nullptr && *home == '/') return fs::path(home) / ".local/state/feedrelay/spool";
+  return make_error("neither XDG_STATE_HOME nor HOME is an absolute path; pass --spool-dir");
+}
+
+// Ignores white space, so that line endings do not matter.
+std::string compute_network_id(std::string trust_anchor) {
+  std::erase_if(trust_anchor, [](unsigned char character) { return std::isspace(character) != 0; });
+  return fmt::format("{:016x}", hash_text(trust_anchor));
+}
+
+bool has_files(const fs::path& directory) {
+  std::error_code error;
+  return !fs::is_empty(directory, error) && !error;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_archive_disk(const fs::path& directory) {
+  Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(directory, PageCache::kBypass);
+  if (!file_system) return tl::unexpected(file_system.error());
+  if (*file_system == nullptr) return make_error("another process is using the data directory {}", directory.string());
+  return make_threaded_disk(std::move(*file_system), kArchiveReaderCount);
+}
+
+Result<std::unique_ptr<Disk>> open_spool_disk(const fs::path& root, const std::string& trust_anchor,
+                                              const std::string& feed) {
+  if (const Result<> valid = validate_name(feed); !valid) return tl::unexpected(valid.error());
+  const Result<fs::path> chosen_root = root.empty() ? find_default_spool_root() : root;
+  if (!chosen_root) return tl::unexpected(chosen_root.error());
+  const fs::path feed_directory = *chosen_root / compute_network_id(trust_anchor) / feed;
+  std::vector<fs::path> candidates(kSpoolsPerFeed);
+  for (size_t index = 0; index < candidates.size(); ++index) candidates[index] = feed_directory / std::to_string(index);
+  std::ranges::stable_partition(candidates, has_files);
+  for (const fs::path& candidate : candidates) {
+    Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(candidate, PageCache::kUse);
+    if (!file_system) return make_error("spool: {}", file_system.error().message);
+    if (*file_system != nullptr) return make_threaded_disk(std::move(*file_system), kSpoolReaderCount);
+  }
+  return make_error("all {} spools in {} are in use by other publishers", kSpoolsPerFeed, feed_directory.string());
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,86 @@
+#include "archive/fetch.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxReplyBytes = kMaxFetchPackets * (kMaxPayloadBytes + 16);
+constexpr size_t kReadAheadBytes = 8 * kMaxReplyBytes;
+constexpr size_t kRunOverheadBytes = 32;
+constexpr Duration kStallTimeout = 10s;
+
+Buffer encode_reply(const FetchReply& reply) {
+  size_t size = kRunOverheadBytes;
+  for (const PacketRun& run : reply.runs) size += run.get_byte_size() + kRunOverheadBytes;
+  Buffer bytes{FetchReply::kType};
+  bytes.reserve(size);
+  MessageWriter{bytes}(reply);
+  return bytes;
+}
+
+}  // namespace
+
+void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
+  if (request.range.is_empty() || request.range.get_size() > kMaxFetchPackets ||
+      requests_.size() >= kMaxOutstandingFetches) {
+    return channel.close();
+  }
+  requests_.push_back(std::move(request));
+}
+
+uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log) {
+  uint64_t packet_count = 0;
+  for (const FetchReply& reply : std::exchange(*replies_, {})) {
+    --read_count_;
+    for (const PacketRun& run : reply.runs) packet_count += run.get_range().get_size();
+    channel.send_bytes(encode_reply(reply), BulkPriority::kData);
+  }
+  while (!requests_.empty() && channel.get_unsent_bytes() + read_count_ * kMaxReplyBytes < kReadAheadBytes) {
+    const FetchRequest& request = requests_.front();
+    log.read(request.stream, request.range,
+             [replies = replies_, id = request.id](Instant, std::vector<PacketRun> runs) {
+               replies->push_back({id, std::move(runs)});
+             });
+    ++read_count_;
+    requests_.pop_front();
+  }
+  return packet_count;
+}
+
+SequenceRange FetchClient::send_request(Instant now, BulkChannel& channel, const StreamKey& stream,
+                                        SequenceRange range) {
+  if (requests_.empty()) progress_time_ = now;
+  range.end = std::min(range.end, range.begin + kMaxFetchPackets);
+  const uint64_t id = next_id_++;
+  channel.send(requests_[id] = {id, stream, range});
+  return range;
+}
+
+std::optional<FetchResult> FetchClient::process_reply(Instant now, Bytes message) {
+  std::optional<FetchReply> reply = decode_message<FetchReply>(message);
+  if (!reply || !requests_.contains(reply->id)) return std::nullopt;
+  progress_time_ = now;
+  FetchResult result{.request = std::move(requests_.extract(reply->id).mapped())};
+  SequenceRange remaining = result.request.range;
+  result.absent.add(remaining);
+  for (PacketRun& run : reply->runs) {
+    run.trim(remaining);
+    if (run.get_range().is_empty()) continue;
+    remaining.begin = run.get_range().end;
+    result.absent.remove(run.get_range());
+    result.runs.push_back(std::move(run));
+  }
+  return result;
+}
+
+bool FetchClient::detect_stall(Instant now, const BulkChannel& channel) {
+  if (channel.has_partial_message()) progress_time_ = now;
+  return !requests_.empty() && now - progress_time_ > kStallTimeout;
+}
+
+std::vector<FetchRequest> FetchClient::cancel_requests() {
+  std::vector<FetchRequest> requests;
+  for (auto& [id, request] : std::exchange(requests_, {})) requests.push_back(std::move(request));
+  return requests;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,54 @@
+// The two ends of the one bulk transfer, which serves backfill, rebuild and replay alike.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "archive/archive_messages.h"
+#include "archive/bulk_channel.h"
+#include "storage/segment_log.h"
+
+namespace feedrelay {
+
+// Answers the requests of one channel from a log, reading only a little ahead of what the channel has sent.
+class FetchServer {
+ public:
+  // Closes `channel` if the request is invalid, or exceeds the peer's request window.
+  void add_request(BulkChannel& channel, FetchRequest request);
+  // Returns the number of packets that it has passed to `channel`.
+  uint64_t serve_requests(BulkChannel& channel, SegmentLog& log);
+
+ private:
+  std::deque<FetchRequest> requests_;
+  size_t read_count_ = 0;
+  // Shared with the reads, which may outlive the server.
+  std::shared_ptr<std::vector<FetchReply>> replies_ = std::make_shared<std::vector<FetchReply>>();
+};
+
+struct FetchResult {
+  FetchRequest request;
+  std::vector<PacketRun> runs;  // Within the requested range, and disjoint.
+  RangeSet absent;              // The rest of that range.
+};
+
+// The outstanding requests of one channel.
+class FetchClient {
+ public:
+  size_t get_outstanding_count() const { return requests_.size(); }
+  // Requests the start of `range`, and returns that part.
+  SequenceRange send_request(Instant now, BulkChannel& channel, const StreamKey& stream, SequenceRange range);
+  // Returns nullopt unless `message` answers an outstanding request.
+  std::optional<FetchResult> process_reply(Instant now, Bytes message);
+  // True if the peer keeps the channel alive and sends no data, as with a hung disk.
+  bool detect_stall(Instant now, const BulkChannel& channel);
+  // Forgets the outstanding requests, and returns them.
+  std::vector<FetchRequest> cancel_requests();
+
+ private:
+  std::map<uint64_t, FetchRequest> requests_;
+  uint64_t next_id_ = 0;
+  Instant progress_time_;
+};
+
+}  // namespace feedrelay

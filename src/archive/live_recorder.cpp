@@ -1,0 +1,66 @@
+#include "archive/live_recorder.h"
+
+namespace feedrelay {
+namespace {
+
+// About two repair rounds across an ocean. Waiting longer would delay every packet behind the hole past 1 s.
+constexpr int kMaxWaitCount = 3;
+constexpr int kMaxIdleCount = 50;
+constexpr size_t kMaxBufferedBytes = size_t{512} << 20;
+constexpr size_t kInitialPieceBytes = size_t{32} << 10;
+
+}  // namespace
+
+void LiveRecorder::on_packet(Instant /*now*/, const std::string& feed, const PacketHeader& header, Bytes payload) {
+  const std::lock_guard lock(mutex_);
+  if (buffered_bytes_ > kMaxBufferedBytes) {
+    ++dropped_count_;
+    return;
+  }
+  std::map<Sequence, Piece>& pieces = feeds_[feed][header.epoch].pieces;
+  const auto next = pieces.upper_bound(header.sequence);
+  PacketRun* run = next == pieces.begin() ? nullptr : &std::prev(next)->second.run;
+  if (run != nullptr && run->get_range().contains(header.sequence)) return;
+  if (run == nullptr || run->get_range().end != header.sequence) {
+    run = &pieces[header.sequence].run;
+    if (next == pieces.end()) run->reserve_bytes(kInitialPieceBytes);
+  }
+  buffered_bytes_ -= run->get_byte_size();
+  run->append({header.sequence, header.timestamp, header.is_keyframe, payload});
+  buffered_bytes_ += run->get_byte_size();
+}
+
+std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs() {
+  std::vector<StreamRun> runs;
+  const std::lock_guard lock(mutex_);
+  for (auto& [feed, epochs] : feeds_) {
+    for (auto& [epoch, stream] : epochs) {
+      stream.idle_count = stream.pieces.empty() ? stream.idle_count + 1 : 0;
+      Sequence overdue_end = 0;
+      for (auto& [sequence, piece] : stream.pieces) {
+        if (++piece.wait_count > kMaxWaitCount) overdue_end = sequence;
+      }
+      while (!stream.pieces.empty() && stream.pieces.begin()->first <= std::max(stream.next_sequence, overdue_end)) {
+        PacketRun run = std::move(stream.pieces.extract(stream.pieces.begin()).mapped().run);
+        stream.next_sequence = std::max(stream.next_sequence, run.get_range().end);
+        buffered_bytes_ -= run.get_byte_size();
+        runs.push_back({{feed, epoch}, std::move(run)});
+      }
+    }
+    std::erase_if(epochs, [](const auto& entry) { return entry.second.idle_count > kMaxIdleCount; });
+  }
+  return runs;
+}
+
+bool LiveRecorder::is_receiving(const StreamKey& stream) const {
+  const std::lock_guard lock(mutex_);
+  const auto epochs = feeds_.find(stream.feed);
+  return epochs != feeds_.end() && epochs->second.contains(stream.epoch);
+}
+
+uint64_t LiveRecorder::get_dropped_count() const {
+  const std::lock_guard lock(mutex_);
+  return dropped_count_;
+}
+
+}  // namespace feedrelay

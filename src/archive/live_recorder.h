@@ -1,0 +1,48 @@
+// Collects the packets of the live path into runs, so that repaired holes do not fragment the log.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "node/relay.h"
+#include "storage/packet_run.h"
+
+namespace feedrelay {
+
+// Thread-safe. The lock is held only to append a packet and to move runs out.
+class LiveRecorder final : public FeedTap {
+ public:
+  // How often to call take_runs. It is also the interval of group commits.
+  static constexpr Duration kCollectInterval = 100ms;
+
+  struct StreamRun {
+    StreamKey stream;
+    PacketRun run;
+  };
+
+  void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) override;
+  // Returns the runs that follow the earlier ones without a hole, or that have waited long enough for its repair.
+  std::vector<StreamRun> take_runs();
+  // True if a packet of `stream` has arrived in the last few seconds.
+  bool is_receiving(const StreamKey& stream) const;
+  uint64_t get_dropped_count() const;
+
+ private:
+  struct Piece {
+    PacketRun run;
+    int wait_count = 0;  // Calls of take_runs.
+  };
+  struct Stream {
+    std::map<Sequence, Piece> pieces;  // By first sequence number.
+    Sequence next_sequence = 0;
+    int idle_count = 0;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<std::string, std::map<EpochId, Stream>> feeds_;
+  size_t buffered_bytes_ = 0;
+  uint64_t dropped_count_ = 0;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,61 @@
+#include "archive/manifest.h"
+
+#include <algorithm>
+
+#include "storage/segment_format.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr const char* kFileName = "manifest";
+constexpr const char* kTemporaryFileName = "manifest.new";
+constexpr uint32_t kFormatVersion = 1;
+constexpr int kReadAttempts = 4;
+
+struct VersionedManifest {
+  uint32_t version = 0;
+  Manifest manifest;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(version, manifest);
+  }
+};
+
+}  // namespace
+
+Result<LoadedManifest> load_manifest(FileSystem& file_system) {
+  const Result<std::vector<FileInfo>> files = file_system.list_files();
+  if (!files) return tl::unexpected(files.error());
+  const auto file = std::ranges::find(*files, kFileName, &FileInfo::name);
+  if (file == files->end()) return LoadedManifest{};
+  Result<Buffer> bytes = file_system.read(kFileName, {0, file->size});
+  for (int attempt = 1; !bytes && attempt < kReadAttempts; ++attempt)
+    bytes = file_system.read(kFileName, {0, file->size});
+  if (!bytes)
+    return make_error("{}; if the error persists, remove that file: peers restore its contents", bytes.error().message);
+  for (const size_t offset : {size_t{0}, bytes->size() / 2}) {
+    const std::optional<Bytes> body = find_frame_body(Bytes(*bytes).subspan(offset), {0, offset});
+    const std::optional<uint32_t> version = decode_frame_body<uint32_t>(body);
+    if (version && *version != kFormatVersion) {
+      return make_error("the manifest has format version {}, not {}; use the version of feedrelay that wrote it",
+                        *version, kFormatVersion);
+    }
+    if (auto decoded = decode_frame_body<VersionedManifest>(body)) return LoadedManifest{std::move(decoded->manifest)};
+  }
+  return LoadedManifest{.is_damaged = true};
+}
+
+Result<> save_manifest(FileSystem& file_system, const Manifest& manifest) {
+  Buffer bytes;
+  for (int copy = 0; copy < 2; ++copy) {
+    append_frame(bytes, VersionedManifest{kFormatVersion, manifest}, {0, bytes.size()});
+    bytes.resize(align_to_sector(bytes.size()));
+  }
+  return file_system.remove(kTemporaryFileName)
+      .and_then([&] { return file_system.write(kTemporaryFileName, 0, bytes, Durability::kSynced); })
+      .and_then([&] { return file_system.rename(kTemporaryFileName, kFileName); })
+      .and_then([&] { return file_system.sync_directory(); });
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,87 @@
+#include "archive/recording_survey.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kListInterval = 300ms;
+// Long enough for a time range that ends now to be saved. One that ends later is not waited for.
+constexpr Duration kMaxGrowthWait = 5s;
+
+}  // namespace
+
+RecordingSurvey::RecordingSurvey(const Environment& environment, Selection selection,
+                                 const std::vector<NodeContact>& archives, Duration timeout, Callbacks callbacks)
+    : environment_(environment),
+      selection_(std::move(selection)),
+      timeout_(timeout),
+      callbacks_(std::move(callbacks)),
+      endpoint_(environment) {
+  for (const NodeContact& contact : archives) archives_.push_back({ArchiveLink(contact)});
+}
+
+void RecordingSurvey::process_messages(Instant now) {
+  if (!start_time_) start_time_ = now;
+  endpoint_.poll(now);
+  for (size_t index = 0; index < archives_.size(); ++index) process_archive(now, index);
+  if (!listing_) update_listing(now);
+}
+
+void RecordingSurvey::process_archive(Instant now, size_t archive_index) {
+  SurveyedArchive& archive = archives_[archive_index];
+  if (archive.link.replace_closed_channel(now, endpoint_)) {
+    archive.request_time = kLongAgo;
+    ++reply_version_;
+    if (replies_.erase(archive.link.get_name()) > 0) callbacks_.on_disconnect(now, archive_index);
+  }
+  for (const Buffer& message : archive.link.take_messages()) {
+    if (std::optional<ListReply> reply = decode_message<ListReply>(message)) {
+      replies_[archive.link.get_name()] = std::move(*reply);
+      ++reply_version_;
+      archive.request_time = now + kListInterval;
+    } else if (const auto refusal = decode_message<RequestRefusal>(message)) {
+      refusal_ = fmt::format("{} refused the request: {}", archive.link.get_name(), refusal->reason);
+    } else {
+      callbacks_.on_message(now, archive_index, message);
+    }
+  }
+  const auto has_problem = [](const SurveyedArchive& other) { return !other.link.get_certificate_problem().empty(); };
+  if (has_problem(archive) &&
+      (std::ranges::all_of(archives_, has_problem) || (replies_.empty() && now >= *start_time_ + timeout_))) {
+    refusal_ = fmt::format("cannot connect to {}: {}", archive.link.get_name(), archive.link.get_certificate_problem());
+  }
+}
+
+void RecordingSurvey::update_listing(Instant now) {
+  const Duration waited = now - *start_time_;
+  const WallTime wall_time = environment_.get_wall_time(now);
+  Listing listing = compute_listing(selection_, replies_, wall_time);
+  const bool may_settle =
+      listing.is_still_growing && waited < kMaxGrowthWait && *selection_.to < wall_time + kMaxGrowthWait;
+  if (waited >= timeout_ || (listing.problems.empty() && !may_settle)) listing_ = std::move(listing);
+}
+
+Instant RecordingSurvey::poll(Instant now) {
+  Instant deadline = now + kListInterval;
+  for (SurveyedArchive& archive : archives_) {
+    if (BulkChannel* const channel = archive.link.find_channel()) {
+      if (now >= archive.request_time) {
+        archive.request_time = kNever;
+        // Times cost the archive disk reads, and matter only until the listing is fixed.
+        channel->send(
+            listing_ ? ListRequest{selection_.feed}
+                     : ListRequest{selection_.feed, selection_.from, selection_.to, selection_.starts_at_keyframe});
+      }
+      deadline = std::min(deadline, archive.request_time);
+    }
+    deadline = std::min(deadline, archive.link.poll(now));
+  }
+  return std::min(deadline, endpoint_.poll(now));
+}
+
+void RecordingSurvey::close() {
+  for (SurveyedArchive& archive : archives_) archive.link.close();
+}
+
+}  // namespace feedrelay

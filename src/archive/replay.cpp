@@ -1,0 +1,231 @@
+#include "archive/replay.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "archive/fetch.h"
+#include "archive/recording_survey.h"
+
+namespace feedrelay {
+namespace {
+
+// How far ahead of the output packets are requested: 44 MB, enough for 150 MB/s at a round trip of 200 ms.
+constexpr uint64_t kWindowPackets = 32 * kMaxFetchPackets;
+
+}  // namespace
+
+class ReplayClient::State {
+ public:
+  State(const Environment& environment, ReplayOptions options, ReplayListener& listener)
+      : survey(environment, options.selection, options.archives, options.timeout,
+               {[this](Instant now, size_t index, Bytes message) { process_reply(now, index, message); },
+                [this](Instant now, size_t index) { cancel_requests(now, index); }}),
+        options_(std::move(options)),
+        listener_(listener),
+        clients_(options_.archives.size()),
+        preference_(options_.archives.size()) {
+    std::iota(preference_.begin(), preference_.end(), 0);
+  }
+
+  Instant poll(Instant now) {
+    if (is_finished_) return kNever;
+    survey.process_messages(now);
+    Instant deadline = kNever;
+    if (survey.get_refusal()) {
+      finish(now, ReplayOutcome::kRefused, *survey.get_refusal());
+    } else if (survey.get_listing()) {
+      if (!epoch_index_) start(now);
+      if (!is_finished_) deadline = deliver_epochs(now);
+      if (!is_finished_) send_requests(now);
+    }
+    return is_finished_ ? kNever : std::min(deadline, survey.poll(now));
+  }
+
+  RecordingSurvey survey;
+
+ private:
+  const std::vector<RecordedEpoch>& get_epochs() const { return survey.get_listing()->epochs; }
+  const RecordedEpoch& get_epoch() const { return get_epochs()[*epoch_index_]; }
+
+  StreamKey get_stream() const { return {get_epoch().feed, get_epoch().epoch}; }
+
+  void start(Instant now) {
+    const Listing& listing = *survey.get_listing();
+    const Selection& selection = options_.selection;
+    listener_.on_listing(now, listing);
+    result_.problems = listing.problems;
+    if (listing.is_still_growing)
+      result_.problems.emplace_back("the recording has not reached the end of the time range yet");
+    if (options_.is_listing_only) return finish(now);
+    if (listing.epochs.empty()) {
+      return finish(now, ReplayOutcome::kIncomplete,
+                    survey.get_replies().empty()
+                        ? ""
+                        : fmt::format("nothing of feed {} is recorded in the selected range", selection.feed));
+    }
+    if (listing.epochs.size() > 1 && (selection.first_sequence || selection.last_sequence)) {
+      return finish(now, ReplayOutcome::kAmbiguous,
+                    fmt::format("a sequence range needs an epoch, because feed {} has {}", selection.feed,
+                                listing.epochs.size()));
+    }
+    change_time_ = now;
+    start_epoch(0);
+  }
+
+  void start_epoch(size_t index) {
+    epoch_index_ = index;
+    if (index == get_epochs().size()) return;
+    cursor_ = get_epoch().range.begin;
+    unrequested_ = {get_epoch().range};
+    merged_version_.reset();
+    missing_count_ = 0;
+  }
+
+  void finish(Instant now, ReplayOutcome outcome = ReplayOutcome::kIncomplete, const std::string& problem = {}) {
+    if (result_.gap_packet_count > 0) {
+      result_.problems.push_back(
+          fmt::format("{} packets are deleted, or on no reachable archive", result_.gap_packet_count));
+    }
+    if (!problem.empty()) result_.problems.push_back(problem);
+    result_.outcome = result_.problems.empty() ? ReplayOutcome::kComplete : outcome;
+    is_finished_ = true;
+    survey.close();
+    listener_.on_finished(now, result_);
+  }
+
+  // What the archive holds of the current epoch, by its newest listing.
+  RangeSet* find_held(size_t archive_index) {
+    const auto reply = survey.get_replies().find(survey.get_link(archive_index).get_name());
+    if (reply == survey.get_replies().end()) return nullptr;
+    for (ListedStream& stream : reply->second.streams) {
+      if (stream.summary.stream == get_stream()) return &stream.summary.held;
+    }
+    return nullptr;
+  }
+
+  void process_reply(Instant now, size_t archive_index, Bytes message) {
+    std::optional<FetchResult> result = clients_[archive_index].process_reply(now, message);
+    if (!result) return;
+    for (PacketRun& run : result->runs) ready_.emplace(run.get_range().begin, std::move(run));
+    if (result->absent.is_empty()) return;
+    unrequested_.add(result->absent);
+    if (RangeSet* held = find_held(archive_index)) held->remove(result->absent);
+    merged_version_.reset();
+    change_time_ = now;
+  }
+
+  void cancel_requests(Instant now, size_t archive_index) {
+    for (const FetchRequest& request : clients_[archive_index].cancel_requests()) unrequested_.add(request.range);
+    change_time_ = now;
+  }
+
+  void merge_listings(Instant now) {
+    if (std::exchange(merged_version_, survey.get_reply_version()) == survey.get_reply_version()) return;
+    merged_ = merge_replies(survey.get_replies())[get_stream()];
+    const uint64_t missing_count = RangeSet{get_epoch().range}.get_difference(merged_.held).count_members();
+    if (missing_count < std::exchange(missing_count_, missing_count)) change_time_ = now;
+  }
+
+  void send_requests(Instant now) {
+    for (size_t rank = 0; rank < preference_.size(); ++rank) {
+      const size_t index = preference_[rank];
+      BulkChannel* const channel = survey.get_link(index).find_channel();
+      const RangeSet* const held = find_held(index);
+      if (channel == nullptr || held == nullptr) continue;
+      if (clients_[index].detect_stall(now, *channel)) {
+        std::rotate(&preference_[rank], &preference_[rank] + 1, preference_.data() + preference_.size());
+        return channel->close();
+      }
+      RangeSet needed = unrequested_.get_intersection(*held).get_difference(merged_.knowledge.deleted);
+      while (!needed.is_empty() && needed.get_bounds().begin < cursor_ + kWindowPackets) {
+        // The nearest archive keeps what it holds, even if its window is full.
+        if (clients_[index].get_outstanding_count() >= kMaxOutstandingFetches) return;
+
+        const SequenceRange range =
+            clients_[index].send_request(now, *channel, get_stream(), needed.get_ranges().front());
+        needed.remove(range);
+        unrequested_.remove(range);
+      }
+    }
+  }
+
+  // Returns when to try again.
+  Instant deliver_epochs(Instant now) {
+    for (; *epoch_index_ < get_epochs().size(); start_epoch(*epoch_index_ + 1)) {
+      merge_listings(now);
+      while (cursor_ < get_epoch().range.end) {
+        const bool is_ready = !ready_.empty() && ready_.begin()->first <= cursor_;
+        const Instant ready_time = is_ready ? deliver_run(now) : deliver_gap(now);
+        if (ready_time > now) return ready_time;
+      }
+    }
+    finish(now);
+    return kNever;
+  }
+
+  Instant deliver_run(Instant now) {
+    const Selection& selection = options_.selection;
+    const PacketRun& run = ready_.begin()->second;
+    if (!position_) position_ = run.begin();
+    for (PacketRun::Iterator& position = *position_; position != run.end(); ++position, ++cursor_) {
+      const PacketRecord record = *position;
+      // A hole at either end of the window may have been filled with packets that lie outside the time range.
+      if (selection.to && record.timestamp >= *selection.to) continue;
+      if (selection.from && record.timestamp < *selection.from && !selection.starts_at_keyframe) continue;
+      const PacketHeader header{get_epoch().epoch, record.sequence, record.timestamp, record.is_keyframe};
+      if (const Instant ready_time = listener_.get_ready_time(now, header); ready_time > now) return ready_time;
+      listener_.on_packet(now, header, record.payload);
+      ++result_.packet_count;
+    }
+    position_.reset();
+    ready_.erase(ready_.begin());
+    return now;
+  }
+
+  // Gives up on the hole at the cursor, unless it may still be filled.
+  Instant deliver_gap(Instant now) {
+    if (!unrequested_.contains(cursor_) || merged_.held.contains(cursor_)) return kNever;
+    const RangeSet holes = unrequested_.get_difference(merged_.held);
+    const bool is_deleted = merged_.knowledge.deleted.contains(cursor_);
+    const bool may_be_filled = merged_.save_lag || survey.get_replies().size() < survey.get_archive_count();
+    if (!is_deleted && may_be_filled && now < change_time_ + options_.timeout) return change_time_ + options_.timeout;
+    const SequenceRange gap =
+        *(is_deleted ? holes.get_intersection(merged_.knowledge.deleted) : holes).find_next(cursor_);
+    unrequested_.remove(gap);
+    cursor_ = gap.end;
+    result_.gap_packet_count += gap.get_size();
+    listener_.on_gap(now, get_epoch().epoch, gap);
+    return now;
+  }
+
+  const ReplayOptions options_;
+  ReplayListener& listener_;
+  std::vector<FetchClient> clients_;
+  std::vector<size_t> preference_;  // Archive indexes. One that stalls moves to the end.
+  ReplayResult result_;
+  bool is_finished_ = false;
+
+  // The rest describes the current epoch. Each packet from the cursor on is unrequested, requested or ready.
+  std::optional<size_t> epoch_index_;
+  Sequence cursor_ = 0;
+  RangeSet unrequested_;
+  std::map<Sequence, PacketRun> ready_;
+  std::optional<PacketRun::Iterator> position_;  // In the first ready run.
+  MergedEpoch merged_;
+  std::optional<uint64_t> merged_version_;
+  uint64_t missing_count_ = 0;
+  Instant change_time_;  // When a source was last lost or a hole last shrank. Holes are waited for from then.
+};
+
+ReplayClient::ReplayClient(const Environment& environment, ReplayOptions options, ReplayListener& listener)
+    : state_(std::make_unique<State>(environment, std::move(options), listener)) {}
+
+ReplayClient::~ReplayClient() = default;
+
+void ReplayClient::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  state_->survey.get_endpoint().receive(now, route, datagrams);
+}
+
+Instant ReplayClient::poll(Instant now) { return state_->poll(now); }
+
+}  // namespace feedrelay

@@ -1,0 +1,150 @@
+#include "archive/replica_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "archive/replica_placement.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kInventoryInterval = 400ms;
+// What a peer has only just stored is probably on the live path to this archive, and would cross the ocean twice.
+constexpr Duration kInventoryAging = 1500ms;
+// Longer than a restart. Then the peer's feeds are copied to other archives, if there are any.
+constexpr Duration kLostPeerTimeout = 15s;
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(std::string name, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger)
+    : name_(std::move(name)), endpoint_(endpoint), store_(store), ledger_(ledger), start_mark_(store.compute_mark()) {}
+
+void ReplicaSet::set_config(Instant now, const NetworkConfig& config) {
+  config_ = &config;
+  const NodeConfig* const self = config.find_node(name_);
+  FEEDRELAY_CHECK(self != nullptr);
+  std::list<Peer> peers;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kArchive || &node == self) continue;
+    std::vector<Route> routes = config.get_bulk_routes(*self, node);
+    const auto existing = std::ranges::find_if(peers_, [&](const Peer& peer) {
+      return peer.link.get_name() == node.name && peer.link.get_dial_options().routes == routes;
+    });
+    // Peers of the same region come first, and so get the first requests.
+    const auto position = node.region == self->region ? peers.begin() : peers.end();
+    if (existing != peers_.end()) {
+      peers.splice(position, peers_, existing);
+    } else {
+      peers.insert(position, {ArchiveLink(node.name, std::move(routes)), now});
+    }
+  }
+  for (Peer& removed : peers_) removed.link.close();
+  peers_ = std::move(peers);
+  update_placement();
+}
+
+void ReplicaSet::update_placement() {
+  // An archive that reaches no peer is more likely cut off than the last one, and must not take on every feed.
+  const bool is_isolated = std::ranges::all_of(peers_, &Peer::is_lost);
+  candidates_ = {config_->find_node(name_)};
+  for (const Peer& peer : peers_) {
+    if (!peer.is_lost || is_isolated) candidates_.push_back(config_->find_node(peer.link.get_name()));
+  }
+  ++placement_version_;
+  reconsider_inventories();
+}
+
+bool ReplicaSet::is_replica(const std::string& feed) const {
+  return candidates_.size() <= kReplicaCount ||
+         std::ranges::count(select_replicas(feed, candidates_), candidates_.front()) > 0;
+}
+
+void ReplicaSet::reconsider_inventories() {
+  for (Peer& peer : peers_) {
+    if (peer.comparison == nullptr || !peer.comparison->held) continue;
+    peer.comparison->source.clear_available();
+    for (const auto& [stream, ranges] : *peer.comparison->held) {
+      if (is_replica(stream.feed)) peer.comparison->source.set_available(stream, ranges);
+    }
+  }
+}
+
+Instant ReplicaSet::poll(Instant now) {
+  const uint64_t damaged_count = store_.get_log().get_counters().damaged_blocks;
+  if (std::exchange(damaged_block_count_, damaged_count) != damaged_count) reconsider_inventories();
+  Instant deadline = kNever;
+  for (Peer& peer : peers_) {
+    deadline = std::min(deadline, poll_peer(now, peer));
+    const bool is_lost = now - peer.contact_time > kLostPeerTimeout;
+    if (std::exchange(peer.is_lost, is_lost) != is_lost) update_placement();
+  }
+  if (!is_caught_up_) update_progress();
+  return deadline;
+}
+
+Instant ReplicaSet::poll_peer(Instant now, Peer& peer) {
+  if (peer.link.replace_closed_channel(now, endpoint_)) peer.comparison.reset();
+  if (BulkChannel* const channel = peer.link.find_channel()) {
+    if (peer.comparison == nullptr) peer.comparison = std::make_unique<Comparison>(store_, ledger_);
+    Comparison& comparison = *peer.comparison;
+    for (const Buffer& message : peer.link.take_messages()) {
+      if (comparison.source.process_reply(now, message)) continue;
+      if (auto reply = decode_message<InventoryReply>(message)) process_inventory(now, peer, std::move(*reply));
+      // The peer may not have reloaded the configuration that names this archive yet.
+      if (decode_message<RequestRefusal>(message)) comparison.request_time = now + kInventoryInterval;
+    }
+    if (now >= comparison.request_time) {
+      comparison.request_time = kNever;
+      channel->send(InventoryRequest{comparison.known_version, is_caught_up_,
+                                     is_caught_up_ ? store_.compute_mark() : start_mark_});
+    }
+    apply_aged_inventories(now, comparison);
+    comparison.source.send_requests(now, *channel);
+  }
+  return peer.link.poll(now);
+}
+
+void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply) {
+  for (const StreamSummary& summary : reply.streams) store_.merge_knowledge(summary.stream, summary.knowledge);
+  has_lost_data_ |= reply.has_requester_lost_data;
+  peer.has_replied = true;
+  peer.contact_time = now;
+  peer.comparison->known_version = reply.version;
+  peer.comparison->request_time = now + kInventoryInterval;
+  peer.comparison->fresh_inventories.push_back({now, std::move(reply.streams)});
+}
+
+void ReplicaSet::apply_aged_inventories(Instant now, Comparison& comparison) {
+  std::deque<Inventory>& inventories = comparison.fresh_inventories;
+  for (; !inventories.empty() && now - inventories.front().arrival_time >= kInventoryAging; inventories.pop_front()) {
+    if (!comparison.held) comparison.held.emplace();
+    for (StreamSummary& summary : inventories.front().streams) {
+      if (is_replica(summary.stream.feed)) comparison.source.set_available(summary.stream, summary.held);
+      (*comparison.held)[summary.stream] = std::move(summary.held);
+    }
+  }
+}
+
+void ReplicaSet::update_progress() {
+  const auto replied_count = static_cast<size_t>(std::ranges::count_if(peers_, &Peer::has_replied));
+  has_compared_ |=
+      replied_count == peers_.size() || (replied_count + 1 == peers_.size() && replied_count > 0 && !has_lost_data_);
+  const auto is_exhausted = [](const Peer& peer) {
+    if (peer.comparison == nullptr) return !peer.has_replied || peer.is_lost;
+    return peer.comparison->held && peer.comparison->source.is_exhausted();
+  };
+  is_caught_up_ = has_compared_ && std::ranges::all_of(peers_, is_exhausted);
+  if (is_caught_up_)
+    spdlog::info("{}: caught up with its peers; fetched {} packets", name_, ledger_.fetched_packet_count);
+}
+
+std::vector<ArchivePeerStatus> ReplicaSet::describe_peers() const {
+  std::vector<ArchivePeerStatus> statuses;
+  for (const Peer& peer : peers_) {
+    statuses.push_back({peer.link.get_name(), peer.comparison != nullptr && peer.has_replied, peer.is_lost});
+  }
+  return statuses;
+}
+
+}  // namespace feedrelay

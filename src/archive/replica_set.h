@@ -1,0 +1,79 @@
+// An archive's view of its peers: compares inventories with them, and fetches what it should hold and lacks.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+
+#include "archive/archive_link.h"
+#include "archive/backfill.h"
+#include "archive/status.h"
+
+namespace feedrelay {
+
+class ReplicaSet {
+ public:
+  // `store` must be open.
+  ReplicaSet(std::string name, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger);
+
+  // `config` must stay valid until the next call.
+  void set_config(Instant now, const NetworkConfig& config);
+  Instant poll(Instant now);
+
+  // A feed need not be in the configuration: the recordings of removed feeds stay replicated.
+  bool is_replica(const std::string& feed) const;
+  // Rises whenever is_replica may have changed.
+  uint64_t get_placement_version() const { return placement_version_; }
+  // Since start-up, the archive has learned of every saved packet that it may have acknowledged and lost. That takes
+  // all peers, or all but one if none of them has seen more on its disk than it started with.
+  bool has_compared() const { return has_compared_; }
+  // It has compared, and has since held all that it should of what its peers had.
+  bool is_caught_up() const { return is_caught_up_; }
+  std::vector<ArchivePeerStatus> describe_peers() const;
+
+ private:
+  struct Inventory {
+    Instant arrival_time;
+    std::vector<StreamSummary> streams;
+  };
+  // What lasts as long as a channel.
+  struct Comparison {
+    Comparison(ArchiveStore& store, BackfillLedger& ledger) : source(store, ledger) {}
+
+    BackfillSource source;
+    uint64_t known_version = 0;
+    Instant request_time = kLongAgo;  // kNever while a request is outstanding.
+    std::deque<Inventory> fresh_inventories;
+    std::optional<std::map<StreamKey, RangeSet>> held;  // From the inventories that have aged.
+  };
+  struct Peer {
+    ArchiveLink link;
+    Instant contact_time;
+    std::unique_ptr<Comparison> comparison;
+    bool has_replied = false;
+    bool is_lost = false;
+  };
+
+  Instant poll_peer(Instant now, Peer& peer);
+  void process_inventory(Instant now, Peer& peer, InventoryReply reply);
+  void apply_aged_inventories(Instant now, Comparison& comparison);
+  void update_placement();
+  void reconsider_inventories();
+  void update_progress();
+
+  const std::string name_;
+  Endpoint& endpoint_;
+  ArchiveStore& store_;
+  BackfillLedger& ledger_;
+  const DiskMark start_mark_;
+  const NetworkConfig* config_ = nullptr;
+  std::list<Peer> peers_;
+  std::vector<const NodeConfig*> candidates_;  // The archives that are not lost, this one included.
+  uint64_t placement_version_ = 0;
+  uint64_t damaged_block_count_ = 0;
+  bool has_lost_data_ = false;
+  bool has_compared_ = false;
+  bool is_caught_up_ = false;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,227 @@
+// feedrelay replay: writes a part of a feed's recording to an output, or lists what is recorded.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "admin/credential_files.h"
+#include "archive/replay.h"
+#include "cli/command.h"
+#include "cli/replay_output.h"
+#include "cli/replay_progress.h"
+#include "cli/selection_options.h"
+#include "media/event_writer.h"
+#include "runtime/host_environment.h"
+#include "runtime/signal_watcher.h"
+#include "runtime/udp_network.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr uint64_t kMaxLoggedGaps = 20;
+
+struct ReplayArguments {
+  std::string profile_path;
+  std::string feed;
+  std::string url;
+  std::string events_path;
+  SelectionArguments selection;
+  bool starts_at_keyframe = false;
+  bool is_listing_only = false;
+};
+
+struct ReplaySetup {
+  Credentials credentials;
+  ReplayOptions options;
+  EventWriter events;
+  std::unique_ptr<ReplayOutput> output;  // Null for a listing.
+  bool is_paced = false;
+};
+
+class ReplaySession final : private ReplayListener {
+ public:
+  explicit ReplaySession(ReplaySetup& setup) : setup_(setup) {}
+
+  ExitStatus run(UdpNetwork& network) {
+    const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [this](Instant, int) {
+      is_interrupted_ = true;
+      loop_.stop();
+    });
+    {
+      ReplayClient client(create_host_environment(network, setup_.credentials), setup_.options, *this);
+      const HostedNode hosted(loop_, network, client);
+      loop_.run();
+    }
+    if (setup_.output != nullptr && written_) written_ = setup_.output->finish([this] { return check_interrupted(); });
+    progress_.clear_line();
+    const ExitStatus status = report_outcome();
+    const Result<> recorded = setup_.events.flush();
+    return recorded ? status : report_failure(ExitStatus::kFailure, recorded.error());
+  }
+
+ private:
+  bool check_interrupted() {
+    loop_.run_once(kLongAgo);
+    return is_interrupted_;
+  }
+
+  void on_listing(Instant now, const Listing& listing) override {
+    uint64_t packet_count = 0;
+    for (const RecordedEpoch& epoch : listing.epochs) packet_count += epoch.range.get_size();
+    progress_.start(now, packet_count);
+    if (!setup_.options.is_listing_only) return;
+    fmt::print("{}", format_epoch_table(listing.epochs));
+    for (const RecordedEpoch& epoch : listing.epochs) {
+      EventFields fields = describe_range(epoch.epoch, epoch.range);
+      fields.update({{"feed", epoch.feed},
+                     {"first_timestamp", format_event_time(epoch.first_timestamp)},
+                     {"last_timestamp", format_event_time(epoch.last_timestamp)}});
+      setup_.events.write_event("recording", fields);
+      for (const SequenceRange& range : epoch.missing)
+        setup_.events.write_event("gap", describe_range(epoch.epoch, range));
+    }
+  }
+
+  Instant get_ready_time(Instant now, const PacketHeader& header) override {
+    const Result<Instant> ready_time = setup_.output->get_ready_time(now, header);
+    if (ready_time) return *ready_time;
+    written_ = tl::unexpected(ready_time.error());
+    loop_.stop();
+    return kNever;
+  }
+
+  void on_packet(Instant now, const PacketHeader& header, Bytes payload) override {
+    if (std::exchange(epoch_, header.epoch) != header.epoch) {
+      setup_.events.write_event("started", {{"epoch", static_cast<uint64_t>(header.epoch)},
+                                            {"sequence", header.sequence},
+                                            {"timestamp", format_event_time(header.timestamp)}});
+    }
+    if (!first_timestamp_) first_timestamp_ = header.timestamp;
+    last_timestamp_ = header.timestamp;
+    setup_.output->write(now, payload);
+    progress_.add_packets(now, 1, payload.size());
+  }
+
+  void on_gap(Instant now, EpochId epoch, SequenceRange range) override {
+    setup_.events.write_event("gap", describe_range(epoch, range));
+    progress_.add_packets(now, range.get_size(), 0);
+    if (++gap_count_ > kMaxLoggedGaps) return;
+    progress_.clear_line();
+    spdlog::warn("gap: packets {} to {} of epoch {}", range.begin, range.end - 1, static_cast<uint64_t>(epoch));
+  }
+
+  void on_finished(Instant /*now*/, const ReplayResult& result) override {
+    result_ = result;
+    loop_.stop();
+  }
+
+  ExitStatus report_outcome() {
+    if (!written_) return report_failure(ExitStatus::kFailure, written_.error());
+    if (is_interrupted_) {
+      setup_.events.write_event("incomplete", {{"problems", {"interrupted"}}});
+      spdlog::warn("interrupted: the output is incomplete");
+      // A signal is the ordinary way to end a playout, but a truncated file must not look like a success.
+      return setup_.is_paced || setup_.output == nullptr ? ExitStatus::kSuccess : ExitStatus::kIncompleteReplay;
+    }
+    if (first_timestamp_) {
+      spdlog::info("replayed {} packets from {} to {}: {}", result_.packet_count, format_event_time(*first_timestamp_),
+                   format_event_time(last_timestamp_), progress_.describe_throughput(read_monotonic_clock()));
+    }
+    const std::string problems = fmt::format("{}", fmt::join(result_.problems, "; "));
+    switch (result_.outcome) {
+      case ReplayOutcome::kComplete:
+        setup_.events.write_event("complete", {{"packets", result_.packet_count}});
+        return ExitStatus::kSuccess;
+      case ReplayOutcome::kRefused:
+        setup_.events.write_event("refused", {{"reason", "not_authorized"}});
+        return report_failure(ExitStatus::kRefused, {problems});
+      case ReplayOutcome::kAmbiguous:
+        return report_failure(ExitStatus::kBadUsage, {problems + "; pass --epoch with one that --list shows"});
+      case ReplayOutcome::kIncomplete:
+        break;
+    }
+    setup_.events.write_event("incomplete", {{"problems", result_.problems}});
+    return report_failure(ExitStatus::kIncompleteReplay, {"incomplete: " + problems});
+  }
+
+  ReplaySetup& setup_;
+  EventLoop loop_;
+  ReplayProgress progress_;
+  ReplayResult result_;
+  Result<> written_;
+  bool is_interrupted_ = false;
+  std::optional<EpochId> epoch_;
+  std::optional<WallTime> first_timestamp_;
+  WallTime last_timestamp_;
+  uint64_t gap_count_ = 0;
+};
+
+Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
+  Result<EventWriter> events = EventWriter::open(arguments.events_path);
+  if (!events) return make_error("--events: {}", events.error().message);
+  setup.events = std::move(*events);
+  if (arguments.is_listing_only) return {};
+  const Result<Url> url = Url::parse(arguments.url);
+  if (!url) return tl::unexpected(url.error());
+  setup.is_paced = url->scheme != Scheme::kFile;
+  if (!setup.is_paced && url->path == arguments.events_path)
+    return make_error("--output and --events are both \"{}\"", url->path);
+  Result<std::unique_ptr<ReplayOutput>> output = open_replay_output(*url);
+  if (!output) return make_error("--output {}: {}", url->to_string(), output.error().message);
+  setup.output = std::move(*output);
+  return {};
+}
+
+Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
+  if (!arguments.is_listing_only && (arguments.feed.empty() || arguments.url.empty())) {
+    return make_error("--feed and --output are required, unless --list is given");
+  }
+  if (const Result<> valid = validate_name(arguments.feed); !valid && !arguments.feed.empty())
+    return make_error("--feed: {}", valid.error().message);
+  Result<Selection> selection = parse_selection(arguments.feed, arguments.selection, read_wall_clock());
+  if (!selection) return tl::unexpected(selection.error());
+  selection->starts_at_keyframe = arguments.starts_at_keyframe;
+  const Result<Profile> profile = load_profile(arguments.profile_path);
+  if (!profile) return tl::unexpected(profile.error());
+  if (profile->archives.empty()) return make_error("{} names no archives, so it cannot replay", arguments.profile_path);
+  ReplaySetup setup{
+      Credentials::load(profile->credentials).value(),
+      {*selection, profile->archives, arguments.is_listing_only, from_seconds(arguments.selection.timeout_seconds)}};
+  return open_outputs(arguments, setup).map([&] { return std::move(setup); });
+}
+
+ExitStatus run_replay(const ReplayArguments& arguments) {
+  Result<ReplaySetup> setup = load_setup(arguments);
+  if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
+  const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
+  if (!network) return report_failure(ExitStatus::kFailure, network.error());
+  return ReplaySession(*setup).run(**network);
+}
+
+CommandAction define_command(CLI::App& command) {
+  auto arguments = std::make_shared<ReplayArguments>();
+  command.add_option("--profile", arguments->profile_path, "A profile whose grant allows replay")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--feed", arguments->feed, "The feed's name; with --list, all feeds by default")
+      ->type_name("NAME");
+  CLI::Option* const output =
+      command
+          .add_option("--output", arguments->url,
+                      "A file or - at full speed; udp://, rtp://, srt:// or rist:// in real time")
+          ->type_name("URL");
+  command.add_flag("--list", arguments->is_listing_only, "List what is recorded instead")->excludes(output);
+  add_selection_options(command, arguments->selection);
+  command.add_flag("--keyframe", arguments->starts_at_keyframe, "Start at the last keyframe at or before --from")
+      ->needs("--from");
+  command.add_option("--events", arguments->events_path, "Append gaps and the outcome to this file as JSON Lines")
+      ->type_name("FILE");
+  command.footer(
+      "Exit status 4 means that the output has gaps, is cut short, or that the archives cannot vouch for it.");
+  return [arguments] { return run_replay(*arguments); };
+}
+
+const CommandRegistration kRegistration("replay", "Fetch a recording from the archives, or list the recordings",
+                                        define_command);
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,131 @@
+#include "cli/replay_output.h"
+
+#include <unistd.h>
+
+#include <thread>
+
+#include "media/background_writer.h"
+#include "media/output.h"
+#include "runtime/clock.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kRetryInterval = 1ms;
+constexpr size_t kBatchBytes = size_t{256} << 10;
+// Longer pauses of the source, and the time between epochs, are shortened to this.
+constexpr Duration kMaxPause = 1s;
+// After a longer stall, pacing starts afresh instead of catching up in a burst.
+constexpr Duration kMaxLateness = 100ms;
+
+// Keeps the bytes that its destination has not taken yet.
+class BufferedOutput : public ReplayOutput {
+ protected:
+  // Returns true once the buffer is empty.
+  virtual Result<bool> drain_buffer(Instant now) = 0;
+
+  Result<> wait_until_drained(const std::function<bool()>& is_interrupted) {
+    while (true) {
+      const Result<bool> is_drained = drain_buffer(read_monotonic_clock());
+      if (!is_drained) return tl::unexpected(is_drained.error());
+      if (*is_drained || is_interrupted()) return {};
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+
+  Buffer buffer_;
+};
+
+class FileReplayOutput final : public BufferedOutput {
+ public:
+  FileReplayOutput(const std::string& path, FileDescriptor descriptor)
+      : writer_(path, std::move(descriptor),
+                path == "-" ? BackgroundWriter::Mode::kAppend : BackgroundWriter::Mode::kReplace) {}
+
+  Result<Instant> get_ready_time(Instant now, const PacketHeader& /*header*/) override {
+    if (buffer_.size() < kBatchBytes) return now;
+    return drain_buffer(now).map([&](bool is_drained) { return is_drained ? now : now + kRetryInterval; });
+  }
+
+  void write(Instant /*now*/, Bytes payload) override { buffer_.insert(buffer_.end(), payload.begin(), payload.end()); }
+
+  Result<> finish(const std::function<bool()>& is_interrupted) override {
+    if (Result<> drained = wait_until_drained(is_interrupted); !drained) return drained;
+    // A flush also gives up on a reader that merely pauses. Only a failed write makes append fail.
+    while (true) {
+      Result<> flushed = writer_.flush();
+      if (flushed || !writer_.append({}) || is_interrupted()) return flushed;
+    }
+  }
+
+ private:
+  Result<bool> drain_buffer(Instant /*now*/) override {
+    const Bytes bytes = buffer_;
+    Result<bool> is_queued = bytes.empty() ? Result<bool>(true) : writer_.append({&bytes, 1});
+    if (is_queued.value_or(false)) buffer_.clear();
+    return is_queued;
+  }
+
+  BackgroundWriter writer_;
+};
+
+class PacedReplayOutput final : public BufferedOutput {
+ public:
+  explicit PacedReplayOutput(std::unique_ptr<Output> output) : output_(std::move(output)) {}
+
+  Result<Instant> get_ready_time(Instant now, const PacketHeader& header) override {
+    if (const auto previous = std::exchange(timestamp_, header.timestamp)) {
+      send_time_ += std::clamp(header.timestamp - *previous, Duration{}, kMaxPause);
+    }
+    const Result<bool> is_drained = drain_buffer(now);
+    if (!is_drained) return tl::unexpected(is_drained.error());
+    if (!*is_drained || !output_->is_connected(now)) return now + kRetryInterval;
+    if (now - send_time_ > kMaxLateness) send_time_ = now;
+    return std::max(now, send_time_);
+  }
+
+  void write(Instant now, Bytes payload) override {
+    buffer_.assign(payload.begin(), payload.end());
+    has_packet_ = true;
+    if (const Result<bool> is_drained = drain_buffer(now); !is_drained) error_ = is_drained.error();
+  }
+
+  Result<> finish(const std::function<bool()>& is_interrupted) override {
+    return wait_until_drained(is_interrupted).and_then([this] { return output_->finish(); });
+  }
+
+ private:
+  Result<bool> drain_buffer(Instant now) override {
+    if (error_) return tl::unexpected(*error_);
+    if (!has_packet_) return true;
+    const Bytes payload = buffer_;
+    return output_->write(now, {&payload, 1}).map([this](size_t count) {
+      has_packet_ = count == 0;
+      return !has_packet_;
+    });
+  }
+
+  const std::unique_ptr<Output> output_;
+  std::optional<WallTime> timestamp_;
+  Instant send_time_ = kLongAgo;
+  bool has_packet_ = false;
+  std::optional<Error> error_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url) {
+  using Opened = std::unique_ptr<ReplayOutput>;
+  if (url.scheme != Scheme::kFile) {
+    return open_output(url).map([](std::unique_ptr<Output> output) -> Opened {
+      return std::make_unique<PacedReplayOutput>(std::move(output));
+    });
+  }
+  if (url.path == "-" && isatty(STDOUT_FILENO) != 0)
+    return make_error("the standard output is a terminal; redirect it");
+  return open_for_writing(url.path, 0).map([&](FileDescriptor descriptor) -> Opened {
+    return std::make_unique<FileReplayOutput>(url.path, std::move(descriptor));
+  });
+}
+
+}  // namespace feedrelay

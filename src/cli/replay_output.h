@@ -1,0 +1,25 @@
+// Where a replay's packets go. Unlike a live output it drops nothing: the replay waits for it.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "media/url.h"
+#include "wire/packet.h"
+
+namespace feedrelay {
+
+class ReplayOutput {
+ public:
+  virtual ~ReplayOutput() = default;
+  // When to offer the packet again; `now` if write may be called. An error is permanent.
+  virtual Result<Instant> get_ready_time(Instant now, const PacketHeader& header) = 0;
+  virtual void write(Instant now, Bytes payload) = 0;
+  // Blocks until everything is written, or `is_interrupted` returns true.
+  virtual Result<> finish(const std::function<bool()>& is_interrupted) = 0;
+};
+
+// A file or pipe takes packets as fast as it can. A network output gets them with their original spacing.
+Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url);
+
+}  // namespace feedrelay

@@ -1,0 +1,114 @@
+#include "cli/selection_options.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "base/range_set.h"
+#include "media/event_writer.h"
+
+namespace feedrelay {
+namespace {
+
+// Unix times in milliseconds or finer lie above it, and are refused instead of being taken for the far future.
+constexpr absl::Duration kMaxUnixTime = absl::Seconds(100'000'000'000);
+
+std::optional<absl::Time> parse_any_time(const std::string& text, WallTime now) {
+  const std::string lower = absl::AsciiStrToLower(text);
+  absl::Duration duration;
+  if (lower == "now" || (lower.starts_with("now-") && absl::ParseDuration(lower.substr(3), &duration))) {
+    return absl::FromChrono(now) + duration;
+  }
+  if (text.find_first_not_of("0123456789.") == std::string::npos) {
+    if (!absl::ParseDuration(text + "s", &duration) || duration > kMaxUnixTime) return std::nullopt;
+    return absl::UnixEpoch() + duration;
+  }
+  absl::Time time;
+  for (const char* format : {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%d %H:%M:%E*S%Ez"}) {
+    if (absl::ParseTime(format, absl::AsciiStrToUpper(text), &time, nullptr)) return time;
+  }
+  return std::nullopt;
+}
+
+Result<> parse_time(const char* option, const std::optional<std::string>& text, WallTime now,
+                    std::optional<WallTime>& time) {
+  if (!text) return {};
+  const std::optional<absl::Time> parsed = parse_any_time(*text, now);
+  if (!parsed) {
+    return make_error(
+        "{} {:?} is not a time; expected RFC 3339 with a zone (2027-06-11T18:00:00Z), Unix seconds, now, or now-90s",
+        option, *text);
+  }
+  time = WallTime{
+      std::clamp(absl::ToChronoNanoseconds(*parsed - absl::UnixEpoch()), Duration{}, kNever.time_since_epoch())};
+  return {};
+}
+
+template <class Number>
+Result<> parse_number(const char* option, const std::optional<std::string>& text, uint64_t maximum,
+                      std::optional<Number>& number) {
+  if (!text) return {};
+  uint64_t value = 0;
+  if (!absl::SimpleAtoi(*text, &value) || value > maximum)
+    return make_error("{} {:?} is invalid; expected a number from 0 to {}", option, *text, maximum);
+  number = Number{value};
+  return {};
+}
+
+}  // namespace
+
+void add_selection_options(CLI::App& command, SelectionArguments& arguments) {
+  command
+      .add_option("--from", arguments.from, "The earliest source timestamp: RFC 3339, Unix seconds, now, or now-90s")
+      ->type_name("TIME");
+  command.add_option("--to", arguments.to, "End just before this source timestamp")->type_name("TIME");
+  command.add_option("--epoch", arguments.epoch, "Only this run of the publisher, as listings and events name it")
+      ->type_name("NUMBER");
+  command
+      .add_option("--first-sequence", arguments.first_sequence, "The first packet; needs --epoch if there are several")
+      ->type_name("NUMBER");
+  command.add_option("--last-sequence", arguments.last_sequence, "The last packet, inclusive")->type_name("NUMBER");
+  command
+      .add_option("--timeout", arguments.timeout_seconds,
+                  "How long to wait for unreachable archives and missing packets")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(1.0, 86400.0))
+      ->capture_default_str();
+}
+
+Result<Selection> parse_selection(const std::string& feed, const SelectionArguments& arguments, WallTime now) {
+  Selection selection{feed};
+  for (const Result<>& parsed :
+       {parse_time("--from", arguments.from, now, selection.from), parse_time("--to", arguments.to, now, selection.to),
+        parse_number("--epoch", arguments.epoch, std::numeric_limits<uint64_t>::max(), selection.epoch),
+        parse_number("--first-sequence", arguments.first_sequence, kEndOfSequences - 1, selection.first_sequence),
+        parse_number("--last-sequence", arguments.last_sequence, kEndOfSequences - 1, selection.last_sequence)}) {
+    if (!parsed) return tl::unexpected(parsed.error());
+  }
+  if (selection.from && selection.to && *selection.from >= *selection.to)
+    return make_error("--from {} is not before --to {}", *arguments.from, *arguments.to);
+  if (selection.last_sequence && selection.first_sequence > selection.last_sequence) {
+    return make_error("--first-sequence {} is after --last-sequence {}", *selection.first_sequence,
+                      *selection.last_sequence);
+  }
+  return selection;
+}
+
+std::string format_epoch_table(const std::vector<RecordedEpoch>& epochs) {
+  static constexpr std::string_view kRow = "{:<16} {:>20} {:<27} {:<27} {:>14} {:>14} {:>9} {}\n";
+  std::string table = fmt::format(kRow, "FEED", "EPOCH", "EPOCH_START", "EPOCH_END", "FIRST_SEQUENCE", "LAST_SEQUENCE",
+                                  "MISSING", "STATE");
+  for (const RecordedEpoch& epoch : epochs) {
+    uint64_t missing_count = 0;
+    for (const SequenceRange& range : epoch.missing) missing_count += range.get_size();
+    table += fmt::format(kRow, epoch.feed, static_cast<uint64_t>(epoch.epoch), format_event_time(epoch.first_timestamp),
+                         format_event_time(epoch.last_timestamp), epoch.range.begin, epoch.range.end - 1, missing_count,
+                         epoch.is_recording ? "recording" : "ended");
+  }
+  return table;
+}
+
+}  // namespace feedrelay
