@@ -57,7 +57,10 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
     if (pulls_.empty()) progress_interval_ = idle_interval_;
     return;
   }
-  if (pulls_.empty() && is_healthy(now)) first_pull_time_ = now;
+  if (pulls_.empty() && is_healthy(now)) {
+first_pull_time_ = now;
+first_unechoed_time_ = kNever;
+}
   if (pull == nullptr) pull = &pulls_.emplace_back(Pull{.feed = &feed});
   pull->mode = mode;
   // The pull is repeated quickly until it is answered.
@@ -215,12 +218,10 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
     has_news |= !info.keys.empty();
   }
 
-  // After a pause, the socket holds messages whose ranges can no longer be repaired in time.
-  const bool is_stale = now - send_time > round_trip_ + get_failure_timeout(delay_);
   std::vector<std::pair<EpochId, std::vector<SequenceRange>>> missing_by_epoch;
   for (const EpochProgress& entry : progress.epochs) {
     const Epoch* epoch = feed.find_epoch(entry.info.id);
-    if (epoch == nullptr || is_stale) continue;
+    if (epoch == nullptr) continue;
     auto missing = find_missing(now, *epoch, entry, kMaxMissingRanges / progress.epochs.size());
     if (const auto& observe = connection_->get_environment().on_packets_requested) {
       for (const SequenceRange range : missing) observe(entry.info.id, range);
@@ -241,9 +242,13 @@ std::vector<SequenceRange> LinkReceiver::find_missing(Instant now, const Epoch& 
                                                       size_t max_count) const {
   const PacketRing& ring = epoch.get_ring();
   SequenceRange range = progress.settled;
-  // A hole before a packet that a repair cannot reach in time is itself out of reach.
-  if (const Packet* unreachable = ring.find_last_before(epoch.get_timestamp(now + round_trip_))) {
-    range.begin = std::max(range.begin, unreachable->get_header().sequence);
+  // The message may have waited in a queue. Then only the holes after a held packet that is still reachable are known
+  // to be reachable too.
+  const WallTime reachable_time = epoch.get_timestamp(now + round_trip_ / 2 + 1ms);
+  if (progress.first_settled_timestamp < reachable_time) {
+    const Packet* unreachable = ring.find_last_before(reachable_time);
+    range.begin = std::max(range.begin, ring.find_held(unreachable != nullptr ? unreachable->get_header().sequence + 1 : 0));
+    if (range.begin >= ring.get_span().end) return {};
   }
   std::vector<SequenceRange> missing;
   ring.collect_missing(range, max_count, missing);

@@ -279,7 +279,7 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
 std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkProgress& progress) {
   std::vector<FeedProgress> entries;
   entries.reserve(streams_.size());
-  const Instant reachable_slot = now + 3 * get_one_way_delay();
+  const Instant reachable_slot = now + 3 * get_one_way_delay() + 3ms;
   for (const auto& stream : streams_) {
     entries.push_back(stream->describe_progress(now, now - progress.settle_time, reachable_slot,
                                                 scheduler_.get_policy().suppresses_reports));

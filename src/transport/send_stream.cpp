@@ -247,7 +247,9 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     const auto unsettled = std::partition_point(state.fresh_sends.begin(), state.fresh_sends.end(),
                                                 [&](const FreshSend& send) { return send.time <= horizon; });
     entry.settled.end = unsettled != state.fresh_sends.end() ? unsettled->previous_cursor : state.cursor;
-    entry.settled.begin = std::min(entry.settled.end, find_first_useful(epoch, demand_.first_slot, reachable_slot));
+    const Packet* first = epoch.get_ring().find(find_first_useful(epoch, demand_.first_slot, reachable_slot));
+    entry.settled.begin = first != nullptr ? std::min(entry.settled.end, first->get_header().sequence) : entry.settled.end;
+    if (first != nullptr) entry.first_settled_timestamp = first->get_header().timestamp;
     if (advertises_holes) entry.holes = summary.holes[index];
   }
   return progress;

@@ -67,11 +67,12 @@ struct EpochProgress {
   EpochInfo info;
   // Packets that were sent early enough to have arrived, and that a repair could still deliver in time.
   SequenceRange settled;
+ WallTime first_settled_timestamp;
   std::vector<RangeStep> holes;  // Which the sender lacks itself, and will forward unasked.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(info, settled, holes);
+    visit(info, settled, first_settled_timestamp, holes);
   }
 };
 
