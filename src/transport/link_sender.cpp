@@ -216,7 +216,10 @@ void LinkSender::send_redundancy(Instant now, const SendStream& stream, const Ba
   for (const bool is_repair : {true, false}) {
     const auto part = is_repair ? packets.first(batch.repair_count) : packets.subspan(batch.repair_count);
     if (part.empty()) continue;
-    const Duration time_left = batch.epoch->get_slot(*part.front()) - now - stream.get_demand().reserve;
+    const Packet* oldest = *std::min_element(part.begin(), part.end(), [](const Packet* left, const Packet* right) {
+      return left->get_header().sequence < right->get_header().sequence;
+    });
+    const Duration time_left = batch.epoch->get_slot(*oldest) - now - stream.get_demand().reserve;
     const int64_t later_rounds = time_left / round_time;
     size_t copy_count =
         paths_.is_constrained() && part.size() > 4 ? 0 : count_copies(later_rounds, path.get_loss(), is_repair) - 1;
