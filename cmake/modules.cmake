@@ -1,3 +1,7 @@
+# The modules whose tests start threads. Only they run under TSan.
+set(threaded_modules wire storage runtime media monitoring)
+add_custom_target(threaded_tests)
+
 # Builds the static library feedrelay_NAME from the current directory's sources except main.cpp, and the test program
 # NAME_test from tests/NAME/. The remaining arguments are the libraries that the module depends on.
 function(add_module name)
@@ -11,7 +15,11 @@ function(add_module name)
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE feedrelay_${name} GTest::gtest_main rapidcheck)
+    target_link_libraries(${name}_test PRIVATE feedrelay_${name} GTest::gmock_main rapidcheck)
     add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    if(name IN_LIST threaded_modules)
+      add_dependencies(threaded_tests ${name}_test)
+      set_tests_properties(${name} PROPERTIES LABELS threads)
+    endif()
   endif()
 endfunction()

@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh build lint
-cmake --preset fuzz >/dev/null # Its compilation database is for clang, and covers every source file.
+cmake --preset asan >/dev/null # Its compilation database is for clang, and covers every source file.
 files=$(git ls-files --cached --others --exclude-standard -- "$@")
 exit_status=0
 
@@ -20,5 +20,5 @@ check_files '\.py$' /usr/bin/python3 -m flake8
 check_files '^(bench|lab|packaging|scripts|src)/.*\.py$' /usr/bin/python3 -m mypy
 check_files '\.sh$|^\.ci/run$|^packaging/debian/|^tests/e2e/guide_hosts/' shellcheck
 check_files '\.cpp$' --max-args=1 --max-procs="$(nproc)" \
-  clang-tidy -p build/fuzz --quiet --extra-arg=-fno-caret-diagnostics
+  clang-tidy -p build/asan --quiet --extra-arg=-fno-caret-diagnostics
 exit "$exit_status"
