@@ -144,7 +144,8 @@ std::string format_network_status(const json& view) {
 bool is_network_healthy(const json& view) {
   const auto is_failed = [](const json& item) {
     const json& state = item.at("state");
-    return state == "unhealthy" || state == "unreachable" || state == "down" || state == "small_mtu";
+    return state == "unhealthy" || state == "unreachable" || state == "down" || state == "small_mtu" ||
+           state == "too_slow";
   };
   const auto has_failure = [&](const char* key) {
     return std::any_of(view.at(key).begin(), view.at(key).end(), is_failed);

@@ -1,4 +1,5 @@
 import pytest
+from live_feed import LiveFeed
 from local_network import LocalNetwork
 
 
@@ -12,3 +13,11 @@ def network(tmp_path):
         log = path.read_text(errors="replace")
         print(f"--- {path.name}\n{log[-3000:]}")
         assert "Sanitizer" not in log and "runtime error:" not in log and "check failed:" not in log, path.name
+
+
+@pytest.fixture
+def live_feed(network):
+    """A LiveFeed that has not started yet."""
+    feed = LiveFeed(network)
+    yield feed
+    feed.stop_event.set()

@@ -1,11 +1,20 @@
-"""`feedrelay relay` as a daemon: start-up errors, reload and shutdown."""
+"""`feedrelay relay` as a daemon: start-up errors, reload, shutdown, NAT and send errors."""
 
+import contextlib
 import json
+import os
+import select
 import signal
 import socket
+import subprocess
+import sys
+import threading
+import time
 
 import pytest
 from local_network import run_feedrelay, wait_until
+
+RELAYS = ["ingest-1", "gateway-east", "gateway-west", "edge-1"]
 
 
 def fetch_status(network, name):
@@ -70,3 +79,105 @@ def test_an_idle_relay_drains_and_exits_with_status_0(network, signal_number):
     for name in ["edge-1", "gateway-west"]:
         assert network.stop_process(name, signal_number) == 0
         assert "draining" in network.read_log(name) and "still pull" not in network.read_log(name)
+
+
+def test_sigterm_moves_the_subscriber_to_another_edge_without_a_gap(network, live_feed):
+    network.start_nodes(*RELAYS)
+    live_feed.start()
+    network.start_nodes("edge-2")
+    wait_until(lambda: network.fetch_admin_page("edge-2", "/health"), "the second edge is healthy")
+    assert network.stop_process("edge-1") == 0
+    assert "still pull" not in network.read_log("edge-1")
+    live_feed.wait_for_packets(1000)
+    live_feed.assert_complete()
+
+
+@pytest.mark.parametrize("signal_count", [1, 2])
+def test_draining_ends_after_a_timeout_or_at_a_second_signal(network, live_feed, signal_count):
+    network.start_nodes(*RELAYS)
+    live_feed.start()
+    network.processes["edge-1"].send_signal(signal.SIGTERM)
+    wait_until(lambda: "draining" in network.read_log("edge-1"), "the only edge drains")
+    if signal_count == 2:
+        network.processes["edge-1"].send_signal(signal.SIGTERM)
+    assert network.processes["edge-1"].wait(timeout=30) == 0
+    assert ("still pull" in network.read_log("edge-1")) == (signal_count == 1)
+
+
+def forward_datagrams(public_address, server_address, port_change_event, stop_event):
+    """A NAT for one client. Its connected socket drops replies that come from any address but `server_address`."""
+    with socket.socket(type=socket.SOCK_DGRAM) as client_side:
+        client_side.bind(public_address)
+        while not stop_event.is_set():
+            with socket.socket(type=socket.SOCK_DGRAM) as server_side:
+                server_side.connect(server_address)
+                port_change_event.clear()
+                while not (port_change_event.is_set() or stop_event.is_set()):
+                    readable = select.select([client_side, server_side], [], [], 0.1)[0]
+                    with contextlib.suppress(ConnectionRefusedError):
+                        if client_side in readable:
+                            datagram, client_address = client_side.recvfrom(2048)
+                            server_side.send(datagram)
+                        if server_side in readable:
+                            client_side.sendto(server_side.recv(2048), client_address)
+
+
+def test_a_wildcard_edge_serves_a_client_whose_port_changes(network, live_feed):
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind((network.host, 0))
+        port = probe.getsockname()[1]
+    network.edit_config('# listen_addresses = ["0.0.0.0:7301"]', f'listen_addresses = ["0.0.0.0:{port}"]')
+    network.edit_config("# workers = 0", "workers = 4")
+    port_change_event = threading.Event()
+    arguments = [(network.host, 7301), (network.host, port), port_change_event, live_feed.stop_event]
+    threading.Thread(target=forward_datagrams, args=arguments, daemon=True).start()
+    network.start_nodes(*RELAYS)
+    live_feed.start()
+    for _ in range(3):
+        port_change_event.set()
+        live_feed.wait_for_packets(300)
+    live_feed.wait_for_packets(700)
+    live_feed.assert_complete()
+
+
+def run_ip(*commands):
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def test_delivery_resumes_after_hundreds_of_send_errors(request, network, live_feed):
+    if "FEEDRELAY_TEST_NAMESPACE" not in os.environ:
+        unshare = ["unshare", "--map-root-user", "--net"]
+        if subprocess.run([*unshare, "true"]).returncode != 0:
+            pytest.skip("the host does not allow network namespaces")
+        command = [
+            *unshare,
+            sys.executable,
+            "-m",
+            "pytest",
+            f"--basetemp={network.directory}/inner",
+            f"{__file__}::{request.node.name}",
+        ]
+        assert subprocess.run(command, env=os.environ | {"FEEDRELAY_TEST_NAMESPACE": "1"}).returncode == 0
+        return
+
+    # While this rule exists, every sendmsg to a relay fails with EACCES.
+    rule = "pref 10 ipproto udp dport 7101-7502 prohibit"
+    run_ip("link set lo up", "rule add pref 100 lookup local", "rule del pref 0")
+    network.start_nodes(*RELAYS)
+    live_feed.start()
+    for _ in range(200):
+        for action in ["add", "del"]:
+            run_ip(f"rule {action} {rule}")
+            time.sleep(0.01)
+    live_feed.wait_for_packets(700)
+    live_feed.assert_complete()
+
+    run_ip(f"rule add {rule}")
+    for name in RELAYS[1:]:
+        wait_until(lambda: not fetch_status(network, name)["healthy"], f"{name} is unhealthy")
+        assert fetch_status(network, name)["udp"]["failed_datagrams"] > 0
+    wait_until(lambda: "signal_lost" in live_feed.events_path.read_text(), "the subscriber reports the blackout")
+    run_ip(f"rule del {rule}")
+    live_feed.wait_for_packets(700)
+    wait_until(lambda: all(network.fetch_admin_page(name, "/health") for name in RELAYS), "all relays are healthy")
+    assert network.read_log("gateway-east").count("Permission denied") <= 4
