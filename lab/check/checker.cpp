@@ -262,9 +262,11 @@ Duration SubscriptionChecker::get_start_deadline() const {
       is_postponed = true;
     }
   }
-  // A silent encoder postpones it too.
-  const PacketIndex index = record_.find_first_index(earliest - delay_);
-  return index < packets.size() ? packets[index].time + delay_ + allowance : kForever;
+  // A silent encoder postpones it to the next keyframe.
+  const auto keyframe = std::find_if(
+      packets.begin() + static_cast<ptrdiff_t>(record_.find_first_index(earliest + kStartAllowance - delay_)),
+      packets.end(), [](const PublishedPacket& packet) { return packet.is_keyframe; });
+  return keyframe != packets.end() ? std::max(earliest + allowance, keyframe->time + delay_) : kForever;
 }
 
 void SubscriptionChecker::skip_to(Duration now, PacketIndex index) {
@@ -344,7 +346,7 @@ void SubscriptionChecker::finish_without_start(Duration now) {
   add_failure("start", now, {},
               fmt::format("accepted at {:.3f} s, but nothing was released", to_seconds(outcome_.accept_time)));
   const std::span packets = record_.get_packets();
-  next_index_ = record_.find_first_index(deadline - delay_) - 1;
+  next_index_ = record_.find_first_index(deadline - delay_ + 1ns) - 1;
   while (!packets[next_index_].is_keyframe) --next_index_;
   epoch_ = &record_.get_epoch_of(next_index_);
   unmatched_epoch_changes_ = 0;

@@ -46,7 +46,7 @@ SyntheticSource::SyntheticSource(const Plan& plan, size_t feed_index, FeedRecord
   if (!plan.scenario.feeds.keyframes_aligned) frame_time_ += random_.draw_duration(0s, kFrameInterval);
   record.begin_epoch(epoch, plan.feeds[feed_index].start_sequence);
   for (const PlannedEvent& event : plan.events) {
-    if (event.action == Action::kBitrate && event.targets_publisher(feed_index)) bitrate_events_.push_back(&event);
+    if (event.targets_publisher(feed_index)) events_.push_back(&event);
   }
 }
 
@@ -55,6 +55,7 @@ Duration SyntheticSource::get_next_frame_time() const {
 }
 
 void SyntheticSource::emit_frame(Duration time, WallTime timestamp, const PublishFunction& publish) {
+  if (find_active_event(Action::kMute) != nullptr) return skip_frames(frame_time_ + 1ns);
   bool is_keyframe = frames_until_keyframe_ == 0;
   carried_bytes_ += get_frame_bytes(is_keyframe);
   std::array<uint8_t, kMaxPayloadBytes> buffer;
@@ -88,15 +89,21 @@ void SyntheticSource::advance_frame() {
   frame_time_ += kFrameInterval;
 }
 
+// Of overlapping events, the latest.
+const PlannedEvent* SyntheticSource::find_active_event(Action action) const {
+  const auto event = std::find_if(events_.rbegin(), events_.rend(), [&](const PlannedEvent* candidate) {
+    return candidate->action == action && candidate->time <= frame_time_ && frame_time_ < candidate->get_end_time();
+  });
+  return event != events_.rend() ? *event : nullptr;
+}
+
 size_t SyntheticSource::draw_payload_size() {
   return static_cast<size_t>(std::llround(plan_.scenario.feeds.payload_bytes.draw_value(random_)));
 }
 
 double SyntheticSource::get_frame_bytes(bool is_keyframe) const {
-  double percent = 100;
-  for (const PlannedEvent* event : bitrate_events_) {
-    if (event->time <= frame_time_ && frame_time_ < event->get_end_time()) percent = event->percent;
-  }
+  const PlannedEvent* event = find_active_event(Action::kBitrate);
+  const double percent = event != nullptr ? event->percent : 100;
   const PlannedFeed& feed = plan_.feeds[feed_index_];
   const double mean_bytes = feed.bitrate.get_bytes(kFrameInterval) * percent / 100;
   const auto gop_frames = static_cast<double>(feed.gop_frames);

@@ -17,7 +17,7 @@ PacketIndex read_payload_index(Bytes payload, PacketIndex next_index);
 bool is_packet_intact(const Plan& plan, size_t feed_index, const FeedRecord& record, PacketIndex index,
                       const PacketHeader* header, Bytes payload);
 
-// One instance is one epoch. It applies the plan's bitrate events by itself.
+// One instance is one epoch. It applies the plan's bitrate and mute events by itself.
 class SyntheticSource {
  public:
   using PublishFunction = std::function<void(Bytes payload, bool is_keyframe)>;
@@ -35,6 +35,7 @@ class SyntheticSource {
 
  private:
   void advance_frame();
+  const PlannedEvent* find_active_event(Action action) const;
   size_t draw_payload_size();
   double get_frame_bytes(bool is_keyframe) const;
 
@@ -47,7 +48,7 @@ class SyntheticSource {
   size_t next_gop_frames_;
   double carried_bytes_ = 0;
   size_t next_payload_size_;
-  std::vector<const PlannedEvent*> bitrate_events_;
+  std::vector<const PlannedEvent*> events_;
 };
 
 }  // namespace feedrelay::lab

@@ -42,6 +42,7 @@ void Channel::transmit(Duration now, std::vector<Transit>& packets) {
 
 void Channel::update_values(Duration now) {
   const double previous_rate_mbps = values_[kRateMbps];
+  change_time_ = now;
   values_ = base_values_;
   queue_ = shared_queue_;
   is_down_ = false;

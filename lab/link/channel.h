@@ -43,6 +43,8 @@ class Channel {
   void add_fault(const LinkFault& fault);
   // Removes from `packets` those that are dropped, inserts duplicates, and adds this link's delay to each arrival_time.
   void transmit(Duration now, std::vector<Transit>& packets);
+  // When a fault last began or ended, as of the last call of transmit.
+  Duration get_change_time() const { return change_time_; }
 
  private:
   void update_values(Duration now);
@@ -57,6 +59,7 @@ class Channel {
 
   LinkValues values_;
   Duration next_change_time_ = -kForever;
+  Duration change_time_ = -kForever;
   bool is_down_ = false;
   Random random_;
   uint64_t packets_until_loss_ = 0;

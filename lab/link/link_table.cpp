@@ -59,7 +59,9 @@ void EmulatedRoute::transmit(Duration now, std::vector<Transit>& packets) {
   for (Channel* channel : channels_) {
     if (channel == backbone_channel_) count_bytes(meter_, is_bulk_, now, packets);
     channel->transmit(now, packets);
+    if (channel->get_change_time() > last_send_time_) last_arrival_time_ = now;
   }
+  last_send_time_ = now;
   bool has_reordered = false;
   for (Transit& packet : packets) {
     packet.arrival_time = std::max(packet.arrival_time, last_arrival_time_);

@@ -15,7 +15,8 @@ namespace feedrelay::lab {
 class EmulatedRoute {
  public:
   // The caller sets `index` and `ip_bytes` of each of `packets`. On return they are the packets that arrive, sorted by
-  // `arrival_time`. Across calls, only reordered packets arrive out of order.
+  // `arrival_time`. Only reordered packets arrive out of order, and those sent after a fault began or ended may
+  // overtake earlier ones, as after a route change.
   void transmit(Duration now, std::vector<Transit>& packets);
 
  private:
@@ -24,6 +25,7 @@ class EmulatedRoute {
   const Channel* backbone_channel_ = nullptr;
   BackboneMeter meter_;
   bool is_bulk_ = false;
+  Duration last_send_time_ = -kForever;
   Duration last_arrival_time_ = -kForever;
 };
 

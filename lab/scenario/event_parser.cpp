@@ -11,9 +11,9 @@ namespace feedrelay::lab {
 namespace {
 
 // In the order of the enumerations.
-constexpr std::string_view kActionNames[] = {"cut",       "impair",     "flap",    "kill",       "pause",
-                                             "wipe_disk", "clock_step", "bitrate", "stall",      "join",
-                                             "leave",     "replay",     "drain",   "change_port"};
+constexpr std::string_view kActionNames[] = {"cut",       "impair",     "flap",    "kill",        "pause",
+                                             "wipe_disk", "clock_step", "bitrate", "stall",       "join",
+                                             "leave",     "replay",     "drain",   "change_port", "mute"};
 constexpr std::string_view kDirectionNames[] = {"both", "forward", "reverse"};
 
 struct TargetForm {
@@ -94,6 +94,7 @@ bool is_applicable(Action action, TargetKind kind) {
     case Action::kClockStep:
       return is_process || kind == TargetKind::kSubscribers;
     case Action::kBitrate:
+    case Action::kMute:
       return kind == TargetKind::kPublisher;
     case Action::kStall:
     case Action::kChangePort:

@@ -60,7 +60,7 @@ struct PlannedReplay {
 
 // A scenario event with its target resolved. The host undoes it at get_end_time(). The plan has already turned join
 // events into `subscriptions`, replay events into `replays`, and each leave event into one event per leaver.
-// LinkTable applies cut, impair and flap, and SyntheticSource applies bitrate.
+// LinkTable applies cut, impair and flap, and SyntheticSource applies bitrate and mute.
 struct PlannedEvent : Event {
   size_t id = 0;                   // The index in Plan::events.
   std::vector<size_t> nodes;       // Indexes into Plan::nodes.

@@ -90,6 +90,7 @@ enum class Action : uint8_t {
   kReplay,
   kDrain,       // A relay drains and exits, as on SIGTERM; it restarts when the event is undone.
   kChangePort,  // A subscriber's source port changes, as after a NAT rebinding.
+  kMute,        // A publisher's encoder sends nothing.
 };
 
 enum class Direction : uint8_t { kBoth, kForward, kReverse };

@@ -142,7 +142,7 @@ class FaultGenerator {
   }
 
   bool draw_harmless_event(Draft& draft) {
-    switch (chooser_.draw_count(0, 3)) {
+    switch (chooser_.draw_count(0, 4)) {
       case 0:
         set_action(draft, "clock_step",
                    chooser_.draw_item({"subscribers:50%", "gateway:*:0", "edge:*:*", "ingest:*:0"}));
@@ -156,6 +156,11 @@ class FaultGenerator {
         set_action(draft, "impair", chooser_.draw_item({"access:50%", "venue_link:*:*"}));
         draft.keys += "loss_percent = 5\nloss_burst_packets = [1, 12]\n";
         break;
+      case 3:
+        // Short enough that a joiner still starts within 10 s.
+        set_action(draft, "mute", "publisher:0");
+        draft.duration_s = std::min(draft.duration_s, 1.5);
+        return !std::exchange(has_muted_, true);
       default:
         set_action(draft, "change_port", "subscribers:50%");
         draft.duration_s = 0;
@@ -243,6 +248,7 @@ class FaultGenerator {
   Chooser& chooser_;
   size_t joins_left_;
   bool has_blackout_ = false;
+  bool has_muted_ = false;
   bool has_lost_disk_ = false;
   std::vector<Outage> outages_;
   std::vector<std::pair<double, std::string>> events_;

@@ -25,6 +25,7 @@ class Simulation final : private EventHost {
   void run_until(Duration time);
   // Of a node or a subscriber.
   NodeStatus get_status(Host host);
+  World& get_world() { return *world_; }
   // Runs the rest.
   Report finish();
 

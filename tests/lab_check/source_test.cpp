@@ -27,6 +27,13 @@ TEST(SyntheticSourceTest, FollowsABitrateEventUntilItIsUndone) {
   EXPECT_NEAR(count_bytes(feed, 10s, 15s), 1'250'000, 1316);
 }
 
+TEST(SyntheticSourceTest, SendsNothingWhileMuted) {
+  const TestFeed feed(
+      add_events(R"({at_s = 5, action = "mute", target = "publisher:0", duration_s = 5})", kCheckerScenario));
+  EXPECT_EQ(count_bytes(feed, 5s, 10s), 0);
+  EXPECT_NEAR(count_bytes(feed, 10s, 15s), 1'250'000, 1316);
+}
+
 TEST(HistogramTest, GivesQuantilesWithinOnePercent) {
   Histogram first;
   Histogram second;

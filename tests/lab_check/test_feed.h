@@ -3,11 +3,10 @@
 
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 #include "lab/check/report.h"
 #include "lab/check/synthetic_source.h"
 #include "tests/support/test_plan.h"
+#include "tests/support/test_report.h"
 #include "wire/media_key.h"
 
 namespace feedrelay::lab {
@@ -68,12 +67,5 @@ class TestFeed {
   std::vector<PacketRef> packets;
   std::vector<Buffer> payloads;
 };
-
-inline void expect_failure(const Report& report, const std::string& expected_part) {
-  EXPECT_FALSE(report["passed"].get<bool>());
-  EXPECT_NE(report["failures"].dump().find(expected_part), std::string::npos) << report["failures"].dump(1);
-}
-
-inline void expect_pass(const Report& report) { EXPECT_TRUE(report["passed"].get<bool>()) << format_verdict(report); }
 
 }  // namespace feedrelay::lab

@@ -167,6 +167,13 @@ TEST(LinkTest, CombinesOverlappingFaults) {
   }
 }
 
+TEST(LinkTest, RecoversAsSoonAsALongDelayIsUndone) {
+  TestLinks links(add_events(R"({at_s = 1, action = "impair", target = "path:0", duration_s = 1, rtt_ms = 6000})"));
+  EmulatedRoute route = links.make_route("gateway:0:0", "gateway:1:0");
+  EXPECT_EQ(send_packets(route, 1999ms, 1).at(0).arrival_time, 4999ms);
+  EXPECT_EQ(send_packets(route, 2s, 1).at(0).arrival_time, 2050ms);
+}
+
 TEST(LinkTest, AppliesANodesFaultToAllItsLinksAndNoOthers) {
   TestLinks links(add_events(R"({at_s = 1, action = "cut", target = "gateway:0:0", direction = "forward"})"));
   for (const char* peer : {"gateway:1:0", "gateway:0:1", "edge:0:0", "ingest:0:0"}) {
