@@ -14,6 +14,7 @@ constexpr Duration kMinTimedReplay = 5s;
 
 // Whether `event` touches anything between the feed's publisher and the archives.
 bool touches_saving(const Plan& plan, const PlannedEvent& event, size_t feed_index) {
+  if (event.action == Action::kDamageDisk) return true;
   if (!event.is_link_fault() && !event.stops_process() && !event.pauses_process()) return false;
   const Target& target = event.target;
   const size_t venue = plan.feeds[feed_index].venue;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "archive/replica_placement.h"
+
 namespace feedrelay::lab {
 namespace {
 
@@ -26,9 +28,15 @@ DemandChanges list_demand_changes(const Plan& plan, size_t interval_count,
     ++region_changes[get_interval(was_delayed ? outcome.accept_time : subscription.request_time)];
     --region_changes[get_interval(outcome.leave_time)];
   }
-  for (const PlannedNode& node : plan.nodes) {
-    if (node.role != Role::kArchive) continue;
-    for (auto& feed_changes : changes) ++feed_changes[node.region][0];
+  const NetworkConfig config = plan.make_network_config();
+  std::vector<const NodeConfig*> archives;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kArchive) archives.push_back(&node);
+  }
+  for (size_t feed = 0; feed < changes.size(); ++feed) {
+    for (const NodeConfig* replica : select_replicas(plan.feeds[feed].name, archives)) {
+      ++changes[feed][plan.nodes[replica - config.nodes.data()].region][0];
+    }
   }
   return changes;
 }

@@ -11,9 +11,9 @@ namespace feedrelay::lab {
 namespace {
 
 // In the order of the enumerations.
-constexpr std::string_view kActionNames[] = {"cut",       "impair",     "flap",    "kill",        "pause",
-                                             "wipe_disk", "clock_step", "bitrate", "stall",       "join",
-                                             "leave",     "replay",     "drain",   "change_port", "mute"};
+constexpr std::string_view kActionNames[] = {"cut",        "impair",      "flap",  "kill",       "pause", "wipe_disk",
+                                             "clock_step", "bitrate",     "stall", "join",       "leave", "replay",
+                                             "drain",      "change_port", "mute",  "damage_disk"};
 constexpr std::string_view kDirectionNames[] = {"both", "forward", "reverse"};
 
 struct TargetForm {
@@ -99,6 +99,8 @@ bool is_applicable(Action action, TargetKind kind) {
     case Action::kStall:
     case Action::kChangePort:
       return kind == TargetKind::kSubscribers;
+    case Action::kDamageDisk:
+      return kind == TargetKind::kArchive;
     case Action::kDrain:
       return is_relay;
     default:

@@ -91,6 +91,7 @@ enum class Action : uint8_t {
   kDrain,       // A relay drains and exits, as on SIGTERM; it restarts when the event is undone.
   kChangePort,  // A subscriber's source port changes, as after a NAT rebinding.
   kMute,        // A publisher's encoder sends nothing.
+  kDamageDisk,  // Bytes of an archive's files are inverted, and until it is undone some syncs and reads fail.
 };
 
 enum class Direction : uint8_t { kBoth, kForward, kReverse };

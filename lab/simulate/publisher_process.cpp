@@ -5,14 +5,16 @@ namespace feedrelay::lab {
 PublisherProcess::PublisherProcess(World& world, size_t feed_index)
     : Process(world.cluster.add_machine({Host::Kind::kPublisher, feed_index}, fmt::format("publisher-{}", feed_index))),
       world_(world),
-      feed_index_(feed_index) {}
+      feed_index_(feed_index),
+      spool_(machine_.get_shard().draw_seed()) {}
 
 void PublisherProcess::start() {
   kill_publisher();
   const PlannedFeed& feed = world_.plan.feeds[feed_index_];
   const Profile profile = make_profile(world_.plan, *world_.config, feed.region, feed.venue);
   socket_ = &machine_.open_socket();
-  environment_ = world_.make_environment(machine_, *socket_, world_.plan.make_venue_identity(feed.venue));
+  const Identity identity = world_.plan.make_venue_identity(feed.venue);
+  environment_ = world_.make_environment(machine_, *socket_, identity);
   const auto check_verdict = [this](Instant, const Verdict& verdict) {
     if (verdict.is_final_refusal()) machine_.add_failure("publisher_refused", verdict.reason);
   };
@@ -21,6 +23,7 @@ void PublisherProcess::start() {
                                                                           .first_sequence = feed.start_sequence,
                                                                           .on_verdict = check_verdict});
   socket_->attach_node(*publisher_);
+  if (!profile.archives.empty()) start_saver(profile, identity);
 
   const Duration now = machine_.get_now();
   world_.cluster.get_deadline_monitor().add_epoch(publisher_->get_epoch(), feed_index_,
@@ -30,10 +33,27 @@ void PublisherProcess::start() {
   schedule_frame();
 }
 
-void PublisherProcess::stop(const Event& /*event*/) { kill_publisher(); }
+void PublisherProcess::start_saver(const Profile& profile, const Identity& identity) {
+  const auto record_saved = [this](Instant, EpochId epoch, SequenceRange range) {
+    const std::lock_guard lock(world_.archive_checker_mutex);
+    world_.archive_checker.on_saved(machine_.get_now(), feed_index_, epoch, range);
+  };
+  saver_socket_ = &machine_.open_socket();
+  saver_ = std::make_unique<Saver>(
+      world_.make_environment(machine_, *saver_socket_, identity),
+      SaverOptions{.feed = world_.plan.feeds[feed_index_].name, .archives = profile.archives, .on_saved = record_saved},
+      spool_.open_disk());
+  saver_socket_->attach_node(*saver_);
+}
+
+void PublisherProcess::stop(const Event& event) {
+  kill_publisher();
+  spool_.apply_stop(event);
+}
 
 void PublisherProcess::kill_publisher() {
   source_.reset();
+  saver_.reset();
   publisher_.reset();
   machine_.close_sockets();
 }
@@ -54,8 +74,10 @@ void PublisherProcess::on_time() {
   source_->emit_frame(time, environment_.get_wall_time(now), [&](Bytes payload, bool is_keyframe) {
     const Result<PacketHeader> header = publisher_->publish(now, now, payload, is_keyframe);
     if (!header) return machine_.add_failure("publish_error", header.error().message);
+    if (saver_) saver_->add_packet(now, *header, payload);
   });
   socket_->poll_node();
+  if (saver_) saver_socket_->poll_node();
   schedule_frame();
 }
 

@@ -3,7 +3,9 @@
 
 #include <optional>
 
+#include "archive/saver.h"
 #include "lab/check/synthetic_source.h"
+#include "lab/simulate/persistent_disk.h"
 #include "lab/simulate/process.h"
 #include "lab/simulate/world.h"
 #include "node/publisher.h"
@@ -19,6 +21,7 @@ class PublisherProcess final : public Process, private VirtualTime::Handler {
 
  private:
   void kill_publisher();
+  void start_saver(const Profile& profile, const Identity& identity);
   void schedule_frame();
   void on_time() override;
 
@@ -28,6 +31,9 @@ class PublisherProcess final : public Process, private VirtualTime::Handler {
   Environment environment_;
   std::unique_ptr<Publisher> publisher_;
   std::optional<SyntheticSource> source_;
+  PersistentDisk spool_;
+  Socket* saver_socket_ = nullptr;
+  std::unique_ptr<Saver> saver_;  // Null without archives.
 };
 
 }  // namespace feedrelay::lab

@@ -187,7 +187,7 @@ class FaultGenerator {
       draft.keys = "action = \"replay\"\ncount = 2\n";
       draft.duration_s = 0;
     } else if (choice == 1 && !std::exchange(has_lost_disk_, true)) {
-      set_action(draft, "wipe_disk", target);
+      set_action(draft, chooser_.draw_item({"wipe_disk", "damage_disk"}), target);
     } else if (choice == 2) {
       draw_link_fault(draft, target);
     } else if (choice == 3) {

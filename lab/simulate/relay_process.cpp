@@ -3,7 +3,7 @@
 namespace feedrelay::lab {
 namespace {
 
-constexpr Duration kDrainTimeout = 10s;
+constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kDrainCheckInterval = 50ms;
 
 }  // namespace

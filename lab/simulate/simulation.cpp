@@ -4,9 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "lab/simulate/archive_process.h"
 #include "lab/simulate/log_context.h"
 #include "lab/simulate/publisher_process.h"
 #include "lab/simulate/relay_process.h"
+#include "lab/simulate/replay_process.h"
 #include "lab/simulate/subscriber_process.h"
 
 namespace feedrelay::lab {
@@ -15,6 +17,9 @@ namespace {
 // Nodes start at random times in the first second of the warm-up, and publishers in its third.
 constexpr Duration kWarmUp = 5s;
 constexpr Duration kStartSpread = 1s;
+constexpr Duration kArchiveCheckInterval = 500ms;
+// Added to the scenario's duration for each step of the final verification.
+constexpr Duration kArchiveTimeout = 60s;
 constexpr int kMemorySampleCount = 12;
 
 void add_resource_usage(Measurements& measurements) {
@@ -37,7 +42,8 @@ Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
     cluster.schedule_task(earliest + random.draw_duration(0s, kStartSpread), [&process] { process.start(); });
   };
   for (size_t index = 0; index < plan.nodes.size(); ++index) {
-    nodes_.push_back(std::make_unique<RelayProcess>(*world_, index));
+    nodes_.push_back(plan.nodes[index].role == Role::kArchive ? std::make_unique<ArchiveProcess>(*world_, index)
+                                                              : std::make_unique<RelayProcess>(*world_, index));
     schedule_start(*nodes_.back(), -kWarmUp);
   }
   for (size_t index = 0; index < plan.scenario.feeds.count; ++index) {
@@ -48,12 +54,16 @@ Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
     region_profiles_.push_back(make_profile(plan, *world_->config, region, std::nullopt));
   }
   cluster.schedule_task(0s, [this] { run_steps(); });
+  for (const PlannedEvent& event : plan.events) {
+    if (event.action == Action::kDamageDisk) schedule_disk_damage(event);
+  }
   for (int sample = 1; sample <= kMemorySampleCount; ++sample) {
     cluster.schedule_task(plan.scenario.duration * sample / kMemorySampleCount, [this] { sample_memory(); });
   }
 }
 
 Simulation::~Simulation() {
+  replays_.clear();
   subscribers_.clear();
   publishers_.clear();
   nodes_.clear();
@@ -69,13 +79,46 @@ NodeStatus Simulation::get_status(Host host) {
 Report Simulation::finish() {
   run_until(plan_.get_end_time());
   for (const auto& subscriber : subscribers_) subscriber->leave();
+  if (plan_.scenario.topology.archives > 0) verify_archives();
 
-  Measurements measurements{.totals = world_->cluster.merge_totals()};
+  Measurements measurements{.totals = world_->cluster.merge_totals(),
+                            .archive = world_->archive_checker.finish(world_->cluster.get_now())};
   add_resource_usage(measurements);
   Report report = make_report(plan_, world_->record, world_->cluster.get_meter(), std::move(measurements));
   report["simulation"] = {{"trace_digest", fmt::format("{:016x}", world_->cluster.get_trace_digest())},
                           {"heap_mb", heap_samples_mb_}};
   return report;
+}
+
+PersistentDisk& Simulation::get_archive_disk(size_t node_index) {
+  return dynamic_cast<ArchiveProcess&>(*nodes_[node_index]).get_disk();
+}
+
+void Simulation::schedule_disk_damage(const PlannedEvent& event) {
+  for (const size_t node : event.nodes) {
+    world_->cluster.schedule_task(event.time, [this, node] { get_archive_disk(node).set_damaged(true); });
+    world_->cluster.schedule_task(event.get_end_time(), [this, node] { get_archive_disk(node).set_damaged(false); });
+  }
+}
+
+void Simulation::verify_archives() {
+  const Duration timeout = plan_.scenario.duration + kArchiveTimeout;
+  // Faults that outlast the publishers are undone first.
+  for (const PlannedEvent& event : plan_.events) {
+    if (event.duration) run_until(std::max(world_->cluster.get_now(), get_recovery_time(event)));
+  }
+  wait_until([&] { return world_->archive_checker.is_saving_complete(); }, timeout);
+  for (const auto& publisher : publishers_) publisher->stop({.action = Action::kWipeDisk});
+  for (size_t feed = 0; feed < publishers_.size(); ++feed)
+    start_replay({.feed = feed, .region = plan_.feeds[feed].region});
+  wait_until([&] { return std::all_of(replays_.begin(), replays_.end(), std::mem_fn(&ReplayProcess::is_finished)); },
+             timeout);
+}
+
+void Simulation::wait_until(const std::function<bool()>& is_done, Duration timeout) {
+  const Duration end_time = world_->cluster.get_now() + timeout;
+  while (!is_done() && world_->cluster.get_now() < end_time)
+    run_until(world_->cluster.get_now() + kArchiveCheckInterval);
 }
 
 void Simulation::run_steps() {
@@ -120,7 +163,9 @@ void Simulation::add_subscription_event(size_t subscription_index, const Planned
   subscribers_[subscription_index]->add_event(event);
 }
 
-void Simulation::start_replay(const PlannedReplay& /*replay*/) {}
+void Simulation::start_replay(const PlannedReplay& replay) {
+  replays_.push_back(std::make_unique<ReplayProcess>(*world_, replay));
+}
 
 Process& Simulation::get_process(Host host) {
   return host.kind == Host::Kind::kNode ? *nodes_[host.index] : *publishers_[host.index];

@@ -11,7 +11,9 @@
 namespace feedrelay::lab {
 
 class Process;
+class PersistentDisk;
 class RelayProcess;
+class ReplayProcess;
 class SubscriberProcess;
 class World;
 
@@ -26,7 +28,8 @@ class Simulation final : private EventHost {
   // Of a node or a subscriber.
   NodeStatus get_status(Host host);
   World& get_world() { return *world_; }
-  // Runs the rest.
+  PersistentDisk& get_archive_disk(size_t node_index);
+  // Runs the rest. With archives, it then waits for saving, deletes the spools and replays every feed.
   Report finish();
 
  private:
@@ -40,6 +43,9 @@ class Simulation final : private EventHost {
   void start_replay(const PlannedReplay& replay) override;
 
   void run_steps();
+  void schedule_disk_damage(const PlannedEvent& event);
+  void verify_archives();
+  void wait_until(const std::function<bool()>& is_done, Duration timeout);
   void sample_memory();
   Process& get_process(Host host);
   Machine& get_machine(Host host);
@@ -51,6 +57,7 @@ class Simulation final : private EventHost {
   std::vector<std::unique_ptr<RelayProcess>> nodes_;
   std::vector<std::unique_ptr<Process>> publishers_;
   std::vector<std::unique_ptr<SubscriberProcess>> subscribers_;
+  std::vector<std::unique_ptr<ReplayProcess>> replays_;
   std::vector<double> heap_samples_mb_;
 };
 

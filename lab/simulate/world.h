@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "lab/check/archive_checker.h"
@@ -28,6 +29,7 @@ class World {
   std::shared_ptr<void> record_memory;
   PublicationRecord record;
   ArchiveChecker archive_checker;
+  std::mutex archive_checker_mutex;  // For calls from shards, apart from those for replayed packets.
   SimulatedCluster cluster;
   std::vector<Machine*> node_machines;
   std::shared_ptr<const NetworkConfig> config;
