@@ -262,6 +262,9 @@ class Run final : private EventHost {
 }  // namespace
 
 Result<Report> run_plan(const Plan& plan, const RunOptions& options) {
+  for (const PlannedEvent& event : plan.events) {
+    if (event.action == Action::kDamageDisk) return make_error("the action damage_disk works only in simulate");
+  }
   // The progress output may be a pipe whose reader has left.
   std::signal(SIGPIPE, SIG_IGN);
   // Returning memory to the kernel would interrupt every core that runs a load thread.

@@ -1,10 +1,12 @@
 #include "lab/simulate/command.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "archive/replica_placement.h"
 #include "lab/check/scenario_command.h"
 #include "lab/simulate/log_context.h"
 #include "lab/simulate/simulation.h"
@@ -13,10 +15,24 @@
 namespace feedrelay::lab {
 namespace {
 
+constexpr double kDiskOverheadFactor = 1.5;
 const CLI::Range kSeedRange(int64_t{0}, std::numeric_limits<int64_t>::max() / 2);
 const CLI::Range kJobRange(1, 1024);
 
 size_t count_cores() { return std::max(1U, std::thread::hardware_concurrency()); }
+
+// Simulated disks are in memory.
+Result<> check_memory(const Plan& plan) {
+  DataRate rate;
+  for (size_t index = 0; index < plan.scenario.feeds.count; ++index) rate += plan.feeds[index].bitrate;
+  const auto copy_count = static_cast<double>(std::min(kReplicaCount, plan.scenario.topology.archives));
+  const double required_bytes = kDiskOverheadFactor * copy_count * rate.get_bytes(plan.scenario.duration);
+  const double installed_bytes =
+      static_cast<double>(sysconf(_SC_PHYS_PAGES)) * static_cast<double>(sysconf(_SC_PAGESIZE));
+  if (required_bytes <= installed_bytes) return {};
+  return make_error("the simulated disks need {:.1f} GB of memory, and this host has {:.1f} GB", required_bytes / 1e9,
+                    installed_bytes / 1e9);
+}
 
 void add_sweep_command(CLI::App& app, int& exit_status) {
   struct Arguments {
@@ -58,7 +74,7 @@ void add_simulate_commands(CLI::App& app, int& exit_status) {
   const auto options = std::make_shared<SimulationOptions>(SimulationOptions{.thread_count = count_cores()});
   const auto simulate = [options](const Plan& plan) -> Result<Report> {
     configure_simulation_logging();
-    return Simulation(plan, *options).finish();
+    return check_memory(plan).map([&] { return Simulation(plan, *options).finish(); });
   };
   add_scenario_command(app, "simulate", "Execute a scenario in virtual time", exit_status, simulate)
       ->add_option("--jobs", options->thread_count, "Threads for a large scenario; the result is the same")

@@ -21,7 +21,7 @@ void configure_simulation_logging() {
   auto formatter = std::make_unique<spdlog::pattern_formatter>();
   formatter->add_flag<ContextFlag>('*').set_pattern("%* %l: %v");
   spdlog::set_formatter(std::move(formatter));
-  spdlog::set_level(spdlog::level::err);
+  spdlog::set_level(spdlog::level::critical);
   spdlog::cfg::load_env_levels();
 }
 

@@ -14,7 +14,7 @@ struct LogContext {
 
 inline thread_local LogContext log_context;
 
-// Logs to standard error at the level in SPDLOG_LEVEL, or else only errors.
+// Logs to standard error at the level in SPDLOG_LEVEL, or else only critical messages.
 void configure_simulation_logging();
 
 }  // namespace feedrelay::lab
