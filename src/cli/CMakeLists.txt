@@ -12,6 +12,7 @@ target_compile_definitions(feedrelay PRIVATE FEEDRELAY_VERSION="${PROJECT_VERSIO
 target_link_libraries(feedrelay PRIVATE
   absl::time
   feedrelay_admin
+  feedrelay_archive
   feedrelay_daemon
   feedrelay_media
   PkgConfig::httplib

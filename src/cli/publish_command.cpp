@@ -33,6 +33,12 @@ ExitStatus run_publish(const PublishArguments& arguments) {
     return report_failure(ExitStatus::kBadUsage,
                           {fmt::format("--input {}: {}", setup->url.to_string(), opened.error().message)});
   }
+  if (!profile.archives.empty()) {
+    Result<std::unique_ptr<Disk>> spool =
+        open_spool_disk(arguments.spool_directory, profile.credentials.trust_anchor, setup->feed);
+    if (!spool) return report_failure(ExitStatus::kBadUsage, {fmt::format("--spool-dir: {}", spool.error().message)});
+    session.start_saving(**bulk_network, std::move(*spool));
+  }
   spdlog::info("publishing feed \"{}\" from {}", setup->feed, setup->url.to_string());
   return session.run();
 }

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSavingTimeout = 5s;
 constexpr Duration kDrainCheckInterval = 20ms;
 constexpr Duration kRejectionLogInterval = 5s;
+constexpr size_t kEthernetMtuBytes = 1500;
+constexpr size_t kMaxUnfragmentedPayloadBytes = kEthernetMtuBytes - kMediaOverheadBytes;
 
 }  // namespace
 
@@ -31,10 +33,23 @@ Result<> PublishSession::open_input() {
   });
 }
 
+void PublishSession::start_saving(UdpNetwork& network, std::unique_ptr<Disk> spool) {
+  const auto on_saved = [this](Instant now, EpochId epoch, SequenceRange range) {
+    save_time_ = now;
+    setup_.events.write_event("saved", describe_range(epoch, range));
+  };
+  saver_.emplace(create_host_environment(network, setup_.credentials),
+                 SaverOptions{.feed = setup_.feed, .archives = setup_.profile.archives, .on_saved = on_saved},
+                 std::move(spool));
+  saver_network_ = &network;
+}
+
 ExitStatus PublishSession::run() {
   // Before the nodes' pollers, so that they send in the same iteration what it publishes.
   const Poller marker_poller(loop_, [this](Instant now) { return publish_packets(now); });
   const HostedNode hosted_publisher(loop_, network_, publisher_);
+  std::optional<HostedNode> hosted_saver;
+  if (saver_) hosted_saver.emplace(loop_, *saver_network_, *saver_);
   const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [this](Instant now, int) { handle_signal(now); });
   NodeMonitor monitor;
   monitor.add_worker(loop_, network_, [this](Instant now) { return publisher_.get_status(now); });
@@ -52,6 +67,7 @@ ExitStatus PublishSession::run() {
 void PublishSession::on_packets(Instant now, InputPackets packets) {
   for (InputPacket& packet : packets) {
     if (packet.payload.size() <= kMaxPayloadBytes) {
+      if (packet.payload.size() > kMaxUnfragmentedPayloadBytes) warn_of_fragmentation(packet.payload.size());
       marker_.add_packet(std::move(packet));
     } else {
       reject_packet(now,
@@ -87,8 +103,9 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) {
   for (const Alarm& alarm : sample.saving->alarms) report.add_problem(alarm.message);
 }
 
-PublishSession::Sample PublishSession::take_sample(Instant /*now*/) const {
+PublishSession::Sample PublishSession::take_sample(Instant now) const {
   Sample sample = sample_;
+  if (saver_) sample.saving = saver_->get_status(now);
   return sample;
 }
 
@@ -126,9 +143,20 @@ Instant PublishSession::publish_packets(Instant now) {
     }
     ++sample_.published_packets;
     sample_.keyframes += packet.is_keyframe ? 1 : 0;
+    if (saver_) saver_->add_packet(now, *header, packet.payload);
   }
   marked_packets_.clear();
   return deadline;
+}
+
+void PublishSession::warn_of_fragmentation(size_t payload_size) {
+  if (std::exchange(has_warned_of_fragmentation_, true)) return;
+  const std::string message = fmt::format(
+      "an input packet has {} bytes; above {} it exceeds an MTU of {} and is lost on paths that drop IP fragments; set "
+      "the encoder's packet size to {} (ffmpeg: udp://HOST:PORT?pkt_size={})",
+      payload_size, kMaxUnfragmentedPayloadBytes, kEthernetMtuBytes, kTsDatagramBytes, kTsDatagramBytes);
+  spdlog::warn("{}", message);
+  setup_.events.write_event("input_exceeds_mtu", {{"reason", message}});
 }
 
 void PublishSession::reject_packet(Instant now, const std::string& cause) {
@@ -147,9 +175,16 @@ Instant PublishSession::check_drain(Instant now) {
   if (is_live && now < publisher_.get_drain_time()) return now + kDrainCheckInterval;
   if (!std::exchange(is_publisher_closed_, true)) {
     publisher_.close();
+    if (saver_ && !was_accepted_ && sample_.verdict.decision == Decision::kRefused)
+      saver_->discard_epoch(publisher_.get_epoch());
   }
-  loop_.stop();
+  if (is_saving_finished(now)) loop_.stop();
   return now + kDrainCheckInterval;
+}
+
+bool PublishSession::is_saving_finished(Instant now) {
+  if (!saver_ || !was_accepted_ || saver_->is_drained()) return true;
+  return now >= (has_signal_arrived_ ? *end_time_ : std::max(*end_time_, save_time_)) + kSavingTimeout;
 }
 
 ExitStatus PublishSession::finish() {

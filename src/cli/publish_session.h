@@ -20,6 +20,7 @@ class PublishSession final : public InputListener {
 
   // Both precede run. The saver needs a network of its own.
   Result<> open_input();
+  void start_saving(UdpNetwork& network, std::unique_ptr<Disk> spool);
   // Returns once the input has ended or a signal has arrived, and what was published is delivered and saved.
   ExitStatus run();
 
@@ -41,20 +42,24 @@ class PublishSession final : public InputListener {
   void handle_signal(Instant now);
   void end_input(Instant now);
   Instant publish_packets(Instant now);
+  void warn_of_fragmentation(size_t payload_size);
   void reject_packet(Instant now, const std::string& cause);
   Instant check_drain(Instant now);
+  bool is_saving_finished(Instant now);
   ExitStatus finish();
 
   ClientSetup& setup_;
   UdpNetwork& network_;
   EventLoop loop_;
   Publisher publisher_;
+  std::optional<Saver> saver_;
   UdpNetwork* saver_network_ = nullptr;
   KeyframeMarker marker_;
   InputPackets marked_packets_;
   Sample sample_;
   bool was_accepted_ = false;
   bool has_signal_arrived_ = false;
+  bool has_warned_of_fragmentation_ = false;
   bool is_publisher_finished_ = false;
   bool is_publisher_closed_ = false;
   std::optional<Instant> end_time_;  // Of the input.
