@@ -8,7 +8,6 @@ namespace feedrelay {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 enum class Indicator : uint8_t { kNever, kAlways, kAudioOnly };
 
@@ -120,7 +119,7 @@ TEST(KeyframeMarker, LooksBehindAnRtpHeader) {
 }
 
 TEST(KeyframeMarker, FallsBackToPatsWhenTheVideoHasNoKeyframes) {
-  EXPECT_THAT(mark_frames({.frame_count = 270, .first_keyframe = 1000}).marked_indexes, IsEmpty());
+  EXPECT_THAT(mark_frames({.frame_count = 270, .first_keyframe = 1000}).marked_indexes, ElementsAre());
   EXPECT_THAT(mark_frames({.frame_count = 300, .first_keyframe = 1000}).marked_indexes, ElementsAre(275, 285, 295));
 }
 
