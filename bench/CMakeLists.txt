@@ -1,3 +1,6 @@
 add_subdirectory(micro)
 add_executable(fan_out_bench fan_out_bench.cpp)
 target_link_libraries(fan_out_bench PRIVATE feedrelay_runtime)
+add_executable(udp_roofline udp_roofline.cpp)
+target_link_libraries(udp_roofline PRIVATE feedrelay_runtime)
+add_subdirectory(media)

@@ -39,12 +39,6 @@ Block create_tag(size_t peer_index, size_t packet_index) {
   return tag;
 }
 
-double read_thread_cpu_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
-
 // Polls instead of blocking, because over loopback the sender would pay for each wake-up.
 void receive_packets(const std::stop_token& stop, size_t thread_index, const std::vector<UdpSocket>& peers,
                      const std::vector<PacketRef>& packets, Totals& totals) {
@@ -101,9 +95,9 @@ int run_benchmark(const Options& options) {
   while (receivers.size() < kReceiverThreadCount) {
     receivers.emplace_back(receive_packets, receivers.size(), std::cref(peers), std::cref(packets), std::ref(totals));
   }
-  const double start_cpu_seconds = read_thread_cpu_seconds();
+  const double start_cpu_seconds = to_seconds(read_thread_cpu_time());
   send_packets(options, *network, peers, packets);
-  const double cpu_seconds = read_thread_cpu_seconds() - start_cpu_seconds;
+  const double cpu_seconds = to_seconds(read_thread_cpu_time()) - start_cpu_seconds;
   std::this_thread::sleep_for(200ms);
   receivers.clear();
 

@@ -4,9 +4,7 @@
 #include <pthread.h>
 #include <sys/prctl.h>
 
-#include <ctime>
-
-#include "base/units.h"
+#include "runtime/clock.h"
 
 namespace feedrelay::lab {
 
@@ -14,12 +12,6 @@ namespace feedrelay::lab {
 inline void set_up_thread(const char* name) {
   pthread_setname_np(pthread_self(), name);
   prctl(PR_SET_TIMERSLACK, 1000);
-}
-
-inline Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
 }
 
 }  // namespace feedrelay::lab

@@ -17,6 +17,8 @@ Instant read_monotonic_clock() { return Instant{read_clock(CLOCK_MONOTONIC)}; }
 
 WallTime read_wall_clock() { return WallTime{read_clock(CLOCK_REALTIME)}; }
 
+Duration read_thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
 ClockPair read_clock_pair() {
   constexpr int kSampleCount = 3;
   ClockPair best;

@@ -7,6 +7,8 @@ namespace feedrelay {
 
 Instant read_monotonic_clock();
 WallTime read_wall_clock();
+// User plus system time of the calling thread.
+Duration read_thread_cpu_time();
 
 struct ClockPair {
   Instant monotonic_time;

@@ -1,0 +1,106 @@
+// What the kernel alone allows one core to fan out over loopback: no protocol, and the same bytes for every receiver.
+// The sender also pays for the receivers' softirq work, which a network card would not charge it.
+#include <netinet/udp.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <thread>
+
+#include "runtime/clock.h"
+#include "runtime/native_address.h"
+#include "runtime/udp_socket.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kPayloadBytes = 1316;
+constexpr size_t kReceiverThreadCount = 6;
+constexpr size_t kMessagesPerCall = 32;
+constexpr DataRate kSubscriptionRate = DataRate::from_mbps(27.5);
+
+struct Options {
+  size_t receiver_count = 1000;
+  size_t segment_count = 47;
+  bool disables_gro = false;
+  double duration_s = 3;
+};
+
+void set_udp_option(const UdpSocket& socket, int name, int value) {
+  FEEDRELAY_CHECK(setsockopt(socket.get_descriptor(), SOL_UDP, name, &value, sizeof value) == 0);
+}
+
+// Polls, so that the sender pays for no wake-up. MSG_TRUNC returns a datagram's size without copying it.
+uint64_t discard_datagrams(const std::stop_token& stop, std::span<const UdpSocket> sockets) {
+  uint64_t bytes = 0;
+  for (bool is_last_pass = false; !is_last_pass; std::this_thread::sleep_for(1ms)) {
+    is_last_pass = stop.stop_requested();
+    for (const UdpSocket& socket : sockets) {
+      for (ssize_t size = 0; (size = recv(socket.get_descriptor(), nullptr, 0, MSG_TRUNC)) > 0;)
+        bytes += static_cast<uint64_t>(size);
+    }
+  }
+  return bytes;
+}
+
+// Returns the CPU time that it took.
+Duration send_batches(const Options& options, const UdpSocket& sender, const std::vector<UdpSocket>& receivers) {
+  Buffer batch(options.segment_count * kPayloadBytes, 1);
+  iovec vector{batch.data(), batch.size()};
+  std::vector<NativeAddress> addresses(receivers.size());
+  std::vector<mmsghdr> messages(receivers.size());
+  for (size_t index = 0; index < receivers.size(); ++index) {
+    addresses[index] = NativeAddress::from_address(receivers[index].get_address());
+    messages[index].msg_hdr = {&addresses[index], addresses[index].get_size(), &vector, 1};
+  }
+  const Duration start_cpu_time = read_thread_cpu_time();
+  for (const Instant end = read_monotonic_clock() + from_seconds(options.duration_s); read_monotonic_clock() < end;) {
+    for (size_t index = 0; index < messages.size(); index += kMessagesPerCall) {
+      const auto count = static_cast<unsigned>(std::min(kMessagesPerCall, messages.size() - index));
+      FEEDRELAY_CHECK(sendmmsg(sender.get_descriptor(), &messages[index], count, 0) > 0);
+    }
+  }
+  return read_thread_cpu_time() - start_cpu_time;
+}
+
+void measure_roofline(const Options& options) {
+  const SocketAddress loopback = SocketAddress::from_ipv4(INADDR_LOOPBACK, 0);
+  const UdpSocket sender = UdpSocket::open(loopback).value();
+  set_udp_option(sender, UDP_SEGMENT, kPayloadBytes);
+  std::vector<UdpSocket> receivers;
+  while (receivers.size() < options.receiver_count) {
+    receivers.push_back(UdpSocket::open(loopback, {.buffer_bytes = 1 << 20}).value());
+    set_udp_option(receivers.back(), UDP_GRO, options.disables_gro ? 0 : 1);
+  }
+  std::atomic<uint64_t> received_bytes = 0;
+  std::vector<std::jthread> threads;
+  threads.reserve(kReceiverThreadCount);
+  for (size_t index = 0; index < kReceiverThreadCount; ++index) {
+    const std::span sockets(receivers.data() + index * receivers.size() / kReceiverThreadCount,
+                            receivers.data() + (index + 1) * receivers.size() / kReceiverThreadCount);
+    threads.emplace_back(
+        [&, sockets](const std::stop_token& stop) { received_bytes += discard_datagrams(stop, sockets); });
+  }
+  const Duration cpu_time = send_batches(options, sender, receivers);
+  threads.clear();
+  uint64_t drop_count = 0;
+  for (const UdpSocket& receiver : receivers) drop_count += receiver.read_drop_count();
+  const DataRate rate{static_cast<double>(received_bytes) / to_seconds(cpu_time)};
+  fmt::print("{{\"subscriptions_per_core\": {:.0f}, \"drops\": {}}}\n", rate / kSubscriptionRate, drop_count);
+}
+
+}  // namespace
+}  // namespace feedrelay
+
+int main(int argument_count, char** arguments) {
+  feedrelay::Options options;
+  CLI::App program("Measures how many subscriptions of 27.5 Mbit/s the kernel lets one core send.");
+  program.add_option("--receivers", options.receiver_count, "Receiving sockets")->capture_default_str();
+  program.add_option("--segments", options.segment_count, "Packets per GSO batch")
+      ->check(CLI::Range(1, 49))
+      ->capture_default_str();
+  program.add_flag("--no-gro", options.disables_gro, "Make the kernel split each batch for its receiver");
+  program.add_option("--seconds", options.duration_s, "Duration")->capture_default_str();
+  CLI11_PARSE(program, argument_count, arguments);
+  feedrelay::measure_roofline(options);
+  return 0;
+}
