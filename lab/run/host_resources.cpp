@@ -7,8 +7,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <latch>
-#include <thread>
 
 #include "lab/check/publication_record.h"
 #include "lab/run/proc_file.h"
@@ -27,7 +25,6 @@ constexpr size_t kMaxSubscriberProcessCount = 16;
 constexpr size_t kMaxArchiveCopyCount = 3;
 constexpr double kProcessMemoryBytes = 8e6;
 constexpr double kSubscriptionMemoryBytes = 200e3;
-constexpr double kPrefaultFactor = 1.5;
 constexpr int kNiceValue = -10;
 
 size_t count_threads(DataRate load, DataRate thread_load, size_t max_count) {
@@ -122,20 +119,13 @@ Result<> check_free_space(const Plan& plan, const std::filesystem::path& directo
 }
 
 void prefault_memory(const Plan& plan) {
-  const size_t thread_count = count_cores();
-  const double total_bytes = std::min(kPrefaultFactor * estimate_memory_bytes(plan), read_free_memory_bytes() / 2);
-  const size_t size = static_cast<size_t>(total_bytes) / thread_count;
-  std::latch all_touched(static_cast<ptrdiff_t>(thread_count));
-  std::vector<std::jthread> threads;
-  while (threads.size() < thread_count) {
-    threads.emplace_back([&] {
-      void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-      madvise(memory, size, MADV_HUGEPAGE);
-      madvise(memory, size, MADV_POPULATE_WRITE);
-      all_touched.arrive_and_wait();
-      munmap(memory, size);
-    });
-  }
+  const auto size = static_cast<size_t>(std::min(estimate_memory_bytes(plan), read_free_memory_bytes() / 2));
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  madvise(memory, size, MADV_HUGEPAGE);
+  madvise(memory, size, MADV_POPULATE_WRITE);
+  munmap(memory, size);
+  // Resets this process's peak resident size, which the report gives for the load generator.
+  std::ofstream("/proc/self/clear_refs") << 5;
 }
 
 Result<> reserve_descriptors(size_t descriptor_count) {

@@ -24,7 +24,7 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
 
 // Fails if the free memory, or the free disk space at `directory`, is less than the run needs.
 Result<> check_free_space(const Plan& plan, const std::filesystem::path& directory);
-// Touches and frees more memory than the run needs. A virtual machine's host may back a page only at its first use,
+// Touches and frees the memory that the run needs. A virtual machine's host may back a page only at its first use,
 // which would block a relay for about 10 ms per huge page. The kernel reuses recently freed pages first.
 void prefault_memory(const Plan& plan);
 // Raises the open-file limit to its maximum, and fails if that is below `descriptor_count`.

@@ -275,6 +275,7 @@ Result<Report> run_plan(const Plan& plan, const RunOptions& options) {
   const auto workspace = Workspace::create(options.work_directory);
   if (!workspace) return tl::unexpected(workspace.error());
   return check_free_space(plan, (*workspace)->get_root()).and_then([&] {
+    print_progress("{}: preparing memory", plan.scenario.name);
     prefault_memory(plan);
     return Run(plan, options, **workspace, *addresses).execute();
   });
