@@ -1,6 +1,7 @@
 #include "lab/emulator/delay_queue.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace feedrelay::lab {
 namespace {
@@ -38,7 +39,7 @@ void DelayQueue::transmit(Instant now, EmulatedRoute& link, const Route& route, 
 }
 
 DatagramBatch& DelayQueue::take_batch(size_t datagram_count) {
-  std::vector<DatagramBatch*>& free_batches = free_batches_[datagram_count > 1];
+  std::vector<DatagramBatch*>& free_batches = free_batches_[std::bit_width(datagram_count)];
   if (free_batches.empty()) return batches_.emplace_back();
   DatagramBatch& batch = *free_batches.back();
   free_batches.pop_back();
@@ -50,7 +51,7 @@ Instant DelayQueue::deliver_due_batches(Instant now) {
   for (; !arrivals_.empty() && arrivals_.top().time <= now && now < end_time; now = read_monotonic_clock()) {
     const Arrival arrival = arrivals_.top();
     arrivals_.pop();
-    std::vector<DatagramBatch*>& free_batches = free_batches_[arrival.batch->get_datagram_count() > 1];
+    std::vector<DatagramBatch*>& free_batches = free_batches_[std::bit_width(arrival.batch->get_datagram_count())];
     (*arrival.callback)(now, *arrival.batch);
     arrival.batch->clear();
     free_batches.push_back(arrival.batch);

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <limits>
 #include <queue>
 #include <vector>
 
@@ -45,9 +46,9 @@ class DelayQueue {
   std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals_;
   uint64_t next_order_ = 0;
   std::deque<DatagramBatch> batches_;
-  // Last in, first out, so that a reused batch is still in the cache. Single datagrams, which are mostly small, have
-  // their own list, so that they do not occupy large buffers.
-  std::array<std::vector<DatagramBatch*>, 2> free_batches_;
+  // By the bit width of the datagram count, so that small batches do not occupy large buffers. Last in, first out, so
+  // that a reused batch is still in the cache.
+  std::array<std::vector<DatagramBatch*>, std::numeric_limits<size_t>::digits> free_batches_;
   Timer timer_;
 };
 

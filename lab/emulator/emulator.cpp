@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "lab/emulator/delay_queue.h"
+#include "lab/emulator/prefault.h"
 #include "lab/emulator/thread_setup.h"
 #include "runtime/udp_sender.h"
 
@@ -36,9 +37,10 @@ class Emulator::Worker {
     return listener.socket.get_address();
   }
 
-  void start() {
-    thread_ = std::thread([this] {
+  void start(size_t heap_bytes) {
+    thread_ = std::thread([this, heap_bytes] {
       set_up_thread("emulator");
+      prefault_heap(heap_bytes);
       loop_.run();
       cpu_time_ = read_thread_cpu_time();
     });
@@ -144,8 +146,8 @@ Result<SocketAddress> Emulator::add_forwarding(Forwarding forwarding) {
   return workers_[mix_bits(++forwarding_count_) % workers_.size()]->add_forwarding(std::move(forwarding));
 }
 
-void Emulator::start() {
-  for (const auto& worker : workers_) worker->start();
+void Emulator::start(size_t heap_bytes) {
+  for (const auto& worker : workers_) worker->start(heap_bytes / workers_.size());
 }
 
 Result<Duration> Emulator::stop() {

@@ -29,7 +29,8 @@ class Emulator {
 
   // Returns the bound listen address. Call it only before start.
   Result<SocketAddress> add_forwarding(Forwarding forwarding);
-  void start();
+  // The threads first touch `heap_bytes` of memory, for the datagrams in flight.
+  void start(size_t heap_bytes = 0);
   // Returns the CPU time of the threads, and fails if a client was dropped for lack of a socket.
   Result<Duration> stop();
 

@@ -1,12 +1,16 @@
 #include "lab/load/load_generator.h"
 
+#include <latch>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
+#include "lab/emulator/prefault.h"
 #include "lab/emulator/thread_setup.h"
 #include "lab/load/hosted_subscription.h"
 #include "lab/load/thread_assignment.h"
+#include "wire/packet_memory.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -18,12 +22,24 @@ constexpr size_t kBusySocketReadCount = 32;
 constexpr Duration kSlowTaskSlice = 500us;
 constexpr Duration kLagProbeInterval = 2ms;
 constexpr Duration kProgressInterval = 1s;
+// The heap memory of a subscription: its connections, and a ring of references to one delay of its feed.
+constexpr double kSubscriptionBytes = 50e3;
+constexpr double kRingBytesPerPayloadByte = 0.012;
 
 }  // namespace
 
 class LoadGenerator::Worker {
  public:
-  explicit Worker(const LoadSetup& setup) : context_(setup), thread_([this] { run(); }) {}
+  // Returns once the thread has touched `heap_bytes`.
+  Worker(const LoadSetup& setup, size_t heap_bytes)
+      : context_(setup), thread_([this, heap_bytes] {
+          set_up_thread("load");
+          prefault_heap(heap_bytes);
+          is_ready_.count_down();
+          run();
+        }) {
+    is_ready_.wait();
+  }
   ~Worker() {
     request_stop();
     join();
@@ -53,12 +69,13 @@ class LoadGenerator::Worker {
 
  private:
   void run() {
-    set_up_thread("load");
     Instant probe_time = read_monotonic_clock();
     const Timer lag_probe(
         context_.loop,
         [&](Instant now) {
-          result_.max_timer_lag = std::max(result_.max_timer_lag, now - probe_time);
+          if (context_.clock.to_scenario_time(probe_time) >= 0s) {
+            result_.max_timer_lag = std::max(result_.max_timer_lag, now - probe_time);
+          }
           return probe_time = now + kLagProbeInterval;
         },
         probe_time);
@@ -106,6 +123,7 @@ class LoadGenerator::Worker {
   LoadProgress progress_;
   LoadResult result_;
   std::atomic<bool> is_stopping_ = false;
+  std::latch is_ready_{1};
   std::thread thread_;
 };
 
@@ -113,7 +131,20 @@ LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
     : setup_(std::move(setup)),
       thread_indexes_(assign_threads(setup_.links.plan, thread_count)),
       is_admitted_(thread_indexes_.size()) {
-  while (workers_.size() < thread_count) workers_.push_back(std::make_unique<Worker>(setup_));
+  const Plan& plan = setup_.links.plan;
+  std::vector<double> heap_bytes(thread_count);
+  std::set<std::pair<size_t, size_t>> cached_feeds;
+  DataRate cached_bitrate;
+  for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
+    const size_t feed_index = plan.subscriptions[index].feed;
+    const DataRate bitrate = plan.feeds[feed_index].bitrate;
+    heap_bytes[thread_indexes_[index]] +=
+        kSubscriptionBytes + kRingBytesPerPayloadByte * bitrate.get_bytes(plan.scenario.delay);
+    if (cached_feeds.emplace(thread_indexes_[index], feed_index).second) cached_bitrate += bitrate;
+  }
+  reserve_packet_memory(cached_bitrate, plan.scenario.delay);
+  for (const double bytes : heap_bytes)
+    workers_.push_back(std::make_unique<Worker>(setup_, static_cast<size_t>(bytes)));
 }
 
 LoadGenerator::~LoadGenerator() = default;

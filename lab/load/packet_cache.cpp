@@ -1,6 +1,5 @@
 #include "lab/load/packet_cache.h"
 
-#include <bit>
 #include <numeric>
 
 namespace feedrelay::lab {
@@ -20,7 +19,7 @@ std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::sp
   for (Datagram& datagram : datagrams_) {
     const Bytes body = datagram.body;
     if (body.size() < kMediaHeaderBytes || body[0] != static_cast<uint8_t>(DatagramType::kMedia)) continue;
-    PacketRef& entry = ring[Packet::read_sequence(body) & (ring.size() - 1)];
+    PacketRef& entry = ring[Packet::read_sequence(body) % ring.size()];
     if (!has_body(entry, body)) evicted_packets_.push_back(std::exchange(entry, Packet::parse(body)));
     datagram.packet = entry.get();
   }
@@ -34,7 +33,7 @@ std::vector<PacketRef>& PacketCache::get_ring(size_t feed_index) {
     const NumberRange& payload_bytes = plan_.scenario.feeds.payload_bytes;
     const double packet_count = plan_.feeds[feed_index].bitrate.get_bytes(plan_.scenario.delay) /
                                 std::midpoint(payload_bytes.minimum, payload_bytes.maximum);
-    ring.resize(std::bit_ceil(static_cast<size_t>(packet_count) + 1));
+    ring.resize(static_cast<size_t>(packet_count) + 1);
   }
   return ring;
 }

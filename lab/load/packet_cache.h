@@ -20,7 +20,7 @@ class PacketCache {
   std::vector<PacketRef>& get_ring(size_t feed_index);
 
   const Plan& plan_;
-  std::vector<std::vector<PacketRef>> rings_;  // By feed, then by sequence number modulo a power of two.
+  std::vector<std::vector<PacketRef>> rings_;  // By feed, then by sequence number modulo the size.
   std::vector<Datagram> datagrams_;
   std::vector<PacketRef> evicted_packets_;  // The result may still refer to them.
 };

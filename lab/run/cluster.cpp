@@ -79,6 +79,12 @@ std::string Cluster::get_admin_url(size_t node_index) const {
   return "http://" + context_.addresses.get_admin_address(node_index).to_string();
 }
 
+size_t Cluster::sum_peak_rss_bytes() {
+  double bytes = 0;
+  for (ManagedProcess& process : processes_) bytes += process.read_usage().peak_rss_bytes;
+  return static_cast<size_t>(bytes);
+}
+
 void Cluster::add_usage(UsageByRole& usage) {
   for (ManagedProcess& process : processes_) usage[process.get_role()].merge(process.read_usage());
 }

@@ -32,6 +32,7 @@ class Cluster {
   // The contents of nodes.json.
   std::string format_nodes() const;
   std::string get_admin_url(size_t node_index) const;
+  size_t sum_peak_rss_bytes();
   void add_usage(UsageByRole& usage);
 
  private:

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -25,6 +24,8 @@ constexpr size_t kMaxSubscriberProcessCount = 16;
 constexpr size_t kMaxArchiveCopyCount = 3;
 constexpr double kProcessMemoryBytes = 8e6;
 constexpr double kSubscriptionMemoryBytes = 200e3;
+// The emulator's buffers hold about this much of its traffic.
+constexpr Duration kEmulatorHeapTime = 400ms;
 constexpr int kNiceValue = -10;
 
 size_t count_threads(DataRate load, DataRate thread_load, size_t max_count) {
@@ -69,8 +70,6 @@ double estimate_disk_bytes(const Plan& plan) {
   return 1.1 * copy_count * sum_feed_bitrates(plan).get_bytes(plan.scenario.duration);
 }
 
-double read_free_memory_bytes() { return read_proc_bytes("/proc/meminfo", "MemAvailable:"); }
-
 }  // namespace
 
 size_t count_cores() {
@@ -86,6 +85,7 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   const DataRate load = sum_subscription_load(plan);
   const DataRate edge_load = load * (1.0 / static_cast<double>(edge_count));
   const DataRate feed_bitrate = sum_feed_bitrates(plan);
+  const DataRate emulated_bitrate = feed_bitrate * static_cast<double>(topology.regions + 1);
   // A process per subscription costs about a hundred times more than the load generator does.
   const size_t process_count = std::min({kMaxSubscriberProcessCount, core_count, (plan.subscriptions.size() + 1) / 2});
   return {
@@ -93,8 +93,8 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
           count_threads(edge_load, kEdgeWorkerLoad, core_count * 3 / 4 / edge_count)),
       .gateway_worker_count = count_threads(feed_bitrate, kForwardingThreadLoad, core_count / 2 / gateway_count),
       .load_thread_count = options.load_thread_count.value_or(count_threads(load, kLoadThreadLoad, core_count / 2)),
-      .emulator_thread_count = count_threads(feed_bitrate * static_cast<double>(topology.regions + 1),
-                                             kForwardingThreadLoad, core_count / 5),
+      .emulator_thread_count = count_threads(emulated_bitrate, kForwardingThreadLoad, core_count / 5),
+      .emulator_heap_bytes = static_cast<size_t>(emulated_bitrate.get_bytes(kEmulatorHeapTime)),
       .subscriber_process_count =
           std::min(options.subscriber_process_count.value_or(process_count), plan.subscriptions.size()),
       .concurrent_replay_count = std::max<size_t>(4, core_count / 2),
@@ -103,7 +103,7 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
 
 Result<> check_free_space(const Plan& plan, const std::filesystem::path& directory) {
   const double needed_memory_bytes = estimate_memory_bytes(plan);
-  const double free_memory_bytes = read_free_memory_bytes();
+  const double free_memory_bytes = read_proc_bytes("/proc/meminfo", "MemAvailable:");
   if (needed_memory_bytes > free_memory_bytes) {
     return make_error("the scenario needs about {:.1f} GB of memory, but only {:.1f} GB is available",
                       needed_memory_bytes / 1e9, free_memory_bytes / 1e9);
@@ -116,16 +116,6 @@ Result<> check_free_space(const Plan& plan, const std::filesystem::path& directo
                       needed_disk_bytes / 1e9, free_disk_bytes / 1e9, directory.string());
   }
   return {};
-}
-
-void prefault_memory(const Plan& plan) {
-  const auto size = static_cast<size_t>(std::min(estimate_memory_bytes(plan), read_free_memory_bytes() / 2));
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  madvise(memory, size, MADV_HUGEPAGE);
-  madvise(memory, size, MADV_POPULATE_WRITE);
-  munmap(memory, size);
-  // Resets this process's peak resident size, which the report gives for the load generator.
-  std::ofstream("/proc/self/clear_refs") << 5;
 }
 
 Result<> reserve_descriptors(size_t descriptor_count) {

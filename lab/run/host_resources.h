@@ -14,6 +14,7 @@ struct Sizing {
   size_t gateway_worker_count = 1;
   size_t load_thread_count = 1;
   size_t emulator_thread_count = 1;
+  size_t emulator_heap_bytes = 0;
   size_t subscriber_process_count = 0;
   size_t concurrent_replay_count = 1;
 };
@@ -24,9 +25,6 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
 
 // Fails if the free memory, or the free disk space at `directory`, is less than the run needs.
 Result<> check_free_space(const Plan& plan, const std::filesystem::path& directory);
-// Touches and frees the memory that the run needs. A virtual machine's host may back a page only at its first use,
-// which would block a relay for about 10 ms per huge page. The kernel reuses recently freed pages first.
-void prefault_memory(const Plan& plan);
 // Raises the open-file limit to its maximum, and fails if that is below `descriptor_count`.
 Result<> reserve_descriptors(size_t descriptor_count);
 // Raises the scheduling priority of this process and its future children, where that is permitted.

@@ -11,6 +11,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Most of a smaller process is shared libraries.
+constexpr size_t kMinPageReserveBytes = size_t{32} << 20;
+
 bool has_disk(const Plan& plan, Host host) {
   return host.kind == Host::Kind::kNode ? plan.nodes[host.index].role == Role::kArchive
                                         : plan.scenario.topology.archives > 0;
@@ -42,6 +45,7 @@ ManagedProcess::ManagedProcess(RunContext& context, Host host, int output_descri
 Result<> ManagedProcess::start() {
   kill();
   earlier_usage_ = read_usage();
+  if (page_reserve_.valid()) page_reserve_.get();
   process_.reset();
   ++start_count_;
   return prepare_disk()
@@ -56,10 +60,20 @@ Result<> ManagedProcess::start() {
 void ManagedProcess::stop(const PlannedEvent& event) {
   has_lost_power_ |= event.power_loss;
   is_wiped_ |= event.action == Action::kWipeDisk;
-  if (event.action != Action::kDrain) return kill();
-  context_.record_result("crash", check_running());
-  if (is_running()) process_->send_signal(SIGTERM);
-  is_stopped_ = true;
+  if (event.action == Action::kDrain) {
+    context_.record_result("crash", check_running());
+    if (is_running()) process_->send_signal(SIGTERM);
+    is_stopped_ = true;
+    return;
+  }
+  kill();
+  if (!process_ || !event.duration || page_reserve_.valid()) return;
+  const auto size = static_cast<size_t>(process_->read_usage().peak_rss_bytes);
+  if (size < kMinPageReserveBytes) return;
+  page_reserve_ = std::async(std::launch::async, [this, size] {
+    process_->wait_for_exit();
+    return std::make_unique<PageReserve>(size);
+  });
 }
 
 void ManagedProcess::kill() {

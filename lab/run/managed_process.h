@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "lab/emulator/prefault.h"
 #include "lab/run/run_context.h"
 
 namespace feedrelay::lab {
@@ -52,6 +53,8 @@ class ManagedProcess {
   std::future<void> removal_;
   ProcessUsage earlier_usage_;
   std::unique_ptr<ChildProcess> process_;
+  // The pages of a killed process, kept for its successor, which on a real host would find its memory in place.
+  std::future<std::unique_ptr<PageReserve>> page_reserve_;
 };
 
 }  // namespace feedrelay::lab

@@ -1,8 +1,7 @@
 #include "lab/run/run.h"
 
-#include <malloc.h>
-
 #include "admin/text_file.h"
+#include "lab/emulator/prefault.h"
 #include "lab/run/archive_verifier.h"
 #include "lab/run/audience.h"
 #include "lab/run/deployment.h"
@@ -17,6 +16,7 @@ namespace {
 constexpr Duration kConditionInterval = 20ms;
 // Start-up goes on without a process that has not connected for this long: the scenario's links may not allow it.
 constexpr Duration kConnectTimeout = 15s;
+constexpr size_t kMemoryProgressBytes = size_t{256} << 20;
 // From the last connection to time zero, for link state and load reports to spread.
 constexpr Duration kSettlingTime = 1s;
 // Waiting for saving or for replays ends after this long without progress. It exceeds ReplayOptions::timeout.
@@ -73,7 +73,7 @@ class Run final : private EventHost {
                     .uses_gro = context_.options.uses_gro};
     wiring_.connect_load_generator(setup);
     audience_.emplace(context_, emulator_, std::move(process_indexes), std::move(setup), sizing_.load_thread_count);
-    emulator_.start();
+    emulator_.start(sizing_.emulator_heap_bytes);
     return {};
   }
 
@@ -91,9 +91,9 @@ class Run final : private EventHost {
       result = cluster_.check_running();
       return !result || connected_count == processes.size();
     };
-    if (!wait_until(
-            is_finished, [&] { return connected_count; }, kConnectTimeout) &&
-        !is_interrupted_) {
+    // Nodes that are still touching their packet memory make progress too.
+    const auto get_progress = [&] { return connected_count + cluster_.sum_peak_rss_bytes() / kMemoryProgressBytes; };
+    if (!wait_until(is_finished, get_progress, kConnectTimeout) && !is_interrupted_) {
       print_progress("{} has not connected; starting regardless", processes[connected_count].get_name());
     }
     return result.and_then([&] { return check_interruption(); });
@@ -267,16 +267,13 @@ Result<Report> run_plan(const Plan& plan, const RunOptions& options) {
   }
   // The progress output may be a pipe whose reader has left.
   std::signal(SIGPIPE, SIG_IGN);
-  // Returning memory to the kernel would interrupt every core that runs a load thread.
-  mallopt(M_TRIM_THRESHOLD, -1);
+  keep_heap_memory();
   raise_priority();
   const Result<AddressBlock> addresses = AddressBlock::claim();
   if (!addresses) return tl::unexpected(addresses.error());
   const auto workspace = Workspace::create(options.work_directory);
   if (!workspace) return tl::unexpected(workspace.error());
   return check_free_space(plan, (*workspace)->get_root()).and_then([&] {
-    print_progress("{}: preparing memory", plan.scenario.name);
-    prefault_memory(plan);
     return Run(plan, options, **workspace, *addresses).execute();
   });
 }

@@ -8,6 +8,7 @@
 #include "node/publisher.h"
 #include "runtime/host_environment.h"
 #include "runtime/udp_network.h"
+#include "wire/packet_memory.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -115,6 +116,7 @@ Result<> run_synthetic_publisher(const SyntheticPublisherOptions& options) {
   const auto network = UdpNetwork::open_client();
   if (!network) return tl::unexpected(network.error());
 
+  reserve_packet_memory(plan.feeds[options.feed_index].bitrate, plan.scenario.delay);
   const SharedMemory memory{FileDescriptor(options.memory_descriptor)};
   PublicationMemory shared(plan, memory);
   SyntheticPublisher publisher(plan, options.feed_index, shared, *profile, **network);

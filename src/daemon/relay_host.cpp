@@ -6,12 +6,15 @@
 #include "admin/credential_files.h"
 #include "runtime/host_environment.h"
 #include "runtime/signal_watcher.h"
+#include "wire/packet_memory.h"
 
 namespace feedrelay {
 namespace {
 
 constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kDrainCheckInterval = 20ms;
+// Of an edge's uplink rate. Placement gives each of its feeds several subscribers.
+constexpr double kEdgeFeedShare = 0.25;
 
 std::vector<Environment> create_environments(WorkerPool& workers, const Credentials& credentials) {
   const Environment first = create_host_environment(workers.get_network(0), credentials);
@@ -21,6 +24,15 @@ std::vector<Environment> create_environments(WorkerPool& workers, const Credenti
     environments[index].seed = Random::draw_system_seed();
   }
   return environments;
+}
+
+// The declared bitrate of the feeds that `node` may have to hold.
+DataRate estimate_held_bitrate(const NetworkConfig& config, const NodeConfig& node) {
+  DataRate bitrate;
+  for (const FeedConfig& feed : config.feeds) {
+    if (node.role != Role::kIngest || feed.venue == node.venue) bitrate += feed.bitrate;
+  }
+  return node.role == Role::kEdge ? std::min(bitrate, node.uplink_rate * kEdgeFeedShare) : bitrate;
 }
 
 }  // namespace
@@ -42,6 +54,7 @@ Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
       node.worker_count > 0 ? node.worker_count : choose_worker_count(node.role, count_available_cores());
   Result<std::unique_ptr<WorkerPool>> workers = WorkerPool::open(node.get_listen_addresses(), worker_count);
   if (!workers) return tl::unexpected(workers.error());
+  reserve_packet_memory(estimate_held_bitrate(*setup.config, node), setup.config->delay);
   return std::unique_ptr<RelayHost>(new RelayHost(std::move(setup), std::move(*workers)));
 }
 

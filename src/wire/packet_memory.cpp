@@ -1,7 +1,9 @@
 #include "wire/packet_memory.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <cstdlib>
@@ -19,6 +21,10 @@ constexpr size_t kSlabBytes = size_t{2} << 20;
 constexpr size_t kCacheLineBytes = 64;
 // A node with little traffic stays on small pages, of which it touches few.
 constexpr size_t kSmallPageSlabCount = 4;
+// Memory per payload byte, with the Packet, its header and the padding of packets and chunks.
+constexpr double kMemoryPerPayloadByte = 1.1;
+// Packets expire in sweeps, and keyframes come in bursts.
+constexpr Duration kRetentionMargin = 300ms;
 
 struct alignas(kCacheLineBytes) ChunkHeader {
   std::atomic<uint32_t> reference_count{1};
@@ -38,6 +44,14 @@ class ChunkPool {
   void return_chunk(ChunkHeader* chunk) {
     const std::lock_guard lock(mutex_);
     free_chunks_.push_back(chunk);
+  }
+
+  void add_touched_slabs(size_t count) {
+    const std::lock_guard lock(mutex_);
+    for (size_t index = 0; index < count; ++index) {
+      add_slab();
+      madvise(slabs_.back(), kSlabBytes, MADV_POPULATE_WRITE);
+    }
   }
 
  private:
@@ -78,6 +92,13 @@ struct ThreadArena {
 };
 
 }  // namespace
+
+void reserve_packet_memory(DataRate bitrate, Duration delay) {
+  const double bytes = kMemoryPerPayloadByte * bitrate.get_bytes(delay + kRetentionMargin);
+  // A host that is too small for all declared feeds may still carry some of them.
+  const double max_bytes = static_cast<double>(sysconf(_SC_AVPHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 8;
+  get_pool().add_touched_slabs(static_cast<size_t>(std::min(bytes, max_bytes)) / kSlabBytes);
+}
 
 void* allocate_packet_memory(size_t size) {
   thread_local ThreadArena arena;

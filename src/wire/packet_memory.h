@@ -4,8 +4,13 @@
 
 #include <cstddef>
 
+#include "base/units.h"
+
 namespace feedrelay {
 
+// Grows the pool by the memory that holds `bitrate` of full-size packets for `delay`, and touches it, so that no page
+// fault interrupts forwarding later. On a virtual machine, the first touch of a huge page can take 10 ms.
+void reserve_packet_memory(DataRate bitrate, Duration delay);
 // The memory stays valid until this thread's next allocation, or for as long as it is retained.
 void* allocate_packet_memory(size_t size);
 // Callable from any thread.
