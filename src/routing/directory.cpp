@@ -171,9 +171,11 @@ class Directory final : public RelayAdmissionService {
   }
 
   void direct_failover(Instant now, Client& client) {
-    const PlacementQuery query{now, 0, client.bitrate, client.request.excluded_edges};
+    PlacementQuery query{now, 0, client.bitrate, client.request.excluded_edges};
     ++status_.failover_requests;
     client.reply = {.edges = draw_edges(region_, query, kPlacedEdgeCount, random_)};
+    query.excluded_edges = {};
+    if (client.reply.edges.empty()) client.reply.edges = draw_edges(region_, query, kPlacedEdgeCount, random_);
     if (client.reply.edges.empty()) return refuse_request(client, explain_missing_edge(region_, now));
     send_reply(client);
   }

@@ -59,7 +59,7 @@ void DirectoryClient::add_peer(Instant now, PeerId peer) {
   Gateway* gateway = find_gateway(peer);
   if (gateway == nullptr) return;
   // A handshake that waited for its gateway to come up says nothing about the round trip.
-  round_trip_ = std::min<Duration>((now - gateway->dial_time) / kHandshakeRoundTrips, 300ms);
+  round_trip_ = std::min<Duration>((now - gateway->dial_time) / kHandshakeRoundTrips, 500ms);
   gateway->is_connected = true;
   gateway->send_time = now;
   gateway->unanswered_count = 0;

@@ -102,8 +102,9 @@ void EdgePool::add_peer(Instant now, EdgeSession& session) {
 
 bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, Random& random) {
   if (reply.sequence != session.sequence) return false;
-  // Only the answer to a message that was sent once measures the round trip.
-  if (session.unanswered_count == 1) {
+  // A sample that includes a retransmission is too long, and the next one corrects it. Without such samples the
+  // estimate could never exceed the retransmission delay, and the subscribers of a slow edge would all dial others.
+  if (session.unanswered_count > 0) {
     const Duration sample = now - session.unanswered_since;
     round_trip_ = sample < round_trip_ ? sample : round_trip_ + (std::min<Duration>(sample, 1s) - round_trip_) / 4;
   }

@@ -17,6 +17,7 @@ constexpr size_t kMaxUrgentSessions = 12;
 // An edge that is silent for this long may have restarted, and needs a new connection.
 constexpr Duration kSessionTimeout = 700ms;
 constexpr uint32_t kMinUnansweredClaims = 5;
+constexpr Duration kMaxHedgeDelay = 1s;
 constexpr Duration kStandbyDelay = 400ms;
 constexpr Duration kMoveDelay = 50ms;
 constexpr Duration kBlackoutSearchDelay = 5s;
@@ -220,7 +221,9 @@ class Selector final : public EdgeSelector {
       return;
     }
     if (now >= search_time_ || pool_.get_sessions().empty()) {
-      search_time_ = now + get_hedge_delay(pool_.get_round_trip());
+      // If handshakes are slow because many subscribers join, further ones make them slower.
+      const auto session_count = static_cast<uint32_t>(pool_.get_sessions().size());
+      search_time_ = now + apply_backoff(get_hedge_delay(pool_.get_round_trip()), session_count, kMaxHedgeDelay);
       if (!dial_edge(now, false)) ask_directory(now);
     }
     if (!pool_.get_sessions().empty()) schedule_wakeup(search_time_);

@@ -97,6 +97,18 @@ TEST(Failover, RedialsTheOnlyEdgeAfterItsRestart) {
   EXPECT_EQ(status.accepted_requests, 0);
 }
 
+TEST(Failover, DirectoryDoesNotCallEdgesFullBecauseTheSubscriberHasTriedThem) {
+  FakeRegion region({.edge_count = 2});
+  add_settled_subscribers(region, 10);
+  region.get_edge(0).is_paused = region.get_edge(1).is_paused = true;
+  region.run_for(3s);
+  for (size_t index = 0; index < 2; ++index) {
+    const AdmissionStatus status = region.get_gateway(index).get_status();
+    EXPECT_GT(status.failover_requests, 0);
+    EXPECT_FALSE(status.refusals.contains("edge_full"));
+  }
+}
+
 TEST(Failover, SubscriberResumesInAFullRegionAfterAStallOrACut) {
   for (bool FakeHost::*fault : {&FakeHost::is_paused, &FakeHost::is_cut}) {
     for (const Duration duration : {1s, 10s, 40s}) {
