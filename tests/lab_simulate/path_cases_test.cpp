@@ -37,6 +37,15 @@ TEST_P(BondingCaseTest, NeverReleasesStragglersThatArriveAfterTheirSlots) {
   EXPECT_GT(report["packets"]["excused"], 0);
 }
 
+TEST_P(BondingCaseTest, ResumesAfterAllPathsWentDownHundredsOfTimes) {
+  network_.duration_s = 90;
+  network_.events =
+      R"({at_s = 5, action = "flap", target = "path:0", duration_s = 70, period_ms = 230, gaps_allowed = true},
+                       {at_s = 5, action = "flap", target = "path:1", duration_s = 70, period_ms = 310, gaps_allowed = true},
+                       {at_s = 30, action = "flap", target = "path:*", duration_s = 45, period_ms = 9000, gaps_allowed = true})";
+  expect_pass(network_.simulate());
+}
+
 // The links of gateway:1:0 to the gateways of the other region.
 std::vector<LinkStatus> get_backbone_links(const Plan& plan, Simulation& simulation, Duration time) {
   simulation.run_until(time);
