@@ -133,6 +133,11 @@ void FeedPuller::promote_standby(Instant now) {
                                       source.ahead_since == kNever ? kLongAgo : source.ahead_since});
       const Duration round_trip = std::min(source.link->get_round_trip(), get_failure_timeout());
       if (now - start < round_trip + get_review_interval() && source.link->is_healthy(now)) return;
+      // A source that has the packets and delivers at the feed's rate will catch up. If this node's own link is the
+      // bottleneck, a second source would fill it with duplicates.
+      if (source.ahead_since != kNever && source.link->get_condition() == LinkCondition::kGood &&
+          monitor_.is_keeping_up())
+        return;
     } else if (source.ahead_since != kNever && now - source.ahead_since > confirmation &&
                (best == nullptr || get_rank(now, source.link) < get_rank(now, best->link))) {
       best = &source;

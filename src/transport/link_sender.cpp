@@ -270,7 +270,7 @@ Instant LinkSender::get_deadline() const {
 }
 
 LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
-  const bool is_degraded = now - degraded_since_ > kDegradedAfter;
+  const bool is_degraded = now - degraded_since_ > std::min<Duration>(kDegradedAfter, load_.slack / 5);
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
           .interval = load_.interval,
           .condition = scheduler_.is_draining() ? LinkCondition::kDraining

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "transport/timing.h"
+
 namespace feedrelay {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr double kUsualMarginDecay = 0.02;
 constexpr double kMinRecoveryRate = 0.05;
 // A repair round over the longest hop, in multiples of the one-way delay from the venue. It is no sign of trouble.
 constexpr double kRepairRoundFactor = 2.4;
+constexpr double kKeepUpShare = 0.85;
 
 }  // namespace
 
@@ -39,6 +42,21 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   lowest_margin_ =
       severity_ < 1 ? margin : std::min(margin, lowest_margin_ + scale_duration(elapsed, kMinRecoveryRate));
   is_falling_ = severity_ >= 1 && margin <= lowest_margin_;
+  measure_arrival_rate(elapsed, feed);
+}
+
+void MarginMonitor::measure_arrival_rate(Duration elapsed, const Feed& feed) {
+  const double window = to_seconds(get_failure_timeout(feed.get_parameters().delay)) / 2;
+  const uint64_t new_count =
+      feed.get_counters().received_packets - std::exchange(received_count_, feed.get_counters().received_packets);
+  arrival_rate_ = (arrival_rate_ * window + static_cast<double>(new_count)) / (window + to_seconds(elapsed));
+  is_keeping_up_ = false;
+  const Epoch* epoch = severity_ >= 1 ? feed.find_newest_epoch() : nullptr;
+  const Packet* oldest = epoch != nullptr ? epoch->get_ring().find(epoch->get_ring().get_span().begin) : nullptr;
+  if (oldest == nullptr || epoch->get_info().published_end <= oldest->get_header().sequence) return;
+  const auto published_count = static_cast<double>(epoch->get_info().published_end - oldest->get_header().sequence);
+  is_keeping_up_ = arrival_rate_ * to_seconds(epoch->get_info().heartbeat - oldest->get_header().timestamp) >=
+                   kKeepUpShare * published_count;
 }
 
 }  // namespace feedrelay

@@ -19,10 +19,14 @@ class MarginMonitor {
   double get_severity() const { return severity_; }
   // True while the feed lags and is not recovering.
   bool is_falling() const { return is_falling_; }
+  // True if new packets arrive about as fast as they are published.
+  bool is_keeping_up() const { return is_keeping_up_; }
   // When a missing packet or a heartbeat last arrived.
   Instant get_progress_time() const { return progress_time_; }
 
  private:
+  void measure_arrival_rate(Duration elapsed, const Feed& feed);
+
   double lag_fraction_;
   Instant update_time_ = kNever;
   Instant missing_slot_ = kLongAgo;
@@ -32,6 +36,9 @@ class MarginMonitor {
   Duration lowest_margin_{};  // Since the feed began to lag.
   double severity_ = 0;
   bool is_falling_ = false;
+  uint64_t received_count_ = 0;
+  double arrival_rate_ = 0;  // Packets per second.
+  bool is_keeping_up_ = false;
 };
 
 }  // namespace feedrelay
