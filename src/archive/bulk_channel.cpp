@@ -53,12 +53,18 @@ void BulkChannel::on_message(Instant now, size_t path_index, Bytes message) {
   }
 }
 
+Duration BulkChannel::get_round_trip() const {
+  Duration round_trip{};
+  for (const Path& path : paths_) round_trip = std::max(round_trip, path.sender.get_round_trip());
+  return round_trip;
+}
+
 Instant BulkChannel::poll(Instant now) {
   if (!is_open()) return kNever;
   if (now < deadline_) return deadline_;
-  Duration round_trip{};
-  for (const Path& path : paths_) round_trip = std::max(round_trip, path.sender.get_round_trip());
-  const Instant silence_time = ack_time_ + silence_timeout_ + kSilentRoundTrips * std::min<Duration>(round_trip, 1s);
+
+  const Instant silence_time =
+      ack_time_ + silence_timeout_ + kSilentRoundTrips * std::min<Duration>(get_round_trip(), 1s);
   if (now >= silence_time) {
     close(CloseReason::kIdleTimeout);
     return now;

@@ -32,6 +32,8 @@ class BulkChannel final : public ConnectionHandler {
   std::vector<Buffer> take_messages() { return incoming_.take_messages(); }
   size_t get_unsent_bytes() const { return outgoing_.get_unsent_bytes(); }
   bool has_partial_message() const { return incoming_.has_partial_message(); }
+  // Of the slowest path.
+  Duration get_round_trip() const;
   // Returns `now` if the channel has just closed.
   Instant poll(Instant now);
 

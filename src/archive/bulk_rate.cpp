@@ -9,17 +9,19 @@ namespace {
 
 constexpr DataRate kMinRate = DataRate::from_mbps(0.4);
 constexpr DataRate kMaxRate = DataRate::from_mbps(40'000);
-constexpr Duration kMaxQueueDelay = 12ms;
+constexpr Duration kMaxQueueDelay = 15ms;
 constexpr Duration kBasePeriod = 15s;
 // On a short path, a round is long enough to see past a host's scheduling delays.
 constexpr Duration kMinRound = 30ms;
 constexpr Duration kIdleTime = 3s;
-// Per round: while no congestion has been seen for kCalmRounds, and otherwise.
-constexpr double kFastGrowth = 2.2;
-constexpr double kSlowGrowth = 1.15;
-constexpr int kCalmRounds = 8;
-// A delay that this many reductions did not remove is not a queue of ours: the route has changed, or it is jitter.
-constexpr int kMaxDelayedRounds = 4;
+// Per round. Above the plateau, growth starts at kProbeGrowth and rises with the square of the rounds spent there.
+constexpr double kMaxGrowth = 1.8;
+constexpr double kProbeGrowth = 1.02;
+constexpr double kProbeAcceleration = 0.003;
+// Added per round, so that flows on one path tend towards equal rates.
+constexpr DataRate kAdditiveGrowth = DataRate::from_mbps(0.1);
+// A queue of ours changes by more than this share of a round, per round, after a reduction.
+constexpr double kMinDrainSlope = 0.04;
 // Loss is congestion above kRandomLoss + kLossMargin / sqrt(packet count), which leaves room for bursts.
 constexpr double kRandomLoss = 0.06;
 constexpr double kLossMargin = 2;
@@ -47,7 +49,10 @@ void BulkRateController::add_acked_bytes(size_t size) {
 
 void BulkRateController::note_rate_limit(Instant now) {
   // After a pause, the rate says nothing about the path any more.
-  if (now - limit_time_ > kIdleTime) rate_ = kInitialRate;
+  if (now - limit_time_ > kIdleTime) {
+    rate_ = kInitialRate;
+    plateau_ = kUnlimitedRate;
+  }
   limit_time_ = now;
 }
 
@@ -61,48 +66,71 @@ double BulkRateController::get_window_bytes() const {
                                     rate_.get_bytes(2 * get_base_delay()) + kMaxQueuedBytes);
 }
 
+Duration BulkRateController::get_round() const { return std::max(round_trip_, kMinRound); }
+
 void BulkRateController::update(Instant now) {
-  const Duration round = std::max(round_trip_, kMinRound);
   const Duration interval = now - interval_start_;
-  if (interval < round / 4) return;
+  if (interval < get_round() / 4) return;
   const bool was_limited = limit_time_ >= interval_start_;
   const Duration delay = std::exchange(interval_delay_, kNoSample);
-  const DataRate delivery_rate{std::exchange(interval_acked_bytes_, 0) / to_seconds(interval)};
+  delivery_rate_ = (delivery_rate_ + DataRate{std::exchange(interval_acked_bytes_, 0) / to_seconds(interval)}) * 0.5;
   interval_start_ = now;
 
-  const bool is_delayed = delay > get_base_delay() + kMaxQueueDelay;
-  if (!is_delayed) delayed_round_count_ = 0;
-  // Until then, acknowledgements describe the rate before the last reduction.
-  if (now < reduction_time_ + round + round / 4) {
-    acked_count_ = lost_count_ = 0;
-    return;
-  }
-  if (detect_heavy_loss(now) || is_delayed) {
-    if (now - limit_time_ < kIdleTime) reduce_rate(now, delivery_rate);
-    if (is_delayed && ++delayed_round_count_ > kMaxDelayedRounds) base_delays_ = {delay, delay};
+  if (drain_check_time_) {
+    if (now >= *drain_check_time_) check_draining(now, delay);
+  } else if (detect_heavy_loss(now) || delay > get_base_delay() + kMaxQueueDelay) {
+    reduce_rate(now);
   } else if (was_limited) {
-    increase_rate(now, std::min(interval, round));
+    increase_rate(now, std::min(interval, get_round()));
+  }
+}
+
+void BulkRateController::check_draining(Instant now, Duration delay) {
+  acked_count_ = lost_count_ = 0;
+  loss_window_start_ = now;
+  drain_check_time_.reset();
+  if (delay < get_base_delay() + kMaxQueueDelay / 3) return;
+  const Duration step = scale_duration(get_round(), kMinDrainSlope);
+  const std::optional<Duration> previous_delay = std::exchange(drain_delay_, delay);
+  if (!previous_delay || delay < *previous_delay - step) {
+    drain_check_time_ = now + get_round();
+  } else if (delay > *previous_delay + step) {
+    reduce_rate(now);
+  } else {
+    // Sending less does not change this delay: it is jitter, or the route has become longer.
+    base_delays_ = {delay, delay};
   }
 }
 
 bool BulkRateController::detect_heavy_loss(Instant now) {
   const uint64_t count = acked_count_ + lost_count_;
-  if (count < kMinLossSamples || now - loss_window_start_ < std::max(round_trip_, kMinRound)) return false;
+  if (count < kMinLossSamples || now - loss_window_start_ < get_round()) return false;
   const double loss = static_cast<double>(lost_count_) / static_cast<double>(count);
   loss_window_start_ = now;
   acked_count_ = lost_count_ = 0;
   return loss > kRandomLoss + kLossMargin / std::sqrt(count);
 }
 
-void BulkRateController::reduce_rate(Instant now, DataRate delivery_rate) {
-  rate_ = std::max(kMinRate, std::clamp(delivery_rate * 0.85, rate_ * 0.4, rate_ * 0.75));
-  reduction_time_ = now;
+void BulkRateController::reduce_rate(Instant now) {
+  plateau_ = std::clamp(delivery_rate_, rate_ * 0.5, rate_);
+  rate_ = std::max(kMinRate, plateau_ * 0.85);
+  // Until then, acknowledgements describe the old rate.
+  drain_check_time_ = now + get_round();
+  drain_delay_.reset();
+  plateau_time_ = now;
 }
 
 void BulkRateController::increase_rate(Instant now, Duration interval) {
-  const Duration round = std::max(round_trip_, kMinRound);
-  const double growth = now - reduction_time_ > kCalmRounds * round ? kFastGrowth : kSlowGrowth;
-  rate_ = std::min(kMaxRate, rate_ * std::pow(growth, to_seconds(interval) / to_seconds(round)));
+  const double round_seconds = to_seconds(get_round());
+  const double round_count = to_seconds(interval) / round_seconds;
+  if (rate_ < plateau_) {
+    rate_ = std::min({kMaxRate, plateau_, rate_ * std::pow(kMaxGrowth, round_count)});
+    plateau_time_ = now;
+    return;
+  }
+  const double calm_round_count = to_seconds(now - plateau_time_) / round_seconds;
+  const double growth = std::min(kMaxGrowth, kProbeGrowth + kProbeAcceleration * calm_round_count * calm_round_count);
+  rate_ = std::min(kMaxRate, rate_ * std::pow(growth, round_count) + kAdditiveGrowth * round_count);
 }
 
 }  // namespace feedrelay

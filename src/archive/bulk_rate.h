@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/units.h"
 
@@ -29,11 +30,16 @@ class BulkRateController {
   static constexpr Duration kNoSample = 1h;
 
   Duration get_base_delay() const { return std::min(base_delays_[0], base_delays_[1]); }
+  Duration get_round() const;
   bool detect_heavy_loss(Instant now);
-  void reduce_rate(Instant now, DataRate delivery_rate);
+  void reduce_rate(Instant now);
+  void check_draining(Instant now, Duration delay);
   void increase_rate(Instant now, Duration interval);
 
   DataRate rate_ = kInitialRate;
+  // What the path delivered at the last congestion. The rate returns to it quickly, and passes it slowly.
+  DataRate plateau_ = kUnlimitedRate;
+  DataRate delivery_rate_;
   Duration round_trip_{};
   // The least round trips of the current and of the previous period.
   std::array<Duration, 2> base_delays_{kNoSample, kNoSample};
@@ -48,8 +54,10 @@ class BulkRateController {
   uint64_t lost_count_ = 0;
 
   Instant limit_time_ = kLongAgo;
-  Instant reduction_time_ = kLongAgo;
-  int delayed_round_count_ = 0;
+  Instant plateau_time_ = kLongAgo;  // When the rate was last below the plateau.
+  // After a reduction, the rate holds until the queue has drained.
+  std::optional<Instant> drain_check_time_;
+  std::optional<Duration> drain_delay_;  // At the last check.
 };
 
 }  // namespace feedrelay

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/acknowledgements.h"
 #include "archive/alarm_set.h"
 #include "archive/archive_link.h"
 #include "archive/fetch.h"
@@ -11,21 +12,14 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kOfferInterval = 250ms;
-// A report counts for this long after the offer that it answers. So an acknowledgement from a disk that has since been
-// lost, or from a frozen process, cannot pair with a much later one.
-constexpr Duration kReportLifetime = 2s;
+
 constexpr size_t kRequiredCopies = 2;
 constexpr Duration kAlarmLag = 5s;
 
 struct ArchiveState {
   ArchiveLink link;
   FetchServer server;
-  std::optional<SaveReport> report;
   std::string refusal;
-
-  bool is_usable(Instant now) const {
-    return report && report->is_writable && now - report->offer_time < kReportLifetime;
-  }
 };
 
 }  // namespace
@@ -36,22 +30,24 @@ class Saver::State {
       : endpoint(environment),
         spool(options.feed, std::move(disk), options.max_spool_bytes, environment.seed),
         options_(std::move(options)),
-        alarms_("saving " + options_.feed, options_.on_alarm) {
+        alarms_("saving " + options_.feed, options_.on_alarm),
+        acknowledgements_(options_.archives.size()) {
     for (const NodeContact& contact : options_.archives) archives_.push_back({ArchiveLink(contact)});
   }
 
   Instant poll(Instant now) {
     endpoint.poll(now);
     spool.run_completions(now);
-    bool has_report = false;
-    for (ArchiveState& archive : archives_) has_report |= process_messages(now, archive);
-    if (has_report) release_saved_packets(now);
-    if (now >= offer_time) {
-      offer_time = now + kOfferInterval;
-      send_offers(now);
+    for (size_t index = 0; index < archives_.size(); ++index) process_messages(now, index);
+    const bool is_offer_due = now >= offer_time_;
+    if (is_offer_due) {
+      offer_time_ = now + kOfferInterval;
       update_alarms(now);
     }
-    Instant deadline = offer_time;
+    for (size_t index = 0; index < archives_.size(); ++index) {
+      if (acknowledgements_.take_confirmation_request(index) || is_offer_due) send_offer(now, index);
+    }
+    Instant deadline = offer_time_;
     for (ArchiveState& archive : archives_) {
       if (BulkChannel* channel = archive.link.find_channel()) archive.server.serve_requests(*channel, spool.get_log());
       deadline = std::min(deadline, archive.link.poll(now));
@@ -71,66 +67,33 @@ class Saver::State {
 
   Endpoint endpoint;
   Spool spool;
-  Instant offer_time = kLongAgo;
 
  private:
-  // Returns true if a report has arrived.
-  bool process_messages(Instant now, ArchiveState& archive) {
+  void process_messages(Instant now, size_t archive_index) {
+    ArchiveState& archive = archives_[archive_index];
     if (archive.link.replace_closed_channel(now, endpoint)) {
       archive.server = {};
-      archive.report.reset();
+      acknowledgements_.forget_archive(archive_index);
     }
-    bool has_report = false;
     for (const Buffer& message : archive.link.take_messages()) {
       BulkChannel* const channel = archive.link.find_channel();
       if (channel == nullptr) break;
       if (auto request = decode_message<FetchRequest>(message)) {
         archive.server.add_request(*channel, std::move(*request));
       } else if (auto report = decode_message<SaveReport>(message)) {
-        if (archive.report && archive.report->serial > report->serial) continue;
-        archive.report = std::move(report);
         archive.refusal.clear();
-        has_report = true;
+        for (const ReportedEpoch& epoch : report->epochs) spool.release_packets(epoch.epoch, epoch.deleted);
+        report_saved(now,
+                     acknowledgements_.add_report(now, archive_index, std::move(*report), channel->get_round_trip()));
       } else if (const auto refusal = decode_message<RequestRefusal>(message)) {
         archive.refusal = refusal->reason;
       }
     }
-    return has_report;
   }
 
-  // One per disk: the feed's replicas first, and otherwise the nearest first.
-  std::vector<const ArchiveState*> get_usable_archives(Instant now) const {
-    std::vector<const ArchiveState*> usable;
-    for (const ArchiveState& archive : archives_) {
-      const auto has_same_disk = [&](const ArchiveState* other) {
-        return other->report->disk_id == archive.report->disk_id;
-      };
-      if (archive.is_usable(now) && std::ranges::none_of(usable, has_same_disk)) usable.push_back(&archive);
-    }
-    std::ranges::stable_sort(usable, {}, [](const ArchiveState* archive) { return !archive->report->is_replica; });
-    return usable;
-  }
-
-  void release_saved_packets(Instant now) {
-    struct Copies {
-      RangeSet on_one_disk;
-      RangeSet on_two_disks;
-    };
-    std::map<EpochId, Copies> epochs;
-    for (const ArchiveState* archive : get_usable_archives(now)) {
-      std::map<EpochId, RangeSet> synced;
-      for (const ReportedEpoch& reported : archive->report->epochs) {
-        spool.release_packets(reported.epoch, reported.deleted);
-        synced[reported.epoch].add(reported.synced);
-      }
-      for (const auto& [epoch, ranges] : synced) {
-        Copies& copies = epochs[epoch];
-        copies.on_two_disks.add(copies.on_one_disk.get_intersection(ranges));
-        copies.on_one_disk.add(ranges);
-      }
-    }
-    for (const auto& [epoch, copies] : epochs) {
-      const RangeSet saved = spool.release_packets(epoch, copies.on_two_disks);
+  void report_saved(Instant now, const EpochRanges& packets) {
+    for (const auto& [epoch, ranges] : packets) {
+      const RangeSet saved = spool.release_packets(epoch, ranges);
       saved_count_ += saved.count_members();
       for (const SequenceRange& range : saved.get_ranges()) {
         if (options_.on_saved) options_.on_saved(now, epoch, range);
@@ -138,24 +101,37 @@ class Saver::State {
     }
   }
 
-  // Only two archives may fetch the backlog, which spares the venue's uplink. The third gets it from them.
-  void send_offers(Instant now) {
-    std::vector<const ArchiveState*> fetchers = get_usable_archives(now);
-    fetchers.resize(std::min(fetchers.size(), kRequiredCopies));
-    const SaveOffer full_offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
-    SaveOffer query = full_offer;
-    for (OfferedEpoch& epoch : query.epochs) epoch.overdue = {};
-    for (const ArchiveState& archive : archives_) {
-      BulkChannel* const channel = archive.link.find_channel();
-      if (channel != nullptr) channel->send(std::ranges::count(fetchers, &archive) > 0 ? full_offer : query);
+  // The indexes of the archives that can write: the feed's replicas first, and otherwise the nearest first.
+  std::vector<size_t> get_usable_archives(Instant now) const {
+    std::vector<size_t> usable;
+    for (const bool is_replica : {true, false}) {
+      for (size_t index = 0; index < archives_.size(); ++index) {
+        const SaveReport* const report = acknowledgements_.find_report(now, index);
+        if (report != nullptr && report->is_writable && report->is_replica == is_replica) usable.push_back(index);
+      }
     }
+    return usable;
+  }
+
+  // Only two archives may fetch the backlog, which spares the venue's uplink. The third gets it from them.
+  void send_offer(Instant now, size_t archive_index) {
+    BulkChannel* const channel = archives_[archive_index].link.find_channel();
+    if (channel == nullptr) return;
+    SaveOffer offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
+    std::vector<size_t> fetchers = get_usable_archives(now);
+    if (fetchers.size() > kRequiredCopies) fetchers.resize(kRequiredCopies);
+    if (fetchers.size() == kRequiredCopies && std::ranges::count(fetchers, archive_index) == 0) {
+      for (OfferedEpoch& epoch : offer.epochs) epoch.overdue = {};
+    }
+    channel->send(offer);
   }
 
   std::string describe_archives(Instant now) const {
     std::string text;
-    for (const ArchiveState& archive : archives_) {
-      std::string_view state = archive.is_usable(now) ? "is reachable" : "is unreachable";
-      if (archive.report && !archive.report->is_writable) state = "cannot write";
+    for (size_t index = 0; index < archives_.size(); ++index) {
+      const ArchiveState& archive = archives_[index];
+      const SaveReport* const report = acknowledgements_.find_report(now, index);
+      std::string_view state = report == nullptr ? "unreachable" : report->is_writable ? "reachable" : "cannot write";
       if (!archive.link.get_certificate_problem().empty()) state = archive.link.get_certificate_problem();
       if (!archive.refusal.empty()) state = archive.refusal;
       text += fmt::format("; {}: {}", archive.link.get_name(), state);
@@ -183,7 +159,9 @@ class Saver::State {
 
   const SaverOptions options_;
   AlarmSet alarms_;
+  Acknowledgements acknowledgements_;
   std::vector<ArchiveState> archives_;
+  Instant offer_time_ = kLongAgo;
   uint64_t saved_count_ = 0;
 };
 

@@ -1,0 +1,180 @@
+#include "tests/archive/test_cluster.h"
+
+namespace feedrelay {
+namespace {
+
+TEST(Saving, AcknowledgesLivePacketsWithoutFetchingThemAndEmptiesTheSpool) {
+  TestCluster cluster;
+  cluster.start_publisher();
+  cluster.publish_for(10s);
+  EXPECT_LT(cluster.get_saver_status().save_lag, 500ms);
+  ASSERT_TRUE(cluster.wait_until_saved(500ms));
+  EXPECT_EQ(cluster.saved, cluster.published);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.spool->get_used_bytes(), 0U);
+  for (size_t index = 0; index < 3; ++index) EXPECT_EQ(cluster.get_status(index).fetched_packets, 0U);
+}
+
+TEST(Saving, WorksWithinFiveSecondsWithoutAnyLivePath) {
+  TestCluster cluster;
+  cluster.loss_fraction = 0.05;
+  for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+  cluster.start_publisher();
+  for (int step = 0; step < 100; ++step) {
+    cluster.publish_for(200ms);
+    ASSERT_LT(cluster.get_saver_status().save_lag, 5s);
+  }
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.run_for(5s);
+  for (size_t index = 0; index < 3; ++index) EXPECT_EQ(cluster.count_stored_packets(index), 4000U);
+}
+
+TEST(Saving, BackfillsABlackoutAcrossAKilledPublisher) {
+  TestCluster cluster;
+  cluster.start_publisher();
+  cluster.publish_for(2s);
+  cluster.is_publisher_cut_off = true;
+  cluster.publish_for(30s);
+  EXPECT_TRUE(has_alarm(cluster.get_saver_status().alarms, "saving_lags"));
+  cluster.run_for(30ms);
+  cluster.kill_publisher();
+  cluster.start_publisher();
+  cluster.publish_for(2s);
+  cluster.is_publisher_cut_off = false;
+  cluster.publish_for(1s);
+  ASSERT_TRUE(cluster.wait_until_saved(4s));
+  EXPECT_EQ(cluster.saved, cluster.published);
+  const ReplayRecord replay = cluster.replay();
+  EXPECT_TRUE(replay.is_complete());
+  EXPECT_EQ(replay.packets, cluster.published);
+  EXPECT_EQ(replay.epoch_order, (std::vector{EpochId{1000}, EpochId{999}}));
+}
+
+TEST(Saving, SyncsTheSpoolWhileSavingLags) {
+  TestCluster cluster;
+  cluster.is_publisher_cut_off = true;
+  cluster.start_publisher();
+  cluster.publish_for(10s);
+  const EpochId first_epoch = cluster.epoch;
+  cluster.kill_publisher();
+  cluster.spool->lose_power();
+  cluster.is_publisher_cut_off = false;
+  cluster.start_publisher();
+  ASSERT_TRUE(cluster.wait_until_saved());
+  EXPECT_GE(cluster.saved[first_epoch].find_next(0)->get_size(), 1780U);
+}
+
+TEST(Saving, ReportsNothingWithOneArchive) {
+  TestCluster cluster(1);
+  cluster.start_publisher();
+  cluster.publish_for(5s);
+  EXPECT_TRUE(cluster.saved.empty());
+  EXPECT_TRUE(has_alarm(cluster.get_saver_status().alarms, "too_few_archives"));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.replay().packets, cluster.published);
+}
+
+TEST(Saving, DoesNotCountOneDiskTwice) {
+  TestCluster cluster(2);
+  cluster.kill_archive(1);
+  cluster.archives[1].file_system = std::make_shared<SimulatedFileSystem>(*cluster.archives[0].file_system);
+  cluster.start_archive(1);
+  cluster.start_publisher();
+  cluster.publish_for(5s);
+  EXPECT_GT(cluster.count_stored_packets(1), 900U);
+  EXPECT_TRUE(cluster.saved.empty());
+}
+
+TEST(Saving, DoesNotCountAnAcknowledgementFromAWipedDisk) {
+  TestCluster cluster(2);
+  cluster.kill_archive(1);
+  cluster.start_publisher();
+  cluster.publish_for(3s);
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.count_stored_packets(0), 600U);
+  cluster.wipe_archive(0);
+  cluster.start_archive(1);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.count_stored_packets(1), 600U);
+  EXPECT_TRUE(cluster.saved.empty());
+  cluster.start_archive(0);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  EXPECT_EQ(cluster.count_stored_packets(0), 600U);
+}
+
+TEST(Saving, AFullSpoolRaisesAnAlarmAndLivePacketsAreStillSaved) {
+  TestCluster cluster;
+  cluster.spool->conditions.capacity_bytes = 0;
+  cluster.start_publisher();
+  cluster.publish_for(5s);
+  EXPECT_TRUE(has_alarm(cluster.get_saver_status().alarms, "spool_full"));
+  EXPECT_TRUE(cluster.wait_until_saved());
+  EXPECT_EQ(cluster.saved, cluster.published);
+}
+
+TEST(Saving, PacketsBeyondTheSpoolLimitAreCountedAndReplayedAsAGap) {
+  TestCluster cluster;
+  cluster.start_publisher({{"*"}}, 1'000'000);
+  cluster.is_publisher_cut_off = true;
+  cluster.publish_for(10s);
+  EXPECT_TRUE(has_alarm(cluster.get_saver_status().alarms, "spool_full"));
+  const uint64_t lost_count = cluster.get_saver_status().unspooled_packets;
+  cluster.is_publisher_cut_off = false;
+  cluster.publish_for(10s);
+  EXPECT_FALSE(has_alarm(cluster.get_saver_status().alarms, "spool_full"));
+  EXPECT_TRUE(cluster.wait_until_saved(3min));
+  EXPECT_EQ(cluster.get_saver_status().unsaved_packets, lost_count);
+  ReplayRecord replay = cluster.replay();
+  EXPECT_EQ(replay.packets, cluster.saved);
+  EXPECT_EQ(replay.gaps[cluster.epoch], (RangeSet{{2000 - lost_count, 2000}}));
+}
+
+TEST(Saving, AFailingDiskStopsAcknowledgementsUntilItWorksAgain) {
+  for (const DiskConditions& failing :
+       {DiskConditions{.capacity_bytes = 0}, DiskConditions{.sync_failure_fraction = 1}}) {
+    TestCluster cluster(2);
+    cluster.archives[1].file_system->conditions = failing;
+    cluster.start_publisher();
+    cluster.publish_for(5s);
+    EXPECT_TRUE(cluster.saved.empty());
+    EXPECT_TRUE(has_alarm(cluster.get_status(1).alarms, "write_failed"));
+    cluster.archives[1].file_system->conditions = {};
+    EXPECT_TRUE(cluster.wait_until_saved());
+    cluster.run_for(2s);
+    EXPECT_TRUE(cluster.get_status(1).alarms.empty());
+  }
+}
+
+TEST(Saving, UsesOtherArchivesWhileTheReplicasAreDown) {
+  TestCluster cluster(5);
+  for (size_t index = 0; index < 5; ++index) {
+    if (cluster.archives[index].is_recording) cluster.kill_archive(index);
+  }
+  cluster.start_publisher();
+  cluster.publish_for(2s);
+  EXPECT_TRUE(cluster.wait_until_saved(3s));
+}
+
+TEST(Saving, NeedsTheGrantToPublishTheFeed) {
+  TestCluster cluster;
+  for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+  cluster.start_publisher({{"other-*"}, {"*"}, {"*"}});
+  cluster.publish_for(6s);
+  EXPECT_EQ(cluster.count_stored_packets(0), 0U);
+  EXPECT_NE(cluster.get_saver_status().alarms.at(0).message.find("does not allow"), std::string::npos);
+}
+
+TEST(Saving, DiscardsTheEpochOfARefusedPublisher) {
+  TestCluster cluster;
+  cluster.is_publisher_cut_off = true;
+  cluster.start_publisher();
+  cluster.publish_for(1s);
+  cluster.saver->discard_epoch(cluster.epoch);
+  EXPECT_TRUE(cluster.wait_until_saved(100ms));
+  cluster.run_for(100ms);
+  EXPECT_TRUE(cluster.saved.empty());
+  EXPECT_EQ(cluster.spool->get_used_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace feedrelay
