@@ -54,7 +54,7 @@ Result<std::unique_ptr<Disk>> open_spool_disk(const fs::path& root, const std::s
   const fs::path feed_directory = *chosen_root / compute_network_id(trust_anchor) / feed;
   std::vector<fs::path> candidates(kSpoolsPerFeed);
   for (size_t index = 0; index < candidates.size(); ++index) candidates[index] = feed_directory / std::to_string(index);
-  std::ranges::stable_partition(candidates, has_files);
+  std::stable_partition(candidates.begin(), candidates.end(), has_files);
   for (const fs::path& candidate : candidates) {
     Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(candidate, PageCache::kUse);
     if (!file_system) return make_error("spool: {}", file_system.error().message);
