@@ -29,6 +29,7 @@ void start_context(rist_ctx* context, const PeerSettings& settings, const char* 
       config.recovery_rtt_max = 15;
       config.recovery_reorder_buffer = 5;
       config.max_retries = 100;
+      config.keepalive_interval = 50;
       config.session_timeout = 250;  // Requests go to one path, so a dead one must be given up soon.
     }
     rist_peer* peer = nullptr;

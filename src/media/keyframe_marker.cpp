@@ -50,7 +50,7 @@ void KeyframeMarker::read_packet(Instant arrival_time, const FramedPacket& frame
   const TsPacket& packet = framed.packet;
   programs_.add_packet(packet);
   const std::optional<VideoStream>& video = programs_.get_video_stream();
-  if (packet.pid == kPatPid && packet.is_unit_start) {
+  if (starts_pat(packet)) {
     read_pat(arrival_time, framed.datagram_index);
   } else if (video && packet.pid == video->pid) {
     read_video(arrival_time, packet, video->codec);

@@ -59,6 +59,13 @@ std::optional<VideoCodec> get_video_codec(uint8_t stream_type) {
 
 }  // namespace
 
+bool starts_pat(const TsPacket& packet) {
+  if (packet.pid != kPatPid || !packet.is_unit_start || packet.payload.empty()) return false;
+  const size_t offset = 1 + size_t{packet.payload[0]};
+  if (offset + PSI_HEADER_SIZE > packet.payload.size()) return false;
+  return psi_get_tableid(&packet.payload[offset]) == PAT_TABLE_ID && psi_get_syntax(&packet.payload[offset]);
+}
+
 void ProgramTracker::add_packet(const TsPacket& packet) {
   if (packet.pid == kPatPid) {
     assemble_section(pat_section_, packet, [this](Buffer& section) { read_pat(section); });

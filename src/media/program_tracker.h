@@ -11,6 +11,8 @@ namespace feedrelay {
 
 inline constexpr uint16_t kPatPid = 0;
 
+bool starts_pat(const TsPacket& packet);
+
 struct VideoStream {
   uint16_t program_number = 0;
   uint16_t pid = 0;

@@ -24,11 +24,13 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
   bytes_since_pcr_ += chunk.size();
   chunks_.push_back(std::move(chunk));
   if (!pcr) {
-    if (!previous_pcr_ || queued_bytes_ > kMaxQueuedBytes) flush(now, output);
-    if (bytes_since_pcr_ > kMaxQueuedBytes) {
+    // Other data may look like MPEG-TS for a chunk or two.
+    if (!framer_.is_synchronized()) rate_ = declared_rate_;
+    if (!framer_.is_synchronized() || bytes_since_pcr_ > kMaxQueuedBytes) {
       pcr_pid_.reset();
       previous_pcr_.reset();
     }
+    if (!previous_pcr_) flush(now, output);
     return;
   }
   const uint64_t tick_count = (*pcr + kPcrModulus - previous_pcr_.value_or(*pcr)) % kPcrModulus;

@@ -11,7 +11,7 @@ namespace feedrelay {
 
 class StreamPacer {
  public:
-  explicit StreamPacer(DataRate declared_rate) : rate_(declared_rate) {}
+  explicit StreamPacer(DataRate declared_rate) : declared_rate_(declared_rate), rate_(declared_rate) {}
 
   // Both append the chunks whose times are known to `output`. The times never decrease and are not before `now`, so a
   // source that is no faster than real time is not held back. A chunk of MPEG-TS waits for the next PCR, or for flush.
@@ -23,6 +23,7 @@ class StreamPacer {
   void schedule_chunks(Instant now, Duration duration, InputPackets& output);
 
   TsFramer framer_;
+  DataRate declared_rate_;
   DataRate rate_;  // For chunks that are not between two PCRs: the rate between the last two, if there were any.
   std::deque<Buffer> chunks_;
   size_t queued_bytes_ = 0;

@@ -140,6 +140,12 @@ TEST(KeyframeMarker, MarksOtherDataByTimeAndNeverHoldsIt) {
   EXPECT_THAT(result.hold_times, testing::Each(Duration{}));
 }
 
+TEST(KeyframeMarker, IsNotMisledByDataThatOnlyStartsLikeAPat) {
+  std::vector payloads(50, Buffer(1316, 1));
+  payloads[10] = build_ts_unit(kPatPid, Buffer(100, 0));
+  EXPECT_THAT(run_marker(payloads, 10ms, 500ms).marked_indexes, ElementsAre(0, 20, 40));
+}
+
 TEST(KeyframeMarker, StartsAtTheFirstPacketOfAStreamWithoutTables) {
   EXPECT_THAT(run_marker(std::vector(30, build_ts_packet({})), 30ms, 500ms).marked_indexes, ElementsAre(0, 17, 24));
 }

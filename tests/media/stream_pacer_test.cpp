@@ -48,6 +48,13 @@ TEST_F(StreamPacerTest, CatchesUpGraduallyAfterAStall) {
   EXPECT_NEAR(get_time(0), start + 199 * 44, 0.01);
 }
 
+TEST_F(StreamPacerTest, ReturnsToTheDeclaredRateWhenTheDataIsNotMpegTs) {
+  add_interval(0ms, 0);
+  const double start = add_interval(0ms, 400 * kTicksPerMillisecond);
+  pacer_.add_chunk(Instant(), Buffer(376, 1), packets_);
+  EXPECT_NEAR(get_time(0), start + 2, 0.01);
+}
+
 TEST_F(StreamPacerTest, PacesOtherDataAtTheDeclaredRate) {
   for (int index = 0; index < 10; ++index) pacer_.add_chunk(Instant(), Buffer(376, 1), packets_);
   ASSERT_EQ(packets_.size(), 10);
