@@ -85,7 +85,7 @@ def run_peer_chain(protocol: str, hops: Sequence[Hop], cuts: Sequence[Record], *
         report = stop_and_read_report(node)
         payload_bytes = FEED_MBPS * 125_000 * (stream.duration_s + 1)
         overhead = stop_and_read_report(emulator)["backbone_ip_bytes"] / payload_bytes
-        return {key: report[key] for key in ("delay_ms", "owed", "missed")} | {"backbone_overhead": overhead}
+        return {key: report[key] for key in ("delay_ms", "owed", "missed", "lost")} | {"backbone_overhead": overhead}
 
 
 def run_own_chain(delay_ms: int, cuts: Sequence[Record]) -> Record:
@@ -201,7 +201,7 @@ def compare_receivers() -> list[Record]:
         *(run_receiver(name, protocol) for protocol, name in PEER_NAMES.items()),
         *(
             run_receiver(f"feedrelay subscribe --granularity-ms {value}", "feedrelay", "--granularity-ms", value)
-            for value in (0, 4)
+            for value in (0, 1, 4)
         ),
     ]
 

@@ -15,8 +15,8 @@ namespace feedrelay {
 namespace {
 
 struct SubscribeArguments : ClientArguments {
-  // Each wake-up costs more CPU than the packets that it releases: docs/inputs-and-outputs.md has the figures.
-  double granularity_ms = 1;
+  // Each wake-up costs more CPU than the packets that it releases: journal/output-granularity.md has the figures.
+  double granularity_ms = 2;
 };
 
 struct SubscriptionSample {

@@ -18,7 +18,7 @@ constexpr Duration kReadAhead = 250ms;
 // A pipe that is silent for this long has its partial chunk published.
 constexpr int kIdleTimeoutMs = 100;
 constexpr size_t kReadBytes = 48 * kTsDatagramBytes;
-// Packets that are due within this interval are passed on together. Their timestamps stay exact.
+// Saves wake-ups: a pipe is read, and due packets are passed on, at most this often. Scheduled times stay exact.
 constexpr Duration kDeliveryInterval = 1ms;
 
 // Holds scheduled packets on the loop's thread until they are due.
@@ -94,6 +94,7 @@ class FileInput final : public Input {
       if (size < 0) return make_error("cannot read \"{}\": {}", path_, describe_errno());
       schedule_bytes(pacer, Bytes(block).first(static_cast<size_t>(size)));
       if (size == 0 && ready_count > 0) break;
+      if (size < static_cast<ssize_t>(block.size())) std::this_thread::sleep_for(kDeliveryInterval);
     }
     return {};
   }

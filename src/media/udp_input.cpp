@@ -24,6 +24,8 @@ constexpr size_t kBatchSize = 32;
 // Above the largest payload with any RTP header, so that a datagram that is cut to this size is still refused.
 constexpr size_t kSlotBytes = 9216;
 constexpr size_t kMaxDatagramsPerPass = 512;
+// While datagrams keep coming, they are read at this interval instead of one per wake-up. Their timestamps stay exact.
+constexpr Duration kReadInterval = 1ms;
 
 struct StampedDatagram {
   WallTime timestamp;
@@ -81,7 +83,10 @@ class UdpInput final : public Input {
       : options_(std::move(options)),
         sockets_(std::move(sockets)),
         listener_(listener),
-        read_timer_(loop, [this](Instant) { return read_sockets(); }),
+        loop_(loop),
+        has_large_queue_(sockets_.size() >= get_socket_count(sockets_[0])),
+        read_timer_(
+            loop, [this](Instant now) { return poll_sockets(now); }, kLongAgo),
         drop_timer_(
             loop, [this](Instant now) { return report_drops(now); }, kLongAgo) {
     for (const UdpSocket& socket : sockets_) {
@@ -89,7 +94,7 @@ class UdpInput final : public Input {
       const int disabled = 0;
       setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled);
       setsockopt(socket.get_descriptor(), SOL_UDP, UDP_GRO, &disabled, sizeof disabled);
-      watchers_.emplace_back(loop, socket.get_descriptor(), [this](Instant) { read_timer_.set_deadline(kLongAgo); });
+
       poll_entries_.push_back({socket.get_descriptor(), POLLIN});
     }
     if (sockets_.size() > 1) discard_unstamped_datagrams();
@@ -110,13 +115,28 @@ class UdpInput final : public Input {
     datagrams_.clear();
   }
 
+  Instant poll_sockets(Instant now) {
+    const uint64_t previous_count = read_count_;
+    read_sockets();
+    const uint64_t count = read_count_ - previous_count;
+    if (!datagrams_.empty() || count >= kMaxDatagramsPerPass) return kLongAgo;
+    if (has_large_queue_ && read_count_ != std::exchange(polled_count_, read_count_)) {
+      watchers_.clear();
+      return now + kReadInterval;
+    }
+    for (size_t index = watchers_.size(); index < sockets_.size(); ++index) {
+      watchers_.emplace_back(loop_, sockets_[index].get_descriptor(),
+                             [this](Instant) { read_timer_.set_deadline(kLongAgo); });
+    }
+    return kNever;
+  }
+
   // With several sockets, the timestamps restore the order. A datagram is passed on after a further pass over all
   // sockets, which finds every datagram that was queued before it.
-  Instant read_sockets() {
+  void read_sockets() {
     if (sockets_.size() == 1) {
       read_socket(sockets_[0].get_descriptor());
-      deliver_datagrams(datagrams_.size());
-      return kNever;
+      return deliver_datagrams(datagrams_.size());
     }
     WallTime safe_time = datagrams_.empty() ? WallTime::min() : datagrams_.back().timestamp;
     poll(poll_entries_.data(), poll_entries_.size(), 0);
@@ -127,7 +147,6 @@ class UdpInput final : public Input {
                      [](const auto& left, const auto& right) { return left.timestamp < right.timestamp; });
     const auto is_safe = [&](const StampedDatagram& datagram) { return datagram.timestamp <= safe_time; };
     deliver_datagrams(static_cast<size_t>(std::count_if(datagrams_.begin(), datagrams_.end(), is_safe)));
-    return datagrams_.empty() ? kNever : kLongAgo;
   }
 
   // Returns false if it kept datagrams and left more in the socket.
@@ -156,6 +175,7 @@ class UdpInput final : public Input {
       datagrams_.push_back({WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)),
                             Buffer(slot.payload.begin(), slot.payload.begin() + headers[index].msg_len)});
     }
+    read_count_ += count;
     return count;
   }
 
@@ -190,6 +210,10 @@ class UdpInput final : public Input {
   UdpOptions options_;
   std::vector<UdpSocket> sockets_;
   InputListener& listener_;
+  EventLoop& loop_;
+  bool has_large_queue_;
+  uint64_t read_count_ = 0;
+  uint64_t polled_count_ = 0;  // read_count_ when the sockets were last found empty.
   ArrivalClock clock_{read_clock_pair()};
   std::vector<Slot> slots_{kBatchSize};
   std::vector<StampedDatagram> datagrams_;
