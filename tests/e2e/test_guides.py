@@ -1,0 +1,139 @@
+"""Runs the commands of the guides as written, as a non-root user, with each host in a network namespace of its own.
+
+ssh, sudo and systemctl are the mocks in guide_hosts/; systemd itself only verifies the unit files.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import tomllib
+from pathlib import Path
+
+import pytest
+from local_network import BIN_DIRECTORY, REPOSITORY, read_events, wait_until
+
+AS_NON_ROOT_USER = "setpriv --reuid=nobody --regid=nogroup --clear-groups".split() if os.geteuid() == 0 else []
+# The PID namespace ends every process together with the shell, and the shell ends with pytest.
+IN_NAMESPACES = "setpriv --pdeathsig KILL unshare --map-current-user --keep-caps --net --pid --mount-proc --kill-child".split()
+CLIENT_HOST_COMMANDS = """
+mount -t tmpfs tmpfs /run
+ip link set lo up
+ip link add switch up type bridge
+ip address add 192.0.2.254/24 dev switch
+ip address add 198.51.100.254/24 dev switch
+"""
+ENCODER_COMMAND = """
+ffmpeg -nostdin -v error -re -f lavfi -i testsrc=size=320x180:rate=25 -t 900 -c:v mpeg2video -g 25 \
+  -f mpegts 'udp://127.0.0.1:5000?pkt_size=1316' &
+"""
+
+
+class Shell:
+    """One bash session in `home`, which exits at the first command that fails."""
+
+    def __init__(self, home):
+        self.home = home
+        self.block_count = 0
+        search_path = f"{home}/guide_hosts:{home}/.local/bin:/usr/bin:/usr/sbin"
+        environment = {"HOME": home, "PATH": search_path, "UNIT_DIRECTORY": home / ".local/lib/systemd/system"}
+        command = [*AS_NON_ROOT_USER, *IN_NAMESPACES, "bash", "-e", "-o", "pipefail"]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, text=True, cwd=home, env=environment)
+
+    def run_block(self, block, timeout_s=300):
+        """Leaves `feedrelay publish` and `feedrelay subscribe` running, as a user would in another terminal."""
+        self.block_count += 1
+        marker_path = self.home / f".block-{self.block_count}"
+        terminator = "&" if re.match("feedrelay (publish|subscribe)", block) else ""
+        print(f"{{\n{block}\n}} </dev/null {terminator}\ntouch {marker_path}", file=self.process.stdin, flush=True)
+        wait_until(lambda: marker_path.exists() or self.process.poll() is not None, f"this ends: {block}", timeout_s)
+        assert marker_path.exists(), f"this failed: {block}"
+
+
+def read_blocks(page):
+    return re.findall(r"^```sh\n(.*?)^```", (REPOSITORY / "docs" / page).read_text(), re.DOTALL | re.MULTILINE)
+
+
+def install_package(shell):
+    subprocess.run(["cpack", "-B", shell.home / "package"], cwd=BIN_DIRECTORY.parent, check=True)
+    shell.run_block("dpkg-deb --extract package/feedrelay_*.deb extracted\nmv extracted/usr .local")
+
+
+def install_from_source(shell):
+    shutil.copytree(REPOSITORY, shell.home / "feedrelay", ignore=shutil.ignore_patterns(".*", "build"))
+    for block in read_blocks("installation.md"):
+        shell.run_block(block, timeout_s=3600)
+    shutil.rmtree(shell.home / "feedrelay")
+    shutil.rmtree(shell.home / "feedrelay-build")
+
+
+def create_hosts(shell):
+    shell.run_block(CLIENT_HOST_COMMANDS)
+    for node in tomllib.loads((shell.home / "net/network.toml").read_text())["nodes"]:
+        name = node["name"]
+        ips = {address.split(":")[0] for address in node["addresses"] + node.get("bulk_addresses", [])}
+        commands = [
+            f"mkdir -p hosts/{name}/etc/feedrelay hosts/{name}/var/lib/feedrelay",
+            f"ip netns add {name}",
+            f"ip link add {name} up master switch type veth peer name uplink netns {name}",
+            *(f"ip -n {name} link set {link} up" for link in ("lo", "uplink")),
+            *(f"ip -n {name} address add {ip}/24 dev uplink" for ip in ips),
+        ]
+        shell.run_block("\n".join(commands))
+
+
+@pytest.fixture
+def shell():
+    probe = subprocess.run([*AS_NON_ROOT_USER, *IN_NAMESPACES, "true"], capture_output=True, text=True)
+    if probe.returncode != 0:
+        pytest.skip(f"user namespaces are unavailable: {probe.stderr}")
+    # pytest's temporary directories are closed to other users.
+    with tempfile.TemporaryDirectory() as directory:
+        home = Path(directory)
+        shutil.copytree(Path(__file__).parent / "guide_hosts", home / "guide_hosts")
+        if AS_NON_ROOT_USER:
+            shutil.chown(home, "nobody", "nogroup")
+        session = Shell(home)
+        yield session
+        session.process.kill()
+        session.process.wait()
+        for path in sorted(home.glob("hosts/*/unit.log")):
+            print(f"--- {path.parent.name}\n{path.read_text()[-1500:]}")
+
+
+@pytest.mark.parametrize("install", [install_package, install_from_source])
+def test_guides_run_as_written(shell, install):
+    install(shell)
+    shell.run_block('test "$(id -u)" != 0')
+    describe, start, grant, publish, *changes, revoke = read_blocks("operations.md")
+    check, subscribe, replay = read_blocks("rights-holders.md")
+    events_path = shell.home / "events.jsonl"
+
+    shell.run_block(describe)
+    create_hosts(shell)
+    for block in (start, grant, publish, ENCODER_COMMAND, check, subscribe):
+        shell.run_block(block)
+    for host in (shell.home / "hosts").iterdir():
+        assert {path.name for path in (host / "etc").rglob("*.toml")} == {"network.toml", f"{host.name}.toml"}
+    wait_until(lambda: read_events(events_path, "accepted"), "the subscription is accepted")
+    decode_command = "ffmpeg -nostdin -v error -i {} -frames:v 25 -f framecrc - | grep -c ^0, | grep -x 25"
+    shell.run_block(decode_command.format("udp://127.0.0.1:6000"))
+
+    for block in (*changes, replay, decode_command.format("match-1.ts")):
+        shell.run_block(block)
+    assert [event for event in read_events(events_path) if event["event"] in ("gap", "signal_lost")] == []
+    shell.run_block(revoke)
+    wait_until(
+        lambda: any(event["reason"] == "certificate_revoked" for event in read_events(events_path, "refused")),
+        "the subscriber reports its revocation",
+    )
+
+
+def test_systemd_accepts_the_units(tmp_path):
+    subprocess.run(["cmake", "--install", BIN_DIRECTORY.parent, "--prefix", tmp_path], check=True)
+    for subcommand in ("relay", "archive"):
+        unit_path = tmp_path / f"lib/systemd/system/feedrelay-{subcommand}@.service"
+        unit_path.write_text(re.sub(r"(Exec\w+=)feedrelay", rf"\1{tmp_path}/bin/feedrelay", unit_path.read_text()))
+        result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True)
+        assert (result.returncode, result.stderr) == (0, "")
