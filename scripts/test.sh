@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds everything, and runs the unit tests and then the end-to-end tests.
-# Arguments go to pytest.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -8,4 +7,6 @@ scripts/install-packages.sh build package test
 cmake --preset release
 cmake --build build/release --parallel "$(nproc)"
 ctest --preset release --parallel "$(nproc)"
-/usr/bin/python3 -m pytest "$@"
+# An end-to-end test runs a cluster in real time, so each gets eight cores.
+/usr/bin/python3 -m pytest -m 'not compiles' --numprocesses "$(($(nproc) / 8))"
+/usr/bin/python3 -m pytest -m compiles

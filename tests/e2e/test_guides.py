@@ -16,7 +16,9 @@ from local_network import BIN_DIRECTORY, REPOSITORY, read_events, wait_until
 
 AS_NON_ROOT_USER = "setpriv --reuid=nobody --regid=nogroup --clear-groups".split() if os.geteuid() == 0 else []
 # The PID namespace ends every process together with the shell, and the shell ends with pytest.
-IN_NAMESPACES = "setpriv --pdeathsig KILL unshare --map-current-user --keep-caps --net --pid --mount-proc --kill-child".split()
+IN_NAMESPACES = (
+    "setpriv --pdeathsig KILL unshare --map-current-user --keep-caps --net --pid --mount-proc --kill-child".split()
+)
 CLIENT_HOST_COMMANDS = """
 mount -t tmpfs tmpfs /run
 ip link set lo up
@@ -102,7 +104,7 @@ def shell():
             print(f"--- {path.parent.name}\n{path.read_text()[-1500:]}")
 
 
-@pytest.mark.parametrize("install", [install_package, install_from_source])
+@pytest.mark.parametrize("install", [install_package, pytest.param(install_from_source, marks=pytest.mark.compiles)])
 def test_guides_run_as_written(shell, install):
     install(shell)
     shell.run_block('test "$(id -u)" != 0')
@@ -122,6 +124,8 @@ def test_guides_run_as_written(shell, install):
 
     for block in (*changes, replay, decode_command.format("match-1.ts")):
         shell.run_block(block)
+    for host in (shell.home / "hosts").iterdir():
+        assert (host / "unit.log").read_text().count(" is running on ") == 2, f"{host.name} was not restarted once"
     assert [event for event in read_events(events_path) if event["event"] in ("gap", "signal_lost")] == []
     shell.run_block(revoke)
     wait_until(
