@@ -1,5 +1,5 @@
 # The modules whose tests start threads. Only they run under TSan.
-set(threaded_modules wire storage runtime media monitoring)
+set(threaded_modules wire storage runtime media monitoring lab_emulator)
 add_custom_target(threaded_tests)
 
 # Builds the static library feedrelay_NAME from the current directory's sources except main.cpp, and the test program

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdarg>
 #include <cstdio>
 
@@ -120,6 +121,14 @@ int link(const char* old_path, const char* new_path) {
 int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) {
   log_rename(old_directory, old_path, new_directory, new_path);
   return CALL_NEXT(renameat, old_directory, old_path, new_directory, new_path);
+}
+
+// Only as a plain rename. Exchanging two entries cannot be undone, so other flags fail as on a file system without
+// them.
+int renameat2(int old_directory, const char* old_path, int new_directory, const char* new_path, unsigned flags) {
+  if (flags == 0) return renameat(old_directory, old_path, new_directory, new_path);
+  errno = EINVAL;
+  return -1;
 }
 
 int mkdir(const char* path, mode_t mode) { return mkdirat(AT_FDCWD, path, mode); }

@@ -88,7 +88,7 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   const DataRate emulated_bitrate = feed_bitrate * static_cast<double>(topology.regions + 1);
   // A process per subscription costs about a hundred times more than the load generator does.
   const size_t process_count = std::min({kMaxSubscriberProcessCount, core_count, (plan.subscriptions.size() + 1) / 2});
-  return {
+  Sizing sizing{
       .edge_worker_count = options.edge_worker_count.value_or(
           count_threads(edge_load, kEdgeWorkerLoad, core_count * 3 / 4 / edge_count)),
       .gateway_worker_count = count_threads(feed_bitrate, kForwardingThreadLoad, core_count / 2 / gateway_count),
@@ -99,6 +99,11 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
           std::min(options.subscriber_process_count.value_or(process_count), plan.subscriptions.size()),
       .concurrent_replay_count = std::max<size_t>(4, core_count / 2),
   };
+  if (topology.relay_workers > 0) {
+    sizing.ingest_worker_count = sizing.gateway_worker_count = topology.relay_workers;
+    sizing.edge_worker_count = options.edge_worker_count.value_or(topology.relay_workers);
+  }
+  return sizing;
 }
 
 Result<> check_free_space(const Plan& plan, const std::filesystem::path& directory) {

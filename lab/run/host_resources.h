@@ -12,6 +12,7 @@ namespace feedrelay::lab {
 struct Sizing {
   size_t edge_worker_count = 1;
   size_t gateway_worker_count = 1;
+  size_t ingest_worker_count = 1;
   size_t load_thread_count = 1;
   size_t emulator_thread_count = 1;
   size_t emulator_heap_bytes = 0;

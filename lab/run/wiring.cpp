@@ -88,7 +88,9 @@ size_t Wiring::count_expected_sockets() const {
 void Wiring::assign_addresses(size_t node_index, const Sizing& sizing) {
   NodeConfig& node = config_.nodes[node_index];
   node.admin_address = addresses_.get_admin_address(node_index);
-  node.worker_count = node.role == Role::kGateway ? sizing.gateway_worker_count : 1;
+  node.worker_count = 1;
+  if (node.role == Role::kIngest) node.worker_count = sizing.ingest_worker_count;
+  if (node.role == Role::kGateway) node.worker_count = sizing.gateway_worker_count;
   for (size_t index = 0; index < (node.role == Role::kGateway ? plan_.get_path_count() : 1); ++index) {
     node.addresses.push_back(addresses_.get_node_address(node_index, index));
   }
