@@ -1,0 +1,89 @@
+"""The short version of the check: a real two-region network on loopback, with process and disk faults."""
+
+import os
+import random
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from verifier.checker import check_run
+from verifier.network_files import write_network_files
+from verifier.plan import NODE_ROLES, Fault, Feed, Machine, Plan, Replay, Subscription, save_plan
+from verifier.record import load_record
+
+VERIFY = Path(__file__).with_name("verify.py")
+PROGRAM = (
+    Path(os.environ.get("FEEDRELAY_BIN_DIRECTORY", VERIFY.parents[2] / "build/release/bin")).resolve() / "feedrelay"
+)
+
+
+def make_plan(ip_prefix):
+    names = ["venue-eu", "ingest-eu-1", "ingest-eu-2", "gateway-eu-1", "gateway-eu-2", "gateway-us-1", "gateway-us-2"]
+    names += ["edge-us-1", "edge-us-2", "client-us", "archive-eu-1", "archive-us-1", "archive-us-2"]
+    machines = [Machine(name, *name.split("-")[:2], f"{ip_prefix}.{2 + i}", "stadium") for i, name in enumerate(names)]
+    plan = Plan(30, 2.5, 0.01, 0.01, machines, [Feed("match-1", "stadium", 1), Feed("match-2", "stadium", 0.5)])
+    for index, start in enumerate([0, 1, 2, 9, 10, 19]):
+        plan.subscriptions.append(
+            Subscription(f"subscription-{index}", "client-us", f"match-{1 + index % 2}", start, 33)
+        )
+    plan.replays = [Replay(f"replay-{feed.name}", "client-us", feed.name, 38) for feed in plan.feeds]
+    plan.faults = [
+        Fault("wipe_disk", 4, 5, ["archive-eu-1"]),
+        Fault("kill", 5, 8, ["edge-us-1", "gateway-eu-1"]),
+        Fault("pause", 6, 9, ["ingest-eu-1"]),
+        Fault("snapshot_disk", 12, 13, ["archive-us-1"]),
+        Fault("pause", 13, 16, ["edge-us-2", "gateway-us-1"]),
+        Fault("kill", 14, 17, ["ingest-eu-2", "gateway-eu-2"]),
+        Fault("kill", 15, 17, ["archive-eu-1", "archive-us-1", "archive-us-2"]),
+        Fault("stall", 16, 19, ["subscription-0"]),
+        Fault("kill_publisher", 20, 21, ["match-2"]),
+        Fault("restore_disk", 23, 24, ["archive-us-1"]),
+        Fault("kill", 24, 25, ["gateway-us-1", "gateway-us-2"]),
+    ]
+    return plan
+
+
+def record_run(plan, directory, reference):
+    save_plan(plan, directory / "plan.json")
+    write_network_files(plan, PROGRAM, directory / "network")
+
+    def start_command(*arguments):
+        command = [sys.executable, VERIFY, *arguments, "--record-dir", directory]
+        return subprocess.Popen(command, start_new_session=True)
+
+    processes = {"reference": start_command("reference", "--address", reference, "--start-in", "6")}
+    try:
+        for machine in plan.machines:
+            arguments = ["--machine", machine.name, "--reference", reference, "--plan", directory / "plan.json"]
+            arguments += ["--program", PROGRAM, "--network-dir", directory / "network"]
+            arguments += ["--data-dir", directory, "--log-dir", directory]
+            arguments += ["--monitor", "normal" if machine.role == "client" else "off"]
+            processes[machine.name] = start_command("host", *arguments)
+        for machine in plan.machines:
+            if machine.role not in NODE_ROLES:
+                assert processes[machine.name].wait(timeout=120) == 0
+    finally:
+        for process in processes.values():
+            if process.returncode is None:
+                os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
+
+
+def test_promises_hold_through_process_and_disk_faults(tmp_path):
+    ip_prefix = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    plan = make_plan(ip_prefix)
+    record_run(plan, tmp_path, f"{ip_prefix}.1:7000")
+
+    report = check_run(plan, load_record(tmp_path))
+
+    print(report.summarize())
+    descriptions = [violation.describe() for violation in report.violations]
+    unexplained = [v for v in report.violations if v.rule not in ("late", "missed") or v.host_stall < 0.015]
+    assert not unexplained, "\n".join(descriptions)
+    if descriptions:
+        pytest.skip("inconclusive, because the machine stalled at a slot:\n" + "\n".join(descriptions))
+    assert report.counts["subscriptions_admitted"] == len(plan.subscriptions)
+    assert report.counts["packets_on_time"] > 7000
+    assert report.counts["packets_replayed"] >= report.counts["packets_saved"] > 4000

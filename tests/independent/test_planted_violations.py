@@ -1,0 +1,257 @@
+"""The recorder and the checker catch a planted violation of each promise, and accept what the promises allow."""
+
+import pytest
+from model_run import PACKET_COUNT, ModelRun, get_slot, make_event
+from verifier.plan import Fault, Subscription
+
+
+@pytest.fixture
+def run():
+    return ModelRun()
+
+
+def test_faultless_run_passes(run):
+    report = run.check()
+    assert report.violations == []
+    assert report.counts["packets_on_time"] == PACKET_COUNT - 50
+    assert report.counts["packets_saved"] == report.counts["packets_replayed"] == PACKET_COUNT
+    assert report.counts["subscriptions_admitted"] == 1
+
+
+@pytest.mark.parametrize("error, expected", [(0.0195, set()), (-0.0195, set()), (0.021, {"late"}), (-0.021, {"early"})])
+def test_release_must_be_within_20_ms_of_its_slot(run, error, expected):
+    run.shift_release(PACKET_COUNT - 1 if error > 0 else 50, error)
+    assert run.get_broken_rules() == expected
+
+
+def test_slowly_drifting_releases_are_caught(run):
+    for index in run.releases:
+        run.shift_release(index, 0.0205 * index / PACKET_COUNT)
+    assert run.get_broken_rules() == {"late"}
+
+
+def test_duplicate_is_caught(run):
+    run.other_output.append((get_slot(500) + 0.001, run.make_payload(500)))
+    assert run.get_broken_rules() == {"out_of_order"}
+
+
+def test_reordering_within_the_tolerance_is_caught(run):
+    run.shift_release(500, 0.015)
+    run.shift_release(501, -0.015)
+    assert "out_of_order" in run.get_broken_rules()
+
+
+@pytest.mark.parametrize("offset", [1, 700, 1300, 1315])
+def test_flipped_bit_is_caught(run, offset):
+    payload = bytearray(run.make_payload(500))
+    payload[offset] ^= 1
+    run.releases[500] = (get_slot(500), bytes(payload))
+    assert run.get_broken_rules() == {"corrupt", "unreported", "missed"}
+
+
+def test_packet_of_another_feed_is_caught(run):
+    run.releases[500] = (get_slot(500), run.make_payload(500, feed_index=1))
+    assert "corrupt" in run.get_broken_rules()
+
+
+def test_publisher_restart_must_be_signalled():
+    run = ModelRun(restart_index=1000)
+    run.drop_packets(990, 999)
+    assert run.get_broken_rules() == {"epoch_not_signalled"}
+    run.other_output.append((get_slot(999), make_event("epoch_changed")))
+    assert run.get_broken_rules() == set()
+
+
+def test_reported_gap_with_a_healthy_path_is_missed(run):
+    run.lose_packets(500, 502)
+    report = run.check()
+    assert [(violation.rule, violation.packet_count) for violation in report.violations] == [("missed", 3)]
+
+
+def test_subscription_that_stops_delivering_is_caught(run):
+    run.drop_packets(1990, PACKET_COUNT - 1)
+    assert run.get_broken_rules() == {"missed"}
+
+
+@pytest.fixture
+def blackout(run):
+    """Packets 500 to 699 have no healthy path."""
+    run.plan.faults.append(Fault("kill", 10, 12, ["gateway-us"]))
+    return run
+
+
+def test_reported_blackout_passes(blackout):
+    blackout.lose_packets(500, 699)
+    assert blackout.get_broken_rules() == set()
+
+
+def test_slow_resumption_after_a_blackout_is_caught(blackout):
+    blackout.lose_packets(500, 701)
+    assert blackout.get_broken_rules() == {"missed"}
+
+
+def test_inexact_gap_is_caught(blackout):
+    blackout.lose_packets(500, 698)
+    blackout.drop_packets(699, 699)
+    assert blackout.get_broken_rules() == {"unreported"}
+
+
+def test_gap_reported_twice_is_caught(blackout):
+    blackout.lose_packets(500, 699)
+    blackout.report_gap(699, 699)
+    assert blackout.get_broken_rules() == {"gap_repeated"}
+
+
+def test_gap_reported_after_the_next_packet_is_caught(blackout):
+    blackout.drop_packets(500, 510)
+    blackout.report_gap(500, 510, time=get_slot(512))
+    assert blackout.get_broken_rules() == {"unreported", "gap_repeated"}
+
+
+def test_filled_gap_is_caught(blackout):
+    blackout.report_gap(500, 500, time=get_slot(500) - 0.001)
+    assert blackout.get_broken_rules() == {"out_of_order"}
+
+
+def test_gap_of_unpublished_packets_is_caught(run):
+    run.report_gap(PACKET_COUNT, PACKET_COUNT + 5)
+    assert run.get_broken_rules() == {"unpublished"}
+
+
+def test_late_signal_loss_is_caught(blackout):
+    blackout.drop_packets(500, 699)
+    blackout.report_gap(500, 699)
+    blackout.other_output.append((get_slot(500) + 1.1, make_event("signal_lost")))
+    assert blackout.get_broken_rules() == {"signal_loss_late"}
+
+
+def test_loss_under_a_flapping_path_is_missed(run):
+    run.plan.faults += [
+        Fault("partition", t, t + 0.5, ["gateway-us"], ["gateway-eu", "gateway-ap"], 0) for t in range(30)
+    ]
+    run.lose_packets(500, 500)
+    assert run.get_broken_rules() == {"missed"}
+
+
+def test_eviction_during_an_edge_crash_is_caught(run):
+    run.plan.faults.append(Fault("kill", 20, 30, ["edge-us-1"]))
+    run.verdicts.append((22, make_event("refused", reason="region_full")))
+    run.lose_packets(1000, PACKET_COUNT - 1)
+    assert run.get_broken_rules() == {"evicted", "missed"}
+
+
+def test_stall_excuses_only_the_stalled_subscription(run):
+    run.lose_packets(500, 600)
+    run.plan.subscriptions.append(Subscription("other", "client-us", "feed", 3, 44))
+    for subject, expected in (("other", True), ("viewer", False)):
+        run.extra_entries = [
+            {"type": kind, "subject": subject, "time": t} for kind, t in (("stall", 12), ("resume", 14))
+        ]
+        assert ("missed" in run.get_broken_rules()) == expected
+
+
+def test_late_answer_is_caught(run):
+    run.verdicts = [(5.1, make_event("accepted"))]
+    assert run.get_broken_rules() == {"answer_late"}
+
+
+def test_unresolved_queueing_is_caught(run):
+    run.verdicts, run.releases = [(3.1, make_event("queued", reason="region_full"))], {}
+    assert run.get_broken_rules() == {"queue_unresolved"}
+
+
+@pytest.mark.parametrize("reason", [None, "forbidden", "gateway_unreachable"])
+def test_false_reason_is_caught(run, reason):
+    run.verdicts.append((3.05, make_event("refused", reason=reason)))
+    assert run.get_broken_rules() == {"false_reason"}
+
+
+@pytest.mark.parametrize("bitrate_mbps, expected", [(8, {"refused_with_capacity"}), (8.1, set())])
+def test_refusal_for_capacity_needs_a_full_region(run, bitrate_mbps, expected):
+    run.plan.feeds[0].bitrate_mbps = bitrate_mbps
+    run.verdicts.append((3.05, make_event("refused", reason="region_full")))
+    assert run.get_broken_rules() == expected
+
+
+def test_start_without_a_keyframe_is_caught(run):
+    run.drop_packets(50, 50)
+    assert run.get_broken_rules() == {"start_not_keyframe"}
+
+
+@pytest.mark.parametrize("first_index, expected", [(150, set()), (200, {"start_late"}), (PACKET_COUNT, {"start_late"})])
+def test_late_start_is_caught(run, first_index, expected):
+    run.drop_packets(50, first_index - 1)
+    assert run.get_broken_rules() == expected
+
+
+def test_late_saving_is_caught_unless_archives_were_unavailable(run):
+    run.save_times[500] = 15.1
+    run.plan.faults.append(Fault("kill", 9, 14, ["archive-eu"]))
+    assert run.get_broken_rules() == {"saved_late"}
+    run.plan.faults.append(Fault("full_disk", 9, 14, ["archive-us"]))
+    assert run.get_broken_rules() == set()
+
+
+def test_unsaved_backlog_is_caught(run):
+    run.plan.faults.append(Fault("kill", 9, 14, ["archive-eu", "archive-us"]))
+    run.save_times |= {index: 14.5 for index in range(450, 700)}
+    assert run.get_broken_rules() == set()
+    del run.save_times[500]
+    assert run.get_broken_rules() == {"never_saved"}
+
+
+def test_acknowledgement_by_one_archive_is_caught(run):
+    run.plan.faults.append(Fault("partition", 9, 14, ["venue-eu"], ["archive-us", "archive-ap"]))
+    assert run.get_broken_rules() == {"saved_without_quorum"}
+
+
+def test_lost_saved_packet_is_caught_even_if_stated(run):
+    run.plan.faults.append(Fault("wipe_disk", 45, 46, ["archive-eu"]))
+    run.replay_output[500] = make_event("gap", **run.make_range(500, 500))
+    run.exits["replay"]["status"] = 4
+    assert run.get_broken_rules() == {"saved_packet_lost"}
+
+
+@pytest.mark.parametrize("wipe_time, expected", [(20, {"saved_packet_lost"}), (30, set())])
+def test_copy_must_be_rebuilt_as_fast_as_it_was_recorded(run, wipe_time, expected):
+    run.plan.faults += [
+        Fault("wipe_disk", wipe_time, wipe_time + 1, ["archive-eu"]),
+        Fault("kill", 49, 60, ["archive-us"]),
+    ]
+    run.replay_output[500] = make_event("gap", **run.make_range(500, 500))
+    run.exits["replay"]["status"] = 4
+    assert run.get_broken_rules() == expected
+
+
+@pytest.mark.parametrize("index, exit_status", [(500, 4), (0, 0), (PACKET_COUNT - 1, 0)])
+def test_unstated_replay_loss_is_caught(run, index, exit_status):
+    run.plan.faults.append(Fault("kill", 49, 60, ["archive-eu", "archive-us"]))
+    del run.replay_output[index]
+    run.exits["replay"]["status"] = exit_status
+    assert run.get_broken_rules() == {"replay_loss_unstated"}
+
+
+def test_replay_duplicate_is_caught(run):
+    run.replay_output.insert(500, run.make_payload(499))
+    assert run.get_broken_rules() == {"replay_out_of_order"}
+
+
+def test_corrupt_replay_is_caught(run):
+    run.replay_output[500] = b"\x47" + bytes(1315)
+    assert "replay_corrupt" in run.get_broken_rules()
+
+
+def test_slow_replay_is_caught(run):
+    run.replay_duration = 41
+    assert run.get_broken_rules() == {"replay_slow"}
+
+
+def test_crashes_are_caught(run):
+    run.exits["viewer"]["status"] = -11
+    run.extra_entries.append({"type": "crash", "subject": "edge-us-1", "time": 5, "status": -6})
+    assert [violation.rule for violation in run.check().violations] == ["crash", "crash"]
+
+
+def test_incomplete_record_does_not_pass(run):
+    run.plan.subscriptions.append(Subscription("unrecorded", "client-us", "feed", 3, 44))
+    assert run.get_broken_rules() == {"record_incomplete"}

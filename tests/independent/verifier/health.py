@@ -1,0 +1,132 @@
+"""Works out from the fault schedule where a healthy path existed. It never consults the product."""
+
+import dataclasses
+import functools
+import itertools
+from collections import defaultdict
+
+from .plan import LINK_FAULTS, PATH_COUNT, STOP_FAULTS, Fault, Machine, Plan
+from .record import Record
+
+RESTART_TIME = 2.0
+ROUND_TRIP_COUNT = 6
+DOWN_FAULTS = (*STOP_FAULTS, "outage", "kill_publisher")
+FREEZE_FAULTS = ("pause", "stall")
+BLOCKING_FAULTS = (*LINK_FAULTS, *DOWN_FAULTS, *FREEZE_FAULTS)
+
+
+def get_observed_faults(plan: Plan, record: Record) -> list[Fault]:
+    """Returns the plan's faults, each lasting until it was really undone, and the outages that the reference saw."""
+    planned_faults = [dataclasses.replace(fault) for fault in plan.faults]
+    faults = [fault for fault in planned_faults if fault.kind not in ("stall", "kill_publisher")]
+    for machine in plan.machines:
+        for entry in record.find_entries(machine.name, "faults"):
+            for index in entry["ended"]:
+                planned_faults[index].end = max(planned_faults[index].end, entry["time"])
+        for entry in record.find_entries(machine.name, "outage"):
+            faults.append(Fault("outage", entry["time"], entry["end"], [machine.name]))
+    for subscription in plan.subscriptions:
+        stalls, resumes = (record.find_entries(subscription.name, kind) for kind in ("stall", "resume"))
+        faults += [Fault("stall", a["time"], b["time"], [subscription.name]) for a, b in zip(stalls, resumes)]
+    for feed in plan.feeds:
+        starts, stops = (record.find_entries(feed.name, kind) for kind in ("start", "stop"))
+        crashed_streams = {entry["stream"] for entry in record.find_entries(feed.name, "crash")}
+        for stop, start in zip(stops, starts[1:]):
+            if stop["stream"] not in crashed_streams:
+                faults.append(Fault("kill_publisher", stop["time"], start["time"], [feed.name]))
+    return faults
+
+
+class Health:
+    def __init__(self, plan: Plan, faults: list[Fault]) -> None:
+        self.plan = plan
+        self.faults = faults
+        self.maximum_interruption = plan.delay / 5
+        # The faults that can break a path, each extended by the time that a node gets to recover.
+        self.blocks = [self.extend_fault(fault) for fault in faults if fault.kind in BLOCKING_FAULTS]
+        self.blocks_by_second: dict[int, list[int]] = defaultdict(list)
+        for index, block in enumerate(self.blocks):
+            for second in range(int(block.start // 1), int(block.end // 1) + 1):
+                self.blocks_by_second[second].append(index)
+        self.get_round_trip = functools.cache(self.compute_round_trip)
+
+    def extend_fault(self, fault: Fault) -> Fault:
+        is_short_freeze = fault.kind in FREEZE_FAULTS and fault.end - fault.start <= self.maximum_interruption
+        if fault.kind in LINK_FAULTS or is_short_freeze:
+            return fault
+        return dataclasses.replace(fault, kind="down", end=fault.end + RESTART_TIME)
+
+    def find_blocks(self, start: float, end: float) -> list[int]:
+        seconds = range(int(start // 1), int(end // 1) + 1)
+        indexes = {index for second in seconds for index in self.blocks_by_second.get(second, [])}
+        return [index for index in sorted(indexes) if self.blocks[index].get_overlap(start, end) > 0]
+
+    def is_down(self, name: str, blocks: frozenset[int]) -> bool:
+        return any(not self.blocks[index].peers and name in self.blocks[index].targets for index in blocks)
+
+    def is_linked(self, first: Machine, second: Machine, blocks: frozenset[int]) -> bool:
+        """Returns whether both machines run, and some path between them is free of `blocks` in both directions."""
+        cut_paths = {self.blocks[i].path for i in blocks if self.blocks[i].separates(first.name, second.name)}
+        is_cut = None in cut_paths or len(cut_paths) == PATH_COUNT
+        return not (is_cut or self.is_down(first.name, blocks) or self.is_down(second.name, blocks))
+
+    def extend_chains(
+        self, chains: dict[str, float], machines: list[Machine], blocks: frozenset[int], crosses_regions: bool = False
+    ) -> dict[str, float]:
+        """Maps each of `machines` that is one link from the end of a chain to the shortest round trip to it."""
+        extended: dict[str, float] = {}
+        for name, round_trip in chains.items():
+            source = self.plan.get_machine(name)
+            for machine in machines:
+                is_local = machine.region == source.region
+                total = round_trip + (self.plan.local_round_trip if is_local else self.plan.remote_round_trip)
+                if (is_local or crosses_regions) and total < extended.get(machine.name, float("inf")):
+                    if self.is_linked(source, machine, blocks):
+                        extended[machine.name] = total
+        return extended
+
+    def compute_round_trip(self, venue_name: str, client_name: str, blocks: frozenset[int]) -> float:
+        """Returns the round trip of the shortest chain that avoids `blocks`, or infinity."""
+        plan = self.plan
+        venue, client = plan.get_machine(venue_name), plan.get_machine(client_name)
+        ingests = [machine for machine in plan.find_machines("ingest") if machine.venue == venue.venue]
+        gateways = plan.find_machines("gateway")
+        chains = self.extend_chains(self.extend_chains({venue.name: 0}, ingests, blocks), gateways, blocks)
+        for _ in gateways:
+            for name, round_trip in self.extend_chains(chains, gateways, blocks, crosses_regions=True).items():
+                chains[name] = min(round_trip, chains.get(name, round_trip))
+        chains = self.extend_chains(chains, plan.find_machines("edge", client.region), blocks)
+        return self.extend_chains(chains, [client], blocks).get(client.name, float("inf"))
+
+    def has_healthy_path(self, feed: str, client: str, subscription: str, timestamp: float) -> bool:
+        """Applies the definition of a healthy path to a packet with that source timestamp."""
+        slot = timestamp + self.plan.delay
+        endpoints = {feed, subscription}
+        machine_blocks, endpoint_blocks, interruptions = set(), set(), {}
+        for index in self.find_blocks(timestamp, slot):
+            block = self.blocks[index]
+            if endpoints.intersection(block.targets):
+                endpoint_blocks.add(index)
+            elif block.kind != "stall":
+                machine_blocks.add(index)
+            else:
+                continue
+            if block.kind != "down" and block.get_overlap(timestamp, slot) <= self.maximum_interruption:
+                interruptions[index] = block.get_overlap(timestamp, slot)
+        venue = self.plan.get_venue_machine(feed).name
+        for count in range(len(interruptions) + 1):
+            for endured in itertools.combinations(interruptions, count):
+                interruption = sum(interruptions[index] for index in endured)
+                if interruption <= self.maximum_interruption and endpoint_blocks.issubset(endured):
+                    round_trip = self.get_round_trip(venue, client, frozenset(machine_blocks.difference(endured)))
+                    if ROUND_TRIP_COUNT * round_trip + interruption <= self.plan.delay:
+                        return True
+        return False
+
+    def find_reachable_machines(self, source: Machine, role: str, start: float, end: float) -> list[Machine]:
+        """Returns the machines of that role that ran, with a direct healthy link to `source`, all that time."""
+        blocks = frozenset(self.find_blocks(start, end))
+        return [machine for machine in self.plan.find_machines(role) if self.is_linked(source, machine, blocks)]
+
+    def find_faults(self, kinds: tuple[str, ...], target: str, start: float, end: float) -> list[Fault]:
+        return [f for f in self.faults if f.kind in kinds and target in f.targets and f.get_overlap(start, end) > 0]

@@ -1,0 +1,43 @@
+"""Measures a machine's scheduling stalls and CPU use. Stalls explain violations, and never excuse them."""
+
+import os
+import time
+from pathlib import Path
+
+from .context import HostContext
+
+SLEEP_INTERVAL = 0.003
+STALL_THRESHOLD = 0.005
+
+
+def monitor_stalls(context: HostContext, cpu: int, is_real_time: bool) -> None:
+    """At real-time priority, a late wake-up means that the CPU itself was taken away, as by a hypervisor."""
+    write_entry = context.open_record(f"cpu{cpu}")
+    os.sched_setaffinity(0, {cpu})
+    if is_real_time:
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    previous = time.monotonic()
+    while True:
+        time.sleep(SLEEP_INTERVAL)
+        now = time.monotonic()
+        if (stall := now - previous - SLEEP_INTERVAL) > STALL_THRESHOLD:
+            start = context.clock.get_time() - stall
+            write_entry({"type": "host_stall", "subject": context.machine.name, "time": start, "duration": stall})
+        previous = now
+
+
+def read_cpu_ticks() -> tuple[int, int]:
+    """Returns the idle and the total ticks of all CPUs."""
+    ticks = [int(value) for value in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[3] + ticks[4], sum(ticks)
+
+
+def monitor_cpu_use(context: HostContext) -> None:
+    write_entry = context.open_record("cpu")
+    idle, total = read_cpu_ticks()
+    while True:
+        time.sleep(1)
+        previous_idle, previous_total = idle, total
+        idle, total = read_cpu_ticks()
+        busy = round(1 - (idle - previous_idle) / max(1, total - previous_total), 2)
+        write_entry({"type": "cpu", "subject": context.machine.name, "time": context.clock.get_time(), "busy": busy})

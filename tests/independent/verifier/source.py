@@ -1,0 +1,109 @@
+"""Runs `feedrelay publish` for one feed, sends it frames, and records what was sent and acknowledged."""
+
+import json
+import socket
+import time
+
+from .context import HostContext
+from .payload import PAYLOAD_BYTES, Identity, PayloadEncoder, seal_payload
+from .plan import Feed
+from .timestamped_socket import TimestampedSocket
+
+FRAME_INTERVAL = 0.02
+KEYFRAME_RATIO = 8
+SLOW_SEND_THRESHOLD = 0.001
+SAVE_TIME = 8.0
+
+
+def find_free_port() -> int:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return int(probe.getsockname()[1])
+
+
+class Stream:
+    """One publisher process and the datagrams sent to it."""
+
+    def __init__(self, context: HostContext, feed: Feed, number: int) -> None:
+        self.context = context
+        self.feed = feed
+        self.number = number
+        self.write_entry = context.open_record(feed.name)
+        self.events = TimestampedSocket(context.clock)
+        self.sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.input_address = ("127.0.0.1", find_free_port())
+        self.encoder = PayloadEncoder()
+        self.is_ready = False
+        self.frame_count = 0
+        self.sequence = 0
+        self.packet_credit = 0.0
+
+        arguments = context.get_client_arguments("publish", feed.name)
+        arguments += ["--input", f"udp://127.0.0.1:{self.input_address[1]}", "--events", "-"]
+        arguments += ["--spool-dir", str(context.data_directory / feed.name)]
+        self.add_entry("start", context.clock.get_time())
+        with self.events.open_sender() as output:
+            self.process = context.start_program(feed.name, arguments, stdout=output)
+
+    def add_entry(self, entry_type: str, entry_time: float, **values: object) -> None:
+        common = {"type": entry_type, "subject": self.feed.name, "time": round(entry_time, 4), "stream": self.number}
+        self.write_entry(common | values)
+
+    def read_events(self) -> None:
+        for receive_time, data in self.events.receive_all():
+            for event in map(json.loads, data.splitlines()):
+                self.is_ready |= event["event"] == "ready"
+                self.add_entry("event", receive_time, event=event)
+
+    def send_frame(self) -> None:
+        frames_per_keyframe = round(self.feed.keyframe_interval / FRAME_INTERVAL)
+        is_keyframe = self.frame_count % frames_per_keyframe == 0
+        weight = KEYFRAME_RATIO if is_keyframe else (frames_per_keyframe - KEYFRAME_RATIO) / (frames_per_keyframe - 1)
+        self.packet_credit += weight * self.feed.bitrate_mbps * 1e6 * FRAME_INTERVAL / (8 * PAYLOAD_BYTES)
+        packet_count = int(self.packet_credit)
+        self.packet_credit -= packet_count
+        self.frame_count += 1
+        if packet_count == 0:
+            return
+        clock = self.context.clock
+        feed_index = self.context.plan.get_feed_index(self.feed.name)
+        bodies = [self.encoder.make_body(index == 0, is_keyframe) for index in range(packet_count)]
+        for index, body in enumerate(bodies):
+            send_time = clock.get_time()
+            payload = seal_payload(body, Identity(feed_index, self.number, self.sequence, send_time))
+            self.sender.sendto(payload, self.input_address)
+            if (send_duration := clock.get_time() - send_time) > SLOW_SEND_THRESHOLD:
+                self.add_entry("slow_send", send_time, sequence=self.sequence, duration=send_duration)
+            if index == 0:
+                self.add_entry("frame", send_time, first=self.sequence, count=packet_count, is_keyframe=is_keyframe)
+            self.sequence += 1
+
+    def run(self) -> None:
+        """Returns at a scheduled kill, when the publisher exits, or after the last packets had time to be saved."""
+        clock = self.context.clock
+        deadline = clock.get_time()
+        while deadline < self.context.plan.duration + SAVE_TIME and self.process.poll() is None:
+            if self.context.is_fault_active("kill_publisher", self.feed.name):
+                break
+            self.read_events()
+            if self.is_ready and deadline < self.context.plan.duration:
+                self.send_frame()
+            deadline += FRAME_INTERVAL
+            clock.sleep_until(deadline)
+        if self.process.poll() is not None:
+            self.add_entry("crash", clock.get_time(), status=self.process.returncode)
+        self.add_entry("stop", clock.get_time())
+        self.process.kill()
+        self.process.wait()
+        self.read_events()
+
+
+def run_source(context: HostContext, feed: Feed) -> None:
+    context.clock.sleep_until(0)
+    stream_count = 0
+    while context.clock.get_time() < context.plan.duration:
+        Stream(context, feed, stream_count).run()
+        stream_count += 1
+        time.sleep(0.1)
+        while context.is_fault_active("kill_publisher", feed.name):
+            time.sleep(FRAME_INTERVAL)

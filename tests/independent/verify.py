@@ -1,0 +1,100 @@
+#!/usr/bin/python3
+"""Plans, records and checks a run of feedrelay on one or many machines. See docs/verification.md."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from verifier.checker import check_run
+from verifier.clock import Clock, serve_reference_time
+from verifier.context import HostContext
+from verifier.generate import Workload, fill_plan
+from verifier.host import run_host
+from verifier.network_files import write_network_files
+from verifier.plan import load_plan, save_plan
+from verifier.record import load_record, open_record_file
+
+
+def parse_address(text: str) -> tuple[str, int]:
+    ip, port = text.rsplit(":", 1)
+    return ip, int(port)
+
+
+def run_plan_command(options: argparse.Namespace) -> int:
+    plan = load_plan(options.inventory)
+    fill_plan(plan, Workload(options.subscriptions, options.surge_at, options.burst, options.fault_gap), options.seed)
+    write_network_files(plan, options.program, options.network_dir)
+    save_plan(plan, options.output)
+    return 0
+
+
+def run_reference_command(options: argparse.Namespace) -> int:
+    serve_reference_time(options.address, options.start_in, open_record_file(options.record_dir, "reference"))
+    return 0
+
+
+def run_host_command(options: argparse.Namespace) -> int:
+    plan = load_plan(options.plan)
+    directories = (options.network_dir, options.data_dir, options.record_dir, options.log_dir)
+    context = HostContext(
+        plan, plan.get_machine(options.machine), Clock(), options.program, *directories, options.log_level
+    )
+    run_host(context, options.reference, options.user, options.snapshot_dir or options.data_dir, options.monitor)
+    return 0
+
+
+def run_check_command(options: argparse.Namespace) -> int:
+    report = check_run(load_plan(options.plan), load_record(options.record_dir))
+    print(json.dumps(report.summarize(), indent=1))
+    for violation in sorted(report.violations, key=lambda violation: violation.time):
+        print(violation.describe())
+    return 1 if report.violations else 0
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    plan = commands.add_parser("plan", help="draw a workload and faults; write network.toml, keys and profiles")
+    plan.set_defaults(run_command=run_plan_command)
+    plan.add_argument("--inventory", type=Path, required=True, help="a plan that has only machines and feeds")
+    plan.add_argument("--output", type=Path, required=True)
+    plan.add_argument("--seed", type=int, default=0)
+    plan.add_argument("--subscriptions", type=int, default=24, help="how many stay for the whole run")
+    plan.add_argument("--surge-at", type=float, nargs="*", default=[], metavar="SECONDS")
+    plan.add_argument("--burst", type=int, default=0, help="how many of a surge join one feed in its first 2 s")
+    plan.add_argument("--fault-gap", type=float, default=0, help="mean seconds between random faults; 0 for none")
+
+    reference = commands.add_parser("reference", help="serve the run's time")
+    reference.set_defaults(run_command=run_reference_command)
+    reference.add_argument("--address", type=parse_address, required=True, metavar="IP:PORT")
+    reference.add_argument("--start-in", type=float, default=10, metavar="SECONDS")
+
+    host = commands.add_parser("host", help="run one machine's node or clients, and its faults")
+    host.set_defaults(run_command=run_host_command)
+    host.add_argument("--machine", required=True)
+    host.add_argument("--reference", type=parse_address, required=True, metavar="IP:PORT")
+    host.add_argument("--data-dir", type=Path, required=True, help="a full_disk fault fills its file system")
+    host.add_argument("--snapshot-dir", type=Path, help="holds the copy of an old disk (default: --data-dir)")
+    host.add_argument("--log-dir", type=Path, required=True)
+    host.add_argument("--log-level", default="info")
+    host.add_argument("--user", help="the user that runs the node")
+    host.add_argument("--monitor", choices=["off", "normal", "real-time"], default="off", help="the monitor's priority")
+
+    check = commands.add_parser("check", help="check the record; exit with 1 on any violation")
+    check.set_defaults(run_command=run_check_command)
+
+    for command in (plan, host):
+        command.add_argument("--program", type=Path, required=True, help="the feedrelay executable")
+        command.add_argument("--network-dir", type=Path, required=True)
+    for command in (host, check):
+        command.add_argument("--plan", type=Path, required=True)
+    for command in (reference, host, check):
+        command.add_argument("--record-dir", type=Path, required=True)
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    parsed_options = parse_options()
+    sys.exit(parsed_options.run_command(parsed_options))
