@@ -1,4 +1,4 @@
-"""A /network document for 1,000 nodes and 64 feeds, which no test machine can run as real processes."""
+"""A /network document for 1,000 nodes and 64 feeds, so that the layout can be tested without 1,000 processes."""
 
 import random
 
