@@ -9,15 +9,17 @@ namespace {
 
 constexpr DataRate kMinRate = DataRate::from_mbps(0.4);
 constexpr DataRate kMaxRate = DataRate::from_mbps(40'000);
-constexpr Duration kMaxQueueDelay = 15ms;
+constexpr Duration kMaxQueueDelay = 10ms;
+// A queue changes smoothly and jitter does not, so the threshold rises with the noise of the delay.
+constexpr int kNoiseFactor = 5;
 constexpr Duration kBasePeriod = 15s;
 // On a short path, a round is long enough to see past a host's scheduling delays.
 constexpr Duration kMinRound = 30ms;
 constexpr Duration kIdleTime = 3s;
 // Per round. Above the plateau, growth starts at kProbeGrowth and rises with the square of the rounds spent there.
-constexpr double kMaxGrowth = 1.8;
+constexpr double kMaxGrowth = 1.6;
 constexpr double kProbeGrowth = 1.02;
-constexpr double kProbeAcceleration = 0.003;
+constexpr double kProbeAcceleration = 0.001;
 // Added per round, so that flows on one path tend towards equal rates.
 constexpr DataRate kAdditiveGrowth = DataRate::from_mbps(0.1);
 // A queue of ours changes by more than this share of a round, per round, after a reduction.
@@ -75,21 +77,32 @@ void BulkRateController::update(Instant now) {
   const Duration delay = std::exchange(interval_delay_, kNoSample);
   delivery_rate_ = (delivery_rate_ + DataRate{std::exchange(interval_acked_bytes_, 0) / to_seconds(interval)}) * 0.5;
   interval_start_ = now;
+  update_noise(delay);
 
   if (drain_check_time_) {
     if (now >= *drain_check_time_) check_draining(now, delay);
-  } else if (detect_heavy_loss(now) || delay > get_base_delay() + kMaxQueueDelay) {
+  } else if (detect_heavy_loss(now) || delay > get_base_delay() + get_delay_threshold()) {
     reduce_rate(now);
   } else if (was_limited) {
     increase_rate(now, std::min(interval, get_round()));
   }
 }
 
+void BulkRateController::update_noise(Duration delay) {
+  const auto [last, second_last] = std::exchange(recent_delays_, {delay, recent_delays_[0]});
+  if (second_last == kNoSample) return;
+  noise_ = (7 * noise_ + std::min(kMaxQueueDelay, std::chrono::abs(delay - 2 * last + second_last) / 2)) / 8;
+}
+
+Duration BulkRateController::get_delay_threshold() const { return kMaxQueueDelay + kNoiseFactor * noise_; }
+
 void BulkRateController::check_draining(Instant now, Duration delay) {
+  // The first check sees losses from before the reduction. At a later one, a full queue has a constant delay too.
+  if (drain_delay_ && detect_heavy_loss(now)) return reduce_rate(now);
   acked_count_ = lost_count_ = 0;
   loss_window_start_ = now;
   drain_check_time_.reset();
-  if (delay < get_base_delay() + kMaxQueueDelay / 3) return;
+  if (delay < get_base_delay() + get_delay_threshold() / 2) return;
   const Duration step = scale_duration(get_round(), kMinDrainSlope);
   const std::optional<Duration> previous_delay = std::exchange(drain_delay_, delay);
   if (!previous_delay || delay < *previous_delay - step) {
@@ -112,7 +125,7 @@ bool BulkRateController::detect_heavy_loss(Instant now) {
 }
 
 void BulkRateController::reduce_rate(Instant now) {
-  plateau_ = std::clamp(delivery_rate_, rate_ * 0.5, rate_);
+  plateau_ = std::clamp(delivery_rate_, rate_ * 0.35, rate_);
   rate_ = std::max(kMinRate, plateau_ * 0.85);
   // Until then, acknowledgements describe the old rate.
   drain_check_time_ = now + get_round();

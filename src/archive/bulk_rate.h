@@ -26,11 +26,13 @@ class BulkRateController {
   Duration get_round_trip() const { return round_trip_; }
 
  private:
-  static constexpr DataRate kInitialRate = DataRate::from_mbps(4);
+  static constexpr DataRate kInitialRate = DataRate::from_mbps(12);
   static constexpr Duration kNoSample = 1h;
 
   Duration get_base_delay() const { return std::min(base_delays_[0], base_delays_[1]); }
   Duration get_round() const;
+  void update_noise(Duration delay);
+  Duration get_delay_threshold() const;
   bool detect_heavy_loss(Instant now);
   void reduce_rate(Instant now);
   void check_draining(Instant now, Duration delay);
@@ -48,6 +50,8 @@ class BulkRateController {
   Instant interval_start_ = kLongAgo;
   Duration interval_delay_ = kNoSample;
   double interval_acked_bytes_ = 0;
+  std::array<Duration, 2> recent_delays_{kNoSample, kNoSample};  // The least round trips of the last two intervals.
+  Duration noise_{};
 
   Instant loss_window_start_ = kLongAgo;
   uint64_t acked_count_ = 0;

@@ -1,0 +1,183 @@
+"""Saving, repair, replay and deletion, with real processes and disks."""
+
+import json
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+from local_network import FEEDRELAY, read_events, run_feedrelay, wait_until
+
+ARCHIVES = ["archive-east", "archive-west"]
+
+
+class Recording:
+    """A publisher of feed-0 with a UDP input, and the payloads that it was given."""
+
+    def __init__(self, network):
+        self.network = network
+        self.directory = network.directory
+        self.venue = network.grant_profile("venue", "--venue", "stadium")
+        self.holder = network.grant_profile("holder", "--region", "west", "--feeds", "*")
+        self.input_address = (network.host, 7990)
+        self.events_path = self.directory / "publisher.jsonl"
+        self.output_path = self.directory / "replay.bin"
+        self.payloads = []
+
+    def start_publisher(self):
+        ready_count = len(read_events(self.events_path, "ready"))
+        options = ["--profile", self.venue, "--feed", "feed-0", "--events", self.events_path]
+        options += ["--input", "udp://%s:%d" % self.input_address, "--spool-dir", self.directory / "spool"]
+        self.network.start_process("publisher", "publish", *options)
+        wait_until(lambda: len(read_events(self.events_path, "ready")) > ready_count, "the publisher is ready")
+
+    def send_packets(self, count):
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+            for _ in range(count):
+                self.payloads.append(random.randbytes(1316))
+                sender.sendto(self.payloads[-1], self.input_address)
+                time.sleep(0.001)
+
+    def count_saved_packets(self):
+        events = read_events(self.events_path, "saved")
+        return len({(e["epoch"], n) for e in events for n in range(e["first_sequence"], e["last_sequence"] + 1)})
+
+    def wait_until_saved(self):
+        wait_until(lambda: self.count_saved_packets() == len(self.payloads), "every packet is saved")
+
+    def get_status(self, name):
+        return json.loads(self.network.fetch_admin_page(name, "/status"))["archive"]
+
+    def run_replay(self, *options, expected_status=0):
+        arguments = ["--profile", self.holder, "--feed", "feed-0", *options]
+        return run_feedrelay("replay", *arguments, expected_status=expected_status)
+
+    def replay_bytes(self, *options, expected_status=0):
+        self.run_replay("--output", self.output_path, *options, expected_status=expected_status)
+        return self.output_path.read_bytes()
+
+
+@pytest.fixture
+def recording(network):
+    """Has 500 saved packets."""
+    recording = Recording(network)
+    network.start_nodes()
+    recording.start_publisher()
+    recording.send_packets(500)
+    recording.wait_until_saved()
+    return recording
+
+
+def test_replays_time_and_sequence_ranges(recording):
+    time.sleep(0.5)
+    boundary = time.time()
+    time.sleep(0.1)
+    recording.send_packets(300)
+    recording.wait_until_saved()
+    payloads = recording.payloads
+    assert recording.replay_bytes() == b"".join(payloads)
+    assert recording.replay_bytes("--from", boundary, "--to", "now") == b"".join(payloads[500:])
+    assert recording.replay_bytes("--from", "2020-01-01T02:00:00+02:00", "--to", boundary) == b"".join(payloads[:500])
+    assert recording.replay_bytes("--first-sequence", 7, "--last-sequence", 9) == b"".join(payloads[7:10])
+    row = run_feedrelay("replay", "--profile", recording.holder, "--list").stdout.splitlines()[1].split()
+    assert row[0] == "feed-0" and row[4:] == ["0", "799", "0", "recording"]
+
+
+def test_a_killed_publishers_spool_is_saved_by_its_successor(network, recording):
+    for name in ARCHIVES:
+        network.stop_process(name, signal.SIGKILL)
+    recording.send_packets(500)
+    time.sleep(3)  # Their slots pass, so only the spool has them.
+    network.stop_process("publisher", signal.SIGKILL)
+    recording.start_publisher()
+    recording.send_packets(100)
+    assert recording.count_saved_packets() == 500
+    network.start_nodes(*ARCHIVES)
+    recording.wait_until_saved()
+    assert recording.replay_bytes() == b"".join(recording.payloads)
+    recording.run_replay("--output", recording.output_path, "--first-sequence", 0, expected_status=2)
+    assert network.stop_process("publisher") == 0
+    assert [path for path in (recording.directory / "spool").rglob("*") if path.is_file()] == []
+
+
+def test_rebuilds_a_wiped_disk_and_mends_a_damaged_one(network, recording):
+    network.stop_process("publisher")
+    for name in ARCHIVES:
+        network.stop_process(name, signal.SIGKILL)
+        data_directory = recording.directory / f"{name}.data"
+        if name == "archive-east":
+            shutil.rmtree(data_directory)
+        else:
+            with open(next(data_directory.glob("*.log")), "r+b") as segment:
+                segment.seek(200_000)
+                segment.write(bytes(10_000))
+        network.start_nodes(name)
+        wait_until(lambda: recording.get_status(name)["caught_up"], f"{name} has caught up")
+        assert recording.get_status(name)["fetched_packets"] > 0
+    network.stop_process("archive-east")
+    assert recording.replay_bytes() == b"".join(recording.payloads)
+
+
+def test_a_restarted_archive_alone_serves_but_does_not_vouch(network, recording):
+    for name in ARCHIVES:
+        network.stop_process(name, signal.SIGKILL)
+    assert "no archive is reachable" in recording.run_replay("--list", "--timeout", 1, expected_status=4).stderr
+    network.start_nodes("archive-west")
+    assert recording.replay_bytes("--timeout", 4, expected_status=4) == b"".join(recording.payloads)
+
+
+def test_deleted_packets_are_a_gap_and_stay_deleted(network, recording):
+    command = ["delete", "--config", network.config_path, "--feed", "feed-0"]
+    run_feedrelay(*command, "--yes", expected_status=2)
+    command += ["--first-sequence", 100, "--last-sequence", 199]
+    assert "nothing was deleted" in run_feedrelay(*command).stdout
+    assert recording.replay_bytes() == b"".join(recording.payloads)
+    run_feedrelay(*command, "--yes")
+    for name in ARCHIVES:
+        network.stop_process(name, signal.SIGKILL)
+    network.start_nodes(*ARCHIVES)
+    events_path = recording.directory / "replay.jsonl"
+    replayed = recording.replay_bytes("--events", events_path, expected_status=4)
+    assert replayed == b"".join(recording.payloads[:100] + recording.payloads[200:])
+    assert [(gap["first_sequence"], gap["last_sequence"]) for gap in read_events(events_path, "gap")] == [(100, 199)]
+
+
+def test_paces_a_network_output_and_fills_a_pipe(network, recording):
+    command = [FEEDRELAY, "replay", "--profile", recording.holder, "--feed", "feed-0", "--output"]
+    assert subprocess.run([*command, "-"], capture_output=True, check=True).stdout == b"".join(recording.payloads)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
+        receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        receiver.bind((network.host, 7991))
+        receiver.settimeout(30)
+        start_time = time.monotonic()
+        replay = network.start_process("replay", *command[1:], f"udp://{network.host}:7991")
+        assert [receiver.recv(2000) for _ in recording.payloads] == recording.payloads
+        assert time.monotonic() - start_time > 0.45
+    assert replay.wait(timeout=30) == 0
+
+
+def test_reports_refusals_and_failed_outputs(network, recording):
+    viewer = network.grant_profile("viewer", "--region", "west", "--feeds", "*", "--no-replay")
+    options = ["--feed", "feed-0", "--output", recording.output_path]
+    assert "does not allow" in run_feedrelay("replay", "--profile", viewer, *options, expected_status=3).stderr
+    assert "No space left" in recording.run_replay("--output", "/dev/full", expected_status=1).stderr
+    command = ["archive", "--config", network.config_path, "--node", "archive-east"]
+    result = run_feedrelay(*command, "--data-dir", recording.directory / "archive-west.data", expected_status=2)
+    assert "another process" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--from", "2027-06-11T18:00:00"],
+        ["--from", "1800000000000"],
+        ["--from", "now", "--to", "now-1h"],
+        ["--first-sequence", "-1"],
+        ["--epoch", "18446744073709551616"],
+    ],
+)
+def test_names_the_invalid_option(network, options):
+    assert options[0] in Recording(network).run_replay("--list", *options, expected_status=2).stderr
