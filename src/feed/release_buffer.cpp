@@ -20,8 +20,8 @@ Instant ReleaseBuffer::poll(Instant now) {
   const Epoch* epoch = find_current();
   Instant deadline = epoch != nullptr ? release_due_packets(now, *epoch) : kNever;
   if (deadline == kNever) {
-    const bool is_exhausted = epoch == nullptr || epoch->get_last_slot() <= now + granularity_;
-    deadline = is_exhausted ? find_next_epoch(now) : epoch->get_last_slot();
+    const bool is_exhausted = epoch == nullptr || epoch->get_last_slot() <= now + lookahead_;
+    deadline = is_exhausted ? find_next_epoch(now) : epoch->get_last_slot() - lead_;
     epoch = find_current();
   }
   if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
@@ -44,8 +44,8 @@ Instant ReleaseBuffer::find_next_epoch(Instant now) {
          sequence = ring.find_held(sequence + 1)) {
       const Packet& packet = *ring.find(sequence);
       // Looking no further ahead keeps the scan short.
-      if (epoch->get_slot(packet) > now + granularity_) {
-        deadline = std::min(deadline, epoch->get_slot(packet));
+      if (epoch->get_slot(packet) > now + lookahead_) {
+        deadline = std::min(deadline, epoch->get_slot(packet) - lead_);
         break;
       }
       if (!current_ && (!packet.get_header().is_keyframe || epoch->find_key(packet.get_header().timestamp) == nullptr))
@@ -77,7 +77,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     const Packet& first = *ring.find(sequence);
     const Instant slot = epoch.get_slot(first);
     // Releasing early across a hole would give up a packet that can still arrive in time.
-    if (slot > now + (sequence == current_->next ? granularity_ : 0s)) return slot;
+    if (slot > now + (sequence == current_->next ? lookahead_ : lead_)) return slot - lead_;
     const MediaKey* key = epoch.find_key(first.get_header().timestamp);
     if (slot < now - kMaxLateness || key == nullptr) {
       const Sequence next_held = ring.find_held(sequence + 1);
@@ -90,7 +90,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     set_signal(now, true);
 
     const WallTime key_end{kKeyPeriod * static_cast<int64_t>(get_key_generation(first.get_header().timestamp) + 1)};
-    const WallTime last_due = std::min(epoch.get_timestamp(now + granularity_), key_end - 1ns);
+    const WallTime last_due = std::min(epoch.get_timestamp(now + lookahead_), key_end - 1ns);
     size_t run_size = 0;
     for (const Packet* packet = &first;
          run_size < run.size() && packet != nullptr && packet->get_header().timestamp <= last_due;

@@ -12,9 +12,10 @@ namespace feedrelay {
 
 class ReleaseBuffer {
  public:
-  // Starts at the first keyframe that feed.demand covers. Releases packets up to `granularity` early.
-  ReleaseBuffer(Feed& feed, ReleaseListener& listener, Duration granularity)
-      : feed_(feed), listener_(listener), granularity_(granularity) {}
+  // Starts at the first keyframe that feed.demand covers. Aims at `lead` before each slot, and releases the packets
+  // of the following `granularity` with it.
+  ReleaseBuffer(Feed& feed, ReleaseListener& listener, Duration lead, Duration granularity)
+      : feed_(feed), listener_(listener), lead_(lead), lookahead_(lead + granularity) {}
 
   // Returns the next deadline.
   Instant poll(Instant now);
@@ -42,7 +43,8 @@ class ReleaseBuffer {
 
   Feed& feed_;
   ReleaseListener& listener_;
-  Duration granularity_;
+  Duration lead_;
+  Duration lookahead_;
   std::optional<Position> current_;
   std::vector<Position> left_positions_;  // Where earlier epochs were left, in case one of them resumes.
   std::deque<Checkpoint> checkpoints_;

@@ -20,6 +20,8 @@ constexpr Duration kJoinMargin = 1300ms;
 // With a short delay, the first keyframe is one that is stamped at least this long after the acceptance.
 constexpr Duration kRouteSetupTime = 500ms;
 constexpr Duration kStandbyProbeInterval = 1s;
+// A host wakes late and never early, so aiming slightly early centres the releases on their slots.
+constexpr Duration kReleaseLead = 1500us;
 constexpr double kLagFraction = 0.33;
 
 }  // namespace
@@ -30,7 +32,7 @@ class Subscriber::State final : public SubscriberHost {
       : listener_(listener),
         random_(environment.seed),
         feed_(options.feed, kDefaultParameters),
-        release_buffer_(feed_, listener, options.release_granularity),
+        release_buffer_(feed_, listener, kReleaseLead, options.release_granularity),
         puller_(feed_, kLagFraction),
         endpoint_(environment),
         selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
@@ -137,8 +139,14 @@ class Subscriber::State final : public SubscriberHost {
   bool is_healthy(Instant now, PeerId edge) const override {
     const Peer* peer = find_peer(edge);
     if (peer == nullptr || !peer->link) return false;
-    return !peer->connection->is_established() ||
-           (peer->link->is_healthy(now) && !puller_.is_penalized(now, &*peer->link));
+    if (!peer->connection->is_established()) return true;
+    // With no other edge to compare it with, an edge that falls behind has to be suspected.
+    const bool has_alternative = std::any_of(peers_.begin(), peers_.end(), [&](const auto& other) {
+      return other.get() != peer && other->link && other->link->is_healthy(now);
+    });
+    const bool is_suspect =
+        puller_.is_falling_behind() && !has_alternative && puller_.get_primary_link() == &*peer->link;
+    return peer->link->is_healthy(now) && !puller_.is_penalized(now, &*peer->link) && !is_suspect;
   }
 
   void report_verdict(Instant now, const Verdict& verdict) override { listener_.on_verdict(now, verdict); }

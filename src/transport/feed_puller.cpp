@@ -13,7 +13,9 @@ constexpr size_t kMaxLiveSources = 3;
 constexpr size_t kMaxStandbys = 6;
 // A source that delivers less than this share of the new packets is not needed.
 constexpr double kUsefulShare = 0.15;
-// If several sources together have not stopped the lag by then, the fault is on this node's own link.
+// How far a feed may lag while its upstream lags too, as a multiple of the lag at which the upstream reacts.
+constexpr double kSecondHandSeverity = 1.6;
+// How long several sources stay live while none of them delivers.
 constexpr int kMaxWindows = 3;
 // A better upstream must stay better for this long before the feed moves to it.
 constexpr Duration kMoveDelay = 400ms;
@@ -97,7 +99,7 @@ void FeedPuller::replace_failed_source(Instant now, LinkReceiver& preferred) {
     has_working_source |= is_working(now, source.link);
   }
   const bool is_stalled =
-      now - monitor_.get_progress_time() > get_failure_timeout() && now - window_start_ > get_review_interval();
+      now - monitor_.get_arrival_time() > get_failure_timeout() && now - window_start_ > get_review_interval();
   if (has_working_source && !is_stalled) return;
   if (!is_working(now, &preferred) && sources_.front().link->is_healthy(now)) return;
   // When all paths fail together, the links time out one after another, and return one after another.
@@ -124,7 +126,7 @@ void FeedPuller::widen_standbys(Instant now) {
 
 void FeedPuller::promote_standby(Instant now) {
   // If promotions have not helped before, further ones only add load to this node's own link.
-  const Duration confirmation = get_review_interval() * ((1 << std::min(std::max(promotion_count_ - 1, 0) * 2, 8)) - 1);
+  const Duration confirmation = get_review_interval() * ((1 << std::min(promotion_count_ * 2, 8)) - 1);
   const Source* best = nullptr;
   for (const Source& source : sources_) {
     if (source.mode == PullMode::kLive) {
@@ -137,6 +139,11 @@ void FeedPuller::promote_standby(Instant now) {
       // bottleneck, a second source would fill it with duplicates.
       if (source.ahead_since != kNever && source.link->get_condition() == LinkCondition::kGood &&
           monitor_.is_keeping_up())
+        return;
+      // A source that lags itself, but still gets packets, is the one to look for a better route.
+      const bool is_flowing = now - monitor_.get_arrival_time() < get_failure_timeout() / 2;
+      if (source.ahead_since == kNever && is_flowing && source.link->is_responsive(now) &&
+          monitor_.get_severity() < kSecondHandSeverity)
         return;
     } else if (source.ahead_since != kNever && now - source.ahead_since > confirmation &&
                (best == nullptr || get_rank(now, source.link) < get_rank(now, best->link))) {
@@ -173,8 +180,8 @@ void FeedPuller::choose_among_live_sources(Instant now) {
   const Source& best =
       *std::min_element(sources_.begin(), sources_.end(),
                         [&](const Source& left, const Source& right) { return get_merit(left) < get_merit(right); });
-  const bool is_settled = count_packets(best) > 0 && !monitor_.is_falling();
-  if (!is_settled && ++window_count_ < kMaxWindows) {
+  // Sources often share a bottleneck, so they must not fill it with duplicates for longer than necessary.
+  if (count_packets(best) == 0 && ++window_count_ < kMaxWindows) {
     start_window(now);
     return;
   }

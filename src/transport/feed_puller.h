@@ -36,6 +36,7 @@ class FeedPuller {
   bool is_pulling_from(const LinkReceiver* link) const;
   // True for a while after `link` has failed to deliver packets that another upstream had.
   bool is_penalized(Instant now, const LinkReceiver* link) const;
+  bool is_falling_behind() const { return monitor_.is_falling(); }
   uint64_t get_change_count() const { return change_count_; }
 
  private:

@@ -58,9 +58,9 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
     return;
   }
   if (pulls_.empty() && is_healthy(now)) {
-first_pull_time_ = now;
-first_unechoed_time_ = kNever;
-}
+    first_pull_time_ = now;
+    first_unechoed_time_ = kNever;
+  }
   if (pull == nullptr) pull = &pulls_.emplace_back(Pull{.feed = &feed});
   pull->mode = mode;
   // The pull is repeated quickly until it is answered.
@@ -92,17 +92,22 @@ Duration LinkReceiver::get_keepalive_period() const {
   return has_unanswered_pull ? period / 6 : period;
 }
 
+Instant LinkReceiver::get_overdue_time() const { return last_heard_time_ + progress_interval_ * 3 / 2; }
+
 Instant LinkReceiver::get_failure_time() const {
   if (connection_ == nullptr) return kLongAgo;
   const Duration timeout = get_failure_timeout(delay_);
-  const Duration silence_timeout = std::max(timeout, progress_interval_ * 7 / 2);
-  // An idle link is probed rarely, but once it is pulled from, it has to answer promptly.
-  const Instant silence_time = pulls_.empty() ? last_heard_time_ + silence_timeout + (round_trip_ == 0s ? 1s : 0s)
-                               : last_heard_time_ > first_pull_time_
-                                   ? last_heard_time_ + std::min(silence_timeout, timeout * 5 / 4)
-                                   : first_pull_time_ + timeout + (round_trip_ == 0s ? timeout : round_trip_);
+  // The first answer may wait for the end of the handshake.
+  const Duration round_trip = round_trip_ > 0s ? round_trip_ : pulls_.empty() ? 1s : timeout;
+  Instant silence_time = last_heard_time_ + std::clamp(progress_interval_ * 7 / 2, timeout, timeout * 5 / 4);
+  if (pulls_.empty() && progress_interval_ > timeout / 3) {
+    // A rarely probed link asks for frequent probes as soon as one is overdue.
+    silence_time = last_heard_time_ + progress_interval_ * 3 / 2 + round_trip + timeout;
+  } else if (last_heard_time_ <= first_pull_time_) {
+    silence_time = first_pull_time_ + round_trip + timeout;
+  }
   const Duration echo_timeout =
-      round_trip_ + progress_interval_ + (pulls_.empty() ? silence_timeout : timeout) + (round_trip_ == 0s ? 1s : 0s);
+      round_trip + timeout + (pulls_.empty() ? 3 * get_keepalive_period() : progress_interval_);
   return std::min(silence_time, first_unechoed_time_ + echo_timeout);
 }
 
@@ -176,7 +181,8 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
 
   // Renewing in answer to a progress message gives the sender a fresh sample, and saves a timer.
   const bool is_unechoed = now - first_unechoed_time_ > round_trip_ + progress_interval_;
-  const bool is_renewal_due = now - keepalive_time_ >= get_keepalive_period() * 3 / 4;
+  const bool has_wrong_interval = pulls_.empty() && progress->entries.empty() && progress->interval < idle_interval_;
+  const bool is_renewal_due = has_wrong_interval || now - keepalive_time_ >= get_keepalive_period() * 3 / 4;
   const bool is_renewing = is_renewal_due && progress->entries.size() == pulls_.size() && cancelled_feeds_.empty() &&
                            (pulls_.empty() || pulls_.front().is_answered);
   if (is_renewing) keepalive_time_ = now;
@@ -247,7 +253,8 @@ std::vector<SequenceRange> LinkReceiver::find_missing(Instant now, const Epoch& 
   const WallTime reachable_time = epoch.get_timestamp(now + round_trip_ / 2 + 1ms);
   if (progress.first_settled_timestamp < reachable_time) {
     const Packet* unreachable = ring.find_last_before(reachable_time);
-    range.begin = std::max(range.begin, ring.find_held(unreachable != nullptr ? unreachable->get_header().sequence + 1 : 0));
+    range.begin =
+        std::max(range.begin, ring.find_held(unreachable != nullptr ? unreachable->get_header().sequence + 1 : 0));
     if (range.begin >= ring.get_span().end) return {};
   }
   std::vector<SequenceRange> missing;
@@ -281,7 +288,9 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
                     .echo = path.last_progress,
                     .counts = path.echoed_counts,
                     .settle_time = path.settle_time,
-                    .idle_interval = idle_interval_};
+                    .idle_interval = now < get_overdue_time()
+                                         ? idle_interval_
+                                         : std::min(idle_interval_, get_failure_timeout(delay_) / 4)};
   send_in_parts(report, std::move(entries), kMaxMessageBytes - kReportHeaderBytes,
                 [&](const LinkReport& part) { connection_->send_message(path_index, encode_message(part)); });
   first_unechoed_time_ = std::min(first_unechoed_time_, now);
@@ -300,9 +309,13 @@ Instant LinkReceiver::poll(Instant now) {
   if (connection_ == nullptr) return kNever;
   const Duration period = get_keepalive_period();
   // An idle link renews in answer to its probes, so the timer waits a little longer than they do.
-  const Duration timer_period = pulls_.empty() ? period * 5 / 4 : period;
-  if (now >= keepalive_time_ + timer_period) send_keepalive(now);
-  return align_deadline(keepalive_time_ + timer_period, period / 2);
+  const auto get_due_time = [&] {
+    if (!pulls_.empty()) return keepalive_time_ + period;
+    const Instant check_time = std::max(get_overdue_time(), keepalive_time_ + get_failure_timeout(delay_) / 4);
+    return std::min(keepalive_time_ + period * 5 / 4, check_time < get_failure_time() ? check_time : kNever);
+  };
+  if (now >= get_due_time()) send_keepalive(now);
+  return align_deadline(get_due_time(), get_failure_timeout(delay_) / 2);
 }
 
 void LinkReceiver::send_message(Bytes message) {

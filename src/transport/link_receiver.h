@@ -88,6 +88,7 @@ class LinkReceiver {
   void send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries);
   void send_keepalive(Instant now);
   Duration get_keepalive_period() const;
+  Instant get_overdue_time() const;
 
   std::string peer_name_;
   Connection* connection_ = nullptr;

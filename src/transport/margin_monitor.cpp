@@ -42,6 +42,11 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   lowest_margin_ =
       severity_ < 1 ? margin : std::min(margin, lowest_margin_ + scale_duration(elapsed, kMinRecoveryRate));
   is_falling_ = severity_ >= 1 && margin <= lowest_margin_;
+  const Epoch* epoch = feed.find_newest_epoch();
+  const WallTime heartbeat = epoch != nullptr ? epoch->get_info().heartbeat : WallTime{};
+  if (std::exchange(heartbeat_, heartbeat) != heartbeat || feed.get_counters().received_packets != received_count_)
+    arrival_time_ = now;
+  arrival_time_ = std::max(arrival_time_, progress_time_);
   measure_arrival_rate(elapsed, feed);
 }
 

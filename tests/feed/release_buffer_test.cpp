@@ -35,14 +35,18 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
   void on_release(Instant time, std::span<const Packet* const> packets, const MediaKey& /*key*/) override {
     for (const Packet* packet : packets) record(time, fmt::format("packet {}", packet->get_header().sequence));
   }
-  void on_gap(Instant time, EpochId /*epoch*/, SequenceRange range) override { record(time, fmt::format("gap {}-{}", range.begin, range.end - 1)); }
+  void on_gap(Instant time, EpochId /*epoch*/, SequenceRange range) override {
+    record(time, fmt::format("gap {}-{}", range.begin, range.end - 1));
+  }
   void on_epoch_changed(Instant time, EpochId /*epoch*/) override { record(time, "epoch"); }
   void on_signal_changed(Instant time, bool has_signal) override { record(time, has_signal ? "restored" : "lost"); }
-  void record(Instant time, const std::string& event) { log.push_back(fmt::format("{:.0f} {}", to_milliseconds(time.time_since_epoch()), event)); }
+  void record(Instant time, const std::string& event) {
+    log.push_back(fmt::format("{:.0f} {}", to_milliseconds(time.time_since_epoch()), event));
+  }
 
   Instant now;
   Feed feed{"feed", kTestFeedParameters};
-  ReleaseBuffer buffer{feed, *this, 0s};
+  ReleaseBuffer buffer{feed, *this, 0s, 0s};
   Log log;
 };
 
