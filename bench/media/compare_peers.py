@@ -85,7 +85,7 @@ def run_peer_chain(protocol: str, hops: Sequence[Hop], cuts: Sequence[Record], *
         report = stop_and_read_report(node)
         payload_bytes = FEED_MBPS * 125_000 * (stream.duration_s + 1)
         overhead = stop_and_read_report(emulator)["backbone_ip_bytes"] / payload_bytes
-        return {key: report[key] for key in ("delay_ms", "owed", "missed", "lost")} | {"backbone_overhead": overhead}
+        return {key: report[key] for key in ("delay_ms", "owed", "missed")} | {"backbone_overhead": overhead}
 
 
 def run_own_chain(delay_ms: int, cuts: Sequence[Record]) -> Record:
@@ -196,20 +196,19 @@ def run_receiver(case: str, protocol: str, *options: object) -> Record:
 
 
 def compare_receivers() -> list[Record]:
-    return [
-        run_receiver("feedrelay subscribe", "feedrelay"),
-        *(run_receiver(name, protocol) for protocol, name in PEER_NAMES.items()),
-        *(
-            run_receiver(f"feedrelay subscribe --granularity-ms {value}", "feedrelay", "--granularity-ms", value)
-            for value in (0, 1, 4)
-        ),
-    ]
+    return [run_receiver(name, protocol) for protocol, name in {"feedrelay": "feedrelay", **PEER_NAMES}.items()]
+
+
+def compare_granularities() -> list[Record]:
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(lambda ms: run_receiver(f"{ms} ms", "feedrelay", "--granularity-ms", ms), (0, 1, 2, 4, 8)))
 
 
 def main() -> None:
     experiments = {
         "fan-out": compare_fan_out,
         "receiver": compare_receivers,
+        "granularity": compare_granularities,
         "delay": compare_delay,
         "backbone": compare_backbone,
     }

@@ -3,11 +3,13 @@
 import functools
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import Record, Run, Stream, allocate_address, run_experiments, stop_and_read_report
 
 DELAY_S = 2.5
 DURATION_S = 9
+CORES_PER_NETWORK = 8
 SRT_OPTIONS = "passphrase=benchmark-secret&latency=120"
 RIST_OPTIONS = "secret=benchmark-secret&buffer=120"
 MULTICAST_URL = "udp://239.255.8.1:{port}?localaddr=127.0.0.1&ttl=0"
@@ -69,7 +71,11 @@ def time_file(mbps: float) -> Record:
 
 
 def time_all(mbps: float) -> list[Record]:
-    return [time_protocol(protocol, mbps) for protocol in PROTOCOLS] + [time_file(mbps)]
+    with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // CORES_PER_NETWORK)) as pool:
+        futures = [pool.submit(time_protocol, protocol, mbps) for protocol in PROTOCOLS] + [
+            pool.submit(time_file, mbps)
+        ]
+        return [future.result() for future in futures]
 
 
 if __name__ == "__main__":

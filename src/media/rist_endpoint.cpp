@@ -13,6 +13,8 @@ namespace feedrelay {
 namespace {
 
 constexpr int kReadTimeoutMs = 100;
+// Saves a wake-up per packet.
+constexpr Duration kReadInterval = 1ms;
 constexpr size_t kMaxBlocksPerRead = 256;
 // Over a second at 200 Mbit/s. librist needs a power of two.
 constexpr uint32_t kReceiveQueueSize = 32768;
@@ -129,7 +131,12 @@ class RistInput final : public Input {
  public:
   RistInput(RistContext context, EventLoop& loop, InputListener& listener)
       : context_(std::move(context)), thread_([this, &loop, &listener](const std::stop_token& stop) {
-          while (!stop.stop_requested()) post_packets(loop, listener, read_blocks());
+          while (!stop.stop_requested()) {
+            InputPackets packets = read_blocks();
+            const bool is_drained = packets.size() < kMaxBlocksPerRead;
+            post_packets(loop, listener, std::move(packets));
+            if (is_drained) std::this_thread::sleep_for(kReadInterval);
+          }
         }) {}
 
  private:

@@ -5,6 +5,7 @@
 #include <srt/access_control.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "runtime/clock.h"
 #include "runtime/native_address.h"
@@ -13,6 +14,8 @@ namespace feedrelay {
 namespace {
 
 constexpr int kWaitTimeoutMs = 100;
+// Saves a wake-up per message, and keeps the thread from spinning on readiness that libsrt has not cleared yet.
+constexpr Duration kMinWaitTime = 1ms;
 constexpr Duration kCallInterval = 250ms;
 constexpr int kListenBacklog = 8;
 
@@ -57,6 +60,7 @@ SrtConnector::~SrtConnector() {
 }
 
 void SrtConnector::wait_for_events() {
+  std::this_thread::sleep_for(kMinWaitTime);
   std::vector<SRT_EPOLL_EVENT> events(max_peer_count_ + 1);
   srt_epoll_uwait(epoll_id_, events.data(), static_cast<int>(events.size()), kWaitTimeoutMs);
   is_socket_ready_ =

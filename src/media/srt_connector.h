@@ -19,7 +19,7 @@ class SrtConnector {
   SrtConnector(const SrtConnector&) = delete;
   ~SrtConnector();
 
-  // Returns when a connection has data or changes, and at least ten times a second.
+  // Returns when a connection has data or changes, after 1 to 100 ms.
   void wait_for_events();
   void update_connections(Instant now);
 

@@ -14,6 +14,8 @@ constexpr Duration kTakeoverTimeout = 500ms;
 // A decoder that returns is served at once, while its dead connection times out.
 constexpr size_t kMaxDecoderCount = 8;
 constexpr size_t kMaxMessagesPerRead = 256;
+// A message that libsrt releases later than this is not backdated further, which would spend the network's delay.
+constexpr Duration kMaxMessageAge = 10ms;
 constexpr Duration kFinishTimeout = 2s;
 
 // Returns 0 if the socket is closed.
@@ -24,7 +26,7 @@ int32_t get_socket_value(SRTSOCKET socket, SRT_SOCKOPT id) {
   return value;
 }
 
-// A packet's arrival time is when libsrt releases it, so the sender's spacing is kept and its link's jitter is not.
+// A packet's arrival time is when libsrt has it due, so the sender's spacing is kept and its link's jitter is not.
 class SrtInput final : public Input {
  public:
   SrtInput(std::unique_ptr<SrtConnector> connector, EventLoop& loop, InputListener& listener)
@@ -43,9 +45,13 @@ class SrtInput final : public Input {
     InputPackets packets;
     std::array<char, SRT_LIVE_MAX_PLSIZE> message{};
     while (packets.size() < kMaxMessagesPerRead) {
-      const int size = srt_recvmsg(peer, message.data(), message.size());
+      SRT_MSGCTRL control = srt_msgctrl_default;
+      const int size = srt_recvmsg2(peer, message.data(), message.size(), &control);
       if (size <= 0) break;
-      packets.push_back({read_monotonic_clock(), Buffer(message.begin(), message.begin() + size)});
+      // On receiving, srctime is when the message was due, on libsrt's clock.
+      const Duration age = std::chrono::microseconds(control.srctime > 0 ? srt_time_now() - control.srctime : 0);
+      arrival_time_ = std::max(arrival_time_, read_monotonic_clock() - std::clamp<Duration>(age, 0ms, kMaxMessageAge));
+      packets.push_back({arrival_time_, Buffer(message.begin(), message.begin() + size)});
     }
     const size_t count = packets.size();
     if (count > 0) connector_->reject_callers_until(packets.back().arrival_time + kTakeoverTimeout);
@@ -53,6 +59,7 @@ class SrtInput final : public Input {
     return count;
   }
 
+  Instant arrival_time_ = kLongAgo;
   std::unique_ptr<SrtConnector> connector_;
   std::jthread thread_;
 };

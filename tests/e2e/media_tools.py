@@ -9,6 +9,7 @@ import time
 FRAME_RATE = 50
 DATAGRAM_BYTES = 1316
 TS_PACKET_BYTES = 188
+NULL_PACKET = b"\x47\x1f\xff\x10".ljust(TS_PACKET_BYTES, b"\xff")
 SO_TIMESTAMPNS = 35
 FFMPEG = ["ffmpeg", "-nostdin", "-loglevel", "error"]
 H264 = ["-c:v", "libx264", "-preset", "ultrafast"]
@@ -44,6 +45,12 @@ def split_bytes(stream, size=DATAGRAM_BYTES):
 
 def has_pat(datagram):
     return any(packet[:3] == b"\x47\x40\x00" for packet in split_bytes(datagram, TS_PACKET_BYTES))
+
+
+def has_keyframe(datagram):
+    """ffmpeg's video PID is 0x100, and its keyframes have the random_access_indicator."""
+    packets = split_bytes(datagram, TS_PACKET_BYTES)
+    return any(packet[1:3] == b"\x41\x00" and packet[3] & 0x20 and packet[4] and packet[5] & 0x40 for packet in packets)
 
 
 def find_run(items, source_items):

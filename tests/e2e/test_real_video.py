@@ -9,6 +9,8 @@ from local_network import BIN_DIRECTORY, FEEDRELAY, read_events, wait_until
 from media_tools import (
     FFMPEG,
     FRAME_RATE,
+    NULL_PACKET,
+    TS_PACKET_BYTES,
     UdpPlayer,
     UdpRecorder,
     decode_frames,
@@ -16,6 +18,7 @@ from media_tools import (
     find_free_port,
     find_run,
     get_hash_options,
+    has_keyframe,
     has_pat,
     parse_frame_hashes,
     split_bytes,
@@ -103,6 +106,11 @@ def run_clients(lab, tmp_path):
     print((tmp_path / "clients.log").read_text()[-5000:])
 
 
+def assert_on_time(send_times, release_times):
+    for (earliest_time, latest_time), (release_time, _) in zip(send_times, release_times):
+        assert earliest_time - 0.02 <= release_time - DELAY_S <= latest_time + 0.02
+
+
 @pytest.mark.parametrize("datagram_bytes", [1316, 1400], ids=["aligned", "unaligned"])
 def test_video_from_ffmpeg_leaves_byte_for_byte_and_on_time(run_clients, clip, datagram_bytes):
     input_port = find_free_port()
@@ -111,12 +119,37 @@ def test_video_from_ffmpeg_leaves_byte_for_byte_and_on_time(run_clients, clip, d
             encoder = [*FFMPEG, "-re", "-stream_loop", "1", "-i", clip, "-c", "copy", "-f", "mpegts"]
             subprocess.run([*encoder, f"udp://127.0.0.1:{sent.port}?pkt_size={datagram_bytes}"], check=True)
             time.sleep(DELAY_S)
-            wait_until(lambda: len(received.datagrams) == len(sent.datagrams), "all datagrams are released")
+            wait_until(lambda: received.datagrams[-5:] == sent.datagrams[-5:], "the last datagrams are released")
 
     assert received.datagrams == sent.datagrams
-    for (earliest_time, latest_time), (release_time, _) in zip(sent.times, received.times):
-        assert earliest_time - 0.02 <= release_time - DELAY_S <= latest_time + 0.02
+    assert_on_time(sent.times, received.times)
     assert decode_frames(b"".join(received.datagrams)) == 2 * decode_frames(clip.read_bytes())
+
+
+def remove_most_pats(datagrams, pat_count):
+    """Keeps `pat_count` PATs, and none directly before a keyframe, as a hardware multiplexer would."""
+    indexes = [index for index, datagram in enumerate(datagrams) if has_pat(datagram) and not has_keyframe(datagram)]
+    kept_indexes = indexes[2 :: len(indexes) // pat_count]
+    for index, datagram in enumerate(datagrams):
+        packets = split_bytes(datagram, TS_PACKET_BYTES)
+        yield b"".join(NULL_PACKET if has_pat(packet) and index not in kept_indexes else packet for packet in packets)
+
+
+def test_video_with_rare_pats_starts_at_the_last_one_before_a_keyframe_and_stays_on_time(run_clients, clip):
+    datagrams = list(remove_most_pats(split_bytes(clip.read_bytes()), 3 * CLIP_DURATION_S))
+    first_pat_index = next(index for index, datagram in enumerate(datagrams) if has_pat(datagram))
+    datagrams = datagrams[first_pat_index:] + datagrams[:first_pat_index]
+    datagram_count = len(datagrams) * CUT_PERIOD_S // CLIP_DURATION_S
+    input_port = find_free_port()
+    with UdpRecorder(input_port) as sent, UdpRecorder() as received:
+        with run_clients(f"udp://127.0.0.1:{input_port}", f"udp://127.0.0.1:{received.port}"):
+            with UdpPlayer(datagrams, CLIP_DURATION_S, sent.port):
+                wait_until(lambda: len(received.datagrams) >= datagram_count, "the video has passed")
+
+    keyframe_index = next(index for index, datagram in enumerate(datagrams) if has_keyframe(datagram))
+    start_index = max(index for index in range(keyframe_index) if has_pat(datagrams[index]))
+    assert received.datagrams == sent.datagrams[start_index : start_index + len(received.datagrams)]
+    assert_on_time(sent.times[start_index:], received.times)
 
 
 # The URLs of ffmpeg as encoder, publish, subscribe, and ffmpeg as decoder.
