@@ -34,5 +34,5 @@ include(cmake/modules.cmake)
 foreach(directory
     src/base src/wire src/security src/feed src/transport src/storage src/routing src/node src/archive
     src/runtime src/media src/admin src/monitoring src/daemon src/cli lab tests bench packaging)
-add_subdirectory(${directory})
+  add_subdirectory(${directory})
 endforeach()
