@@ -11,32 +11,23 @@ PACKET_INTERVAL_S = 0.004
 INPUT_PORT = 7000
 
 
-class LiveFeed:
-    def __init__(self, network):
+class Subscription:
+    """The `subscribe` process `name`, which writes to a file. By default it gets a profile of its own."""
+
+    def __init__(self, network, name, feed="feed-0", profile_path=None):
         self.network = network
-        self.output_path = network.directory / "output.bin"
-        self.events_path = network.directory / "subscriber.jsonl"
-        self.is_silent = False
-        self.stop_event = threading.Event()
+        self.name = name
+        self.feed = feed
+        self.profile_path = profile_path
+        self.output_path = network.directory / f"{name}.bin"
+        self.events_path = network.directory / f"{name}.jsonl"
 
-    def start(self):
-        """Starts the processes "publisher" and "subscriber", and waits for the first released packet."""
-        network = self.network
-        venue = network.grant_profile("venue", "--venue", "stadium")
-        holder = network.grant_profile("holder", "--region", "west", "--feeds", "*")
-        input_options = ["--input", f"udp://{network.host}:{INPUT_PORT}", "--spool-dir", network.directory / "spool"]
-        output_options = ["--output", self.output_path, "--events", self.events_path]
-        network.start_process("publisher", "publish", "--profile", venue, "--feed", "feed-0", *input_options)
-        network.start_process("subscriber", "subscribe", "--profile", holder, "--feed", "feed-0", *output_options)
-        threading.Thread(target=self.send_packets, daemon=True).start()
-        self.wait_for_packets(1)
-
-    def send_packets(self):
-        with socket.socket(type=socket.SOCK_DGRAM) as sender:
-            numbers = itertools.count()
-            while not self.stop_event.wait(PACKET_INTERVAL_S):
-                if not self.is_silent:
-                    sender.sendto(b"%0*d" % (PACKET_BYTES, next(numbers)), (self.network.host, INPUT_PORT))
+    def start_subscriber(self, holder=None):
+        if self.profile_path is None:
+            self.profile_path = self.network.grant_profile(holder or self.name, "--region", "west", "--feeds", "*")
+        options = ["--profile", self.profile_path, "--output", self.output_path, "--events", self.events_path]
+        self.network.start_process(self.name, "subscribe", "--feed", self.feed, *options)
+        return self
 
     def read_numbers(self):
         data = self.output_path.read_bytes() if self.output_path.exists() else b""
@@ -50,3 +41,37 @@ class LiveFeed:
         numbers = self.read_numbers()
         assert read_events(self.events_path, "gap") == []
         assert numbers == list(range(numbers[0], numbers[0] + len(numbers)))
+
+    def wait_for_refusal(self):
+        """Returns the reason of the final refusal."""
+        assert self.network.processes[self.name].wait(timeout=10) == 3
+        return read_events(self.events_path, "refused")[-1]["reason"]
+
+
+class LiveFeed(Subscription):
+    """A subscription together with its publisher. `suffix` sets the names of a second one apart."""
+
+    def __init__(self, network, feed="feed-0", suffix="", input_port=INPUT_PORT):
+        super().__init__(network, f"subscriber{suffix}", feed)
+        self.suffix = suffix
+        self.input_port = input_port
+        self.is_silent = False
+        self.stop_event = threading.Event()
+
+    def start(self):
+        """Starts the processes "publisher" and "subscriber", and waits for the first released packet."""
+        network = self.network
+        options = ["--profile", network.grant_profile(f"venue{self.suffix}", "--venue", "stadium")]
+        options += ["--input", f"udp://{network.host}:{self.input_port}"]
+        options += ["--spool-dir", network.directory / f"spool{self.suffix}"]
+        network.start_process(f"publisher{self.suffix}", "publish", "--feed", self.feed, *options)
+        self.start_subscriber(f"holder{self.suffix}")
+        threading.Thread(target=self.send_packets, daemon=True).start()
+        self.wait_for_packets(1)
+
+    def send_packets(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            numbers = itertools.count()
+            while not self.stop_event.wait(PACKET_INTERVAL_S):
+                if not self.is_silent:
+                    sender.sendto(b"%0*d" % (PACKET_BYTES, next(numbers)), (self.network.host, self.input_port))

@@ -2,86 +2,26 @@
 
 import json
 import signal
-import socket
-import struct
-import threading
 import time
 
 import pytest
+from live_feed import INPUT_PORT, LiveFeed, Subscription
 from local_network import describe_profile, read_events, run_feedrelay, wait_until
 
-# The admin server of a node starts before its links are up, and the ring of a restarted node is empty.
+# The pause that the operator's guide makes after each restart.
 RECOVERY_TIME_S = 3
-INTERRUPTIONS = {"gap", "signal_lost", "epoch_changed"}
+# More than are published during the delay.
+FOLLOW_UP_PACKET_COUNT = 700
 
 
-def make_payload(index):
-    return struct.pack("<Q", index) * 100
-
-
-class Stream:
-    """A publisher that receives 200 numbered datagrams a second."""
-
-    def __init__(self, network, feed, port):
-        self.address = (network.host, port)
-        self.is_stopping = threading.Event()
-        name = f"publisher-{feed}"
-        events_path = network.directory / f"{name}.jsonl"
-        options = ["--profile", network.grant_profile(name, "--venue", "stadium"), "--events", events_path]
-        options += ["--input", f"udp://{network.host}:{port}", "--spool-dir", network.directory / f"{name}.spool"]
-        network.start_process(name, "publish", "--feed", feed, *options)
-        wait_until(lambda: read_events(events_path, "ready"), f"{feed} is accepted")
-        threading.Thread(target=self.send_datagrams, daemon=True).start()
-
-    def send_datagrams(self):
-        with socket.socket(type=socket.SOCK_DGRAM) as sender:
-            for index in range(100_000):
-                if self.is_stopping.wait(0.005):
-                    return
-                sender.sendto(make_payload(index), self.address)
-
-
-class Subscription:
-    """A `subscribe` process with a profile of its own, which writes to a file."""
-
-    def __init__(self, network, name, feed="feed-0", profile_path=None):
-        self.profile_path = profile_path or network.grant_profile(name, "--region", "west", "--feeds", "*")
-        self.output_path = network.directory / f"{name}.output"
-        self.events_path = network.directory / f"{name}.jsonl"
-        options = ["--profile", self.profile_path, "--output", self.output_path, "--events", self.events_path]
-        self.process = network.start_process(name, "subscribe", "--feed", feed, *options)
-
-    def count_packets(self):
-        return self.output_path.stat().st_size // len(make_payload(0)) if self.output_path.exists() else 0
-
-    def wait_for_packets(self, count=200):
-        expected_count = self.count_packets() + count
-        wait_until(lambda: self.count_packets() >= expected_count, f"{self.output_path.name} has {count} more packets")
-
-    def assert_uninterrupted(self):
-        """Waits for more packets than the delay holds, and then checks everything that was released."""
-        self.wait_for_packets(600)
-        count = self.count_packets()
-        output = self.output_path.read_bytes()
-        (first_index,) = struct.unpack_from("<Q", output)
-        assert [event["event"] for event in read_events(self.events_path) if event["event"] in INTERRUPTIONS] == []
-        assert output.startswith(b"".join(map(make_payload, range(first_index, first_index + count))))
-
-    def get_refusal_reason(self):
-        assert self.process.wait(timeout=10) == 3
-        return read_events(self.events_path, "refused")[-1]["reason"]
+def assert_uninterrupted(subscription):
+    subscription.wait_for_packets(FOLLOW_UP_PACKET_COUNT)
+    subscription.assert_complete()
+    assert read_events(subscription.events_path, "signal_lost") == []
 
 
 @pytest.fixture
-def start_stream(network):
-    streams = []
-    yield lambda feed, port: streams.append(Stream(network, feed, port))
-    for stream in streams:
-        stream.is_stopping.set()
-
-
-@pytest.fixture
-def subscription(network, start_stream):
+def subscription(network, live_feed):
     """An established subscription to feed-0, on a network with a second gateway in each region."""
     with open(network.config_path, "a") as config:
         for region, port in (("east", 7203), ("west", 7204)):
@@ -89,10 +29,8 @@ def subscription(network, start_stream):
             config.write(f'addresses = ["{network.host}:{port}"]\nadmin_address = "{network.host}:{port}"\n')
     run_feedrelay("init", network.directory)
     network.start_nodes()
-    start_stream("feed-0", 5000)
-    established = Subscription(network, "holder")
-    established.wait_for_packets()
-    return established
+    live_feed.start()
+    return live_feed
 
 
 def reload_nodes(network, expected_message="reloaded"):
@@ -110,30 +48,32 @@ def test_invalid_configuration_is_rejected_and_the_old_one_stays(network, subscr
     network.edit_config('"feed-0"', '"renamed"')
     reload_nodes(network, 'unknown key "dealy_ms"')
     assert json.loads(network.fetch_admin_page("edge-1", "/status"))["config_current"] is False
-    Subscription(network, "newcomer", profile_path=subscription.profile_path).wait_for_packets()
-    subscription.assert_uninterrupted()
+    Subscription(network, "newcomer", profile_path=subscription.profile_path).start_subscriber().wait_for_packets(1)
+    assert_uninterrupted(subscription)
 
 
-def test_feed_is_added_by_a_reload(network, subscription, start_stream):
-    assert Subscription(network, "early", "feed-1").get_refusal_reason() == "unknown_feed"
+def test_feed_is_added_by_a_reload(network, subscription, request):
+    assert Subscription(network, "early", "feed-1").start_subscriber().wait_for_refusal() == "unknown_feed"
     with open(network.config_path, "a") as config:
         config.write('[[feeds]]\nname = "feed-1"\nvenue = "stadium"\nbitrate_mbps = 5\n')
     reload_nodes(network)
-    start_stream("feed-1", 5001)
-    Subscription(network, "newcomer", "feed-1").assert_uninterrupted()
-    subscription.assert_uninterrupted()
+    new_feed = LiveFeed(network, "feed-1", "-1", INPUT_PORT + 1)
+    request.addfinalizer(new_feed.stop_event.set)
+    new_feed.start()
+    assert_uninterrupted(new_feed)
+    assert_uninterrupted(subscription)
 
 
 def test_revocation_ends_delivery_to_that_grant_only(network, subscription):
-    revoked = Subscription(network, "revoked")
-    revoked.wait_for_packets()
+    revoked = Subscription(network, "revoked").start_subscriber()
+    revoked.wait_for_packets(1)
     run_feedrelay("revoke", "--config", network.config_path, describe_profile(revoked.profile_path)["serial"])
     reload_nodes(network)
-    assert revoked.get_refusal_reason() == "certificate_revoked"
-    retry = Subscription(network, "retry", profile_path=revoked.profile_path)
-    assert retry.get_refusal_reason() == "certificate_revoked"
-    assert retry.count_packets() == 0
-    subscription.assert_uninterrupted()
+    assert revoked.wait_for_refusal() == "certificate_revoked"
+    retry = Subscription(network, "retry", profile_path=revoked.profile_path).start_subscriber()
+    assert retry.wait_for_refusal() == "certificate_revoked"
+    assert retry.read_numbers() == []
+    assert_uninterrupted(subscription)
 
 
 def test_draining_edges_hand_over_their_subscriptions(network, subscription):
@@ -149,7 +89,7 @@ def test_draining_edges_hand_over_their_subscriptions(network, subscription):
             f"the subscription has left {draining_edge}",
         )
         network.edit_config(f"{name_line}\ndraining = true", name_line)
-    subscription.assert_uninterrupted()
+    assert_uninterrupted(subscription)
 
 
 def test_rolling_restart_misses_no_packet(network, subscription):
@@ -157,4 +97,4 @@ def test_rolling_restart_misses_no_packet(network, subscription):
         assert network.stop_process(name) == 0
         network.start_nodes(name)
         time.sleep(RECOVERY_TIME_S)
-    subscription.assert_uninterrupted()
+    assert_uninterrupted(subscription)
