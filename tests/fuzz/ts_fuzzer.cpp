@@ -1,6 +1,7 @@
 // MPEG-TS inspection: no stream crashes it, and every datagram comes out unchanged, in order.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "base/error.h"
 #include "media/keyframe_marker.h"
 #include "media/stream_pacer.h"
 #include "tests/media/ts_builder.h"
