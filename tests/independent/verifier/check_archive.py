@@ -39,20 +39,24 @@ class SavingCheck:
                     return True
         return False
 
-    def check_stream(self, index: int, stream: PublishedStream) -> None:
-        save_times: list[tuple[Frame, float]] = []
-        saved_until = 0
-        for first, last, time in sorted(stream.saved_ranges):
-            if last >= stream.get_packet_count():
-                self.report.add_violation("unpublished", self.feed, time, f"saved {first}..{last} of stream {index}")
-            save_times += [(frame, float("inf")) for frame in stream.iterate_frames(saved_until, first - 1)]
-            frames = list(stream.iterate_frames(max(first, saved_until), last))
-            save_times += [(frame, time) for frame in frames]
-            saved_until = max(saved_until, last + 1)
-            if frames and sum(not self.is_blocked(archive, frames[-1].time, time) for archive in self.archives) < 2:
-                self.report.add_violation("saved_without_quorum", self.feed, time, f"{first}..{last} of stream {index}")
-        save_times += [(frame, float("inf")) for frame in stream.iterate_frames(saved_until, stream.get_packet_count())]
+    def get_save_times(self, index: int, stream: PublishedStream) -> list[float]:
+        """Returns each packet's earliest acknowledgement. A restarted publisher repeats some of its predecessor's."""
+        save_times = [float("inf")] * stream.get_packet_count()
+        for first, last, time in sorted(stream.saved_ranges, key=lambda saved: -saved.time):
+            detail = f"saved {first}..{last} of stream {index}"
+            if last >= len(save_times):
+                self.report.add_violation("unpublished", self.feed, time, detail)
+                continue
+            save_times[first : last + 1] = [time] * (last - first + 1)
+            timestamp = next(stream.iterate_frames(last, last)).time
+            if sum(not self.is_blocked(archive, timestamp, time) for archive in self.archives) < 2:
+                self.report.add_violation("saved_without_quorum", self.feed, time, detail)
+        return save_times
 
+    def check_stream(self, index: int, stream: PublishedStream) -> None:
+        """A frame counts as saved when all its packets are."""
+        packet_times = self.get_save_times(index, stream)
+        save_times = [(frame, max(packet_times[frame.first : frame.last + 1])) for frame in stream.frames]
         for rule, group in itertools.groupby(save_times, lambda item: self.classify_frame(stream, *item)):
             items = list(group)
             frames, save_time = [frame for frame, _ in items], items[0][1]

@@ -45,14 +45,16 @@ class PlanGenerator:
         self.plan.subscriptions.append(Subscription(name, next(self.clients), feed, start, end))
 
     def add_surge(self, start: float, workload: Workload) -> None:
-        """One edge of every region and one path fail at the peak."""
+        """One path, and a tenth of the edges and one gateway of every region, fail at the peak."""
         for index in range(9 * workload.subscription_count):
             is_in_burst = index < workload.burst_count
             join_time = start + (self.random.uniform(0, 2) if is_in_burst else self.random.uniform(2, 30))
             leave_time = start + 30 + SURGE_HOLD_TIME + self.random.uniform(0, 5)
             self.add_subscription(join_time, leave_time, self.plan.feeds[0].name if is_in_burst else "")
-        edges = [self.plan.find_machines("edge", region)[0].name for region in self.regions]
-        self.plan.faults.append(Fault("kill", start + 28, start + 38, edges))
+        for region in self.regions:
+            edges, gateways = (get_names(self.plan.find_machines(role, region)) for role in ("edge", "gateway"))
+            self.plan.faults.append(Fault("kill", start + 28, start + 38, edges[::10]))
+            self.plan.faults.append(Fault("kill", start + 31, start + 41, gateways[:1]))
         for pair in itertools.combinations(self.regions, 2):
             targets, peers = (get_names(self.plan.find_machines("gateway", region)) for region in pair)
             self.plan.faults.append(Fault("partition", start + 26, start + 36, targets, peers, path=0))
