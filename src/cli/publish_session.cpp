@@ -168,7 +168,8 @@ void PublishSession::reject_packet(Instant now, const std::string& cause) {
 }
 
 Instant PublishSession::check_drain(Instant now) {
-  // Packets that an input's thread has posted are published before the next check.
+  // The input gets one interval to read what has arrived, and what its thread has posted gets another.
+  if (input_ && now < *end_time_ + kDrainCheckInterval) return now + kDrainCheckInterval;
   if (std::exchange(input_, nullptr)) return now + kDrainCheckInterval;
   if (!std::exchange(is_publisher_finished_, true)) publisher_.finish();
   const bool is_live = was_accepted_ && !sample_.verdict.is_final_refusal();

@@ -1,6 +1,7 @@
 #include "media/keyframe_marker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace feedrelay {
 namespace {
@@ -29,6 +30,12 @@ void KeyframeMarker::add_packet(InputPacket packet) {
     start_time_ = arrival_time;
     candidate_ = Candidate{.arrival_time = arrival_time, .has_pat = false};
   }
+  // The timeouts of the fallback do not run while the encoder pauses.
+  if (arrival_time - previous_arrival_time_ > 2 * kMaxPatInterval && pat_time_ != kLongAgo &&
+      previous_arrival_time_ - pat_time_ <= kMaxPatInterval) {
+    start_time_ = arrival_time;
+  }
+  previous_arrival_time_ = arrival_time;
   for (const FramedPacket& framed : framer_.add_datagram(held_packets_.back().payload))
     read_packet(arrival_time, framed);
   apply_timed_fallback(arrival_time, datagram_index);
@@ -63,32 +70,35 @@ void KeyframeMarker::read_pat(Instant arrival_time, uint64_t datagram_index) {
   candidate_ = Candidate{datagram_index, arrival_time};
 }
 
+// The random_access_indicator counts only for a picture that cannot be read: some encoders set it always, some never.
 void KeyframeMarker::read_video(Instant arrival_time, const TsPacket& packet, VideoCodec codec) {
   if (packet.is_unit_start) {
+    if (picture_) finish_picture(arrival_time, picture_->is_random_access);
     if (candidate_) ++candidate_->picture_count;
-    picture_ = Picture{PictureClassifier(codec), candidate_};
+    picture_ = Picture{PictureClassifier(packet.is_scrambled ? VideoCodec::kOther : codec), packet.is_random_access,
+                       candidate_};
   }
   if (!picture_) return;
-  const std::optional<bool> is_keyframe =
-      packet.is_scrambled ? packet.is_random_access : picture_->classifier.add_bytes(packet.payload);
-  if (!is_keyframe) return;
-  if (*is_keyframe) read_keyframe(arrival_time);
-  picture_.reset();
+  const std::optional<bool> is_keyframe = picture_->classifier.add_bytes(packet.payload);
+  if (is_keyframe || picture_->classifier.is_unreadable())
+    finish_picture(arrival_time, is_keyframe.value_or(picture_->is_random_access));
 }
 
-void KeyframeMarker::read_keyframe(Instant arrival_time) {
+void KeyframeMarker::finish_picture(Instant arrival_time, bool is_keyframe) {
+  const std::optional<Candidate> candidate = std::exchange(picture_, std::nullopt)->candidate;
+  if (!is_keyframe) return;
   if (keyframe_time_ != kLongAgo) keyframe_interval_ = arrival_time - keyframe_time_;
   keyframe_time_ = arrival_time;
-  if (!picture_->candidate) return;
-  mark(picture_->candidate->datagram_index);
-  const bool is_aligned = picture_->candidate->picture_count == 1;
-  aligned_keyframe_count_ += is_aligned;
+  if (!candidate) return;
+  mark(candidate->datagram_index);
+  const bool is_aligned = candidate->picture_count == 1;
+  aligned_keyframe_count_ += is_aligned ? 1 : 0;
   has_unaligned_keyframe_ |= !is_aligned;
 }
 
 // Makes start points in streams that would otherwise have none.
 void KeyframeMarker::apply_timed_fallback(Instant arrival_time, uint64_t datagram_index) {
-  const bool has_recent_pat = arrival_time - pat_time_ <= 2 * kMaxPatInterval;
+  const bool has_recent_pat = arrival_time - pat_time_ <= kMinKeyframeTimeout;
   const bool is_awaiting_pat = framer_.is_synchronized() && arrival_time - start_time_ < kMaxPatInterval;
   if (!has_recent_pat) {
     if (is_awaiting_pat) return;

@@ -35,13 +35,14 @@ class KeyframeMarker {
   // A picture that has started and is not classified yet.
   struct Picture {
     PictureClassifier classifier;
+    bool is_random_access = false;
     std::optional<Candidate> candidate;
   };
 
   void read_packet(Instant arrival_time, const FramedPacket& framed);
   void read_pat(Instant arrival_time, uint64_t datagram_index);
   void read_video(Instant arrival_time, const TsPacket& packet, VideoCodec codec);
-  void read_keyframe(Instant arrival_time);
+  void finish_picture(Instant arrival_time, bool is_keyframe);
   void apply_timed_fallback(Instant arrival_time, uint64_t datagram_index);
   bool is_keyframe_expected(const Candidate& candidate) const;
   bool is_undecided(uint64_t datagram_index) const;
@@ -55,7 +56,8 @@ class KeyframeMarker {
   std::optional<Candidate> candidate_;
   std::optional<Picture> picture_;
 
-  Instant start_time_ = kNever;
+  Instant start_time_ = kNever;  // Of the stream, or of its last return from a pause.
+  Instant previous_arrival_time_ = kLongAgo;
   Instant pat_time_ = kLongAgo;
   Duration pat_interval_{};
   Instant keyframe_time_ = kLongAgo;

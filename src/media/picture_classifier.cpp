@@ -58,7 +58,7 @@ bool is_h264_intra_slice(uint8_t first_byte) {
 }  // namespace
 
 std::optional<bool> PictureClassifier::add_bytes(Bytes bytes) {
-  if (bytes_.size() > kMaxHeaderBytes) return false;
+  if (is_unreadable()) return std::nullopt;
   bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
   if (!skip_pes_header()) return std::nullopt;
   const Bytes all_bytes = bytes_;
@@ -72,6 +72,11 @@ std::optional<bool> PictureClassifier::add_bytes(Bytes bytes) {
       return result;
   }
   return std::nullopt;
+}
+
+bool PictureClassifier::is_unreadable() const {
+  return codec_ == VideoCodec::kOther || bytes_.size() > kMaxHeaderBytes ||
+         (scan_offset_ != 0 && !pes_validate(bytes_.data()));
 }
 
 // Returns whether the header's length is known.

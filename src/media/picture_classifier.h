@@ -7,17 +7,18 @@
 
 namespace feedrelay {
 
-enum class VideoCodec : uint8_t { kMpeg2, kH264, kHevc };
+enum class VideoCodec : uint8_t { kMpeg2, kH264, kHevc, kOther };
 
 // A keyframe is an IDR or other random access picture, or an intra picture or recovery point that comes with its
-// sequence parameters. The transport layer's random_access_indicator is not used: encoders set it on every picture,
-// or on none.
+// sequence parameters.
 class PictureClassifier {
  public:
   explicit PictureClassifier(VideoCodec codec) : codec_(codec) {}
 
   // Takes the next bytes of the PES packet, header included. Returns whether the picture is a keyframe, once known.
   std::optional<bool> add_bytes(Bytes bytes);
+  // No more bytes will help: the codec is unknown, or no picture starts where one should.
+  bool is_unreadable() const;
 
  private:
   // Each takes the bytes that follow a start code.

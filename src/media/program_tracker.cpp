@@ -12,7 +12,8 @@ namespace feedrelay {
 namespace {
 
 // libbitstream follows 12-bit lengths before it checks them, so a section is read from a buffer with room for any.
-constexpr size_t kSectionBufferBytes = 3 * 4096;
+constexpr size_t kSectionBufferBytes = size_t{3} * 4096;
+constexpr uint8_t kVvcStreamType = 0x33;
 
 // Appends `bytes` to `section`. If that completes it, calls `read_section` when it is valid and current, and clears it.
 template <class Reader>
@@ -52,6 +53,10 @@ std::optional<VideoCodec> get_video_codec(uint8_t stream_type) {
       return VideoCodec::kH264;
     case PMT_STREAMTYPE_VIDEO_HEVC:
       return VideoCodec::kHevc;
+    case PMT_STREAMTYPE_VIDEO_MPEG4:
+    case PMT_STREAMTYPE_VIDEO_AVS:
+    case kVvcStreamType:
+      return VideoCodec::kOther;
     default:
       return std::nullopt;
   }

@@ -25,7 +25,7 @@ class ProgramTracker {
 
   // Of several programs with video, the one whose PMT arrived first.
   const std::optional<VideoStream>& get_video_stream() const { return video_stream_; }
-  // Every program's PMT has arrived, and none has video in a known codec.
+  // Every program's PMT has arrived, and none has a known video stream type.
   bool is_without_video() const;
 
  private:

@@ -113,10 +113,10 @@ def test_a_burst_of_any_data_is_delivered_after_sigterm(clients, tmp_path):
     port = find_free_port()
     clients.start_client("subscribe", tmp_path / "output")
     clients.start_client("publish", f"udp://127.0.0.1:{port}?buffer_size=212992")
-    send_datagrams([*datagrams, bytes(1473)], port)
+    send_datagrams([*datagrams[:100], bytes(1473), *datagrams[100:]], port)
+    assert clients.network.stop_process("publish") == 0
     assert "limit is 1472" in clients.wait_for_events("publish", "input_rejected")[0]["reason"]
     assert "pkt_size=1316" in clients.read_events("publish", "input_exceeds_mtu")[0]["reason"]
-    assert clients.network.stop_process("publish") == 0
     clients.wait_for_events("subscribe", "signal_lost")
     assert clients.stop_subscriber()["released_packets"] == len(datagrams)
     assert (tmp_path / "output").read_bytes() == b"".join(datagrams)

@@ -129,6 +129,34 @@ TEST(KeyframeMarker, LearnsALongKeyframeInterval) {
   EXPECT_THAT(std::vector(std::upper_bound(marked.begin(), marked.end(), 500), marked.end()), ElementsAre(1000, 1500));
 }
 
+TEST(KeyframeMarker, WaitsForKeyframesWhenOnlyTheyHaveAPat) {
+  EXPECT_THAT(mark_frames({.pat_period = 100, .keyframe_period = 100, .first_keyframe = 0}).marked_indexes,
+              ElementsAre(0, 100, 200));
+}
+
+TEST(KeyframeMarker, MarksNothingWhenAnEncoderReturnsFromAPause) {
+  KeyframeMarker marker;
+  for (int frame = 0; frame < 70; ++frame)
+    marker.add_packet({Instant(frame * 20ms + (frame > 32 ? 60s : 0s)), build_frame({}, frame)});
+  InputPackets packets;
+  marker.take_packets(kNever, 500ms, packets);
+  for (size_t frame = 0; frame < 70; ++frame) EXPECT_EQ(packets.at(frame).is_keyframe, frame == 20) << frame;
+}
+
+TEST(KeyframeMarker, TrustsTheRandomAccessIndicatorOfVideoThatItCannotRead) {
+  const std::vector<std::pair<uint8_t, Buffer>> cases{{PMT_STREAMTYPE_VIDEO_MPEG4, build_pes({kH264IdrSlice})},
+                                                      {PMT_STREAMTYPE_VIDEO_AVC, Buffer(100, 1)},
+                                                      {PMT_STREAMTYPE_VIDEO_AVC, build_pes({})}};
+  for (const auto& [stream_type, picture] : cases) {
+    std::vector<Buffer> payloads(20);
+    for (size_t frame = 0; frame < payloads.size(); ++frame) {
+      payloads[frame] =
+          concatenate({build_pat(), build_pmt(stream_type), build_ts_unit(kVideoPid, picture, frame % 10 == 3)});
+    }
+    EXPECT_THAT(run_marker(payloads, 20ms, 500ms).marked_indexes, ElementsAre(3, 13));
+  }
+}
+
 TEST(KeyframeMarker, MarksPatsOfAStreamWithoutVideo) {
   const StreamShape shape{.frame_count = 30, .stream_type = PMT_STREAMTYPE_AUDIO_MPEG2};
   EXPECT_THAT(mark_frames(shape).marked_indexes, ElementsAre(0, 10, 20));
