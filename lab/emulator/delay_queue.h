@@ -27,7 +27,12 @@ class DelayQueue {
   void transmit(Instant now, EmulatedRoute& link, const Route& route, std::span<const Datagram> datagrams,
                 const ArrivalCallback& on_arrival);
 
+  // Whether a batch has been due for longer than a round of the loop should take. The host then reads no more input.
+  bool has_backlog(Instant now) const { return !arrivals_.empty() && arrivals_.top().time + kMaxBacklog < now; }
+
  private:
+  static constexpr Duration kMaxBacklog = 5ms;
+
   struct Arrival {
     Instant time;
     uint64_t order = 0;

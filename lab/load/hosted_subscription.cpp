@@ -77,7 +77,7 @@ void HostedSubscription::open_socket(Instant now) {
   if (const int is_on = 0; !context_.setup.uses_gro) {
     FEEDRELAY_CHECK(setsockopt(socket_.get_descriptor(), SOL_UDP, UDP_GRO, &is_on, sizeof is_on) == 0);
   }
-  watcher_.emplace(context_.loop, socket_.get_descriptor(), [this](Instant) { read_socket(); });
+  watcher_.emplace(context_.loop, socket_.get_descriptor(), [this](Instant time) { read_socket(time); });
 }
 
 void HostedSubscription::start_subscriber(Instant now) {
@@ -97,11 +97,14 @@ void HostedSubscription::start_subscriber(Instant now) {
   timer_.set_deadline(poll_subscriber(start.monotonic_time));
 }
 
-void HostedSubscription::read_socket() {
+void HostedSubscription::read_socket(Instant start_time) {
   ++context_.socket_read_count;
+  if (context_.delay_queue.has_backlog(start_time)) return;
   socket_.receive([this](Instant now, const Route& route, std::span<const Datagram> datagrams) {
     Peer* peer = find_peer(&RelayAddress::listen_address, route.remote);
     if (peer == nullptr) return;
+    ++context_.counters.received_batches;
+    context_.counters.received_datagrams += datagrams.size();
     context_.delay_queue.transmit(now, peer->inbound_link, {.remote = peer->address.advertised_address},
                                   context_.packet_cache.attach_packets(planned_.feed, datagrams), on_inbound_arrival_);
   });
@@ -117,6 +120,7 @@ void HostedSubscription::send(const Route& route, std::span<const Datagram> data
     peer = &peers_.emplace_back(Peer{entry->second, context_.links.make_route(relay, subscriber, 0),
                                      context_.links.make_route(subscriber, relay, 0)});
   }
+  context_.counters.sent_datagrams += datagrams.size();
   context_.delay_queue.transmit(read_monotonic_clock(), peer->outbound_link, {.remote = peer->address.listen_address},
                                 datagrams, on_outbound_arrival_);
 }
@@ -153,6 +157,7 @@ void HostedSubscription::deliver_held_batches(Instant now) {
 
 Instant HostedSubscription::poll_subscriber(Instant now) {
   if (!is_running()) return kNever;
+  ++context_.counters.polls;
   const Instant deadline = subscriber_->poll(to_local(now));
   if (deadline >= kNever) return kNever;
   return context_.clock.to_instant(planned_.clock.to_true(context_.clock.to_scenario_time(deadline)));

@@ -29,6 +29,7 @@ struct LoadContext {
   // Work with public-key operations. The thread runs it in slices, between releases.
   std::deque<EventLoop::Callback> slow_tasks;
   size_t socket_read_count = 0;
+  LoadCounters counters;
   UdpSendCounters send_counters;
   std::vector<Datagram> received_datagrams;
   std::vector<Datagram> sent_datagrams;
@@ -55,7 +56,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
 
   void open_socket(Instant now);
   void start_subscriber(Instant now);
-  void read_socket();
+  void read_socket(Instant start_time);
   void handle_arrival(Instant now, DatagramBatch& batch);
   void deliver_held_batches(Instant now);
   // Returns the next deadline.

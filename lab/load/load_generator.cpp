@@ -19,7 +19,9 @@ namespace {
 constexpr Duration kPollInterval = 500us;
 // After a round that read this many sockets, more may be ready.
 constexpr size_t kBusySocketReadCount = 32;
-constexpr Duration kSlowTaskSlice = 500us;
+// Slow tasks get as long as the rest of the round took, within these limits.
+constexpr Duration kMinSlowTaskSlice = 500us;
+constexpr Duration kMaxSlowTaskSlice = 2ms;
 constexpr Duration kLagProbeInterval = 2ms;
 constexpr Duration kProgressInterval = 1s;
 // The heap memory of a subscription: its connections, and a ring of references to one delay of its feed.
@@ -88,6 +90,7 @@ class LoadGenerator::Worker {
     result_.cpu_time = read_thread_cpu_time();
     for (auto& [index, subscription] : subscriptions_) subscription.finish(now);
     result_.totals = std::move(context_.checker.get_totals());
+    result_.counters = context_.counters;
     subscriptions_.clear();
   }
 
@@ -97,7 +100,8 @@ class LoadGenerator::Worker {
     context_.loop.run_once(kLongAgo);
 
     Instant now = read_monotonic_clock();
-    for (const Instant end_time = now + kSlowTaskSlice; !context_.slow_tasks.empty() && now < end_time;) {
+    const Instant end_time = now + std::clamp(now - start_time, kMinSlowTaskSlice, kMaxSlowTaskSlice);
+    while (!context_.slow_tasks.empty() && now < end_time) {
       context_.slow_tasks.front()(now);
       context_.slow_tasks.pop_front();
       now = read_monotonic_clock();
@@ -178,6 +182,7 @@ LoadResult LoadGenerator::finish() {
   for (const auto& worker : workers_) {
     const LoadResult& part = worker->join();
     result.totals.merge(part.totals);
+    result.counters += part.counters;
     result.cpu_time += part.cpu_time;
     result.max_busy_fraction = std::max(result.max_busy_fraction, part.max_busy_fraction);
     result.max_timer_lag = std::max(result.max_timer_lag, part.max_timer_lag);

@@ -28,6 +28,7 @@ struct LoadProgress {
 
 struct LoadResult {
   CheckTotals totals;
+  LoadCounters counters;
   Duration cpu_time{};
   // These two show whether the load generator itself was the bottleneck, on its worst thread.
   double max_busy_fraction = 0;  // Over one second.

@@ -18,6 +18,22 @@ struct RelayAddress {
   SocketAddress listen_address;
 };
 
+// What the subscriptions cost, apart from their bytes.
+struct LoadCounters {
+  uint64_t received_batches = 0;
+  uint64_t received_datagrams = 0;
+  uint64_t sent_datagrams = 0;
+  uint64_t polls = 0;
+
+  LoadCounters& operator+=(const LoadCounters& other) {
+    received_batches += other.received_batches;
+    received_datagrams += other.received_datagrams;
+    sent_datagrams += other.sent_datagrams;
+    polls += other.polls;
+    return *this;
+  }
+};
+
 struct LoadSetup {
   SharedLinks& links;
   const PublicationRecord& record;

@@ -196,6 +196,10 @@ class Run final : private EventHost {
                      {"load_threads", sizing_.load_thread_count},
                      {"load_thread_busy_max", load_result_.max_busy_fraction},
                      {"load_thread_lag_max_ms", to_milliseconds(load_result_.max_timer_lag)},
+                     {"load_received_batches", load_result_.counters.received_batches},
+                     {"load_received_datagrams", load_result_.counters.received_datagrams},
+                     {"load_sent_datagrams", load_result_.counters.sent_datagrams},
+                     {"load_polls", load_result_.counters.polls},
                      {"host_stall_at_s", to_seconds(longest_stall_.time)}};
     return report;
   }
