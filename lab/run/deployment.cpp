@@ -2,7 +2,6 @@
 
 #include "admin/config_file.h"
 #include "admin/credential_files.h"
-#include "admin/text_file.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -14,17 +13,18 @@ class DeploymentWriter {
 
   Result<> write_nodes(const Sizing& sizing) {
     Result<> result = wiring_.connect_nodes(sizing).and_then([&](const NetworkConfig& config) {
-      return create_text_file(workspace_.get_config_path(), format_network_config(config));
+      return write_run_file(workspace_.get_config_path(), format_network_config(config));
     });
     for (size_t index = 0; result && index < plan_.nodes.size(); ++index) {
-      result = save_node_credentials(workspace_.get_config_path(), plan_.nodes[index].name,
-                                     issue_credentials(plan_.make_node_identity(index)));
+      // A key file is a profile without addresses.
+      result = write_profile(get_node_key_path(workspace_.get_config_path(), plan_.nodes[index].name), Profile{},
+                             issue_credentials(plan_.make_node_identity(index)));
     }
     return result;
   }
 
   Result<> write_publishers() {
-    Result<> result = create_text_file(workspace_.get_scenario_path(), plan_.scenario.text);
+    Result<> result = write_run_file(workspace_.get_scenario_path(), plan_.scenario.text);
     std::vector<CredentialsPem> venues;
     for (size_t venue = 0; result && venue < plan_.scenario.topology.venues; ++venue) {
       const Identity identity = plan_.make_venue_identity(venue);
@@ -75,9 +75,7 @@ class DeploymentWriter {
                                 const CredentialsPem& credentials) {
     if (!profile) return tl::unexpected(profile.error());
     profile->credentials = credentials;
-    std::error_code ignored;
-    std::filesystem::remove(path, ignored);
-    return save_profile(path, *profile);
+    return write_run_file(path, format_profile(*profile));
   }
 
   const Plan& plan_;

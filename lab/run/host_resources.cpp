@@ -20,6 +20,9 @@ constexpr DataRate kEdgeWorkerLoad = DataRate::from_mbps(14'000);
 constexpr DataRate kLoadThreadLoad = DataRate::from_mbps(5'000);
 constexpr DataRate kForwardingThreadLoad = DataRate::from_mbps(1'000);
 constexpr DataRate kSubscriptionFixedLoad = DataRate::from_mbps(5);
+// Subscriptions that may all be requested at once, whose handshakes must not queue for long.
+constexpr double kLoadThreadSubscriptionCount = 100;
+constexpr double kGatewayWorkerSubscriptionCount = 200;
 constexpr size_t kMaxSubscriberProcessCount = 16;
 constexpr size_t kMaxArchiveCopyCount = 3;
 constexpr double kProcessMemoryBytes = 8e6;
@@ -28,8 +31,8 @@ constexpr double kSubscriptionMemoryBytes = 200e3;
 constexpr Duration kEmulatorHeapTime = 400ms;
 constexpr int kNiceValue = -10;
 
-size_t count_threads(DataRate load, DataRate thread_load, size_t max_count) {
-  return std::clamp<size_t>(static_cast<size_t>(std::ceil(load / thread_load)), 1, std::max<size_t>(max_count, 1));
+size_t count_threads(double needed_count, size_t max_count) {
+  return std::clamp<size_t>(static_cast<size_t>(std::ceil(needed_count)), 1, std::max<size_t>(max_count, 1));
 }
 
 DataRate sum_feed_bitrates(const Plan& plan) {
@@ -54,8 +57,8 @@ double estimate_memory_bytes(const Plan& plan) {
   const size_t publisher_and_load_copy_count = 3;
   const auto copy_count = static_cast<double>(publisher_and_load_copy_count + topology.ingests_per_venue +
                                               topology.regions * topology.gateways_per_region + topology.archives);
-  const DataRate held_bitrate =
-      feed_bitrate * copy_count + std::min(feed_bitrate * edge_count, sum_subscription_load(plan));
+  const DataRate edge_uplink_rate = DataRate::from_mbps(topology.edge_uplink_mbps.value_or(kUnlimitedRate.to_mbps()));
+  const DataRate held_bitrate = feed_bitrate * copy_count + std::min(feed_bitrate, edge_uplink_rate) * edge_count;
   return held_bitrate.get_bytes(plan.scenario.delay + 1s) +
          kProcessMemoryBytes * static_cast<double>(plan.nodes.size() + plan.feeds.size()) +
          kSubscriptionMemoryBytes * static_cast<double>(plan.subscriptions.size()) +
@@ -86,14 +89,19 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   const DataRate edge_load = load * (1.0 / static_cast<double>(edge_count));
   const DataRate feed_bitrate = sum_feed_bitrates(plan);
   const DataRate emulated_bitrate = feed_bitrate * static_cast<double>(topology.regions + 1);
+  const auto subscription_count = static_cast<double>(plan.subscriptions.size());
+  const double gateway_workers =
+      std::max(feed_bitrate / kForwardingThreadLoad,
+               subscription_count / static_cast<double>(gateway_count) / kGatewayWorkerSubscriptionCount);
+  const double load_threads = std::max(load / kLoadThreadLoad, subscription_count / kLoadThreadSubscriptionCount);
   // A process per subscription costs about a hundred times more than the load generator does.
   const size_t process_count = std::min({kMaxSubscriberProcessCount, core_count, (plan.subscriptions.size() + 1) / 2});
   Sizing sizing{
       .edge_worker_count = options.edge_worker_count.value_or(
-          count_threads(edge_load, kEdgeWorkerLoad, core_count * 3 / 4 / edge_count)),
-      .gateway_worker_count = count_threads(feed_bitrate, kForwardingThreadLoad, core_count / 2 / gateway_count),
-      .load_thread_count = options.load_thread_count.value_or(count_threads(load, kLoadThreadLoad, core_count / 2)),
-      .emulator_thread_count = count_threads(emulated_bitrate, kForwardingThreadLoad, core_count / 5),
+          count_threads(edge_load / kEdgeWorkerLoad, core_count * 3 / 4 / edge_count)),
+      .gateway_worker_count = count_threads(gateway_workers, core_count / 2 / gateway_count),
+      .load_thread_count = options.load_thread_count.value_or(count_threads(load_threads, core_count / 2)),
+      .emulator_thread_count = count_threads(emulated_bitrate / kForwardingThreadLoad, core_count / 5),
       .emulator_heap_bytes = static_cast<size_t>(emulated_bitrate.get_bytes(kEmulatorHeapTime)),
       .subscriber_process_count =
           std::min(options.subscriber_process_count.value_or(process_count), plan.subscriptions.size()),

@@ -1,6 +1,5 @@
 #include "lab/run/run.h"
 
-#include "admin/text_file.h"
 #include "lab/emulator/prefault.h"
 #include "lab/run/archive_verifier.h"
 #include "lab/run/audience.h"
@@ -103,7 +102,7 @@ class Run final : private EventHost {
   Result<> begin_scenario_time() {
     const std::filesystem::path nodes_path = context_.workspace.get_nodes_path();
     const std::filesystem::path staged_path = context_.workspace.get_bulk_directory() / nodes_path.filename();
-    if (Result<> result = create_text_file(staged_path, cluster_.format_nodes()); !result) return result;
+    if (Result<> result = write_run_file(staged_path, cluster_.format_nodes()); !result) return result;
     context_.clock.set_zero(read_monotonic_clock() + kSettlingTime);
     run_until(0s);
     if (std::rename(staged_path.c_str(), nodes_path.c_str()) != 0) {

@@ -55,7 +55,8 @@ Result<> Workspace::prepare_directories() {
   for (const fs::directory_entry& entry : fs::directory_iterator(cluster_)) {
     if (entry.path() != lock_path) fs::remove_all(entry.path());
   }
-  for (const fs::path& path : {root_ / "profiles", cluster_ / "profiles", cluster_ / "logs", get_bulk_directory()}) {
+  for (const fs::path& path :
+       {root_ / "profiles", cluster_ / "profiles", cluster_ / "keys", cluster_ / "logs", get_bulk_directory()}) {
     fs::create_directory(path);
   }
   return {};
@@ -73,6 +74,13 @@ Result<> Workspace::start_cleanup_process(const fs::path& directory) {
   cleanup_process_ = std::move(*process);
   fcntl(cleanup_pipe_.get(), F_SETFD, 0);
   return {};
+}
+
+Result<> write_run_file(const fs::path& path, std::string_view text) {
+  unlink(path.c_str());
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (file.is_open() && write(file.get(), text.data(), text.size()) == std::ssize(text)) return {};
+  return make_error("cannot write {}: {}", path.string(), describe_errno());
 }
 
 }  // namespace feedrelay::lab

@@ -45,4 +45,7 @@ class Workspace {
   std::unique_ptr<ChildProcess> cleanup_process_;
 };
 
+// Creates or replaces `path`, readable by its owner only. It does not sync, which for a thousand keys takes a minute.
+Result<> write_run_file(const std::filesystem::path& path, std::string_view text);
+
 }  // namespace feedrelay::lab
