@@ -168,7 +168,7 @@ def format_values(values: Sequence[Any]) -> str:
     if all(isinstance(value, int) for value in values):
         return ", ".join(f"{value:,}" for value in values)
     low, median, high = (f"{value:.4g}" for value in (min(values), statistics.median(values), max(values)))
-    return f"{median} ({low} to {high})"
+    return median if low == high else f"{median} ({low} to {high})"
 
 
 def format_table(records: Sequence[Record]) -> Iterator[str]:
@@ -191,7 +191,8 @@ def run_experiments(description: str, experiments: Mapping[str, Experiment]) -> 
     arguments = parser.parse_args()
     path: Path = arguments.results or REPOSITORY / "build" / time.strftime("benchmark-%Y%m%d-%H%M%S.jsonl")
     for name, _ in itertools.product(arguments.only or experiments, range(arguments.rounds)):
-        lines = [json.dumps({"experiment": name, **record}) + "\n" for record in experiments[name]()]
+        load = os.getloadavg()[0]
+        lines = [json.dumps({"experiment": name, **record, "host_load": load}) + "\n" for record in experiments[name]()]
         with path.open("a") as file:
             file.writelines(lines)
     records = [json.loads(line) for line in path.read_text().splitlines()]

@@ -1,5 +1,7 @@
 // One node of an SRT or RIST chain. Without --dial it generates the test stream. Without --listen or --udp it checks
 // the stream, and prints a JSON report at SIGTERM.
+#include <unistd.h>
+
 #include <csignal>
 #include <thread>
 
@@ -50,6 +52,7 @@ PeerSender open_sender(const Options& options, StreamChecker& checker) {
 void forward_stream(const Options& options, const PeerSender& send) {
   const PeerSettings settings = create_settings(options, options.dial_addresses, options.dial_latency_ms);
   const PeerReceiver receive = options.protocol == "srt" ? open_srt_receiver(settings) : open_rist_receiver(settings);
+  std::signal(SIGTERM, [](int) { is_stopping = 1; });
   std::vector<bool> seen_indexes;
   for (std::vector<Buffer> payloads; is_stopping == 0; payloads.clear()) {
     std::this_thread::sleep_for(from_milliseconds(options.batch_ms));
@@ -61,12 +64,11 @@ void forward_stream(const Options& options, const PeerSender& send) {
 }
 
 void run_node(const Options& options) {
-  std::signal(SIGTERM, [](int) { is_stopping = 1; });
   StreamChecker checker(options.schedule);
   const PeerSender send = open_sender(options, checker);
   if (options.dial_addresses.empty()) {
     generate_stream(options.schedule, from_milliseconds(options.batch_ms), send);
-    while (is_stopping == 0) std::this_thread::sleep_for(10ms);
+    pause();  // Repairs go on until SIGTERM ends the process.
   } else {
     forward_stream(options, send);
   }
