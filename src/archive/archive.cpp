@@ -11,8 +11,8 @@
 namespace feedrelay {
 namespace {
 
-// Bounds the memory that one holder's replays can take: about 50 MB each.
-constexpr size_t kMaxSessionsPerReplayClient = 256;
+// Bounds the memory that one certificate can take. A replay at full speed uses up to 50 MB.
+constexpr size_t kMaxSessionsPerCertificate = 256;
 // How far behind the live edge a stream is taken to be if its publisher is not connected.
 constexpr Duration kAssumedSaveLag = 1s;
 
@@ -90,10 +90,9 @@ class Archive::State {
 
   ConnectionHandler* accept_connection(Instant now, Connection& connection) {
     const Identity& peer = connection.get_peer();
-    const auto session_count = std::ranges::count_if(sessions_, [&](const ArchiveSession& session) {
-      return session.get_peer().serial == peer.serial && !session.get_offer();
-    });
-    if (!context_ || static_cast<size_t>(session_count) >= kMaxSessionsPerReplayClient) return nullptr;
+    const auto session_count = std::ranges::count_if(
+        sessions_, [&](const ArchiveSession& session) { return session.get_peer().serial == peer.serial; });
+    if (!context_ || static_cast<size_t>(session_count) >= kMaxSessionsPerCertificate) return nullptr;
     return &sessions_.emplace_back(now, connection, *context_).get_channel();
   }
 

@@ -6,6 +6,8 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxOfferedEpochs = 64;
+// Room for a fetch reply. Only a publisher sends many large messages at once.
+constexpr size_t kMaxMessageBytesFromClient = size_t{2} << 20;
 
 }  // namespace
 
@@ -13,7 +15,9 @@ ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionConte
     : context_(context),
       peer_(connection.get_peer()),
       channel_(now, connection),
-      source_(context.store, context.ledger) {}
+      source_(context.store, context.ledger) {
+  channel_.set_receive_limits({kMaxMessageBytesFromClient, kMaxMessageBytesFromClient});
+}
 
 Instant ArchiveSession::poll(Instant now) {
   for (const Buffer& message : channel_.take_messages()) process_message(now, message);
@@ -78,6 +82,7 @@ void ArchiveSession::process_offer(SaveOffer offer) {
   if (offer.epochs.size() > kMaxOfferedEpochs) return channel_.close();
   if (context_.config->find_feed(offer.feed) == nullptr) return send_refusal("network.toml does not declare this feed");
   if (offer_ && offer_->send_time > offer.send_time) return;
+  channel_.set_receive_limits({kMaxMessageBytesFromClient});
   source_.clear_available();
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};

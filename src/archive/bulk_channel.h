@@ -30,6 +30,7 @@ class BulkChannel final : public ConnectionHandler {
   // Closes the channel if the peer lets too much pile up.
   void send_bytes(Buffer message, BulkPriority priority);
   std::vector<Buffer> take_messages() { return incoming_.take_messages(); }
+  void set_receive_limits(ReceiveLimits limits) { incoming_.set_limits(limits); }
   size_t get_unsent_bytes() const { return outgoing_.get_unsent_bytes(); }
   bool has_partial_message() const { return incoming_.has_partial_message(); }
   // Of the slowest path.

@@ -21,7 +21,7 @@ Bytes BulkFrame::encode(uint8_t* output) const {
   store_integer(output + kMessageIdOffset, message_id);
   store_integer(output + kMessageSizeOffset, message_size);
   store_integer(output + kFragmentIndexOffset, fragment_index);
-  std::ranges::copy(fragment, output + kHeaderBytes);
+  std::memcpy(output + kHeaderBytes, fragment.data(), fragment.size());
   return {output, kHeaderBytes + fragment.size()};
 }
 

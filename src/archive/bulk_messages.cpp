@@ -7,8 +7,6 @@
 namespace feedrelay {
 namespace {
 
-// Twice what a peer's full request window produces.
-constexpr size_t kMaxPartialBytes = size_t{128} << 20;
 // Bounds the count of partial messages and of the holes between completed ones.
 constexpr uint64_t kMaxMessageIdLead = 1 << 14;
 
@@ -59,7 +57,7 @@ bool IncomingMessages::add_fragment(const BulkFrame& frame) {
   if (found == partial_.end()) {
     if (completed_ids_.contains(frame.message_id)) return true;
     const uint64_t first_incomplete_id = completed_ids_.contains(0) ? completed_ids_.get_ranges().front().end : 0;
-    if (frame.message_size > kMaxBulkMessageBytes || partial_bytes_ + frame.message_size > kMaxPartialBytes ||
+    if (frame.message_size > limits_.message_bytes || partial_bytes_ + frame.message_size > limits_.partial_bytes ||
         frame.message_id > first_incomplete_id + kMaxMessageIdLead) {
       return false;
     }
@@ -73,7 +71,8 @@ bool IncomingMessages::add_fragment(const BulkFrame& frame) {
   if (frame.message_size != message.bytes.size()) return false;
   if (message.has_fragment[frame.fragment_index]) return true;
   message.has_fragment[frame.fragment_index] = true;
-  std::ranges::copy(frame.fragment, &message.bytes[frame.fragment_index * BulkFrame::kFragmentBytes]);
+  std::memcpy(&message.bytes[frame.fragment_index * BulkFrame::kFragmentBytes], frame.fragment.data(),
+              frame.fragment.size());
   if (--message.missing_count > 0) return true;
   partial_bytes_ -= frame.message_size;
   complete_.push_back(std::move(message.bytes));

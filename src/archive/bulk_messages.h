@@ -52,8 +52,14 @@ class OutgoingMessages {
   size_t retained_bytes_ = 0;
 };
 
+struct ReceiveLimits {
+  size_t message_bytes = kMaxBulkMessageBytes;
+  size_t partial_bytes = size_t{128} << 20;  // Of all incomplete messages: about twice a full window of fetches.
+};
+
 class IncomingMessages {
  public:
+  void set_limits(ReceiveLimits limits) { limits_ = limits; }
   // Returns false if the fragment exceeds a limit or contradicts an earlier one. It must then not be acknowledged.
   bool add_fragment(const BulkFrame& frame);
   // Each complete message once, in the order of completion.
@@ -67,6 +73,7 @@ class IncomingMessages {
     size_t missing_count = 0;
   };
 
+  ReceiveLimits limits_;
   std::map<uint64_t, PartialMessage> partial_;
   std::vector<Buffer> complete_;
   RangeSet completed_ids_;

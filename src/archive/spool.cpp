@@ -14,6 +14,7 @@ constexpr Duration kSyncInterval = 1s;
 constexpr Duration kAbandonInterval = 1min;
 constexpr Duration kFullAlarmHoldTime = 2s;
 constexpr size_t kMaxOfferedEpochs = 32;
+constexpr size_t kMaxOfferedRanges = 1024;
 
 }  // namespace
 
@@ -104,6 +105,11 @@ std::vector<OfferedEpoch> Spool::describe_epochs(Instant now) const {
     if (epoch == current_epoch_ || epochs.size() == kMaxOfferedEpochs) continue;
     epochs.push_back(
         {epoch, get_stream(epoch).get_epoch_start(), ranges.get_bounds().begin, get_stream(epoch).get_held()});
+  }
+  for (OfferedEpoch& epoch : epochs) {
+    const std::vector<SequenceRange>& ranges = epoch.overdue.get_ranges();
+    if (ranges.size() > kMaxOfferedRanges)
+      epoch.overdue.remove(SequenceRange{ranges[kMaxOfferedRanges].begin, kEndOfSequences});
   }
   return epochs;
 }

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/credential_files.h"
+#include "archive/heap_tuning.h"
 #include "archive/replay.h"
 #include "cli/command.h"
 #include "cli/replay_output.h"
@@ -194,6 +195,7 @@ ExitStatus run_replay(const ReplayArguments& arguments) {
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
   const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
   if (!network) return report_failure(ExitStatus::kFailure, network.error());
+  retain_freed_buffers();
   return ReplaySession(*setup).run(**network);
 }
 

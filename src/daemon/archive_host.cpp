@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "archive/heap_tuning.h"
 #include "runtime/host_environment.h"
 #include "runtime/sampler.h"
 
@@ -57,6 +58,7 @@ SaveLags collect_save_lags(const ArchiveStatus& status) {
 }  // namespace
 
 Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique_ptr<Disk> disk) {
+  retain_freed_buffers();
   const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open(setup.node.get_bulk_listen_addresses());
   if (!network) return tl::unexpected(network.error());
   const Result<std::unique_ptr<RelayHost>> opened = RelayHost::open(setup);

@@ -1,0 +1,60 @@
+// The files of an archive: whatever they contain, it opens or reports an error, and serves only well-formed packets.
+#include "archive/archive_store.h"
+#include "storage/simulated_disk.h"
+
+namespace feedrelay {
+namespace {
+
+// The input is a list of file kinds and frame bodies. Most frames get valid checksums, which no fuzzer would find.
+std::shared_ptr<SimulatedFileSystem> write_files(Bytes input) {
+  const SegmentId segment{1, 0};
+  const std::array<std::string, 3> names{segment.get_log_name(), segment.get_index_name(), "manifest"};
+  std::array<Buffer, 3> files;
+  for (MessageReader reader(input); !reader.get_remaining().empty();) {
+    uint8_t kind = 0;
+    Buffer body;
+    reader(kind, body);
+    Buffer& file = files[kind % files.size()];
+    const size_t start = file.size();
+    const bool is_framed = kind < 100;
+    file.resize(start + (is_framed ? kFrameHeaderBytes : 0));
+    file.insert(file.end(), body.begin(), body.end());
+    if (is_framed) seal_frame(MutableBytes(file).subspan(start), {0, start});
+  }
+  auto file_system = std::make_shared<SimulatedFileSystem>(1);
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (!files[index].empty()) file_system->write(names[index], 0, files[index], Durability::kSynced);
+  }
+  return file_system;
+}
+
+void open_and_read(Bytes input) {
+  ArchiveStore store(make_simulated_disk(write_files(input)), 1 << 20, 1);
+  Instant now;
+  const auto run_jobs = [&] {
+    for (int step = 0; step < 8; ++step, now += 20ms) {
+      store.run_completions(now);
+      store.poll(now);
+    }
+  };
+  run_jobs();
+  if (!store.is_open()) return FEEDRELAY_CHECK(store.get_open_error().has_value());
+  for (const StreamSummary& summary : store.summarize_changes(0)) {
+    FEEDRELAY_CHECK(summary.held.get_intersection(summary.knowledge.deleted).is_empty());
+    store.get_log().read(summary.stream, kAllSequences, [summary](Instant, const std::vector<PacketRun>& runs) {
+      for (const PacketRun& run : runs) {
+        for (const PacketRecord record : run)
+          FEEDRELAY_CHECK(summary.held.contains(record.sequence) && record.payload.size() <= kMaxPayloadBytes);
+      }
+    });
+  }
+  run_jobs();
+}
+
+}  // namespace
+}  // namespace feedrelay
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  feedrelay::open_and_read({data, size});
+  return 0;
+}
