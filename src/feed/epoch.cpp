@@ -20,6 +20,7 @@ constexpr double kKeyframeRateAllowance = 1.15;
 constexpr double kTypicalPayloadBytes = 1316;
 constexpr size_t kMaxKeyCount = 64;
 
+
 }  // namespace
 
 EpochId make_epoch_id(std::string_view feed, uint64_t random_bits) {
@@ -93,7 +94,7 @@ Instant Epoch::find_first_missing_slot(Instant slot) const {
   const Sequence missing = ring_.find_missing(start_sequence);
   const bool is_tail = missing == ring_.get_span().end;
   if (is_tail && (missing >= info_.published_end || get_last_slot() < slot)) return kNever;
-  return std::max(slot, get_slot(*ring_.find(missing - 1)));
+  return std::max(slot, get_slot(*ring_.find(missing - 1)) - kClockNoise);
 }
 
 bool Epoch::insert(Instant now, const Packet& packet) {

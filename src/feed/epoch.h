@@ -12,6 +12,9 @@ namespace feedrelay {
 // A revoked client knows the current key and the next one, so it is locked out after two periods at most.
 inline constexpr Duration kKeyPeriod = 2s;
 
+// A missing packet may share its timestamp with the packet before it, and must stay covered while clock offsets vary.
+inline constexpr Duration kClockNoise = 6ms;
+
 constexpr uint64_t get_key_generation(WallTime timestamp) {
   return static_cast<uint64_t>(timestamp.time_since_epoch() / kKeyPeriod);
 }

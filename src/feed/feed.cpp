@@ -27,7 +27,8 @@ Instant Feed::get_first_missing_slot(Instant now) const {
   if (const Packet* last = newest->get_ring().find(newest->get_ring().get_span().end - 1)) {
     slot = std::max(slot, newest->get_slot(*last));
   }
-  for (const auto& epoch : epochs_) slot = std::min(slot, epoch->find_first_missing_slot(first_slot));
+  slot -= kClockNoise;
+for (const auto& epoch : epochs_) slot = std::min(slot, epoch->find_first_missing_slot(first_slot));
   return std::max(slot, first_slot);
 }
 

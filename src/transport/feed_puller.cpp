@@ -141,7 +141,7 @@ void FeedPuller::promote_standby(Instant now) {
           monitor_.is_keeping_up())
         return;
       // A source that lags itself, but still gets packets, is the one to look for a better route.
-      const bool is_flowing = now - monitor_.get_arrival_time() < get_failure_timeout() / 2;
+      const bool is_flowing = now - monitor_.get_packet_time() < get_failure_timeout() / 2;
       if (source.ahead_since == kNever && is_flowing && source.link->is_responsive(now) &&
           monitor_.get_severity() < kSecondHandSeverity)
         return;

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxMissingRanges = 160;
 constexpr size_t kReportHeaderBytes = 96;
 constexpr size_t kMaxKnownEpochs = 4096;
+constexpr Duration kLoadWindow = 200ms;
+// Covers the variation of the rate between windows.
+constexpr double kLoadHeadroom = 1.4;
 
 }  // namespace
 
@@ -126,6 +129,7 @@ void LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const
     size_t run_size = 0;
     for (; run_size < packets.size() && packets[run_size]->get_header().epoch == epoch; ++run_size) {
       path.counts.received_bytes += packets[run_size]->get_wire_size();
+ load_window_bytes_ += packets[run_size]->get_wire_size();
     }
     if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
       const size_t new_count = feed->second->insert(now, packets.first(run_size));
@@ -277,7 +281,7 @@ FeedRequest LinkReceiver::build_request(Instant now, const Pull& pull) const {
                       .margin = feed.get_first_missing_slot(now) - now,
                       .reserve = feed.demand.reserve};
   for (const auto& epoch : feed.get_epochs()) {
-    request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end, epoch->get_key_end()});
+    request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end, epoch->get_timestamp(now + request.margin), epoch->get_key_end()});
   }
   return request;
 }
@@ -325,12 +329,19 @@ void LinkReceiver::send_message(Bytes message) {
   if (connection_ != nullptr) connection_->send_message(static_cast<size_t>(newest - paths_.begin()), message);
 }
 
-DataRate LinkReceiver::get_demand() const {
+DataRate LinkReceiver::measure_load(Instant now) {
   DataRate demand;
   for (const Pull& pull : pulls_) {
     if (pull.mode == PullMode::kLive) demand += pull.feed->get_wire_rate();
   }
-  return demand;
+  if (now - load_window_start_ >= kLoadWindow + round_trip_) {
+    const DataRate usage = DataRate{static_cast<double>(load_window_bytes_) / to_seconds(now - load_window_start_)} * kLoadHeadroom;
+    unused_demand_ = std::max(DataRate{}, std::min(demand, load_window_demand_) - usage);
+    load_window_start_ = now;
+    load_window_bytes_ = 0;
+    load_window_demand_ = demand;
+  }
+  return std::max(demand - unused_demand_, demand * 0.1);
 }
 
 LinkStatus LinkReceiver::get_status(Instant now) const {

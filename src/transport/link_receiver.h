@@ -54,8 +54,8 @@ class LinkReceiver {
   LinkCondition get_condition() const { return condition_; }
   Duration get_round_trip() const { return round_trip_; }
   const std::string& get_peer_name() const { return peer_name_; }
-  // The sum of the live pulls' rates.
-  DataRate get_demand() const;
+  // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.
+DataRate measure_load(Instant now);
   LinkStatus get_status(Instant now) const;
 
  private:
@@ -106,7 +106,12 @@ class LinkReceiver {
   Duration progress_interval_{};
   LinkCondition condition_ = LinkCondition::kGood;
 
-  Instant last_heard_time_ = kLongAgo;
+  Instant load_window_start_ = kLongAgo;
+ uint64_t load_window_bytes_ = 0;
+ DataRate load_window_demand_;
+ DataRate unused_demand_;
+
+ Instant last_heard_time_ = kLongAgo;
   Instant first_pull_time_ = kLongAgo;    // When the link last went from idle to pulling.
   Instant first_unechoed_time_ = kNever;  // Of the oldest report that no later progress message has echoed.
   Instant recovery_time_ = kNever;

@@ -18,7 +18,7 @@ constexpr double kPacingHeadroom = 1.1;
 // Ten times what a receiver with 64 feeds on four paths sends at the shortest progress interval.
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
-constexpr Duration kDegradedAfter = 500ms;
+constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
 constexpr size_t kProgressHeaderBytes = 80;
 // Feeds are described on this many paths. The other paths are only probed.
@@ -65,19 +65,13 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   // A report that was overtaken may still list holes, but must not undo a newer change of mode.
   const bool is_newest = report->send_time >= newest_report_send_time_;
   newest_report_send_time_ = std::max(newest_report_send_time_, report->send_time);
-  ReportTiming timing{kLongAgo, now, get_one_way_delay()};
-  if (report->echo) {
-    timing.horizon = std::min(now, report->echo->send_time - report->settle_time);
-    // The whole round trip may have been spent on the way back.
-    timing.earliest_send_time =
-        std::clamp(report->echo->send_time + (report->send_time - report->echo->receive_time), now - 2s, now);
-  }
+  const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
   for (const FeedRequest& request : report->entries) {
     const auto stream = std::find_if(streams_.begin(), streams_.end(),
                                      [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
     const bool is_same_mode =
         stream != streams_.end() && request.mode == ((*stream)->is_live() ? PullMode::kLive : PullMode::kStandby);
-    if (is_newest || is_same_mode) apply_request(now, request, timing);
+    if (is_newest || is_same_mode) apply_request(now, request, horizon);
   }
   if (needs_progress_) send_progress(now);
   if (!report->entries.empty()) scheduler_.wake_link(now, *this);
@@ -85,7 +79,7 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   return true;
 }
 
-void LinkSender::apply_request(Instant now, const FeedRequest& request, const ReportTiming& timing) {
+void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon) {
   auto stream = std::find_if(streams_.begin(), streams_.end(),
                              [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
   if (request.mode != PullMode::kLive && request.mode != PullMode::kStandby) {
@@ -98,7 +92,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, const Re
     if (output == nullptr) return;
     stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
   }
-  needs_progress_ |= (*stream)->apply_request(now, request, timing);
+  needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay());
   scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
 }
 
@@ -114,7 +108,7 @@ void LinkSender::update_load(Instant now) {
         std::max(feed.get_arrival_margin() - stream->get_demand().reserve, feed.get_parameters().delay / 4);
     load_.slack = std::min(load_.slack, slack);
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
-    stream->update_overload(now, paths_.is_constrained());
+    stream->update_overload(now, paths_.is_slow_to_catch_up());
   }
   if (!streams_.empty()) {
     Duration interval = get_progress_interval(load_.slack, paths_.get_best_path().get_round_trip());
@@ -270,7 +264,7 @@ Instant LinkSender::get_deadline() const {
 }
 
 LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
-  const bool is_degraded = now - degraded_since_ > std::min<Duration>(kDegradedAfter, load_.slack / 5);
+  const bool is_degraded = now - degraded_since_ > std::min<Duration>(kDegradedAfter, load_.slack / 8);
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
           .interval = load_.interval,
           .condition = scheduler_.is_draining() ? LinkCondition::kDraining

@@ -53,7 +53,7 @@ class LinkSender {
   bool is_within_guarantee(Instant now);
   void remove_streams_of(const FeedOutput& output);
 
-  void apply_request(Instant now, const FeedRequest& request, const ReportTiming& timing);
+  void apply_request(Instant now, const FeedRequest& request, Instant horizon);
   void update_load(Instant now);
   Duration get_one_way_delay() const { return paths_.get_best_path().get_round_trip() / 2; }
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);

@@ -128,7 +128,7 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
     capacity_change_time_ = now;
-  } else if (loss > kUnhealthyLoss && recent_loss_.lost > kLongestBurstPackets) {
+  } else if (is_recently_lossy()) {
     // A policer, or random loss. Sending more than arrives harms little in the first case, and is needed in the second.
     capacity_ = delivery_rate_ * (1.08 / (1 - std::min(loss, 0.5) * 0.7));
     capacity_change_time_ = now;
@@ -137,6 +137,12 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
     if (capacity_ > load.demand * 4) capacity_ = kUnlimitedRate;
     capacity_change_time_ = now;
   }
+}
+
+bool Path::is_recently_lossy() const {
+  // At a low rate, a burst takes fewer packets, because it is also limited in time.
+  const double burst_packets = std::clamp(0.6 * recent_loss_.sent, 12.0, kLongestBurstPackets);
+  return recent_loss_.get_fraction() > kUnhealthyLoss && recent_loss_.lost > burst_packets;
 }
 
 Duration Path::get_probe_timeout(const LinkLoad& load) const {
@@ -148,9 +154,7 @@ PathState Path::classify(Instant now, const LinkLoad& load) const {
   if (unconfirmed_padding_count_ > kMaxUnconfirmedPadding) return PathState::kSmallMtu;
   if (load.demand.bytes_per_second > 0 && round_trip_ > 2 * load.slack) return PathState::kTooSlow;
   if (get_queue_delay() > get_unhealthy_queue_delay(load)) return PathState::kCongested;
-  const bool is_recently_lossy =
-      recent_loss_.get_fraction() > kUnhealthyLoss && recent_loss_.lost > kLongestBurstPackets;
-  if (is_recently_lossy || get_loss() > kUnhealthyLoss) return PathState::kLossy;
+  if (is_recently_lossy() || get_loss() > kUnhealthyLoss) return PathState::kLossy;
   return PathState::kHealthy;
 }
 

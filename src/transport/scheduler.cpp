@@ -12,6 +12,8 @@ constexpr Duration kReviewInterval = 100ms;
 // A peer that fails over, or a subscriber that is about to join, often wants a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
 constexpr Duration kDemandResolution = 2ms;
+// Above the noise of the clock offset, and below the interval between frames.
+constexpr Duration kSlotResolution = 500us;
 
 }  // namespace
 
@@ -60,7 +62,7 @@ void Scheduler::close_output(Instant now, const std::string& name) {
 
 void Scheduler::extend_demand(Instant now, FeedOutput& output, const Demand& demand) {
   const Demand& held = output.get_feed().demand;
-  const bool is_earlier = held.first_slot > now && demand.first_slot < held.first_slot - kDemandResolution;
+  const bool is_earlier = held.first_slot > now && demand.first_slot < held.first_slot - kSlotResolution;
   if (!is_earlier && demand.reserve < held.reserve + kDemandResolution) return;
   provider_.set_demand(now, output.get_feed(),
                        {std::min(held.first_slot, demand.first_slot), std::max(held.reserve, demand.reserve)});

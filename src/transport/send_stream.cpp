@@ -9,8 +9,7 @@ constexpr size_t kMaxRepairRanges = 4096;
 constexpr size_t kMaxKeysPerMessage = 5;
 // No settle time is longer, except at delays where a spurious repair is of no concern.
 constexpr size_t kMaxFreshSends = 256;
-// Covers the error of converting the peer's margin to local time.
-constexpr Duration kMarginAllowance = 5ms;
+
 
 void append_packet(Batch& batch, const Packet& packet) {
   batch.packets[batch.size++] = &packet;
@@ -43,25 +42,34 @@ SendStream::EpochState& SendStream::get_state(EpochId id) {
   return states_.emplace_back(EpochState{.id = id});
 }
 
-bool SendStream::apply_request(Instant now, const FeedRequest& request, const ReportTiming& timing) {
+// The margin depends on an estimate of the send time. Around a cycle of pulls its errors would add up until every node
+// wanted the whole history, so it serves only until both ends know an epoch.
+Instant SendStream::get_first_slot(const FeedRequest& request, Instant send_time) const {
+  Instant slot = kNever;
+  for (const EpochRequest& epoch_request : request.epochs) {
+    if (const Epoch* epoch = get_feed().find_epoch(epoch_request.id)) slot = std::min(slot, epoch->get_slot(epoch_request.missing_timestamp));
+  }
+  return slot != kNever ? slot : send_time + request.margin;
+}
+
+bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay) {
   const Duration delay = get_feed().get_parameters().delay;
   const bool changes_mode = request.mode != mode_;
   if (changes_mode) states_.clear();
   mode_ = request.mode;
   request_time_ = now;
-  demand_ = {
-      .first_slot = timing.earliest_send_time + std::clamp<Duration>(request.margin, 0s, delay + 2s) - kMarginAllowance,
-      .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + timing.one_way_delay};
+  demand_ = {.first_slot = std::clamp(get_first_slot(request, now - one_way_delay), now, now + delay + 2s),
+             .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + one_way_delay};
   for (const EpochRequest& epoch_request : request.epochs) {
     EpochState& state = get_state(epoch_request.id);
     state.key_end = epoch_request.key_end;
     if (!state.is_open) {
       state.cursor = epoch_request.received_end;
-    } else if (timing.horizon >= last_horizon_) {
-      queue_repairs(state, epoch_request, timing.horizon);
+    } else if (horizon >= last_horizon_) {
+      queue_repairs(state, epoch_request, horizon);
     }
   }
-  last_horizon_ = std::max(last_horizon_, timing.horizon);
+  last_horizon_ = std::max(last_horizon_, horizon);
   return changes_mode;
 }
 

@@ -26,13 +26,6 @@ struct Batch {
   std::span<const Packet* const> get_packets() const { return {packets.data(), size}; }
 };
 
-// What a report's timestamps say, on the local clock.
-struct ReportTiming {
-  Instant horizon;  // The report covers what was sent up to this time.
-  Instant earliest_send_time;
-  Duration one_way_delay{};
-};
-
 class SendStream {
  public:
   SendStream(FeedOutput& output, LinkSender& link, SendCounters& counters);
@@ -47,8 +40,8 @@ class SendStream {
   const Demand& get_demand() const { return demand_; }
   Instant get_request_time() const { return request_time_; }
 
-  // Returns true if the mode changed.
-  bool apply_request(Instant now, const FeedRequest& request, const ReportTiming& timing);
+  // `horizon` is the local time up to which the report covers what was sent. Returns true if the mode changed.
+bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay);
   void add_late_arrivals(EpochId epoch, const RangeSet& late);
 
   // Returns true if the peer has to be told about a new epoch before it can use its packets.
@@ -84,6 +77,7 @@ class SendStream {
   };
 
   EpochState& get_state(EpochId id);
+ Instant get_first_slot(const FeedRequest& request, Instant send_time) const;
   void queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon);
   const Packet* find_repair(EpochState& state, const Epoch& epoch, Instant arrival_time);
   const Packet* find_fresh(EpochState& state, const Epoch& epoch, Instant arrival_time);

@@ -136,12 +136,13 @@ struct LinkProgress {
 struct EpochRequest {
   EpochId id{};
   Sequence received_end = 0;  // A pull that turns live continues from here.
-  uint64_t key_end = 0;       // The first key generation that the receiver lacks.
+  WallTime missing_timestamp;  // FeedRequest::margin on this epoch's clock, which is exact.
+ uint64_t key_end = 0;       // The first key generation that the receiver lacks.
   std::vector<RangeStep> missing;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, received_end, key_end, missing);
+    visit(id, received_end, missing_timestamp, key_end, missing);
   }
 };
 
