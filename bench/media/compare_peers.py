@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from delay_plot import write_delay_plot
 from harness import (
     FEED_MBPS,
+    Experiment,
     Record,
     Run,
     Stream,
@@ -155,8 +156,8 @@ def run_roofline(case: str, *options: str) -> Record:
         return {"case": case, "subscriptions_per_core": float(stop_and_read_report(roofline)["subscriptions_per_core"])}
 
 
-def compare_fan_out() -> list[Record]:
-    report = run_lab(load_scenario("edge-density", duration_s=15))
+def compare_fan_out(**scenario_changes: Record) -> list[Record]:
+    report = run_lab(load_scenario("edge-density", duration_s=15, **scenario_changes))
     packets = {key: report["packets"][key] for key in ("owed", "missed")}
     return [
         {"case": "feedrelay", "subscriptions_per_core": report["subscriptions_per_edge_core"], **packets},
@@ -205,8 +206,9 @@ def compare_granularities() -> list[Record]:
 
 
 def main() -> None:
-    experiments = {
+    experiments: dict[str, Experiment] = {
         "fan-out": compare_fan_out,
+        "small-fan-out": lambda: compare_fan_out(feeds={"count": 4}, subscribers={"subscriptions": 500}),
         "receiver": compare_receivers,
         "granularity": compare_granularities,
         "delay": compare_delay,
