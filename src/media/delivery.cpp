@@ -5,11 +5,11 @@
 namespace feedrelay {
 namespace {
 
-// Half of the 20 ms by which a release may miss its slot.
-constexpr Duration kWriteTimeout = 10ms;
+// Most of the 20 ms by which a release may miss its slot.
+constexpr Duration kWriteTimeout = 15ms;
 constexpr Duration kRetryInterval = 1ms;
-// A continuing blockage is reported in ranges of this duration.
-constexpr Duration kGapReportInterval = 500ms;
+// A gap must be reported before the next write, so an output that stays blocked is tried only this often.
+constexpr Duration kBlockedRetryInterval = 50ms;
 // Interim records bound what a crash can erase.
 constexpr Duration kRecordInterval = 60s;
 constexpr Duration kWarningInterval = 1s;
@@ -62,14 +62,13 @@ void Delivery::on_signal_changed(Instant /*now*/, bool has_signal) {
 
 Instant Delivery::poll(Instant now) {
   drop_packets(now, now - kWriteTimeout);
-  write_packets(now);
-  if (blocked_range_ && blocked_range_->report_time <= now) report_blocked_range();
+  if (now >= retry_time_) write_packets(now);
   if (record_time_ <= now) {
     write_record(false);
     record_time_ = now + kRecordInterval;
   }
   if (!queue_.empty()) return now + kRetryInterval;
-  return std::min(record_time_, blocked_range_ ? blocked_range_->report_time : kNever);
+  return std::min(record_time_, blocked_range_ ? retry_time_ : kNever);
 }
 
 void Delivery::finish(Instant now) {
@@ -89,13 +88,17 @@ void Delivery::update_connection(Instant now) {
 }
 
 void Delivery::write_packets(Instant now) {
+  const bool has_dropped_packets = blocked_range_.has_value();
+  report_blocked_range(now);
   if (queue_.empty() || !result_) return;
   payloads_.clear();
   for (const QueuedPacket& packet : queue_) payloads_.emplace_back(packet.payload);
   const Result<size_t> count = output_.write(now, payloads_);
   if (!count) result_ = tl::unexpected(count.error());
-  if (count.value_or(0) == 0) return;
-  report_blocked_range();
+  if (count.value_or(0) == 0) {
+    if (has_dropped_packets) retry_time_ = now + kBlockedRetryInterval;
+    return;
+  }
   if (!first_header_) {
     first_header_ = queue_.front().header;
     record_time_ = now + kRecordInterval;
@@ -112,8 +115,8 @@ void Delivery::write_packets(Instant now) {
 void Delivery::drop_packets(Instant now, Instant latest_release_time) {
   for (; !queue_.empty() && queue_.front().release_time <= latest_release_time; remove_first_packet()) {
     const PacketHeader& header = queue_.front().header;
-    if (blocked_range_ && blocked_range_->range.end != header.sequence) report_blocked_range();
-    if (!blocked_range_) blocked_range_ = {header.epoch, {header.sequence, header.sequence}, now + kGapReportInterval};
+    if (blocked_range_ && blocked_range_->range.end != header.sequence) report_blocked_range(now);
+    if (!blocked_range_) blocked_range_ = {header.epoch, {header.sequence, header.sequence}};
     ++blocked_range_->range.end;
     ++counters_.blocked_packets;
     ++counters_.gap_packets;
@@ -125,13 +128,13 @@ void Delivery::remove_first_packet() {
   queue_.pop_front();
 }
 
-void Delivery::report_blocked_range() {
+void Delivery::report_blocked_range(Instant now) {
   if (!blocked_range_) return;
   EventFields fields = describe_range(blocked_range_->epoch, blocked_range_->range);
   fields["reason"] = "output_blocked";
   events_.write_event("gap", fields);
-  if (blocked_range_->report_time >= next_warning_time_) {
-    next_warning_time_ = blocked_range_->report_time + kWarningInterval;
+  if (now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
     spdlog::warn("the output is blocked or too slow; {} packets dropped in total", counters_.blocked_packets);
   }
   blocked_range_.reset();
@@ -154,7 +157,7 @@ void Delivery::flush_queue(Instant now) {
   drop_packets(now, now - kWriteTimeout);
   write_packets(now);
   drop_packets(now, kNever);
-  report_blocked_range();
+  report_blocked_range(now);
 }
 
 }  // namespace feedrelay

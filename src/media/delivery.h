@@ -48,14 +48,13 @@ class Delivery final : public ReleaseListener {
   struct BlockedRange {
     EpochId epoch{};
     SequenceRange range;
-    Instant report_time;
   };
 
   void update_connection(Instant now);
   void write_packets(Instant now);
   void drop_packets(Instant now, Instant latest_release_time);
   void remove_first_packet();
-  void report_blocked_range();
+  void report_blocked_range(Instant now);
   void write_record(bool is_final);
   void flush_queue(Instant now);
 
@@ -66,6 +65,7 @@ class Delivery final : public ReleaseListener {
   std::vector<Buffer> spare_buffers_;
   std::vector<Bytes> payloads_;
   std::optional<BlockedRange> blocked_range_;
+  Instant retry_time_ = kLongAgo;
   bool is_connected_ = true;
   bool awaits_keyframe_ = false;
 

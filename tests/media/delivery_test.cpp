@@ -16,9 +16,11 @@ struct FakeOutput final : Output {
   bool has_receiver = true;
   size_t free_count = SIZE_MAX;
   std::vector<int> sequences;
+  std::function<void()> on_write = [] {};
 
   bool is_connected(Instant /*now*/) override { return has_receiver; }
   Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
+    on_write();
     const size_t count = std::min(free_count, payloads.size());
     for (const Bytes payload : payloads.first(count)) sequences.push_back(payload[0]);
     free_count -= count;
@@ -74,14 +76,26 @@ TEST_F(DeliveryTest, ReportsWhatABlockedOutputMissesAsGapsInStreamOrder) {
   delivery_.on_gap(Instant(25ms), kEpoch, {4, 6});
   release_packet(26ms, 6);
   output_.free_count = SIZE_MAX;
-  release_packet(40ms, 7);
-  EXPECT_THAT(finish_delivery(), ElementsAre("started", "gap 1-3", "gap 4-5", "gap 6-6", "delivery_record"));
+  release_packet(100ms, 7);
+  EXPECT_THAT(finish_delivery(), ElementsAre("started", "gap 1-1", "gap 2-3", "gap 4-5", "gap 6-6", "delivery_record"));
   EXPECT_THAT(output_.sequences, ElementsAre(0, 7));
   EXPECT_EQ(last_event_["released_packets"], 2);
   EXPECT_EQ(last_event_["gap_packets"], 6);
   EXPECT_EQ(last_event_["blocked_packets"], 4);
   EXPECT_EQ(last_event_["last_packet"],
             EventFields({{"epoch", 7}, {"sequence", 7}, {"timestamp", "1970-01-01T00:00:01.000000Z"}}));
+}
+
+TEST_F(DeliveryTest, ReportsDroppedPacketsBeforeItWritesLaterOnes) {
+  output_.free_count = 0;
+  release_packet(0ms, 0);
+  output_.free_count = 1;
+  output_.on_write = [this] {
+    EXPECT_TRUE(events_.flush());
+    EXPECT_THAT(file_.read_text(), testing::HasSubstr("output_blocked"));
+  };
+  release_packet(20ms, 1);
+  EXPECT_THAT(output_.sequences, ElementsAre(1));
 }
 
 TEST_F(DeliveryTest, StartsALateReceiverAtAKeyframe) {
