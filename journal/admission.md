@@ -63,3 +63,21 @@ of 253.
 At first an edge suggested any other edge below its maximum. In a full region six subscribers kept trying edges that had
 no room for a move, and were still there 5 s later. Suggestions now leave out edges with less than a quarter of the best
 one's room, and a subscriber that is asked to move fetches new ones every 300 ms.
+
+## A restarted standby
+
+A random scenario lost 82 packets when an edge restarted and the other was cut off 2.6 s later: the standby's claim was
+renewed every 4 s, so the subscribers still held connections to the old process. The claim is now renewed every second,
+and a subscriber with no other edge in sight keeps a dial to the failed one pending.
+
+## Collapse under CPU shortage
+
+`join-surge.toml`, run as real processes on a machine busy with other work, delivered 24.6 Gbit/s to 11,200
+subscriptions and then fell to nothing for the remaining 22 s. Slow edges looked dead, their subscribers dropped working
+connections and dialled others, and the handshakes took the CPU time that forwarding needed. The simulator has no CPU
+model and passes the same scenario. Four feedback loops were removed:
+
+- The round trip estimate ignored retransmitted claims, so it could never grow past the retransmission delay.
+- Hedged dials of a join did not back off.
+- A silent connection was closed after 700 ms. It now stays open until a newer one to the same edge answers.
+- A saturated worker still accepted 500 handshakes a second. It now goes down to 50.

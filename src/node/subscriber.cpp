@@ -149,6 +149,8 @@ class Subscriber::State final : public SubscriberHost {
     return peer->link->is_healthy(now) && !puller_.is_penalized(now, &*peer->link) && !is_suspect;
   }
 
+  Duration get_delay() const override { return feed_.get_parameters().delay; }
+
   void report_verdict(Instant now, const Verdict& verdict) override { listener_.on_verdict(now, verdict); }
 
   void review(Instant now) {

@@ -68,6 +68,8 @@ class SubscriberHost : public AdmissionHost {
   virtual void disconnect(PeerId peer) = 0;
   // False while the edge's probes are overdue, or after it has failed to deliver the feed.
   virtual bool is_healthy(Instant now, PeerId edge) const = 0;
+  // The network's delay, or a default until an edge has told it.
+  virtual Duration get_delay() const = 0;
   virtual void report_verdict(Instant now, const Verdict& verdict) = 0;
 };
 

@@ -93,10 +93,15 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
   gateway->rejection.reset();
   gateway->unanswered_count = 0;
   gateway->send_time = now + kQueuedRepeatInterval;
-  // A gateway that sees no edge may be the only one that is cut off from them.
+  // A gateway that sees no edge may have just started, or be cut off, so that answer counts once all have had a turn.
   const bool is_blind = reply->verdict.reason == get_reason_name(Denial::kNoEdgeAvailable) && gateways_.size() > 1;
   hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_hedge_delay(round_trip_);
   if (is_blind) disconnect_gateway(*gateway);
+  blind_reply_count_ = is_blind ? blind_reply_count_ + 1 : 0;
+  if (is_blind && blind_reply_count_ < gateways_.size()) {
+    hedge_time_ = now;
+    return std::nullopt;
+  }
   if (reply->verdict.decision != Decision::kQueued) request_.reset();
   return reply;
 }

@@ -52,8 +52,9 @@ class DirectoryClient {
   size_t next_index_ = 0;
   std::optional<PlacementRequest> request_;
   uint32_t sequence_ = 0;
-  Instant hedge_time_ = kNever;  // When to dial another gateway.
-  uint32_t dial_count_ = 0;      // Since the last reply.
+  Instant hedge_time_ = kNever;     // When to dial another gateway.
+  uint32_t dial_count_ = 0;         // Since the last reply.
+  uint32_t blind_reply_count_ = 0;  // Consecutive replies with kNoEdgeAvailable.
   Duration round_trip_ = 40ms;
 };
 

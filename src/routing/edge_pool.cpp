@@ -13,7 +13,10 @@ constexpr Duration kMinRedialInterval = 250ms;
 // Directories list a failed edge until its reports time out.
 constexpr Duration kFailureMemory = 2 * kEdgeReportTimeout;
 constexpr Duration kRenewalInterval = 2s;
-constexpr Duration kStandbyRenewalInterval = 4s;
+// With kSilenceTimeout, short enough to be connected again 2 s after a standby edge restarts.
+constexpr Duration kStandbyRenewalInterval = 1s;
+constexpr Duration kSilenceTimeout = 600ms;
+constexpr uint32_t kMinUnansweredClaims = 5;
 // While the edge denies the claim or suggests others, each reply brings current alternatives.
 constexpr Duration kUnwelcomeRenewalInterval = 300ms;
 
@@ -36,7 +39,8 @@ EdgeSession* EdgePool::find_session(PeerId peer) {
 }
 
 bool EdgePool::has_session(const std::string& name) const {
-  return std::ranges::any_of(sessions_, [&](const EdgeSession& session) { return session.contact.name == name; });
+  return std::ranges::any_of(
+      sessions_, [&](const EdgeSession& session) { return session.contact.name == name && !session.is_silent; });
 }
 
 void EdgePool::move_to_front(EdgeSession& session) { std::rotate(sessions_.data(), &session, &session + 1); }
@@ -50,29 +54,50 @@ void EdgePool::add_candidates(std::vector<NodeContact> edges) {
   }
 }
 
-bool EdgePool::Candidate::is_available(Instant now, bool includes_failed) const {
-  return failure_time == kLongAgo || (includes_failed && now - failure_time >= kMinRedialInterval);
+void EdgePool::add_failed_candidate(Instant now, NodeContact contact) {
+  std::erase_if(candidates_, [&](const Candidate& candidate) { return candidate.contact.name == contact.name; });
+  if (candidates_.size() == kMaxCandidates) candidates_.pop_back();
+  candidates_.push_back({std::move(contact), now});
+}
+
+std::vector<EdgePool::Candidate>::const_iterator EdgePool::find_candidate(Instant now, bool includes_failed) const {
+  return std::ranges::find_if(candidates_, [&](const Candidate& entry) {
+    const bool is_due =
+        includes_failed ? now - entry.failure_time >= kMinRedialInterval : entry.failure_time == kLongAgo;
+    return is_due && !has_session(entry.contact.name);
+  });
 }
 
 bool EdgePool::has_candidate(Instant now, bool includes_failed) const {
-  return std::ranges::any_of(candidates_,
-                             [&](const Candidate& entry) { return entry.is_available(now, includes_failed); });
+  return find_candidate(now, includes_failed) != candidates_.end();
 }
 
 void EdgePool::dial_candidate(Instant now, bool includes_failed) {
-  const auto candidate = std::ranges::find_if(
-      candidates_, [&](const Candidate& entry) { return entry.is_available(now, includes_failed); });
+  const auto candidate = find_candidate(now, includes_failed);
   if (candidate == candidates_.end()) return;
-  const PeerId peer = host_.connect(now, candidate->contact, Role::kEdge);
-  sessions_.push_back({std::move(candidate->contact), peer, now});
+  sessions_.push_back({candidate->contact, host_.connect(now, candidate->contact, Role::kEdge), now});
   candidates_.erase(candidate);
 }
 
 void EdgePool::close_session(Instant now, EdgeSession& session, bool is_disconnected) {
   if (!is_disconnected) host_.disconnect(session.peer);
-  if (candidates_.size() == kMaxCandidates) candidates_.pop_back();
-  candidates_.push_back({std::move(session.contact), now});
+  add_failed_candidate(now, std::move(session.contact));
   sessions_.erase(sessions_.begin() + (&session - sessions_.data()));
+}
+
+void EdgePool::review_silence(Instant now) {
+  for (EdgeSession& session : sessions_) {
+    if (session.is_silent || session.unanswered_count < kMinUnansweredClaims) continue;
+    session.is_silent = now - session.unanswered_since >= kSilenceTimeout;
+    if (session.is_silent) add_failed_candidate(now - kMinRedialInterval, session.contact);
+  }
+  for (size_t index = sessions_.size(); index-- > 0;) {
+    const auto replaces_it = [&](const EdgeSession& other) {
+      return &other != &sessions_[index] && other.contact.name == sessions_[index].contact.name && other.is_confirmed &&
+             !other.is_silent;
+    };
+    if (std::ranges::any_of(sessions_, replaces_it)) close_session(now, sessions_[index]);
+  }
 }
 
 void EdgePool::clear() {
@@ -111,6 +136,7 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.unanswered_since = kNever;
   session.unanswered_count = 0;
   session.is_confirmed = true;
+  session.is_silent = false;
   session.has_seen_ticket = !ticket_.empty();
   session.denial = reply.denial;
   session.prefers_move = reply.prefers_move;

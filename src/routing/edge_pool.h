@@ -16,6 +16,7 @@ struct EdgeSession {
   bool is_connected = false;
   bool is_healthy = false;  // As the host said at the last review.
   bool is_pulled = false;
+  bool is_silent = false;  // Its claims time out. The edge may have restarted, so it may be dialled again.
 
   ClaimKind kind = ClaimKind::kStandby;
   uint32_t sequence = 0;  // Changes with the contents of the claim.
@@ -31,8 +32,8 @@ struct EdgeSession {
   bool has_gateway = true;
   bool is_draining = false;
 
-  bool is_usable() const { return is_connected && is_healthy && denial == Denial::kNone; }
-  bool is_preferred() const { return is_usable() && !prefers_move; }
+  bool is_usable() const { return is_connected && is_healthy && !is_silent && denial == Denial::kNone; }
+  bool is_preferred() const { return is_usable() && !prefers_move && unanswered_count <= 3; }
   // Makes the claim due at `now` if `new_kind` differs.
   void set_kind(Instant now, ClaimKind new_kind);
 };
@@ -54,6 +55,9 @@ class EdgePool {
   void dial_candidate(Instant now, bool includes_failed);
   // Disconnects the session, unless the host has done so, and remembers its edge as a failed candidate.
   void close_session(Instant now, EdgeSession& session, bool is_disconnected = false);
+  // Marks the sessions whose claims have timed out. They stay open, since their edges may only be slow, until a newer
+  // connection to the same edge answers.
+  void review_silence(Instant now);
   // Disconnects everything and forgets the candidates.
   void clear();
   // The edges that have a session or have just failed, as many as fit in a request.
@@ -72,11 +76,11 @@ class EdgePool {
   struct Candidate {
     NodeContact contact;
     Instant failure_time = kLongAgo;
-
-    bool is_available(Instant now, bool includes_failed) const;
   };
 
   bool has_session(const std::string& name) const;
+  void add_failed_candidate(Instant now, NodeContact contact);
+  std::vector<Candidate>::const_iterator find_candidate(Instant now, bool includes_failed) const;
   void send_claim(Instant now, EdgeSession& session, bool needs_alternatives);
 
   SubscriberHost& host_;

@@ -14,11 +14,9 @@ constexpr Duration kQueueTimeout = 25s;
 constexpr size_t kMaxSessions = 4;
 // Without a usable edge. After a mass failure, many candidates are down and no directory knows yet.
 constexpr size_t kMaxUrgentSessions = 12;
-// An edge that is silent for this long may have restarted, and needs a new connection.
-constexpr Duration kSessionTimeout = 700ms;
-constexpr uint32_t kMinUnansweredClaims = 5;
 constexpr Duration kMaxHedgeDelay = 1s;
 constexpr Duration kStandbyDelay = 400ms;
+constexpr Duration kSecondFailoverTime = 900ms;
 constexpr Duration kMoveDelay = 50ms;
 constexpr Duration kBlackoutSearchDelay = 5s;
 constexpr int kMaxBackoffFactor = 10;
@@ -173,11 +171,7 @@ class Selector final : public EdgeSelector {
       // The answer tells a failed edge from a working one that lacks the feed.
       if (was_healthy && !session.is_healthy) session.send_time = now;
     }
-    const auto has_timed_out = [now](const EdgeSession& session) {
-      return now - session.unanswered_since >= kSessionTimeout && session.unanswered_count >= kMinUnansweredClaims &&
-             !session.is_healthy;
-    };
-    while (EdgeSession* session = find_session(0, has_timed_out)) pool_.close_session(now, *session);
+    pool_.review_silence(now);
   }
 
   void ask_directory(Instant now) {
@@ -245,7 +239,9 @@ class Selector final : public EdgeSelector {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     const bool has_primary = !sessions.empty() && sessions[0].is_usable() && !is_claim_overdue(now, sessions[0]);
     const EdgeSession* standby = has_primary ? find_session(1, &EdgeSession::is_preferred) : nullptr;
-    needs_alternatives_ = standby == nullptr;
+    const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
+    const bool lacks_candidates = has_primary && has_lost_standby && !pool_.has_candidate(now, false);
+    if (lacks_candidates && sessions[0].unanswered_count == 0) sessions[0].send_time = now;
     if (has_primary && sessions[0].is_confirmed) {
       directory_.close();
       request_count_ = urgent_search_count_ = 0;
@@ -255,8 +251,13 @@ class Selector final : public EdgeSelector {
       search_time_ = kNever;
       if (sessions[0].is_confirmed && standby->is_confirmed) close_surplus_sessions(now, standby->peer);
     } else if (has_primary) {
-      const Duration delay = sessions[0].prefers_move ? kMoveDelay : kStandbyDelay;
-      search_standby(now, delay, kMaxBackoffFactor * delay);
+      // Spreading the handshakes spares the edges, but a short delay leaves no time for that before a second failure.
+      const Duration delay = std::clamp((host_.get_delay() - kSecondFailoverTime) / 4, kMoveDelay, kStandbyDelay);
+      const bool is_moving = sessions[0].prefers_move;
+      search_standby(now, is_moving ? kMoveDelay : delay, kMaxBackoffFactor * (is_moving ? kMoveDelay : kStandbyDelay));
+      // With no other edge in sight, a pending dial finds the failed one as soon as it returns.
+      const bool has_other_session = find_session(1, [](const EdgeSession& session) { return !session.is_silent; });
+      if (!has_other_session && !pool_.has_candidate(now, false)) dial_edge(now, true);
     } else if (is_blackout_possible(now)) {
       search_standby(now, kBlackoutSearchDelay, 4 * kBlackoutSearchDelay);
     } else {

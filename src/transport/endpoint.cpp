@@ -29,6 +29,10 @@ class Endpoint::State {
 
   ConnectionTable& get_table() { return table_; }
 
+  void set_utilization(double busy_fraction) {
+    if (acceptor_) acceptor_->set_utilization(busy_fraction);
+  }
+
   Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler) {
     FEEDRELAY_CHECK(!options.routes.empty() && options.routes.size() <= kMaxPaths);
     // Two draws, because one output of the generator would disclose its state and with it all later IDs.
@@ -124,6 +128,8 @@ Connection& Endpoint::dial(Instant now, const DialOptions& options, ConnectionHa
 void Endpoint::set_revoked_serials(Instant now, std::vector<std::string> serials) {
   state_->get_table().set_revoked_serials(now, std::move(serials));
 }
+
+void Endpoint::set_utilization(double busy_fraction) { state_->set_utilization(busy_fraction); }
 
 void Endpoint::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   state_->receive(now, route, datagrams);

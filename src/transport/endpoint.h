@@ -41,6 +41,8 @@ class Endpoint final : public Node {
   Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler);
   // Closes, and from now on refuses, connections whose peer certificate has one of `serials`.
   void set_revoked_serials(Instant now, std::vector<std::string> serials);
+  // The share of recent time that the worker was busy. While it stays near 1, fewer handshakes are accepted.
+  void set_utilization(double busy_fraction);
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
   // Constant time when nothing is due.

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kCopyCount = 2;
 // More than a dialler with four paths asks for within kHalfOpenTimeout. Bounds what a replayed ClientHello can reflect.
 constexpr size_t kMaxRetransmissions = 160;
-constexpr Duration kStartInterval = Duration{1s} / HandshakeAcceptor::kHandshakesPerSecond;
+constexpr double kSaturatedUtilization = 0.95;
 
 // An IPv4 address or an IPv6 /64 prefix.
 uint64_t get_source_network(const SocketAddress& address) {
@@ -102,10 +102,23 @@ std::optional<AcceptedHandshake> HandshakeAcceptor::poll(Instant now) {
   // Each finishing step follows a starting step, so one rate limit bounds both.
   if (!finish_queue_.empty()) return finish_handshake(finish_queue_.front());
   if (!start_queue_.empty() && next_start_time_ <= now) {
-    next_start_time_ = std::max(next_start_time_, now - (kHandshakeBurst - 1) * kStartInterval) + kStartInterval;
-    start_handshake(start_queue_.front());
+    const bool is_throttled = handshakes_per_second_ < kHandshakesPerSecond;
+    const Duration interval = Duration{1s} / handshakes_per_second_;
+    next_start_time_ = std::max(next_start_time_, now - (is_throttled ? 1 : kHandshakeBurst - 1) * interval) + interval;
+    // At a lower rate the queue takes longer than a dialler waits, so only the newest entries can still complete.
+    const bool is_front_stale = start_queue_.front()->expiry_time - now < kHalfOpenTimeout / 2;
+    start_handshake(is_throttled && is_front_stale ? start_queue_.back() : start_queue_.front());
   }
   return std::nullopt;
+}
+
+void HandshakeAcceptor::set_utilization(double busy_fraction) {
+  const bool is_saturated = busy_fraction >= kSaturatedUtilization;
+  if (std::exchange(was_saturated_, is_saturated) && is_saturated) {
+    handshakes_per_second_ = std::max(handshakes_per_second_ / 4, kMinHandshakesPerSecond);
+  } else if (!is_saturated) {
+    handshakes_per_second_ = std::min(handshakes_per_second_ * 2, kHandshakesPerSecond);
+  }
 }
 
 Instant HandshakeAcceptor::get_deadline() const {

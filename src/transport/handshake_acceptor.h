@@ -34,6 +34,8 @@ class HandshakeAcceptor {
   // A handshake takes less than 1 ms, so a sustained flood takes less than half of the worker.
   static constexpr int kHandshakesPerSecond = 500;
   static constexpr int kHandshakeBurst = 1000;
+  // While the worker is saturated.
+  static constexpr int kMinHandshakesPerSecond = 50;
   // Two seconds of work. Once the queue is half full, one source network may hold only kQueueShare entries.
   static constexpr size_t kMaxQueuedHandshakes = 1024;
   static constexpr size_t kQueueShare = 32;
@@ -50,6 +52,9 @@ class HandshakeAcceptor {
   void receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
   // Keeps a control datagram until the handshake with `local_id` completes. False if there is none, or no room.
   bool keep_early_datagram(ConnectionId local_id, const Route& route, const Datagram& datagram);
+
+  // Lowers the rate of handshakes while the worker stays saturated, and raises it again afterwards.
+  void set_utilization(double busy_fraction);
 
   // Runs at most one TLS step, and returns the handshake if that completes it.
   std::optional<AcceptedHandshake> poll(Instant now);
@@ -88,6 +93,8 @@ class HandshakeAcceptor {
   std::deque<Iterator> finish_queue_;
   absl::flat_hash_map<uint64_t, size_t> queued_counts_;  // Entries of start_queue_ per source network.
   Instant next_start_time_ = kLongAgo;
+  int handshakes_per_second_ = kHandshakesPerSecond;
+  bool was_saturated_ = false;
 };
 
 }  // namespace feedrelay

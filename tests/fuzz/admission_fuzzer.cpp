@@ -14,6 +14,7 @@ class SelectorHost final : public SubscriberHost {
   }
   void disconnect(PeerId peer) override { std::erase(dialled_peers, peer); }
   bool is_healthy(Instant /*now*/, PeerId /*edge*/) const override { return are_edges_healthy; }
+  Duration get_delay() const override { return 1s; }
   void report_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}
 
   uint64_t last_peer = 0;

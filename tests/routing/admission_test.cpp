@@ -76,6 +76,22 @@ TEST(Admission, WithoutGatewaysTheRequestIsQueuedThenRefusedAndStartsWhenOneRetu
   EXPECT_TRUE(subscriber.is_accepted());
 }
 
+TEST(Admission, NoEdgeAvailableIsReportedOnlyIfEveryGatewaySaysSo) {
+  FakeRegion region({.edge_count = 1});
+  region.kill_host(region.get_gateway(0));
+  region.start_node(region.get_gateway(0));  // The edge redials it a second later.
+  region.add_subscribers(10, 10ms, 8);
+  region.run_for(1s);
+  for (const FakeHost* subscriber : region.get_subscribers()) EXPECT_EQ(subscriber->verdicts.size(), 1);
+  EXPECT_EQ(region.count_accepted(), 10);
+
+  region.kill_host(region.get_edge(0));
+  region.run_for(2s);
+  FakeHost& late = region.add_subscriber("feed-0");
+  region.run_for(1s);
+  EXPECT_EQ(get_last_verdict(late).reason, "no_edge_available");
+}
+
 TEST(Admission, ConnectsAtARoundTripOf600Milliseconds) {
   FakeRegion region({.round_trip = 600ms, .loss_fraction = 0.05});
   region.add_subscribers(30, 1s, 8);

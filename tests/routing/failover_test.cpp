@@ -97,6 +97,32 @@ TEST(Failover, RedialsTheOnlyEdgeAfterItsRestart) {
   EXPECT_EQ(status.accepted_requests, 0);
 }
 
+TEST(Failover, StandbyIsConnectedAgainTwoSecondsAfterItsRestart) {
+  for (const Duration downtime : {20ms, 900ms, 7000ms, 30000ms}) {
+    FakeRegion region({.edge_count = 2});
+    add_settled_subscribers(region, 40);
+    region.kill_host(region.get_edge(0));
+    region.run_for(downtime);
+    region.start_node(region.get_edge(0));
+    region.run_for(2s);
+    EXPECT_EQ(region.get_edge(0).links.size(), 40 + 2) << to_seconds(downtime);
+  }
+}
+
+TEST(Failover, SubscribersKeepTheirConnectionsToEdgesThatOnlyPause) {
+  FakeRegion region({.edge_count = 2});
+  FakeHost& subscriber = region.add_subscriber("feed-0");
+  region.run_for(3s);
+  const PeerId peer = *subscriber.pulled_peer;
+  region.get_edge(0).is_paused = region.get_edge(1).is_paused = true;
+  region.run_for(3s);
+  EXPECT_TRUE(subscriber.links.contains(peer));
+  region.get_edge(0).is_paused = region.get_edge(1).is_paused = false;
+  region.run_for(2s);
+  EXPECT_LT(subscriber.longest_outage, 3300ms);
+  EXPECT_EQ(subscriber.links.size(), 2);
+}
+
 TEST(Failover, DirectoryDoesNotCallEdgesFullBecauseTheSubscriberHasTriedThem) {
   FakeRegion region({.edge_count = 2});
   add_settled_subscribers(region, 10);

@@ -35,6 +35,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   PeerId connect(Instant now, const NodeContact& node, Role role) override;
   void disconnect(PeerId peer) override;
   bool is_healthy(Instant now, PeerId edge) const override;
+  Duration get_delay() const override { return NetworkConfig{}.delay; }
   void report_verdict(Instant now, const Verdict& verdict) override { verdicts.emplace_back(now, verdict); }
 
   bool is_accepted() const { return !verdicts.empty() && verdicts.back().second.decision == Decision::kAccepted; }

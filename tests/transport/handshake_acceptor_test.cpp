@@ -114,6 +114,19 @@ TEST_F(HandshakeAcceptorTest, SustainedFloodIsHeldToTheRateLimit) {
   EXPECT_GT(server.get_counters().dropped_handshakes, 0);
 }
 
+TEST_F(HandshakeAcceptorTest, SaturatedWorkerAcceptsFewerHandshakesUntilItRecovers) {
+  const auto count_handshakes_after = [&](std::initializer_list<double> samples) {
+    for (const double busy_fraction : samples) server.endpoint->set_utilization(busy_fraction);
+    const uint64_t previous_count = server.get_counters().failed_handshakes;
+    enqueue_handshakes(stranger, 300, invalid_hello);
+    network.run_for(1s);
+    return server.get_counters().failed_handshakes - previous_count;
+  };
+  EXPECT_EQ(count_handshakes_after({1}), 300);
+  EXPECT_LE(count_handshakes_after({1, 1}), HandshakeAcceptor::kMinHandshakesPerSecond + 2);
+  EXPECT_GE(count_handshakes_after({0.5, 0.5, 0.5, 0.5}), 300);
+}
+
 TEST_F(HandshakeAcceptorTest, FloodFromOneAddressLeavesRoomForAnother) {
   enqueue_handshakes(stranger, 2000, invalid_hello);
   const uint64_t dropped_count = server.get_counters().dropped_handshakes;
