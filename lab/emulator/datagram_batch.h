@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "wire/datagram.h"
+#include "wire/packet_memory.h"
 
 namespace feedrelay::lab {
 
@@ -13,7 +14,10 @@ class DatagramBatch {
  public:
   void append_datagram(const Datagram& datagram) {
     if (datagram.packet != nullptr) {
-      entries_.emplace_back(PacketRef(datagram.packet), load_integer<Block>(datagram.tag));
+      if (references_.empty() || !is_in_same_chunk(references_.back().get(), datagram.packet)) {
+        references_.emplace_back(datagram.packet);
+      }
+      entries_.push_back({datagram.packet, load_integer<Block>(datagram.tag)});
       return;
     }
     bytes_.insert(bytes_.end(), datagram.body.begin(), datagram.body.end());
@@ -27,8 +31,8 @@ class DatagramBatch {
     const uint8_t* next_bytes = bytes_.data();
     for (size_t index = 0; index < entries_.size(); ++index) {
       const Entry& entry = entries_[index];
-      if (entry.packet) {
-        storage[index] = {entry.packet->get_body(), entry.tag_or_size.data(), entry.packet.get()};
+      if (entry.packet != nullptr) {
+        storage[index] = {entry.packet->get_body(), entry.tag_or_size.data(), entry.packet};
       } else {
         const auto size = load_integer<size_t>(entry.tag_or_size.data());
         storage[index] = Datagram::from_bytes({next_bytes, size});
@@ -42,6 +46,7 @@ class DatagramBatch {
   // Keeps the capacity.
   void clear() {
     entries_.clear();
+    references_.clear();
     bytes_.clear();
   }
 
@@ -49,14 +54,12 @@ class DatagramBatch {
 
  private:
   struct Entry {
-    Entry() = default;
-    Entry(PacketRef entry_packet, const Block& tag) : packet(std::move(entry_packet)), tag_or_size(tag) {}
-
-    PacketRef packet;
+    const Packet* packet = nullptr;
     Block tag_or_size{};
   };
 
   std::vector<Entry> entries_;
+  std::vector<PacketRef> references_;  // One serves each run of packets in the same chunk.
   Buffer bytes_;
 };
 

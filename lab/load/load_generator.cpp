@@ -15,8 +15,11 @@
 namespace feedrelay::lab {
 namespace {
 
-// A thread never waits on its sockets, because on loopback the sending edge would pay for each wake-up.
-constexpr Duration kPollInterval = 500us;
+// A thread never waits on its sockets, because on loopback the sending edge would pay for each wake-up. Polling
+// lengthens the access link, so its interval is a small fraction of the delay.
+constexpr int kPollsPerDelay = 1000;
+constexpr Duration kMinPollInterval = 250us;
+constexpr Duration kMaxPollInterval = 1ms;
 // After a round that read this many sockets, more may be ready.
 constexpr size_t kBusySocketReadCount = 32;
 // Slow tasks get as long as the rest of the round took, within these limits.
@@ -107,7 +110,7 @@ class LoadGenerator::Worker {
       now = read_monotonic_clock();
     }
     if (context_.socket_read_count < kBusySocketReadCount)
-      std::this_thread::sleep_for(start_time + kPollInterval - now);
+      std::this_thread::sleep_for(start_time + poll_interval_ - now);
   }
 
   Instant update_progress(Instant now) {
@@ -122,6 +125,8 @@ class LoadGenerator::Worker {
   }
 
   LoadContext context_;
+  Duration poll_interval_ =
+      std::clamp(context_.plan.scenario.delay / kPollsPerDelay, kMinPollInterval, kMaxPollInterval);
   std::map<size_t, HostedSubscription> subscriptions_;
   mutable std::mutex progress_mutex_;
   LoadProgress progress_;

@@ -16,7 +16,7 @@
 namespace feedrelay {
 namespace {
 
-constexpr size_t kChunkBytes = size_t{64} << 10;
+constexpr size_t kChunkBytes = kPacketChunkBytes;
 constexpr size_t kSlabBytes = size_t{2} << 20;
 constexpr size_t kCacheLineBytes = 64;
 // A node with little traffic stays on small pages, of which it touches few.

@@ -3,10 +3,18 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "base/units.h"
 
 namespace feedrelay {
+
+inline constexpr size_t kPacketChunkBytes = size_t{64} << 10;
+
+// If true, retaining one of the two also retains the other.
+inline bool is_in_same_chunk(const void* first, const void* second) {
+  return (reinterpret_cast<uintptr_t>(first) ^ reinterpret_cast<uintptr_t>(second)) < kPacketChunkBytes;
+}
 
 // Grows the pool by the memory that holds `bitrate` of full-size packets for `delay`, and touches it, so that no page
 // fault interrupts forwarding later. On a virtual machine, the first touch of a huge page can take 10 ms.
