@@ -11,7 +11,7 @@
 namespace feedrelay {
 namespace {
 
-// Bounds the memory that one certificate can take. A replay at full speed uses up to 50 MB.
+// Bounds the memory that one certificate can take. A replay at full speed uses up to 100 MB.
 constexpr size_t kMaxSessionsPerCertificate = 256;
 // How far behind the live edge a stream is taken to be if its publisher is not connected.
 constexpr Duration kAssumedSaveLag = 1s;
@@ -146,6 +146,7 @@ class Archive::State {
     const std::optional<Error>& write_error = log.get_write_error();
     alarms_.set_alarm(now, "write_failed",
                       write_error ? write_error->message + "; no packets are acknowledged until a write succeeds" : "");
+    alarms_.set_alarm(now, "disk_stalled", log.find_stall(now).value_or(Error{}).message);
     alarms_.set_alarm(now, "manifest_failed", store.get_manifest_error() ? store.get_manifest_error()->message : "");
 
     // Repair is automatic, but a disk that damages data deserves an operator's attention.

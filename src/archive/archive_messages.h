@@ -12,7 +12,7 @@ namespace feedrelay {
 
 inline constexpr uint8_t kFirstBulkMessageType = kFirstArchiveMessageType + 2;
 inline constexpr uint64_t kMaxFetchPackets = 1024;
-inline constexpr size_t kMaxOutstandingFetches = 48;
+inline constexpr size_t kMaxOutstandingFetches = 64;
 
 // Backfill, rebuild and replay. Archives and savers answer it.
 struct FetchRequest {

@@ -22,7 +22,7 @@ ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionConte
 Instant ArchiveSession::poll(Instant now) {
   for (const Buffer& message : channel_.take_messages()) process_message(now, message);
   if (offer_) {
-    send_report();
+    send_report(now);
     source_.send_requests(now, channel_);
   }
   if (listing_ != nullptr && listing_->reply.streams.size() == listing_->stream_count)
@@ -92,9 +92,9 @@ void ArchiveSession::process_offer(SaveOffer offer) {
   offer_ = std::move(offer);
 }
 
-void ArchiveSession::send_report() {
+void ArchiveSession::send_report(Instant now) {
   const ArchiveStore& store = context_.store;
-  const bool is_writable = !store.get_log().get_write_error();
+  const bool is_writable = !store.get_log().get_write_error() && !store.get_log().find_stall(now);
   const bool is_due =
       report_.serial == 0 || report_.offer_time != offer_->send_time || report_.is_writable != is_writable;
   if (!is_due && reported_version_ == store.get_version()) return;
@@ -106,7 +106,7 @@ void ArchiveSession::send_report() {
     epochs.push_back({offered.epoch, store.get_held(stream).get_intersection(unsaved),
                       store.get_knowledge(stream).deleted.get_intersection(unsaved)});
   }
-  if (!is_writable) epochs.clear();
+  if (store.get_log().get_write_error()) epochs.clear();
   if (!is_due && epochs == report_.epochs) return;
   report_ = {report_.serial + 1,
              offer_->send_time,

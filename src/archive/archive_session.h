@@ -44,7 +44,7 @@ class ArchiveSession {
   void process_offer(SaveOffer offer);
   void start_listing(const ListRequest& request);
   void send_inventory(const InventoryRequest& request);
-  void send_report();
+  void send_report(Instant now);
 
   SessionContext& context_;
   const Identity peer_;

@@ -3,8 +3,6 @@
 namespace feedrelay {
 namespace {
 
-// At 1.4 MB a request, enough for 150 MB/s at a round trip of 200 ms.
-constexpr size_t kRequestWindow = 32;
 // Fetched packets share commits with live ones, whose acknowledgements wait for them.
 constexpr size_t kMaxPendingBytes = size_t{96} << 20;
 constexpr Duration kScanInterval = 20ms;
@@ -42,7 +40,7 @@ bool BackfillSource::process_reply(Instant now, Bytes message) {
 size_t BackfillSource::get_request_limit() const {
   const SegmentLog& log = store_.get_log();
   if (!log.is_accepting() || log.get_pending_bytes() > kMaxPendingBytes) return 0;
-  return log.get_write_error() ? 1 : kRequestWindow;
+  return log.get_write_error() ? 1 : kMaxOutstandingFetches;
 }
 
 void BackfillSource::send_requests(Instant now, BulkChannel& channel) {

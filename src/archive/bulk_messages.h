@@ -54,7 +54,7 @@ class OutgoingMessages {
 
 struct ReceiveLimits {
   size_t message_bytes = kMaxBulkMessageBytes;
-  size_t partial_bytes = size_t{128} << 20;  // Of all incomplete messages: about twice a full window of fetches.
+  size_t partial_bytes = size_t{128} << 20;  // Of all incomplete messages: more than a full window of fetches.
 };
 
 class IncomingMessages {

@@ -5,7 +5,7 @@ namespace {
 
 // About two repair rounds across an ocean. Waiting longer would delay every packet behind the hole past 1 s.
 constexpr int kMaxWaitCount = 3;
-constexpr int kMaxIdleCount = 50;
+constexpr int kMaxIdleCount = 15;
 constexpr size_t kMaxBufferedBytes = size_t{512} << 20;
 constexpr size_t kInitialPieceBytes = size_t{32} << 10;
 

@@ -24,7 +24,7 @@ class LiveRecorder final : public FeedTap {
   void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) override;
   // Returns the runs that follow the earlier ones without a hole, or that have waited long enough for its repair.
   std::vector<StreamRun> take_runs();
-  // True if a packet of `stream` has arrived in the last few seconds.
+  // True if a packet of `stream` has arrived in the last 1.5 s.
   bool is_receiving(const StreamKey& stream) const;
   uint64_t get_dropped_count() const;
 

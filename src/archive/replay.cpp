@@ -9,8 +9,9 @@
 namespace feedrelay {
 namespace {
 
-// How far ahead of the output packets are requested: 44 MB, enough for 150 MB/s at a round trip of 200 ms.
-constexpr uint64_t kWindowPackets = 32 * kMaxFetchPackets;
+// How far ahead of the output packets are requested: 87 MB. At 3% loss a reply is complete only after about four round
+// trips, so this allows 140 MB/s across an ocean.
+constexpr uint64_t kWindowPackets = kMaxOutstandingFetches * kMaxFetchPackets;
 
 }  // namespace
 

@@ -55,6 +55,10 @@ class Saver::State {
     return std::min({deadline, spool.poll(now), endpoint.poll(now)});
   }
 
+  void close() {
+    for (ArchiveState& archive : archives_) archive.link.close();
+  }
+
   SaverStatus get_status(Instant now) const {
     return {.saved_packets = saved_count_,
             .unsaved_packets = spool.count_unsaved_packets(),
@@ -175,6 +179,8 @@ void Saver::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
 }
 
 void Saver::discard_epoch(EpochId epoch) { state_->spool.release_packets(epoch, {kAllSequences}); }
+
+void Saver::close() { state_->close(); }
 
 bool Saver::is_drained() const { return state_->spool.is_drained(); }
 

@@ -16,7 +16,7 @@ namespace feedrelay {
 struct SaverOptions {
   std::string feed;
   std::vector<NodeContact> archives;  // Not empty: without archives, use no Saver.
-  uint64_t max_spool_bytes = uint64_t{64} << 30;
+  uint64_t max_spool_bytes = 64'000'000'000;
   // Ranges come in any order, each packet once. They include epochs that earlier publishers left in the spool, of
   // which those publishers may have reported a part.
   std::function<void(Instant now, EpochId epoch, SequenceRange range)> on_saved;
@@ -36,6 +36,8 @@ class Saver final : public Node {
   void discard_epoch(EpochId epoch);
   // True when every packet is saved and has left the spool. Exiting earlier leaves the rest to the next publisher.
   bool is_drained() const;
+  // Tells the archives that the publisher is gone. Do not poll afterwards.
+  void close();
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
   Instant poll(Instant now) override;

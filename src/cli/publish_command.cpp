@@ -11,6 +11,7 @@ namespace {
 
 struct PublishArguments : ClientArguments {
   std::string spool_directory;
+  double spool_gigabytes = static_cast<double>(SaverOptions{}.max_spool_bytes) / 1e9;
 };
 
 ExitStatus run_publish(const PublishArguments& arguments) {
@@ -37,7 +38,7 @@ ExitStatus run_publish(const PublishArguments& arguments) {
     Result<std::unique_ptr<Disk>> spool =
         open_spool_disk(arguments.spool_directory, profile.credentials.trust_anchor, setup->feed);
     if (!spool) return report_failure(ExitStatus::kBadUsage, {fmt::format("--spool-dir: {}", spool.error().message)});
-    session.start_saving(**bulk_network, std::move(*spool));
+    session.start_saving(**bulk_network, std::move(*spool), static_cast<uint64_t>(arguments.spool_gigabytes * 1e9));
   }
   spdlog::info("publishing feed \"{}\" from {}", setup->feed, setup->url.to_string());
   return session.run();
@@ -53,6 +54,9 @@ CommandAction define_command(CLI::App& command) {
       .add_option("--spool-dir", arguments->spool_directory,
                   "Keeps packets until they are saved; the default is ~/.local/state/feedrelay/spool")
       ->type_name("DIR");
+  command.add_option("--spool-gb", arguments->spool_gigabytes, "The spool's size limit")
+      ->check(CLI::Range(0.001, 1e6))
+      ->capture_default_str();
   command.footer(
       "Runs until the input ends, SIGINT or SIGTERM (exit status 0), or a final refusal (3). Before it exits, it "
       "waits\n"

@@ -33,13 +33,20 @@ Result<> PublishSession::open_input() {
   });
 }
 
-void PublishSession::start_saving(UdpNetwork& network, std::unique_ptr<Disk> spool) {
+void PublishSession::start_saving(UdpNetwork& network, std::unique_ptr<Disk> spool, uint64_t max_spool_bytes) {
   const auto on_saved = [this](Instant now, EpochId epoch, SequenceRange range) {
     save_time_ = now;
     setup_.events.write_event("saved", describe_range(epoch, range));
   };
+  const auto on_alarm = [this](Instant, const Alarm& alarm, bool is_raised) {
+    setup_.events.write_event(is_raised ? "alarm" : "alarm_cleared", {{"name", alarm.name}, {"reason", alarm.message}});
+  };
   saver_.emplace(create_host_environment(network, setup_.credentials),
-                 SaverOptions{.feed = setup_.feed, .archives = setup_.profile.archives, .on_saved = on_saved},
+                 SaverOptions{.feed = setup_.feed,
+                              .archives = setup_.profile.archives,
+                              .max_spool_bytes = max_spool_bytes,
+                              .on_saved = on_saved,
+                              .on_alarm = on_alarm},
                  std::move(spool));
   saver_network_ = &network;
 }
@@ -61,6 +68,7 @@ ExitStatus PublishSession::run() {
                           }});
   if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
   loop_.run();
+  if (saver_) saver_->close();
   return finish();
 }
 

@@ -20,7 +20,7 @@ class PublishSession final : public InputListener {
 
   // Both precede run. The saver needs a network of its own.
   Result<> open_input();
-  void start_saving(UdpNetwork& network, std::unique_ptr<Disk> spool);
+  void start_saving(UdpNetwork& network, std::unique_ptr<Disk> spool, uint64_t max_spool_bytes);
   // Returns once the input has ended or a signal has arrived, and what was published is delivered and saved.
   ExitStatus run();
 

@@ -37,7 +37,7 @@ class FileSystem {
   virtual Result<std::vector<FileInfo>> list_files() = 0;
   // Returns fewer bytes than `extent.size` only at the end of the file.
   virtual Result<Buffer> read(const std::string& name, Extent extent) = 0;
-  // Creates the file if it does not exist.
+  // Only appends. At offset 0, it creates the file.
   virtual Result<> write(const std::string& name, uint64_t offset, Bytes bytes, Durability durability) = 0;
   virtual Result<> sync(const std::string& name) = 0;
   virtual Result<> sync_directory() = 0;

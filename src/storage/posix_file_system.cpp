@@ -92,8 +92,8 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> write(const std::string& name, uint64_t offset, Bytes bytes, Durability durability) override {
-    const Descriptor file(path_ / name, O_WRONLY | O_CREAT);
-    if (!file) return describe_errno("create", path_ / name);
+    const Descriptor file(path_ / name, offset == 0 ? O_WRONLY | O_CREAT : O_WRONLY);
+    if (!file) return describe_errno("open", path_ / name);
     const bool is_direct = cache_ == PageCache::kBypass && durability == Durability::kSynced &&
                            offset % kSectorBytes == 0 && bytes.size() % kSectorBytes == 0;
     if (is_direct) bypass_page_cache(file);

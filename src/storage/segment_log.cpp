@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxPendingBytes = size_t{512} << 20;
 constexpr uint64_t kMaxSegmentBytes = uint64_t{2} << 30;
 constexpr Duration kPauseAfterFailure = 1s;
+constexpr Duration kStallTime = 2s;
 
 struct BlockLocation {
   SegmentId segment;
@@ -61,6 +62,12 @@ SegmentLog::SegmentLog(Disk& disk, LogOptions options, uint64_t seed) : disk_(di
   });
 }
 
+std::optional<Error> SegmentLog::find_stall(Instant now) const {
+  if (!write_start_time_ || now - *write_start_time_ < kStallTime) return std::nullopt;
+  return Error{fmt::format("a write of {} bytes has not finished after {:.0f} s", writing_bytes_,
+                           to_seconds(now - *write_start_time_))};
+}
+
 bool SegmentLog::is_accepting() const {
   return !open_error_ && !is_pausing_ && get_pending_bytes() < kMaxPendingBytes &&
          index_.get_file_bytes() + get_pending_bytes() < options_.max_bytes;
@@ -101,19 +108,19 @@ const RangeSet& SegmentLog::get_pending(const StreamKey& stream) const {
 }
 
 Instant SegmentLog::poll(Instant now) {
-  if (!is_open() || is_writing_) return kNever;
+  if (!is_open() || write_start_time_) return kNever;
   free_removed_blocks();
   if (now < next_commit_time_) return is_pausing_ || !queued_blocks_.empty() ? next_commit_time_ : kNever;
   is_pausing_ = false;
   if (!queued_blocks_.empty()) {
     next_commit_time_ = now + options_.commit_interval;
+    write_start_time_ = now;
     start_commit();
   }
   return kNever;
 }
 
 void SegmentLog::start_commit() {
-  is_writing_ = true;
   writing_bytes_ = std::exchange(queued_bytes_, 0);
   disk_.submit(DiskQueue::kWrite,
                [this, writer = writer_, blocks = std::exchange(queued_blocks_, {})](FileSystem& file_system) mutable {
@@ -125,7 +132,7 @@ void SegmentLog::start_commit() {
 }
 
 void SegmentLog::finish_commit(Instant now, const std::vector<StoredBlock>& blocks, const Result<Commit>& commit) {
-  is_writing_ = false;
+  write_start_time_.reset();
   writing_bytes_ = 0;
   for (const StoredBlock& block : blocks) {
     const auto pending = pending_.find(block.stream);

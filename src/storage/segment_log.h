@@ -40,6 +40,9 @@ class SegmentLog {
   // Set from a failed write or sync until a write succeeds.
   const std::optional<Error>& get_write_error() const { return write_error_; }
 
+  // Set while a write has taken so long that the disk counts as failing.
+  std::optional<Error> find_stall(Instant now) const;
+
   // False while the log is full, too far behind, or pausing after a failure.
   bool is_accepting() const;
   // Queues the packets of `run` that are neither held nor queued. Returns false, and drops them, unless is_accepting.
@@ -82,7 +85,7 @@ class SegmentLog {
   std::map<StreamKey, RangeSet> pending_;
   size_t queued_bytes_ = 0;
   size_t writing_bytes_ = 0;
-  bool is_writing_ = false;
+  std::optional<Instant> write_start_time_;  // Set during a write.
   bool is_syncing_ = false;
   bool is_pausing_ = false;
   Instant next_commit_time_ = kLongAgo;

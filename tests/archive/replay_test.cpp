@@ -66,6 +66,13 @@ TEST_F(Replay, ARangeThatIsStillBeingRecordedIsIncomplete) {
   EXPECT_EQ(replay.result->outcome, ReplayOutcome::kIncomplete);
 }
 
+TEST_F(Replay, ARangeThatEndsAfterThePublisherHasLeftIsComplete) {
+  cluster_.run_for(2s);
+  cluster_.saver->close();
+  cluster_.kill_publisher();
+  expect_complete({.feed = kFeed, .to = get_recorded_timestamp(1'000'000)}, cluster_.published);
+}
+
 TEST_F(Replay, ListsOnlyTheGrantedFeeds) {
   ReplayRecord allowed;
   cluster_.replay(allowed, {.is_listing_only = true});

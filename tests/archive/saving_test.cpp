@@ -155,6 +155,17 @@ TEST(Saving, UsesOtherArchivesWhileTheReplicasAreDown) {
   EXPECT_TRUE(cluster.wait_until_saved(3s));
 }
 
+TEST(Saving, UsesOtherArchivesWhileTheDisksOfTheReplicasHang) {
+  TestCluster cluster(5);
+  for (const TestCluster::ArchiveHost& host : cluster.archives) {
+    if (host.is_recording) host.file_system->conditions = {1h, 1h};
+  }
+  cluster.start_publisher();
+  cluster.publish_for(2s);
+  EXPECT_TRUE(cluster.wait_until_saved(3s));
+  EXPECT_TRUE(has_alarm(cluster.get_status(2).alarms, "disk_stalled"));
+}
+
 TEST(Saving, NeedsTheGrantToPublishTheFeed) {
   TestCluster cluster;
   for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;

@@ -1,0 +1,41 @@
+# When a packet is saved, and when a replay is complete
+
+## Acknowledgements
+
+The first version reported a packet saved when the newest reports of two disks contained it, each at most 2 s old, and
+forgot an archive's report when its connection closed. A test that wiped the only archive with a copy, and started the
+second at the same moment, showed the flaw: the second fetched the spool and reported before the publisher had noticed that
+the first was gone. The packets were "saved" with one copy. No lifetime closes that window, because a frozen second archive
+can resume at any time.
+
+| Option | Added save lag |
+|---|---|
+| Shorter lifetime | None, but it only narrows the window, and fails on long paths |
+| Both archives confirm after the second report | One ocean round trip |
+| **The first archive confirms after the second report** | One round trip to the first, which is usually the local one |
+
+The confirmation shows that both disks held the packet at once. If it is slow in coming, the other archive must confirm in
+its turn. Disk IDs are still compared, so that a copied or moved directory does not count twice.
+
+## Who fetches what
+
+Pushing the spool to the archives would need a second transfer mechanism. Instead a publisher offers what is overdue, and
+the archive fetches it as it does from a peer. Offers wait 1.5 s, and peers' inventories age 1.5 s, so that nothing on the
+live path is fetched as well: without faults, the test's archives fetch no packet at all.
+
+## Vouching
+
+An archive cannot tell its own disk from an old copy of it.
+
+| Option | Problem |
+|---|---|
+| Vouch after comparing with all peers | One dead archive and any restart leave every replay incomplete |
+| Vouch after comparing with all but one | A wiped archive vouches while the only other copy is on the absent one |
+| Vouch only after fetching all that is missing | Replays wait for a rebuild, and a full disk never vouches |
+| **All but one, unless a peer has seen more on this disk; compare, without fetching** | Chosen |
+
+Peers keep each other's disk ID and packet count in their manifests. Inventories also carry the ranges that are known to
+exist, so an archive that has compared can name a gap before it has fetched anything.
+
+What remains: a disk that is restored to a state less than 10 s old goes unnoticed if the peer that knew better has crashed
+too and the third archive is down.
