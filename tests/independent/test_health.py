@@ -23,6 +23,8 @@ CASES = {
     "restarted 2 s before": ([Fault("kill", 0, 8, ["gateway-us"])], True),
     "killed just before the slot": ([Fault("kill", 12.4, 20, ["gateway-us"])], False),
     "wrong clock": ([Fault("clock_step", 0, 20, ["gateway-us"], value=1000)], True),
+    "subscriber frozen briefly before the slot": ([Fault("stall", 12, 12.4, ["viewer"])], True),
+    "subscriber frozen briefly at the slot": ([Fault("stall", 12.4, 12.6, ["viewer"])], False),
     "publisher killed": ([Fault("kill_publisher", 12, 13, ["feed"])], False),
     "another publisher killed": ([Fault("kill_publisher", 12, 13, ["other-feed"])], True),
 }

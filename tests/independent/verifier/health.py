@@ -10,6 +10,8 @@ from .record import Record
 
 RESTART_TIME = 2.0
 ROUND_TRIP_COUNT = 6
+# A slot is known to within the clock errors of two machines, so one this close before a freeze may lie inside it.
+SLOT_UNCERTAINTY = 0.005
 DOWN_FAULTS = (*STOP_FAULTS, "outage", "kill_publisher")
 FREEZE_FAULTS = ("pause", "stall")
 BLOCKING_FAULTS = (*LINK_FAULTS, *DOWN_FAULTS, *FREEZE_FAULTS)
@@ -27,7 +29,10 @@ def get_observed_faults(plan: Plan, record: Record) -> list[Fault]:
             faults.append(Fault("outage", entry["time"], entry["end"], [machine.name]))
     for subscription in plan.subscriptions:
         stalls, resumes = (record.find_entries(subscription.name, kind) for kind in ("stall", "resume"))
-        faults += [Fault("stall", a["time"], b["time"], [subscription.name]) for a, b in zip(stalls, resumes)]
+        faults += [
+            Fault("stall", a["time"] - SLOT_UNCERTAINTY, b["time"], [subscription.name])
+            for a, b in zip(stalls, resumes)
+        ]
     for feed in plan.feeds:
         starts, stops = (record.find_entries(feed.name, kind) for kind in ("start", "stop"))
         crashed_streams = {entry["stream"] for entry in record.find_entries(feed.name, "crash")}
@@ -111,6 +116,9 @@ class Health:
                 machine_blocks.add(index)
             else:
                 continue
+            # A subscriber that is frozen at the slot cannot release the packet, however short the freeze is.
+            if block.kind == "stall" and block.start <= slot <= block.end:
+                return False
             if block.kind != "down" and block.get_overlap(timestamp, slot) <= self.maximum_interruption:
                 interruptions[index] = block.get_overlap(timestamp, slot)
         venue = self.plan.get_venue_machine(feed).name

@@ -43,7 +43,7 @@ class RunningSubscription:
         if self.is_stalled != any(stall.start <= now < stall.end for stall in self.stalls):
             self.is_stalled = not self.is_stalled
             self.process.send_signal(signal.SIGSTOP if self.is_stalled else signal.SIGCONT)
-            self.log.add_entry("stall" if self.is_stalled else "resume", self.clock.get_time())
+            self.log.add_entry(*(("stall", now) if self.is_stalled else ("resume", self.clock.get_time())))
         if now >= self.subscription.end and not self.has_left:
             self.has_left = True
             self.log.add_entry("leave", now)
