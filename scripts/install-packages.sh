@@ -5,7 +5,7 @@ set -euo pipefail
 
 missing_packages=()
 for group in "$@"; do
-  packages=$(grep "^$group " "$(dirname "$0")/packages.txt" | cut -d ' ' -f 2-)
+  packages=$(grep -E "^$group(:$(dpkg --print-architecture))? " "$(dirname "$0")/packages.txt" | cut -d ' ' -f 2-)
   for package in $packages; do
     if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
       missing_packages+=("$package")

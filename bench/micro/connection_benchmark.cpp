@@ -204,9 +204,14 @@ BENCHMARK(measure_idle_poll)->Iterations(10'000'000);
 // What every hop pays for a packet.
 void measure_packet_parse(benchmark::State& state) {
   const Batch batch;
-  for (auto _ : state) benchmark::DoNotOptimize(Packet::parse(batch.packets[0]->get_body()));
+  PacketBuilder builder;
+  while (state.KeepRunningBatch(state.range(0))) {
+    for (int64_t index = 0; index < state.range(0); ++index) builder.add_parsed(batch.packets[0]->get_body());
+    benchmark::DoNotOptimize(builder.finish_packets());
+    builder.clear();
+  }
 }
-BENCHMARK(measure_packet_parse);
+BENCHMARK(measure_packet_parse)->ArgName("run_length")->Arg(1)->Arg(6)->Arg(7)->Arg(16)->Arg(48);
 
 // What only the publisher and the subscriber pay.
 void measure_payload_cipher(benchmark::State& state) {

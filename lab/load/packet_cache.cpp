@@ -20,9 +20,12 @@ std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::sp
     const Bytes body = datagram.body;
     if (body.size() < kMediaHeaderBytes || body[0] != static_cast<uint8_t>(DatagramType::kMedia)) continue;
     PacketRef& entry = ring[Packet::read_sequence(body) % ring.size()];
-    if (!has_body(entry, body)) evicted_packets_.push_back(std::exchange(entry, Packet::parse(body)));
+    if (!has_body(entry, body))
+      evicted_packets_.push_back(std::exchange(entry, PacketRef(new_packets_.add_parsed(body))));
     datagram.packet = entry.get();
   }
+  new_packets_.finish_packets();
+  new_packets_.clear();
   return datagrams_;
 }
 

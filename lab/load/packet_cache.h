@@ -22,6 +22,7 @@ class PacketCache {
   const Plan& plan_;
   std::vector<std::vector<PacketRef>> rings_;  // By feed, then by sequence number modulo the size.
   std::vector<Datagram> datagrams_;
+  PacketBuilder new_packets_;
   std::vector<PacketRef> evicted_packets_;  // The result may still refer to them.
 };
 

@@ -55,18 +55,20 @@ class Publisher::State final : public FeedProvider {
     ++info_.published_end;
     // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
     if (const MediaKey* key = get_epoch().find_key(header.timestamp)) {
-      feed_.insert(now, *Packet::seal(header, payload, *key));
+      new_packets_.add_sealed(header, payload, *key);
     }
     return header;
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+    insert_new_packets(now);
     update_epoch(now);
     endpoint_.receive(now, route, datagrams);
     if (!is_accepted_) review_time_ = now;
   }
 
   Instant poll(Instant now) {
+    insert_new_packets(now);
     update_epoch(now);
     Instant deadline = endpoint_.poll(now);
     if (now >= review_time_) {
@@ -105,6 +107,11 @@ class Publisher::State final : public FeedProvider {
   }
   void set_demand(Instant /*now*/, Feed& feed, const Demand& demand) override { feed.demand = demand; }
   void close_feed(Instant /*now*/, Feed& feed) override { feed.demand = {}; }
+
+  void insert_new_packets(Instant now) {
+    for (const PacketRef& packet : new_packets_.finish_packets()) feed_.insert(now, *packet);
+    new_packets_.clear();
+  }
 
   // Advances the heartbeat, and generates keys one period ahead so that they reach subscribers before they are needed.
   void update_epoch(Instant now) {
@@ -163,6 +170,7 @@ class Publisher::State final : public FeedProvider {
   uint64_t key_end_ = 0;
   WallTime last_timestamp_;
   TokenBucket input_bucket_;
+  PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
 
   bool is_accepted_ = false;
   std::optional<Verdict> verdict_;

@@ -18,11 +18,14 @@ VerifiedPackets::VerifiedPackets(BlockCipher& cipher, std::span<const Datagram> 
   const std::span<Block> expected_tags(tag_storage.data(), datagrams.size());
   const Packet** packets = packets_.data();
 
+  if (datagrams.front().packet == nullptr) parsed_packets_.reserve(datagrams.size());
   for (size_t index = 0; index < datagrams.size(); ++index) {
-    const Packet* packet = datagrams[index].packet;
-    if (packet == nullptr) packet = parsed_packets_.emplace_back(Packet::parse(datagrams[index].body)).get();
-    if (packet != nullptr) expected_tags[index] = packet->get_digest();
-    packets[index] = packet;
+    const Datagram& datagram = datagrams[index];
+    packets[index] = datagram.packet != nullptr ? datagram.packet : parsed_packets_.add_parsed(datagram.body);
+  }
+  parsed_packets_.finish_packets();
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    if (packets[index] != nullptr) expected_tags[index] = packets[index]->get_digest();
   }
   cipher.encrypt_blocks(expected_tags);
 

@@ -16,7 +16,7 @@ void tag_packets(BlockCipher& cipher, std::span<const Packet* const> packets, Bl
 // The authentic packets of a run of media datagrams, valid while both this object and the datagrams are.
 class VerifiedPackets {
  public:
-  // Every datagram has a tag. Counts the rejected ones in `counters`.
+  // There is at least one datagram, and each has a tag. Counts the rejected ones in `counters`.
   VerifiedPackets(BlockCipher& cipher, std::span<const Datagram> datagrams, EndpointCounters& counters);
 
   std::span<const Packet* const> get_packets() const { return packets_; }
@@ -25,7 +25,7 @@ class VerifiedPackets {
   // The most datagrams that UDP GRO coalesces. Longer runs allocate.
   static constexpr size_t kInlineCount = 64;
 
-  absl::InlinedVector<PacketRef, kInlineCount> parsed_packets_;
+  PacketBuilder parsed_packets_;
   absl::InlinedVector<const Packet*, kInlineCount> packets_;
 };
 

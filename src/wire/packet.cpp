@@ -1,12 +1,11 @@
 #include "wire/packet.h"
 
-#include <openssl/evp.h>
-
-#include <memory>
+#include <algorithm>
 #include <new>
 
 #include "base/error.h"
 #include "wire/datagram.h"
+#include "wire/digest.h"
 #include "wire/media_key.h"
 #include "wire/packet_memory.h"
 
@@ -20,29 +19,43 @@ constexpr size_t kTimestampOffset = 19;
 constexpr uint8_t kKeyframeFlag = 1;
 // Leaves room to add to a sequence number without overflow, even if an epoch starts at the largest int64_t.
 constexpr Sequence kSequenceLimit = Sequence{3} << 62;
-
-Block compute_digest(Bytes body) {
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  std::array<uint8_t, EVP_MAX_MD_SIZE> hash;
-  FEEDRELAY_CHECK(EVP_DigestInit_ex2(context.get(), sha256, nullptr) == 1 &&
-                  EVP_DigestUpdate(context.get(), body.data(), body.size()) == 1 &&
-                  EVP_DigestFinal_ex(context.get(), hash.data(), nullptr) == 1);
-  return load_integer<Block>(hash.data());
-}
+// A multiple of the number of messages that compute_digests hashes in parallel.
+constexpr size_t kDigestGroupSize = 32;
 
 }  // namespace
-
-Packet* Packet::allocate(size_t body_size) {
-  auto* packet = new (allocate_packet_memory(sizeof(Packet) + body_size)) Packet;
-  packet->body_size_ = static_cast<uint32_t>(body_size);
-  return packet;
-}
 
 void Packet::retain() const { retain_packet_memory(this); }
 void Packet::release() const { release_packet_memory(this); }
 
 PacketRef Packet::parse(Bytes body) {
+  PacketBuilder builder;
+  return builder.add_parsed(body) != nullptr ? builder.finish_packets().front() : PacketRef();
+}
+
+Sequence Packet::read_sequence(Bytes body) { return load_integer<Sequence>(&body[kSequenceOffset]); }
+
+PacketRef Packet::seal(const PacketHeader& header, Bytes payload, const MediaKey& key) {
+  PacketBuilder builder;
+  builder.add_sealed(header, payload, key);
+  return builder.finish_packets().front();
+}
+
+Bytes Packet::decrypt(const MediaKey& key, MutableBytes output) const {
+  FEEDRELAY_CHECK(output.size() >= get_payload_size());
+  key.apply_keystream(header_.sequence, get_body().subspan(kMediaHeaderBytes), output.data());
+  return output.first(get_payload_size());
+}
+
+// Returns the address of the body.
+uint8_t* PacketBuilder::add_packet(const PacketHeader& header, size_t body_size) {
+  auto* packet = new (allocate_packet_memory(sizeof(Packet) + body_size)) Packet;
+  packet->header_ = header;
+  packet->body_size_ = static_cast<uint32_t>(body_size);
+  packets_.emplace_back(packet);
+  return reinterpret_cast<uint8_t*>(packet + 1);
+}
+
+const Packet* PacketBuilder::add_parsed(Bytes body) {
   if (body.size() < kMediaHeaderBytes || body.size() > kMediaHeaderBytes + kMaxPayloadBytes) return {};
   if (body[0] != static_cast<uint8_t>(DatagramType::kMedia)) return {};
   const PacketHeader header{.epoch = load_integer<EpochId>(&body[kEpochOffset]),
@@ -52,19 +65,13 @@ PacketRef Packet::parse(Bytes body) {
   const Duration since_epoch = header.timestamp.time_since_epoch();
   if (header.sequence >= kSequenceLimit || since_epoch < 0s || since_epoch > kNever.time_since_epoch()) return {};
 
-  Packet* packet = allocate(body.size());
-  packet->header_ = header;
-  std::memcpy(reinterpret_cast<uint8_t*>(packet + 1), body.data(), body.size());
-  packet->digest_ = compute_digest(body);
-  return PacketRef(packet);
+  std::memcpy(add_packet(header, body.size()), body.data(), body.size());
+  return packets_.back().get();
 }
 
-Sequence Packet::read_sequence(Bytes body) { return load_integer<Sequence>(&body[kSequenceOffset]); }
-
-PacketRef Packet::seal(const PacketHeader& header, Bytes payload, const MediaKey& key) {
+const Packet* PacketBuilder::add_sealed(const PacketHeader& header, Bytes payload, const MediaKey& key) {
   FEEDRELAY_CHECK(payload.size() <= kMaxPayloadBytes);
-  Packet* packet = allocate(kMediaHeaderBytes + payload.size());
-  auto* body = reinterpret_cast<uint8_t*>(packet + 1);
+  uint8_t* body = add_packet(header, kMediaHeaderBytes + payload.size());
   body[0] = static_cast<uint8_t>(DatagramType::kMedia);
   body[kWorkerByteOffset] = 0;
   body[kFlagsOffset] = header.is_keyframe ? kKeyframeFlag : 0;
@@ -72,15 +79,20 @@ PacketRef Packet::seal(const PacketHeader& header, Bytes payload, const MediaKey
   store_integer(body + kSequenceOffset, header.sequence);
   store_integer(body + kTimestampOffset, header.timestamp.time_since_epoch().count());
   key.apply_keystream(header.sequence, payload, body + kMediaHeaderBytes);
-  packet->header_ = header;
-  packet->digest_ = compute_digest(packet->get_body());
-  return PacketRef(packet);
+  return packets_.back().get();
 }
 
-Bytes Packet::decrypt(const MediaKey& key, MutableBytes output) const {
-  FEEDRELAY_CHECK(output.size() >= get_payload_size());
-  key.apply_keystream(header_.sequence, get_body().subspan(kMediaHeaderBytes), output.data());
-  return output.first(get_payload_size());
+std::span<const PacketRef> PacketBuilder::finish_packets() {
+  for (size_t begin = 0; begin < packets_.size(); begin += kDigestGroupSize) {
+    std::array<Bytes, kDigestGroupSize> bodies;
+    std::array<Block, kDigestGroupSize> digests;
+    const size_t count = std::min(kDigestGroupSize, packets_.size() - begin);
+    for (size_t index = 0; index < count; ++index) bodies[index] = packets_[begin + index]->get_body();
+    compute_digests({bodies.data(), count}, digests.data());
+    for (size_t index = 0; index < count; ++index)
+      const_cast<Packet&>(*packets_[begin + index]).digest_ = digests[index];
+  }
+  return packets_;
 }
 
 }  // namespace feedrelay

@@ -3,7 +3,9 @@
 
 #include <array>
 #include <cstddef>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -53,7 +55,7 @@ class Packet {
 
  private:
   friend class PacketRef;
-  static Packet* allocate(size_t body_size);
+  friend class PacketBuilder;
   void retain() const;
   void release() const;
 
@@ -85,6 +87,24 @@ class PacketRef {
 
  private:
   const Packet* packet_ = nullptr;
+};
+
+// Creates packets in runs, because hashing many bodies at once is up to 2.4 times as fast.
+class PacketBuilder {
+ public:
+  // As Packet::parse and Packet::seal, but the packet has no digest until finish_packets. It is valid until clear.
+  const Packet* add_parsed(Bytes body);
+  const Packet* add_sealed(const PacketHeader& header, Bytes payload, const MediaKey& key);
+
+  // Hashes the packets that were added since clear, and returns them in that order.
+  std::span<const PacketRef> finish_packets();
+  void reserve(size_t packet_count) { packets_.reserve(packet_count); }
+  void clear() { packets_.clear(); }
+
+ private:
+  uint8_t* add_packet(const PacketHeader& header, size_t body_size);
+
+  std::vector<PacketRef> packets_;
 };
 
 }  // namespace feedrelay

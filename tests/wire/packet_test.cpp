@@ -39,11 +39,22 @@ TEST(PacketTest, HeaderAndPayloadRoundTripAtEverySize) {
   }
 }
 
-TEST(PacketTest, DigestIsTheStartOfTheBodysSha256) {
-  const PacketRef packet = Packet::seal(kHeader, Buffer(1316), MediaKey::generate());
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> hash;
-  SHA256(packet->get_body().data(), packet->get_body().size(), hash.data());
-  EXPECT_EQ(packet->get_digest(), load_integer<Block>(hash.data()));
+TEST(PacketTest, DigestIsTheStartOfTheBodysSha256InRunsOfEveryLength) {
+  const MediaKey key = MediaKey::generate();
+  PacketBuilder builder;
+  Sequence sequence = 0;
+  for (size_t run_length = 1; run_length <= 70; ++run_length) {
+    builder.clear();
+    for (size_t index = 0; index < run_length; ++index, ++sequence)
+      builder.add_sealed({.sequence = sequence}, Buffer(sequence * 101 % (kMaxPayloadBytes + 1)), key);
+    const std::span<const PacketRef> packets = builder.finish_packets();
+    ASSERT_EQ(packets.size(), run_length);
+    for (const PacketRef& packet : packets) {
+      std::array<uint8_t, SHA256_DIGEST_LENGTH> hash;
+      SHA256(packet->get_body().data(), packet->get_body().size(), hash.data());
+      ASSERT_EQ(packet->get_digest(), load_integer<Block>(hash.data()));
+    }
+  }
 }
 
 TEST(PacketTest, NoKeystreamBlockRepeatsAcrossSequenceNumbersOrKeys) {
