@@ -16,6 +16,12 @@ constexpr Duration kDrainCheckInterval = 20ms;
 // Of an edge's uplink rate. Placement gives each of its feeds several subscribers.
 constexpr double kEdgeFeedShare = 0.25;
 
+void set_batching_interval(WorkerPool& workers, Duration delay) {
+  const Duration interval = std::min<Duration>(delay / 2500, 1ms);
+  for (size_t index = 0; index < workers.get_size(); ++index)
+    workers.post(index, [&loop = workers.get_loop(index), interval](Instant) { loop.set_batching_interval(interval); });
+}
+
 std::vector<Environment> create_environments(WorkerPool& workers, const Credentials& credentials) {
   const Environment first = create_host_environment(workers.get_network(0), credentials);
   std::vector<Environment> environments(workers.get_size(), first);
@@ -94,6 +100,7 @@ Result<> RelayHost::run(RelayHooks hooks) {
   if (!admin_server && setup_.node.admin_address) return tl::unexpected(admin_server.error());
   if (!admin_server) spdlog::warn("{}; set admin_address to monitor this node", admin_server.error().message);
 
+  set_batching_interval(*workers_, setup_.config->delay);
   workers_->start(nodes);
   spdlog::info("{} {} is running on {} with {} worker(s)", get_role_name(setup_.node.role), setup_.node.name,
                setup_.node.get_listen_addresses()[0].to_string(), nodes.size());
@@ -145,6 +152,7 @@ void RelayHost::reload_config() {
   setup_.config = std::make_shared<const NetworkConfig>(std::move(*loaded));
   is_draining_by_config_ = setup_.config->find_node(setup_.node.name)->is_draining;
   telemetry_.set_config(setup_.config);
+  set_batching_interval(*workers_, setup_.config->delay);
   workers_->post(0, [this, config = setup_.config](Instant now) {
     relay_.set_config(now, config);
     if (hooks_.on_reload) hooks_.on_reload(now, config);

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/error.h"
 #include "runtime/clock.h"
@@ -51,13 +52,27 @@ double EventLoop::measure_busy_fraction(Instant now) {
 
 void EventLoop::wait_for_events(Instant deadline) {
   const Instant start = read_monotonic_clock();
-  const Duration timeout = std::clamp<Duration>(deadline - start, 0ns, 1h);
+  if (deadline <= start) return read_events(0ns);
+  Instant event_wait_start = start;
+  if (mean_event_wait_ < batching_interval_ / 2) {
+    // A watcher may have left input for this iteration.
+    read_events(0ns);
+    if (!ready_events_.empty()) return;
+    std::this_thread::sleep_for(std::min(batching_interval_, deadline - start));
+    event_wait_start = read_monotonic_clock();
+  }
+  read_events(std::clamp<Duration>(deadline - event_wait_start, 0ns, 1h));
+  const Instant end = read_monotonic_clock();
+  wait_time_ += end - start;
+  mean_event_wait_ += (std::min(end - event_wait_start, 4 * batching_interval_) - mean_event_wait_) / 8;
+}
+
+void EventLoop::read_events(Duration timeout) {
   const timespec relative_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const int count = epoll_pwait2(epoll_.get(), event_storage_.data(), static_cast<int>(event_storage_.size()),
                                  &relative_timeout, nullptr);
   FEEDRELAY_CHECK(count >= 0 || errno == EINTR);
   ready_events_ = std::span(event_storage_).first(static_cast<size_t>(std::max(count, 0)));
-  if (timeout > 0ns) wait_time_ += read_monotonic_clock() - start;
 }
 
 void EventLoop::run_watchers() {

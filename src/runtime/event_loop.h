@@ -37,6 +37,10 @@ class EventLoop {
   // Runs `task` on the loop's thread, in the order posted.
   void post(Callback task);
 
+  // While events are frequent, the loop sleeps for up to `interval` and then handles them together, because a wake-up
+  // costs more than a control message does. Watchers and tasks run that much later; timers are not affected.
+  void set_batching_interval(Duration interval) { batching_interval_ = interval; }
+
   // The fraction of the time since the previous call that the loop did not spend waiting.
   double measure_busy_fraction(Instant now);
 
@@ -47,6 +51,7 @@ class EventLoop {
   using TimerQueue = std::multimap<Instant, Timer*>;
 
   void wait_for_events(Instant deadline);
+  void read_events(Duration timeout);
   void run_watchers();
   void run_posted_tasks();
   void run_timers();
@@ -64,6 +69,9 @@ class EventLoop {
   std::vector<Callback> posted_tasks_;
   std::vector<Callback> running_tasks_;
   std::atomic<bool> is_stopping_ = false;
+
+  Duration batching_interval_{};
+  Duration mean_event_wait_{};
 
   Instant measurement_start_;
   Duration wait_time_{};

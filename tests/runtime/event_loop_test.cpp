@@ -39,6 +39,35 @@ TEST(EventLoop, SleepsThroughASubMillisecondDeadlineInOneIteration) {
   EXPECT_GE(read_monotonic_clock(), deadline);
 }
 
+TEST(EventLoop, BatchingDelaysNeitherDeadlinesNorWaitingTasks) {
+  EventLoop loop;
+  loop.set_batching_interval(1h);
+  loop.run_once();
+  bool has_run = false;
+  loop.post([&](Instant) { has_run = true; });
+  loop.run_once();
+  EXPECT_TRUE(has_run);
+  const Instant deadline = read_monotonic_clock() + 1ms;
+  loop.run_once(deadline);
+  EXPECT_LT(read_monotonic_clock(), deadline + 1min);
+}
+
+TEST(EventLoop, BatchingHandlesFrequentTasksTogether) {
+  EventLoop loop;
+  loop.set_batching_interval(50ms);
+  constexpr int kTaskCount = 100;
+  int task_count = 0;
+  const std::jthread poster([&] {
+    for (int index = 0; index < kTaskCount; ++index) {
+      std::this_thread::sleep_for(200us);
+      loop.post([&](Instant) { ++task_count; });
+    }
+  });
+  int iteration_count = 0;
+  for (; task_count < kTaskCount; ++iteration_count) loop.run_once();
+  EXPECT_LT(iteration_count, kTaskCount / 2);
+}
+
 TEST(EventLoop, AnOverdueTimerDoesNotStarveTasks) {
   EventLoop loop;
   const Timer timer(
