@@ -49,6 +49,7 @@ bool FeedOutput::advance(Instant now) {
   } else if (has_advanced) {
     waiting_since_ = now;
   }
+  batch_count_ += has_advanced ? 1 : 0;
   return has_advanced;
 }
 

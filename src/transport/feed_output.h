@@ -33,6 +33,8 @@ class FeedOutput {
 
   // Makes the next batch sendable if it is full or has waited long enough, and returns true if so.
   bool advance(Instant now);
+  // How often advance has returned true.
+  uint64_t get_batch_count() const { return batch_count_; }
   // When advance has to be called again, unless packets arrive before.
   Instant get_deadline() const { return deadline_; }
 
@@ -44,6 +46,7 @@ class FeedOutput {
   std::vector<SendStream*> streams_;
   TokenBucket bucket_;
   uint64_t seen_version_ = 0;
+  uint64_t batch_count_ = 0;
   Instant waiting_since_ = kNever;
   Instant deadline_;
   Summary summary_;

@@ -165,15 +165,22 @@ bool LinkSender::send_batch(Instant now) {
   if (!path_index) return false;
   send_deadline_ = kNever;
 
-  Batch batch;
   const auto feed_batch_limit =
       static_cast<size_t>(stream->get_feed().get_wire_rate().get_bytes(60ms) / kFullPacketBytes) + 4;
-  stream->take_batch(
-      now, std::min(paths_.get_batch_limit(*path_index), slot - now < 800ms ? kMaxBatchPackets : feed_batch_limit),
-      batch);
+  const size_t batch_limit =
+      std::min(paths_.get_batch_limit(*path_index), slot - now < 800ms ? kMaxBatchPackets : feed_batch_limit);
+  // A send costs as much as 20 packets do, so repairs and the packets that they displace wait for the next batch.
+  const Instant hold_end = last_batch_time_ + get_hold_timeout(slot - now - stream->get_demand().reserve);
+  if (is_single_stream() && now < hold_end && !stream->is_batch_due(batch_limit)) {
+    send_deadline_ = hold_end;
+    return false;
+  }
+
+  Batch batch;
+  stream->take_batch(now, batch_limit, batch);
+  last_batch_time_ = now;
   // Appending the progress message to a batch saves a system call.
-  const bool adds_progress =
-      streams_.size() == 1 && paths_.get_count() == 1 && now - last_progress_time_ >= load_.interval * 3 / 4;
+  const bool adds_progress = is_single_stream() && now - last_progress_time_ >= load_.interval * 3 / 4;
   send_packets(now, *path_index, batch.get_packets(), adds_progress);
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
@@ -249,7 +256,12 @@ void LinkSender::handle_timers(Instant now) {
     const bool is_backup = scheduler_.get_policy().bonding == BondingMode::kBackup;
     send_copy(now, ranking[is_backup ? 0 : path_rank % ranking.size()], packets);
   });
-  if (has_report_ && now >= last_progress_time_ + load_.interval) send_progress(now);
+  if (has_report_ && now >= get_progress_time()) send_progress(now);
+}
+
+Instant LinkSender::get_progress_time() const {
+  const bool expects_batch = is_single_stream() && last_batch_time_ >= last_progress_time_;
+  return last_progress_time_ + load_.interval + (expects_batch ? get_hold_timeout(load_.slack) / 4 : 0ms);
 }
 
 Instant LinkSender::get_deadline() const {
@@ -257,7 +269,7 @@ Instant LinkSender::get_deadline() const {
   const bool is_probing =
       has_report_ && (!streams_.empty() || last_progress_time_ < last_report_time_ + 3s + 4 * idle_interval_);
   const Instant progress_time =
-      is_probing ? align_deadline(last_progress_time_ + load_.interval, load_.interval) : kNever;
+      is_probing ? align_deadline(get_progress_time(), load_.interval) : kNever;
   const Instant send_time =
       send_deadline_ == kNever ? kNever : align_deadline(send_deadline_, std::min<Duration>(load_.interval / 8, 4ms));
   return std::min({progress_time, send_time, copies_.get_deadline()});

@@ -56,6 +56,10 @@ class LinkSender {
   void apply_request(Instant now, const FeedRequest& request, Instant horizon);
   void update_load(Instant now);
   Duration get_one_way_delay() const { return paths_.get_best_path().get_round_trip() / 2; }
+  // One feed on one path, as towards a subscriber.
+  bool is_single_stream() const { return streams_.size() == 1 && paths_.get_count() == 1; }
+  // When a progress message is sent by itself, unless a batch has carried one.
+  Instant get_progress_time() const;
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
   bool is_rate_available(Instant now, Duration margin);
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
@@ -83,6 +87,7 @@ class LinkSender {
   Instant last_report_time_;
   Instant newest_report_send_time_ = kLongAgo;
   Instant last_progress_time_ = kLongAgo;
+  Instant last_batch_time_ = kLongAgo;
   Instant send_deadline_ = kNever;
   Instant degraded_since_ = kNever;
   bool has_report_ = false;

@@ -165,7 +165,14 @@ std::optional<Instant> SendStream::find_next_slot(Instant arrival_time) {
   return result;
 }
 
+bool SendStream::is_batch_due(size_t max_packets) const {
+  const EpochState& state = states_[next_state_index_];
+  return feed_batch_count_ != output_.get_batch_count() ||
+         state.count_waiting_packets(*get_feed().find_epoch(state.id)) >= max_packets;
+}
+
 void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
+  feed_batch_count_ = output_.get_batch_count();
   EpochState& state = states_[next_state_index_];
   batch.epoch = get_feed().find_epoch(state.id);
   if (!is_overloaded_ || state.cursor >= batch.epoch->sendable_end) take_repairs(now, state, max_packets, batch);
@@ -207,9 +214,7 @@ void SendStream::update_overload(Instant now, bool is_constrained) {
   uint64_t backlog_packets = 0;
   for (const EpochState& state : states_) {
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
-    if (epoch != nullptr)
-      backlog_packets +=
-          state.repairs.count_members() + epoch->sendable_end - std::min(state.cursor, epoch->sendable_end);
+    if (epoch != nullptr) backlog_packets += state.count_waiting_packets(*epoch);
   }
   const double backlog_fraction =
       static_cast<double>(backlog_packets) * kFullPacketBytes / get_feed().get_wire_rate().get_bytes(delay);

@@ -48,6 +48,9 @@ bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Dur
   bool open_new_epochs(Instant now, Duration one_way_delay);
   // Drops what would arrive after its slot. Returns the slot of the packet to send next, or nullopt if there is none.
   std::optional<Instant> find_next_slot(Instant arrival_time);
+  // After find_next_slot has found a packet: false if the batch would be partial, and the feed has had no new batch
+  // since take_batch.
+  bool is_batch_due(size_t max_packets) const;
   // Takes up to `max_packets` after find_next_slot has found one.
   void take_batch(Instant now, size_t max_packets, Batch& batch);
   // A peer that stays below the feed rate gets the newest packets first, so that it is not always about to miss.
@@ -74,6 +77,10 @@ bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Dur
     RangeSet repairs;
     std::vector<FreshSend> fresh_sends;    // The recent ones, oldest first.
     std::vector<RepairSend> repair_sends;  // Those that no report has covered yet.
+
+    uint64_t count_waiting_packets(const Epoch& epoch) const {
+      return repairs.count_members() + epoch.sendable_end - std::min(cursor, epoch.sendable_end);
+    }
   };
 
   EpochState& get_state(EpochId id);
@@ -94,6 +101,7 @@ bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Dur
   std::vector<EpochState> states_;
   size_t next_state_index_ = 0;  // Set by find_next_slot.
   Instant next_slot_ = kNever;
+  uint64_t feed_batch_count_ = 0;  // At the last take_batch.
   bool is_overloaded_ = false;
 };
 

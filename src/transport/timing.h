@@ -19,6 +19,9 @@ constexpr Duration get_batch_timeout(Duration slack) {
   return std::clamp<Duration>(slack > 800ms ? slack / 56 : slack / 160, 0ms, 40ms);
 }
 
+// How long after a link's last batch a partial one may wait for the feed's next batch.
+constexpr Duration get_hold_timeout(Duration slack) { return slack > 800ms ? 2 * get_batch_timeout(slack) : 0ms; }
+
 // Between progress messages. It adds to every repair round, so it is shorter where few rounds remain.
 constexpr Duration get_progress_interval(Duration slack, Duration round_trip) {
   return std::clamp<Duration>(slack > 8 * round_trip ? slack / 32 : slack / 72, 2ms, 80ms);
