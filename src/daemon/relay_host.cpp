@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "admin/config_file.h"
 #include "admin/credential_files.h"
 #include "runtime/host_environment.h"
@@ -13,6 +15,8 @@ namespace {
 
 constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kDrainCheckInterval = 20ms;
+// A restarted node has to be usable within 2 s.
+constexpr Duration kMaxReservationWait = 700ms;
 // Of an edge's uplink rate. Placement gives each of its feeds several subscribers.
 constexpr double kEdgeFeedShare = 0.25;
 
@@ -41,6 +45,17 @@ DataRate estimate_held_bitrate(const NetworkConfig& config, const NodeConfig& no
   return node.role == Role::kEdge ? std::min(bitrate, node.uplink_rate * kEdgeFeedShare) : bitrate;
 }
 
+// Returns when the memory is ready, or else after kMaxReservationWait, while the thread goes on.
+std::jthread start_reserving_memory(const NodeSetup& setup) {
+  std::packaged_task<void(std::stop_token)> task(
+      [bitrate = estimate_held_bitrate(*setup.config, setup.node),
+       delay = setup.config->delay](const std::stop_token& stop) { reserve_packet_memory(bitrate, delay, stop); });
+  const std::future<void> completion = task.get_future();
+  std::jthread thread(std::move(task));
+  completion.wait_for(kMaxReservationWait);
+  return thread;
+}
+
 }  // namespace
 
 Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, const std::string& node_name) {
@@ -60,13 +75,13 @@ Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
       node.worker_count > 0 ? node.worker_count : choose_worker_count(node.role, count_available_cores());
   Result<std::unique_ptr<WorkerPool>> workers = WorkerPool::open(node.get_listen_addresses(), worker_count);
   if (!workers) return tl::unexpected(workers.error());
-  reserve_packet_memory(estimate_held_bitrate(*setup.config, node), setup.config->delay);
   return std::unique_ptr<RelayHost>(new RelayHost(std::move(setup), std::move(*workers)));
 }
 
 RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers)
     : setup_(std::move(setup)),
       is_draining_by_config_(setup_.node.is_draining),
+      memory_reserver_(start_reserving_memory(setup_)),
       workers_(std::move(workers)),
       relay_(create_environments(*workers_, setup_.credentials), setup_.config, workers_.get()),
       telemetry_(setup_.node.name, setup_.config, relay_, *workers_, control_loop_,

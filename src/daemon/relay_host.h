@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "daemon/telemetry_service.h"
 #include "monitoring/admin_server.h"
@@ -68,6 +69,7 @@ class RelayHost {
   std::atomic<bool> is_config_current_ = true;
 
   EventLoop control_loop_;
+  std::jthread memory_reserver_;
   std::unique_ptr<WorkerPool> workers_;
   Relay relay_;
   NodeMonitor monitor_;

@@ -35,7 +35,7 @@ class ChunkPool {
  public:
   ChunkHeader* take_chunk() {
     const std::lock_guard lock(mutex_);
-    if (free_chunks_.empty()) add_slab();
+    if (free_chunks_.empty()) add_chunks(allocate_slab());
     void* chunk = free_chunks_.back();
     free_chunks_.pop_back();
     return new (chunk) ChunkHeader;
@@ -46,24 +46,31 @@ class ChunkPool {
     free_chunks_.push_back(chunk);
   }
 
-  void add_touched_slabs(size_t count) {
+  size_t get_slab_count() const { return slab_count_; }
+
+  // Other threads can take chunks while the slab is touched.
+  void add_touched_slab() {
+    uint8_t* slab = allocate_slab();
+    madvise(slab, kSlabBytes, MADV_POPULATE_WRITE);
     const std::lock_guard lock(mutex_);
-    for (size_t index = 0; index < count; ++index) {
-      add_slab();
-      madvise(slabs_.back(), kSlabBytes, MADV_POPULATE_WRITE);
-    }
+    add_chunks(slab);
   }
 
  private:
-  void add_slab() {
+  uint8_t* allocate_slab() {
     auto* slab = static_cast<uint8_t*>(std::aligned_alloc(kSlabBytes, kSlabBytes));
     FEEDRELAY_CHECK(slab != nullptr);
+    madvise(slab, kSlabBytes, ++slab_count_ > kSmallPageSlabCount ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    return slab;
+  }
+
+  void add_chunks(uint8_t* slab) {
     slabs_.push_back(slab);
-    madvise(slab, kSlabBytes, slabs_.size() > kSmallPageSlabCount ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
     for (size_t offset = kSlabBytes; offset > 0; offset -= kChunkBytes)
       free_chunks_.push_back(slab + offset - kChunkBytes);
   }
 
+  std::atomic<size_t> slab_count_ = 0;
   std::mutex mutex_;
   std::vector<void*> slabs_;
   std::vector<void*> free_chunks_;
@@ -93,11 +100,12 @@ struct ThreadArena {
 
 }  // namespace
 
-void reserve_packet_memory(DataRate bitrate, Duration delay) {
+void reserve_packet_memory(DataRate bitrate, Duration delay, const std::stop_token& stop) {
   const double bytes = kMemoryPerPayloadByte * bitrate.get_bytes(delay + kRetentionMargin);
   // A host that is too small for all declared feeds may still carry some of them.
   const double max_bytes = static_cast<double>(sysconf(_SC_AVPHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 8;
-  get_pool().add_touched_slabs(static_cast<size_t>(std::min(bytes, max_bytes)) / kSlabBytes);
+  const size_t slab_count = static_cast<size_t>(std::min(bytes, max_bytes)) / kSlabBytes;
+  while (get_pool().get_slab_count() < slab_count && !stop.stop_requested()) get_pool().add_touched_slab();
 }
 
 void* allocate_packet_memory(size_t size) {

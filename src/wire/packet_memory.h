@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <stop_token>
 
 #include "base/units.h"
 
@@ -16,9 +17,9 @@ inline bool is_in_same_chunk(const void* first, const void* second) {
   return (reinterpret_cast<uintptr_t>(first) ^ reinterpret_cast<uintptr_t>(second)) < kPacketChunkBytes;
 }
 
-// Grows the pool by the memory that holds `bitrate` of full-size packets for `delay`, and touches it, so that no page
+// Grows the pool to the memory that holds `bitrate` of full-size packets for `delay`, and touches it, so that no page
 // fault interrupts forwarding later. On a virtual machine, the first touch of a huge page can take 10 ms.
-void reserve_packet_memory(DataRate bitrate, Duration delay);
+void reserve_packet_memory(DataRate bitrate, Duration delay, const std::stop_token& stop = {});
 // The memory stays valid until this thread's next allocation, or for as long as it is retained.
 void* allocate_packet_memory(size_t size);
 // Callable from any thread.
