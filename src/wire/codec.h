@@ -180,7 +180,10 @@ inline constexpr uint8_t kFirstTelemetryMessageType = 0x60;
 
 template <class Message>
 Buffer encode_message(const Message& message) {
-  Buffer output{Message::kType};
+  constexpr size_t kTypicalMessageBytes = 256;
+  Buffer output;
+  output.reserve(kTypicalMessageBytes);
+  output.push_back(Message::kType);
   MessageWriter{output}(message);
   return output;
 }
