@@ -68,7 +68,7 @@ struct TestPath {
 
 class BulkChannelTest : public testing::Test {
  protected:
-  void connect(size_t path_count) {
+  void connect(uint16_t path_count) {
     DialOptions options{"receiver"};
     for (uint16_t port = 0; port < path_count; ++port)
       options.routes.push_back({make_test_address(1, port), make_test_address(2, port)});

@@ -48,7 +48,7 @@ TestCluster::TestCluster(size_t archive_count, uint64_t seed)
   network.one_way_delay = 75ms;
   network.filter = [this](const SentDatagram& datagram) { return filter_datagram(datagram); };
   config->feeds = {{kFeed, "venue", DataRate::from_mbps(2)}};
-  for (uint8_t index = 0; index < archive_count; ++index) {
+  for (size_t index = 0; index < archive_count; ++index) {
     const std::string name = fmt::format("archive-{}", index);
     const std::vector addresses{make_test_address(index, 1), make_test_address(index, 2)};
     config->nodes.push_back(
