@@ -69,6 +69,8 @@ Result<> Workspace::start_cleanup_process(const fs::path& directory) {
       ChildProcess::start({.arguments = {"/bin/sh", "-c", kCleanupScript, "feedrelay-lab-cleanup", directory},
                            .log_path = "/dev/null",
                            .standard_input = pipe.read_end.get(),
+                           // So it holds the lock, and cannot remove the data of a later run.
+                           .standard_output = lock_.get(),
                            .outlives_parent = true});
   if (!process) return tl::unexpected(process.error());
   cleanup_process_ = std::move(*process);

@@ -1,0 +1,58 @@
+# The load generator and the emulator
+
+## Problem
+
+`full-surge.toml` delivers 39 million packets a second to 15,000 real subscribers. On half of a 32-core machine that
+allows 410 ns a packet. Hashing one takes about 1,000 ns, and so does a `feedrelay subscribe` process's UDP output. A
+`subscribe` process took 2.3% of a core at 27.5 Mbit/s, so 15,000 would need 345 cores.
+
+## Design
+
+- Subscriptions are grouped by feed. A thread hashes, decrypts and verifies a packet once, and compares further copies
+  with `memcmp`. Tags are still verified per subscription.
+- The access link's delay holds a pointer and a tag per packet, not the bytes.
+- Threads poll instead of waiting on sockets, so that edges pay for no wake-ups.
+- Handshakes run in slices of at most 2 ms between releases.
+- Timers are the event loop's ordered map and one binary heap. A timer wheel was planned, but they take under 3% of a
+  load thread.
+
+## Measurements
+
+`edge-density.toml` cut to 1,500 subscriptions and 12 s (41 million packets), old and new alternately, twice each, on a
+machine that other work kept at a load average of 14 to 50. The figures include start-up and handshakes.
+
+| Change | Load generator CPU seconds before | After |
+|---|---|---|
+| One packet reference per 64 KB chunk in the delay queue, and polling every 1 ms instead of 0.5 ms (not measured apart) | 67.5, 69.7 | 60.0, 62.1 |
+| Link-time optimization (not adopted) | 60.0, 62.1 | 61.0, 60.1 |
+| Heaps on huge pages | 56.1, 57.6 | 52.1, 53.2 |
+
+Two of the ten runs failed, with 805 and 1,080 missed packets, both on the older side of a comparison. A load thread had
+lagged by 21 and 19 ms in them.
+
+Before the last change, a profile in steady state gave 780 ns a packet, in batches of 41:
+
+| Part | ns per packet |
+|---|---|
+| Subscriber, link model and checker | 310 |
+| Kernel, of which the copy is 65 | 245 |
+| OpenSSL: one hash and one decryption per thread, tags, control messages | 145 |
+| `memcmp` and the rest of libc | 70 |
+
+No function of ours takes more than 3%, and inlining across modules gained nothing, which points to cache and TLB misses
+on the state of a subscription. So the load generator is about half as fast as `full-surge.toml` requires.
+
+## What failed
+
+- **One pool of buffers for the delay queue.** Every buffer grew to the largest batch, and the lab reached 6.6 GB in
+  12 s. With a pool per power of two of the datagram count it stayed under 2 GB.
+- **Reading while behind.** When the machine was saturated in `join-surge.toml`, threads read sockets faster than they
+  delivered, and the queue grew to 8.5 GB. They now leave datagrams in the sockets while deliveries are 5 ms late.
+- **Sizing threads by bitrate alone.** With five load threads and one worker per gateway, 3,000 simultaneous requests at
+  2.75 Mbit/s ended in repeated handshakes, and 752 were admitted. Both counts now also follow the number of
+  subscriptions.
+
+## The emulator
+
+It is a set of threads in the lab's process, not a process of its own, so that faults on subscribers need no control
+channel. The shortest round trip over a 40 ms path took 40.4 ms. In `tournament.toml` it uses 1.4 cores.
