@@ -3,8 +3,8 @@
 ## Problem
 
 `full-surge.toml` delivers 39 million packets a second to 15,000 real subscribers. On half of a 32-core machine that
-allows 410 ns a packet. Hashing one takes about 1,000 ns, and so does a `feedrelay subscribe` process's UDP output. A
-`subscribe` process took 2.3% of a core at 27.5 Mbit/s, so 15,000 would need 345 cores.
+allows 410 ns a packet. Hashing one takes about 1,000 ns. A
+`feedrelay subscribe` process took 2.3% of a core at 27.5 Mbit/s, so 15,000 would need 345 cores.
 
 ## Design
 
@@ -13,7 +13,7 @@ allows 410 ns a packet. Hashing one takes about 1,000 ns, and so does a `feedrel
 - The access link's delay holds a pointer and a tag per packet, not the bytes.
 - Threads poll instead of waiting on sockets, so that edges pay for no wake-ups.
 - Handshakes run in slices of at most 2 ms between releases.
-- Timers are the event loop's ordered map and one binary heap. A timer wheel was planned, but they take under 3% of a
+- Timers are the event loop's ordered map and one binary heap. A timer wheel was planned, but they take about 3% of a
   load thread.
 
 ## Measurements
@@ -50,7 +50,7 @@ on the state of a subscription. So the load generator is about half as fast as `
   delivered, and the queue grew to 8.5 GB. They now leave datagrams in the sockets while deliveries are 5 ms late.
 - **Sizing threads by bitrate alone.** With five load threads and one worker per gateway, 3,000 simultaneous requests at
   2.75 Mbit/s ended in repeated handshakes, and 752 were admitted. Both counts now also follow the number of
-  subscriptions.
+  subscriptions, and 1,500 simultaneous requests pass; 3,000 were not run again.
 
 ## The emulator
 
