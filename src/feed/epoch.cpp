@@ -7,8 +7,6 @@
 namespace feedrelay {
 namespace {
 
-// Far above any oscillator's drift, and too small for a decoder's buffer to notice.
-constexpr double kMaxSlewRate = 0.002;
 // Above the publisher's own limit of four times the declared bitrate.
 constexpr double kMaxBitrateFactor = 6;
 constexpr uint64_t kBurstAllowanceBytes = 32 << 20;
@@ -19,7 +17,6 @@ constexpr Duration kRateWindow = 1s;
 constexpr double kKeyframeRateAllowance = 1.15;
 constexpr double kTypicalPayloadBytes = 1316;
 constexpr size_t kMaxKeyCount = 64;
-
 
 }  // namespace
 
@@ -33,6 +30,7 @@ Epoch::Epoch(const EpochInfo& info, const FeedParameters& parameters)
             .first_sequence = info.first_sequence,
             .published_end = info.first_sequence,
             .clock_offset = info.clock_offset},
+      clock_(info.clock_offset, info.clock_round_trip),
       arrival_margin_(parameters.delay) {
   set_parameters(parameters);
 }
@@ -47,14 +45,10 @@ void Epoch::set_parameters(const FeedParameters& parameters) {
                        static_cast<uint64_t>((parameters.bitrate * kMaxBitrateFactor).get_bytes(parameters.delay));
 }
 
-void Epoch::set_clock_offset(Instant now, Duration clock_offset) {
-  Duration change = clock_offset - info_.clock_offset;
-  if (is_slewing_) {
-    const Duration limit = scale_duration(now - clock_update_time_, kMaxSlewRate);
-    change = std::clamp(change, -limit, limit);
-  }
-  clock_update_time_ = now;
-  info_.clock_offset += change;
+void Epoch::update_clock(Instant now, const EpochInfo& info) {
+  clock_.update(now, info.clock_offset, info.clock_round_trip);
+  info_.clock_offset = clock_.get_offset();
+  info_.clock_round_trip = clock_.get_round_trip();
   slot_offset_ = parameters_.delay - info_.clock_offset;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "feed/packet_ring.h"
+#include "feed/source_clock.h"
 #include "wire/link_messages.h"
 
 namespace feedrelay {
@@ -52,10 +53,9 @@ class Epoch {
 
   // Takes the newer heartbeat and the unknown keys of `info`.
   void merge_info(Instant now, const EpochInfo& info);
-  void set_clock_offset(Instant now, Duration clock_offset);
+  void update_clock(Instant now, const EpochInfo& info);
   void set_parameters(const FeedParameters& parameters);
-  // From now on the clock offset changes gradually, so that releases keep their spacing.
-  void start_slewing() { is_slewing_ = true; }
+  void start_slewing() { clock_.start_slewing(); }
   // False for a duplicate, an expired packet, or one over the memory limit.
   bool insert(Instant now, const Packet& packet);
   void expire(Instant now);
@@ -71,11 +71,10 @@ class Epoch {
   EpochInfo info_;
   FeedParameters parameters_;
   PacketRing ring_;
+  SourceClock clock_;
   Duration slot_offset_{};
   Duration arrival_margin_{};
   uint64_t max_payload_bytes_ = 0;
-  bool is_slewing_ = false;
-  Instant clock_update_time_ = kLongAgo;
 
   DataRate wire_rate_;
   WallTime rate_window_start_;

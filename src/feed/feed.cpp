@@ -28,7 +28,7 @@ Instant Feed::get_first_missing_slot(Instant now) const {
     slot = std::max(slot, newest->get_slot(*last));
   }
   slot -= kClockNoise;
-for (const auto& epoch : epochs_) slot = std::min(slot, epoch->find_first_missing_slot(first_slot));
+  for (const auto& epoch : epochs_) slot = std::min(slot, epoch->find_first_missing_slot(first_slot));
   return std::max(slot, first_slot);
 }
 
@@ -57,7 +57,7 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock) {
     }
     epoch = epochs_.emplace_back(std::make_unique<Epoch>(info, parameters_)).get();
   }
-  if (updates_clock) epoch->set_clock_offset(now, info.clock_offset);
+  if (updates_clock) epoch->update_clock(now, info);
   epoch->merge_info(now, info);
 }
 

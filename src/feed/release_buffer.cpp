@@ -7,7 +7,7 @@ namespace feedrelay {
 namespace {
 
 // The promised 20 ms, less an allowance for the error of the clock offset.
-constexpr Duration kMaxLateness = 18ms;
+constexpr Duration kMaxLateness = 18500us;
 constexpr Duration kCheckpointInterval = 200ms;
 // Longer than the time between heartbeats, so that a silent encoder is not taken for a lost signal.
 constexpr Duration kSignalTimeout = 400ms;

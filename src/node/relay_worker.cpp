@@ -45,7 +45,8 @@ RelayWorker::~RelayWorker() = default;
 void RelayWorker::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
   const std::shared_ptr<const NetworkConfig> previous = std::exchange(config_, std::move(config));
   self_ = config_->find_node(name_);
-  scheduler_.set_policy({config_->bonding, config_->damps_paths, config_->suppresses_reports});
+  scheduler_.set_policy(
+      {config_->bonding, config_->damps_paths, config_->suppresses_reports, self_->role == Role::kEdge});
   scheduler_.set_draining(self_->is_draining);
   endpoint_.set_revoked_serials(now, config_->revoked_serials);
   if (!previous) return;

@@ -33,6 +33,12 @@ void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound
   offset_ = std::min(std::max(offset_.value_or(0s), one_way - path.current.outbound), path.current.inbound - one_way);
 }
 
+Duration ClockEstimator::get_round_trip() const {
+  Duration round_trip = kNoSample;
+  for (const PathWindows& path : paths_) round_trip = std::min(round_trip, path.best_round_trip);
+  return std::clamp<Duration>(round_trip, 0s, 1h);
+}
+
 void ClockEstimator::close_window() {
   const PathWindows& best =
       *std::min_element(paths_.begin(), paths_.end(), [](const PathWindows& left, const PathWindows& right) {

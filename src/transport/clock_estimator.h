@@ -22,6 +22,9 @@ class ClockEstimator {
   // The local clock minus the peer's.
   std::optional<Duration> get_offset() const { return offset_; }
 
+  // The shortest round trip so far. The offset is wrong by at most half of what a later one is shorter.
+  Duration get_round_trip() const;
+
  private:
   struct Minima {
     Duration inbound = kNever.time_since_epoch();

@@ -7,10 +7,13 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxAdvertisedHoles = 24;
+constexpr Duration kAmpleMargin = 1500ms;
+constexpr double kEfficientBatchBytes = 28 * kFullPacketBytes;
 
 }  // namespace
 
-FeedOutput::FeedOutput(Instant now, Feed& feed) : feed_(feed), deadline_(now) {
+FeedOutput::FeedOutput(Instant now, Feed& feed, bool is_last_hop)
+    : feed_(feed), is_last_hop_(is_last_hop), deadline_(now) {
   for (const auto& epoch : feed_.get_epochs()) epoch->sendable_end = epoch->get_ring().get_span().end;
 }
 
@@ -62,7 +65,11 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   Duration margin = begin < end ? epoch.get_slot(*ring.find(begin)) - now : epoch.get_arrival_margin();
   margin -= feed_.demand.reserve;
   const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin);
-  const Duration timeout = get_batch_timeout(margin);
+  Duration timeout = get_batch_timeout(margin);
+  // A send costs as much as 20 more packets in it. An edge makes one per subscriber, so it waits longer for a slow
+  // feed.
+  if (is_last_hop_ && margin > kAmpleMargin)
+    timeout = std::clamp(rate.get_duration(kEfficientBatchBytes), timeout, timeout * 7 / 4);
   const auto batch_packets = static_cast<size_t>(
       std::clamp<double>(rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes, 2, kMaxBatchPackets));
   // A stream sends the late arrivals in the same batch.

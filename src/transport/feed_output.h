@@ -20,7 +20,7 @@ class FeedOutput {
     std::vector<std::vector<RangeStep>> holes;  // Per epoch.
   };
 
-  FeedOutput(Instant now, Feed& feed);
+  FeedOutput(Instant now, Feed& feed, bool is_last_hop);
   ~FeedOutput();
   FeedOutput(const FeedOutput&) = delete;
   FeedOutput& operator=(const FeedOutput&) = delete;
@@ -43,6 +43,7 @@ class FeedOutput {
   void forward_late_arrivals(Epoch& epoch);
 
   Feed& feed_;
+  bool is_last_hop_;
   std::vector<SendStream*> streams_;
   TokenBucket bucket_;
   uint64_t seen_version_ = 0;

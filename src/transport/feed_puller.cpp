@@ -39,6 +39,16 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates) {
            now - source.link->get_failure_time() > get_review_interval();
   });
   LinkReceiver* preferred = find_preferred(now);
+  const auto is_available = [&](const Candidate& candidate) {
+    return candidate.has_route && candidate.link->is_responsive(now) && candidate.link->is_healthy(now);
+  };
+  const bool has_returning_alternative =
+      std::any_of(candidates.begin(), candidates.end(), [&](const Candidate& candidate) {
+        return candidate.link != get_primary_link() &&
+               now - candidate.link->get_last_heard_time() < 2 * get_failure_timeout() && !is_available(candidate);
+      });
+  if (has_returning_alternative && std::none_of(candidates.begin(), candidates.end(), is_available))
+    isolation_time_ = now;
   if (preferred == nullptr) return;
   if (count_sources(PullMode::kLive) == 0) keep_only(now, *preferred);
   for (Source& source : sources_) {
@@ -47,14 +57,18 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates) {
     source.ahead_since = is_ahead ? std::min(source.ahead_since, now) : kNever;
   }
 
-  replace_failed_source(now, *preferred);
+  // When all links fail together, they time out one after another and return one after another, and routes follow half
+  // a round trip later. Reacting to that would have every gateway fetch every feed over the paths that just returned.
+  const bool is_settled = now - isolation_time_ > get_failure_timeout() * 3 / 4 ||
+                          now - get_primary_link()->get_last_heard_time() > 4 * get_failure_timeout();
+  if (is_settled) replace_failed_source(now, *preferred);
   if (monitor_.is_falling()) {
     widen_standbys(now);
-    promote_standby(now);
+    if (is_settled) promote_standby(now);
   }
   if (count_sources(PullMode::kLive) > 1) {
     choose_among_live_sources(now);
-  } else if (monitor_.get_severity() < 1) {
+  } else {
     if (monitor_.get_severity() < 0.5) promotion_count_ = 0;
     move_to_preferred(now, *preferred);
   }
@@ -93,16 +107,19 @@ size_t FeedPuller::count_sources(PullMode mode) const {
 // Also breaks a loop: two gateways that chose each other on stale link state both stall, and the routes then lead out.
 void FeedPuller::replace_failed_source(Instant now, LinkReceiver& preferred) {
   bool has_working_source = false;
+  bool is_preferred_live = false;
   for (const Source& source : sources_) {
     if (source.mode != PullMode::kLive) continue;
-    if (source.link == &preferred) return;
     has_working_source |= is_working(now, source.link);
+    is_preferred_live |= source.link == &preferred;
   }
   const bool is_stalled =
       now - monitor_.get_arrival_time() > get_failure_timeout() && now - window_start_ > get_review_interval();
-  if (has_working_source && !is_stalled) return;
+  if (has_working_source) working_time_ = now;
+  if (is_preferred_live || (has_working_source && !is_stalled)) return;
+  // An upstream that has lost its route is looking for another itself, and may be about to announce it.
+  if (!has_working_source && get_primary_link()->is_healthy(now) && now - working_time_ < get_failure_timeout()) return;
   if (!is_working(now, &preferred) && sources_.front().link->is_healthy(now)) return;
-  // When all paths fail together, the links time out one after another, and return one after another.
   if (!preferred.is_responsive(now) || now - preferred.get_recovery_time() < get_review_interval()) return;
   set_mode(now, preferred, PullMode::kLive);
 }
@@ -152,7 +169,7 @@ void FeedPuller::promote_standby(Instant now) {
   }
   if (best == nullptr) return;
   ++promotion_count_;
-  is_primary_blamed_ = true;
+  is_primary_blamed_ = sources_.front().ahead_since != kNever || !sources_.front().link->is_responsive(now);
   set_mode(now, *best->link, PullMode::kLive);
 }
 
@@ -193,51 +210,61 @@ void FeedPuller::choose_among_live_sources(Instant now) {
   keep_only(now, *best.link);
 }
 
+// Also while the feed lags: a gateway that went across the ocean beside its sibling may be what fills the paths.
 void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
   const LinkReceiver& primary = *get_primary_link();
-  next_standby_index_ = 0;
+  const bool is_lagging = monitor_.get_severity() >= 1;
+  if (std::exchange(last_preferred_, &preferred) != &preferred) move_wanted_since_ = kNever;
   move_wanted_since_ = &preferred == &primary ? kNever : std::min(move_wanted_since_, now);
-  const bool is_moving = &preferred != &primary &&
-                         (now - move_wanted_since_ >= kMoveDelay || primary.get_condition() != LinkCondition::kGood);
-  drop_sources(now, [&](const Source& source) {
-    return source.mode == PullMode::kStandby && !(is_moving && source.link == &preferred);
-  });
+  // Links that share a congested path turn degraded and good at slightly different times, which is no reason to move.
+  const bool is_urgent = primary.get_condition() == LinkCondition::kDraining ||
+                         (is_lagging && preferred.get_round_trip() < primary.get_round_trip() / 2);
+  const Duration move_delay = is_urgent ? 0s : kMoveDelay;
+  const bool is_moving = now - move_wanted_since_ >= move_delay;
+  if (!is_lagging) {
+    next_standby_index_ = 0;
+    drop_sources(now, [&](const Source& source) {
+      return source.mode == PullMode::kStandby && !(is_moving && source.link == &preferred);
+    });
+  }
   if (!is_moving) return;
-  set_mode(now, preferred, PullMode::kStandby);
+  const Duration waiting_time = now - set_mode(now, preferred, PullMode::kStandby);
 
-  // The standby is ready when it is about as complete as the primary, and near enough to repair in time.
-  const Duration waiting_time = now - sources_.back().since;
-  const Instant primary_slot =
+  // The standby is ready when it is about as complete as this node, and near enough to repair in time.
+  const Instant own_slot =
       std::min(monitor_.get_missing_slot(), primary.find_upstream_missing_slot(feed_).value_or(kNever));
-  const bool is_complete = preferred.find_upstream_missing_slot(feed_).value_or(kLongAgo) >
-                           std::max(primary_slot - get_failure_timeout(), now + 1ms);
+  const Instant required_slot =
+      std::max(own_slot - get_failure_timeout() / (is_lagging ? 4 : 1), now + get_review_interval());
+  const bool is_complete = preferred.find_upstream_missing_slot(feed_).value_or(kLongAgo) > required_slot;
   const bool is_near =
       preferred.get_round_trip() < std::max(2 * primary.get_round_trip(), feed_.get_parameters().delay / 6);
   if (is_complete && is_near && waiting_time > 2 * get_review_interval() + preferred.get_round_trip()) {
     keep_only(now, preferred);
-  } else if (waiting_time > kMoveTimeout) {
+  } else if (waiting_time > kMoveTimeout && !is_lagging) {
     penalize(now, &preferred);
   }
 }
 
-void FeedPuller::set_mode(Instant now, LinkReceiver& link, PullMode mode) {
+// Returns since when `link` has had that mode.
+Instant FeedPuller::set_mode(Instant now, LinkReceiver& link, PullMode mode) {
   auto source = std::find_if(sources_.begin(), sources_.end(), [&](const Source& held) { return held.link == &link; });
   if (source == sources_.end()) source = sources_.insert(source, {.link = &link});
-  if (source->mode == mode) return;
+  if (source->mode == mode) return source->since;
   spdlog::debug("{}: {} is {} at a margin of {:.0f} ms", feed_.get_name(), link.get_peer_name(),
                 mode == PullMode::kLive ? "live" : "on standby", to_milliseconds(monitor_.get_missing_slot() - now));
   source->mode = mode;
   source->since = now;
   link.set_pull(now, feed_, mode);
-  if (mode != PullMode::kLive) return;
+  if (mode != PullMode::kLive) return now;
   start_window(now);
-  if (count_sources(PullMode::kLive) <= kMaxLiveSources) return;
+  if (count_sources(PullMode::kLive) <= kMaxLiveSources) return now;
   const LinkReceiver* oldest =
       std::min_element(sources_.begin() + 1, sources_.end(), [](const Source& left, const Source& right) {
         return std::tuple(left.mode != PullMode::kLive, left.since) <
                std::tuple(right.mode != PullMode::kLive, right.since);
       })->link;
   drop_sources(now, [&](const Source& held) { return held.link == oldest; });
+  return now;
 }
 
 template <class Predicate>

@@ -67,7 +67,7 @@ class FeedPuller {
   void choose_among_live_sources(Instant now);
   void move_to_preferred(Instant now, LinkReceiver& preferred);
 
-  void set_mode(Instant now, LinkReceiver& link, PullMode mode);
+  Instant set_mode(Instant now, LinkReceiver& link, PullMode mode);
   template <class Predicate>
   void drop_sources(Instant now, const Predicate& predicate);
   void keep_only(Instant now, LinkReceiver& link);
@@ -86,7 +86,10 @@ class FeedPuller {
   bool is_primary_blamed_ = false;
   int promotion_count_ = 0;  // Since the feed last had its usual margin.
   size_t next_standby_index_ = 0;
+  Instant isolation_time_ = kLongAgo;  // When no upstream was last available.
   Instant move_wanted_since_ = kNever;
+  const LinkReceiver* last_preferred_ = nullptr;  // Only compared.
+  Instant working_time_ = kLongAgo;               // When a live source last had both a healthy link and a route.
 };
 
 }  // namespace feedrelay

@@ -15,6 +15,7 @@ constexpr size_t kMaxKnownEpochs = 4096;
 constexpr Duration kLoadWindow = 200ms;
 // Covers the variation of the rate between windows.
 constexpr double kLoadHeadroom = 1.4;
+constexpr double kChokedShare = 0.4;
 
 }  // namespace
 
@@ -129,7 +130,7 @@ void LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const
     size_t run_size = 0;
     for (; run_size < packets.size() && packets[run_size]->get_header().epoch == epoch; ++run_size) {
       path.counts.received_bytes += packets[run_size]->get_wire_size();
- load_window_bytes_ += packets[run_size]->get_wire_size();
+      load_window_bytes_ += packets[run_size]->get_wire_size();
     }
     if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
       const size_t new_count = feed->second->insert(now, packets.first(run_size));
@@ -223,6 +224,7 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
     if (entry.info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(entry.info.id))) continue;
     EpochInfo info = entry.info;
     info.clock_offset -= *clock_.get_offset();
+    info.clock_round_trip = std::clamp<Duration>(info.clock_round_trip, 0s, 1h) + clock_.get_round_trip();
     feed.merge_epoch(now, info, true);
     feeds_by_epoch_[info.id] = &feed;
     has_news |= !info.keys.empty();
@@ -281,7 +283,8 @@ FeedRequest LinkReceiver::build_request(Instant now, const Pull& pull) const {
                       .margin = feed.get_first_missing_slot(now) - now,
                       .reserve = feed.demand.reserve};
   for (const auto& epoch : feed.get_epochs()) {
-    request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end, epoch->get_timestamp(now + request.margin), epoch->get_key_end()});
+    request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end,
+                              epoch->get_timestamp(now + request.margin), epoch->get_key_end()});
   }
   return request;
 }
@@ -335,8 +338,11 @@ DataRate LinkReceiver::measure_load(Instant now) {
     if (pull.mode == PullMode::kLive) demand += pull.feed->get_wire_rate();
   }
   if (now - load_window_start_ >= kLoadWindow + round_trip_) {
-    const DataRate usage = DataRate{static_cast<double>(load_window_bytes_) / to_seconds(now - load_window_start_)} * kLoadHeadroom;
-    unused_demand_ = std::max(DataRate{}, std::min(demand, load_window_demand_) - usage);
+    const DataRate usage =
+        DataRate{static_cast<double>(load_window_bytes_) / to_seconds(now - load_window_start_)} * kLoadHeadroom;
+    // A link that gets a fair part of its demand is merely short of capacity, and keeps its claim.
+    const DataRate steady_demand = std::min(demand, load_window_demand_);
+    unused_demand_ = usage < steady_demand * kChokedShare ? steady_demand - usage : DataRate{};
     load_window_start_ = now;
     load_window_bytes_ = 0;
     load_window_demand_ = demand;

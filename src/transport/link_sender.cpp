@@ -18,6 +18,7 @@ constexpr double kPacingHeadroom = 1.1;
 // Ten times what a receiver with 64 feeds on four paths sends at the shortest progress interval.
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
+constexpr Duration kLongestBatch = 90ms;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
 constexpr size_t kProgressHeaderBytes = 80;
@@ -146,7 +147,10 @@ SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
 bool LinkSender::is_rate_available(Instant now, Duration margin) {
   const DataRate rate = load_.demand * (get_pacing_factor(margin) * kPacingHeadroom);
   pacing_bucket_.refill(now, rate, std::max(std::min(rate.get_bytes(40ms), kBatchBytes), rate.get_bytes(5ms)));
-  cap_bucket_.refill(now, load_.demand * kCapFactor, load_.demand.get_bytes(1s) + 32 * kBatchBytes);
+  // A backlog sent at once would overflow a narrow last mile. Only a short delay justifies that, for keyframes.
+  const bool may_burst = load_.slack < 800ms || !scheduler_.get_policy().is_last_hop;
+  const double burst_bytes = may_burst ? load_.demand.get_bytes(1s) + 32 * kBatchBytes : load_.demand.get_bytes(100ms);
+  cap_bucket_.refill(now, load_.demand * kCapFactor, burst_bytes);
   send_deadline_ = std::max(pacing_bucket_.get_ready_time(), cap_bucket_.get_ready_time());
   return send_deadline_ <= now;
 }
@@ -165,10 +169,10 @@ bool LinkSender::send_batch(Instant now) {
   if (!path_index) return false;
   send_deadline_ = kNever;
 
-  const auto feed_batch_limit =
-      static_cast<size_t>(stream->get_feed().get_wire_rate().get_bytes(60ms) / kFullPacketBytes) + 4;
-  const size_t batch_limit =
-      std::min(paths_.get_batch_limit(*path_index), slot - now < 800ms ? kMaxBatchPackets : feed_batch_limit);
+  // A backlog leaves in batches no larger than the fresh ones, unless its packets are nearly due.
+  const DataRate batch_rate = stream->get_feed().get_wire_rate() * std::max(1.0, get_pacing_factor(slot - now) / 8);
+  const auto feed_batch_limit = static_cast<size_t>(batch_rate.get_bytes(kLongestBatch) / kFullPacketBytes) + 4;
+  const size_t batch_limit = std::min(paths_.get_batch_limit(*path_index), feed_batch_limit);
   // A send costs as much as 20 packets do, so repairs and the packets that they displace wait for the next batch.
   const Instant hold_end = last_batch_time_ + get_hold_timeout(slot - now - stream->get_demand().reserve);
   if (is_single_stream() && now < hold_end && !stream->is_batch_due(batch_limit)) {
@@ -180,7 +184,7 @@ bool LinkSender::send_batch(Instant now) {
   stream->take_batch(now, batch_limit, batch);
   last_batch_time_ = now;
   // Appending the progress message to a batch saves a system call.
-  const bool adds_progress = is_single_stream() && now - last_progress_time_ >= load_.interval * 3 / 4;
+  const bool adds_progress = can_append_progress() && now - last_progress_time_ >= load_.interval * 3 / 4;
   send_packets(now, *path_index, batch.get_packets(), adds_progress);
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
@@ -259,8 +263,15 @@ void LinkSender::handle_timers(Instant now) {
   if (has_report_ && now >= get_progress_time()) send_progress(now);
 }
 
+// The end of a batch is what a full queue drops, so progress goes there only while it is seen to arrive.
+bool LinkSender::can_append_progress() const {
+  const Path& path = paths_.get_best_path();
+  const Duration echo_timeout = path.get_round_trip() + load_.interval + get_keepalive_interval(load_.slack);
+  return is_single_stream() && last_progress_time_ - path.get_confirmed_time() < echo_timeout;
+}
+
 Instant LinkSender::get_progress_time() const {
-  const bool expects_batch = is_single_stream() && last_batch_time_ >= last_progress_time_;
+  const bool expects_batch = can_append_progress() && last_batch_time_ >= last_progress_time_;
   return last_progress_time_ + load_.interval + (expects_batch ? get_hold_timeout(load_.slack) / 4 : 0ms);
 }
 
@@ -268,8 +279,7 @@ Instant LinkSender::get_deadline() const {
   // A peer that has gone silent is not probed until it speaks again.
   const bool is_probing =
       has_report_ && (!streams_.empty() || last_progress_time_ < last_report_time_ + 3s + 4 * idle_interval_);
-  const Instant progress_time =
-      is_probing ? align_deadline(get_progress_time(), load_.interval) : kNever;
+  const Instant progress_time = is_probing ? align_deadline(get_progress_time(), load_.interval) : kNever;
   const Instant send_time =
       send_deadline_ == kNever ? kNever : align_deadline(send_deadline_, std::min<Duration>(load_.interval / 8, 4ms));
   return std::min({progress_time, send_time, copies_.get_deadline()});

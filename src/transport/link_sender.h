@@ -65,6 +65,7 @@ class LinkSender {
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
   void send_redundancy(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
   void send_copy(Instant now, uint8_t path_index, std::span<const Packet* const> packets);
+  bool can_append_progress() const;
   void send_progress(Instant now);
   LinkProgress prepare_progress(Instant now, uint8_t path_index);
   std::vector<FeedProgress> describe_streams(Instant now, const LinkProgress& progress);

@@ -23,6 +23,9 @@ constexpr Duration kShortQueueDelay = 9ms;
 constexpr Duration kCongestionQueueDelay = 25ms;
 // Fewer lost packets may be a burst or two on a healthy path.
 constexpr double kLongestBurstPackets = 60;
+// A capacity of this multiple of the demand is enough for any catch-up.
+constexpr double kRecoveredFactor = 2.6;
+constexpr Duration kOverflowMemory = 30s;
 // The path is left for any better one.
 constexpr double kUnhealthyLoss = 0.16;
 
@@ -72,6 +75,7 @@ void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad&
   if (report.counts.padded_count > last_counts_.padded_count) unconfirmed_padding_count_ = 0;
   last_counts_ = report.counts;
   last_echo_ = report.echo;
+  echo_arrival_time_ = now;
 }
 
 void Path::measure_delay(Instant now, const LinkReport& report) {
@@ -125,6 +129,7 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   const Duration queue_delay = get_queue_delay();
   const double loss = recent_loss_.get_fraction();
   const bool has_full_queue = loss > kCongestionLoss && queue_delay > kShortQueueDelay;
+  if (has_full_queue || is_recently_lossy()) overflow_time_ = now;
   if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
     capacity_change_time_ = now;
@@ -132,16 +137,20 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
     // A policer, or random loss. Sending more than arrives harms little in the first case, and is needed in the second.
     capacity_ = delivery_rate_ * (1.08 / (1 - std::min(loss, 0.5) * 0.7));
     capacity_change_time_ = now;
-  } else if (capacity_ < kUnlimitedRate && now - capacity_change_time_ > round_trip_ + kRateWindow) {
+  } else if (now - capacity_change_time_ > round_trip_ + kRateWindow) {
+    // Batches that overflow a short queue lose their ends, without a trace in the delay of the messages that pass.
+    if (get_loss() > kCongestionLoss && long_loss_.lost > kLongestBurstPackets / 2) overflow_time_ = now;
     capacity_ = std::max(capacity_ * 1.2, load.demand * 0.25);
-    if (capacity_ > load.demand * 4) capacity_ = kUnlimitedRate;
     capacity_change_time_ = now;
+    if (capacity_ < load.demand * kRecoveredFactor) return;
+    // A limit of any size keeps the batches small.
+    capacity_ = now - overflow_time_ < kOverflowMemory ? load.demand * kRecoveredFactor : kUnlimitedRate;
   }
 }
 
 bool Path::is_recently_lossy() const {
   // At a low rate, a burst takes fewer packets, because it is also limited in time.
-  const double burst_packets = std::clamp(0.6 * recent_loss_.sent, 12.0, kLongestBurstPackets);
+  const double burst_packets = std::clamp(0.36 * recent_loss_.sent, 12.0, kLongestBurstPackets);
   return recent_loss_.get_fraction() > kUnhealthyLoss && recent_loss_.lost > burst_packets;
 }
 
@@ -150,7 +159,8 @@ Duration Path::get_probe_timeout(const LinkLoad& load) const {
 }
 
 PathState Path::classify(Instant now, const LinkLoad& load) const {
-  if (!last_echo_ || now - last_echo_->send_time > round_trip_ + get_probe_timeout(load)) return PathState::kDown;
+  // A growing queue delays the echoes, but they keep coming.
+  if (now - echo_arrival_time_ > get_probe_timeout(load)) return PathState::kDown;
   if (unconfirmed_padding_count_ > kMaxUnconfirmedPadding) return PathState::kSmallMtu;
   if (load.demand.bytes_per_second > 0 && round_trip_ > 2 * load.slack) return PathState::kTooSlow;
   if (get_queue_delay() > get_unhealthy_queue_delay(load)) return PathState::kCongested;

@@ -37,6 +37,8 @@ class Path {
   // What the path has been seen to carry when it was congested, or kUnlimitedRate.
   DataRate get_capacity() const { return capacity_; }
   Instant get_last_media_time() const { return last_media_time_; }
+  // The send time of the newest progress message that is known to have arrived.
+  Instant get_confirmed_time() const { return last_echo_ ? last_echo_->send_time : kLongAgo; }
   bool is_padding_due(Instant now) const;
   PathStatus get_status() const;
 
@@ -59,12 +61,13 @@ class Path {
   Duration get_queue_delay() const { return transit_ - std::min(base_transit_, previous_base_transit_); }
   Duration get_probe_timeout(const LinkLoad& load) const;
   bool is_recently_lossy() const;
- PathState classify(Instant now, const LinkLoad& load) const;
+  PathState classify(Instant now, const LinkLoad& load) const;
 
   PathState state_ = PathState::kDown;
   FlapDamper damper_;
   std::optional<Echo> last_report_;
   std::optional<Echo> last_echo_;
+  Instant echo_arrival_time_ = kLongAgo;
 
   bool has_round_trip_ = false;
   Duration round_trip_{};
@@ -89,6 +92,7 @@ class Path {
   DataRate delivery_rate_;  // A maximum that decays.
   DataRate capacity_ = kUnlimitedRate;
   Instant capacity_change_time_ = kLongAgo;
+  Instant overflow_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

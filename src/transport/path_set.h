@@ -19,6 +19,7 @@ struct LinkPolicy {
   BondingMode bonding = BondingMode::kAuto;
   bool damps_paths = true;
   bool suppresses_reports = true;
+  bool is_last_hop = false;
 };
 
 class PathSet {
@@ -44,8 +45,8 @@ class PathSet {
   // True if the paths are known to have little capacity to spare.
   bool is_constrained() const { return is_constrained_; }
   // True if catching up would take longer than the lag itself.
- bool is_slow_to_catch_up() const { return is_slow_to_catch_up_; }
- bool is_degraded() const { return is_degraded_; }
+  bool is_slow_to_catch_up() const { return is_slow_to_catch_up_; }
+  bool is_degraded() const { return is_degraded_; }
 
   // The best path that carries load and is within its rate. Otherwise nullopt, with `ready_time` set.
   std::optional<uint8_t> choose_path(Instant now, Instant& ready_time);
@@ -70,7 +71,7 @@ class PathSet {
   size_t active_count_ = 1;  // The first paths of ranking_ carry the load.
   bool is_constrained_ = false;
   bool is_slow_to_catch_up_ = false;
- bool is_degraded_ = false;
+  bool is_degraded_ = false;
 };
 
 }  // namespace feedrelay

@@ -10,7 +10,6 @@ constexpr size_t kMaxKeysPerMessage = 5;
 // No settle time is longer, except at delays where a spurious repair is of no concern.
 constexpr size_t kMaxFreshSends = 256;
 
-
 void append_packet(Batch& batch, const Packet& packet) {
   batch.packets[batch.size++] = &packet;
   batch.wire_bytes += packet.get_wire_size();
@@ -47,7 +46,8 @@ SendStream::EpochState& SendStream::get_state(EpochId id) {
 Instant SendStream::get_first_slot(const FeedRequest& request, Instant send_time) const {
   Instant slot = kNever;
   for (const EpochRequest& epoch_request : request.epochs) {
-    if (const Epoch* epoch = get_feed().find_epoch(epoch_request.id)) slot = std::min(slot, epoch->get_slot(epoch_request.missing_timestamp));
+    if (const Epoch* epoch = get_feed().find_epoch(epoch_request.id))
+      slot = std::min(slot, epoch->get_slot(epoch_request.missing_timestamp));
   }
   return slot != kNever ? slot : send_time + request.margin;
 }
@@ -144,6 +144,7 @@ const Packet* SendStream::find_fresh(EpochState& state, const Epoch& epoch, Inst
 
 std::optional<Instant> SendStream::find_next_slot(Instant arrival_time) {
   next_slot_ = kNever;
+  arrival_time += cushion_;
   std::optional<Instant> result;
   for (size_t index = 0; index < states_.size(); ++index) {
     EpochState& state = states_[index];
@@ -210,7 +211,8 @@ void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, 
 
 void SendStream::update_overload(Instant now, bool is_constrained) {
   const Duration delay = get_feed().get_parameters().delay;
-  if (!is_overloaded_ && (!is_constrained || next_slot_ - now > delay / 8)) return;
+  cushion_ = 0s;
+  if (!is_overloaded_ && next_slot_ - now > delay / 8) return;
   uint64_t backlog_packets = 0;
   for (const EpochState& state : states_) {
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
@@ -222,7 +224,11 @@ void SendStream::update_overload(Instant now, bool is_constrained) {
     is_overloaded_ = backlog_fraction > 0.02;
     return;
   }
-  is_overloaded_ = backlog_fraction > 0.25;
+  if (backlog_fraction <= 0.25) return;
+  // After a blackout the peer has a gap anyway. Packets that would only just make it are lost to the first queue or
+  // loss, and sending them would keep the stream at the edge of its slots.
+  if (demand_.first_slot - request_time_ < delay / 32) cushion_ = delay / 10;
+  is_overloaded_ = is_constrained;
   if (!is_overloaded_) return;
   for (EpochState& state : states_) {
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
@@ -247,7 +253,8 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     if (epoch.get_last_slot() + 500ms < now && &epoch != feed.find_newest_epoch()) continue;
     EpochState& state = get_state(info.id);
     EpochProgress& entry = progress.epochs.emplace_back();
-    entry.info = {info.id, info.first_sequence, info.published_end, info.heartbeat, info.clock_offset};
+    entry.info = {info.id,        info.first_sequence, info.published_end,
+                  info.heartbeat, info.clock_offset,   info.clock_round_trip};
     for (const KeyGeneration& key : info.keys) {
       if (is_live() && key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
         entry.info.keys.push_back(key);
@@ -261,7 +268,8 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
                                                 [&](const FreshSend& send) { return send.time <= horizon; });
     entry.settled.end = unsettled != state.fresh_sends.end() ? unsettled->previous_cursor : state.cursor;
     const Packet* first = epoch.get_ring().find(find_first_useful(epoch, demand_.first_slot, reachable_slot));
-    entry.settled.begin = first != nullptr ? std::min(entry.settled.end, first->get_header().sequence) : entry.settled.end;
+    entry.settled.begin =
+        first != nullptr ? std::min(entry.settled.end, first->get_header().sequence) : entry.settled.end;
     if (first != nullptr) entry.first_settled_timestamp = first->get_header().timestamp;
     if (advertises_holes) entry.holes = summary.holes[index];
   }

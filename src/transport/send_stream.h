@@ -41,7 +41,7 @@ class SendStream {
   Instant get_request_time() const { return request_time_; }
 
   // `horizon` is the local time up to which the report covers what was sent. Returns true if the mode changed.
-bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay);
+  bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay);
   void add_late_arrivals(EpochId epoch, const RangeSet& late);
 
   // Returns true if the peer has to be told about a new epoch before it can use its packets.
@@ -84,7 +84,7 @@ bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Dur
   };
 
   EpochState& get_state(EpochId id);
- Instant get_first_slot(const FeedRequest& request, Instant send_time) const;
+  Instant get_first_slot(const FeedRequest& request, Instant send_time) const;
   void queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon);
   const Packet* find_repair(EpochState& state, const Epoch& epoch, Instant arrival_time);
   const Packet* find_fresh(EpochState& state, const Epoch& epoch, Instant arrival_time);
@@ -103,6 +103,7 @@ bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Dur
   Instant next_slot_ = kNever;
   uint64_t feed_batch_count_ = 0;  // At the last take_batch.
   bool is_overloaded_ = false;
+  Duration cushion_{};  // Packets with less time than this are not sent.
 };
 
 }  // namespace feedrelay

@@ -54,12 +54,13 @@ struct EpochInfo {
   Sequence first_sequence = 0;
   Sequence published_end = 0;
   WallTime heartbeat;
-  Duration clock_offset{};  // The publisher's clock minus the local clock.
+  Duration clock_offset{};      // The publisher's clock minus the local clock.
+  Duration clock_round_trip{};  // The sum of the round trips over which the offset was measured.
   std::vector<KeyGeneration> keys;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, first_sequence, published_end, heartbeat, clock_offset, keys);
+    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys);
   }
 };
 
@@ -67,7 +68,7 @@ struct EpochProgress {
   EpochInfo info;
   // Packets that were sent early enough to have arrived, and that a repair could still deliver in time.
   SequenceRange settled;
- WallTime first_settled_timestamp;
+  WallTime first_settled_timestamp;
   std::vector<RangeStep> holes;  // Which the sender lacks itself, and will forward unasked.
 
   template <class Visitor>
@@ -135,9 +136,9 @@ struct LinkProgress {
 
 struct EpochRequest {
   EpochId id{};
-  Sequence received_end = 0;  // A pull that turns live continues from here.
+  Sequence received_end = 0;   // A pull that turns live continues from here.
   WallTime missing_timestamp;  // FeedRequest::margin on this epoch's clock, which is exact.
- uint64_t key_end = 0;       // The first key generation that the receiver lacks.
+  uint64_t key_end = 0;        // The first key generation that the receiver lacks.
   std::vector<RangeStep> missing;
 
   template <class Visitor>

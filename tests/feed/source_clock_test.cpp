@@ -1,0 +1,44 @@
+#include "feed/source_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace feedrelay {
+namespace {
+
+class SourceClockTest : public testing::Test {
+ protected:
+  SourceClockTest() { clock.update(Instant{}, 1000ms, 150ms); }
+
+  SourceClock clock{1000ms, 150ms};
+};
+
+TEST_F(SourceClockTest, IgnoresTheErrorOfASampleThatWaitedInAQueue) {
+  clock.update(Instant{22s}, 1040ms, 230ms);
+  EXPECT_EQ(clock.get_offset(), 1000ms);
+}
+
+TEST_F(SourceClockTest, FollowsDriftOverALongerRoute) {
+  clock.update(Instant{1s}, 1040ms, 300ms);
+  clock.update(Instant{31s}, 1043ms, 300ms);
+  EXPECT_EQ(clock.get_offset(), 1003ms);
+}
+
+TEST_F(SourceClockTest, AdoptsAMeasurementOverAShorterRoundTrip) {
+  clock.update(Instant{1s}, 990ms, 130ms);
+  EXPECT_EQ(clock.get_offset(), 990ms);
+}
+
+TEST_F(SourceClockTest, SlewsOnceReleasesHaveBegun) {
+  clock.start_slewing();
+  clock.update(Instant{1s}, 990ms, 130ms);
+  EXPECT_EQ(clock.get_offset(), 998ms);
+}
+
+TEST_F(SourceClockTest, RemovesALargeErrorWithinASecond) {
+  clock.start_slewing();
+  for (Duration time = 50ms; time <= 1s; time += 50ms) clock.update(Instant{time}, 1100ms, 150ms);
+  EXPECT_GE(clock.get_offset(), 1090ms);
+}
+
+}  // namespace
+}  // namespace feedrelay
