@@ -124,9 +124,11 @@ Duration ChildProcess::read_cpu_time() const {
   return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
 }
 
-// Not ru_maxrss, which after vfork includes the parent's memory.
+// Not ru_maxrss, which after vfork includes the parent's memory. So may VmHWM for a moment after the start, which is
+// why each reading replaces the last. A process that has exited has none.
 ProcessUsage ChildProcess::read_usage() {
-  peak_rss_bytes_ = std::max(peak_rss_bytes_, read_proc_bytes(fmt::format("/proc/{}/status", pid_), "VmHWM:"));
+  const double bytes = read_proc_bytes(fmt::format("/proc/{}/status", pid_), "VmHWM:");
+  if (bytes > 0) peak_rss_bytes_ = bytes;
   return {read_cpu_time(), peak_rss_bytes_};
 }
 
