@@ -12,7 +12,10 @@ constexpr double kMaxBitrateFactor = 6;
 constexpr uint64_t kBurstAllowanceBytes = 32 << 20;
 // How far a timestamp may seem to lie in the future because of a wrong clock offset.
 constexpr Duration kMaxClockError = 2s;
+constexpr double kMaxClockDrift = 0.005;
 constexpr Duration kRateWindow = 1s;
+// Headers that are counted on top of a declared bitrate that is not being used. Enough for 188-byte payloads.
+constexpr double kMaxIdleHeaderFactor = 1.5;
 // A window with a keyframe in it overstates the mean rate by about this much.
 constexpr double kKeyframeRateAllowance = 1.15;
 constexpr double kTypicalPayloadBytes = 1316;
@@ -22,7 +25,8 @@ constexpr size_t kMaxKeyCount = 64;
 
 EpochId make_epoch_id(std::string_view feed, uint64_t random_bits) {
   constexpr uint64_t kFeedMask = 0xffff;
-  return EpochId{(random_bits & ~kFeedMask) | (hash_text(feed) & kFeedMask) | 1};
+  const uint64_t high_bits = random_bits & ~kFeedMask;
+  return EpochId{high_bits | (hash_text(feed, high_bits) & kFeedMask) | 1};
 }
 
 Epoch::Epoch(const EpochInfo& info, const FeedParameters& parameters)
@@ -52,7 +56,18 @@ void Epoch::update_clock(Instant now, const EpochInfo& info) {
   slot_offset_ = parameters_.delay - info_.clock_offset;
 }
 
+// Packets expire and epochs end by the publisher's clock, so one that stops or runs backwards would keep them forever.
+void Epoch::discard_after_clock_setback(Instant now) {
+  const Duration drift = scale_duration(now - std::exchange(setback_check_time_, now), kMaxClockDrift);
+  highest_clock_offset_ = std::max(highest_clock_offset_ - drift, info_.clock_offset);
+  if (highest_clock_offset_ - info_.clock_offset <= kMaxClockError) return;
+  highest_clock_offset_ = info_.clock_offset;
+  info_.heartbeat = {};
+  ring_.clear();
+}
+
 void Epoch::merge_info(Instant now, const EpochInfo& info) {
+  discard_after_clock_setback(now);
   if (info.heartbeat > info_.heartbeat && get_slot(info.heartbeat) <= now + parameters_.delay + kMaxClockError) {
     info_.heartbeat = info.heartbeat;
     info_.published_end = info.published_end;
@@ -99,6 +114,9 @@ bool Epoch::insert(Instant now, const Packet& packet) {
   const SequenceRange span = ring_.get_span();
   // After a long pause only the last expired packet is left, and it must not stretch the ring over the pause.
   if (span.get_size() == 1 && sequence > span.end + PacketRing::kMaxSpan / 64) ring_.clear();
+  // The ring expires from its start, which relies on timestamps that never decrease.
+  const Packet* next = sequence < span.end ? ring_.find(ring_.find_held(sequence)) : nullptr;
+  if (next != nullptr && packet.get_header().timestamp > next->get_header().timestamp) return false;
   if (!ring_.insert(packet)) return false;
   if (sequence < sendable_end) late_arrivals.push_back(sequence);
   if (sequence >= span.end) measure_rate(packet);
@@ -112,7 +130,8 @@ void Epoch::measure_rate(const Packet& packet) {
       const auto payload_bytes = static_cast<double>(rate_window_payload_bytes_);
       const DataRate measured{payload_bytes / to_seconds(elapsed) / kKeyframeRateAllowance};
       const double header_factor = 1 + static_cast<double>(rate_window_packets_ * kMediaOverheadBytes) / payload_bytes;
-      wire_rate_ = std::max(parameters_.bitrate, measured) * header_factor;
+      wire_rate_ =
+          std::max(parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor), measured * header_factor);
     }
     rate_window_start_ = packet.get_header().timestamp;
     rate_window_packets_ = 0;

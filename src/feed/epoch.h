@@ -20,7 +20,8 @@ constexpr uint64_t get_key_generation(WallTime timestamp) {
   return static_cast<uint64_t>(timestamp.time_since_epoch() / kKeyPeriod);
 }
 
-// The low 16 bits of an epoch ID derive from the feed's name, so that a publisher cannot use another feed's ID.
+// The low 16 bits of an epoch ID derive from the other bits and the feed's name, so that a publisher cannot choose an
+// ID of another feed.
 EpochId make_epoch_id(std::string_view feed, uint64_t random_bits);
 
 class Epoch {
@@ -66,6 +67,7 @@ class Epoch {
   std::vector<Sequence> late_arrivals;
 
  private:
+  void discard_after_clock_setback(Instant now);
   void measure_rate(const Packet& packet);
 
   EpochInfo info_;
@@ -80,6 +82,9 @@ class Epoch {
   WallTime rate_window_start_;
   uint64_t rate_window_packets_ = 0;
   uint64_t rate_window_payload_bytes_ = 0;
+
+  Duration highest_clock_offset_ = kLongAgo.time_since_epoch();  // Decays at the rate of any possible drift.
+  Instant setback_check_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -38,7 +38,10 @@ class PublisherGate::Session final : public ConnectionHandler {
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (link && link->receive_message(now, path_index, message)) return;
     const auto new_request = decode_message<PublishRequest>(message);
-    if (!new_request) return;
+    if (!new_request) {
+      ++gate_.invalid_message_count_;
+      return;
+    }
     if (!link) request = *new_request;
     PublishReply reply{.verdict = link ? Verdict{} : gate_.decide(now, *this, request)};
     if (reply.verdict.decision == Decision::kAccepted)
@@ -107,14 +110,16 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   }
   spdlog::info("{} publishes {} in epoch {:016x}", identity.name, request.feed, static_cast<uint64_t>(request.epoch));
   session.link.emplace(identity.name, 1, config_->delay, get_idle_interval(config_->delay));
+  session.link->set_permitted_epoch(request.epoch);
   session.link->attach(now, session.connection);
   on_change_(nullptr);
   return {};
 }
 
-void PublisherGate::append_status(Instant now, std::vector<LinkStatus>& links) const {
+void PublisherGate::append_status(Instant now, NodeStatus& status) const {
+  status.invalid_messages += invalid_message_count_;
   for (const auto& session : sessions_) {
-    if (session->link) links.push_back(session->link->get_status(now));
+    if (session->link) status.links.push_back(session->link->get_status(now));
   }
 }
 

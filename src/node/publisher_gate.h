@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/publish_messages.h"
+#include "node/status.h"
 #include "routing/network_config.h"
 #include "transport/link_receiver.h"
 
@@ -21,7 +22,7 @@ class PublisherGate {
   void set_config(std::shared_ptr<const NetworkConfig> config);
   ConnectionHandler* accept(Connection& connection);
   LinkReceiver* find_link(const std::string& feed) const;
-  void append_status(Instant now, std::vector<LinkStatus>& links) const;
+  void append_status(Instant now, NodeStatus& status) const;
   Instant poll(Instant now);
 
  private:
@@ -34,6 +35,7 @@ class PublisherGate {
   std::function<void(const LinkReceiver*)> on_change_;
   std::shared_ptr<const NetworkConfig> config_;
   std::vector<std::unique_ptr<Session>> sessions_;
+  uint64_t invalid_message_count_ = 0;
 };
 
 }  // namespace feedrelay

@@ -119,7 +119,7 @@ void RelayCore::send_telemetry(const std::string& peer, Bytes message) {
 void RelayCore::append_status(Instant now, NodeStatus& status) const {
   feeds_.append_status(now, status.feeds);
   router_.append_status(now, status.links);
-  if (gate_) gate_->append_status(now, status.links);
+  if (gate_) gate_->append_status(now, status);
   if (admission_) status.admission = admission_->get_status(now);
   status.invalid_messages += invalid_message_count_;
 }

@@ -16,6 +16,21 @@ constexpr Duration kLoadWindow = 200ms;
 // Covers the variation of the rate between windows.
 constexpr double kLoadHeadroom = 1.4;
 constexpr double kChokedShare = 0.4;
+// No monotonic clock has run for 36 years. The limit keeps sums of several clock offsets from overflowing.
+constexpr Duration kMaxUptime = kNever.time_since_epoch() / 2;
+// Between a publisher's clock and the codec's limit, for the uptime of the nodes that forward its offset.
+constexpr Duration kClockHeadroom = 365 * 24h;
+
+bool is_possible_instant(Instant time) { return std::chrono::abs(time.time_since_epoch()) < kMaxUptime; }
+
+// Checks the fields that the peer itself has produced. Feed names are echoed, so a long one would overflow a report.
+bool is_possible_progress(Instant now, const LinkProgress& progress) {
+  const std::optional<Echo>& echo = progress.echo;
+  return is_possible_instant(progress.send_time) && progress.loss_permille <= 1000 &&
+         (!echo || (echo->send_time <= now && is_possible_instant(echo->receive_time))) &&
+         std::all_of(progress.entries.begin(), progress.entries.end(),
+                     [](const FeedProgress& entry) { return entry.feed.size() <= kMaxNameBytes; });
+}
 
 }  // namespace
 
@@ -169,8 +184,8 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
 }
 
 bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message) {
-  const auto progress = decode_message<LinkProgress>(message);
-  if (!progress) return false;
+  auto progress = decode_message<LinkProgress>(message);
+  if (!progress || !is_possible_progress(now, *progress)) return false;
   const bool was_healthy = is_healthy(now);
   mark_heard(now);
   if (path_index >= paths_.size()) paths_.resize(path_index + 1);
@@ -192,15 +207,29 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
                            (pulls_.empty() || pulls_.front().is_answered);
   if (is_renewing) keepalive_time_ = now;
   std::vector<FeedRequest> requests;
+  size_t impossible_epoch_count = 0;
   if (const std::optional<Duration> offset = clock_.get_offset()) {
-    for (const FeedProgress& entry : progress->entries) {
+    for (FeedProgress& entry : progress->entries) {
+      impossible_epoch_count += remove_impossible_epochs(now, entry);
       if (auto request = apply_progress(now, entry, progress->send_time + *offset, is_renewing))
         requests.push_back(std::move(*request));
     }
   }
   const bool wants_echo = (progress->wants_report || is_unechoed) && is_first_part;
   if (!requests.empty() || is_renewing || wants_echo) send_report(now, path_index, std::move(requests));
-  return true;
+  return impossible_epoch_count == 0;
+}
+
+// These values come from a publisher, through any number of nodes. They must not cost other feeds their progress.
+size_t LinkReceiver::remove_impossible_epochs(Instant now, FeedProgress& progress) const {
+  return std::erase_if(progress.epochs, [&](const EpochProgress& entry) {
+    const EpochInfo& info = entry.info;
+    const Instant source_time = now - *clock_.get_offset() + info.clock_offset;
+    return info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(info.id)) ||
+           info.id != permitted_epoch_.value_or(info.id) || info.published_end > kEndOfSequences ||
+           info.first_sequence > info.published_end || source_time < Instant{-24h} ||
+           source_time > kNever - kClockHeadroom;
+  });
 }
 
 // Returns the request that answers `progress`, if one is needed. `send_time` is on the local clock.
@@ -221,7 +250,6 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   bool has_news = is_first_answer;
   if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();
   for (const EpochProgress& entry : progress.epochs) {
-    if (entry.info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(entry.info.id))) continue;
     EpochInfo info = entry.info;
     info.clock_offset -= *clock_.get_offset();
     info.clock_round_trip = std::clamp<Duration>(info.clock_round_trip, 0s, 1h) + clock_.get_round_trip();

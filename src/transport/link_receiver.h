@@ -25,6 +25,8 @@ class LinkReceiver {
   void set_timing(Duration delay, Duration idle_interval);
   // A subscriber learns the delay and the bitrate from its edge; a relay has its own configuration.
   void adopt_feed_parameters() { adopts_feed_parameters_ = true; }
+  // A publisher has one epoch. Each further one would cost every node and subscriber of the feed an extra message.
+  void set_permitted_epoch(EpochId epoch) { permitted_epoch_ = epoch; }
 
   // `feed` must outlive the link.
   void set_pull(Instant now, Feed& feed, PullMode mode);
@@ -38,7 +40,7 @@ class LinkReceiver {
   // Sends a message of another protocol, on the path that was heard last.
   void send_message(Bytes message);
 
-  // Returns false if `message` is no valid LinkProgress.
+  // Returns false if `message` is no valid LinkProgress, or if an impossible epoch in it had to be ignored.
   bool receive_message(Instant now, size_t path_index, Bytes message);
   void receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets);
   Instant poll(Instant now);
@@ -80,6 +82,7 @@ DataRate measure_load(Instant now);
   size_t find_pull_index(const Feed& feed) const;
   void mark_heard(Instant now);
   void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
+  size_t remove_impossible_epochs(Instant now, FeedProgress& progress) const;
   std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
                                             bool is_renewing);
   std::vector<SequenceRange> find_missing(Instant now, const Epoch& epoch, const EpochProgress& progress,
@@ -95,6 +98,7 @@ DataRate measure_load(Instant now);
   Duration delay_;
   Duration idle_interval_;
   bool adopts_feed_parameters_ = false;
+  std::optional<EpochId> permitted_epoch_;
 
   std::vector<Pull> pulls_;
   std::vector<std::string> cancelled_feeds_;

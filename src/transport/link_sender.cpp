@@ -24,6 +24,16 @@ constexpr Duration kDegradedAfter = 300ms;
 constexpr size_t kProgressHeaderBytes = 80;
 // Feeds are described on this many paths. The other paths are only probed.
 constexpr size_t kDescribingPathCount = 2;
+// A feed is scheduled for its most distant subscriber, so one that overstates its distance would cost the others their
+// batching, and the links upstream their spare capacity.
+constexpr Duration kMaxClientReserve = 500ms;
+
+// The rate limit counts reports, so the work per report must be bounded too. A client pulls one feed.
+bool is_possible_report(const LinkReport& report, const Identity& peer) {
+  return (peer.is_node || report.entries.size() <= 1) &&
+         std::all_of(report.entries.begin(), report.entries.end(),
+                     [](const FeedRequest& request) { return request.epochs.size() <= Feed::kMaxEpochCount; });
+}
 
 }  // namespace
 
@@ -51,7 +61,7 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   if (report_bucket_.get_balance() < 0) return false;
   report_bucket_.consume(1);
   const auto report = decode_message<LinkReport>(message);
-  if (!report) return false;
+  if (!report || !is_possible_report(*report, connection_.get_peer())) return false;
 
   last_report_time_ = now;
   const Duration idle_interval = std::clamp<Duration>(report->idle_interval, 5ms, 2s);
@@ -94,6 +104,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant 
     stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
   }
   needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay());
+  if (!connection_.get_peer().is_node) (*stream)->limit_reserve(std::min(get_one_way_delay(), kMaxClientReserve));
   scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
 }
 

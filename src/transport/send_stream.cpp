@@ -6,6 +6,8 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxRepairRanges = 4096;
+// A longer hole ends the batch, and find_fresh skips it a word at a time.
+constexpr uint64_t kMaxBatchSpan = 4096;
 constexpr size_t kMaxKeysPerMessage = 5;
 // No settle time is longer, except at delays where a spurious repair is of no concern.
 constexpr size_t kMaxFreshSends = 256;
@@ -82,8 +84,11 @@ void SendStream::queue_repairs(EpochState& state, const EpochRequest& request, I
     ++counters_.invalid_reports;
     return;
   }
+  // The cursor is where the peer claimed to be, which may be far beyond the ring.
+  const Epoch* epoch = get_feed().find_epoch(state.id);
+  const SequenceRange span = epoch != nullptr ? epoch->get_ring().get_span() : SequenceRange{};
   for (const SequenceRange range : *missing) {
-    if (state.repairs.get_ranges().size() < kMaxRepairRanges) state.repairs.add(range);
+    if (state.repairs.get_ranges().size() < kMaxRepairRanges) state.repairs.add(intersect_ranges(range, span));
   }
   for (const RepairSend& send : state.repair_sends) state.repairs.remove(send.range);
 }
@@ -201,7 +206,8 @@ void SendStream::take_repairs(Instant now, EpochState& state, size_t max_packets
 
 void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch) {
   const Sequence previous_cursor = state.cursor;
-  for (; batch.size < max_packets && state.cursor < batch.epoch->sendable_end; ++state.cursor) {
+  const Sequence end = std::min(batch.epoch->sendable_end, state.cursor + kMaxBatchSpan);
+  for (; batch.size < max_packets && state.cursor < end; ++state.cursor) {
     if (const Packet* packet = batch.epoch->get_ring().find(state.cursor)) append_packet(batch, *packet);
   }
   if (state.cursor == previous_cursor) return;

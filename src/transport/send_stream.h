@@ -38,6 +38,7 @@ class SendStream {
   LinkSender& get_link() const { return link_; }
   bool is_live() const { return mode_ == PullMode::kLive; }
   const Demand& get_demand() const { return demand_; }
+  void limit_reserve(Duration limit) { demand_.reserve = std::min(demand_.reserve, limit); }
   Instant get_request_time() const { return request_time_; }
 
   // `horizon` is the local time up to which the report covers what was sent. Returns true if the mode changed.
