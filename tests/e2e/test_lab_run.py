@@ -166,10 +166,10 @@ def test_a_blackout_fails_the_run_unless_gaps_are_allowed(start_run, process_cou
 
 def test_stalled_subscribers_and_a_restarted_publisher_are_excused(start_run):
     events = [
-        format_event(2, "stall", "subscribers:100%", duration_s=1, gaps_allowed=True),
-        format_event(6, "kill", "publisher:0", duration_s=1, gaps_allowed=True),
+        format_event(3.5, "stall", "subscribers:100%", duration_s=1, gaps_allowed=True),
+        format_event(7, "kill", "publisher:0", duration_s=1, gaps_allowed=True),
     ]
-    report = start_run(format_scenario(11, events), "--subscriber-processes", "4").read_passed_report()
+    report = start_run(format_scenario(12, events), "--subscriber-processes", "4").read_passed_report()
     assert report["packets"]["excused"] > 8 * 50
 
 
