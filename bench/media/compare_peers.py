@@ -25,6 +25,8 @@ PEER_NAMES = {"srt": "libsrt", "rist": "librist"}
 # Each library's cheapest write interval. librist stops repairing while ten or more packets are queued.
 FAN_OUT_BATCH_MS = {"srt": 10, "rist": 3}
 FAN_OUT_RECEIVER_COUNT = 30
+# Each library sends from one thread per port.
+FAN_OUT_SENDER_COUNT = 3
 CHAIN_DURATION_S = 26
 CHAIN_CUTS = [{"at_s": 7 + 10 * path, "action": "cut", "target": f"path:{path}", "duration_s": 5} for path in (0, 1)]
 OWN_DELAYS_MS = [160, 200, 240, 280, 320, 420, 650]
@@ -126,23 +128,26 @@ def compare_backbone() -> list[Record]:
 
 
 def run_peer_fan_out(protocol: str) -> Record:
-    """The sender generates the stream itself, so unlike an edge it pays nothing for receiving it."""
-    listen_address = allocate_address()
+    """The senders generate the stream themselves, so unlike an edge they pay nothing for receiving it."""
+    listen_addresses = [allocate_address() for _ in range(FAN_OUT_SENDER_COUNT)]
     dial_addresses = [allocate_address() for _ in range(FAN_OUT_RECEIVER_COUNT)]
     forwardings = [
-        f"{address},{listen_address},subscriber:{index},edge:0:0" for index, address in enumerate(dial_addresses)
+        f"{address},{listen_addresses[index % FAN_OUT_SENDER_COUNT]},subscriber:{index},edge:0:0"
+        for index, address in enumerate(dial_addresses)
     ]
     with Run() as run:
         run.start_emulator(load_scenario("edge-density"), forwardings)
         stream = Stream(time.monotonic() + 2, 12, warm_up_s=1)
-        arguments = [protocol, *stream.get_arguments()]
-        sender = run.start_process(
-            "peer_node", *arguments, "--listen", listen_address, "--batch-ms", FAN_OUT_BATCH_MS[protocol]
-        )
-        receivers = [
-            run.start_process("peer_node", *arguments, "--dial", address, "--batch-ms", 2) for address in dial_addresses
+        node = [protocol, *stream.get_arguments()]
+        batch_ms = FAN_OUT_BATCH_MS[protocol]
+        senders = [
+            run.start_process("peer_node", *node, "--listen", address, "--batch-ms", batch_ms)
+            for address in listen_addresses
         ]
-        [cores] = stream.measure_cores([sender], DELAY_MS / 1000)
+        receivers = [
+            run.start_process("peer_node", *node, "--dial", address, "--batch-ms", 2) for address in dial_addresses
+        ]
+        cores = sum(stream.measure_cores(senders, DELAY_MS / 1000))
         stream.wait_for_end(DELAY_MS / 1000)
         reports = [stop_and_read_report(receiver) for receiver in receivers]
     packets = {key: sum(report[key] for report in reports) for key in ("owed", "missed")}
