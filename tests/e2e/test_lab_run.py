@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -98,9 +99,10 @@ class LabRun:
     def read_passed_report(self):
         report = self.read_report()
         stall_ms = max(report["host_stall_max_ms"], report["lab"]["load_thread_lag_max_ms"])
-        if 0 < report["packets"]["late"] == report["packets"]["missed"] and stall_ms > MAX_HOST_STALL_MS:
-            assert all(failure.startswith("late") or "were missed" in failure for failure in report["failures"])
-            pytest.skip(f"releases were late because the host stalled for {stall_ms:.0f} ms")
+        # A stalled subscriber releases a packet late, or reports it as a gap. Any other failure still fails the test.
+        is_timing_failure = [re.match(r"late|missed|\d+ packets were missed", text) for text in report["failures"]]
+        if report["failures"] and all(is_timing_failure) and stall_ms > MAX_HOST_STALL_MS:
+            pytest.skip(f"packets were missed while the host stalled for up to {stall_ms:.0f} ms")
         assert report["failures"] == []
         return report
 
