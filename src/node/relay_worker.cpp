@@ -7,6 +7,8 @@ namespace {
 
 // Of a configured uplink. The rest is for control messages and handshakes.
 constexpr double kMediaShare = 0.975;
+// Admission messages are queued for worker 0, which also pulls every feed. A subscriber sends a few a second.
+constexpr DataRate kMaxClientMessageRate{500};
 
 }  // namespace
 
@@ -22,7 +24,7 @@ class RelayWorker::Peer final : public ConnectionHandler {
 
  private:
   void on_message(Instant now, size_t path_index, Bytes message) override {
-    if (message.front() >= kFirstAdmissionMessageType) {
+    if (message.front() >= kFirstAdmissionMessageType && is_within_rate(now)) {
       worker_.owner_.on_peer_message(now, id, message);
     } else if (!link || !link->receive_message(now, path_index, message)) {
       ++worker_.invalid_message_count_;
@@ -30,7 +32,15 @@ class RelayWorker::Peer final : public ConnectionHandler {
   }
   void on_closed(Instant now, CloseReason reason) override { worker_.remove_peer(now, *this, reason); }
 
+  bool is_within_rate(Instant now) {
+    message_bucket_.refill(now, kMaxClientMessageRate, kMaxClientMessageRate.get_bytes(200ms));
+    if (message_bucket_.get_balance() < 1) return !node_name.empty();
+    message_bucket_.consume(1);
+    return true;
+  }
+
   RelayWorker& worker_;
+  TokenBucket message_bucket_;
 };
 
 RelayWorker::RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner)

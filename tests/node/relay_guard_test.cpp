@@ -1,0 +1,55 @@
+// A relay with a client that is authenticated, but does not follow the protocol.
+#include <gtest/gtest.h>
+
+#include "node/publish_messages.h"
+#include "node/relay.h"
+#include "routing/admission_messages.h"
+#include "tests/support/test_endpoint.h"
+
+namespace feedrelay {
+namespace {
+
+class RelayGuardTest : public testing::Test {
+ protected:
+  void connect_to(Role role) {
+    const SocketAddress address = make_test_address(2);
+    const auto config =
+        std::make_shared<const NetworkConfig>(NetworkConfig{.nodes = {{"relay", role, "region", "venue", {address}}},
+                                                            .feeds = {{"feed", "venue", DataRate::from_mbps(1)}}});
+    TestNetwork::Host& host = network_.add_host({address});
+    relay_.emplace(std::vector{make_environment(host, issue_credentials(make_node_identity("relay")))}, config,
+                   nullptr);
+    host.node = &relay_->get_worker(0);
+    handler_ = &client_.dial(DialOptions{.peer_name = "relay", .routes = {{.remote = address}}});
+    network_.run_for(1s);
+    ASSERT_TRUE(handler_->connect_time);
+  }
+  void send_messages(const Buffer& message, size_t count) {
+    for (size_t index = 0; index < count; ++index) handler_->connection->send_message(0, message);
+    network_.run_for(100ms);
+  }
+  uint64_t count_invalid_messages() const { return relay_->get_status(network_.get_time(), 0).invalid_messages; }
+
+  TestNetwork network_;
+  TestEndpoint client_{network_, {make_test_address(1)}, issue_credentials(make_client_identity("client"))};
+  std::optional<Relay> relay_;
+  RecordingHandler* handler_ = nullptr;
+};
+
+TEST_F(RelayGuardTest, EdgeDropsAndCountsClaimsBeyondTheRateLimit) {
+  connect_to(Role::kEdge);
+  send_messages(encode_message(Claim{.feed = "feed"}), 1000);
+  EXPECT_EQ(handler_->messages.size(), 100);
+  EXPECT_EQ(count_invalid_messages(), 900);
+}
+
+TEST_F(RelayGuardTest, IngestCountsTheInvalidMessagesOfAPublisher) {
+  connect_to(Role::kIngest);
+  send_messages(encode_message(PublishRequest{"feed", EpochId{1}}), 1);
+  EXPECT_EQ(count_invalid_messages(), 0);
+  send_messages(encode_message(LinkProgress{.send_time = kLongAgo}), 3);
+  EXPECT_EQ(count_invalid_messages(), 3);
+}
+
+}  // namespace
+}  // namespace feedrelay
