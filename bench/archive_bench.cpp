@@ -161,7 +161,8 @@ void replay_feed(const BenchOptions& options, size_t feed_index, const Credentia
   CheckedReplay replay;
   replay.feed_index = feed_index;
   PathEnd path(options, replay.loop);
-  ReplayClient client(create_host_environment(path, credentials), {{get_feed_name(feed_index)}, {archive}}, replay);
+  ReplayClient client(create_host_environment(path, credentials), {Selection{get_feed_name(feed_index)}, {archive}},
+                      replay);
   const HostedNode hosted(replay.loop, *path.socket, client);
   replay.loop.run();
   FEEDRELAY_CHECK(replay.packet_count == options.count_feed_packets());

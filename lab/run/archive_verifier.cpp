@@ -37,7 +37,8 @@ class ArchiveVerifier::Replay final : private ReplayListener {
     if (!network) return end_replay(network.error().message);
     ReplayClient client(
         create_host_environment(**network, Credentials::load(profile.credentials).value()),
-        {.selection = {.feed = verifier_.context_.plan.feeds[feed_index].name}, .archives = profile.archives}, *this);
+        {.selection = Selection{.feed = verifier_.context_.plan.feeds[feed_index].name}, .archives = profile.archives},
+        *this);
     const HostedNode hosted(loop_, **network, client);
     loop_.run();
   }

@@ -10,7 +10,7 @@ ReplayProcess::ReplayProcess(World& world, const PlannedReplay& replay)
       machine_(world.cluster.add_machine({Host::Kind::kViewer, replay.region}, fmt::format("replay-{}", replay_id_))) {
   Socket& socket = machine_.open_socket();
   const ReplayOptions options{
-      .selection = {.feed = world.plan.feeds[replay.feed].name},
+      .selection = Selection{.feed = world.plan.feeds[replay.feed].name},
       .archives = make_profile(world.plan, *world.config, replay.region, std::nullopt).archives};
   client_ =
       std::make_unique<ReplayClient>(world.make_environment(machine_, socket, Plan::make_viewer_identity("replay")),

@@ -2,9 +2,9 @@
 // certificate, so that any edge can verify it with the trust anchor alone.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <openssl/types.h>
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -49,7 +49,8 @@ class TicketAuthority {
 
   Credentials credentials_;
   Buffer certificate_der_;
-  std::map<Buffer, Issuer> issuers_;  // Parsing and verifying a certificate costs several signature checks.
+  // Parsing and verifying a certificate costs several signature checks.
+  absl::flat_hash_map<Buffer, Issuer> issuers_;
 };
 
 }  // namespace feedrelay

@@ -173,7 +173,8 @@ class Directory final : public RelayAdmissionService {
   void direct_failover(Instant now, Client& client) {
     PlacementQuery query{now, 0, client.bitrate, client.request.excluded_edges};
     ++status_.failover_requests;
-    client.reply = {.edges = draw_edges(region_, query, kPlacedEdgeCount, random_)};
+    client.reply = {};
+    client.reply.edges = draw_edges(region_, query, kPlacedEdgeCount, random_);
     query.excluded_edges = {};
     if (client.reply.edges.empty()) client.reply.edges = draw_edges(region_, query, kPlacedEdgeCount, random_);
     if (client.reply.edges.empty()) return refuse_request(client, explain_missing_edge(region_, now));
@@ -207,7 +208,8 @@ class Directory final : public RelayAdmissionService {
       client.placement_time = now;
     }
     query.excluded_edges = {&edge->contact.name, 1};
-    client.reply = {.edges = draw_edges(region_, query, kPlacedEdgeCount - 1, random_)};
+    client.reply = {};
+    client.reply.edges = draw_edges(region_, query, kPlacedEdgeCount - 1, random_);
     client.reply.edges.insert(client.reply.edges.begin(), edge->contact);
     ++status_.accepted_requests;
     send_reply(client);

@@ -25,8 +25,9 @@ class Repair : public testing::Test {
   ReplayRecord replay_from(size_t index) {
     ReplayRecord record;
     const NodeConfig& node = cluster_.config->nodes[index];
-    cluster_.replay(record,
-                    {.selection = {TestCluster::kFeed}, .archives = {{node.name, node.bulk_addresses}}, .timeout = 2s});
+    cluster_.replay(
+        record,
+        {.selection = Selection{TestCluster::kFeed}, .archives = {{node.name, node.bulk_addresses}}, .timeout = 2s});
     return record;
   }
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <latch>
-#include <set>
 
 #include "tests/runtime/loopback.h"
 
@@ -15,12 +15,12 @@ class RecordingNode final : public Node {
   explicit RecordingNode(std::latch& arrivals) : arrivals_(arrivals) {}
 
   void receive(Instant /*now*/, const Route& /*route*/, std::span<const Datagram> datagrams) override {
-    for (const Datagram& datagram : datagrams) payloads.insert(copy_datagram(datagram));
+    for (const Datagram& datagram : datagrams) payloads.push_back(copy_datagram(datagram));
     arrivals_.count_down(static_cast<ptrdiff_t>(datagrams.size()));
   }
   Instant poll(Instant /*now*/) override { return kNever; }
 
-  std::multiset<Buffer> payloads;
+  std::vector<Buffer> payloads;
 
  private:
   std::latch& arrivals_;
@@ -56,7 +56,8 @@ TEST(WorkerPool, DistributesABatchThatMixesWorkers) {
   UdpNetwork::open_client().value()->send({.remote = address}, to_datagrams(payloads));
   arrivals.wait();
   pool->stop();
-  for (const Buffer& payload : payloads) EXPECT_EQ(nodes[payload[1] % kWorkerCount].payloads.count(payload), 1);
+  for (const Buffer& payload : payloads)
+    EXPECT_EQ(std::ranges::count(nodes[payload[1] % kWorkerCount].payloads, payload), 1);
 }
 
 TEST(WorkerPool, ChoosesTheWorkerCountFromRoleAndCores) {
