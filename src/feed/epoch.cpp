@@ -63,6 +63,8 @@ void Epoch::discard_after_clock_setback(Instant now) {
   if (highest_clock_offset_ - info_.clock_offset <= kMaxClockError) return;
   highest_clock_offset_ = info_.clock_offset;
   info_.heartbeat = {};
+  sendable_end = 0;
+  late_arrivals.clear();
   ring_.clear();
 }
 

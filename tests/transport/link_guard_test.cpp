@@ -173,6 +173,19 @@ TEST_F(LinkGuardTest, ClockSetbackDoesNotKeepAnEpochNewestAfterItsPublisherHasLe
   EXPECT_EQ(feed.find_newest_epoch()->get_id(), epoch);
 }
 
+TEST_F(LinkGuardTest, EpochRestartsAtAnySequenceNumberAfterAClockSetback) {
+  published_end = uint64_t{1} << 60;
+  publish_packets(1);
+  add_subscriber();
+  run_for(10ms);
+  LinkProgress progress = make_progress();
+  get_info(progress).clock_offset = -10s;
+  receive_progress(progress);
+  receive_packet(0, get_wall_time() - 10s);
+  run_for(100ms);
+  EXPECT_EQ(feed.find_epoch(epoch)->sendable_end, 1);
+}
+
 TEST_F(LinkGuardTest, EmptyPacketsDoNotInflateTheDemandOnSharedLinks) {
   for (int step = 0; step < 15; ++step) {
     publish_packets(0);
