@@ -8,7 +8,9 @@ namespace feedrelay {
 namespace {
 
 // An ingest has only one upstream per feed, so its value does not matter.
-double get_lag_fraction(Role role) { return role == Role::kGateway ? 0.2 : 0.27; }
+FeedPuller::Policy get_pull_policy(Role role) {
+  return role == Role::kGateway ? FeedPuller::Policy{0.2, true} : FeedPuller::Policy{0.27, false};
+}
 
 }  // namespace
 
@@ -27,7 +29,7 @@ Feed* FeedTable::open_feed(const std::string& name, size_t worker_index) {
   const FeedConfig* config = config_->find_feed(name);
   if (config == nullptr) return nullptr;
   Entry& entry = entries_
-                     .try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}, get_lag_fraction(role_),
+                     .try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}, get_pull_policy(role_),
                                   worker_count_ + 1)
                      .first->second;
   entry.reserves[worker_index] = 0s;

@@ -46,8 +46,9 @@ class FeedTable {
 
  private:
   struct Entry {
-    Entry(const std::string& name, const FeedParameters& parameters, double lag_fraction, size_t user_count)
-        : feed(name, parameters), puller(feed, lag_fraction), reserves(user_count) {}
+    Entry(const std::string& name, const FeedParameters& parameters, const FeedPuller::Policy& policy,
+          size_t user_count)
+        : feed(name, parameters), puller(feed, policy), reserves(user_count) {}
 
     bool is_wanted() const;
 

@@ -33,7 +33,7 @@ class Subscriber::State final : public SubscriberHost {
         random_(environment.seed),
         feed_(options.feed, kDefaultParameters),
         release_buffer_(feed_, listener, kReleaseLead, options.release_granularity),
-        puller_(feed_, kLagFraction),
+        puller_(feed_, {kLagFraction}),
         endpoint_(environment),
         selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
 

@@ -145,6 +145,7 @@ void FeedPuller::promote_standby(Instant now) {
   // If promotions have not helped before, further ones only add load to this node's own link.
   const Duration confirmation = get_review_interval() * ((1 << std::min(promotion_count_ * 2, 8)) - 1);
   const Source* best = nullptr;
+  bool has_flowing_source = false;
   for (const Source& source : sources_) {
     if (source.mode == PullMode::kLive) {
       // A source that has only just been added, or has only just got the packets, needs a round trip to deliver.
@@ -159,7 +160,8 @@ void FeedPuller::promote_standby(Instant now) {
         return;
       // A source that lags itself, but still gets packets, is the one to look for a better route.
       const bool is_flowing = now - monitor_.get_packet_time() < get_failure_timeout() / 2;
-      if (source.ahead_since == kNever && is_flowing && source.link->is_responsive(now) &&
+      has_flowing_source |= is_flowing && source.ahead_since != kNever;
+      if (policy_.defers_to_upstream && source.ahead_since == kNever && is_flowing && source.link->is_responsive(now) &&
           monitor_.get_severity() < kSecondHandSeverity)
         return;
     } else if (source.ahead_since != kNever && now - source.ahead_since > confirmation &&
@@ -167,7 +169,8 @@ void FeedPuller::promote_standby(Instant now) {
       best = &source;
     }
   }
-  if (best == nullptr) return;
+  // An upstream that has just failed to deliver is no better than one that is delivering.
+  if (best == nullptr || (has_flowing_source && is_penalized(now, best->link))) return;
   ++promotion_count_;
   is_primary_blamed_ = sources_.front().ahead_since != kNever || !sources_.front().link->is_responsive(now);
   set_mode(now, *best->link, PullMode::kLive);

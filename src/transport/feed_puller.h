@@ -19,9 +19,15 @@ class FeedPuller {
     bool has_route = true;  // False if the upstream is known to be cut off from the feed's venue.
   };
 
-  // Tiers further from the venue use a larger `lag_fraction`, so that the node nearest to a fault reacts first and the
-  // others need not.
-  FeedPuller(Feed& feed, double lag_fraction) : feed_(feed), monitor_(lag_fraction) {}
+  struct Policy {
+    // The share of its usual margin that a feed may lose. It is larger in tiers further from the venue, so that the
+    // node nearest to a fault reacts first and the others need not.
+    double lag_fraction = 0;
+    // Waits longer while the upstream lags too. For nodes whose alternatives lie across an ocean.
+    bool defers_to_upstream = false;
+  };
+
+  FeedPuller(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy), monitor_(policy.lag_fraction) {}
 
   // `candidates` are in order of preference. Call it whenever their health changes, and at get_review_interval().
   void update(Instant now, std::span<const Candidate> candidates);
@@ -75,6 +81,7 @@ class FeedPuller {
   void penalize(Instant now, const LinkReceiver* link);
 
   Feed& feed_;
+  Policy policy_;
   MarginMonitor monitor_;
   std::span<const Candidate> candidates_;  // Valid during update.
   std::vector<Source> sources_;            // The first is the primary, which is live.
