@@ -1,1 +1,2 @@
-add_module(transport feedrelay_security feedrelay_feed absl::inlined_vector)
+pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+add_module(transport feedrelay_security feedrelay_feed absl::inlined_vector PkgConfig::ISAL)

@@ -148,12 +148,31 @@ void LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const
       load_window_bytes_ += packets[run_size]->get_wire_size();
     }
     if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
-      const size_t new_count = feed->second->insert(now, packets.first(run_size));
+      const size_t new_count = insert_packets(now, *feed->second, packets.first(run_size));
       if (const size_t index = find_pull_index(*feed->second); index < pulls_.size())
         pulls_[index].new_packet_count += new_count;
     }
     packets = packets.subspan(run_size);
   }
+}
+
+// Returns how many packets were new to `feed`. `packets` are of one epoch, and may be parity rows.
+size_t LinkReceiver::insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets) {
+  const Epoch* epoch = feed.find_epoch(packets.front()->get_header().epoch);
+  if (epoch == nullptr) return 0;
+  size_t new_count = 0;
+  for (auto begin = packets.begin(); begin != packets.end();) {
+    const auto row = std::find_if(begin, packets.end(), [](const Packet* packet) { return is_parity(*packet); });
+    if (row != begin) new_count += feed.insert(now, {begin, row});
+    if (row == packets.end()) break;
+    parity_decoder_.add_row(**row, epoch->get_ring());
+    begin = row + 1;
+  }
+  for (const PacketRef& packet :
+       parity_decoder_.restore_packets(epoch->get_id(), epoch->get_ring(), epoch->get_timestamp(now))) {
+    new_count += feed.insert(now, std::array{packet.get()});
+  }
+  return new_count;
 }
 
 void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgress& progress) {

@@ -12,6 +12,7 @@
 #include "transport/clock_estimator.h"
 #include "transport/connection.h"
 #include "transport/link_status.h"
+#include "transport/parity.h"
 
 namespace feedrelay {
 
@@ -81,6 +82,7 @@ DataRate measure_load(Instant now);
   Pull* find_pull(const std::string& feed);
   size_t find_pull_index(const Feed& feed) const;
   void mark_heard(Instant now);
+  size_t insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets);
   void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
   size_t remove_impossible_epochs(Instant now, FeedProgress& progress) const;
   std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
@@ -106,6 +108,7 @@ DataRate measure_load(Instant now);
 
   std::vector<InboundPath> paths_;
   ClockEstimator clock_;
+  ParityDecoder parity_decoder_;
   Duration round_trip_{};
   Duration progress_interval_{};
   LinkCondition condition_ = LinkCondition::kGood;

@@ -12,7 +12,6 @@ constexpr double kBatchBytes = kMaxBatchPackets * kFullPacketBytes;
 // a peer can obtain with loss reports.
 constexpr double kGuaranteeFactor = 1.1;
 constexpr double kCapFactor = 2.5;
-constexpr double kCopyFactor = 1.5;
 // Above the feed's own pacing, so that a stream that keeps up is not paced twice.
 constexpr double kPacingHeadroom = 1.1;
 // Ten times what a receiver with 64 feeds on four paths sends at the shortest progress interval.
@@ -41,6 +40,11 @@ LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection
     : scheduler_(scheduler),
       connection_(connection),
       paths_(scheduler.draw_seed()),
+      redundancy_(paths_, load_, scheduler.get_policy(),
+                  [this](Instant time, uint8_t path_index, std::span<const Packet* const> packets) {
+                    scheduler_.get_counters().redundant_packets += packets.size();
+                    send_packets(time, path_index, packets, false);
+                  }),
       last_report_time_(now),
       id_(scheduler.add_link(*this)) {}
 
@@ -112,13 +116,14 @@ void LinkSender::update_load(Instant now) {
   std::erase_if(streams_, [&](const auto& stream) {
     return now - stream->get_request_time() > get_pull_timeout(stream->get_feed().get_parameters().delay);
   });
-  load_ = {.slack = 1h, .interval = idle_interval_};
+  load_ = {.slack = 1h, .interval = idle_interval_, .margin = 1h};
   for (const auto& stream : streams_) {
     const Feed& feed = stream->get_feed();
     // A feed that is catching up has little margin, but must not make the link frantic.
     const Duration slack =
         std::max(feed.get_arrival_margin() - stream->get_demand().reserve, feed.get_parameters().delay / 4);
     load_.slack = std::min(load_.slack, slack);
+    load_.margin = std::min(load_.margin, std::max(slack, feed.get_arrival_margin()));
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
     stream->update_overload(now, paths_.is_slow_to_catch_up());
   }
@@ -201,7 +206,7 @@ bool LinkSender::send_batch(Instant now) {
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
   guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
-  send_redundancy(now, *stream, batch, *path_index);
+  protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) update_load(now);
   return true;
 }
@@ -224,10 +229,7 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
   connection_.send_media(path_index, packets, message);
 }
 
-void LinkSender::send_redundancy(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) {
-  const Path& path = paths_.get_path(path_index);
-  const Duration round_time = path.get_round_trip() + load_.interval * 3 / 2 + get_reorder_allowance(load_.slack) + 1ms;
-  const BondingMode bonding = scheduler_.get_policy().bonding;
+void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) {
   const auto packets = batch.get_packets();
   for (const bool is_repair : {true, false}) {
     const auto part = is_repair ? packets.first(batch.repair_count) : packets.subspan(batch.repair_count);
@@ -235,42 +237,16 @@ void LinkSender::send_redundancy(Instant now, const SendStream& stream, const Ba
     const Packet* oldest = *std::min_element(part.begin(), part.end(), [](const Packet* left, const Packet* right) {
       return left->get_header().sequence < right->get_header().sequence;
     });
-    const Duration time_left = batch.epoch->get_slot(*oldest) - now - stream.get_demand().reserve;
-    const int64_t later_rounds = time_left / round_time;
-    size_t copy_count =
-        paths_.is_constrained() && part.size() > 4 ? 0 : count_copies(later_rounds, path.get_loss(), is_repair) - 1;
-
-    // A cut is noticed only a round later, so the last round but one already needs a second path.
-    const bool needs_second_path =
-        bonding == BondingMode::kAuto && !is_repair && later_rounds < 2 && !paths_.is_constrained();
-    size_t path_count = bonding == BondingMode::kBroadcast ? kMaxPaths : needs_second_path ? 1 : 0;
-    for (const uint8_t other : paths_.get_ranking()) {
-      if (other == path_index || path_count == 0 || !paths_.has_capacity(now, other)) continue;
-      if (paths_.is_constrained() && later_rounds >= 2 && pacing_bucket_.get_balance() < 0) continue;
-      scheduler_.get_counters().redundant_packets += part.size();
-      send_packets(now, other, part, false);
-      --path_count;
-      copy_count -= std::min<size_t>(copy_count, 1);
-    }
-    if (copy_count > 0 && time_left > 0s) copies_.add(now, part, copy_count, time_left);
+    redundancy_.protect_packets(now, {.packets = part,
+                                      .path_index = path_index,
+                                      .is_repair = is_repair,
+                                      .time_left = batch.epoch->get_slot(*oldest) - now - stream.get_demand().reserve,
+                                      .is_behind = pacing_bucket_.get_balance() < 0});
   }
 }
 
-void LinkSender::send_copy(Instant now, uint8_t path_index, std::span<const Packet* const> packets) {
-  copy_bucket_.refill(now, load_.demand * kCopyFactor, load_.demand.get_bytes(200ms) + kBatchBytes);
-  // The last part of the budget is kept for small batches: those are repairs of random loss, which gain the most.
-  if (copy_bucket_.get_balance() < (packets.size() > 4 ? load_.demand.get_bytes(50ms) : 0)) return;
-  copy_bucket_.consume(static_cast<double>(packets.size() * packets.front()->get_wire_size()));
-  scheduler_.get_counters().redundant_packets += packets.size();
-  send_packets(now, path_index, packets, false);
-}
-
 void LinkSender::handle_timers(Instant now) {
-  copies_.send_due_copies(now, [&](size_t path_rank, std::span<const Packet* const> packets) {
-    const PathList& ranking = paths_.get_ranking();
-    const bool is_backup = scheduler_.get_policy().bonding == BondingMode::kBackup;
-    send_copy(now, ranking[is_backup ? 0 : path_rank % ranking.size()], packets);
-  });
+  redundancy_.handle_timers(now);
   if (has_report_ && now >= get_progress_time()) send_progress(now);
 }
 
@@ -293,7 +269,7 @@ Instant LinkSender::get_deadline() const {
   const Instant progress_time = is_probing ? align_deadline(get_progress_time(), load_.interval) : kNever;
   const Instant send_time =
       send_deadline_ == kNever ? kNever : align_deadline(send_deadline_, std::min<Duration>(load_.interval / 8, 4ms));
-  return std::min({progress_time, send_time, copies_.get_deadline()});
+  return std::min({progress_time, send_time, redundancy_.get_deadline()});
 }
 
 LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {

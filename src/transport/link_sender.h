@@ -63,9 +63,8 @@ class LinkSender {
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
   bool is_rate_available(Instant now, Duration margin);
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
-  void send_redundancy(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
-  void send_copy(Instant now, uint8_t path_index, std::span<const Packet* const> packets);
   bool can_append_progress() const;
+  void protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
   void send_progress(Instant now);
   LinkProgress prepare_progress(Instant now, uint8_t path_index);
   std::vector<FeedProgress> describe_streams(Instant now, const LinkProgress& progress);
@@ -76,12 +75,11 @@ class LinkSender {
   LinkLoad load_;
   std::vector<std::unique_ptr<SendStream>> streams_;
   std::string permitted_feed_;
-  CopyQueue copies_;
+  RedundancySender redundancy_;
 
   TokenBucket pacing_bucket_;
   TokenBucket guarantee_bucket_;
   TokenBucket cap_bucket_;
-  TokenBucket copy_bucket_;
   TokenBucket report_bucket_;
 
   Duration idle_interval_ = 1s;

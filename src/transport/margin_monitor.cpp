@@ -14,6 +14,8 @@ constexpr double kUsualMarginDecay = 0.02;
 constexpr double kMinRecoveryRate = 0.05;
 // A repair round over the longest hop, in multiples of the one-way delay from the venue. It is no sign of trouble.
 constexpr double kRepairRoundFactor = 2.4;
+// Above the interval between frames plus a repair round on a short link.
+constexpr Duration kMinThreshold = 60ms;
 constexpr double kKeepUpShare = 0.85;
 
 }  // namespace
@@ -36,8 +38,8 @@ if (update_time_ == kNever || has_advanced || is_nothing_due) progress_time_ = n
   best_arrival_margin_ =
       feed.get_epochs().empty() ? 0s : std::max(best_arrival_margin_ - decay, feed.get_arrival_margin());
   const Duration transit = feed.get_epochs().empty() ? 0s : std::max<Duration>(delay - best_arrival_margin_, 0s);
-  const Duration threshold = std::max(scale_duration(std::min(usual_margin_, kMaxMargin), lag_fraction_),
-                                      scale_duration(transit, kRepairRoundFactor));
+  const Duration threshold = std::max({scale_duration(std::min(usual_margin_, kMaxMargin), lag_fraction_),
+                                       scale_duration(transit, kRepairRoundFactor), kMinThreshold});
   severity_ = to_seconds(usual_margin_ - margin) / to_seconds(threshold);
   // With a delay of very few round trips, only a lasting stall stands out.
   severity_ = std::max(severity_, to_seconds(now - progress_time_) / to_seconds(std::min(threshold, delay)));

@@ -160,15 +160,18 @@ Duration Path::get_probe_timeout(const LinkLoad& load) const {
 
 PathState Path::classify(Instant now, const LinkLoad& load) const {
   // A growing queue delays the echoes, but they keep coming.
-  if (now - echo_arrival_time_ > get_probe_timeout(load)) return PathState::kDown;
+  if (now - std::max(echo_arrival_time_, frequent_echo_time_) > get_probe_timeout(load)) return PathState::kDown;
   if (unconfirmed_padding_count_ > kMaxUnconfirmedPadding) return PathState::kSmallMtu;
-  if (load.demand.bytes_per_second > 0 && round_trip_ > 2 * load.slack) return PathState::kTooSlow;
+  if (load.demand.bytes_per_second > 0 && round_trip_ > 2 * load.margin) return PathState::kTooSlow;
   if (get_queue_delay() > get_unhealthy_queue_delay(load)) return PathState::kCongested;
   if (is_recently_lossy() || get_loss() > kUnhealthyLoss) return PathState::kLossy;
   return PathState::kHealthy;
 }
 
 void Path::update_state(Instant now, const LinkLoad& load, std::optional<double> hold_down_jitter) {
+  // The timeout of frequent probes does not apply to the rare ones that preceded them.
+  if (load.interval < std::exchange(probe_interval_, load.interval) / 4 && state_ != PathState::kDown)
+    frequent_echo_time_ = now + round_trip_;
   state_ = classify(now, load);
   if (state_ == PathState::kDown)
     unconfirmed_padding_count_ = std::min(unconfirmed_padding_count_, kMaxUnconfirmedPadding / 2);

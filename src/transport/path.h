@@ -15,6 +15,7 @@ struct LinkLoad {
   DataRate demand;  // Of the live feeds, with headers.
   Duration slack{};
   Duration interval{};  // Between progress messages.
+  Duration margin{};    // From now to a fresh packet's slot. At least the slack.
 };
 
 class Path {
@@ -67,6 +68,8 @@ class Path {
   FlapDamper damper_;
   std::optional<Echo> last_report_;
   std::optional<Echo> last_echo_;
+  Duration probe_interval_{};
+  Instant frequent_echo_time_ = kLongAgo;  // A round trip after probe_interval_ last fell sharply.
   Instant echo_arrival_time_ = kLongAgo;
 
   bool has_round_trip_ = false;

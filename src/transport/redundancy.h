@@ -1,57 +1,83 @@
-// Extra copies of packets whose slots leave too few repair rounds.
+// Copies and parity for packets whose slots leave too few repair rounds.
 #pragma once
 
+#include <array>
+#include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
-#include "base/units.h"
+#include "transport/path_set.h"
 #include "wire/packet.h"
 
 namespace feedrelay {
 
-// How many times to send a packet now, if `later_rounds` more repair rounds fit before its slot and each copy is lost
-// with probability `loss`. It aims at a residual loss of 1e-13, and spends copies as late as possible, because few
-// packets reach the last rounds.
-size_t count_copies(int64_t later_rounds, double loss, bool is_repair);
+using PathCounters = std::array<size_t, kMaxPaths>;
 
-// Holds copies back, so that one burst of loss does not take them all.
-class CopyQueue {
+// How many times to send a repair now, if `later_rounds` more rounds, at least one, fit before its slot and each copy
+// is lost with probability `loss`. It spends copies as late as possible, because few packets reach the last rounds.
+size_t count_repair_copies(int64_t later_rounds, double loss);
+// How many datagrams beyond `packet_count` a block needs, so that `packet_count` of them almost certainly arrive.
+size_t count_spare_rows(size_t packet_count, double loss);
+// Returns the fewest rows per path such that, with `sent_counts`, `required_count` datagrams remain after the cut of
+// any one of `paths`. A single path is assumed to work.
+PathCounters distribute_rows(const PathList& paths, const PathCounters& sent_counts, size_t required_count);
+
+// The redundancy of one link.
+class RedundancySender {
  public:
-  struct Entry {
-    Instant due_time;
-    Duration spacing{};
-    size_t remaining_count = 0;
-    size_t path_rank = 0;  // Advances with each copy, so that the copies take the paths in turn.
+  using PacketSpan = std::span<const Packet* const>;
+  using SendFunction = std::function<void(Instant now, uint8_t path_index, PacketSpan packets)>;
+
+  // Packets of one epoch that the link has just sent.
+  struct Transmission {
+    PacketSpan packets;
+    uint8_t path_index = 0;
+    bool is_repair = false;
+    Duration time_left{};    // To the earliest slot, less the delay of this and the remaining hops.
+    bool is_behind = false;  // The link is waiting for its pacing rate.
+  };
+
+  // `paths`, `load` and `policy` outlive this object.
+  RedundancySender(PathSet& paths, const LinkLoad& load, const LinkPolicy& policy, SendFunction send)
+      : paths_(paths), load_(load), policy_(policy), send_(std::move(send)) {}
+
+  void protect_packets(Instant now, const Transmission& transmission);
+  void handle_timers(Instant now);
+  Instant get_deadline() const;
+
+ private:
+  // Collects packets, because a larger block needs fewer spare rows per packet.
+  struct OpenBlock {
+    std::vector<PacketRef> packets;  // Sorted by sequence number.
+    PathCounters sent_counts{};
+    Instant close_time = kNever;
+    Instant last_send_time = kNever;  // Later rows would miss the earliest slot.
+
+    bool can_add(const Packet& packet) const;
+  };
+  struct DelayedSend {
+    uint8_t path_index = 0;
+    bool is_small = false;  // It protects a few packets.
+    Instant expiry;
     std::vector<PacketRef> packets;
   };
 
-  // Schedules `count` copies of `packets`, spread over the first half of `time_left`.
-  void add(Instant now, std::span<const Packet* const> packets, size_t count, Duration time_left);
-  Instant get_deadline() const { return deadline_; }
+  int64_t count_later_rounds(const Transmission& transmission) const;
+  PathList send_on_other_paths(Instant now, const Transmission& transmission, int64_t later_rounds);
+  void schedule_copies(Instant now, const Transmission& transmission, size_t copy_count);
+  void add_to_blocks(Instant now, const Transmission& transmission, const PathList& used_paths);
+  PathList select_parity_paths(Duration time_left) const;
+  void close_block(Instant now, const OpenBlock& block);
+  void send_within_budget(Instant now, const DelayedSend& send);
 
-  // Calls send(path_rank, packets) for each copy that is due.
-  template <class Send>
-  void send_due_copies(Instant now, const Send& send) {
-    if (now < deadline_) return;
-    deadline_ = kNever;
-    std::vector<const Packet*> packets;
-    for (Entry& entry : entries_) {
-      if (entry.due_time <= now) {
-        packets.clear();
-        for (const PacketRef& packet : entry.packets) packets.push_back(packet.get());
-        if (now < entry.due_time + entry.spacing * static_cast<int64_t>(entry.remaining_count))
-          send(++entry.path_rank, packets);
-        entry.due_time += entry.spacing;
-        --entry.remaining_count;
-      }
-      if (entry.remaining_count > 0) deadline_ = std::min(deadline_, entry.due_time);
-    }
-    std::erase_if(entries_, [](const Entry& entry) { return entry.remaining_count == 0; });
-  }
-
- private:
-  std::vector<Entry> entries_;
-  Instant deadline_ = kNever;
+  PathSet& paths_;
+  const LinkLoad& load_;
+  const LinkPolicy& policy_;
+  SendFunction send_;
+  std::vector<OpenBlock> blocks_;
+  std::multimap<Instant, DelayedSend> delayed_sends_;
+  TokenBucket budget_;
 };
 
 }  // namespace feedrelay

@@ -13,14 +13,16 @@ namespace feedrelay {
 // The most packets that one UDP GSO send can take at 1,316 bytes of payload, leaving room for a progress message.
 inline constexpr size_t kMaxBatchPackets = 48;
 inline constexpr double kFullPacketBytes = 1387;
+// Below this slack, a link spends bandwidth and CPU time to save delay.
+inline constexpr Duration kShortSlack = 800ms;
 
 // How long packets may wait for a full batch.
 constexpr Duration get_batch_timeout(Duration slack) {
-  return std::clamp<Duration>(slack > 800ms ? slack / 56 : slack / 160, 0ms, 40ms);
+  return std::clamp<Duration>(slack > kShortSlack ? slack / 56 : slack / 160, 0ms, 40ms);
 }
 
 // How long after a link's last batch a partial one may wait for the feed's next batch.
-constexpr Duration get_hold_timeout(Duration slack) { return slack > 800ms ? 2 * get_batch_timeout(slack) : 0ms; }
+constexpr Duration get_hold_timeout(Duration slack) { return slack > kShortSlack ? 2 * get_batch_timeout(slack) : 0ms; }
 
 // Between progress messages. It adds to every repair round, so it is shorter where few rounds remain.
 constexpr Duration get_progress_interval(Duration slack, Duration round_trip) {
@@ -29,7 +31,7 @@ constexpr Duration get_progress_interval(Duration slack, Duration round_trip) {
 
 // How long a packet may be overtaken before it counts as lost.
 constexpr Duration get_reorder_allowance(Duration slack) {
-  return slack > 800ms ? std::min<Duration>(slack / 128, 16ms) : 0ms;
+  return slack > kShortSlack ? std::min<Duration>(slack / 128, 16ms) : 0ms;
 }
 
 // The silence after which a receiver gives up on its upstream: half of the interruption that a healthy path may have.

@@ -6,17 +6,13 @@
 #include "base/error.h"
 #include "wire/datagram.h"
 #include "wire/digest.h"
+#include "wire/media_header.h"
 #include "wire/media_key.h"
 #include "wire/packet_memory.h"
 
 namespace feedrelay {
 namespace {
 
-constexpr size_t kFlagsOffset = 2;
-constexpr size_t kEpochOffset = 3;
-constexpr size_t kSequenceOffset = 11;
-constexpr size_t kTimestampOffset = 19;
-constexpr uint8_t kKeyframeFlag = 1;
 // Leaves room to add to a sequence number without overflow, even if an epoch starts at the largest int64_t.
 constexpr Sequence kSequenceLimit = Sequence{3} << 62;
 // A multiple of the number of messages that compute_digests hashes in parallel.
@@ -32,7 +28,7 @@ PacketRef Packet::parse(Bytes body) {
   return builder.add_parsed(body) != nullptr ? builder.finish_packets().front() : PacketRef();
 }
 
-Sequence Packet::read_sequence(Bytes body) { return load_integer<Sequence>(&body[kSequenceOffset]); }
+Sequence Packet::read_sequence(Bytes body) { return load_integer<Sequence>(&body[kMediaSequenceOffset]); }
 
 PacketRef Packet::seal(const PacketHeader& header, Bytes payload, const MediaKey& key) {
   PacketBuilder builder;
@@ -58,10 +54,10 @@ uint8_t* PacketBuilder::add_packet(const PacketHeader& header, size_t body_size)
 const Packet* PacketBuilder::add_parsed(Bytes body) {
   if (body.size() < kMediaHeaderBytes || body.size() > kMediaHeaderBytes + kMaxPayloadBytes) return {};
   if (body[0] != static_cast<uint8_t>(DatagramType::kMedia)) return {};
-  const PacketHeader header{.epoch = load_integer<EpochId>(&body[kEpochOffset]),
-                            .sequence = load_integer<Sequence>(&body[kSequenceOffset]),
-                            .timestamp = WallTime{Duration{load_integer<int64_t>(&body[kTimestampOffset])}},
-                            .is_keyframe = (body[kFlagsOffset] & kKeyframeFlag) != 0};
+  const PacketHeader header{.epoch = load_integer<EpochId>(&body[kMediaEpochOffset]),
+                            .sequence = load_integer<Sequence>(&body[kMediaSequenceOffset]),
+                            .timestamp = WallTime{Duration{load_integer<int64_t>(&body[kMediaTimestampOffset])}},
+                            .is_keyframe = (body[kMediaFlagsOffset] & kKeyframeFlag) != 0};
   const Duration since_epoch = header.timestamp.time_since_epoch();
   if (header.sequence >= kSequenceLimit || since_epoch < 0s || since_epoch > kNever.time_since_epoch()) return {};
 
@@ -74,10 +70,10 @@ const Packet* PacketBuilder::add_sealed(const PacketHeader& header, Bytes payloa
   uint8_t* body = add_packet(header, kMediaHeaderBytes + payload.size());
   body[0] = static_cast<uint8_t>(DatagramType::kMedia);
   body[kWorkerByteOffset] = 0;
-  body[kFlagsOffset] = header.is_keyframe ? kKeyframeFlag : 0;
-  store_integer(body + kEpochOffset, header.epoch);
-  store_integer(body + kSequenceOffset, header.sequence);
-  store_integer(body + kTimestampOffset, header.timestamp.time_since_epoch().count());
+  body[kMediaFlagsOffset] = header.is_keyframe ? kKeyframeFlag : 0;
+  store_integer(body + kMediaEpochOffset, header.epoch);
+  store_integer(body + kMediaSequenceOffset, header.sequence);
+  store_integer(body + kMediaTimestampOffset, header.timestamp.time_since_epoch().count());
   key.apply_keystream(header.sequence, payload, body + kMediaHeaderBytes);
   return packets_.back().get();
 }
