@@ -86,8 +86,9 @@ void ArchiveSession::process_offer(SaveOffer offer) {
   source_.clear_available();
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
-    if (!context_.store.get_knowledge(stream).epoch_start) context_.store.merge_knowledge(stream, {epoch.epoch_start});
-    if (!epoch.overdue.is_empty()) source_.set_available(stream, std::move(epoch.overdue));
+    // An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.
+    if (!context_.store.get_held(stream).is_empty()) context_.store.merge_knowledge(stream, {epoch.epoch_start});
+    if (!epoch.overdue.is_empty()) source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
   offer_ = std::move(offer);
 }

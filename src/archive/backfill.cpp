@@ -19,8 +19,8 @@ void BackfillSource::release_request(const FetchRequest& request) {
   if (requested.is_empty()) ledger_.requested.erase(request.stream);
 }
 
-void BackfillSource::set_available(const StreamKey& stream, RangeSet ranges) {
-  available_[stream] = std::move(ranges);
+void BackfillSource::set_available(const StreamKey& stream, RangeSet ranges, std::optional<Sequence> epoch_start) {
+  available_[stream] = {std::move(ranges), epoch_start};
   scan_time_ = kLongAgo;
 }
 
@@ -29,7 +29,9 @@ bool BackfillSource::process_reply(Instant now, Bytes message) {
   if (!result) return false;
   const StreamKey& stream = result->request.stream;
   release_request(result->request);
-  available_[stream].remove(result->absent);
+  Availability& availability = available_[stream];
+  availability.ranges.remove(result->absent);
+  if (!result->runs.empty()) store_.merge_knowledge(stream, {availability.epoch_start});
   for (const PacketRun& run : result->runs) {
     if (store_.store_packets(stream, run)) ledger_.fetched_packet_count += run.get_range().get_size();
   }
@@ -49,19 +51,20 @@ void BackfillSource::send_requests(Instant now, BulkChannel& channel) {
   if (client_.detect_stall(now, channel)) return channel.close();
   const size_t limit = get_request_limit();
   for (auto next = available_.begin(); next != available_.end() && client_.get_outstanding_count() < limit;) {
-    auto& [stream, ranges] = *next;
+    const StreamKey& stream = next->first;
+    RangeSet& ranges = next->second.ranges;
     ranges.remove(store_.get_held(stream));
     ranges.remove(store_.get_knowledge(stream).deleted);
     if (ranges.is_empty()) {
       next = available_.erase(next);
       continue;
     }
-    RangeSet& requested = ledger_.requested[stream];
-    RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream)).get_difference(requested);
+    RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream));
+    if (ledger_.requested.contains(stream)) needed.remove(ledger_.requested[stream]);
     while (!needed.is_empty() && client_.get_outstanding_count() < limit) {
       const SequenceRange range = client_.send_request(now, channel, stream, needed.get_ranges().front());
       needed.remove(range);
-      requested.add(range);
+      ledger_.requested[stream].add(range);
     }
     ++next;
   }

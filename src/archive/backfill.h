@@ -22,7 +22,7 @@ class BackfillSource {
   ~BackfillSource();
 
   // Replaces what the source has of `stream`. An empty set stops fetching it.
-  void set_available(const StreamKey& stream, RangeSet ranges);
+  void set_available(const StreamKey& stream, RangeSet ranges, std::optional<Sequence> epoch_start = {});
   void clear_available() { available_.clear(); }
   // Returns false if `message` is no reply to one of this source's requests.
   bool process_reply(Instant now, Bytes message);
@@ -32,13 +32,18 @@ class BackfillSource {
   bool is_exhausted() const { return available_.empty(); }
 
  private:
+  struct Availability {
+    RangeSet ranges;  // Pruned of what the store holds.
+    std::optional<Sequence> epoch_start;
+  };
+
   void release_request(const FetchRequest& request);
   size_t get_request_limit() const;
 
   ArchiveStore& store_;
   BackfillLedger& ledger_;
   FetchClient client_;
-  std::map<StreamKey, RangeSet> available_;  // Pruned of what the store holds.
+  std::map<StreamKey, Availability> available_;
   Instant scan_time_ = kLongAgo;
 };
 
