@@ -20,6 +20,8 @@ constexpr Duration kIdleTime = 3s;
 constexpr double kMaxGrowth = 1.6;
 constexpr double kProbeGrowth = 1.02;
 constexpr double kProbeAcceleration = 0.001;
+// Bursts of a sender that is mostly idle must not raise the rate without bound.
+constexpr double kMaxRateLead = 4;
 // Added per round, so that flows on one path tend towards equal rates.
 constexpr DataRate kAdditiveGrowth = DataRate::from_mbps(0.1);
 // A queue of ours changes by more than this share of a round, per round, after a reduction.
@@ -83,7 +85,7 @@ void BulkRateController::update(Instant now) {
     if (now >= *drain_check_time_) check_draining(now, delay);
   } else if (detect_heavy_loss(now) || delay > get_base_delay() + get_delay_threshold()) {
     reduce_rate(now);
-  } else if (was_limited) {
+  } else if (was_limited && rate_ < kInitialRate + delivery_rate_ * kMaxRateLead) {
     increase_rate(now, std::min(interval, get_round()));
   }
 }

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kOfferInterval = 250ms;
 
 constexpr size_t kRequiredCopies = 2;
+// An archive that has answered no offer of this age, plus a round trip, leaves the backlog to others.
+constexpr Duration kMaxAnswerAge = 750ms;
 constexpr Duration kAlarmLag = 5s;
 
 struct ArchiveState {
@@ -105,13 +107,17 @@ class Saver::State {
     }
   }
 
-  // The indexes of the archives that can write: the feed's replicas first, and otherwise the nearest first.
+  // The indexes of the archives that answer and can write: the feed's replicas first, and otherwise the nearest first.
   std::vector<size_t> get_usable_archives(Instant now) const {
     std::vector<size_t> usable;
     for (const bool is_replica : {true, false}) {
       for (size_t index = 0; index < archives_.size(); ++index) {
         const SaveReport* const report = acknowledgements_.find_report(now, index);
-        if (report != nullptr && report->is_writable && report->is_replica == is_replica) usable.push_back(index);
+        const BulkChannel* const channel = archives_[index].link.find_channel();
+        if (report == nullptr || channel == nullptr ||
+            now - report->offer_time > kMaxAnswerAge + channel->get_round_trip())
+          continue;
+        if (report->is_writable && report->is_replica == is_replica) usable.push_back(index);
       }
     }
     return usable;
