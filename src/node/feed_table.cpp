@@ -109,7 +109,7 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
     if (entry.feed.demand.first_slot != kNever) {
       entry.puller.update(now, find_candidates(name));
       deadline = std::min(deadline,
-                          align_deadline(now + entry.puller.get_review_interval(), entry.puller.get_review_interval()));
+                          align_deadline(now + entry.puller.get_update_interval(), entry.puller.get_update_interval()));
     } else if (epoch != nullptr && epoch->get_last_slot() + 1s > now) {
       deadline = std::min(deadline, now + 1s);
     }

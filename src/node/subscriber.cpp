@@ -22,6 +22,7 @@ constexpr Duration kRouteSetupTime = 500ms;
 constexpr Duration kStandbyProbeInterval = 1s;
 // A host wakes late and never early, so aiming slightly early centres the releases on their slots.
 constexpr Duration kReleaseLead = 1500us;
+constexpr Duration kMaxReviewLateness = 10ms;
 constexpr double kLagFraction = 0.33;
 
 }  // namespace
@@ -154,6 +155,12 @@ class Subscriber::State final : public SubscriberHost {
   void report_verdict(Instant now, const Verdict& verdict) override { listener_.on_verdict(now, verdict); }
 
   void review(Instant now) {
+    // A host that is short of CPU must not add a failover to its load.
+    if (const Duration lateness = now - planned_review_time_; lateness > kMaxReviewLateness) {
+      for (const auto& peer : peers_) {
+        if (peer->link) peer->link->excuse_silence(now, lateness);
+      }
+    }
     feed_.expire(now);
     bool has_health_changed = false;
     for (const auto& peer : peers_) {
@@ -167,13 +174,14 @@ class Subscriber::State final : public SubscriberHost {
 
     const Instant selector_deadline = selector_->poll(now);
     std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
-    const Duration interval = puller_.get_review_interval();
+    const Duration interval = puller_.get_update_interval();
     review_time_ = std::min(selector_deadline, acceptance_time_ ? align_deadline(now + interval, interval) : kNever);
     for (const auto& peer : peers_) {
       if (!peer->link) continue;
       review_time_ = std::min(review_time_, peer->link->poll(now));
       if (peer->link->is_healthy(now)) review_time_ = std::min(review_time_, peer->link->get_failure_time());
     }
+    planned_review_time_ = review_time_;
   }
 
   void update_pulls(Instant now) {
@@ -211,6 +219,7 @@ class Subscriber::State final : public SubscriberHost {
   std::vector<FeedPuller::Candidate> candidates_;
   std::optional<Instant> acceptance_time_;
   Instant review_time_ = kLongAgo;
+  Instant planned_review_time_ = kNever;
   uint64_t invalid_message_count_ = 0;
   bool is_closed_ = false;
   std::unique_ptr<EdgeSelector> selector_;

@@ -6,6 +6,7 @@
 namespace feedrelay {
 namespace {
 
+// On a single path, until the silence suggests an overloaded peer rather than loss.
 constexpr size_t kCopyCount = 2;
 // On a long path the first retransmissions are spurious. They are cheap, and they protect against bursts of loss.
 constexpr Duration kMinFirstInterval = 30ms;
@@ -101,7 +102,8 @@ void DialHandshake::restart_timer(Instant now) {
 void DialHandshake::send_on_path(size_t path_index) {
   header_.path_index = static_cast<uint8_t>(path_index);
   header_.cookie = paths_[path_index].cookie;
-  send_flight(network_, paths_[path_index].route, header_, flight_, kCopyCount);
+  send_flight(network_, paths_[path_index].route, header_, flight_,
+              paths_.size() == 1 && retransmission_count_ <= kRetransmissionsBeforeBackoff ? kCopyCount : 1);
 }
 
 }  // namespace feedrelay

@@ -8,12 +8,12 @@ namespace {
 
 constexpr size_t kMaxAdvertisedHoles = 24;
 constexpr Duration kAmpleMargin = 1500ms;
-constexpr double kEfficientBatchBytes = 28 * kFullPacketBytes;
+constexpr Duration kSlowFeedTick = 68ms;
 
 }  // namespace
 
-FeedOutput::FeedOutput(Instant now, Feed& feed, bool is_last_hop)
-    : feed_(feed), is_last_hop_(is_last_hop), deadline_(now) {
+FeedOutput::FeedOutput(Instant now, Feed& feed, Duration tick_phase)
+    : feed_(feed), tick_phase_(tick_phase), deadline_(now) {
   for (const auto& epoch : feed_.get_epochs()) epoch->sendable_end = epoch->get_ring().get_span().end;
 }
 
@@ -66,19 +66,23 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   margin -= feed_.demand.reserve;
   const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin);
   Duration timeout = get_batch_timeout(margin);
-  // A send costs as much as 20 more packets in it. An edge makes one per subscriber, so it waits longer for a slow
-  // feed.
-  if (is_last_hop_ && margin > kAmpleMargin)
-    timeout = std::clamp(rate.get_duration(kEfficientBatchBytes), timeout, timeout * 7 / 4);
-  const auto batch_packets = static_cast<size_t>(
-      std::clamp<double>(rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes, 2, kMaxBatchPackets));
+  // A send and a wake-up cost as much as 20 more packets. So slow feeds wait longer, and all leave at the same ticks.
+  const bool is_slow = margin > kAmpleMargin && rate.get_bytes(kSlowFeedTick) < kMaxBatchPackets * kFullPacketBytes;
+  if (is_slow) timeout = kSlowFeedTick;
+  const Instant timeout_end =
+      is_slow ? waiting_since_ + timeout - (waiting_since_.time_since_epoch() + tick_phase_) % timeout
+              : waiting_since_ + timeout;
+  const auto batch_packets = static_cast<size_t>(std::clamp<double>(
+      rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes + (is_slow ? 2 : 0), 2, kMaxBatchPackets));
   // A stream sends the late arrivals in the same batch.
   const size_t fresh_packets = batch_packets - std::min(epoch.late_arrivals.size(), batch_packets / 2);
   bucket_.refill(now, rate, std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));
-  const Instant ready_time =
-      std::max(bucket_.get_ready_time(), end - begin >= fresh_packets ? now : waiting_since_ + timeout);
+  const bool is_full = end - begin >= fresh_packets + (is_slow ? fresh_packets / 2 : 0);
+  const Instant ready_time = is_full   ? bucket_.get_ready_time()
+                             : is_slow ? timeout_end
+                                       : std::max(bucket_.get_ready_time(), timeout_end);
   if (ready_time > now) {
-    deadline_ = std::min(deadline_, align_deadline(ready_time, timeout / 8));
+    deadline_ = std::min(deadline_, align_deadline(ready_time, get_batch_timeout(margin) / 8));
     return false;
   }
 

@@ -20,7 +20,8 @@ class FeedOutput {
     std::vector<std::vector<RangeStep>> holes;  // Per epoch.
   };
 
-  FeedOutput(Instant now, Feed& feed, bool is_last_hop);
+  // The outputs of one worker share `tick_phase`.
+  FeedOutput(Instant now, Feed& feed, Duration tick_phase);
   ~FeedOutput();
   FeedOutput(const FeedOutput&) = delete;
   FeedOutput& operator=(const FeedOutput&) = delete;
@@ -43,7 +44,7 @@ class FeedOutput {
   void forward_late_arrivals(Epoch& epoch);
 
   Feed& feed_;
-  bool is_last_hop_;
+  Duration tick_phase_;
   std::vector<SendStream*> streams_;
   TokenBucket bucket_;
   uint64_t seen_version_ = 0;

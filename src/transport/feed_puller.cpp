@@ -31,6 +31,11 @@ Duration FeedPuller::get_failure_timeout() const {
 
 Duration FeedPuller::get_review_interval() const { return get_failure_timeout() / 4; }
 
+Duration FeedPuller::get_update_interval() const {
+  const bool is_calm = sources_.size() == 1 && monitor_.get_severity() < 0.5 && move_wanted_since_ == kNever;
+  return get_review_interval() * (is_calm && feed_.get_parameters().delay > 1500ms ? 2 : 1);
+}
+
 void FeedPuller::update(Instant now, std::span<const Candidate> candidates) {
   candidates_ = candidates;
   monitor_.update(now, feed_);
@@ -172,7 +177,9 @@ void FeedPuller::promote_standby(Instant now) {
   // An upstream that has just failed to deliver is no better than one that is delivering.
   if (best == nullptr || (has_flowing_source && is_penalized(now, best->link))) return;
   ++promotion_count_;
-  is_primary_blamed_ = sources_.front().ahead_since != kNever || !sources_.front().link->is_responsive(now);
+  has_promoted_ = true;
+  is_primary_blamed_ = !policy_.defers_to_upstream || sources_.front().ahead_since != kNever ||
+                       !sources_.front().link->is_responsive(now);
   set_mode(now, *best->link, PullMode::kLive);
 }
 
@@ -195,7 +202,7 @@ void FeedPuller::choose_among_live_sources(Instant now) {
     const bool is_useful =
         static_cast<double>(count_packets(source)) >= kUsefulShare * static_cast<double>(total_count);
     return std::tuple(source.mode != PullMode::kLive, !is_working(now, source.link), !is_useful,
-                      is_primary_blamed_ && source.link == primary, get_rank(now, source.link));
+                      has_promoted_ && source.link == primary, get_rank(now, source.link));
   };
   const Source& best =
       *std::min_element(sources_.begin(), sources_.end(),
@@ -289,7 +296,7 @@ void FeedPuller::keep_only(Instant now, LinkReceiver& link) {
   set_mode(now, link, PullMode::kLive);
   std::stable_partition(sources_.begin(), sources_.end(), [&](const Source& source) { return source.link == &link; });
   window_count_ = 0;
-  is_primary_blamed_ = false;
+  has_promoted_ = is_primary_blamed_ = false;
   move_wanted_since_ = kNever;
 }
 

@@ -29,9 +29,9 @@ class FeedPuller {
 
   FeedPuller(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy), monitor_(policy.lag_fraction) {}
 
-  // `candidates` are in order of preference. Call it whenever their health changes, and at get_review_interval().
+  // `candidates` are in order of preference. Call it whenever their health changes, and at get_update_interval().
   void update(Instant now, std::span<const Candidate> candidates);
-  Duration get_review_interval() const;
+  Duration get_update_interval() const;
   void stop(Instant now);
   // `link` is about to be destroyed.
   void forget_link(const LinkReceiver* link);
@@ -65,6 +65,7 @@ class FeedPuller {
   bool is_working(Instant now, const LinkReceiver* link) const;
   LinkReceiver* find_preferred(Instant now) const;
   Duration get_failure_timeout() const;
+  Duration get_review_interval() const;
   size_t count_sources(PullMode mode) const;
 
   void replace_failed_source(Instant now, LinkReceiver& preferred);
@@ -90,6 +91,7 @@ class FeedPuller {
 
   Instant window_start_;  // Live sources are compared by the new packets that they deliver in a window.
   int window_count_ = 0;
+  bool has_promoted_ = false;
   bool is_primary_blamed_ = false;
   int promotion_count_ = 0;  // Since the feed last had its usual margin.
   size_t next_standby_index_ = 0;

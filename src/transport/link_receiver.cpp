@@ -49,7 +49,7 @@ void LinkReceiver::attach(Instant now, Connection* connection) {
   if (connection_ == nullptr) return;
   connection_->enable_media_input();
   mark_heard(now);
-  first_pull_time_ = now;
+  first_pull_time_ = pull_change_time_ = now;
   renew_pulls();
 }
 
@@ -84,6 +84,7 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
   pull->mode = mode;
   // The pull is repeated quickly until it is answered.
   pull->is_answered = false;
+  pull_change_time_ = now;
 }
 
 size_t LinkReceiver::find_pull_index(const Feed& feed) const {
@@ -105,13 +106,24 @@ uint64_t LinkReceiver::count_new_packets(const Feed& feed) const {
 Duration LinkReceiver::get_keepalive_period() const {
   const Duration period = get_keepalive_interval(delay_);
   if (pulls_.empty()) return std::max(period, idle_interval_);
-  // A pull that the upstream has not answered was lost, or is not permitted yet.
+  // A pull that the upstream has not answered was lost or is not permitted yet, or else the upstream is overloaded.
   const bool has_unanswered_pull =
       std::any_of(pulls_.begin(), pulls_.end(), [](const Pull& pull) { return !pull.is_answered; });
-  return has_unanswered_pull ? period / 6 : period;
+  if (has_unanswered_pull) return std::clamp((keepalive_time_ - pull_change_time_) / 2, period / 6, period);
+  // The first reports are also the first samples of the clock.
+  const bool is_established = paths_.size() == 1 && keepalive_time_ - first_pull_time_ > 4 * period;
+  return is_established && idle_interval_ > period ? get_relaxed_keepalive_interval(delay_) : period;
 }
 
-Instant LinkReceiver::get_overdue_time() const { return last_heard_time_ + progress_interval_ * 3 / 2; }
+Instant LinkReceiver::get_overdue_time() const {
+  return last_heard_time_ + progress_interval_ * (pulls_.empty() ? 3 : 4) / 2;
+}
+
+void LinkReceiver::excuse_silence(Instant now, Duration lateness) {
+  if (!is_healthy(now - lateness)) return;
+  last_heard_time_ = std::min(now, last_heard_time_ + lateness);
+  if (first_unechoed_time_ != kNever) first_unechoed_time_ += lateness;
+}
 
 Instant LinkReceiver::get_failure_time() const {
   if (connection_ == nullptr) return kLongAgo;
@@ -364,9 +376,10 @@ Instant LinkReceiver::poll(Instant now) {
   const Duration period = get_keepalive_period();
   // An idle link renews in answer to its probes, so the timer waits a little longer than they do.
   const auto get_due_time = [&] {
-    if (!pulls_.empty()) return keepalive_time_ + period;
+    // Silence may mean that this end's address has changed, which only a message from here can tell the upstream.
     const Instant check_time = std::max(get_overdue_time(), keepalive_time_ + get_failure_timeout(delay_) / 4);
-    return std::min(keepalive_time_ + period * 5 / 4, check_time < get_failure_time() ? check_time : kNever);
+    const bool needs_check = paths_.size() == 1 && check_time < get_failure_time();
+    return std::min(keepalive_time_ + (pulls_.empty() ? period * 5 / 4 : period), needs_check ? check_time : kNever);
   };
   if (now >= get_due_time()) send_keepalive(now);
   return align_deadline(get_due_time(), get_failure_timeout(delay_) / 2);

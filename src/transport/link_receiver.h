@@ -51,6 +51,8 @@ class LinkReceiver {
   bool is_healthy(Instant now) const { return now < get_failure_time(); }
   // False once a progress message is overdue, which is well before the link counts as failed.
   bool is_responsive(Instant now) const { return now - last_heard_time_ < progress_interval_ * 5 / 2 + 10ms; }
+  // This end was not running for `lateness`, so what the upstream sent meanwhile may still wait in the socket.
+  void excuse_silence(Instant now, Duration lateness);
   Instant get_last_heard_time() const { return last_heard_time_; }
   // When the link last became healthy.
   Instant get_recovery_time() const { return recovery_time_; }
@@ -58,7 +60,7 @@ class LinkReceiver {
   Duration get_round_trip() const { return round_trip_; }
   const std::string& get_peer_name() const { return peer_name_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.
-DataRate measure_load(Instant now);
+  DataRate measure_load(Instant now);
   LinkStatus get_status(Instant now) const;
 
  private:
@@ -114,13 +116,14 @@ DataRate measure_load(Instant now);
   LinkCondition condition_ = LinkCondition::kGood;
 
   Instant load_window_start_ = kLongAgo;
- uint64_t load_window_bytes_ = 0;
- DataRate load_window_demand_;
- DataRate unused_demand_;
+  uint64_t load_window_bytes_ = 0;
+  DataRate load_window_demand_;
+  DataRate unused_demand_;
 
- Instant last_heard_time_ = kLongAgo;
+  Instant last_heard_time_ = kLongAgo;
   Instant first_pull_time_ = kLongAgo;    // When the link last went from idle to pulling.
   Instant first_unechoed_time_ = kNever;  // Of the oldest report that no later progress message has echoed.
+  Instant pull_change_time_;
   Instant recovery_time_ = kNever;
   Instant keepalive_time_ = kLongAgo;  // When the pulls were last renewed.
 };

@@ -136,7 +136,7 @@ void LinkSender::update_load(Instant now) {
   }
   // With one path, the peer answers only when it has something to say.
   LinkLoad probed_load = load_;
-  if (paths_.get_count() == 1) probed_load.interval += get_keepalive_interval(load_.slack);
+  if (paths_.get_count() == 1) probed_load.interval += get_relaxed_keepalive_interval(load_.slack);
   paths_.update(now, probed_load, scheduler_.get_policy());
   degraded_since_ = paths_.is_degraded() ? std::min(degraded_since_, now) : kNever;
 }
@@ -207,7 +207,12 @@ bool LinkSender::send_batch(Instant now) {
   cap_bucket_.consume(bytes);
   guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
   protect_batch(now, *stream, batch, *path_index);
-  if (adds_progress) update_load(now);
+  if (adds_progress) {
+    update_load(now);
+  } else if (paths_.get_count() == 1 && streams_.size() > 1 && now - last_progress_time_ >= load_.interval * 3 / 4) {
+    // The peer wakes up for the batch anyway.
+    send_progress(now);
+  }
   return true;
 }
 
@@ -253,7 +258,7 @@ void LinkSender::handle_timers(Instant now) {
 // The end of a batch is what a full queue drops, so progress goes there only while it is seen to arrive.
 bool LinkSender::can_append_progress() const {
   const Path& path = paths_.get_best_path();
-  const Duration echo_timeout = path.get_round_trip() + load_.interval + get_keepalive_interval(load_.slack);
+  const Duration echo_timeout = path.get_round_trip() + load_.interval + get_relaxed_keepalive_interval(load_.slack);
   return is_single_stream() && last_progress_time_ - path.get_confirmed_time() < echo_timeout;
 }
 
@@ -318,6 +323,10 @@ void LinkSender::send_progress(Instant now) {
       progress.is_padded = true;
       send(progress);
       progress.is_padded = false;
+      // On an idle link the small message only tells a small MTU from a cut, once that is in question.
+      if (streams_.empty() && paths_.get_count() == 1 && path.get_state() == PathState::kHealthy &&
+          load_.interval > 200ms)
+        continue;
     }
     send_in_parts(progress, describes_feeds ? describe_streams(now, progress) : std::vector<FeedProgress>{},
                   kMaxMessageBytes - kProgressHeaderBytes, send);

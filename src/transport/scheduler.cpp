@@ -46,7 +46,7 @@ FeedOutput* Scheduler::open_output(Instant now, const std::string& name) {
   }
   Feed* feed = provider_.open_feed(now, name);
   if (feed == nullptr) return nullptr;
-  return outputs_.emplace_back(Output{std::make_unique<FeedOutput>(now, *feed, policy_.is_last_hop), now}).output.get();
+  return outputs_.emplace_back(Output{std::make_unique<FeedOutput>(now, *feed, tick_phase_), now}).output.get();
 }
 
 void Scheduler::close_output(Instant now, const std::string& name) {

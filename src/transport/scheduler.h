@@ -28,7 +28,8 @@ class FeedProvider {
 // repairs and catch-up of one peer cannot starve another.
 class Scheduler {
  public:
-  Scheduler(FeedProvider& provider, uint64_t seed) : provider_(provider), random_(seed) {}
+  Scheduler(FeedProvider& provider, uint64_t seed)
+      : provider_(provider), random_(seed), tick_phase_(random_.draw_duration(0s, 1s)) {}
 
   void set_policy(const LinkPolicy& policy) { policy_ = policy; }
   void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
@@ -72,6 +73,7 @@ class Scheduler {
 
   FeedProvider& provider_;
   Random random_;
+  Duration tick_phase_;  // Random, so that the workers of one host do not all wake up at once.
   LinkPolicy policy_;
   bool is_draining_ = false;
   SendCounters counters_;

@@ -40,8 +40,14 @@ constexpr Duration get_failure_timeout(Duration delay) { return std::clamp<Durat
 // Between the reports that renew a receiver's pulls.
 constexpr Duration get_keepalive_interval(Duration delay) { return get_failure_timeout(delay); }
 
+// The same on an established link of one path with a long delay. Edges and subscribers are many, and a report that they
+// need not send is a large part of what a slow feed costs.
+constexpr Duration get_relaxed_keepalive_interval(Duration delay) {
+  return get_keepalive_interval(delay) * (delay > 1500ms ? 3 : 1);
+}
+
 // After which a pull that was not renewed ends.
-constexpr Duration get_pull_timeout(Duration delay) { return std::max<Duration>(2s, delay / 2); }
+constexpr Duration get_pull_timeout(Duration delay) { return std::max<Duration>(3s, delay / 2); }
 
 // The send rate as a multiple of the feed rate, given the time to the oldest waiting packet's slot. It smooths
 // keyframes and catch-up while there is time, and stops doing so when there is none.

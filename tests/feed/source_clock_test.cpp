@@ -23,6 +23,12 @@ TEST_F(SourceClockTest, FollowsDriftOverALongerRoute) {
   EXPECT_EQ(clock.get_offset(), 1003ms);
 }
 
+TEST_F(SourceClockTest, IgnoresAJumpOfAnUncertainMeasurement) {
+  clock.update(Instant{22s}, 1300ms, 900ms);
+  clock.update(Instant{23s}, 960ms, 900ms);
+  EXPECT_EQ(clock.get_offset(), 1000ms);
+}
+
 TEST_F(SourceClockTest, AdoptsAMeasurementOverAShorterRoundTrip) {
   clock.update(Instant{1s}, 990ms, 130ms);
   EXPECT_EQ(clock.get_offset(), 990ms);
