@@ -16,9 +16,9 @@ void ReplicaFeedProvider::set_demand(Instant /*now*/, Feed& feed, const Demand& 
 }
 
 void ReplicaFeedProvider::close_feed(Instant /*now*/, Feed& feed) {
-  const std::string name = feed.get_name();
+  std::string name = feed.get_name();  // A copy, because erasing the replica destroys `feed`.
   replicas_.erase(name);
-  executor_.post(0, [this, name](Instant now) { table_.close_feed(now, name, worker_index_); });
+  executor_.post(0, [this, name = std::move(name)](Instant now) { table_.close_feed(now, name, worker_index_); });
 }
 
 void ReplicaFeedProvider::apply_update(Instant now, const FeedUpdate& update) {

@@ -182,7 +182,7 @@ void Relay::set_utilization(size_t worker_index, double busy_fraction) {
 void Relay::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
   state_->set_config(now, std::move(config));
 }
-void Relay::set_tap(Instant now, std::vector<std::string> feeds, FeedTap* tap) {
+void Relay::set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap) {
   state_->feeds.set_tap(now, feeds, tap);
 }
 void Relay::start_draining(Instant now) { state_->start_draining(now); }

@@ -51,7 +51,7 @@ class Relay {
   // change.
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
   // Pulls `feeds` whether or not a downstream peer wants them, and passes their packets to `tap`.
-  void set_tap(Instant now, std::vector<std::string> feeds, FeedTap* tap);
+  void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap);
   // Asks all downstream peers to move to other nodes, as `draining` in the configuration does.
   void start_draining(Instant now);
   // True once no downstream peer pulls from a draining node.

@@ -8,8 +8,8 @@ constexpr size_t kUpstreamMarker = 0xff;
 
 }  // namespace
 
-RelayCore::RelayCore(const Environment& environment, std::shared_ptr<const NetworkConfig> config, FeedTable& feeds,
-                     RelayWorker& worker, DownstreamPeers& peers)
+RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const NetworkConfig>& config,
+                     FeedTable& feeds, RelayWorker& worker, DownstreamPeers& peers)
     : role_(config->find_node(environment.credentials.get_identity().name)->role),
       feeds_(feeds),
       peers_(peers),

@@ -26,7 +26,7 @@ class DownstreamPeers {
 
 class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
  public:
-  RelayCore(const Environment& environment, std::shared_ptr<const NetworkConfig> config, FeedTable& feeds,
+  RelayCore(const Environment& environment, const std::shared_ptr<const NetworkConfig>& config, FeedTable& feeds,
             RelayWorker& worker, DownstreamPeers& peers);
 
   void set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config);

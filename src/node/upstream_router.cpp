@@ -97,7 +97,8 @@ void UpstreamRouter::publish_link_state(Instant now) {
   LinkState state{make_node_key(self_->name), environment_.get_wall_time(now)};
   for (const auto& [name, upstream] : upstreams_) {
     LinkReceiver& link = upstream->get_link();
- if (link.is_healthy(now)) state.links.push_back({make_node_key(name), upstream->get_penalty(), link.measure_load(now)});
+    if (link.is_healthy(now))
+      state.links.push_back({make_node_key(name), upstream->get_penalty(), link.measure_load(now)});
   }
   state.version = std::max(state.version, own_state_.version + 1ns);
   if (!std::equal(state.links.begin(), state.links.end(), own_state_.links.begin(), own_state_.links.end(),

@@ -34,6 +34,7 @@ NodeKey make_node_key(std::string_view name) { return static_cast<NodeKey>(hash_
 std::vector<uint32_t> rank_nodes(const std::vector<const NodeConfig*>& nodes, std::string_view feed) {
   // Rendezvous hashing: adding or losing a node moves only that node's feeds.
   std::vector<uint64_t> weights;
+  weights.reserve(nodes.size());
   for (const NodeConfig* node : nodes) weights.push_back(hash_text(node->name, hash_text(feed)));
   std::vector<uint32_t> ranks(nodes.size());
   for (size_t index = 0; index < nodes.size(); ++index) {

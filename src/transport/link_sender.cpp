@@ -304,7 +304,7 @@ void LinkSender::send_progress(Instant now) {
   needs_progress_ = false;
   last_progress_time_ = now;
   const PathList& ranking = paths_.get_ranking();
-  for (uint8_t index = 0; index < paths_.get_count(); ++index) {
+  for (uint8_t index = 0; index < static_cast<uint8_t>(paths_.get_count()); ++index) {
     Path& path = paths_.get_path(index);
     LinkProgress progress = prepare_progress(now, index);
     const auto rank = static_cast<size_t>(std::find(ranking.begin(), ranking.end(), index) - ranking.begin());

@@ -26,9 +26,9 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   const Instant missing_slot = feed.get_first_missing_slot(now);
   // The slot of a packet that has expired advances with the clock, which is no progress.
   const bool has_advanced = missing_slot > missing_slot_ + 1ms && missing_slot > now;
-// With a short delay, a subscription starts with packets that have yet to be published.
-const bool is_nothing_due = feed.demand.first_slot > now + feed.get_arrival_margin();
-if (update_time_ == kNever || has_advanced || is_nothing_due) progress_time_ = now;
+  // With a short delay, a subscription starts with packets that have yet to be published.
+  const bool is_nothing_due = feed.demand.first_slot > now + feed.get_arrival_margin();
+  if (update_time_ == kNever || has_advanced || is_nothing_due) progress_time_ = now;
   update_time_ = now;
   missing_slot_ = missing_slot;
 
@@ -50,7 +50,7 @@ if (update_time_ == kNever || has_advanced || is_nothing_due) progress_time_ = n
   const Epoch* epoch = feed.find_newest_epoch();
   const WallTime heartbeat = epoch != nullptr ? epoch->get_info().heartbeat : WallTime{};
   if (feed.get_counters().received_packets != received_count_ || progress_time_ == now) packet_time_ = now;
-if (std::exchange(heartbeat_, heartbeat) != heartbeat || packet_time_ == now) arrival_time_ = now;
+  if (std::exchange(heartbeat_, heartbeat) != heartbeat || packet_time_ == now) arrival_time_ = now;
   measure_arrival_rate(elapsed, feed);
 }
 

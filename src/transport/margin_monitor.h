@@ -22,8 +22,8 @@ class MarginMonitor {
   // True if new packets arrive about as fast as they are published.
   bool is_keeping_up() const { return is_keeping_up_; }
   // When any new packet last arrived, or none was missing.
- Instant get_packet_time() const { return packet_time_; }
- // When any new packet or heartbeat last arrived.
+  Instant get_packet_time() const { return packet_time_; }
+  // When any new packet or heartbeat last arrived.
   Instant get_arrival_time() const { return arrival_time_; }
   // When the oldest missing packet or heartbeat last arrived.
   Instant get_progress_time() const { return progress_time_; }
@@ -36,7 +36,7 @@ class MarginMonitor {
   Instant missing_slot_ = kLongAgo;
   Instant progress_time_;
   Instant arrival_time_;
- Instant packet_time_;
+  Instant packet_time_;
   WallTime heartbeat_;
   Duration usual_margin_{};
   Duration best_arrival_margin_{};

@@ -86,7 +86,7 @@ void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
     total += rates_[index];
   }
   is_constrained_ = total < load.demand * 1.6;
- is_slow_to_catch_up_ = total < load.demand * kComfortableRateFactor;
+  is_slow_to_catch_up_ = total < load.demand * kComfortableRateFactor;
   // The links that share the paths are degraded together, idle ones too, so that feeds do not move among them in vain.
   DataRate shared_rate;
   for (const uint8_t index : ranking_) shared_rate += index < path_rates_.size() ? path_rates_[index] : kUnlimitedRate;

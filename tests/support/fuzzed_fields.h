@@ -21,7 +21,7 @@ class FieldFuzzer {
   uint64_t change_integer(uint64_t value) {
     const auto action = input_.ConsumeIntegral<uint8_t>();
     if (action < 0xd0) return value;
-    const auto step = static_cast<uint64_t>(input_.ConsumeIntegral<int8_t>());
+    const auto step = static_cast<uint64_t>(input_.ConsumeIntegralInRange<int64_t>(INT8_MIN, INT8_MAX));
     const uint64_t scaled_step = step << input_.ConsumeIntegralInRange(0, 63);
     return action < 0xf0 ? value + scaled_step : scaled_step - (action & 1);
   }

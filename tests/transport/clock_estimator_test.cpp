@@ -25,8 +25,10 @@ TEST_P(ClockEstimatorTest, StaysWithinFiveMillisecondsOfTheTrueOffset) {
   for (Duration time{}; time < 1h; time += 70ms) {
     const Duration offset = 1234ms + scale_duration(time, parameters.drift_ppm * 1e-6);
     const int extra_factor = time > 10s ? 1 : 0;
-    const Duration inbound = 75ms + extra_factor * parameters.extra_inbound_delay + random.draw_duration(0s, parameters.jitter);
-    const Duration outbound = 75ms + extra_factor * parameters.extra_outbound_delay + random.draw_duration(0s, parameters.jitter);
+    const Duration inbound =
+        75ms + extra_factor * parameters.extra_inbound_delay + random.draw_duration(0s, parameters.jitter);
+    const Duration outbound =
+        75ms + extra_factor * parameters.extra_outbound_delay + random.draw_duration(0s, parameters.jitter);
     estimator.add_sample(Instant{time}, 0, inbound + offset, outbound - offset);
     if (time > 2s) max_error = std::max(max_error, std::chrono::abs(estimator.get_offset().value_or(0s) - offset));
   }
@@ -34,8 +36,9 @@ TEST_P(ClockEstimatorTest, StaysWithinFiveMillisecondsOfTheTrueOffset) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DriftAndRouteChanges, ClockEstimatorTest,
-                         testing::Values(ClockCase{200, 0ms, 0ms, 8ms}, ClockCase{-200, 0ms, 0ms, 8ms}, ClockCase{0, 100ms, 0ms, 3ms},
-                                         ClockCase{100, 100ms, 0ms, 3ms}, ClockCase{-100, 100ms, 0ms, 3ms}, ClockCase{100, 0ms, 100ms, 3ms},
+                         testing::Values(ClockCase{200, 0ms, 0ms, 8ms}, ClockCase{-200, 0ms, 0ms, 8ms},
+                                         ClockCase{0, 100ms, 0ms, 3ms}, ClockCase{100, 100ms, 0ms, 3ms},
+                                         ClockCase{-100, 100ms, 0ms, 3ms}, ClockCase{100, 0ms, 100ms, 3ms},
                                          ClockCase{-100, 0ms, 100ms, 3ms}, ClockCase{100, 30ms, 60ms, 3ms}));
 
 }  // namespace
