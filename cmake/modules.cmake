@@ -1,3 +1,5 @@
+include(GoogleTest)
+
 # The modules whose tests start threads. Only they run under TSan.
 set(threaded_modules wire storage runtime media monitoring lab_emulator)
 add_custom_target(threaded_tests)
@@ -16,10 +18,13 @@ function(add_module name)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE feedrelay_${name} GTest::gmock_main rapidcheck)
-    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set(label unit)
     if(name IN_LIST threaded_modules)
       add_dependencies(threaded_tests ${name}_test)
-      set_tests_properties(${name} PROPERTIES LABELS threads)
+      set(label threads)
     endif()
+    # One CTest test for each test case, so that they run in parallel.
+    gtest_discover_tests(${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} TEST_PREFIX ${name}. NO_PRETTY_VALUES
+                         DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label})
   endif()
 endfunction()
