@@ -62,6 +62,8 @@ LoggingScope::LoggingScope(const LoggingOptions& options) {
 }
 
 LoggingScope::~LoggingScope() {
+  // The logger is destroyed after its thread is joined. ThreadSanitizer cannot see reference counts inside libspdlog.
+  const std::shared_ptr<spdlog::logger> logger = spdlog::default_logger();
   spdlog::shutdown();
   // shutdown() leaves no default logger, and a later message would dereference it.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("feedrelay"));
