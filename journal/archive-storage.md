@@ -44,3 +44,16 @@ the writes that protect against SIGKILL during exactly the blackouts that need t
 
 ## Replay speed
 
+| Change | Result |
+|---|---|
+| First version, local | 475 to 483 MB/s, at a load average of 60 |
+| `memcpy` in place of `std::ranges::copy` for fragments, and glibc keeps freed megabyte buffers | 641 to 911 MB/s, at a load of 20 to 50; the two changes and the load were not separated |
+| A window of 32 requests (44 MB), at 150 ms and 3% loss, 250 MB | 43 to 46 MB/s |
+| A window of 64 requests | 52 to 63 MB/s; 95 to 108 MB/s for 1 GB |
+
+The window was first sized for one round trip. But a reply of 1,050 datagrams is complete only after its last
+retransmission, about four round trips after the request, and the output is in order.
+
+Locally, the first version spent about half of its 2.2 µs per packet at each end in OpenSSL's AES-GCM.
+Half of the disk's read speed is therefore reached only in the best runs. Reaching it reliably needs
+several bulk threads per archive, or one encryption per reply; neither was built.
