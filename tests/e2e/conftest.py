@@ -1,6 +1,11 @@
 import pytest
+from host_stalls import start_stall_monitor
 from live_feed import LiveFeed
 from local_network import LocalNetwork
+
+
+def pytest_configure(config):
+    start_stall_monitor(config)
 
 
 @pytest.fixture

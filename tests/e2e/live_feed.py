@@ -4,6 +4,7 @@ import itertools
 import socket
 import threading
 
+from host_stalls import assert_no_gap
 from local_network import read_events, wait_until
 
 PACKET_BYTES = 1316
@@ -39,7 +40,7 @@ class Subscription:
 
     def assert_complete(self):
         numbers = self.read_numbers()
-        assert read_events(self.events_path, "gap") == []
+        assert_no_gap(self.events_path)
         assert numbers == list(range(numbers[0], numbers[0] + len(numbers)))
 
     def wait_for_refusal(self):

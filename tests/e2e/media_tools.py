@@ -1,5 +1,7 @@
 """Real video, and UDP senders and receivers that record what passes and when."""
 
+import contextlib
+import random
 import socket
 import struct
 import subprocess
@@ -13,6 +15,8 @@ NULL_PACKET = b"\x47\x1f\xff\x10".ljust(TS_PACKET_BYTES, b"\xff")
 SO_TIMESTAMPNS = 35
 FFMPEG = ["ffmpeg", "-nostdin", "-loglevel", "error"]
 H264 = ["-c:v", "libx264", "-preset", "ultrafast"]
+# Even, as RTP and RIST prefer, and below the ephemeral range, so that the kernel gives none to another socket.
+UNUSED_PORTS = iter(random.SystemRandom().sample(range(10000, 32768, 2), 1000))
 
 
 def encode_clip(path, codec_options=H264, duration_s=4):
@@ -62,12 +66,11 @@ def find_run(items, source_items):
 
 
 def find_free_port():
-    """Returns an even port, as RTP and RIST prefer."""
+    """Returns a UDP port that is free on every IPv4 address, and that this process has not returned before."""
     while True:
-        with socket.socket(type=socket.SOCK_DGRAM) as probe:
-            probe.bind(("127.0.0.1", 0))
-            if probe.getsockname()[1] % 2 == 0:
-                return probe.getsockname()[1]
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, contextlib.suppress(OSError):
+            probe.bind(("0.0.0.0", next(UNUSED_PORTS)))
+            return probe.getsockname()[1]
 
 
 class BackgroundTask:

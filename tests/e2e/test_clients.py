@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import pytest
+from host_stalls import assert_no_gap
 from local_network import FEEDRELAY, read_events, run_feedrelay, wait_until
 from media_tools import (
     DATAGRAM_BYTES,
@@ -51,6 +52,16 @@ class Clients:
     def wait_for_events(self, command, name):
         return wait_until(lambda: self.read_events(command, name), f"{command} reports {name}")
 
+    def assert_no_gap(self):
+        assert_no_gap(self.network.directory / "subscribe.jsonl")
+
+    def wait_for_datagrams(self, recorder, count):
+        def has_ended():
+            return len(recorder.datagrams) >= count or self.read_events("subscribe", "gap")
+
+        wait_until(has_ended, f"{count} datagrams are released")
+        self.assert_no_gap()
+
     def stop_subscriber(self):
         """Returns the delivery record."""
         assert self.network.stop_process("subscribe") == 0
@@ -75,7 +86,7 @@ def test_a_pipe_is_paced_by_its_pcr_and_drained_before_the_publisher_exits(clien
     with UdpRecorder() as recorder:
         clients.start_client("subscribe", f"udp://127.0.0.1:{recorder.port}")
         subprocess.run([FEEDRELAY, *clients.get_arguments("publish", "-")], input=stream, check=True, timeout=60)
-        wait_until(lambda: len(recorder.datagrams) == len(split_bytes(stream)), "the last datagram is released")
+        clients.wait_for_datagrams(recorder, len(split_bytes(stream)))
     assert recorder.datagrams == split_bytes(stream)
     assert recorder.times[-1][0] - recorder.times[0][0] > 2.8
     record = clients.stop_subscriber()
@@ -100,6 +111,7 @@ def test_a_late_subscriber_starts_at_a_pat_and_decodes_cleanly(clients, tmp_path
     assert publisher.wait(timeout=60) == 0
     clients.wait_for_events("subscribe", "signal_lost")
     clients.stop_subscriber()
+    clients.assert_no_gap()
 
     stream = (tmp_path / "output.ts").read_bytes()
     assert clip.read_bytes().endswith(stream) and has_pat(stream[:DATAGRAM_BYTES])
@@ -118,6 +130,7 @@ def test_a_burst_of_any_data_is_delivered_after_sigterm(clients, tmp_path):
     assert "limit is 1472" in clients.wait_for_events("publish", "input_rejected")[0]["reason"]
     assert "pkt_size=1316" in clients.read_events("publish", "input_exceeds_mtu")[0]["reason"]
     clients.wait_for_events("subscribe", "signal_lost")
+    clients.assert_no_gap()
     assert clients.stop_subscriber()["released_packets"] == len(datagrams)
     assert (tmp_path / "output").read_bytes() == b"".join(datagrams)
 
@@ -149,12 +162,13 @@ def test_a_publisher_that_returns_starts_a_new_epoch_and_a_rival_is_refused(clie
         send_datagrams([b"first"], port)
         run_feedrelay(*clients.get_arguments("publish", f"udp://127.0.0.1:{find_free_port()}"), expected_status=3)
         assert clients.read_events("publish", "refused")[0]["reason"] == "feed_in_use"
-        wait_until(lambda: recorder.datagrams, "the first epoch is released")
+        clients.wait_for_datagrams(recorder, 1)
         clients.network.stop_process("publish", signal.SIGKILL)
         clients.start_client("publish", f"udp://127.0.0.1:{port}")
         wait_until(lambda: len(clients.read_events("publish", "ready")) == 2, "the second publisher is ready")
         send_datagrams([b"second"], port)
-        wait_until(lambda: recorder.datagrams == [b"first", b"second"], "the second epoch is released")
+        clients.wait_for_datagrams(recorder, 2)
+    assert recorder.datagrams == [b"first", b"second"]
     new_epoch = clients.read_events("publish", "ready")[1]["epoch"]
     assert [event["epoch"] for event in clients.wait_for_events("subscribe", "epoch_changed")] == [new_epoch]
 

@@ -12,6 +12,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
+from host_stalls import assert_no_gap
 from local_network import BIN_DIRECTORY, REPOSITORY, read_events, wait_until
 
 AS_NON_ROOT_USER = "setpriv --reuid=nobody --regid=nogroup --clear-groups".split() if os.geteuid() == 0 else []
@@ -126,12 +127,13 @@ def test_guides_run_as_written(shell, install):
         shell.run_block(block)
     for host in (shell.home / "hosts").iterdir():
         assert (host / "unit.log").read_text().count(" is running on ") == 2, f"{host.name} was not restarted once"
-    assert [event for event in read_events(events_path) if event["event"] in ("gap", "signal_lost")] == []
+    assert read_events(events_path, "signal_lost") == []
     shell.run_block(revoke)
     wait_until(
         lambda: any(event["reason"] == "certificate_revoked" for event in read_events(events_path, "refused")),
         "the subscriber reports its revocation",
     )
+    assert_no_gap(events_path)
 
 
 def test_systemd_accepts_the_units(tmp_path):

@@ -13,6 +13,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from host_stalls import MAX_HOST_STALL_S, read_stalls
 from local_network import BIN_DIRECTORY, wait_until
 
 NETWORK = """
@@ -50,8 +51,6 @@ rights_holders = 4
 subscriptions = 8
 """
 UNPRIVILEGED_ID = 65534
-# Half of the release tolerance.
-MAX_HOST_STALL_MS = 10
 
 
 def format_scenario(duration_s, events=(), archives=0, tables=""):
@@ -70,6 +69,7 @@ class LabRun:
     def __init__(self, directory, scenario, *options, bin_directory=BIN_DIRECTORY, **popen_options):
         directory.mkdir(exist_ok=True)
         self.directory = directory
+        self.start_time = time.time()
         (directory / "scenario.toml").write_text(scenario)
         command = [bin_directory / "feedrelay-lab", "run", "scenario.toml", "--report", "report.json", *options]
         self.process = subprocess.Popen(
@@ -98,10 +98,12 @@ class LabRun:
 
     def read_passed_report(self):
         report = self.read_report()
-        stall_ms = max(report["host_stall_max_ms"], report["lab"]["load_thread_lag_max_ms"])
+        # The lab's own monitors are on few CPUs, so they miss most stalls of a subscriber process.
+        cpu_stalls_ms = [1000 * (end - start) for start, end in read_stalls() if start > self.start_time]
+        stall_ms = max(report["host_stall_max_ms"], report["lab"]["load_thread_lag_max_ms"], *cpu_stalls_ms)
         # A stalled subscriber releases a packet late, or reports it as a gap. Any other failure still fails the test.
         is_timing_failure = [re.match(r"late|missed|\d+ packets were missed", text) for text in report["failures"]]
-        if report["failures"] and all(is_timing_failure) and stall_ms > MAX_HOST_STALL_MS:
+        if report["failures"] and all(is_timing_failure) and stall_ms > 1000 * MAX_HOST_STALL_S:
             pytest.skip(f"packets were missed while the host stalled for up to {stall_ms:.0f} ms")
         assert report["failures"] == []
         return report

@@ -16,8 +16,8 @@ FOLLOW_UP_PACKET_COUNT = 700
 
 def assert_uninterrupted(subscription):
     subscription.wait_for_packets(FOLLOW_UP_PACKET_COUNT)
-    subscription.assert_complete()
     assert read_events(subscription.events_path, "signal_lost") == []
+    subscription.assert_complete()
 
 
 @pytest.fixture

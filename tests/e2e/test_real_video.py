@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+from host_stalls import assert_no_gap, skip_if_host_stalled_at
 from local_network import BIN_DIRECTORY, FEEDRELAY, read_events, wait_until
 from media_tools import (
     FFMPEG,
@@ -99,16 +100,21 @@ def run_clients(lab, tmp_path):
                 wait_until(lambda: read_events(events, "accepted"), f"{command} is accepted")
             yield
         assert [process.returncode for process in processes] == [0, 0]
-        assert read_events(tmp_path / "subscribe.jsonl", "gap") == []
         assert SECRET not in (tmp_path / "clients.log").read_text()
+        assert_no_gap(tmp_path / "subscribe.jsonl")
 
     yield run
     print((tmp_path / "clients.log").read_text()[-5000:])
 
 
 def assert_on_time(send_times, release_times):
+    late_release_times = []
     for (earliest_time, latest_time), (release_time, _) in zip(send_times, release_times):
-        assert earliest_time - 0.02 <= release_time - DELAY_S <= latest_time + 0.02
+        assert release_time - DELAY_S >= earliest_time - 0.02
+        if release_time - DELAY_S > latest_time + 0.02:
+            late_release_times.append(release_time)
+    skip_if_host_stalled_at(late_release_times)
+    assert late_release_times == []
 
 
 @pytest.mark.parametrize("datagram_bytes", [1316, 1400], ids=["aligned", "unaligned"])

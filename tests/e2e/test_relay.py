@@ -13,6 +13,7 @@ import time
 
 import pytest
 from local_network import run_feedrelay, wait_until
+from media_tools import find_free_port
 
 RELAYS = ["ingest-1", "gateway-east", "gateway-west", "edge-1"]
 
@@ -123,9 +124,7 @@ def forward_datagrams(public_address, server_address, port_change_event, stop_ev
 
 
 def test_a_wildcard_edge_serves_a_client_whose_port_changes(network, live_feed):
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind((network.host, 0))
-        port = probe.getsockname()[1]
+    port = find_free_port()
     network.edit_config('# listen_addresses = ["0.0.0.0:7301"]', f'listen_addresses = ["0.0.0.0:{port}"]')
     network.edit_config("# workers = 0", "workers = 4")
     port_change_event = threading.Event()

@@ -20,7 +20,8 @@ RC_GTEST_PROP(PacketRing, AnswersLikeAnOrderedSet, (const std::vector<uint16_t>&
   std::set<Sequence> held;
   for (const uint16_t offset : offsets) {
     const Sequence sequence = kBase + offset % 700;
-    RC_ASSERT(ring.insert(*make_test_packet(EpochId{1}, sequence, get_timestamp(sequence))) == held.insert(sequence).second);
+    RC_ASSERT(ring.insert(*make_test_packet(EpochId{1}, sequence, get_timestamp(sequence))) ==
+              held.insert(sequence).second);
   }
   const Sequence query = kBase + query_offset % 700;
 
@@ -30,7 +31,8 @@ RC_GTEST_PROP(PacketRing, AnswersLikeAnOrderedSet, (const std::vector<uint16_t>&
   for (const SequenceRange range : missing) {
     for (Sequence sequence = range.begin; sequence < range.end; ++sequence) reported.insert(sequence);
   }
-  for (Sequence sequence = query; sequence < query + 200; ++sequence) RC_ASSERT(reported.contains(sequence) != held.contains(sequence));
+  for (Sequence sequence = query; sequence < query + 200; ++sequence)
+    RC_ASSERT(reported.contains(sequence) != held.contains(sequence));
 
   std::optional<Sequence> expected_last;
   for (const Sequence sequence : held) {
@@ -40,7 +42,8 @@ RC_GTEST_PROP(PacketRing, AnswersLikeAnOrderedSet, (const std::vector<uint16_t>&
   RC_ASSERT((last != nullptr ? std::optional(last->get_header().sequence) : std::nullopt) == expected_last);
 
   ring.expire(WallTime{get_timestamp(query)});
-  for (const Sequence sequence : held) RC_ASSERT((ring.find(sequence) != nullptr) == (sequence >= expected_last.value_or(0)));
+  for (const Sequence sequence : held)
+    RC_ASSERT((ring.find(sequence) != nullptr) == (sequence >= expected_last.value_or(0)));
 }
 
 TEST(PacketRing, RefusesASequenceNumberBeyondItsSpan) {
