@@ -284,7 +284,10 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
     EpochInfo info = entry.info;
     info.clock_offset -= *clock_.get_offset();
     info.clock_round_trip = std::clamp<Duration>(info.clock_round_trip, 0s, 1h) + clock_.get_round_trip();
-    feed.merge_epoch(now, info, true);
+    // In a blackout two gateways can pull from each other, and would pass the offset back and forth, adding their
+    // link's error each time. Only a message with news from the publisher says anything about its clock.
+    const Epoch* known_epoch = feed.find_epoch(info.id);
+    feed.merge_epoch(now, info, known_epoch == nullptr || info.heartbeat > known_epoch->get_info().heartbeat);
     feeds_by_epoch_[info.id] = &feed;
     has_news |= !info.keys.empty();
   }

@@ -1,0 +1,26 @@
+# The publisher's clock
+
+## Choice
+
+The midpoint of the best recent sample moves by 50 ms when one direction gains 100 ms. So the shortest round trip that a
+path has ever had counts as symmetric, and later samples only bound the offset. While both bounds are loose, drift is
+followed through changes that leave the round trip equal. In the unit test, an hour at 100 ppm with 100 ms of asymmetry
+stays within 5 ms.
+
+## Releases up to 343 ms early after blackouts
+
+The check on separate machines found this three times; the simulator had not.
+
+1. First guess: the first sample of a new connection waited in a queue. Each offset now travels with the round trip
+   over which it was measured, and stays continuous unless that proves it wrong. The error remained, and a faster slew
+   for large errors made it worse: 343 ms in place of 48.
+2. Second guess: a jump of an uncertain measurement was followed as drift. That hole was real, but not the cause.
+3. The cause, from logs on the machines: in a blackout two gateways pull the feed from each other, and each takes the
+   offset from the other. Their estimates of the link between them differ by about 0.2 ms, which was added on every
+   exchange, 4 to 8 ms per second. The simulator has no jitter between siblings. The offset is now taken only from a
+   message with a newer heartbeat, which cannot go round a loop.
+
+## Aiming early
+
+A host wakes late, never early, so releases aim 1.5 ms before the slot. 5 to 8 ms would absorb about half of the host
+stalls that cost packets on busy machines, but would miss the target of 99.99% within 5 ms.

@@ -1,0 +1,34 @@
+# Choosing upstreams
+
+## Problem
+
+A crashed upstream is easy: it goes silent. The random scenarios mostly failed on upstreams that answer but deliver
+little, and on faults that hit all links at once.
+
+## Steps
+
+Failing seeds of `feedrelay-lab sweep`. Any change reshuffles which marginal seeds fail, so differences of a few seeds
+in a thousand are noise.
+
+| Design | Failed |
+|---|---|
+| One live upstream, and one standby at a time that replaces it when it is ahead | 23 of 400 |
+| A second live upstream beside the failing one, several standbys at once, and one measure (the falling margin) for stalls and trickles | 2 of 400 |
+| Duplicates limited to one comparison window, with a back-off; no second source while the first keeps up | 5 of 1,700 |
+
+The first design tried upstreams in turn, and each wrong guess cost a timeout. It also left loops: after a simultaneous
+cut, two gateways chose each other on stale link state, and each then saw a healthy link with a route.
+
+## What failed
+
+- **Second sources on a shared bottleneck.** On a narrow ocean path the duplicates caused the lag that caused more
+  duplicates: a 117 ms cut raised the demand from 3 to about 17 Mbit/s on a 7 Mbit/s path, and it stayed there. Gateways
+  now wait after a common outage, leave the search to a lagging upstream for longer, and return to their sibling even
+  while they lag. That scenario went from failing on 13 of 30 seeds to 2 of 24, so it is rarer but not excluded.
+- **Sharing a path's capacity by measured load.** Starved links reported little load, the others took their share, and
+  the sum exceeded the path. Only a link that gets under 40% of its demand now gives its claim up.
+- **A short burst limit on all links** protected narrow last miles, but slowed the catch-up between relays: 10 of 1,500
+  seeds failed, most of them after blackouts. It now applies to subscribers only.
+- **A path vector in each pull** was planned and not built. A loop cannot multiply packets, since a ring takes each one
+  once. But loops did amplify two other things that travel with a feed: the start of a pull (repair-protocol.md) and
+  the clock offset (clock.md).
