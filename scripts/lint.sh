@@ -17,7 +17,7 @@ check_files() {
 check_files '\.(cpp|h)$' clang-format --dry-run --Werror
 check_files '\.py$' /usr/bin/python3 -m black --check --diff --quiet
 check_files '\.py$' /usr/bin/python3 -m flake8
-check_files '^(bench|lab|packaging|scripts|src)/.*\.py$' /usr/bin/python3 -m mypy
+check_files '^(bench|lab|packaging|scripts|src|tests/independent/verifier)/.*\.py$' /usr/bin/python3 -m mypy
 check_files '\.sh$|^\.ci/run$|^packaging/debian/|^tests/e2e/guide_hosts/' shellcheck
 check_files '\.cpp$' --max-args=1 --max-procs="$(nproc)" \
   clang-tidy -p build/asan --quiet --extra-arg=-fno-caret-diagnostics

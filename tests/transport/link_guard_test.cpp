@@ -123,6 +123,21 @@ TEST_F(LinkGuardTest, ClockOffsetThatCannotBeForwardedIsIgnored) {
   EXPECT_TRUE(feed.get_epochs().empty());
 }
 
+// In a blackout two gateways pull from each other. Each returns the other's offset plus the error of their link.
+TEST_F(LinkGuardTest, ClockOffsetReturnedByASiblingDoesNotAccumulate) {
+  publish_packets(1);
+  const EpochInfo& info = feed.find_epoch(epoch)->get_info();
+  const EpochInfo last_info = info;
+  for (int exchange = 0; exchange < 500; ++exchange) {
+    run_for(40ms);
+    LinkProgress progress = make_progress();
+    get_info(progress).heartbeat = last_info.heartbeat;
+    get_info(progress).clock_offset = info.clock_offset + 200us;
+    ASSERT_TRUE(receive_progress(progress));
+  }
+  EXPECT_LT(std::chrono::abs(info.clock_offset - last_info.clock_offset), 1ms);
+}
+
 TEST_F(LinkGuardTest, ImpossibleEpochDoesNotHideTheOthersInItsMessage) {
   LinkProgress progress = make_progress();
   std::vector<EpochProgress>& epochs = progress.entries[0].epochs;
