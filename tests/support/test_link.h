@@ -30,6 +30,7 @@ class RecordingConnection final : public Connection {
   }
   void send_media(size_t path_index, std::span<const Packet* const> sent, Bytes trailing_message) override {
     for (const Packet* packet : sent) packets.emplace_back(packet);
+    ++batch_count;
     if (!trailing_message.empty()) send_message(path_index, trailing_message);
   }
   void enable_media_input() override {}
@@ -37,6 +38,7 @@ class RecordingConnection final : public Connection {
 
   std::vector<Buffer> messages;
   std::vector<PacketRef> packets;
+  size_t batch_count = 0;
 
  private:
   Environment environment_;

@@ -58,6 +58,16 @@ TEST_F(LinkGuardTest, LossRangeEndsAtTheNewestPacket) {
   }
 }
 
+TEST_F(LinkGuardTest, LongHoleInTheSequenceNumbersEndsTheBatch) {
+  publish_packets(2);
+  published_end += PacketRing::kMaxSpan / 2;
+  publish_packets(2);
+  Downstream& subscriber = add_subscriber();
+  run_for(100ms);
+  EXPECT_EQ(subscriber.connection.packets.size(), 4);
+  EXPECT_EQ(subscriber.connection.batch_count, 2);
+}
+
 TEST_F(LinkGuardTest, SubscriberCannotClaimTheDelayAsItsReserve) {
   feed.set_parameters({2500ms, kTestFeedParameters.bitrate});
   publish_packets(1);
