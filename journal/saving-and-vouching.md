@@ -39,3 +39,11 @@ exist, so an archive that has compared can name a gap before it has fetched anyt
 
 What remains: a disk that is restored to a state less than 10 s old goes unnoticed if the peer that knew better has crashed
 too and the third archive is down.
+
+## Control traffic
+
+With 64 feeds at 0.45 Mbit/s, a report per commit, its confirmation, periodic offers and a probe per second on every path
+came to more datagrams than the feeds themselves. The lab's one emulator thread, sized by bitrate, saturated; its queue
+outgrew the channels' silence timeout, and nothing was saved. Slow feeds now get at most a report per 150 ms, a confirmation
+postpones the periodic offer, and idle paths are probed every 4 s. The emulator got more threads in the same change, so the
+two effects were not measured apart. With two archives, the 99th percentile of the save lag was then 836 ms.

@@ -19,6 +19,7 @@ namespace {
 constexpr DataRate kEdgeWorkerLoad = DataRate::from_mbps(14'000);
 constexpr DataRate kLoadThreadLoad = DataRate::from_mbps(5'000);
 constexpr DataRate kForwardingThreadLoad = DataRate::from_mbps(1'000);
+constexpr double kEmulatorThreadFlowCount = 100;
 constexpr DataRate kSubscriptionFixedLoad = DataRate::from_mbps(5);
 // Subscriptions that may all be requested at once, whose handshakes must not queue for long.
 constexpr double kLoadThreadSubscriptionCount = 100;
@@ -93,6 +94,10 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   const double gateway_workers =
       std::max(feed_bitrate / kForwardingThreadLoad,
                subscription_count / static_cast<double>(gateway_count) / kGatewayWorkerSubscriptionCount);
+  // Control datagrams do not shrink with the bitrate, and each publisher has a channel to every archive.
+  const double emulator_threads = std::max(
+      emulated_bitrate / kForwardingThreadLoad,
+      static_cast<double>(plan.feeds.size() * (topology.regions + topology.archives)) / kEmulatorThreadFlowCount);
   const double load_threads = std::max(load / kLoadThreadLoad, subscription_count / kLoadThreadSubscriptionCount);
   // A process per subscription costs about a hundred times more than the load generator does.
   const size_t process_count = std::min({kMaxSubscriberProcessCount, core_count, (plan.subscriptions.size() + 1) / 2});
@@ -101,7 +106,7 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
           count_threads(edge_load / kEdgeWorkerLoad, core_count * 3 / 4 / edge_count)),
       .gateway_worker_count = count_threads(gateway_workers, core_count / 2 / gateway_count),
       .load_thread_count = options.load_thread_count.value_or(count_threads(load_threads, core_count / 2)),
-      .emulator_thread_count = count_threads(emulated_bitrate / kForwardingThreadLoad, core_count / 5),
+      .emulator_thread_count = count_threads(emulator_threads, core_count / 5),
       .emulator_heap_bytes = static_cast<size_t>(emulated_bitrate.get_bytes(kEmulatorHeapTime)),
       .subscriber_process_count =
           std::min(options.subscriber_process_count.value_or(process_count), plan.subscriptions.size()),

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kDiallerSilenceTimeout = 2s;
 constexpr Duration kAcceptorSilenceTimeout = 6s;
+constexpr Duration kKeepAliveInterval = 1s;
 constexpr int kSilentRoundTrips = 4;
 constexpr size_t kMaxRetainedBytes = size_t{192} << 20;
 
@@ -86,10 +87,11 @@ Instant BulkChannel::send_on_paths(Instant now) {
       order[rank] = order[rank - 1];
     order[rank] = index;
   }
-  Instant deadline = kNever;
+  const bool needs_answer = !is_any_path_up || now >= ack_time_ + kKeepAliveInterval;
+  Instant deadline = needs_answer ? kNever : ack_time_ + kKeepAliveInterval;
   for (const size_t index : std::span(order).first(paths_.size())) {
     deadline = std::min(deadline, paths_[index].receiver.send_ack(now, *connection_, index));
-    deadline = std::min(deadline, paths_[index].sender.send_frames(now, *connection_, index, is_any_path_up));
+    deadline = std::min(deadline, paths_[index].sender.send_frames(now, *connection_, index, needs_answer));
   }
   return deadline;
 }

@@ -15,9 +15,9 @@ constexpr Duration kMinTimeout = 100ms;
 constexpr Duration kMaxRoundTrip = 30s;
 constexpr double kLossGain = 1.0 / 32;
 
-constexpr Duration kIdleProbeInterval = 1s;
-constexpr Duration kDownProbeInterval = 400ms;
-constexpr Duration kOutageProbeInterval = 100ms;
+constexpr Duration kIdleProbeInterval = 4s;
+constexpr Duration kDownProbeInterval = 500ms;
+constexpr Duration kUrgentProbeInterval = 150ms;
 
 constexpr Duration kMaxAckDelay = 2ms;
 constexpr size_t kFramesPerAck = 64;
@@ -114,11 +114,10 @@ Instant BulkPathSender::send_fragments(Instant now, Connection& connection, size
   return tokens_.get_ready_time(batch_bytes);
 }
 
-Instant BulkPathSender::send_frames(Instant now, Connection& connection, size_t path_index, bool is_any_path_up) {
+Instant BulkPathSender::send_frames(Instant now, Connection& connection, size_t path_index, bool needs_answer) {
   const Instant ready_time = is_up_ && messages_.has_fragment() ? send_fragments(now, connection, path_index) : kNever;
-  const Duration probe_interval = is_up_           ? kIdleProbeInterval
-                                  : is_any_path_up ? kDownProbeInterval
-                                                   : kOutageProbeInterval;
+  Duration probe_interval = is_up_ ? kIdleProbeInterval : kDownProbeInterval;
+  if (needs_answer && (!is_up_ || sent_.empty())) probe_interval = kUrgentProbeInterval;
   if (now >= send_time_ + probe_interval) {
     std::array<uint8_t, kMaxMessageBytes> buffer;
     connection.send_message(path_index, encode_packet(now, {}, buffer.data()));

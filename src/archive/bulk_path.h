@@ -16,8 +16,9 @@ class BulkPathSender {
   void process_ack(Instant now, const BulkAck& ack);
   // Returns lost fragments to the messages. A path that has stopped answering goes down.
   void detect_losses(Instant now);
-  // Sends what the rate allows, or a probe if one is due. Returns the next deadline.
-  Instant send_frames(Instant now, Connection& connection, size_t path_index, bool is_any_path_up);
+  // Sends what the rate allows, or a probe if one is due. `needs_answer`: no path has been heard from lately.
+  // Returns the next deadline.
+  Instant send_frames(Instant now, Connection& connection, size_t path_index, bool needs_answer);
 
   bool is_up() const { return is_up_; }
   Duration get_round_trip() const { return rate_.get_round_trip(); }

@@ -22,6 +22,7 @@ struct ArchiveState {
   ArchiveLink link;
   FetchServer server;
   std::string refusal;
+  Instant offer_time = kLongAgo;
 };
 
 }  // namespace
@@ -41,18 +42,18 @@ class Saver::State {
     endpoint.poll(now);
     spool.run_completions(now);
     for (size_t index = 0; index < archives_.size(); ++index) process_messages(now, index);
-    const bool is_offer_due = now >= offer_time_;
-    if (is_offer_due) {
-      offer_time_ = now + kOfferInterval;
+    if (now >= alarm_time_) {
+      alarm_time_ = now + kOfferInterval;
       update_alarms(now);
     }
     for (size_t index = 0; index < archives_.size(); ++index) {
-      if (acknowledgements_.take_confirmation_request(index) || is_offer_due) send_offer(now, index);
+      if (acknowledgements_.take_confirmation_request(index) || now >= archives_[index].offer_time)
+        send_offer(now, index);
     }
-    Instant deadline = offer_time_;
+    Instant deadline = kNever;
     for (ArchiveState& archive : archives_) {
       if (BulkChannel* channel = archive.link.find_channel()) archive.server.serve_requests(*channel, spool.get_log());
-      deadline = std::min(deadline, archive.link.poll(now));
+      deadline = std::min({deadline, archive.offer_time, archive.link.poll(now)});
     }
     return std::min({deadline, spool.poll(now), endpoint.poll(now)});
   }
@@ -125,6 +126,7 @@ class Saver::State {
 
   // Only two archives may fetch the backlog, which spares the venue's uplink. The third gets it from them.
   void send_offer(Instant now, size_t archive_index) {
+    archives_[archive_index].offer_time = now + kOfferInterval;
     BulkChannel* const channel = archives_[archive_index].link.find_channel();
     if (channel == nullptr) return;
     SaveOffer offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
@@ -171,7 +173,7 @@ class Saver::State {
   AlarmSet alarms_;
   Acknowledgements acknowledgements_;
   std::vector<ArchiveState> archives_;
-  Instant offer_time_ = kLongAgo;
+  Instant alarm_time_ = kLongAgo;
   uint64_t saved_count_ = 0;
 };
 
