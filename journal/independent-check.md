@@ -1,0 +1,43 @@
+# The independent check
+
+The lab shares its author's assumptions and the product's protocol code, and runs on one machine. The check in
+`tests/independent/` has neither, and found what the simulator and the lab had not.
+
+## Timing across machines
+
+| Option | Verdict |
+|---|---|
+| Trust the wall clocks | They agreed only within tens of milliseconds, and the faults step them |
+| Put a feed's source and recorder on one machine | Exact, but then no timed packet crosses an ocean |
+| Measure offsets between the machines over the test's own links | A 150 ms round trip bounds the error only to 75 ms, and shares the product's blindness to asymmetry |
+| Measure offsets to a reference that has no delay to anybody (chosen) | Bound per machine: 1.6 ms typical, 3.1 ms worst, with 100 ppm of drift injected |
+
+Events go to the same UDP socket as the packets (`--events -`), so one kernel queue orders and times both. That is how
+a gap reported 0.1 ms after the next packet was seen. The recorder checks every packet, but stores runs with their extreme
+transit times, which keeps 32 million releases to tens of megabytes.
+
+## Found in the product
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Releases early by up to 48 ms after a 22 s blackout; up to 343 ms early and 24 ms late after a first fix | 10,742 of 16.2 M packets in the first 20 minutes | Two gateways fed each other's clock offset in a loop. See [clock.md](clock.md). With the fix, the same schedule gave 8.0 ms at worst |
+| An `output_blocked` gap came after later packets | 4 packets, in a 12 ms stall | Fixed |
+| The guide's `wait_until_healthy` never returned while a feed had no publisher | Every gateway, ingest and archive exits 1 from `status` then | The guide had been corrected meanwhile |
+| `queued: no_edge_available` from a gateway that had just started or reconnected, while edges and the other gateway were healthy | 2 of 1,275 requests | Reported; see the results in docs/verification.md |
+| After an outage, with no live path either, fresh packets waited behind the backlog | Saved after 5.4 s; 147 packets | Reported; see the results in docs/verification.md |
+| Gateways keep pulling dead feeds from every upstream | 1,800 datagrams/s and 3.5 Mbit/s each, for 6 feeds | Breaks no promise |
+| A subscriber that is not scheduled for 20 ms loses its slots | 9 of 16.2 M packets on lightly loaded VMs; 9,763 of 32.5 M with 139 subscribers on 4 vCPUs; 361 with those at real-time priority | A limit of the host |
+
+The first guess about the early releases, a queued first sample after reconnection, was wrong and cost one fix. Eight
+simulator seeds of a blackout showed nothing, because sibling gateways have no jitter there. One minute on the machines
+with the offset logged showed it moving at 4 to 8 ms/s on both siblings, with a constant round trip.
+
+## Mistakes in the checker
+
+Both made it report what was not a violation. Both changes were made after seeing the report, so they are listed here.
+
+- A restarted publisher acknowledges parts of its predecessor's spool again. The checker took the acknowledgement with
+  the lowest first sequence number, not the earliest, and reported late saving.
+- It treated a freeze of the subscriber of under 500 ms as a tolerable interruption even when the slot lay inside it,
+  which no subscriber can meet: 1,924 packets. Such slots, and those in the 5 ms before, are now excused. Slots after the
+  freeze are still owed.
