@@ -176,7 +176,7 @@ NodeStatus Relay::get_status(Instant now, size_t worker_index) const {
 
 void Relay::set_utilization(size_t worker_index, double busy_fraction) {
   state_->shards.at(worker_index)->utilization.store(busy_fraction, std::memory_order_relaxed);
-  state_->shards[worker_index]->worker.get_endpoint().set_utilization(busy_fraction);
+  state_->shards[worker_index]->worker.set_utilization(busy_fraction);
 }
 
 void Relay::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {

@@ -38,6 +38,10 @@ class RelayWorker {
 
   Endpoint& get_endpoint() { return endpoint_; }
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
+  void set_utilization(double busy_fraction) {
+    endpoint_.set_utilization(busy_fraction);
+    scheduler_.set_utilization(busy_fraction);
+  }
   Instant poll(Instant now);
 
   void send_on_all_paths(PeerId peer, Bytes message);

@@ -7,7 +7,7 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxAdvertisedHoles = 24;
-constexpr Duration kAmpleMargin = 1500ms;
+
 constexpr Duration kSlowFeedTick = 68ms;
 
 }  // namespace
@@ -65,9 +65,12 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   Duration margin = begin < end ? epoch.get_slot(*ring.find(begin)) - now : epoch.get_arrival_margin();
   margin -= feed_.demand.reserve;
   const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin);
-  Duration timeout = get_batch_timeout(margin);
+  const Duration delay = feed_.get_parameters().delay;
+  const bool has_time = delay > kLongDelay && margin > delay / 5;
+  Duration timeout = get_batch_timeout(has_time ? std::max(margin, kLongDelay) : margin);
   // A send and a wake-up cost as much as 20 more packets. So slow feeds wait longer, and all leave at the same ticks.
-  const bool is_slow = margin > kAmpleMargin && rate.get_bytes(kSlowFeedTick) < kMaxBatchPackets * kFullPacketBytes;
+  const bool is_slow =
+      has_time && margin > kShortSlack && rate.get_bytes(kSlowFeedTick) < kMaxBatchPackets * kFullPacketBytes;
   if (is_slow) timeout = kSlowFeedTick;
   const Instant timeout_end =
       is_slow ? waiting_since_ + timeout - (waiting_since_.time_since_epoch() + tick_phase_) % timeout

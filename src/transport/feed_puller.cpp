@@ -33,7 +33,7 @@ Duration FeedPuller::get_review_interval() const { return get_failure_timeout() 
 
 Duration FeedPuller::get_update_interval() const {
   const bool is_calm = sources_.size() == 1 && monitor_.get_severity() < 0.5 && move_wanted_since_ == kNever;
-  return get_review_interval() * (is_calm && feed_.get_parameters().delay > 1500ms ? 2 : 1);
+  return get_review_interval() * (is_calm && feed_.get_parameters().delay > kLongDelay ? 2 : 1);
 }
 
 void FeedPuller::update(Instant now, std::span<const Candidate> candidates) {

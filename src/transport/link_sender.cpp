@@ -120,8 +120,9 @@ void LinkSender::update_load(Instant now) {
   for (const auto& stream : streams_) {
     const Feed& feed = stream->get_feed();
     // A feed that is catching up has little margin, but must not make the link frantic.
-    const Duration slack =
-        std::max(feed.get_arrival_margin() - stream->get_demand().reserve, feed.get_parameters().delay / 4);
+    const Duration delay = feed.get_parameters().delay;
+    const Duration slack = std::max(feed.get_arrival_margin() - stream->get_demand().reserve,
+                                    delay > kLongDelay ? delay * 2 / 3 : delay / 4);
     load_.slack = std::min(load_.slack, slack);
     load_.margin = std::min(load_.margin, std::max(slack, feed.get_arrival_margin()));
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
@@ -188,7 +189,8 @@ bool LinkSender::send_batch(Instant now) {
   // A backlog leaves in batches no larger than the fresh ones, unless its packets are nearly due.
   const DataRate batch_rate = stream->get_feed().get_wire_rate() * std::max(1.0, get_pacing_factor(slot - now) / 8);
   const auto feed_batch_limit = static_cast<size_t>(batch_rate.get_bytes(kLongestBatch) / kFullPacketBytes) + 4;
-  const size_t batch_limit = std::min(paths_.get_batch_limit(*path_index), feed_batch_limit);
+  const size_t batch_limit =
+      std::min(scheduler_.is_saturated() ? kMaxBatchPackets : paths_.get_batch_limit(*path_index), feed_batch_limit);
   // A send costs as much as 20 packets do, so repairs and the packets that they displace wait for the next batch.
   const Instant hold_end = last_batch_time_ + get_hold_timeout(slot - now - stream->get_demand().reserve);
   if (is_single_stream() && now < hold_end && !stream->is_batch_due(batch_limit)) {

@@ -25,7 +25,7 @@ constexpr Duration kCongestionQueueDelay = 25ms;
 constexpr double kLongestBurstPackets = 60;
 // A capacity of this multiple of the demand is enough for any catch-up.
 constexpr double kRecoveredFactor = 2.6;
-constexpr Duration kOverflowMemory = 30s;
+
 // The path is left for any better one.
 constexpr double kUnhealthyLoss = 0.16;
 
@@ -71,11 +71,11 @@ void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad&
   if (last_echo_ && report.echo->send_time <= last_echo_->send_time) return;
   measure_delay(now, report);
   measure_delivery(report, load);
+  echo_arrival_time_ = now;
   adjust_capacity(now, load);
   if (report.counts.padded_count > last_counts_.padded_count) unconfirmed_padding_count_ = 0;
   last_counts_ = report.counts;
   last_echo_ = report.echo;
-  echo_arrival_time_ = now;
 }
 
 void Path::measure_delay(Instant now, const LinkReport& report) {
@@ -143,8 +143,8 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
     capacity_ = std::max(capacity_ * 1.2, load.demand * 0.25);
     capacity_change_time_ = now;
     if (capacity_ < load.demand * kRecoveredFactor) return;
-    // A limit of any size keeps the batches small.
-    capacity_ = now - overflow_time_ < kOverflowMemory ? load.demand * kRecoveredFactor : kUnlimitedRate;
+
+    capacity_ = has_overflowed() ? load.demand * kRecoveredFactor : kUnlimitedRate;
   }
 }
 

@@ -40,12 +40,18 @@ class Path {
   Instant get_last_media_time() const { return last_media_time_; }
   // The send time of the newest progress message that is known to have arrived.
   Instant get_confirmed_time() const { return last_echo_ ? last_echo_->send_time : kLongAgo; }
+  // True if the path has recently lost packets to a full queue.
+  bool has_overflowed() const {
+    return overflow_time_ != kLongAgo && echo_arrival_time_ - overflow_time_ < kOverflowMemory;
+  }
   bool is_padding_due(Instant now) const;
   PathStatus get_status() const;
 
   TokenBucket bucket;
 
  private:
+  static constexpr Duration kOverflowMemory = 30s;
+
   // Exponentially decaying counts.
   struct LossWindow {
     double sent = 0;

@@ -15,7 +15,7 @@ constexpr double kComfortableRateFactor = 2.2;
 // Of a configured capacity. The rest is for control messages.
 constexpr double kMediaShare = 0.98;
 constexpr Duration kBurstDuration = 6ms;
-constexpr size_t kMinBatchPackets = 2;
+constexpr size_t kMinBatchPackets = 3;
 
 int get_tier(PathState state) {
   switch (state) {
@@ -126,7 +126,9 @@ std::optional<uint8_t> PathSet::choose_path(Instant now, Instant& ready_time) {
 }
 
 size_t PathSet::get_batch_limit(uint8_t index) const {
-  const double packet_count = rates_[index].get_bytes(kBurstDuration) / kFullPacketBytes;
+  // Delay without loss shows a queue that is long enough, or a peer that is short of CPU time.
+  const DataRate rate = paths_[index].has_overflowed() ? rates_[index] : get_rate_limit(index);
+  const double packet_count = rate.get_bytes(kBurstDuration) / kFullPacketBytes;
   return static_cast<size_t>(std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
 }
 

@@ -33,6 +33,7 @@ class Scheduler {
 
   void set_policy(const LinkPolicy& policy) { policy_ = policy; }
   void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
+  void set_utilization(double busy_fraction) { is_saturated_ = busy_fraction > kSaturatedFraction; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Ends every stream of the feed `name`.
   void close_output(Instant now, const std::string& name);
@@ -47,6 +48,8 @@ class Scheduler {
 
  private:
   friend class LinkSender;
+
+  static constexpr double kSaturatedFraction = 0.85;
 
   struct Output {
     std::unique_ptr<FeedOutput> output;
@@ -63,6 +66,8 @@ class Scheduler {
   void extend_demand(Instant now, FeedOutput& output, const Demand& demand);
   void charge_uplink(size_t bytes) { uplink_bucket_.consume(static_cast<double>(bytes)); }
   uint64_t draw_seed() { return random_.draw_bits(); }
+  // A worker without CPU time to spare causes the delay that its links take for congestion.
+  bool is_saturated() const { return is_saturated_; }
   const LinkPolicy& get_policy() const { return policy_; }
 
   LinkSender* find_link(uint64_t id) const;
@@ -76,6 +81,7 @@ class Scheduler {
   Duration tick_phase_;  // Random, so that the workers of one host do not all wake up at once.
   LinkPolicy policy_;
   bool is_draining_ = false;
+  bool is_saturated_ = false;
   SendCounters counters_;
 
   std::vector<Output> outputs_;

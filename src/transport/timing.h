@@ -16,6 +16,10 @@ inline constexpr double kFullPacketBytes = 1387;
 // Below this slack, a link spends bandwidth and CPU time to save delay.
 inline constexpr Duration kShortSlack = 800ms;
 
+// With a longer delay, a small margin means that the feed lags, often for lack of CPU. Smaller batches and more
+// messages would then cost more time than they save.
+inline constexpr Duration kLongDelay = 1500ms;
+
 // How long packets may wait for a full batch.
 constexpr Duration get_batch_timeout(Duration slack) {
   return std::clamp<Duration>(slack > kShortSlack ? slack / 56 : slack / 160, 0ms, 40ms);
@@ -43,7 +47,7 @@ constexpr Duration get_keepalive_interval(Duration delay) { return get_failure_t
 // The same on an established link of one path with a long delay. Edges and subscribers are many, and a report that they
 // need not send is a large part of what a slow feed costs.
 constexpr Duration get_relaxed_keepalive_interval(Duration delay) {
-  return get_keepalive_interval(delay) * (delay > 1500ms ? 3 : 1);
+  return get_keepalive_interval(delay) * (delay > kLongDelay ? 3 : 1);
 }
 
 // After which a pull that was not renewed ends.
