@@ -78,6 +78,7 @@ NodeStatus Simulation::get_status(Host host) {
 
 Report Simulation::finish() {
   run_until(plan_.get_end_time());
+  const Report relay_counters = sum_relay_counters();
   for (const auto& subscriber : subscribers_) subscriber->leave();
   if (plan_.scenario.topology.archives > 0) verify_archives();
 
@@ -86,8 +87,23 @@ Report Simulation::finish() {
   add_resource_usage(measurements);
   Report report = make_report(plan_, world_->record, world_->cluster.get_meter(), std::move(measurements));
   report["simulation"] = {{"trace_digest", fmt::format("{:016x}", world_->cluster.get_trace_digest())},
-                          {"heap_mb", heap_samples_mb_}};
+                          {"heap_mb", heap_samples_mb_},
+                          {"relay_counters", relay_counters}};
   return report;
+}
+
+Report Simulation::sum_relay_counters() {
+  std::map<std::string, uint64_t> sums;
+  for (const auto& node : nodes_) {
+    const NodeStatus status = node->get_status();
+    sums["fresh_packets"] += status.sent.fresh_packets;
+    sums["repair_packets"] += status.sent.repair_packets;
+    sums["redundant_packets"] += status.sent.redundant_packets;
+    sums["loss_reports"] += status.sent.loss_reports;
+    sums["path_changes"] += status.sent.path_changes;
+    for (const FeedStatus& feed : status.feeds) sums["upstream_changes"] += feed.upstream_changes;
+  }
+  return sums;
 }
 
 PersistentDisk& Simulation::get_archive_disk(size_t node_index) {

@@ -47,6 +47,7 @@ class Simulation final : private EventHost {
   void verify_archives();
   void wait_until(const std::function<bool()>& is_done, Duration timeout);
   void sample_memory();
+  Report sum_relay_counters();
   Process& get_process(Host host);
   Machine& get_machine(Host host);
 

@@ -19,7 +19,7 @@ struct CounterField {
 inline constexpr auto kSendCounterFields = std::to_array<CounterField<SendCounters>>({
     {&SendCounters::fresh_packets, "fresh_packets", "Media packets sent for the first time."},
     {&SendCounters::repair_packets, "repair_packets", "Media packets sent again after a loss report."},
-    {&SendCounters::redundant_packets, "redundant_packets", "Extra copies of media packets."},
+    {&SendCounters::redundant_packets, "redundant_packets", "Extra copies of media packets, and parity rows."},
     {&SendCounters::expired_packets, "expired_packets", "Media packets not sent because their slots were too near."},
     {&SendCounters::payload_bytes, "payload_bytes", "Media payload sent."},
     {&SendCounters::loss_reports, "loss_reports", "Loss reports received from downstream peers."},

@@ -60,7 +60,7 @@ struct NetworkConfig {
   std::vector<FeedConfig> feeds;
   std::vector<RouteOverride> route_overrides;
   std::vector<std::string> revoked_serials;
-  // Both are on in production. Off, they show the failure that they prevent: journal/path-control.md.
+  // Both are on in production. Off, they show the failure that they prevent: journal/bonding-and-damping.md.
   bool damps_paths = true;
   bool suppresses_reports = true;
 

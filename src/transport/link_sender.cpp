@@ -138,7 +138,9 @@ void LinkSender::update_load(Instant now) {
   // With one path, the peer answers only when it has something to say.
   LinkLoad probed_load = load_;
   if (paths_.get_count() == 1) probed_load.interval += get_relaxed_keepalive_interval(load_.slack);
+  const uint8_t previous_best = paths_.get_ranking().front();
   paths_.update(now, probed_load, scheduler_.get_policy());
+  if (has_live_streams() && paths_.get_ranking().front() != previous_best) ++scheduler_.get_counters().path_changes;
   degraded_since_ = paths_.is_degraded() ? std::min(degraded_since_, now) : kNever;
 }
 

@@ -34,6 +34,7 @@ struct SendCounters {
   uint64_t payload_bytes = 0;
   uint64_t loss_reports = 0;
   uint64_t invalid_reports = 0;
+  uint64_t path_changes = 0;  // Of the best path, on links that carry media.
 };
 
 struct LinkStatus {

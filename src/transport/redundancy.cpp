@@ -98,7 +98,15 @@ void RedundancySender::protect_packets(Instant now, const Transmission& transmis
   } else if (transmission.is_repair) {
     const size_t copy_count = count_repair_copies(later_rounds, paths_.get_path(transmission.path_index).get_loss());
     if (copy_count > used_paths.size()) schedule_copies(now, transmission, copy_count - used_paths.size());
+  } else if (later_rounds == 1 && replaces_second_path()) {
+    schedule_copies(now, transmission, 1);
   }
+}
+
+// A second path also covers bursts of loss on the first. While it is down, the first carries its share too.
+bool RedundancySender::replaces_second_path() const {
+  return paths_.get_count() > 1 && paths_.get_ranking().size() == 1 && policy_.bonding != BondingMode::kBackup &&
+         load_.slack < kShortSlack && !paths_.is_slow_to_catch_up();
 }
 
 // Returns the paths that have carried the packets.
@@ -170,7 +178,8 @@ void RedundancySender::close_block(Instant now, const OpenBlock& block) {
   double loss = 0;
   for (const uint8_t index : paths) loss = std::max(loss, paths_.get_path(index).get_loss());
   const size_t packet_count = block.packets.size();
-  const size_t spare_count = count_spare_rows(packet_count, loss);
+  size_t spare_count = count_spare_rows(packet_count, loss);
+  if (replaces_second_path()) spare_count += packet_count + spare_count;
   const Duration spacing = std::clamp<Duration>((time_left - kStallAllowance) / 6, 0s, kMaxSpacing);
 
   std::array<PathCounters, kInstalmentCount> row_counts;

@@ -64,6 +64,7 @@ class RedundancySender {
   };
 
   int64_t count_later_rounds(const Transmission& transmission) const;
+  bool replaces_second_path() const;
   PathList send_on_other_paths(Instant now, const Transmission& transmission, int64_t later_rounds);
   void schedule_copies(Instant now, const Transmission& transmission, size_t copy_count);
   void add_to_blocks(Instant now, const Transmission& transmission, const PathList& used_paths);
