@@ -53,6 +53,37 @@ uint8_t get_coefficient(size_t row_index, size_t column) {
   return gf_inv(static_cast<uint8_t>((kMaxBlockSpan + row_index) ^ column));
 }
 
+// Inverts the submatrix of `row_indexes` and `columns` in quadratic time, by the closed form for Cauchy matrices.
+// Gaussian elimination is too slow for the whole blocks that a cut path loses.
+std::vector<uint8_t> invert_submatrix(const std::vector<size_t>& row_indexes, const std::vector<size_t>& columns) {
+  std::vector<size_t> row_points = row_indexes;
+  for (size_t& point : row_points) point += kMaxBlockSpan;
+  const auto compute_weights = [](const std::vector<size_t>& points, const std::vector<size_t>& opposite_points) {
+    const auto multiply_differences = [](size_t point, const std::vector<size_t>& others) {
+      uint8_t product = 1;
+      for (const size_t other : others) {
+        if (other != point) product = gf_mul(product, static_cast<uint8_t>(point ^ other));
+      }
+      return product;
+    };
+    std::vector<uint8_t> weights;
+    for (const size_t point : points)
+      weights.push_back(
+          gf_mul(multiply_differences(point, opposite_points), gf_inv(multiply_differences(point, points))));
+    return weights;
+  };
+  const std::vector<uint8_t> row_weights = compute_weights(row_points, columns);
+  const std::vector<uint8_t> column_weights = compute_weights(columns, row_points);
+  std::vector<uint8_t> inverse;
+  for (size_t column = 0; column < columns.size(); ++column) {
+    for (size_t row = 0; row < row_indexes.size(); ++row) {
+      inverse.push_back(
+          gf_mul(gf_mul(column_weights[column], row_weights[row]), get_coefficient(row_indexes[row], columns[column])));
+    }
+  }
+  return inverse;
+}
+
 uint64_t get_members(const Packet& row) { return load_integer<uint64_t>(&row.get_body()[kMembersOffset]); }
 size_t get_row_index(const Packet& row) { return row.get_body()[kRowIndexOffset]; }
 
@@ -109,19 +140,18 @@ void decode_block(std::span<const PacketRef> rows, uint64_t missing_members, con
     if (packet.get_payload_size() + kSymbolHeaderBytes > symbol_bytes) return;
     write_symbol(packet, known[index]);
   }
-  // `elimination` removes the held packets from each row. `system` maps the missing packets to what remains.
+  // `elimination` removes the held packets from each row, which leaves a sum of the missing ones.
   std::vector<uint8_t> elimination;
-  std::vector<uint8_t> system;
+  std::vector<size_t> row_indexes;
   for (size_t index = 0; index < rows.size(); ++index) {
     std::memcpy(known[held_columns.size() + index], &rows[index]->get_body()[kSymbolOffset], symbol_bytes);
-    const size_t row_index = get_row_index(*rows[index]);
-    for (const size_t column : held_columns) elimination.push_back(get_coefficient(row_index, column));
+    row_indexes.push_back(get_row_index(*rows[index]));
+    for (const size_t column : held_columns) elimination.push_back(get_coefficient(row_indexes.back(), column));
     for (size_t other = 0; other < rows.size(); ++other) elimination.push_back(other == index ? 1 : 0);
-    for (const size_t column : missing_columns) system.push_back(get_coefficient(row_index, column));
   }
-  std::vector<uint8_t> inverse(system.size());
-  FEEDRELAY_CHECK(gf_invert_matrix(system.data(), inverse.data(), static_cast<int>(rows.size())) == 0);
-  SymbolArray symbols = known.multiply(elimination).multiply(inverse);
+  if (!held_columns.empty()) known = known.multiply(elimination);
+  std::vector<uint8_t> inverse = invert_submatrix(row_indexes, missing_columns);
+  SymbolArray symbols = known.multiply(inverse);
   for (size_t index = 0; index < rows.size(); ++index) {
     if (PacketRef packet = read_symbol(first_row, missing_columns[index], symbols[index]))
       restored.push_back(std::move(packet));
