@@ -19,11 +19,12 @@ struct FetchRequest {
   static constexpr uint8_t kType = kFirstBulkMessageType;
   uint64_t id = 0;
   StreamKey stream;
-  SequenceRange range;  // At most kMaxFetchPackets.
+  SequenceRange range;     // At most kMaxFetchPackets.
+  bool is_urgent = false;  // Overtakes the other requests of its channel.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, stream, range);
+    visit(id, stream, range, is_urgent);
   }
 };
 
@@ -67,7 +68,7 @@ struct SaveOffer {
   Instant send_time;
   std::string feed;
   Duration save_lag{};
-  std::vector<OfferedEpoch> epochs;
+  std::vector<OfferedEpoch> epochs;  // The current one first.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {

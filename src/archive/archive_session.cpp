@@ -88,6 +88,7 @@ void ArchiveSession::process_offer(SaveOffer offer) {
   if (offer_ && offer_->send_time > offer.send_time) return;
   channel_.set_receive_limits({kMaxMessageBytesFromClient});
   source_.clear_available();
+  if (!offer.epochs.empty()) source_.set_live_stream({offer.feed, offer.epochs.front().epoch});
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
     // An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.

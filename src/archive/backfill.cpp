@@ -5,6 +5,7 @@ namespace {
 
 // Fetched packets share commits with live ones, whose acknowledgements wait for them.
 constexpr size_t kMaxPendingBytes = size_t{96} << 20;
+constexpr size_t kReservedUrgentRequests = 12;
 constexpr Duration kScanInterval = 20ms;
 
 }  // namespace
@@ -22,6 +23,10 @@ void BackfillSource::release_request(const FetchRequest& request) {
 void BackfillSource::set_available(const StreamKey& stream, RangeSet ranges, std::optional<Sequence> epoch_start) {
   available_[stream] = {std::move(ranges), epoch_start};
   scan_time_ = kLongAgo;
+}
+
+void BackfillSource::set_live_stream(const StreamKey& stream) {
+  if (std::exchange(live_stream_, stream) != stream) live_begin_.reset();
 }
 
 bool BackfillSource::process_reply(Instant now, Bytes message) {
@@ -45,28 +50,44 @@ size_t BackfillSource::get_request_limit() const {
   return log.get_write_error() ? 1 : kMaxOutstandingFetches;
 }
 
+void BackfillSource::request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
+                                     bool is_urgent) {
+  const size_t limit =
+      std::min(get_request_limit(), kMaxOutstandingFetches - (is_urgent ? 0 : kReservedUrgentRequests));
+  RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream));
+  if (ledger_.requested.contains(stream)) needed.remove(ledger_.requested[stream]);
+  while (!needed.is_empty() && client_.get_outstanding_count() < limit) {
+    const SequenceRange range = client_.send_request(now, channel, stream, needed.get_ranges().front(), is_urgent);
+    needed.remove(range);
+    ledger_.requested[stream].add(range);
+  }
+}
+
+// What an offer adds is live. Of the first offer, and after a jump, only the end is.
+void BackfillSource::request_live_packets(Instant now, BulkChannel& channel) {
+  const auto live = live_stream_ ? available_.find(*live_stream_) : available_.end();
+  if (live == available_.end() || live->second.ranges.is_empty()) return;
+  const Sequence end = live->second.ranges.get_bounds().end;
+  if (!live_begin_ || end > *live_begin_ + kReservedUrgentRequests * kMaxFetchPackets)
+    live_begin_ = end - std::min(end, kMaxFetchPackets);
+  request_packets(now, channel, live->first, live->second.ranges.get_intersection({{*live_begin_, end}}), true);
+  live_begin_ = std::max(*live_begin_, end);
+}
+
 void BackfillSource::send_requests(Instant now, BulkChannel& channel) {
   if (now < scan_time_ + kScanInterval) return;
   scan_time_ = now;
   if (client_.detect_stall(now, channel)) return channel.close();
-  const size_t limit = get_request_limit();
-  for (auto next = available_.begin(); next != available_.end() && client_.get_outstanding_count() < limit;) {
-    const StreamKey& stream = next->first;
+  for (auto next = available_.begin(); next != available_.end();) {
     RangeSet& ranges = next->second.ranges;
-    ranges.remove(store_.get_held(stream));
-    ranges.remove(store_.get_knowledge(stream).deleted);
-    if (ranges.is_empty()) {
-      next = available_.erase(next);
-      continue;
-    }
-    RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream));
-    if (ledger_.requested.contains(stream)) needed.remove(ledger_.requested[stream]);
-    while (!needed.is_empty() && client_.get_outstanding_count() < limit) {
-      const SequenceRange range = client_.send_request(now, channel, stream, needed.get_ranges().front());
-      needed.remove(range);
-      ledger_.requested[stream].add(range);
-    }
-    ++next;
+    ranges.remove(store_.get_held(next->first));
+    ranges.remove(store_.get_knowledge(next->first).deleted);
+    next = ranges.is_empty() ? available_.erase(next) : std::next(next);
+  }
+  request_live_packets(now, channel);
+  for (const auto& [stream, availability] : available_) {
+    if (client_.get_outstanding_count() + kReservedUrgentRequests >= kMaxOutstandingFetches) break;
+    request_packets(now, channel, stream, availability.ranges, false);
   }
 }
 

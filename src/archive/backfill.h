@@ -23,6 +23,8 @@ class BackfillSource {
 
   // Replaces what the source has of `stream`. An empty set stops fetching it.
   void set_available(const StreamKey& stream, RangeSet ranges, std::optional<Sequence> epoch_start = {});
+  // The newest packets of `stream` are fetched ahead of any backlog, so that live saving goes on.
+  void set_live_stream(const StreamKey& stream);
   void clear_available() { available_.clear(); }
   // Returns false if `message` is no reply to one of this source's requests.
   bool process_reply(Instant now, Bytes message);
@@ -39,11 +41,16 @@ class BackfillSource {
 
   void release_request(const FetchRequest& request);
   size_t get_request_limit() const;
+  void request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
+                       bool is_urgent);
+  void request_live_packets(Instant now, BulkChannel& channel);
 
   ArchiveStore& store_;
   BackfillLedger& ledger_;
   FetchClient client_;
   std::map<StreamKey, Availability> available_;
+  std::optional<StreamKey> live_stream_;
+  std::optional<Sequence> live_begin_;  // Where its backlog ends.
   Instant scan_time_ = kLongAgo;
 };
 

@@ -24,21 +24,24 @@ void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
       requests_.size() >= kMaxOutstandingFetches) {
     return channel.close();
   }
-  requests_.push_back(std::move(request));
+  requests_.insert(request.is_urgent ? requests_.begin() : requests_.end(), std::move(request));
 }
 
 uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log) {
   uint64_t packet_count = 0;
-  for (const FetchReply& reply : std::exchange(*replies_, {})) {
+  for (const auto& [reply, priority] : std::exchange(*replies_, {})) {
     --read_count_;
     for (const PacketRun& run : reply.runs) packet_count += run.get_range().get_size();
-    channel.send_bytes(encode_reply(reply), BulkPriority::kData);
+    channel.send_bytes(encode_reply(reply), priority);
   }
-  while (!requests_.empty() && channel.get_unsent_bytes() + read_count_ * kMaxReplyBytes < kReadAheadBytes) {
+  while (!requests_.empty()) {
     const FetchRequest& request = requests_.front();
+    const size_t queued_bytes = (request.is_urgent ? 0 : channel.get_unsent_bytes()) + read_count_ * kMaxReplyBytes;
+    if (queued_bytes >= kReadAheadBytes) break;
+    const BulkPriority priority = request.is_urgent ? BulkPriority::kControl : BulkPriority::kData;
     log.read(request.stream, request.range,
-             [replies = replies_, id = request.id](Instant, std::vector<PacketRun> runs) {
-               replies->push_back({id, std::move(runs)});
+             [replies = replies_, id = request.id, priority](Instant, std::vector<PacketRun> runs) {
+               replies->push_back({{id, std::move(runs)}, priority});
              });
     ++read_count_;
     requests_.pop_front();
@@ -46,12 +49,12 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log) {
   return packet_count;
 }
 
-SequenceRange FetchClient::send_request(Instant now, BulkChannel& channel, const StreamKey& stream,
-                                        SequenceRange range) {
+SequenceRange FetchClient::send_request(Instant now, BulkChannel& channel, const StreamKey& stream, SequenceRange range,
+                                        bool is_urgent) {
   if (requests_.empty()) progress_time_ = now;
   range.end = std::min(range.end, range.begin + kMaxFetchPackets);
   const uint64_t id = next_id_++;
-  channel.send(requests_[id] = {id, stream, range});
+  channel.send(requests_[id] = {id, stream, range, is_urgent});
   return range;
 }
 

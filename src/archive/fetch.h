@@ -20,10 +20,15 @@ class FetchServer {
   uint64_t serve_requests(BulkChannel& channel, SegmentLog& log);
 
  private:
-  std::deque<FetchRequest> requests_;
+  struct ReadResult {
+    FetchReply reply;
+    BulkPriority priority;
+  };
+
+  std::deque<FetchRequest> requests_;  // Urgent ones first.
   size_t read_count_ = 0;
   // Shared with the reads, which may outlive the server.
-  std::shared_ptr<std::vector<FetchReply>> replies_ = std::make_shared<std::vector<FetchReply>>();
+  std::shared_ptr<std::vector<ReadResult>> replies_ = std::make_shared<std::vector<ReadResult>>();
 };
 
 struct FetchResult {
@@ -37,7 +42,8 @@ class FetchClient {
  public:
   size_t get_outstanding_count() const { return requests_.size(); }
   // Requests the start of `range`, and returns that part.
-  SequenceRange send_request(Instant now, BulkChannel& channel, const StreamKey& stream, SequenceRange range);
+  SequenceRange send_request(Instant now, BulkChannel& channel, const StreamKey& stream, SequenceRange range,
+                             bool is_urgent = false);
   // Returns nullopt unless `message` answers an outstanding request.
   std::optional<FetchResult> process_reply(Instant now, Bytes message);
   // True if the peer keeps the channel alive and sends no data, as with a hung disk.

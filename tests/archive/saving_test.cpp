@@ -50,6 +50,21 @@ TEST(Saving, BackfillsABlackoutAcrossAKilledPublisher) {
   EXPECT_EQ(replay.epoch_order, (std::vector{EpochId{1000}, EpochId{999}}));
 }
 
+TEST(Saving, SavesNewPacketsAheadOfABacklogWithoutALivePath) {
+  TestCluster cluster(2);
+  for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+  cluster.is_publisher_cut_off = true;
+  cluster.start_publisher();
+  cluster.publish_for(150s);
+  const Sequence backlog_end = cluster.published[cluster.epoch].get_bounds().end;
+  cluster.is_publisher_cut_off = false;
+  cluster.loss_fraction = 0.3;  // Holds the rate down.
+  cluster.publish_for(15s);
+  const RangeSet& saved = cluster.saved[cluster.epoch];
+  EXPECT_GE(saved.find_next(backlog_end).value_or(SequenceRange{}).get_size(), 1000U);
+  EXPECT_LT(saved.count_members(), backlog_end / 2);
+}
+
 TEST(Saving, SyncsTheSpoolWhileSavingLags) {
   TestCluster cluster;
   cluster.is_publisher_cut_off = true;
