@@ -89,7 +89,11 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
     return false;
   }
 
-  epoch.sendable_end = std::max(epoch.sendable_end, std::min(end, begin + fresh_packets));
+  // The newest packets wait for the next batch if they would start a partial send.
+  const size_t late_packets = batch_packets - fresh_packets;
+  size_t packet_count = std::min<size_t>(end - begin, fresh_packets) + late_packets;
+  if (packet_count > kPacketsPerSend && late_packets < kPacketsPerSend) packet_count -= packet_count % kPacketsPerSend;
+  epoch.sendable_end = std::max(epoch.sendable_end, begin + packet_count - late_packets);
   for (Sequence sequence = begin; sequence < epoch.sendable_end; ++sequence) {
     if (const Packet* packet = ring.find(sequence)) bucket_.consume(static_cast<double>(packet->get_wire_size()));
   }

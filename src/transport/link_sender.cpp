@@ -7,7 +7,7 @@
 namespace feedrelay {
 namespace {
 
-constexpr double kBatchBytes = kMaxBatchPackets * kFullPacketBytes;
+constexpr double kBatchBytes = kPacketsPerSend * kFullPacketBytes;
 // Rates as multiples of the link's demand. The guarantee is served before any other link's excess. The cap bounds what
 // a peer can obtain with loss reports.
 constexpr double kGuaranteeFactor = 1.1;

@@ -5,7 +5,7 @@
 namespace feedrelay {
 namespace {
 
-// Bounds the time between two looks at the socket, and the age of `now`, to about half a millisecond.
+// Bounds the time between two looks at the socket, and the age of `now`, to about a millisecond.
 constexpr size_t kMaxBatchesPerPoll = 32;
 constexpr Duration kUplinkBurst = 4ms;
 constexpr Duration kReviewInterval = 100ms;

@@ -11,7 +11,9 @@
 namespace feedrelay {
 
 // The most packets that one UDP GSO send can take at 1,316 bytes of payload, leaving room for a progress message.
-inline constexpr size_t kMaxBatchPackets = 48;
+inline constexpr size_t kPacketsPerSend = 48;
+// A second send to the same peer finds its state in the CPU cache. journal/batch-size.md compares the sizes.
+inline constexpr size_t kMaxBatchPackets = 2 * kPacketsPerSend;
 inline constexpr double kFullPacketBytes = 1387;
 // Below this slack, a link spends bandwidth and CPU time to save delay.
 inline constexpr Duration kShortSlack = 800ms;
