@@ -29,6 +29,8 @@ CASES = {
     "hot-feed": Case(
         "edge-density", {"count = 16": "count = 1", "bitrate_mbps = [20, 35]": "bitrate_mbps = [27.5, 27.5]"}
     ),
+    "surge-3000": Case("peak-load", {"count = 6000": "count = 1500"}),
+    "surge-4500": Case("peak-load", {"count = 6000": "count = 3000"}),
     **{name: Case(name) for name in ["tournament", "low-delay", "peak-load", "full-surge"]},
 }
 
