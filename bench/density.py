@@ -20,18 +20,24 @@ class Case:
     replacements: dict[str, str] = field(default_factory=dict)
     # Understood by both feedrelay-lab and udp_roofline.
     options: list[str] = field(default_factory=list)
+    lab_options: list[str] = field(default_factory=list)
 
 
 CASES = {
     "edge-density": Case("edge-density"),
-    "no-gro": Case("edge-density", {"subscriptions = 3000": "subscriptions = 1000"}, ["--no-gro"]),
+    "no-gro": Case(
+        "edge-density",
+        {"subscriptions = 3000": "subscriptions = 1000"},
+        ["--no-gro"],
+        ["--edge-workers=6", "--load-threads=14"],
+    ),
     "lossy": Case("edge-density", {"loss_percent = 0.1": "loss_percent = 3.0"}),
     "hot-feed": Case(
         "edge-density", {"count = 16": "count = 1", "bitrate_mbps = [20, 35]": "bitrate_mbps = [27.5, 27.5]"}
     ),
     "surge-3000": Case("peak-load", {"count = 6000": "count = 1500"}),
     "surge-4500": Case("peak-load", {"count = 6000": "count = 3000"}),
-    **{name: Case(name) for name in ["tournament", "low-delay", "peak-load", "full-surge"]},
+    **{name: Case(name) for name in ["tournament", "low-delay", "join-surge", "peak-load", "full-surge"]},
 }
 
 
@@ -89,8 +95,10 @@ def main() -> None:
     for name in arguments.cases:
         case = CASES[name]
         roofline = measure_roofline(arguments.bin_directory, case)
-        report = run_lab(arguments.bin_directory, create_scenario_text(case, arguments.seconds), case.options)
-        print(f"{name}: {format_report(report, roofline)}", flush=True)
+        report = run_lab(
+            arguments.bin_directory, create_scenario_text(case, arguments.seconds), case.options + case.lab_options
+        )
+        print(f"{name}: {format_report(report, roofline)}", *report["failures"][:3], sep="\n  ", flush=True)
 
 
 if __name__ == "__main__":
