@@ -70,13 +70,14 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   Duration timeout = get_batch_timeout(has_time ? std::max(margin, kLongDelay) : margin);
   // A send and a wake-up cost as much as 20 more packets. So slow feeds wait longer, and all leave at the same ticks.
   const bool is_slow =
-      has_time && margin > kShortSlack && rate.get_bytes(kSlowFeedTick) < kMaxBatchPackets * kFullPacketBytes;
+      has_time && margin > kShortSlack && rate.get_bytes(kSlowFeedTick) < kPacketsPerSend * kFullPacketBytes;
   if (is_slow) timeout = kSlowFeedTick;
   const Instant timeout_end =
       is_slow ? waiting_since_ + timeout - (waiting_since_.time_since_epoch() + tick_phase_) % timeout
               : waiting_since_ + timeout;
-  const auto batch_packets = static_cast<size_t>(std::clamp<double>(
-      rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes + (is_slow ? 2 : 0), 2, kMaxBatchPackets));
+  const auto batch_packets = static_cast<size_t>(
+      std::clamp<double>(rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes + (is_slow ? 2 : 0), 2,
+                         has_time ? kMaxBatchPackets : kPacketsPerSend));
   // A stream sends the late arrivals in the same batch.
   const size_t fresh_packets = batch_packets - std::min(epoch.late_arrivals.size(), batch_packets / 2);
   bucket_.refill(now, rate, std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));

@@ -218,7 +218,7 @@ void RedundancySender::send_within_budget(Instant now, const DelayedSend& send) 
   // On a narrow path, redundancy must not displace the packets that are waiting.
   if (paths_.is_slow_to_catch_up() && !paths_.has_capacity(now, send.path_index)) return;
   const DataRate rate = load_.demand * (load_.slack < kShortSlack ? kShortDelayBudgetFactor : kBudgetFactor);
-  budget_.refill(now, rate, rate.get_bytes(135ms) + kMaxBatchPackets * kFullPacketBytes);
+  budget_.refill(now, rate, rate.get_bytes(135ms) + kPacketsPerSend * kFullPacketBytes);
   // The last part of the budget is kept for small blocks: those are repairs of random loss, which gain the most.
   if (now > send.expiry || budget_.get_balance() < (send.is_small ? 0 : load_.demand.get_bytes(50ms))) return;
   std::vector<const Packet*> packets;
