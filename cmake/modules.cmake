@@ -3,6 +3,8 @@ include(GoogleTest)
 # The modules whose tests start threads. Only they run under TSan.
 set(threaded_modules wire storage runtime media monitoring lab_emulator)
 add_custom_target(threaded_tests)
+add_library(test_default_logger OBJECT ${PROJECT_SOURCE_DIR}/tests/support/default_logger.cpp)
+target_link_libraries(test_default_logger PUBLIC spdlog::spdlog)
 
 # Builds the static library feedrelay_NAME from the current directory's sources except main.cpp, and the test program
 # NAME_test from tests/NAME/. The remaining arguments are the libraries that the module depends on.
@@ -17,7 +19,7 @@ function(add_module name)
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE feedrelay_${name} GTest::gmock_main rapidcheck)
+    target_link_libraries(${name}_test PRIVATE feedrelay_${name} test_default_logger GTest::gmock_main rapidcheck)
     set(label unit)
     if(name IN_LIST threaded_modules)
       add_dependencies(threaded_tests ${name}_test)
