@@ -15,6 +15,8 @@ constexpr double kComfortableRateFactor = 2.2;
 // Of a configured capacity. The rest is for control messages.
 constexpr double kMediaShare = 0.98;
 constexpr Duration kBurstDuration = 6ms;
+// For a path that loses packets below its configured capacity. Its queue may be very short.
+constexpr Duration kOverflowBurstDuration = 1ms;
 constexpr size_t kMinBatchPackets = 3;
 
 int get_tier(PathState state) {
@@ -109,9 +111,14 @@ void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
   }
 }
 
+Duration PathSet::get_burst_duration(uint8_t index) const {
+  const bool has_short_queue = paths_[index].has_overflowed() && rates_[index] < get_rate_limit(index);
+  return has_short_queue ? kOverflowBurstDuration : kBurstDuration;
+}
+
 bool PathSet::has_capacity(Instant now, uint8_t index) {
   TokenBucket& bucket = paths_[index].bucket;
-  bucket.refill(now, rates_[index], rates_[index].get_bytes(kBurstDuration));
+  bucket.refill(now, rates_[index], rates_[index].get_bytes(get_burst_duration(index)));
   return bucket.get_balance() >= 0;
 }
 
@@ -128,7 +135,7 @@ std::optional<uint8_t> PathSet::choose_path(Instant now, Instant& ready_time) {
 size_t PathSet::get_batch_limit(uint8_t index) const {
   // Delay without loss shows a queue that is long enough, or a peer that is short of CPU time.
   const DataRate rate = paths_[index].has_overflowed() ? rates_[index] : get_rate_limit(index);
-  const double packet_count = rate.get_bytes(kBurstDuration) / kFullPacketBytes;
+  const double packet_count = rate.get_bytes(get_burst_duration(index)) / kFullPacketBytes;
   return static_cast<size_t>(std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
 }
 

@@ -60,6 +60,7 @@ class PathSet {
   void rank_paths(const LinkLoad& load);
   void assign_rates(const LinkLoad& load, BondingMode bonding);
   DataRate get_rate_limit(uint8_t index) const;
+  Duration get_burst_duration(uint8_t index) const;
 
   Random random_;
   std::vector<Path> paths_;
