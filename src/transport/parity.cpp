@@ -67,6 +67,7 @@ std::vector<uint8_t> invert_submatrix(const std::vector<size_t>& row_indexes, co
       return product;
     };
     std::vector<uint8_t> weights;
+    weights.reserve(points.size());
     for (const size_t point : points)
       weights.push_back(
           gf_mul(multiply_differences(point, opposite_points), gf_inv(multiply_differences(point, points))));
