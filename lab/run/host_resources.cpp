@@ -24,6 +24,7 @@ constexpr DataRate kSubscriptionFixedLoad = DataRate::from_mbps(5);
 // Subscriptions that may all be requested at once, whose handshakes must not queue for long.
 constexpr double kLoadThreadSubscriptionCount = 100;
 constexpr double kGatewayWorkerSubscriptionCount = 200;
+constexpr double kEdgeWorkerSubscriptionCount = 600;
 constexpr size_t kMaxSubscriberProcessCount = 16;
 constexpr size_t kMaxArchiveCopyCount = 3;
 constexpr double kProcessMemoryBytes = 8e6;
@@ -98,14 +99,16 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   const double emulator_threads = std::max(
       emulated_bitrate / kForwardingThreadLoad,
       static_cast<double>(plan.feeds.size() * (topology.regions + topology.archives)) / kEmulatorThreadFlowCount);
+  const double edge_workers = std::max(
+      edge_load / kEdgeWorkerLoad, subscription_count / static_cast<double>(edge_count) / kEdgeWorkerSubscriptionCount);
   const double load_threads = std::max(load / kLoadThreadLoad, subscription_count / kLoadThreadSubscriptionCount);
   // A process per subscription costs about a hundred times more than the load generator does.
   const size_t process_count = std::min({kMaxSubscriberProcessCount, core_count, (plan.subscriptions.size() + 1) / 2});
   Sizing sizing{
-      .edge_worker_count = options.edge_worker_count.value_or(
-          count_threads(edge_load / kEdgeWorkerLoad, core_count * 3 / 4 / edge_count)),
+      .edge_worker_count =
+          options.edge_worker_count.value_or(count_threads(edge_workers, core_count * 5 / 4 / edge_count)),
       .gateway_worker_count = count_threads(gateway_workers, core_count / 2 / gateway_count),
-      .load_thread_count = options.load_thread_count.value_or(count_threads(load_threads, core_count / 2)),
+      .load_thread_count = options.load_thread_count.value_or(count_threads(load_threads, core_count * 3 / 4)),
       .emulator_thread_count = count_threads(emulator_threads, core_count / 5),
       .emulator_heap_bytes = static_cast<size_t>(emulated_bitrate.get_bytes(kEmulatorHeapTime)),
       .subscriber_process_count =

@@ -16,6 +16,10 @@ constexpr size_t kMaxSessions = 4;
 constexpr size_t kMaxUrgentSessions = 12;
 constexpr Duration kMaxHedgeDelay = 1s;
 constexpr Duration kStandbyDelay = 400ms;
+// With this delay a failover has time for a handshake, so the subscribers of a failed edge can take seconds to find new
+// standbys.
+constexpr Duration kAmpleDelay = 2400ms;
+constexpr Duration kLongStandbyDelay = 1500ms;
 constexpr Duration kSecondFailoverTime = 900ms;
 constexpr Duration kMoveDelay = 50ms;
 constexpr Duration kBlackoutSearchDelay = 5s;
@@ -252,7 +256,9 @@ class Selector final : public EdgeSelector {
       if (sessions[0].is_confirmed && standby->is_confirmed) close_surplus_sessions(now, standby->peer);
     } else if (has_primary) {
       // Spreading the handshakes spares the edges, but a short delay leaves no time for that before a second failure.
-      const Duration delay = std::clamp((host_.get_delay() - kSecondFailoverTime) / 4, kMoveDelay, kStandbyDelay);
+      const Duration delay = host_.get_delay() >= kAmpleDelay
+                                 ? kLongStandbyDelay
+                                 : std::clamp((host_.get_delay() - kSecondFailoverTime) / 4, kMoveDelay, kStandbyDelay);
       const bool is_moving = sessions[0].prefers_move;
       search_standby(now, is_moving ? kMoveDelay : delay, kMaxBackoffFactor * (is_moving ? kMoveDelay : kStandbyDelay));
       // With no other edge in sight, a pending dial finds the failed one as soon as it returns.

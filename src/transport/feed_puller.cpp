@@ -125,8 +125,19 @@ void FeedPuller::replace_failed_source(Instant now, LinkReceiver& preferred) {
   // An upstream that has lost its route is looking for another itself, and may be about to announce it.
   if (!has_working_source && get_primary_link()->is_healthy(now) && now - working_time_ < get_failure_timeout()) return;
   if (!is_working(now, &preferred) && sources_.front().link->is_healthy(now)) return;
+  // A sibling's paths may have failed together with this node's, and its link state is about to say so.
+  const bool is_sibling =
+      policy_.defers_to_upstream && preferred.get_round_trip() < get_primary_link()->get_round_trip() / 8;
+  if (is_sibling && now - working_time_ < 2 * get_review_interval()) return;
+  if (has_working_source && !may_add_load(now, preferred)) return;
   if (!preferred.is_responsive(now) || now - preferred.get_recovery_time() < get_review_interval()) return;
   set_mode(now, preferred, PullMode::kLive);
+}
+
+// Narrow paths take seconds to catch up after an outage. A second copy of a feed on them would only prolong that, so it
+// is justified only if the first has stopped altogether.
+bool FeedPuller::may_add_load(Instant now, const LinkReceiver& link) const {
+  return !link.is_narrow() || now - std::max(monitor_.get_packet_time(), isolation_time_) > 2 * get_failure_timeout();
 }
 
 void FeedPuller::widen_standbys(Instant now) {
@@ -170,6 +181,7 @@ void FeedPuller::promote_standby(Instant now) {
           monitor_.get_severity() < kSecondHandSeverity)
         return;
     } else if (source.ahead_since != kNever && now - source.ahead_since > confirmation &&
+               may_add_load(now, *source.link) &&
                (best == nullptr || get_rank(now, source.link) < get_rank(now, best->link))) {
       best = &source;
     }
@@ -230,7 +242,9 @@ void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
   const bool is_urgent = primary.get_condition() == LinkCondition::kDraining ||
                          (is_lagging && preferred.get_round_trip() < primary.get_round_trip() / 2);
   const Duration move_delay = is_urgent ? 0s : kMoveDelay;
-  const bool is_moving = now - move_wanted_since_ >= move_delay;
+  const bool is_worth_load =
+      !is_lagging || primary.get_condition() != LinkCondition::kGood || may_add_load(now, preferred);
+  const bool is_moving = now - move_wanted_since_ >= move_delay && is_worth_load;
   if (!is_lagging) {
     next_standby_index_ = 0;
     drop_sources(now, [&](const Source& source) {
@@ -266,6 +280,7 @@ Instant FeedPuller::set_mode(Instant now, LinkReceiver& link, PullMode mode) {
   source->since = now;
   link.set_pull(now, feed_, mode);
   if (mode != PullMode::kLive) return now;
+  feed_.upstream_name.clear();
   start_window(now);
   if (count_sources(PullMode::kLive) <= kMaxLiveSources) return now;
   const LinkReceiver* oldest =
@@ -295,6 +310,7 @@ void FeedPuller::keep_only(Instant now, LinkReceiver& link) {
   drop_sources(now, [&](const Source& source) { return source.link != &link && source.mode == PullMode::kLive; });
   set_mode(now, link, PullMode::kLive);
   std::stable_partition(sources_.begin(), sources_.end(), [&](const Source& source) { return source.link == &link; });
+  feed_.upstream_name = link.get_peer_name();
   window_count_ = 0;
   has_promoted_ = is_primary_blamed_ = false;
   move_wanted_since_ = kNever;

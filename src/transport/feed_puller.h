@@ -64,6 +64,7 @@ class FeedPuller {
   Rank get_rank(Instant now, const LinkReceiver* link) const;
   bool is_working(Instant now, const LinkReceiver* link) const;
   LinkReceiver* find_preferred(Instant now) const;
+  bool may_add_load(Instant now, const LinkReceiver& link) const;
   Duration get_failure_timeout() const;
   Duration get_review_interval() const;
   size_t count_sources(PullMode mode) const;

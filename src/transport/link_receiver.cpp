@@ -228,6 +228,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   measure_path(now, path_index, *progress);
   progress_interval_ = std::clamp<Duration>(progress->interval, 0s, 2s);
   condition_ = progress->condition;
+  is_narrow_ = progress->is_narrow;
   if (!was_healthy) recovery_time_ = now;
 
   // Renewing in answer to a progress message gives the sender a fresh sample, and saves a timer.

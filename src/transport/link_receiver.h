@@ -57,6 +57,7 @@ class LinkReceiver {
   // When the link last became healthy.
   Instant get_recovery_time() const { return recovery_time_; }
   LinkCondition get_condition() const { return condition_; }
+  bool is_narrow() const { return is_narrow_; }
   Duration get_round_trip() const { return round_trip_; }
   const std::string& get_peer_name() const { return peer_name_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.
@@ -114,6 +115,7 @@ class LinkReceiver {
   Duration round_trip_{};
   Duration progress_interval_{};
   LinkCondition condition_ = LinkCondition::kGood;
+  bool is_narrow_ = false;
 
   Instant load_window_start_ = kLongAgo;
   uint64_t load_window_bytes_ = 0;

@@ -282,13 +282,18 @@ Instant LinkSender::get_deadline() const {
 }
 
 LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
-  const bool is_degraded = now - degraded_since_ > std::min<Duration>(kDegradedAfter, load_.slack / 8);
+  // Narrow paths look congested whenever they catch up.
+  const Duration degraded_after = paths_.is_narrow() && paths_.has_configured_capacity()
+                                      ? load_.slack / 2
+                                      : std::min<Duration>(kDegradedAfter, load_.slack / 8);
+  const bool is_degraded = now - degraded_since_ > degraded_after;
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
           .interval = load_.interval,
           .condition = scheduler_.is_draining() ? LinkCondition::kDraining
                        : is_degraded            ? LinkCondition::kDegraded
                                                 : LinkCondition::kGood,
-          .wants_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip()};
+          .wants_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
+          .is_narrow = paths_.is_narrow()};
 }
 
 std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkProgress& progress) {
@@ -298,6 +303,9 @@ std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkPr
   for (const auto& stream : streams_) {
     entries.push_back(stream->describe_progress(now, now - progress.settle_time, reachable_slot,
                                                 scheduler_.get_policy().suppresses_reports));
+    // A copy that comes from the peer itself is no alternative for it, however complete.
+    if (!stream->is_live() && stream->get_feed().upstream_name == connection_.get_peer().name)
+      entries.back().margin = 0s;
   }
   return entries;
 }

@@ -92,8 +92,9 @@ void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
   // The links that share the paths are degraded together, idle ones too, so that feeds do not move among them in vain.
   DataRate shared_rate;
   for (const uint8_t index : ranking_) shared_rate += index < path_rates_.size() ? path_rates_[index] : kUnlimitedRate;
-  is_degraded_ =
-      total < load.demand || shared_rate < load.demand + other_demand_ || get_tier(get_best_path().get_state()) > 1;
+  is_narrow_ = shared_rate < (load.demand + other_demand_) * kComfortableRateFactor;
+  has_configured_capacity_ = shared_rate >= load.demand + other_demand_;
+  is_degraded_ = total < load.demand || !has_configured_capacity_ || get_tier(get_best_path().get_state()) > 1;
   // Raises the estimated capacities towards the minimum. A path at its configured limit leaves the rest to the others.
   for (size_t round = 0; round < active_count_ && total < minimum; ++round) {
     DataRate adjustable;

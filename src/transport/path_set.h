@@ -46,6 +46,9 @@ class PathSet {
   bool is_constrained() const { return is_constrained_; }
   // True if catching up would take longer than the lag itself.
   bool is_slow_to_catch_up() const { return is_slow_to_catch_up_; }
+  // The same for the configured capacity and all links that share it.
+  bool is_narrow() const { return is_narrow_; }
+  bool has_configured_capacity() const { return has_configured_capacity_; }
   bool is_degraded() const { return is_degraded_; }
 
   // The best path that carries load and is within its rate. Otherwise nullopt, with `ready_time` set.
@@ -72,6 +75,8 @@ class PathSet {
   size_t active_count_ = 1;  // The first paths of ranking_ carry the load.
   bool is_constrained_ = false;
   bool is_slow_to_catch_up_ = false;
+  bool is_narrow_ = false;
+  bool has_configured_capacity_ = true;
   bool is_degraded_ = false;
 };
 

@@ -125,12 +125,13 @@ struct LinkProgress {
   uint16_t loss_permille = 0;
   bool is_padded = false;  // To the size of a full media packet.
   bool wants_report = false;
+  bool is_narrow = false;  // The paths, which other links share, have no room for duplicates.
   std::vector<FeedProgress> entries;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(send_time, echo, sent_count, settle_time, interval, condition, path_state, loss_permille, is_padded,
-          wants_report, entries);
+          wants_report, is_narrow, entries);
   }
 };
 
