@@ -135,15 +135,19 @@ class Emulator::Worker {
   std::thread thread_;
 };
 
-Emulator::Emulator(SharedLinks& links, size_t thread_count) {
-  while (workers_.size() < thread_count) workers_.push_back(std::make_unique<Worker>(links));
+Emulator::Emulator(SharedLinks& links, size_t thread_count, size_t bulk_thread_count)
+    : live_worker_count_(thread_count) {
+  while (workers_.size() < thread_count + bulk_thread_count) workers_.push_back(std::make_unique<Worker>(links));
 }
 
 Emulator::~Emulator() = default;
 
 Result<SocketAddress> Emulator::add_forwarding(Forwarding forwarding) {
   // Hashed, because in turn would put the same path of every link, and so most of the traffic, on one thread.
-  return workers_[mix_bits(++forwarding_count_) % workers_.size()]->add_forwarding(std::move(forwarding));
+  const uint64_t hash = mix_bits(++forwarding_count_);
+  const size_t bulk_count = forwarding.is_bulk ? workers_.size() - live_worker_count_ : 0;
+  const size_t index = bulk_count > 0 ? live_worker_count_ + hash % bulk_count : hash % live_worker_count_;
+  return workers_[index]->add_forwarding(std::move(forwarding));
 }
 
 void Emulator::start(size_t heap_bytes) {

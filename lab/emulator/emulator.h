@@ -19,12 +19,15 @@ struct Forwarding {
   std::function<Host(const SocketAddress& client)> identify_client;
   Host target;
   size_t path_index = 0;
+  // Bulk traffic has threads of its own. Their CPU time is no part of the emulated network, so it must not delay live
+  // traffic.
+  bool is_bulk = false;
 };
 
 class Emulator {
  public:
   // `links` outlives the emulator.
-  Emulator(SharedLinks& links, size_t thread_count);
+  Emulator(SharedLinks& links, size_t thread_count, size_t bulk_thread_count = 0);
   ~Emulator();
 
   // Returns the bound listen address. Call it only before start.
@@ -42,6 +45,7 @@ class Emulator {
  private:
   class Worker;
   std::vector<std::unique_ptr<Worker>> workers_;
+  size_t live_worker_count_;  // The bulk workers follow them.
   size_t forwarding_count_ = 0;
 };
 

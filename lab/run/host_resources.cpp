@@ -101,7 +101,9 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
       static_cast<double>(plan.feeds.size() * (topology.regions + topology.archives)) / kEmulatorThreadFlowCount);
   const double edge_workers = std::max(
       edge_load / kEdgeWorkerLoad, subscription_count / static_cast<double>(edge_count) / kEdgeWorkerSubscriptionCount);
-  const double load_threads = std::max(load / kLoadThreadLoad, subscription_count / kLoadThreadSubscriptionCount);
+  // A short delay means small batches, many reports, and no time for a thread to fall behind.
+  const double load_threads = std::max(load / kLoadThreadLoad, subscription_count / kLoadThreadSubscriptionCount) *
+                              (plan.scenario.delay < 1s ? 3 : 1);
   // A process per subscription costs about a hundred times more than the load generator does.
   const size_t process_count = std::min({kMaxSubscriberProcessCount, core_count, (plan.subscriptions.size() + 1) / 2});
   Sizing sizing{

@@ -146,7 +146,8 @@ Wiring::AddressList Wiring::connect_addresses(Host client, size_t node_index, co
     dialled_addresses.push_back(add_forwarding({.target_address = address,
                                                 .identify_client = identify_client,
                                                 .target = {Host::Kind::kNode, node_index},
-                                                .path_index = dialled_addresses.size()}));
+                                                .path_index = dialled_addresses.size(),
+                                                .is_bulk = config_.nodes[node_index].role == Role::kArchive}));
   }
   return dialled_addresses;
 }

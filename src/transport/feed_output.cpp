@@ -8,12 +8,9 @@ namespace {
 
 constexpr size_t kMaxAdvertisedHoles = 24;
 
-constexpr Duration kSlowFeedTick = 68ms;
-
 }  // namespace
 
-FeedOutput::FeedOutput(Instant now, Feed& feed, Duration tick_phase)
-    : feed_(feed), tick_phase_(tick_phase), deadline_(now) {
+FeedOutput::FeedOutput(Instant now, Feed& feed, const Ticks& ticks) : feed_(feed), ticks_(ticks), deadline_(now) {
   for (const auto& epoch : feed_.get_epochs()) epoch->sendable_end = epoch->get_ring().get_span().end;
 }
 
@@ -70,10 +67,10 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   Duration timeout = get_batch_timeout(has_time ? std::max(margin, kLongDelay) : margin);
   // A send and a wake-up cost as much as 20 more packets. So slow feeds wait longer, and all leave at the same ticks.
   const bool is_slow =
-      has_time && margin > kShortSlack && rate.get_bytes(kSlowFeedTick) < kPacketsPerSend * kFullPacketBytes;
-  if (is_slow) timeout = kSlowFeedTick;
+      has_time && margin > kShortSlack && rate.get_bytes(ticks_.period) < kPacketsPerSend * kFullPacketBytes;
+  if (is_slow) timeout = ticks_.period;
   const Instant timeout_end =
-      is_slow ? waiting_since_ + timeout - (waiting_since_.time_since_epoch() + tick_phase_) % timeout
+      is_slow ? waiting_since_ + timeout - (waiting_since_.time_since_epoch() + ticks_.phase) % timeout
               : waiting_since_ + timeout;
   const auto batch_packets = static_cast<size_t>(
       std::clamp<double>(rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes + (is_slow ? 2 : 0), 2,

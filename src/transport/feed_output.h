@@ -20,8 +20,13 @@ class FeedOutput {
     std::vector<std::vector<RangeStep>> holes;  // Per epoch.
   };
 
-  // The outputs of one worker share `tick_phase`.
-  FeedOutput(Instant now, Feed& feed, Duration tick_phase);
+  // When the slow feeds of a worker leave.
+  struct Ticks {
+    Duration period{};
+    Duration phase{};
+  };
+
+  FeedOutput(Instant now, Feed& feed, const Ticks& ticks);
   ~FeedOutput();
   FeedOutput(const FeedOutput&) = delete;
   FeedOutput& operator=(const FeedOutput&) = delete;
@@ -44,7 +49,7 @@ class FeedOutput {
   void forward_late_arrivals(Epoch& epoch);
 
   Feed& feed_;
-  Duration tick_phase_;
+  Ticks ticks_;
   std::vector<SendStream*> streams_;
   TokenBucket bucket_;
   uint64_t seen_version_ = 0;

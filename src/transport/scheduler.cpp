@@ -8,6 +8,9 @@ namespace {
 // Bounds the time between two looks at the socket, and the age of `now`, to about a millisecond.
 constexpr size_t kMaxBatchesPerPoll = 32;
 constexpr Duration kUplinkBurst = 4ms;
+// An edge makes one send per subscriber and tick, so it waits as long as a progress message can wait for a batch.
+constexpr Duration kTickPeriod = 68ms;
+constexpr Duration kEdgeTickPeriod = 86ms;
 constexpr Duration kReviewInterval = 100ms;
 // A peer that fails over, or a subscriber that is about to join, often wants a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
@@ -46,7 +49,8 @@ FeedOutput* Scheduler::open_output(Instant now, const std::string& name) {
   }
   Feed* feed = provider_.open_feed(now, name);
   if (feed == nullptr) return nullptr;
-  return outputs_.emplace_back(Output{std::make_unique<FeedOutput>(now, *feed, tick_phase_), now}).output.get();
+  const FeedOutput::Ticks ticks{policy_.is_last_hop ? kEdgeTickPeriod : kTickPeriod, tick_phase_};
+  return outputs_.emplace_back(Output{std::make_unique<FeedOutput>(now, *feed, ticks), now}).output.get();
 }
 
 void Scheduler::close_output(Instant now, const std::string& name) {
