@@ -33,3 +33,6 @@ would find its memory in place.
 Two other faults were present in the same runs, so the gain of this change alone was not isolated: the emulator's buffer
 pool had grown to 6 GB ([load-generator.md](load-generator.md)), and the lab's nice value had no effect on compilers in
 other sessions, because the kernel schedules sessions as groups.
+
+Touching everything first delayed a restart by seconds. A thread now does it, and the relay waits for that thread for at
+most 700 ms before it serves.
