@@ -25,6 +25,11 @@ cut, two gateways chose each other on stale link state, and each then saw a heal
   duplicates: a 117 ms cut raised the demand from 3 to about 17 Mbit/s on a 7 Mbit/s path, and it stayed there. Gateways
   now wait after a common outage, leave the search to a lagging upstream for longer, and return to their sibling even
   while they lag. That scenario went from failing on 13 of 30 seeds to 2 of 24, so it is rarer but not excluded.
+- **The same at full size.** `narrow-paths` had passed with the first design, and with 100 subscriptions, but with 1,500
+  it missed 124,449 packets after the 400 ms cut. On a copy with 24 feeds (3.2 million packets, three seeds), 14,246 to
+  61,289 were missed at an overhead of 1.43. Letting the sender say that its shared paths are narrow, and adding no
+  second copy there while the first still flows, gave 0 to 16 missed at 1.25 to 1.28. Never moving to a sibling that
+  takes the feed from this gateway, and reporting narrow paths as degraded later, gave 0 at 1.21 to 1.22.
 - **Sharing a path's capacity by measured load.** Starved links reported little load, the others took their share, and
   the sum exceeded the path. Only a link that gets under 40% of its demand now gives its claim up.
 - **A short burst limit on all links** protected narrow last miles, but slowed the catch-up between relays: 10 of 1,500
