@@ -38,3 +38,7 @@ simulation with 150 subscriptions, at backbone overheads of 1.091, 1.143, 1.098,
 - **Earliest slot first after a blackout** sends packets that only just make it, loses them to the first queue, and
   stays at that edge. A peer that already has a gap now skips a tenth of the delay.
 - **A path counted as down when its queue grew,** because its echoes aged. It now counts as down when they stop.
+- **A full report hid the new holes.** After 50% loss a receiver has thousands of holes, and listed only the oldest 160,
+  so a packet lost just after the link recovered was never requested in time. A report now lists the oldest and the
+  newest. That took the failures of one scenario from 15 to 7 of 24 seeds; a faster recovery of the rate, and no moves
+  between two degraded edges, took them to 0.

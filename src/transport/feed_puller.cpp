@@ -242,8 +242,12 @@ void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
   const bool is_urgent = primary.get_condition() == LinkCondition::kDraining ||
                          (is_lagging && preferred.get_round_trip() < primary.get_round_trip() / 2);
   const Duration move_delay = is_urgent ? 0s : kMoveDelay;
+  // If both links are degraded, the fault is probably this node's own link, and a move only loses what the primary
+  // knows.
+  const bool is_better =
+      preferred.get_condition() == LinkCondition::kGood || primary.get_condition() == LinkCondition::kDraining;
   const bool is_worth_load =
-      !is_lagging || primary.get_condition() != LinkCondition::kGood || may_add_load(now, preferred);
+      !is_lagging || (is_better && (primary.get_condition() != LinkCondition::kGood || may_add_load(now, preferred)));
   const bool is_moving = now - move_wanted_since_ >= move_delay && is_worth_load;
   if (!is_lagging) {
     next_standby_index_ = 0;

@@ -116,7 +116,11 @@ Duration LinkReceiver::get_keepalive_period() const {
 }
 
 Instant LinkReceiver::get_overdue_time() const {
-  return last_heard_time_ + progress_interval_ * (pulls_.empty() ? 3 : 4) / 2;
+  // Media does not count: a queue that drops the ends of batches lets it pass, and drops every appended progress
+  // message.
+  const std::optional<Echo>& progress = paths_.front().last_progress;
+  const Instant heard_time = paths_.size() == 1 && progress ? progress->receive_time : last_heard_time_;
+  return heard_time + progress_interval_ * (pulls_.empty() ? 6 : 11) / 4;
 }
 
 void LinkReceiver::excuse_silence(Instant now, Duration lateness) {
@@ -327,15 +331,17 @@ std::vector<SequenceRange> LinkReceiver::find_missing(Instant now, const Epoch& 
     if (range.begin >= ring.get_span().end) return {};
   }
   std::vector<SequenceRange> missing;
-  ring.collect_missing(range, max_count, missing);
+  ring.collect_missing(range, SIZE_MAX, missing);
   const auto holes = missing.empty() ? std::nullopt : decode_ranges(progress.holes);
-  if (!holes || holes->empty()) return missing;
-
-  RangeSet wanted;
-  for (const SequenceRange part : missing) wanted.add(part);
-  for (const SequenceRange hole : *holes) wanted.remove(hole);
-  missing = wanted.get_ranges();
-  missing.resize(std::min(missing.size(), max_count));
+  if (holes && !holes->empty()) {
+    RangeSet wanted;
+    for (const SequenceRange part : missing) wanted.add(part);
+    for (const SequenceRange hole : *holes) wanted.remove(hole);
+    missing = wanted.get_ranges();
+  }
+  // The oldest holes are the most urgent. But after heavy loss there are thousands, which must not hide the new ones.
+  const auto half_count = static_cast<ptrdiff_t>(max_count / 2);
+  if (missing.size() > max_count) missing.erase(missing.begin() + half_count, missing.end() - half_count);
   return missing;
 }
 

@@ -18,6 +18,7 @@ constexpr double kPacingHeadroom = 1.1;
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
 constexpr Duration kLongestBatch = 90ms;
+constexpr Duration kProgressLossMemory = 3s;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
 constexpr size_t kProgressHeaderBytes = 80;
@@ -76,6 +77,10 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   const bool had_round_trip = paths_.get_best_path().has_round_trip();
   paths_.receive_report(now, path_index, *report, load_);
   if (!had_round_trip) update_load(now);
+  const Path& path = paths_.get_path(path_index);
+  if (had_round_trip && has_live_streams() &&
+      now - path.get_confirmed_time() > path.get_round_trip() + load_.interval * 5 / 2)
+    progress_loss_time_ = now;
 
   // A report that was overtaken may still list holes, but must not undo a newer change of mode.
   const bool is_newest = report->send_time >= newest_report_send_time_;
@@ -263,7 +268,8 @@ void LinkSender::handle_timers(Instant now) {
 bool LinkSender::can_append_progress() const {
   const Path& path = paths_.get_best_path();
   const Duration echo_timeout = path.get_round_trip() + load_.interval + get_relaxed_keepalive_interval(load_.slack);
-  return is_single_stream() && last_progress_time_ - path.get_confirmed_time() < echo_timeout;
+  return is_single_stream() && last_progress_time_ - path.get_confirmed_time() < echo_timeout &&
+         last_progress_time_ - progress_loss_time_ > kProgressLossMemory;
 }
 
 Instant LinkSender::get_progress_time() const {

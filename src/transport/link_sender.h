@@ -87,6 +87,7 @@ class LinkSender {
   Instant newest_report_send_time_ = kLongAgo;
   Instant last_progress_time_ = kLongAgo;
   Instant last_batch_time_ = kLongAgo;
+  Instant progress_loss_time_ = kLongAgo;  // When a report last showed that several progress messages were lost.
   Instant send_deadline_ = kNever;
   Instant degraded_since_ = kNever;
   bool has_report_ = false;

@@ -140,7 +140,7 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   } else if (now - capacity_change_time_ > round_trip_ + kRateWindow) {
     // Batches that overflow a short queue lose their ends, without a trace in the delay of the messages that pass.
     if (get_loss() > kCongestionLoss && long_loss_.lost > kLongestBurstPackets / 2) overflow_time_ = now;
-    capacity_ = std::max(capacity_ * 1.2, load.demand * 0.25);
+    capacity_ = std::max({capacity_ * 1.2, delivery_rate_ * 1.3, load.demand * 0.25});
     capacity_change_time_ = now;
     if (capacity_ < load.demand * kRecoveredFactor) return;
 

@@ -230,10 +230,11 @@ void SendStream::update_overload(Instant now, bool is_constrained) {
     is_overloaded_ = backlog_fraction > 0.02;
     return;
   }
-  if (backlog_fraction <= 0.25) return;
+  const bool is_peer_missing_packets = demand_.first_slot - request_time_ < delay / 32;
+  if (backlog_fraction <= (is_peer_missing_packets && is_constrained ? 0.06 : 0.25)) return;
   // After a blackout the peer has a gap anyway. Packets that would only just make it are lost to the first queue or
   // loss, and sending them would keep the stream at the edge of its slots.
-  if (demand_.first_slot - request_time_ < delay / 32) cushion_ = delay / 10;
+  if (is_peer_missing_packets) cushion_ = delay / 10;
   is_overloaded_ = is_constrained;
   if (!is_overloaded_) return;
   for (EpochState& state : states_) {
