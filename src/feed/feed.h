@@ -10,7 +10,7 @@
 
 namespace feedrelay {
 
-// What a node and its downstream peers want of a feed.
+// What a node and its downstream peers request of a feed.
 struct Demand {
   Instant first_slot = kNever;  // Every packet from this slot on.
   Duration reserve{};           // The longest one-way delay from this node to a subscriber.

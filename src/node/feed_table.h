@@ -1,4 +1,4 @@
-// The feeds of a relay, on worker 0: who wants each of them, and where it is pulled from.
+// The feeds of a relay, on worker 0: who requests each of them, and where it is pulled from.
 #pragma once
 
 #include <functional>
@@ -36,7 +36,7 @@ class FeedTable {
   void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap);
 
   void forget_link(const LinkReceiver* link);
-  // Reviews the upstream of every wanted feed, and drops expired packets. Returns when to call it again.
+  // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
   Instant review(Instant now, const CandidateFinder& find_candidates);
   // True if a change of demand needs a review before it is due.
   bool needs_review() const { return needs_review_; }
@@ -54,7 +54,7 @@ class FeedTable {
 
     Feed feed;
     FeedPuller puller;
-    // For each worker, and last for the tap: its Demand::reserve, or nullopt if it does not want the feed.
+    // For each worker, and last for the tap: its Demand::reserve, or nullopt if it does not request the feed.
     std::vector<std::optional<Duration>> reserves;
     Instant forwarded_heartbeat_slot;
   };

@@ -50,7 +50,7 @@ class Relay {
   // Applies new feeds, nodes, routes, rates, revocations and draining. The node's own role and addresses must not
   // change.
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
-  // Pulls `feeds` whether or not a downstream peer wants them, and passes their packets to `tap`.
+  // Pulls `feeds` whether or not a downstream peer requests them, and passes their packets to `tap`.
   void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap);
   // Asks all downstream peers to move to other nodes, as `draining` in the configuration does.
   void start_draining(Instant now);

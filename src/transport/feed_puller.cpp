@@ -143,15 +143,15 @@ bool FeedPuller::may_add_load(Instant now, const LinkReceiver& link) const {
 void FeedPuller::widen_standbys(Instant now) {
   // After the delay has passed, the feed is probably off the air, and is watched at little cost.
   const bool is_off_air = now - monitor_.get_progress_time() > 2 * feed_.get_parameters().delay;
-  const size_t wanted_count =
+  const size_t target_count =
       is_off_air ? 1 : std::min(kMaxStandbys, static_cast<size_t>(4 * monitor_.get_severity()) - 2);
-  if (candidates_.size() > sources_.size() && count_sources(PullMode::kStandby) >= wanted_count) {
+  if (candidates_.size() > sources_.size() && count_sources(PullMode::kStandby) >= target_count) {
     drop_sources(now, [&](const Source& source) {
       return source.mode == PullMode::kStandby && source.ahead_since == kNever &&
              now - source.since > 2 * (get_failure_timeout() + source.link->get_round_trip());
     });
   }
-  for (size_t step = 0; step < candidates_.size() && count_sources(PullMode::kStandby) < wanted_count; ++step) {
+  for (size_t step = 0; step < candidates_.size() && count_sources(PullMode::kStandby) < target_count; ++step) {
     LinkReceiver* link = candidates_[next_standby_index_++ % candidates_.size()].link;
     if (!is_pulling_from(link) && is_working(now, link)) set_mode(now, *link, PullMode::kStandby);
   }

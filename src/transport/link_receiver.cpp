@@ -251,8 +251,8 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
         requests.push_back(std::move(*request));
     }
   }
-  const bool wants_echo = (progress->wants_report || is_unechoed) && is_first_part;
-  if (!requests.empty() || is_renewing || wants_echo) send_report(now, path_index, std::move(requests));
+  const bool needs_echo = (progress->requests_report || is_unechoed) && is_first_part;
+  if (!requests.empty() || is_renewing || needs_echo) send_report(now, path_index, std::move(requests));
   return impossible_epoch_count == 0;
 }
 
@@ -334,10 +334,10 @@ std::vector<SequenceRange> LinkReceiver::find_missing(Instant now, const Epoch& 
   ring.collect_missing(range, SIZE_MAX, missing);
   const auto holes = missing.empty() ? std::nullopt : decode_ranges(progress.holes);
   if (holes && !holes->empty()) {
-    RangeSet wanted;
-    for (const SequenceRange part : missing) wanted.add(part);
-    for (const SequenceRange hole : *holes) wanted.remove(hole);
-    missing = wanted.get_ranges();
+    RangeSet requested;
+    for (const SequenceRange part : missing) requested.add(part);
+    for (const SequenceRange hole : *holes) requested.remove(hole);
+    missing = requested.get_ranges();
   }
   // The oldest holes are the most urgent. But after heavy loss there are thousands, which must not hide the new ones.
   const auto half_count = static_cast<ptrdiff_t>(max_count / 2);

@@ -298,7 +298,7 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
           .condition = scheduler_.is_draining() ? LinkCondition::kDraining
                        : is_degraded            ? LinkCondition::kDegraded
                                                 : LinkCondition::kGood,
-          .wants_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
+          .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
           .is_narrow = paths_.is_narrow()};
 }
 

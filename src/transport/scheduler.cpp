@@ -12,7 +12,7 @@ constexpr Duration kUplinkBurst = 4ms;
 constexpr Duration kTickPeriod = 68ms;
 constexpr Duration kEdgeTickPeriod = 86ms;
 constexpr Duration kReviewInterval = 100ms;
-// A peer that fails over, or a subscriber that is about to join, often wants a feed again at once.
+// A peer that fails over, or a subscriber that is about to join, often requests a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
 constexpr Duration kDemandResolution = 2ms;
 // Above the noise of the clock offset, and below the interval between frames.

@@ -44,7 +44,7 @@ SendStream::EpochState& SendStream::get_state(EpochId id) {
 }
 
 // The margin depends on an estimate of the send time. Around a cycle of pulls its errors would add up until every node
-// wanted the whole history, so it serves only until both ends know an epoch.
+// requested the whole history, so it serves only until both ends know an epoch.
 Instant SendStream::get_first_slot(const FeedRequest& request, Instant send_time) const {
   Instant slot = kNever;
   for (const EpochRequest& epoch_request : request.epochs) {

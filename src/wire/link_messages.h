@@ -124,14 +124,14 @@ struct LinkProgress {
   uint8_t path_state = 0;  // A PathState.
   uint16_t loss_permille = 0;
   bool is_padded = false;  // To the size of a full media packet.
-  bool wants_report = false;
+  bool requests_report = false;
   bool is_narrow = false;  // The paths, which other links share, have no room for duplicates.
   std::vector<FeedProgress> entries;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(send_time, echo, sent_count, settle_time, interval, condition, path_state, loss_permille, is_padded,
-          wants_report, is_narrow, entries);
+          requests_report, is_narrow, entries);
   }
 };
 
@@ -181,7 +181,7 @@ struct LinkReport {
   std::optional<Echo> echo;
   PathCounts counts;
   Duration settle_time{};    // Of the echoed LinkProgress.
-  Duration idle_interval{};  // How often the receiver wants LinkProgress while it pulls nothing.
+  Duration idle_interval{};  // How often the receiver expects LinkProgress while it pulls nothing.
   std::vector<FeedRequest> entries;
 
   template <class Visitor>
