@@ -14,7 +14,7 @@ FeedPuller::Policy get_pull_policy(Role role) {
 
 }  // namespace
 
-bool FeedTable::Entry::is_wanted() const {
+bool FeedTable::Entry::is_requested() const {
   return std::any_of(reserves.begin(), reserves.end(), [](const auto& reserve) { return reserve.has_value(); });
 }
 
@@ -67,7 +67,7 @@ void FeedTable::close_feed(Instant now, const std::string& name, size_t worker_i
   Entry& entry = found->second;
   entry.reserves[worker_index].reset();
   update_users(entry);
-  if (entry.is_wanted()) return;
+  if (entry.is_requested()) return;
   entry.feed.demand = {};
   entry.puller.stop(now);
   needs_review_ = true;
@@ -159,7 +159,7 @@ void FeedTable::send_to_tap(Instant now, const Feed& feed) {
 
 void FeedTable::append_status(Instant now, std::vector<FeedStatus>& feeds) const {
   for (const auto& [name, entry] : entries_) {
-    if (entry.is_wanted()) feeds.push_back(describe_feed(now, entry.feed, &entry.puller));
+    if (entry.is_requested()) feeds.push_back(describe_feed(now, entry.feed, &entry.puller));
   }
 }
 

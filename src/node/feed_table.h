@@ -50,7 +50,7 @@ class FeedTable {
           size_t user_count)
         : feed(name, parameters), puller(feed, policy), reserves(user_count) {}
 
-    bool is_wanted() const;
+    bool is_requested() const;
 
     Feed feed;
     FeedPuller puller;

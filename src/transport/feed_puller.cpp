@@ -32,7 +32,7 @@ Duration FeedPuller::get_failure_timeout() const {
 Duration FeedPuller::get_review_interval() const { return get_failure_timeout() / 4; }
 
 Duration FeedPuller::get_update_interval() const {
-  const bool is_calm = sources_.size() == 1 && monitor_.get_severity() < 0.5 && move_wanted_since_ == kNever;
+  const bool is_calm = sources_.size() == 1 && monitor_.get_severity() < 0.5 && move_pending_since_ == kNever;
   return get_review_interval() * (is_calm && feed_.get_parameters().delay > kLongDelay ? 2 : 1);
 }
 
@@ -236,8 +236,8 @@ void FeedPuller::choose_among_live_sources(Instant now) {
 void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
   const LinkReceiver& primary = *get_primary_link();
   const bool is_lagging = monitor_.get_severity() >= 1;
-  if (std::exchange(last_preferred_, &preferred) != &preferred) move_wanted_since_ = kNever;
-  move_wanted_since_ = &preferred == &primary ? kNever : std::min(move_wanted_since_, now);
+  if (std::exchange(last_preferred_, &preferred) != &preferred) move_pending_since_ = kNever;
+  move_pending_since_ = &preferred == &primary ? kNever : std::min(move_pending_since_, now);
   // Links that share a congested path turn degraded and good at slightly different times, which is no reason to move.
   const bool is_urgent = primary.get_condition() == LinkCondition::kDraining ||
                          (is_lagging && preferred.get_round_trip() < primary.get_round_trip() / 2);
@@ -248,7 +248,7 @@ void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
       preferred.get_condition() == LinkCondition::kGood || primary.get_condition() == LinkCondition::kDraining;
   const bool is_worth_load =
       !is_lagging || (is_better && (primary.get_condition() != LinkCondition::kGood || may_add_load(now, preferred)));
-  const bool is_moving = now - move_wanted_since_ >= move_delay && is_worth_load;
+  const bool is_moving = now - move_pending_since_ >= move_delay && is_worth_load;
   if (!is_lagging) {
     next_standby_index_ = 0;
     drop_sources(now, [&](const Source& source) {
@@ -317,7 +317,7 @@ void FeedPuller::keep_only(Instant now, LinkReceiver& link) {
   feed_.upstream_name = link.get_peer_name();
   window_count_ = 0;
   has_promoted_ = is_primary_blamed_ = false;
-  move_wanted_since_ = kNever;
+  move_pending_since_ = kNever;
 }
 
 void FeedPuller::start_window(Instant now) {

@@ -97,7 +97,7 @@ class FeedPuller {
   int promotion_count_ = 0;  // Since the feed last had its usual margin.
   size_t next_standby_index_ = 0;
   Instant isolation_time_ = kLongAgo;  // When no upstream was last available.
-  Instant move_wanted_since_ = kNever;
+  Instant move_pending_since_ = kNever;
   const LinkReceiver* last_preferred_ = nullptr;  // Only compared.
   Instant working_time_ = kLongAgo;               // When a live source last had both a healthy link and a route.
 };
