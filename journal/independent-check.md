@@ -23,8 +23,10 @@ transit times, which keeps 32 million releases to tens of megabytes.
 | Releases early by up to 48 ms after a 22 s blackout; up to 343 ms early and 24 ms late after a first fix | 10,742 of 16.2 M packets in the first 20 minutes | Two gateways fed each other's clock offset in a loop. See [clock.md](clock.md). With the fix, the same schedule gave 8.0 ms at worst |
 | An `output_blocked` gap came after later packets | 4 packets, in a 12 ms stall | Fixed |
 | The guide's `wait_until_healthy` never returned while a feed had no publisher | Every gateway, ingest and archive exits 1 from `status` then | The guide had been corrected meanwhile |
-| `queued: no_edge_available` from a gateway that had just started or reconnected, while edges and the other gateway were healthy | 2 of 1,275 requests | Reported; see the results in docs/verification.md |
-| After an outage, with no live path either, fresh packets waited behind the backlog | Saved after 5.4 s; 147 packets | Reported; see the results in docs/verification.md |
+| `queued: no_edge_available` from a gateway that had just started or reconnected, while edges and the other gateway were healthy | 2 of 1,275 requests | Not seen in the second 20-minute run |
+| After an outage, with no live path either, fresh packets waited behind the backlog | Saved after 5.4 s; 147 packets | Fixed: the newest packets are fetched first |
+| Gateways leave a healthy detour for direct paths that drop only full-size packets | 11,156 packets in the second 20-minute run; none under the same faults in the first | Open, partly fixed. The simulator shows it only if a region has just flapped, and then on some seeds |
+| Packets from the last 0.5 s of an outage are lost; a start takes 3.1 s behind a gateway that has just restarted | 542 packets and one start in the second run; both recurred in a repeat | Open |
 | Gateways keep pulling dead feeds from every upstream | 1,800 datagrams/s and 3.5 Mbit/s each, for 6 feeds | Breaks no promise |
 | A subscriber that is not scheduled for 20 ms loses its slots | 9 of 16.2 M packets on lightly loaded VMs; 9,763 of 32.5 M with 139 subscribers on 4 vCPUs; 361 with those at real-time priority | A limit of the host |
 
