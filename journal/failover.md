@@ -37,3 +37,6 @@ cut, two gateways chose each other on stale link state, and each then saw a heal
 - **A path vector in each pull** was planned and not built. A loop cannot multiply packets, since a ring takes each one
   once. But loops did amplify two other things that travel with a feed: the start of a pull (repair-protocol.md) and
   the clock offset (clock.md).
+- **One penalty for a degraded link and for one that has flapped.** With both direct paths dropping full-size packets,
+  a detour whose two links had flapped cost more than the broken link, and gateways kept returning to that. The check on
+  separate machines found it. A higher penalty for a degraded link took a simulated copy from 9 to 4 of 48 seeds failing.

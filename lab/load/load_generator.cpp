@@ -151,7 +151,10 @@ LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
         kSubscriptionBytes + kRingBytesPerPayloadByte * bitrate.get_bytes(plan.scenario.delay);
     if (cached_feeds.emplace(thread_indexes_[index], feed_index).second) cached_bitrate += bitrate;
   }
-  reserve_packet_memory(cached_bitrate, plan.scenario.delay);
+  // A stalled subscription keeps the packets of its ring and of its socket, besides those that the others hold.
+  const bool has_stall = std::any_of(plan.events.begin(), plan.events.end(),
+                                     [](const PlannedEvent& event) { return event.action == Action::kStall; });
+  reserve_packet_memory(cached_bitrate, plan.scenario.delay * (has_stall ? 3 : 1));
   for (const double bytes : heap_bytes)
     workers_.push_back(std::make_unique<Worker>(setup_, static_cast<size_t>(bytes)));
 }

@@ -6,7 +6,7 @@ namespace feedrelay {
 namespace {
 
 // Three failures in quick succession.
-constexpr double kFlappingPenalty = 2.5;
+constexpr double kFlappingFailureCount = 2.5;
 
 }  // namespace
 
@@ -16,9 +16,9 @@ void Upstream::review_health(Instant now, bool damps) {
   if (condition == LinkCondition::kDraining) {
     penalty_ = kDrainingPenalty;
   } else if (condition == LinkCondition::kDegraded) {
-    penalty_ = kUnreliablePenalty;
+    penalty_ = kDegradedPenalty;
   } else if (damper_.is_held_down(now)) {
-    penalty_ = damper_.get_penalty(now) > kFlappingPenalty ? kUnreliablePenalty : kRecentFailurePenalty;
+    penalty_ = damper_.get_penalty(now) > kFlappingFailureCount ? kFlappingPenalty : kRecentFailurePenalty;
   } else {
     penalty_ = 0;
   }

@@ -29,8 +29,10 @@ struct InboundLink {
 
 // Link penalties. A hop within a region costs 2, and one between regions 100.
 inline constexpr uint32_t kRecentFailurePenalty = 40;  // Prefers another gateway, but not another region.
-inline constexpr uint32_t kUnreliablePenalty = 300;
-inline constexpr uint32_t kDrainingPenalty = 1000;
+inline constexpr uint32_t kFlappingPenalty = 300;
+inline constexpr uint32_t kDegradedPenalty =
+    800;  // A link that fails now is worse than a detour of two that have flapped.
+inline constexpr uint32_t kDrainingPenalty = 2000;
 
 // A gateway's healthy links from ingests and other gateways.
 struct LinkState {
