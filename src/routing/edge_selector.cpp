@@ -17,7 +17,7 @@ constexpr size_t kMaxUrgentSessions = 12;
 constexpr Duration kMaxHedgeDelay = 1s;
 constexpr Duration kStandbyDelay = 400ms;
 // With this delay a failover has time for a handshake, so the subscribers of a failed edge can take seconds to find new
-// standbys.
+// standbys. Only the first dial waits that long.
 constexpr Duration kAmpleDelay = 2400ms;
 constexpr Duration kLongStandbyDelay = 1500ms;
 constexpr Duration kSecondFailoverTime = 900ms;
@@ -253,14 +253,15 @@ class Selector final : public EdgeSelector {
     }
     if (standby != nullptr) {
       search_time_ = kNever;
+      has_dialled_standby_ = false;
       if (sessions[0].is_confirmed && standby->is_confirmed) close_surplus_sessions(now, standby->peer);
     } else if (has_primary) {
       // Spreading the handshakes spares the edges, but a short delay leaves no time for that before a second failure.
-      const Duration delay = host_.get_delay() >= kAmpleDelay
-                                 ? kLongStandbyDelay
-                                 : std::clamp((host_.get_delay() - kSecondFailoverTime) / 4, kMoveDelay, kStandbyDelay);
+      const Duration delay = std::clamp((host_.get_delay() - kSecondFailoverTime) / 4, kMoveDelay, kStandbyDelay);
       const bool is_moving = sessions[0].prefers_move;
-      search_standby(now, is_moving ? kMoveDelay : delay, kMaxBackoffFactor * (is_moving ? kMoveDelay : kStandbyDelay));
+      const bool can_wait = !is_moving && host_.get_delay() >= kAmpleDelay;
+      search_standby(now, is_moving ? kMoveDelay : delay, kMaxBackoffFactor * (is_moving ? kMoveDelay : kStandbyDelay),
+                     can_wait ? kLongStandbyDelay : 0ms);
       // With no other edge in sight, a pending dial finds the failed one as soon as it returns.
       const bool has_other_session = find_session(1, [](const EdgeSession& session) { return !session.is_silent; });
       if (!has_other_session && !pool_.has_candidate(now, false)) dial_edge(now, true);
@@ -334,17 +335,20 @@ class Selector final : public EdgeSelector {
     return count >= 2;
   }
 
-  // Needs no directory: the connected edges name the candidates.
-  void search_standby(Instant now, Duration delay, Duration max_delay) {
-    if (now - last_search_time_ >= 4 * max_delay) search_count_ = 0;
+  // Needs no directory: the connected edges name the candidates. A positive `first_delay` replaces the delay and the
+  // backoff of the first dial.
+  void search_standby(Instant now, Duration delay, Duration max_delay, Duration first_delay = 0ms) {
+    const bool is_first_dial = !has_dialled_standby_ && first_delay > 0ms;
+    if (is_first_dial || now - last_search_time_ >= 4 * max_delay) search_count_ = 0;
     if (now >= search_time_) {
       search_time_ = kNever;
       if (dial_edge(now, false)) {
         last_search_time_ = now;
         ++search_count_;
+        has_dialled_standby_ = true;
       }
     }
-    delay = apply_backoff(delay, search_count_, max_delay);
+    delay = is_first_dial && search_count_ == 0 ? first_delay : apply_backoff(delay, search_count_, max_delay);
     if (search_count_ > 0) delay += get_hedge_delay(pool_.get_round_trip());
     if (search_time_ > now + 2 * delay) search_time_ = now + random_.draw_duration(delay / 2, 2 * delay);
     schedule_wakeup(search_time_);
@@ -378,6 +382,7 @@ class Selector final : public EdgeSelector {
   Instant search_time_ = kNever;  // When to dial the next candidate.
   Instant last_search_time_ = kLongAgo;
   uint32_t search_count_ = 0;
+  bool has_dialled_standby_ = false;  // Since the subscription last had a standby.
   Instant urgent_search_time_ = kLongAgo;
   uint32_t urgent_search_count_ = 0;
 };
