@@ -39,4 +39,5 @@ cut, two gateways chose each other on stale link state, and each then saw a heal
   the clock offset (clock.md).
 - **One penalty for a degraded link and for one that has flapped.** With both direct paths dropping full-size packets,
   a detour whose two links had flapped cost more than the broken link, and gateways kept returning to that. The check on
-  separate machines found it. A higher penalty for a degraded link took a simulated copy from 9 to 4 of 48 seeds failing.
+  separate machines found it. A higher penalty for a degraded link took a simulated copy from 9 to 4 of 48 seeds failing,
+  and staying 2 s with an upstream that was chosen for delivering took it to 2.

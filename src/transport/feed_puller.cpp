@@ -19,6 +19,7 @@ constexpr double kSecondHandSeverity = 1.6;
 constexpr int kMaxWindows = 3;
 // A better upstream must stay better for this long before the feed moves to it.
 constexpr Duration kMoveDelay = 400ms;
+constexpr int kCatchUpTimeouts = 8;
 constexpr Duration kMoveTimeout = 1500ms;
 constexpr Duration kFirstPenalty = 3s;
 constexpr Duration kMaxPenalty = 48s;
@@ -190,6 +191,7 @@ void FeedPuller::promote_standby(Instant now) {
   if (best == nullptr || (has_flowing_source && is_penalized(now, best->link))) return;
   ++promotion_count_;
   has_promoted_ = true;
+  promotion_time_ = now;
   is_primary_blamed_ = !policy_.defers_to_upstream || sources_.front().ahead_since != kNever ||
                        !sources_.front().link->is_responsive(now);
   set_mode(now, *best->link, PullMode::kLive);
@@ -248,7 +250,9 @@ void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
       preferred.get_condition() == LinkCondition::kGood || primary.get_condition() == LinkCondition::kDraining;
   const bool is_worth_load =
       !is_lagging || (is_better && (primary.get_condition() != LinkCondition::kGood || may_add_load(now, preferred)));
-  const bool is_moving = now - move_pending_since_ >= move_delay && is_worth_load;
+  // An upstream that was chosen for delivering gets time to catch up, before routes that have failed are tried again.
+  const bool is_catching_up = is_lagging && now - promotion_time_ < kCatchUpTimeouts * get_failure_timeout();
+  const bool is_moving = !is_catching_up && now - move_pending_since_ >= move_delay && is_worth_load;
   if (!is_lagging) {
     next_standby_index_ = 0;
     drop_sources(now, [&](const Source& source) {

@@ -92,6 +92,7 @@ class FeedPuller {
 
   Instant window_start_;  // Live sources are compared by the new packets that they deliver in a window.
   int window_count_ = 0;
+  Instant promotion_time_ = kLongAgo;
   bool has_promoted_ = false;
   bool is_primary_blamed_ = false;
   int promotion_count_ = 0;  // Since the feed last had its usual margin.
