@@ -27,3 +27,19 @@ and gateways two; the load generator had 15 threads.
 | 16 `subscribe` processes | 13.5 | 33 |
 | Load generator | 198.0 | 1,681, with the emulator |
 | Emulator | 59.8 | |
+
+## Later versions
+
+`bb6e056` against this commit on `tournament.toml`, alternately on an idle machine, three runs each. Every run missed 0 of
+155,656,613 packets. The first baseline run competed with other guests for the host.
+
+| | Baseline | `bb6e056` |
+|---|---|---|
+| Subscriptions per edge core | 283 / 344 / 340 | 377 / 388 / 386 |
+| Subscriptions per relay core | 142 / 171 / 170 | 195 / 201 / 202 |
+| CPU seconds of the whole machine | 868 / 765 / 768 | 632 / 613 / 607 |
+
+On `low-delay.toml` the baseline missed 6.2, 3.7 and 11.0 million of about 30 million packets, and `83759c8` missed 7.2
+million, 0 and 7.2 million. In the failed runs the ingests used twice their usual CPU time. The guess is that a gateway
+that lags sends parity for every fresh packet, which keeps it lagging, so a saturated worker no longer does. The effect
+of that change has not been measured.
