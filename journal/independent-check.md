@@ -43,3 +43,34 @@ Both made it report what was not a violation. Both changes were made after seein
 - It treated a freeze of the subscriber of under 500 ms as a tolerable interruption even when the slot lay inside it,
   which no subscriber can meet: 1,924 packets. Such slots, and those in the 5 ms before, are now excused. Slots after the
   freeze are still owed.
+
+## Review of the checker
+
+The checker was compared with the promises, line by line, independently of its writing. Each doubtful rule
+was then tried in its strictest reading on the record of the second 20-minute run (16 million packets).
+
+Both corrections above are right, and neither excuses anything that is promised:
+
+| Correction | Verdict |
+|---|---|
+| The earliest acknowledgement counts | A packet is saved once, when it is first acknowledged. Every repeated acknowledgement is still tested for a quorum. It had no test; now it has one |
+| A slot inside a freeze of the subscriber is excused | No process can release while stopped. The extra 5 ms are within the clock error, and removing them changes no count in the record. Both boundaries now have a test |
+
+Four rules were looser than the promises, and are tightened:
+
+| Rule before | Promise | Effect on the record |
+|---|---|---|
+| A pause or freeze of over 0.5 s also excused the next 2 s | The 2 s follow a restart only. The lab's `gaps_allowed` does grant them after a pause | 1,232 more packets missed, all within a period that had failed already |
+| Simultaneous interruptions were added up | Their total is the time for which the chain is interrupted | None |
+| After an excused gap, the first release could be any packet | A subscription starts with a keyframe | None |
+| `queued` with `region_full`, `edge_full` or `cpu_saturated` was always believed | The reason must be true | None |
+
+Left as they are:
+
+- Stricter than the letter: a pause, heavy loss or dropped full-size packets for up to a fifth of the delay count as an
+  interruption rather than as an unhealthy path. A pure cut is worse than any of them. The 20 ms limit has no allowance
+  for the measurement's error.
+- A fault counts from its planned start, though it is injected a scheduling interval of 10 ms later.
+- The 5 s for saving apply to packets stamped while two archives stay reachable for 5 s, which were 80% of them. The rest
+  are backlog, which has no promised deadline. In a sample of every fifth frame, all were saved within 4 s of recovery.
+- `capacity_unconfirmed` and `higher_priority_waiting` describe a gateway's internal state, which no client can check.

@@ -150,13 +150,21 @@ def test_stall_excuses_only_the_stalled_subscription(run):
         assert ("missed" in run.get_broken_rules()) == expected
 
 
+@pytest.mark.parametrize("first, last, expected", [(500, 510, set()), (499, 510, {"missed"}), (500, 511, {"missed"})])
+def test_short_stall_excuses_only_the_slots_within_it(run, first, last, expected):
+    times = {"stall": get_slot(500) + 0.004, "resume": get_slot(510) + 0.001}
+    run.extra_entries = [{"type": kind, "subject": "viewer", "time": time} for kind, time in times.items()]
+    run.lose_packets(first, last)
+    assert run.get_broken_rules() == expected
+
+
 def test_late_answer_is_caught(run):
     run.verdicts = [(5.1, make_event("accepted"))]
     assert run.get_broken_rules() == {"answer_late"}
 
 
 def test_unresolved_queueing_is_caught(run):
-    run.verdicts, run.releases = [(3.1, make_event("queued", reason="region_full"))], {}
+    run.verdicts, run.releases = [(3.1, make_event("queued", reason="capacity_unconfirmed"))], {}
     assert run.get_broken_rules() == {"queue_unresolved"}
 
 
@@ -173,8 +181,21 @@ def test_refusal_for_capacity_needs_a_full_region(run, bitrate_mbps, expected):
     assert run.get_broken_rules() == expected
 
 
+@pytest.mark.parametrize("bitrate_mbps, expected", [(8, {"false_reason"}), (8.1, set())])
+def test_queueing_with_region_full_needs_a_full_region(run, bitrate_mbps, expected):
+    run.plan.feeds[0].bitrate_mbps = bitrate_mbps
+    run.verdicts.append((3.05, make_event("queued", reason="region_full")))
+    assert run.get_broken_rules() == expected
+
+
 def test_start_without_a_keyframe_is_caught(run):
     run.drop_packets(50, 50)
+    assert run.get_broken_rules() == {"start_not_keyframe"}
+
+
+def test_excused_gap_does_not_replace_the_first_keyframe(run):
+    run.plan.faults.append(Fault("partition", 0, 1.6, ["gateway-us"], ["gateway-eu", "gateway-ap"]))
+    run.lose_packets(50, 51)
     assert run.get_broken_rules() == {"start_not_keyframe"}
 
 
@@ -190,6 +211,14 @@ def test_late_saving_is_caught_unless_archives_were_unavailable(run):
     assert run.get_broken_rules() == {"saved_late"}
     run.plan.faults.append(Fault("full_disk", 9, 14, ["archive-us"]))
     assert run.get_broken_rules() == set()
+
+
+@pytest.mark.parametrize("first_save_time, expected", [(10.3, set()), (15.1, {"saved_late"})])
+def test_earliest_acknowledgement_of_a_packet_counts(run, first_save_time, expected):
+    run.save_times[500] = first_save_time
+    event = {"event": "saved", **run.make_range(400, 600)}
+    run.extra_entries.append({"type": "event", "subject": "feed", "time": 30, "stream": 0, "event": event})
+    assert run.get_broken_rules() == expected
 
 
 def test_unsaved_backlog_is_caught(run):

@@ -11,7 +11,8 @@ ADMISSION_TIMEOUT = 10.0
 START_MARGIN = 1.5
 CAPACITY_HEADROOM = 1.25
 SATURATED_CPU = 0.9
-CAPACITY_REASONS = ("region_full", "capacity_unconfirmed", "higher_priority_waiting", "edge_full", "cpu_saturated")
+EXHAUSTION_REASONS = ("region_full", "edge_full", "cpu_saturated")
+CAPACITY_REASONS = (*EXHAUSTION_REASONS, "capacity_unconfirmed", "higher_priority_waiting")
 REACHABILITY_REASONS = ("gateway_unreachable", "edge_unreachable", "no_edge_available")
 
 
@@ -57,6 +58,8 @@ class AdmissionCheck:
         if reason in CAPACITY_REASONS:
             if event["event"] == "refused" and not self.is_region_full(time):
                 self.add_violation("refused_with_capacity", time, f"refused with {reason}")
+            elif reason in EXHAUSTION_REASONS and not self.is_region_full(time):
+                self.add_violation("false_reason", time, f"queued with {reason}")
         elif reason not in REACHABILITY_REASONS or self.is_region_reachable(time):
             self.add_violation("false_reason", time, f"{event['event']} with {reason}")
 

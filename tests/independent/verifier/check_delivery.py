@@ -109,7 +109,7 @@ class DeliveryCheck:
         if not self.advance(run["time"], run["stream"], run["first"], run["last"], "out_of_order"):
             return
         first_frame = next(self.streams[run["stream"]].iterate_frames(run["first"], run["first"]))
-        if not self.has_released and not self.missing_frames and not first_frame.is_keyframe:
+        if not self.has_released and not first_frame.is_keyframe:
             self.add_violation("start_not_keyframe", run["time"], f"the first packet is {run['first']}")
         self.has_released = True
         self.settle_missing_frames()

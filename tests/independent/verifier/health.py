@@ -42,12 +42,21 @@ def get_observed_faults(plan: Plan, record: Record) -> list[Fault]:
     return faults
 
 
+def compute_union_duration(faults: list[Fault], start: float, end: float) -> float:
+    """Returns for how long between `start` and `end` at least one of `faults` was active."""
+    duration = 0.0
+    for fault in sorted(faults, key=lambda fault: fault.start):
+        duration += fault.get_overlap(start, end)
+        start = max(start, fault.end)
+    return duration
+
+
 class Health:
     def __init__(self, plan: Plan, faults: list[Fault]) -> None:
         self.plan = plan
         self.faults = faults
         self.maximum_interruption = plan.delay / 5
-        # The faults that can break a path, each extended by the time that a node gets to recover.
+        # The faults that can break a path, each extended by the time that a restarted process gets to recover.
         self.blocks = [self.extend_fault(fault) for fault in faults if fault.kind in BLOCKING_FAULTS]
         self.blocks_by_second: dict[int, list[int]] = defaultdict(list)
         for index, block in enumerate(self.blocks):
@@ -59,7 +68,8 @@ class Health:
         is_short_freeze = fault.kind in FREEZE_FAULTS and fault.end - fault.start <= self.maximum_interruption
         if fault.kind in LINK_FAULTS or is_short_freeze:
             return fault
-        return dataclasses.replace(fault, kind="down", end=fault.end + RESTART_TIME)
+        recovery_time = 0 if fault.kind in FREEZE_FAULTS else RESTART_TIME
+        return dataclasses.replace(fault, kind="down", end=fault.end + recovery_time)
 
     def find_blocks(self, start: float, end: float) -> list[int]:
         seconds = range(int(start // 1), int(end // 1) + 1)
@@ -107,7 +117,7 @@ class Health:
         """Applies the definition of a healthy path to a packet with that source timestamp."""
         slot = timestamp + self.plan.delay
         endpoints = {feed, subscription}
-        machine_blocks, endpoint_blocks, interruptions = set(), set(), {}
+        machine_blocks, endpoint_blocks, interruptions = set(), set(), []
         for index in self.find_blocks(timestamp, slot):
             block = self.blocks[index]
             if endpoints.intersection(block.targets):
@@ -120,11 +130,11 @@ class Health:
             if block.kind == "stall" and block.start <= slot <= block.end:
                 return False
             if block.kind != "down" and block.get_overlap(timestamp, slot) <= self.maximum_interruption:
-                interruptions[index] = block.get_overlap(timestamp, slot)
+                interruptions.append(index)
         venue = self.plan.get_venue_machine(feed).name
         for count in range(len(interruptions) + 1):
             for endured in itertools.combinations(interruptions, count):
-                interruption = sum(interruptions[index] for index in endured)
+                interruption = compute_union_duration([self.blocks[index] for index in endured], timestamp, slot)
                 if interruption <= self.maximum_interruption and endpoint_blocks.issubset(endured):
                     round_trip = self.get_round_trip(venue, client, frozenset(machine_blocks.difference(endured)))
                     if ROUND_TRIP_COUNT * round_trip + interruption <= self.plan.delay:
