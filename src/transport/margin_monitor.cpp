@@ -38,9 +38,17 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   best_arrival_margin_ =
       feed.get_epochs().empty() ? 0s : std::max(best_arrival_margin_ - decay, feed.get_arrival_margin());
   const Duration transit = feed.get_epochs().empty() ? 0s : std::max<Duration>(delay - best_arrival_margin_, 0s);
-  const Duration threshold = std::max({scale_duration(std::min(usual_margin_, kMaxMargin), lag_fraction_),
-                                       scale_duration(transit, kRepairRoundFactor), kMinThreshold});
-  severity_ = to_seconds(usual_margin_ - margin) / to_seconds(threshold);
+  const Duration lag_threshold =
+      std::max(scale_duration(std::min(usual_margin_, kMaxMargin), lag_fraction_), kMinThreshold);
+  const Duration threshold = std::max(lag_threshold, scale_duration(transit, kRepairRoundFactor));
+  // Late arrivals and a repair round are each compared with `threshold`, not their sum: standbys would add load to
+  // hosts that are late for lack of CPU time, and keep them late.
+  const Duration arrival_margin = feed.get_arrival_margin();
+  const Duration longer_lag =
+      std::max(usual_margin_ - arrival_margin, std::min(usual_margin_, arrival_margin) - margin);
+  severity_ = std::min(
+      to_seconds(usual_margin_ - margin) / to_seconds(threshold),
+      to_seconds(longer_lag) / to_seconds(std::max(scale_duration(transit, kRepairRoundFactor), kMinThreshold / 2)));
   // With a delay of very few round trips, only a lasting stall stands out.
   severity_ = std::max(severity_, to_seconds(now - progress_time_) / to_seconds(std::min(threshold, delay)));
 
