@@ -21,7 +21,7 @@ constexpr Duration kMaxReservationWait = 700ms;
 constexpr double kEdgeFeedShare = 0.25;
 
 void set_batching_interval(WorkerPool& workers, Duration delay) {
-  const Duration interval = std::min<Duration>(delay / 2500, 1ms);
+  const Duration interval = std::min<Duration>(delay / 400, 1ms);
   for (size_t index = 0; index < workers.get_size(); ++index)
     workers.post(index, [&loop = workers.get_loop(index), interval](Instant) { loop.set_batching_interval(interval); });
 }

@@ -46,6 +46,7 @@ class FeedOutput {
 
  private:
   bool advance_epoch(Instant now, Epoch& epoch);
+  Instant get_short_slack_send_time(const Epoch& epoch, bool has_fresh_packets, Duration timeout) const;
   void forward_late_arrivals(Epoch& epoch);
 
   Feed& feed_;
@@ -55,6 +56,8 @@ class FeedOutput {
   uint64_t seen_version_ = 0;
   uint64_t batch_count_ = 0;
   Instant waiting_since_ = kNever;
+  Instant fresh_since_ = kNever;  // As waiting_since_, without the late arrivals.
+  Instant fresh_batch_time_ = kLongAgo;
   Instant deadline_;
   Summary summary_;
   Instant summary_expiry_ = kLongAgo;

@@ -18,6 +18,9 @@ constexpr double kPacingHeadroom = 1.1;
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
 constexpr Duration kLongestBatch = 90ms;
+constexpr Duration kMinProbeInterval = 6ms;
+// From this rate on, a link's media shows that it is alive between two progress messages.
+constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
 constexpr Duration kProgressLossMemory = 3s;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
@@ -134,10 +137,13 @@ void LinkSender::update_load(Instant now) {
     stream->update_overload(now, paths_.is_slow_to_catch_up());
   }
   if (!streams_.empty()) {
-    Duration interval = get_progress_interval(load_.slack, paths_.get_best_path().get_round_trip());
+    load_.is_progress_in_batches = load_.slack < kShortSlack && is_single_stream() && load_.demand > kMinBatchedRate;
+    Duration interval =
+        get_progress_interval(load_.slack, paths_.get_best_path().get_round_trip(), load_.is_progress_in_batches);
     // A failing path wastes what is sent until it is noticed, so a busy link with a choice of paths probes more often.
     if (paths_.get_count() > 1 && has_live_streams())
-      interval = std::clamp(load_.demand.get_duration(3 * kBatchBytes), interval / 3, interval);
+      interval =
+          std::min(std::max({load_.demand.get_duration(3 * kBatchBytes), interval / 3, kMinProbeInterval}), interval);
     load_.interval = std::min(load_.interval, interval);
   }
   // With one path, the peer answers only when it has something to say.
@@ -209,7 +215,8 @@ bool LinkSender::send_batch(Instant now) {
   stream->take_batch(now, batch_limit, batch);
   last_batch_time_ = now;
   // Appending the progress message to a batch saves a system call.
-  const bool adds_progress = can_append_progress() && now - last_progress_time_ >= load_.interval * 3 / 4;
+  const bool adds_progress =
+      can_append_progress() && now - last_progress_time_ >= load_.interval * (load_.is_progress_in_batches ? 1 : 6) / 8;
   send_packets(now, *path_index, batch.get_packets(), adds_progress);
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
@@ -275,7 +282,8 @@ bool LinkSender::can_append_progress() const {
 
 Instant LinkSender::get_progress_time() const {
   const bool expects_batch = can_append_progress() && last_batch_time_ >= last_progress_time_;
-  return last_progress_time_ + load_.interval + (expects_batch ? get_hold_timeout(load_.slack) / 4 : 0ms);
+  const Duration batch_wait = load_.is_progress_in_batches ? load_.interval : get_hold_timeout(load_.slack);
+  return last_progress_time_ + load_.interval + (expects_batch ? batch_wait / 4 : 0ms);
 }
 
 Instant LinkSender::get_deadline() const {

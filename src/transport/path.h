@@ -14,8 +14,9 @@ namespace feedrelay {
 struct LinkLoad {
   DataRate demand;  // Of the live feeds, with headers.
   Duration slack{};
-  Duration interval{};  // Between progress messages.
-  Duration margin{};    // From now to a fresh packet's slot. At least the slack.
+  Duration interval{};                  // Between progress messages.
+  Duration margin{};                    // From now to a fresh packet's slot. At least the slack.
+  bool is_progress_in_batches = false;  // Each batch ends with a progress message.
 };
 
 class Path {

@@ -82,7 +82,8 @@ bool RedundancySender::OpenBlock::can_add(const Packet& packet) const {
 }
 
 int64_t RedundancySender::count_later_rounds(const Transmission& transmission) const {
-  const Duration round_time = paths_.get_path(transmission.path_index).get_round_trip() + load_.interval * 3 / 2 +
+  const Duration round_time = paths_.get_path(transmission.path_index).get_round_trip() +
+                              load_.interval * (load_.is_progress_in_batches ? 1 : 6) / 4 +
                               get_reorder_allowance(load_.slack) + 1ms;
   const Duration allowance = kStallAllowance + std::min<Duration>(kLostMessageAllowance * load_.interval, 20ms);
   return std::max<int64_t>((transmission.time_left - allowance) / round_time, 0);

@@ -23,16 +23,26 @@ inline constexpr Duration kShortSlack = 800ms;
 inline constexpr Duration kLongDelay = 1500ms;
 
 // How long packets may wait for a full batch.
-constexpr Duration get_batch_timeout(Duration slack) {
-  return std::clamp<Duration>(slack > kShortSlack ? slack / 56 : slack / 160, 0ms, 40ms);
+constexpr Duration get_batch_timeout(Duration slack) { return std::clamp<Duration>(slack / 56, 0ms, 40ms); }
+
+// How long packets that fill holes may wait for the next frame, with a short slack. `reserve` is the one-way delay of
+// the remaining hops, which keep the time for three repair rounds.
+constexpr Duration get_late_arrival_timeout(Duration slack, Duration reserve) {
+  return std::clamp<Duration>((slack - 6 * reserve) / 4, 0ms, 25ms);
 }
 
 // How long after a link's last batch a partial one may wait for the feed's next batch.
 constexpr Duration get_hold_timeout(Duration slack) { return slack > kShortSlack ? 2 * get_batch_timeout(slack) : 0ms; }
 
 // Between progress messages. It adds to every repair round, so it is shorter where few rounds remain.
-constexpr Duration get_progress_interval(Duration slack, Duration round_trip) {
-  return std::clamp<Duration>(slack > 8 * round_trip ? slack / 32 : slack / 72, 2ms, 80ms);
+// `follows_batches`: every batch ends with a progress message, so the timer only covers for lost ones.
+constexpr Duration get_progress_interval(Duration slack, Duration round_trip, bool follows_batches) {
+  const Duration interval = slack > 8 * round_trip ? slack / 32 : slack / 72;
+  // With a short slack, these messages would otherwise cost several times the CPU time of the media.
+  const Duration minimum = slack < 4 * round_trip ? std::min<Duration>(slack / 40, 6ms)
+                           : follows_batches      ? std::min<Duration>(slack / 10, 20ms)
+                                                  : std::min<Duration>(slack / 18, 12ms);
+  return std::clamp<Duration>(std::max(interval, minimum), 3ms, 80ms);
 }
 
 // How long a packet may be overtaken before it counts as lost.
