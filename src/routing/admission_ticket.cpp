@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "security/certificate.h"
+#include "security/tls_library.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -50,7 +51,8 @@ Buffer TicketAuthority::issue_ticket(const TicketTerms& terms) const {
   const DigestContext context(EVP_MD_CTX_new());
   size_t size = static_cast<size_t>(EVP_PKEY_get_size(key));
   Ticket ticket{certificate_der_, Buffer(size)};
-  FEEDRELAY_CHECK(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key) == 1);
+  FEEDRELAY_CHECK(EVP_DigestSignInit_ex(context.get(), nullptr, nullptr, get_tls_library(), nullptr, key, nullptr) ==
+                  1);
   FEEDRELAY_CHECK(EVP_DigestSign(context.get(), ticket.signature.data(), &size, bytes.data(), bytes.size()) == 1);
   ticket.signature.resize(size);
   return encode_message(ticket);
@@ -67,7 +69,8 @@ bool TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms, con
   const Buffer& signature = ticket->signature;
   const DigestContext context(EVP_MD_CTX_new());
   const bool is_valid =
-      EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, issuer->key.get()) == 1 &&
+      EVP_DigestVerifyInit_ex(context.get(), nullptr, nullptr, get_tls_library(), nullptr, issuer->key.get(),
+                              nullptr) == 1 &&
       EVP_DigestVerify(context.get(), signature.data(), signature.size(), bytes.data(), bytes.size()) == 1;
   ERR_clear_error();  // SSL_get_error, on this thread's handshakes, would report the leftover errors.
   return is_valid;
@@ -75,12 +78,13 @@ bool TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms, con
 
 std::optional<TicketAuthority::Issuer> TicketAuthority::load_issuer(const Buffer& certificate_der) const {
   const uint8_t* input = certificate_der.data();
-  const CertificatePointer certificate(d2i_X509(nullptr, &input, static_cast<long>(certificate_der.size())));
+  const CertificatePointer certificate(reinterpret_cast<X509*>(ASN1_item_d2i_ex(
+      nullptr, &input, std::ssize(certificate_der), ASN1_ITEM_rptr(X509), get_tls_library(), nullptr)));
   // Its expiry is not checked: a ticket must outlive its issuer's certificate, whose end causes a failover.
   X509_STORE* store = SSL_CTX_get_cert_store(credentials_.get_tls_context());
   if (!certificate || !is_issued_by_trust_anchor(*certificate, *store)) return std::nullopt;
   Result<Identity> identity = read_identity(certificate.get());
-  if (!identity || !identity->is_node) return std::nullopt;
+  if (!identity || !identity->is_node || X509_get0_pubkey(certificate.get()) == nullptr) return std::nullopt;
   return Issuer{std::move(*identity), {X509_get_pubkey(certificate.get()), EVP_PKEY_free}};
 }
 

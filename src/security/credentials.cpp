@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "security/certificate.h"
+#include "security/tls_library.h"
 
 namespace feedrelay {
 namespace {
@@ -24,7 +25,7 @@ int verify_peer_certificate(X509_STORE_CTX* verification, void* /*context*/) {
 }
 
 TlsContextPointer create_tls_context(X509& trust_anchor, X509& certificate, EVP_PKEY& key) {
-  TlsContextPointer owner(SSL_CTX_new(TLS_method()));
+  TlsContextPointer owner(SSL_CTX_new_ex(get_tls_library(), nullptr, TLS_method()));
   SSL_CTX* context = owner.get();
   FEEDRELAY_CHECK(context != nullptr);
   // One choice of each algorithm keeps the flights small and rules out a HelloRetryRequest.

@@ -28,7 +28,7 @@ bool run_handshake(SSL* client, SSL* server) {
   BIO_new_bio_pair(&client_bio, 0, &server_bio, 0);
   SSL_set_bio(client, client_bio, client_bio);
   SSL_set_bio(server, server_bio, server_bio);
-  for (int round = 0; round < 2; ++round) {
+  for (int round = 0; round < 3; ++round) {
     SSL_connect(client);
     SSL_accept(server);
   }
@@ -136,6 +136,19 @@ TEST(Handshake, FailsWithoutAClientCertificate) {
   const TlsPointer client = create_session(issue_pem(authority, "a"));
   SSL_certs_clear(client.get());
   EXPECT_FALSE(run_handshake(client.get(), create_session(issue_pem(authority, "b", true)).get()));
+}
+
+TEST(Handshake, InteroperatesWithTheDefaultLibraryContext) {
+  const Authority authority = Authority::generate();
+  const CredentialsPem pem = issue_pem(authority, "a", true);
+  const OpenSslPointer<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_method()));
+  const auto create_default_session = [&] {
+    TlsPointer session(SSL_new(context.get()));
+    replace_certificate(session.get(), decode_certificate(pem.certificate, "").value().get(), pem.private_key);
+    return session;
+  };
+  EXPECT_TRUE(run_handshake(create_default_session().get(), create_session(pem).get()));
+  EXPECT_TRUE(run_handshake(create_session(pem).get(), create_default_session().get()));
 }
 
 TEST(FeedPatterns, MatchWholeValidNames) {
