@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -40,13 +41,15 @@ std::vector<std::string> merge_environment(const std::vector<std::string>& addit
 // vfork, because fork would stall the load generator's threads while it copies their page tables, and posix_spawn
 // cannot set the parent-death signal.
 pid_t spawn_process(char* const* arguments, char* const* environment, const std::array<int, 3>& standard_files,
-                    bool outlives_parent) {
+                    const ProcessOptions& options) {
   const pid_t parent = getpid();
+  const int nice_value = getpriority(PRIO_PROCESS, 0) + options.nice_increment;
   // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
   const pid_t pid = vfork();
   if (pid != 0) return pid;
   setpgid(0, 0);
-  if (!outlives_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  setpriority(PRIO_PROCESS, 0, nice_value);
+  if (!options.outlives_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(standard_files[0], STDIN_FILENO);
   dup2(standard_files[1], STDOUT_FILENO);
   dup2(standard_files[2], STDERR_FILENO);
@@ -80,7 +83,7 @@ Result<std::unique_ptr<ChildProcess>> ChildProcess::start(const ProcessOptions& 
   const pid_t pid = spawn_process(
       list_pointers(options.arguments).data(), list_pointers(environment).data(),
       {options.standard_input.value_or(null_input.get()), options.standard_output.value_or(log.get()), log.get()},
-      options.outlives_parent);
+      options);
   if (pid < 0) return make_error("cannot start {}: {}", program, describe_errno());
   return std::unique_ptr<ChildProcess>(new ChildProcess(pid, options.log_path));
 }

@@ -22,6 +22,7 @@ struct ProcessOptions {
   std::optional<int> standard_input;     // Default: /dev/null.
   std::optional<int> standard_output;
   bool outlives_parent = false;
+  int nice_increment = 0;
 };
 
 // Both ends are closed on exec.

@@ -9,6 +9,8 @@
 namespace feedrelay::lab {
 namespace {
 
+constexpr int kRelayNiceIncrement = 10;
+
 namespace fs = std::filesystem;
 
 // Most of a smaller process is shared libraries.
@@ -133,6 +135,9 @@ Result<ProcessOptions> ManagedProcess::make_options() {
   ProcessOptions options{.arguments = list_arguments(), .log_path = context_.workspace.get_log_path(name_)};
   Result<> result;
   if (host_.kind == Host::Kind::kNode) {
+    // Subscribers have machines of their own in a real network. Here, a release must not wait behind hundreds of
+    // relays, which can use the delay.
+    if (context_.plan.scenario.delay > 1s) options.nice_increment = kRelayNiceIncrement;
     result = context_.preload.add_clock_variables(host_, options.environment);
   } else {
     options.standard_output = output_descriptor_;
