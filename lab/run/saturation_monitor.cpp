@@ -7,6 +7,8 @@ namespace {
 
 // Of the workers of the running edges, on average.
 constexpr double kSaturatedBusyFraction = 0.7;
+// Of the cores that the edges share with the rest of the lab.
+constexpr double kSaturatedHostBusyFraction = 0.85;
 constexpr Duration kTimeTolerance = 2s;
 
 }  // namespace
@@ -28,10 +30,14 @@ void SaturationMonitor::sample_edges(Duration time, Cluster& cluster) {
     if (process.is_running()) worker_counts[node.region] += edge_worker_count_;
   }
   const Duration elapsed = time - std::exchange(sample_time_, time);
+  const CpuTicks ticks = read_cpu_ticks();
+  const bool is_host_saturated =
+      compute_busy_fraction(std::exchange(host_ticks_, ticks), ticks) >= kSaturatedHostBusyFraction;
   for (size_t region = 0; region < cpu_times.size() && elapsed > 0s; ++region) {
     const Duration threshold =
         scale_duration(elapsed, kSaturatedBusyFraction * static_cast<double>(worker_counts[region]));
-    if (cpu_times[region] - cpu_times_[region] > threshold) saturated_times_[region].push_back(time);
+    if (is_host_saturated || cpu_times[region] - cpu_times_[region] > threshold)
+      saturated_times_[region].push_back(time);
   }
   cpu_times_ = std::move(cpu_times);
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "lab/run/cluster.h"
+#include "runtime/host_load.h"
 
 namespace feedrelay::lab {
 
@@ -19,6 +20,7 @@ class SaturationMonitor {
   const Plan& plan_;
   size_t edge_worker_count_;
   Duration sample_time_{};
+  CpuTicks host_ticks_ = read_cpu_ticks();
   std::vector<Duration> cpu_times_;                     // By region.
   std::vector<std::vector<Duration>> saturated_times_;  // By region.
 };

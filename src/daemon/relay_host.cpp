@@ -20,12 +20,6 @@ constexpr Duration kMaxReservationWait = 700ms;
 // Of an edge's uplink rate. Placement gives each of its feeds several subscribers.
 constexpr double kEdgeFeedShare = 0.25;
 
-void set_batching_interval(WorkerPool& workers, Duration delay) {
-  const Duration interval = std::min<Duration>(delay / 400, 1ms);
-  for (size_t index = 0; index < workers.get_size(); ++index)
-    workers.post(index, [&loop = workers.get_loop(index), interval](Instant) { loop.set_batching_interval(interval); });
-}
-
 std::vector<Environment> create_environments(WorkerPool& workers, const Credentials& credentials) {
   const Environment first = create_host_environment(workers.get_network(0), credentials);
   std::vector<Environment> environments(workers.get_size(), first);
@@ -106,16 +100,17 @@ Result<> RelayHost::run(RelayHooks hooks) {
   std::vector<Node*> nodes;
   for (size_t index = 0; index < workers_->get_size(); ++index) {
     nodes.push_back(&relay_.get_worker(index));
+    WorkerTuner& tuner = tuners_.emplace_back(relay_, index, workers_->get_loop(index), setup_.node.role);
     monitor_.add_worker(
         workers_->get_loop(index), workers_->get_network(index),
         [this, index](Instant now) { return relay_.get_status(now, index); },
-        [this, index](double busy_fraction) { relay_.set_utilization(index, busy_fraction); });
+        [&tuner](const NodeSample& sample) { tuner.apply_sample(sample); });
   }
   const Result<std::unique_ptr<AdminServer>> admin_server = start_admin_server();
   if (!admin_server && setup_.node.admin_address) return tl::unexpected(admin_server.error());
   if (!admin_server) spdlog::warn("{}; set admin_address to monitor this node", admin_server.error().message);
 
-  set_batching_interval(*workers_, setup_.config->delay);
+  post_delay();
   workers_->start(nodes);
   spdlog::info("{} {} is running on {} with {} worker(s)", get_role_name(setup_.node.role), setup_.node.name,
                setup_.node.get_listen_addresses()[0].to_string(), nodes.size());
@@ -167,12 +162,17 @@ void RelayHost::reload_config() {
   setup_.config = std::make_shared<const NetworkConfig>(std::move(*loaded));
   is_draining_by_config_ = setup_.config->find_node(setup_.node.name)->is_draining;
   telemetry_.set_config(setup_.config);
-  set_batching_interval(*workers_, setup_.config->delay);
+  post_delay();
   workers_->post(0, [this, config = setup_.config](Instant now) {
     relay_.set_config(now, config);
     if (hooks_.on_reload) hooks_.on_reload(now, config);
     spdlog::info("reloaded {}", setup_.config_path.string());
   });
+}
+
+void RelayHost::post_delay() {
+  for (size_t index = 0; index < tuners_.size(); ++index)
+    workers_->post(index, [&tuner = tuners_[index], delay = setup_.config->delay](Instant) { tuner.set_delay(delay); });
 }
 
 void RelayHost::start_draining(Instant now) {

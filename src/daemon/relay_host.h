@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -9,6 +10,7 @@
 #include <thread>
 
 #include "daemon/telemetry_service.h"
+#include "daemon/worker_tuner.h"
 #include "monitoring/admin_server.h"
 #include "monitoring/node_monitor.h"
 #include "node/relay.h"
@@ -60,6 +62,7 @@ class RelayHost {
   void write_status(StatusReport& report) const;
   NodeSummary create_summary() const;
   void reload_config();
+  void post_delay();
   void start_draining(Instant now);
 
   NodeSetup setup_;  // Only `config` changes, on the thread of run.
@@ -72,6 +75,7 @@ class RelayHost {
   std::jthread memory_reserver_;
   std::unique_ptr<WorkerPool> workers_;
   Relay relay_;
+  std::deque<WorkerTuner> tuners_;
   NodeMonitor monitor_;
   TelemetryService telemetry_;
   Timer drain_check_;    // On worker 0.

@@ -96,18 +96,17 @@ std::vector<std::string> find_problems(Instant now, const NodeSample& sample) {
 }
 
 void NodeMonitor::add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
-                             std::function<void(double busy_fraction)> on_utilization) {
-  workers_.emplace_back(
-      loop, [&loop, &network, get_status = std::move(get_status), on_utilization = std::move(on_utilization),
-             history = RateHistory(), is_first = true](Instant now) mutable {
-        const double measured_fraction = loop.measure_busy_fraction(now);
-        // The time before the first sample is start-up, not load.
-        const double busy_fraction = std::exchange(is_first, false) ? 0 : measured_fraction;
-        if (on_utilization) on_utilization(busy_fraction);
-        NodeSample sample{now, get_status(now), network.read_counters(), {busy_fraction}};
-        history.compute_rates(sample);
-        return sample;
-      });
+                             std::function<void(const NodeSample& sample)> on_sample) {
+  workers_.emplace_back(loop, [&loop, &network, get_status = std::move(get_status), on_sample = std::move(on_sample),
+                               history = RateHistory(), is_first = true](Instant now) mutable {
+    const double measured_fraction = loop.measure_busy_fraction(now);
+    // The time before the first sample is start-up, not load.
+    const double busy_fraction = std::exchange(is_first, false) ? 0 : measured_fraction;
+    NodeSample sample{now, get_status(now), network.read_counters(), {busy_fraction}};
+    history.compute_rates(sample);
+    if (on_sample) on_sample(sample);
+    return sample;
+  });
 }
 
 NodeSample NodeMonitor::get_sample() const {

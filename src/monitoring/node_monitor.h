@@ -37,10 +37,10 @@ class NodeMonitor {
  public:
   using StatusFunction = std::function<NodeStatus(Instant now)>;
 
-  // Calls `get_status`, and `on_utilization` if set, now and then on `loop` every kSampleInterval. The monitor owns the
+  // Calls `get_status`, and `on_sample` if set, now and then on `loop` every kSampleInterval. The monitor owns the
   // loop's busy fraction measurement. Add all workers before any other thread uses the monitor.
   void add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
-                  std::function<void(double busy_fraction)> on_utilization = {});
+                  std::function<void(const NodeSample& sample)> on_sample = {});
 
   // These two are callable from any thread.
   NodeSample get_sample() const;

@@ -20,8 +20,10 @@ constexpr Duration kLoadChangeReportDelay = 50ms;
 constexpr Duration kTicketLifetime = 6h;
 constexpr Duration kTicketRenewalAge = 1h;
 constexpr Duration kInvalidTicketPause = 1s;
-constexpr double kSaturatedUtilization = 0.95;
-constexpr Duration kSaturationTime = 2s;
+// Batches grow with the load, so the last tenth holds more than a tenth of the subscriptions. Failovers need it.
+constexpr double kSaturatedUtilization = 0.9;
+constexpr double kRecoveredUtilization = 0.87;
+constexpr Duration kSaturationTime = 600ms;
 
 template <class Key>
 void add_to_count(std::map<Key, uint32_t>& counts, const Key& key, int change) {
@@ -114,7 +116,7 @@ class AdmissionControl final : public RelayAdmissionService {
     Claim claim;
     Instant claim_time;
     ClaimKind held_kind = ClaimKind::kStandby;  // Never kMove.
-    bool is_overflow = false;                   // It took the edge above kTargetFill, or came to a saturated edge.
+    bool is_overflow = false;                   // It took the edge above kTargetFill.
     uint64_t request_id = 0;                    // Nonzero while a gateway decides.
     WallTime admitted_until;                    // The expiry of the newest ticket that was verified or issued.
     Instant next_verification_time = kLongAgo;
@@ -153,9 +155,8 @@ class AdmissionControl final : public RelayAdmissionService {
     return client.admitted_until > environment_.get_wall_time(now);
   }
   bool has_room(DataRate added_load, double fill) const { return load_ + added_load <= node_.uplink_rate * fill; }
-  bool is_attractive(DataRate added_load) const {
-    return !node_.is_draining && !is_saturated_ && has_room(added_load, kTargetFill);
-  }
+  // Saturation does not count: sending subscribers to look for other edges would add their handshakes to the load.
+  bool is_attractive(DataRate added_load) const { return !node_.is_draining && has_room(added_load, kTargetFill); }
 
   void handle_claim(Instant now, Client& client, Claim claim) {
     if (claim.sequence < client.claim.sequence) return;
@@ -205,7 +206,8 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     const DataRate bitrate = get_bitrate(client);
     if (client.held_kind != kind && !was_primary && !has_room(bitrate, kMaxFill)) return Denial::kEdgeFull;
-    if (kind == ClaimKind::kMove && !is_attractive(bitrate)) return get_local_denial(Denial::kEdgeFull);
+    if (kind == ClaimKind::kMove && !is_attractive(bitrate))
+      return node_.is_draining ? Denial::kEdgeDraining : Denial::kEdgeFull;
     if (kind >= ClaimKind::kMove) {
       client.is_overflow = !is_attractive(bitrate);
       ++status_.failover_requests;
@@ -324,7 +326,7 @@ class AdmissionControl final : public RelayAdmissionService {
   }
 
   void sample_utilization(Instant now) {
-    if (host_.get_utilization() < kSaturatedUtilization) {
+    if (host_.get_utilization() < (is_saturated_ ? kRecoveredUtilization : kSaturatedUtilization)) {
       busy_since_ = kNever;
     } else {
       busy_since_ = std::min(busy_since_, now);

@@ -41,7 +41,7 @@ class RelayAdmissionHost : public AdmissionHost {
  public:
   // Lets the subscriber `peer` pull `feed`. An empty `feed` withdraws the permission and ends delivery.
   virtual void set_permitted_feed(PeerId peer, const std::string& feed) = 0;
-  // The fraction of time that the busiest worker was busy recently.
+  // The fraction of time that the busiest worker, or a host that keeps the workers waiting, was busy recently.
   virtual double get_utilization() const = 0;
 };
 

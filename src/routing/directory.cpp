@@ -21,6 +21,11 @@ constexpr Duration kQueueScanInterval = 100ms;
 constexpr Duration kQueuedSilenceTimeout = 3500ms;
 // After leaving the queue, a request keeps lower priorities waiting until it has reached its edge.
 constexpr Duration kPriorityHoldTime = 1s;
+// After most edges have been saturated, the region grows by this fraction a second at most. The edges then measure each
+// step before the next, where the whole queue at once would overload them.
+constexpr Duration kSaturationMemory = 10s;
+constexpr double kMaxGrowthPerSecond = 0.04;
+constexpr double kMinPlacementsPerSecond = 5;
 
 class Directory final : public RelayAdmissionService {
  public:
@@ -142,6 +147,7 @@ class Directory final : public RelayAdmissionService {
     totals_ = region_.compute_totals(now);
     totals_.waiting_priority = std::max(totals_.waiting_priority, get_waiting_priority(now));
     totals_time_ = now;
+    if (2 * totals_.saturated_edge_count > totals_.live_edge_count) saturation_time_ = now;
   }
 
   uint32_t get_waiting_priority(Instant now) const {
@@ -201,6 +207,7 @@ class Directory final : public RelayAdmissionService {
       edge = select_primary_edge(region_, query);
     }
     if (edge == nullptr) return explain_missing_edge(region_, now);
+    if (!consume_placement_token(now)) return Denial::kCapacityUnconfirmed;
     // However often a connection asks, it counts once.
     if (now - client.placement_time >= kPlacementLifetime) {
       edge->placements.push_back({now + kPlacementLifetime, query.feed, client.bitrate});
@@ -214,6 +221,15 @@ class Directory final : public RelayAdmissionService {
     ++status_.accepted_requests;
     send_reply(client);
     return Denial::kNone;
+  }
+
+  bool consume_placement_token(Instant now) {
+    if (now - saturation_time_ >= kSaturationMemory) return true;
+    if (now < next_placement_time_) return false;
+    const double region_rate = kMaxGrowthPerSecond * static_cast<double>(totals_.subscription_count);
+    const double rate = std::max(region_rate / region_.get_gateway_count(), kMinPlacementsPerSecond);
+    next_placement_time_ = std::max(next_placement_time_, now - kQueueScanInterval) + scale_duration(1s, 1 / rate);
+    return true;
   }
 
   // With kNone, the scan that is due answers the request.
@@ -291,6 +307,8 @@ class Directory final : public RelayAdmissionService {
   std::map<PeerId, Client> clients_;
   std::map<QueueKey, Client*> queue_;
   Instant scan_time_ = kLongAgo;
+  Instant saturation_time_ = kLongAgo;
+  Instant next_placement_time_ = kLongAgo;
   uint32_t held_priority_ = 0;
   Instant held_priority_expiry_ = kLongAgo;
   AdmissionStatus status_;

@@ -142,10 +142,13 @@ class Selector final : public EdgeSelector {
       pool_.move_to_front(session);
       report_verdict(now, {});
       search_time_ = kNever;
-    } else if (is_regional(denial)) {
-      // Another request has taken the room since the directory answered; the directory queues or refuses this one.
+    } else if (is_regional(denial) || denial == Denial::kCpuSaturated) {
+      // The room has gone since the directory answered, and handshakes with its other edges would only add to the load.
+      // The directory queues or refuses this request.
+      has_been_denied_ = true;
       pool_.clear();
     } else if (denial != Denial::kNone) {
+      has_been_denied_ = true;
       pool_.close_session(now, session);
       search_time_ = now;
     }
@@ -231,8 +234,9 @@ class Selector final : public EdgeSelector {
     if (!verdict_ && verdict_deadline_ == kNever) verdict_deadline_ = now + kAnswerTimeout;
     if (now >= verdict_deadline_) {
       const char* silence = pool_.get_sessions().empty() ? "gateway_unreachable" : "edge_unreachable";
+      const std::string reason(has_been_denied_ ? get_reason_name(Denial::kCapacityUnconfirmed) : silence);
       report_verdict(
-          now, verdict_ ? Verdict{Decision::kRefused, verdict_->reason, 1s} : Verdict{Decision::kQueued, silence, 1s});
+          now, verdict_ ? Verdict{Decision::kRefused, verdict_->reason, 1s} : Verdict{Decision::kQueued, reason, 1s});
     }
     schedule_wakeup(verdict_deadline_);
   }
@@ -373,6 +377,7 @@ class Selector final : public EdgeSelector {
   EdgePool pool_;
   std::vector<PeerId> edges_;
   std::optional<Verdict> verdict_;
+  bool has_been_denied_ = false;  // By an edge, before acceptance.
   bool is_finished_ = false;
   bool needs_alternatives_ = false;
   Instant deadline_ = kLongAgo;

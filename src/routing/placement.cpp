@@ -24,7 +24,7 @@ struct Option {
 };
 
 bool can_serve(const EdgeView& edge, const PlacementQuery& query) {
-  return edge.is_live(query.now) && !edge.is_draining() && !edge.report.is_saturated &&
+  return edge.is_live(query.now) && !edge.is_draining() &&
          edge.get_load() + query.bitrate <= edge.report.uplink_rate * kMaxFill &&
          std::ranges::count(query.excluded_edges, edge.contact.name) == 0;
 }
@@ -54,8 +54,9 @@ std::tuple<int, double> rank_option(const Option& option, const PlacementQuery& 
   return {2, option.cost / uplink_rate};
 }
 
-// In bytes per second, and positive.
+// In bytes per second, and positive. A saturated edge is the last resort of an admitted subscription.
 double get_room(const EdgeView& edge, const PlacementQuery& query) {
+  if (edge.report.is_saturated) return 1;
   return std::max(1.0, (edge.report.uplink_rate * kTargetFill - edge.get_load() - query.bitrate).bytes_per_second);
 }
 
@@ -81,7 +82,7 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
   DataRate total_cost;
   DataRate total_rate;
   for (EdgeView& edge : region.get_edges()) {
-    if (!can_serve(edge, query)) continue;
+    if (!can_serve(edge, query) || edge.report.is_saturated) continue;
     total_cost += options.emplace_back(evaluate_edge(edge, query, region.get_gateway_count())).cost;
     total_rate += edge.report.uplink_rate;
   }

@@ -111,6 +111,8 @@ RegionTotals RegionView::compute_totals(Instant now) const {
     }
     if (edge.is_live(now)) {
       ++totals.live_edge_count;
+      totals.saturated_edge_count += edge.report.is_saturated ? 1 : 0;
+      totals.subscription_count += edge.report.subscription_count;
       totals.load += edge.get_load();
       totals.placed_load += edge.get_placed_load(now);
       totals.waiting_priority = std::max(totals.waiting_priority, edge.report.waiting_priority);

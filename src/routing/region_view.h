@@ -42,6 +42,8 @@ struct RegionTotals {
   DataRate unaccounted_load;  // Of edges that have just failed: their subscribers are moving.
   DataRate placed_load;
   uint32_t live_edge_count = 0;
+  uint32_t saturated_edge_count = 0;
+  uint64_t subscription_count = 0;
   uint32_t waiting_priority = 0;  // The highest in the queues of the region's gateways.
 };
 

@@ -8,6 +8,8 @@ namespace {
 // Bounds the time between two looks at the socket, and the age of `now`, to about a millisecond.
 constexpr size_t kMaxBatchesPerPoll = 32;
 constexpr Duration kUplinkBurst = 4ms;
+// A slow uplink sends for up to three times as long, because each burst costs a wake-up.
+constexpr double kSlowUplinkBurstBytes = 48e3;
 // An edge makes one send per subscriber and tick, so it waits as long as a progress message can wait for a batch.
 constexpr Duration kTickPeriod = 68ms;
 constexpr Duration kEdgeTickPeriod = 86ms;
@@ -112,9 +114,13 @@ void Scheduler::run_timers(Instant now) {
 }
 
 Instant Scheduler::serve_links(Instant now) {
-  uplink_bucket_.refill(now, uplink_rate_, uplink_rate_.get_bytes(kUplinkBurst));
+  const double burst_bytes =
+      std::clamp(kSlowUplinkBurstBytes, uplink_rate_.get_bytes(kUplinkBurst), uplink_rate_.get_bytes(3 * kUplinkBurst));
+  uplink_bucket_.refill(now, uplink_rate_, burst_bytes);
   for (size_t batch_count = 0; !guaranteed_queue_.empty() || !excess_queue_.empty();) {
-    if (uplink_bucket_.get_balance() < 0) return align_deadline(uplink_bucket_.get_ready_time(), kUplinkBurst / 2);
+    if (uplink_bucket_.get_balance() < 0)
+      return align_deadline(uplink_bucket_.get_ready_time(burst_bytes - uplink_rate_.get_bytes(kUplinkBurst)),
+                            kUplinkBurst / 2);
     if (batch_count == kMaxBatchesPerPoll) return now;
     // A link that waits in the excess queue earns its guarantee again meanwhile.
     if (!guaranteed_queue_.empty() && !excess_queue_.empty()) {

@@ -146,6 +146,50 @@ TEST(Admission, OnlySustainedCpuSaturationDelaysNewcomers) {
   EXPECT_TRUE(late.is_accepted());
 }
 
+void set_edge_utilization(FakeRegion& region, double utilization) {
+  for (size_t index = 0; index < RegionOptions{}.edge_count; ++index) region.get_edge(index).utilization = utilization;
+}
+
+TEST(Admission, SaturationMakesNoExistingSubscriberDial) {
+  FakeRegion region({});
+  region.add_subscribers(100, 1s, 8);
+  region.run_for(6s);
+  const size_t dial_count = region.count_dials();
+  set_edge_utilization(region, 1);
+  region.run_for(5s);
+  region.get_edge(0).utilization = 0.5;
+  region.run_for(5s);
+  EXPECT_EQ(region.count_dials(), dial_count);
+}
+
+TEST(Admission, SaturatedEdgesTakeFailoversAndStandbys) {
+  FakeRegion region({});
+  region.add_subscribers(100, 1s, 8);
+  region.run_for(6s);
+  set_edge_utilization(region, 1);
+  region.run_for(2s);
+  region.kill_host(region.get_edge(0));
+  region.kill_host(region.get_edge(1));
+  region.run_for(10s);
+  EXPECT_LT(region.get_longest_outage(), 1s);
+  for (const FakeHost* subscriber : region.get_subscribers()) EXPECT_EQ(subscriber->count_links(Role::kEdge), 2);
+}
+
+TEST(Admission, QueueIsReleasedGraduallyAfterSaturation) {
+  FakeRegion region({});
+  set_edge_utilization(region, 1);
+  region.run_for(4s);
+  region.add_subscribers(100, 1s, 8);
+  region.run_for(1s);
+  EXPECT_EQ(region.count_accepted(), 0);
+  set_edge_utilization(region, 0.5);
+  region.run_for(3s);
+  EXPECT_GT(region.count_accepted(), 10);
+  EXPECT_LT(region.count_accepted(), 50);
+  region.run_for(9s);
+  EXPECT_EQ(region.count_accepted(), 100);
+}
+
 TEST(Budget, SimultaneousRequestsFillItExactly) {
   FakeRegion region({.gateway_count = 3, .edge_count = 4});
   region.add_subscribers(600, 1ms, 8);

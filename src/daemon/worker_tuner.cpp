@@ -1,0 +1,44 @@
+#include "daemon/worker_tuner.h"
+
+#include "transport/timing.h"
+
+namespace feedrelay {
+namespace {
+
+// A small edge spends more on wake-ups than on its datagrams. The longer interval adds at most half of itself to the
+// error of a first clock offset.
+constexpr Duration kSmallEdgeBatchingInterval = 10ms;
+// So few fit in any socket buffer.
+constexpr double kMaxDatagramsPerLongInterval = 20;
+// /proc/stat counts in steps of 10 ms.
+constexpr Duration kHostSampleInterval = 400ms;
+
+}  // namespace
+
+void WorkerTuner::set_delay(Duration delay) {
+  delay_ = delay;
+  update_batching_interval();
+}
+
+void WorkerTuner::apply_sample(const NodeSample& sample) {
+  relay_.set_utilization(worker_index_, sample.busy_fractions.front());
+  if (role_ != Role::kEdge) return;
+  const uint64_t received_count =
+      sample.udp.received_datagrams - std::exchange(received_count_, sample.udp.received_datagrams);
+  received_per_second_ =
+      static_cast<double>(received_count) / to_seconds(sample.time - std::exchange(sample_time_, sample.time));
+  update_batching_interval();
+  if (worker_index_ > 0 || sample.time - host_sample_time_ < kHostSampleInterval) return;
+  host_sample_time_ = sample.time;
+  relay_.set_host_load(host_load_.measure_load(read_scheduler_times(), read_cpu_ticks));
+}
+
+void WorkerTuner::update_batching_interval() {
+  // The other workers receive their packets from worker 0, and would answer every claim an interval later.
+  const bool is_small_edge =
+      role_ == Role::kEdge && worker_index_ == 0 && delay_ > kLongDelay &&
+      received_per_second_ * to_seconds(kSmallEdgeBatchingInterval) < kMaxDatagramsPerLongInterval;
+  loop_.set_batching_interval(is_small_edge ? kSmallEdgeBatchingInterval : std::min<Duration>(delay_ / 400, 1ms));
+}
+
+}  // namespace feedrelay

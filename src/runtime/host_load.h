@@ -1,0 +1,45 @@
+// Measures whether other threads and processes leave this one enough CPU time.
+#pragma once
+
+#include <sched.h>
+
+#include <functional>
+#include <istream>
+#include <optional>
+
+#include "base/units.h"
+
+namespace feedrelay {
+
+// Clock ticks since boot. Time that a hypervisor has taken counts as busy.
+struct CpuTicks {
+  uint64_t idle_count = 0;
+  uint64_t total_count = 0;
+};
+
+// Sums the lines of `cores` in the text of /proc/stat.
+CpuTicks parse_cpu_ticks(std::istream& text, const cpu_set_t& cores);
+// Of the cores that the calling thread may run on.
+CpuTicks read_cpu_ticks();
+double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end);
+
+// The totals of one thread, from /proc/thread-self/schedstat.
+struct SchedulerTimes {
+  Duration run_time{};
+  Duration run_queue_time{};
+};
+
+SchedulerTimes read_scheduler_times();
+
+class HostLoadMeter {
+ public:
+  // The busy fraction of the host's cores since the previous call, or 0 if the calling thread has hardly waited for
+  // one: work of a lower priority can fill them without harm. `read_ticks` is called only while the thread waits.
+  double measure_load(const SchedulerTimes& times, const std::function<CpuTicks()>& read_ticks);
+
+ private:
+  SchedulerTimes times_;
+  std::optional<CpuTicks> ticks_;
+};
+
+}  // namespace feedrelay
