@@ -32,10 +32,14 @@ ArchiveLink::ArchiveLink(const NodeContact& contact)
     : ArchiveLink(contact.name, make_dial_options(contact, 0).routes) {}
 
 bool ArchiveLink::replace_closed_channel(Instant now, Endpoint& endpoint) {
-  if (channel_ == nullptr && now >= dial_time_) channel_ = std::make_unique<BulkChannel>(now, endpoint, options_);
+  if (channel_ == nullptr && now >= dial_time_) {
+    channel_ = std::make_unique<BulkChannel>(now, endpoint, options_);
+    channel_->set_base_delays(base_delays_);
+  }
   if (channel_ == nullptr || !channel_->get_close_reason()) return false;
   certificate_problem_ = describe_certificate_problem(*channel_->get_close_reason());
   dial_time_ = now + (certificate_problem_.empty() ? kRedialDelay : kRedialDelayAfterRefusal);
+  base_delays_ = channel_->get_base_delays();
   channel_.reset();
   return true;
 }

@@ -30,6 +30,7 @@ class ArchiveLink {
  private:
   DialOptions options_;
   std::unique_ptr<BulkChannel> channel_;
+  std::vector<Duration> base_delays_;  // From the previous channel.
   Instant dial_time_ = kLongAgo;
   std::string_view certificate_problem_;
 };

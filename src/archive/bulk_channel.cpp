@@ -54,6 +54,21 @@ void BulkChannel::on_message(Instant now, size_t path_index, Bytes message) {
   }
 }
 
+void BulkChannel::set_initial_rate(DataRate rate) {
+  for (Path& path : paths_) path.sender.get_rate_controller().set_initial_rate(rate);
+}
+
+std::vector<Duration> BulkChannel::get_base_delays() {
+  std::vector<Duration> delays;
+  for (Path& path : paths_) delays.push_back(path.sender.get_rate_controller().get_base_delay());
+  return delays;
+}
+
+void BulkChannel::set_base_delays(const std::vector<Duration>& delays) {
+  for (size_t index = 0; index < std::min(paths_.size(), delays.size()); ++index)
+    paths_[index].sender.get_rate_controller().set_base_delay(delays[index]);
+}
+
 Duration BulkChannel::get_round_trip() const {
   Duration round_trip{};
   for (const Path& path : paths_) round_trip = std::max(round_trip, path.sender.get_round_trip());

@@ -33,6 +33,11 @@ class BulkChannel final : public ConnectionHandler {
   void set_receive_limits(ReceiveLimits limits) { incoming_.set_limits(limits); }
   size_t get_unsent_bytes() const { return outgoing_.get_unsent_bytes(); }
   bool has_partial_message() const { return incoming_.has_partial_message(); }
+  // The rate at which each path begins to send a backlog.
+  void set_initial_rate(DataRate rate);
+  // The round trip of each path without a queue. A channel that is dialled into a congested path needs to be told.
+  std::vector<Duration> get_base_delays();
+  void set_base_delays(const std::vector<Duration>& delays);
   // Of the slowest path.
   Duration get_round_trip() const;
   // Returns `now` if the channel has just closed.

@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the count of partial messages and of the holes between completed ones.
 constexpr uint64_t kMaxMessageIdLead = 1 << 14;
+constexpr size_t kMaxUnpacedMessageBytes = 4 * BulkFrame::kFragmentBytes;
 
 }  // namespace
 
@@ -28,20 +29,27 @@ void OutgoingMessages::add_message(Buffer bytes, BulkPriority priority) {
   message.id = next_id_++;
   message.unacked_count = BulkFrame::count_fragments(bytes.size());
   message.bytes = std::move(bytes);
-  unsent_[static_cast<size_t>(priority)].push_back(&message);
+  message.priority = priority;
+  get_queue(priority).unsent.push_back(&message);
+}
+
+bool OutgoingMessages::has_unpaced_fragment() const {
+  const Queue& control = queues_.front();
+  if (!control.has_fragment()) return false;
+  const Message* const message = control.lost.empty() ? control.unsent.front() : control.lost.front().message;
+  return message->bytes.size() <= kMaxUnpacedMessageBytes;
 }
 
 OutgoingMessages::Fragment OutgoingMessages::take_fragment() {
-  auto& [control, data] = unsent_;
-  if (control.empty() && !lost_.empty()) {
-    const Fragment fragment = lost_.front();
-    lost_.pop_front();
+  Queue& queue = *std::ranges::find_if(queues_, &Queue::has_fragment);
+  if (!queue.lost.empty()) {
+    const Fragment fragment = queue.lost.front();
+    queue.lost.pop_front();
     return fragment;
   }
-  std::deque<Message*>& queue = control.empty() ? data : control;
-  Message& message = *queue.front();
+  Message& message = *queue.unsent.front();
   const Fragment fragment{&message, message.next_index++};
-  if (message.next_index == BulkFrame::count_fragments(message.bytes.size())) queue.pop_front();
+  if (message.next_index == BulkFrame::count_fragments(message.bytes.size())) queue.unsent.pop_front();
   unsent_bytes_ -= fragment.make_frame().fragment.size();
   return fragment;
 }

@@ -1,6 +1,7 @@
 // Splits the messages of a bulk channel into fragments, and joins them again.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <map>
@@ -12,11 +13,12 @@ namespace feedrelay {
 
 inline constexpr size_t kMaxBulkMessageBytes = size_t{32} << 20;
 
-enum class BulkPriority : uint8_t { kControl, kData };
+enum class BulkPriority : uint8_t { kControl, kUrgentData, kData };
 
 class OutgoingMessages {
   struct Message {
     uint64_t id = 0;
+    BulkPriority priority{};
     Buffer bytes;
     uint32_t next_index = 0;
     size_t unacked_count = 0;
@@ -33,20 +35,30 @@ class OutgoingMessages {
   };
 
   void add_message(Buffer bytes, BulkPriority priority);
-  bool has_fragment() const { return unsent_bytes_ > 0 || !lost_.empty(); }
-  // Control messages first, then lost fragments, then data. Pass the result to either add_ack or add_loss, once.
+  bool has_fragment() const { return std::ranges::any_of(queues_, &Queue::has_fragment); }
+  // True if the next fragment belongs to a small control message, which need not wait for the rate.
+  bool has_unpaced_fragment() const;
+  // By priority, and within one, lost fragments first. Pass the result to either add_ack or add_loss, once.
   Fragment take_fragment();
   void add_ack(Fragment fragment);
-  void add_loss(Fragment fragment) { lost_.push_back(fragment); }
+  void add_loss(Fragment fragment) { get_queue(fragment.message->priority).lost.push_back(fragment); }
 
   size_t get_unsent_bytes() const { return unsent_bytes_; }
   // Of the messages that are not completely acknowledged.
   size_t get_retained_bytes() const { return retained_bytes_; }
 
  private:
+  struct Queue {
+    std::deque<Fragment> lost;
+    std::deque<Message*> unsent;
+
+    bool has_fragment() const { return !lost.empty() || !unsent.empty(); }
+  };
+
+  Queue& get_queue(BulkPriority priority) { return queues_[static_cast<size_t>(priority)]; }
+
   std::map<uint64_t, Message> messages_;
-  std::array<std::deque<Message*>, 2> unsent_;  // By priority.
-  std::deque<Fragment> lost_;
+  std::array<Queue, 3> queues_;  // By priority.
   uint64_t next_id_ = 0;
   size_t unsent_bytes_ = 0;
   size_t retained_bytes_ = 0;

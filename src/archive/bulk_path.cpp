@@ -9,7 +9,8 @@ constexpr size_t kBatchFrames = 44;  // One UDP GSO batch.
 constexpr size_t kPacketOverheadBytes = kControlOverheadBytes + 28;
 constexpr double kFullPacketBytes = kMaxMessageBytes + kPacketOverheadBytes;
 constexpr double kMaxBurstBytes = 512 << 10;
-constexpr Duration kPacingInterval = 1ms;
+// Each batch costs both ends and every relay of datagrams a wake-up, and adds this much queue to a full path.
+constexpr Duration kPacingInterval = 4ms;
 constexpr Duration kReorderTime = 15ms;
 constexpr Duration kMinTimeout = 100ms;
 constexpr Duration kMaxRoundTrip = 30s;
@@ -87,27 +88,38 @@ Bytes BulkPathSender::encode_packet(Instant now, OutgoingMessages::Fragment frag
   const Bytes bytes = frame.encode(output);
   sent_.push_back({fragment, now, static_cast<uint32_t>(bytes.size() + kPacketOverheadBytes)});
   in_flight_bytes_ += sent_.back().size;
-  tokens_.consume(sent_.back().size);
   send_time_ = now;
   return bytes;
 }
 
+template <class Condition>
+void BulkPathSender::send_batch(Instant now, Connection& connection, size_t path_index, Condition can_send) {
+  std::array<std::array<uint8_t, kMaxMessageBytes>, kBatchFrames> buffers;
+  std::array<Bytes, kBatchFrames> frames;
+  size_t count = 0;
+  for (; count < kBatchFrames && can_send(); ++count) {
+    const bool is_paced = !messages_.has_unpaced_fragment();
+    frames[count] = encode_packet(now, messages_.take_fragment(), buffers[count].data());
+    if (is_paced) tokens_.consume(sent_.back().size);
+  }
+  connection.send_messages(path_index, {frames.data(), count});
+}
+
 Instant BulkPathSender::send_fragments(Instant now, Connection& connection, size_t path_index) {
+  const auto has_unpaced_fragment = [&] { return messages_.has_unpaced_fragment(); };
+  while (has_unpaced_fragment()) send_batch(now, connection, path_index, has_unpaced_fragment);
+  if (!messages_.has_fragment()) return kNever;
+
+  rate_.note_backlog(now);
   const DataRate rate = rate_.get_rate();
-  const double burst_bytes = std::clamp(rate.get_bytes(3 * kPacingInterval), 4 * kFullPacketBytes, kMaxBurstBytes);
+  const double burst_bytes = std::clamp(rate.get_bytes(2 * kPacingInterval), 2 * kFullPacketBytes, kMaxBurstBytes);
   tokens_.refill(now, rate, burst_bytes);
   const double window_bytes = rate_.get_window_bytes();
   const double batch_bytes = std::min({rate.get_bytes(kPacingInterval), kBatchFrames * kFullPacketBytes,
                                        static_cast<double>(messages_.get_retained_bytes())});
   const auto can_send = [&] { return messages_.has_fragment() && in_flight_bytes_ < window_bytes; };
   while (can_send() && tokens_.get_balance() >= batch_bytes) {
-    std::array<std::array<uint8_t, kMaxMessageBytes>, kBatchFrames> buffers;
-    std::array<Bytes, kBatchFrames> frames;
-    size_t count = 0;
-    for (; count < kBatchFrames && can_send() && tokens_.get_balance() >= 0; ++count) {
-      frames[count] = encode_packet(now, messages_.take_fragment(), buffers[count].data());
-    }
-    connection.send_messages(path_index, {frames.data(), count});
+    send_batch(now, connection, path_index, [&] { return can_send() && tokens_.get_balance() >= 0; });
   }
   if (!can_send()) return kNever;
   rate_.note_rate_limit(now);

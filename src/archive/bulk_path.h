@@ -22,6 +22,7 @@ class BulkPathSender {
 
   bool is_up() const { return is_up_; }
   Duration get_round_trip() const { return rate_.get_round_trip(); }
+  BulkRateController& get_rate_controller() { return rate_; }
   // Lower is better.
   double get_cost() const;
 
@@ -33,6 +34,8 @@ class BulkPathSender {
   };
 
   Bytes encode_packet(Instant now, OutgoingMessages::Fragment fragment, uint8_t* output);
+  template <class Condition>
+  void send_batch(Instant now, Connection& connection, size_t path_index, Condition can_send);
   // Returns when the rate allows more.
   Instant send_fragments(Instant now, Connection& connection, size_t path_index);
   Instant get_loss_time() const;

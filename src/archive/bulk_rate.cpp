@@ -7,15 +7,23 @@
 namespace feedrelay {
 namespace {
 
-constexpr DataRate kMinRate = DataRate::from_mbps(0.4);
+// About a packet per round trip across an ocean. Hundreds of channels may share one path.
+constexpr DataRate kMinRate = DataRate::from_mbps(0.06);
+constexpr DataRate kMinInitialRate = DataRate::from_mbps(0.2);
 constexpr DataRate kMaxRate = DataRate::from_mbps(40'000);
 constexpr Duration kMaxQueueDelay = 10ms;
 // A queue changes smoothly and jitter does not, so the threshold rises with the noise of the delay.
 constexpr int kNoiseFactor = 5;
+// Where packets keep their order, jitter raises the delay of a fast flow by up to this multiple of its noise.
+constexpr int kJitterFactor = 14;
+constexpr DataRate kMinJitterTestRate = DataRate::from_mbps(4);
 constexpr Duration kBasePeriod = 15s;
 // On a short path, a round is long enough to see past a host's scheduling delays.
 constexpr Duration kMinRound = 30ms;
 constexpr Duration kIdleTime = 3s;
+// A delay that outlasts this many rounds of halving the rate, and this time, is no queue that bulk traffic causes.
+constexpr int kRouteChangeRounds = 12;
+constexpr Duration kMinRouteChangeTime = 3s;
 // Per round. Above the plateau, growth starts at kProbeGrowth and rises with the square of the rounds spent there.
 constexpr double kMaxGrowth = 1.6;
 constexpr double kProbeGrowth = 1.02;
@@ -23,7 +31,7 @@ constexpr double kProbeAcceleration = 0.001;
 // Bursts of a sender that is mostly idle must not raise the rate without bound.
 constexpr double kMaxRateLead = 4;
 // Added per round, so that flows on one path tend towards equal rates.
-constexpr DataRate kAdditiveGrowth = DataRate::from_mbps(0.1);
+constexpr DataRate kAdditiveGrowth = DataRate::from_mbps(0.01);
 // A queue of ours changes by more than this share of a round, per round, after a reduction.
 constexpr double kMinDrainSlope = 0.04;
 // Loss is congestion above kRandomLoss + kLossMargin / sqrt(packet count), which leaves room for bursts.
@@ -39,7 +47,7 @@ constexpr double kMinWindowBytes = 16 << 10;
 void BulkRateController::add_round_trip_sample(Instant now, Duration sample) {
   round_trip_ = round_trip_ == 0s ? sample : (7 * round_trip_ + sample) / 8;
   if (now - base_period_start_ > kBasePeriod) {
-    base_delays_ = {kNoSample, base_delays_[0]};
+    base_delays_ = {kMaxBaseDelay, base_delays_[0]};
     base_period_start_ = now;
   }
   base_delays_[0] = std::min(base_delays_[0], sample);
@@ -51,13 +59,15 @@ void BulkRateController::add_acked_bytes(size_t size) {
   ++acked_count_;
 }
 
-void BulkRateController::note_rate_limit(Instant now) {
+void BulkRateController::set_initial_rate(DataRate rate) { initial_rate_ = std::max(kMinInitialRate, rate); }
+
+void BulkRateController::set_base_delay(Duration delay) { base_delays_.fill(std::min(delay, kMaxBaseDelay)); }
+
+void BulkRateController::note_backlog(Instant now) {
   // After a pause, the rate says nothing about the path any more.
-  if (now - limit_time_ > kIdleTime) {
-    rate_ = kInitialRate;
-    plateau_ = kUnlimitedRate;
-  }
-  limit_time_ = now;
+  if (now - std::exchange(backlog_time_, now) <= kIdleTime) return;
+  rate_ = initial_rate_;
+  plateau_ = kUnlimitedRate;
 }
 
 void BulkRateController::note_timeout() {
@@ -66,8 +76,9 @@ void BulkRateController::note_timeout() {
 }
 
 double BulkRateController::get_window_bytes() const {
-  return kMinWindowBytes + std::min(rate_.get_bytes(2 * round_trip_ + kMinRound),
-                                    rate_.get_bytes(2 * get_base_delay()) + kMaxQueuedBytes);
+  const Duration round_trip = std::min(round_trip_, get_base_delay() + get_delay_threshold());
+  return kMinWindowBytes +
+         std::min(rate_.get_bytes(2 * round_trip + kMinRound), rate_.get_bytes(2 * get_base_delay()) + kMaxQueuedBytes);
 }
 
 Duration BulkRateController::get_round() const { return std::max(round_trip_, kMinRound); }
@@ -85,7 +96,7 @@ void BulkRateController::update(Instant now) {
     if (now >= *drain_check_time_) check_draining(now, delay);
   } else if (detect_heavy_loss(now) || delay > get_base_delay() + get_delay_threshold()) {
     reduce_rate(now);
-  } else if (was_limited && rate_ < kInitialRate + delivery_rate_ * kMaxRateLead) {
+  } else if (was_limited && rate_ < initial_rate_ + delivery_rate_ * kMaxRateLead) {
     increase_rate(now, std::min(interval, get_round()));
   }
 }
@@ -104,17 +115,21 @@ void BulkRateController::check_draining(Instant now, Duration delay) {
   acked_count_ = lost_count_ = 0;
   loss_window_start_ = now;
   drain_check_time_.reset();
-  if (delay < get_base_delay() + get_delay_threshold() / 2) return;
+  const Duration excess = delay - get_base_delay();
+  if (excess < get_delay_threshold() / 2) return;
+  if (now - reduction_time_ > std::max(kMinRouteChangeTime, kRouteChangeRounds * get_round())) {
+    plateau_ = kUnlimitedRate;
+    return set_base_delay(delay);
+  }
   const Duration step = scale_duration(get_round(), kMinDrainSlope);
   const std::optional<Duration> previous_delay = std::exchange(drain_delay_, delay);
-  if (!previous_delay || delay < *previous_delay - step) {
-    drain_check_time_ = now + get_round();
-  } else if (delay > *previous_delay + step) {
-    reduce_rate(now);
-  } else {
-    // Sending less does not change this delay: it is jitter, or the route has become longer.
-    base_delays_ = {delay, delay};
+  if (previous_delay && delay >= *previous_delay - step) {
+    const bool is_flat = delay <= *previous_delay + step;
+    if (is_flat && rate_ >= kMinJitterTestRate && excess < kJitterFactor * noise_) return set_base_delay(delay);
+    if (excess < get_delay_threshold()) return;
+    halve_rate(now);
   }
+  drain_check_time_ = now + get_round();
 }
 
 bool BulkRateController::detect_heavy_loss(Instant now) {
@@ -132,6 +147,13 @@ void BulkRateController::reduce_rate(Instant now) {
   // Until then, acknowledgements describe the old rate.
   drain_check_time_ = now + get_round();
   drain_delay_.reset();
+  plateau_time_ = reduction_time_ = now;
+}
+
+// The queue persists, so other channels or live traffic fill the path too.
+void BulkRateController::halve_rate(Instant now) {
+  rate_ = std::max(kMinRate, rate_ * 0.5);
+  plateau_ = std::min(plateau_, rate_ * 2);
   plateau_time_ = now;
 }
 

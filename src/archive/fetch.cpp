@@ -38,7 +38,7 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log) {
     const FetchRequest& request = requests_.front();
     const size_t queued_bytes = (request.is_urgent ? 0 : channel.get_unsent_bytes()) + read_count_ * kMaxReplyBytes;
     if (queued_bytes >= kReadAheadBytes) break;
-    const BulkPriority priority = request.is_urgent ? BulkPriority::kControl : BulkPriority::kData;
+    const BulkPriority priority = request.is_urgent ? BulkPriority::kUrgentData : BulkPriority::kData;
     log.read(request.stream, request.range,
              [replies = replies_, id = request.id, priority](Instant, std::vector<PacketRun> runs) {
                replies->push_back({{id, std::move(runs)}, priority});

@@ -17,6 +17,8 @@ constexpr size_t kRequiredCopies = 2;
 // An archive that has answered no offer of this age, plus a round trip, leaves the backlog to others.
 constexpr Duration kMaxAnswerAge = 750ms;
 constexpr Duration kAlarmLag = 5s;
+// After an outage all publishers start at once, to two archives and on up to four paths, beside their live feeds.
+constexpr double kInitialRateFraction = 1.0 / 16;
 
 struct ArchiveState {
   ArchiveLink link;
@@ -135,6 +137,7 @@ class Saver::State {
     if (fetchers.size() == kRequiredCopies && std::ranges::count(fetchers, archive_index) == 0) {
       for (OfferedEpoch& epoch : offer.epochs) epoch.overdue = {};
     }
+    channel->set_initial_rate(spool.get_input_rate(now) * kInitialRateFraction);
     channel->send(offer);
   }
 

@@ -14,7 +14,7 @@ constexpr Duration kSyncInterval = 1s;
 constexpr Duration kAbandonInterval = 1min;
 constexpr Duration kFullAlarmHoldTime = 2s;
 constexpr size_t kMaxOfferedEpochs = 32;
-constexpr size_t kMaxOfferedRanges = 1024;
+constexpr size_t kMaxOfferedRanges = 256;
 
 }  // namespace
 
@@ -26,7 +26,12 @@ Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, u
 
 void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   if (header.epoch != current_epoch_ || header.sequence != next_sequence_) append_batch(now);
-  if (std::exchange(current_epoch_, header.epoch) != header.epoch) epoch_start_ = header.sequence;
+  if (std::exchange(current_epoch_, header.epoch) != header.epoch) {
+    epoch_start_ = header.sequence;
+    epoch_start_time_ = now;
+    epoch_bytes_ = 0;
+  }
+  epoch_bytes_ += payload.size();
   next_sequence_ = header.sequence + 1;
   source_clock_offset_ = header.timestamp.time_since_epoch() - now.time_since_epoch();
   unsaved_[header.epoch].add(SequenceRange{header.sequence, next_sequence_});
@@ -123,6 +128,10 @@ Duration Spool::get_save_lag(Instant now) const {
       lag = std::max(lag, source_time - oldest->first_timestamp);
   }
   return lag;
+}
+
+DataRate Spool::get_input_rate(Instant now) const {
+  return {static_cast<double>(epoch_bytes_) / to_seconds(std::max<Duration>(now - epoch_start_time_, 1s))};
 }
 
 uint64_t Spool::count_unsaved_packets() const {

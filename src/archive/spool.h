@@ -25,6 +25,8 @@ class Spool {
   // The current epoch, and as many of the earlier ones as an offer may hold.
   std::vector<OfferedEpoch> describe_epochs(Instant now) const;
   Duration get_save_lag(Instant now) const;
+  // The mean since the current epoch began.
+  DataRate get_input_rate(Instant now) const;
   uint64_t count_unsaved_packets() const;
   uint64_t get_unspooled_count() const { return refused_count_ + log_.get_counters().dropped_packets; }
   bool is_drained() const;
@@ -49,6 +51,8 @@ class Spool {
   std::optional<EpochId> current_epoch_;
   Sequence epoch_start_ = 0;
   Sequence next_sequence_ = 0;
+  Instant epoch_start_time_;
+  uint64_t epoch_bytes_ = 0;
   PacketRun batch_;
   Duration source_clock_offset_{};  // A timestamp minus the local time of the same instant.
 
