@@ -18,5 +18,26 @@ TEST_P(ShortDelayTest, MissesNothingWhileEachLossyPathIsCutInTurn) {
   expect_pass(network.simulate());
 }
 
+// Standby pulls make more relays fetch the feed, which a host that is short of CPU time never recovers from.
+TEST(ShortDelayLoadTest, RepairRoundsOnALateBackboneInvolveNoOtherRelay) {
+  const Plan plan = SmallNetwork{.duration_s = 8,
+                                 .top_level = "delay_ms = 320",
+                                 .topology = "ingests_per_venue = 2, gateways_per_region = 2, edges_per_region = 1",
+                                 .feed = "bitrate_mbps = 20, gop_ms = 1000, keyframe_ratio = 8",
+                                 .paths = "{rtt_ms = 150, loss_percent = 3}, {rtt_ms = 150, loss_percent = 3}",
+                                 .events = R"({at_s = 4, action = "impair", target = "path:*", rtt_ms = 170})"}
+                        .make_plan();
+  Simulation simulation(plan);
+  const size_t expected_count = 5;  // One ingest, and one gateway and edge per region.
+  for (Duration time = 2s; time < 8s; time += 50ms) {
+    simulation.run_until(time);
+    size_t feed_count = 0;
+    for (size_t index = 0; index < plan.nodes.size(); ++index)
+      feed_count += simulation.get_status({Host::Kind::kNode, index}).feeds.size();
+    ASSERT_EQ(feed_count, expected_count) << "at " << to_seconds(time) << " s";
+  }
+  expect_pass(simulation.finish());
+}
+
 }  // namespace
 }  // namespace feedrelay::lab

@@ -1,0 +1,62 @@
+// The number of sends that a feed with a short delay costs.
+#include <gtest/gtest.h>
+
+#include "tests/support/test_link.h"
+
+namespace feedrelay {
+namespace {
+
+class ShortSlackTest : public testing::Test, protected TestRelay {
+ protected:
+  ShortSlackTest() {
+    feed.set_parameters({300ms, DataRate::from_mbps(30)});
+    publish_frame(1);
+    receive_report(subscriber, make_report());
+    run_for(20ms);
+    subscriber.connection.packets.clear();
+    subscriber.connection.batch_count = 0;
+  }
+
+  void publish_frame(size_t packet_count) {
+    publish_packets(packet_count);
+    run_for(1us);
+  }
+
+  Downstream& subscriber = add_downstream(false);
+};
+
+TEST_F(ShortSlackTest, AFrameLeavesAtOnceInOneBatch) {
+  publish_frame(60);
+  EXPECT_EQ(subscriber.connection.packets.size(), 60);
+  EXPECT_EQ(subscriber.connection.batch_count, 1);
+}
+
+TEST_F(ShortSlackTest, ASmoothStreamLeavesInBatches) {
+  constexpr size_t kPacketCount = 200;
+  for (size_t index = 0; index < kPacketCount; ++index) {
+    publish_frame(1);
+    run_for(400us);
+  }
+  run_for(6ms);
+  EXPECT_EQ(subscriber.connection.packets.size(), kPacketCount);
+  EXPECT_LT(subscriber.connection.batch_count, kPacketCount / 10);
+}
+
+TEST_F(ShortSlackTest, ALateArrivalWaitsForTheNextFrameWhileItHasTime) {
+  const Sequence first_hole = std::exchange(published_end, published_end + 2);
+  const WallTime timestamp = get_wall_time();
+  publish_frame(10);
+  receive_packet(first_hole, timestamp);
+  run_for(20ms);
+  publish_frame(10);
+  EXPECT_EQ(subscriber.connection.packets.size(), 21);
+  EXPECT_EQ(subscriber.connection.batch_count, 2);
+
+  run_for(260ms);
+  receive_packet(first_hole + 1, timestamp);
+  run_for(6ms);
+  EXPECT_EQ(subscriber.connection.packets.back()->get_header().sequence, first_hole + 1);
+}
+
+}  // namespace
+}  // namespace feedrelay
