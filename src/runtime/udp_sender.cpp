@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "runtime/clock.h"
@@ -84,6 +85,12 @@ size_t count_stageable_datagrams(std::span<const Datagram> datagrams) {
   return count;
 }
 
+// Whether `datagram` has no shared body, and its tag already follows its body.
+bool is_contiguous(const Datagram& datagram) {
+  return datagram.packet == nullptr &&
+         (datagram.tag == nullptr || datagram.tag == datagram.body.data() + datagram.body.size());
+}
+
 // The messages of one sendmmsg call. Its arrays are deliberately left uninitialized.
 class SendBatch {
  public:
@@ -123,7 +130,7 @@ class SendBatch {
     header = {&destination_, destination_.get_size(), &vectors_[vector_count_], 0, message.control.data(), 0};
     const uint8_t* vector_end = nullptr;
     for (size_t index = 0; index < segments.size(); ++index) {
-      if (addresses[index] != vector_end) header.msg_iov[header.msg_iovlen++] = {addresses[index], 0};
+      if (index == 0 || addresses[index] != vector_end) header.msg_iov[header.msg_iovlen++] = {addresses[index], 0};
       header.msg_iov[header.msg_iovlen - 1].iov_len += segments[index].get_size();
       vector_end = addresses[index] + segments[index].get_size();
     }
@@ -167,7 +174,12 @@ void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const
   while (!datagrams.empty()) {
     const std::span<const Datagram> prefix = datagrams.first(count_stageable_datagrams(datagrams));
     FEEDRELAY_CHECK(!prefix.empty());
-    SendBatch(socket, route, counters).send(prefix, staging.stage(prefix).data(), true);
+    std::array<uint8_t*, StagingBuffer::kMaxDatagramCount> addresses;
+    const bool needs_staging = !std::all_of(prefix.begin(), prefix.end(), is_contiguous);
+    for (size_t index = 0; !needs_staging && index < prefix.size(); ++index)
+      addresses[index] = const_cast<uint8_t*>(prefix[index].body.data());
+    SendBatch(socket, route, counters)
+        .send(prefix, needs_staging ? staging.stage(prefix).data() : addresses.data(), true);
     datagrams = datagrams.subspan(prefix.size());
   }
 }
