@@ -15,6 +15,8 @@ namespace {
 
 // A batch that a rate limit has spread out is split into pieces of this length.
 constexpr Duration kBatchGranularity = 500us;
+// A busy thread reads and delivers this often. That lengthens a link by up to twice as much, and never shortens it.
+constexpr Duration kBatchingInterval = 1ms;
 
 }  // namespace
 
@@ -41,6 +43,7 @@ class Emulator::Worker {
     thread_ = std::thread([this, heap_bytes] {
       set_up_thread("emulator");
       prefault_heap(heap_bytes);
+      loop_.set_batching_interval(kBatchingInterval, true);
       loop_.run();
       cpu_time_ = read_thread_cpu_time();
     });

@@ -17,7 +17,7 @@ namespace {
 
 // A thread never waits on its sockets, because on loopback the sending edge would pay for each wake-up. Polling
 // lengthens the access link, so its interval is a small fraction of the delay.
-constexpr int kPollsPerDelay = 1000;
+constexpr int kPollsPerDelay = 320;
 constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kMaxPollInterval = 1ms;
 // After a round that read this many sockets, more may be ready.

@@ -103,7 +103,7 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
       edge_load / kEdgeWorkerLoad, subscription_count / static_cast<double>(edge_count) / kEdgeWorkerSubscriptionCount);
   // A short delay means small batches, many reports, and no time for a thread to fall behind.
   const double load_threads = std::max(load / kLoadThreadLoad, subscription_count / kLoadThreadSubscriptionCount) *
-                              (plan.scenario.delay < 1s ? 3 : 1);
+                              (plan.scenario.delay < 1s ? 2 : 1);
   // A process per subscription costs about a hundred times more than the load generator does.
   const size_t process_count = std::min({kMaxSubscriberProcessCount, core_count, (plan.subscriptions.size() + 1) / 2});
   Sizing sizing{

@@ -38,7 +38,9 @@ void WorkerTuner::update_batching_interval() {
   const bool is_small_edge =
       role_ == Role::kEdge && worker_index_ == 0 && delay_ > kLongDelay &&
       received_per_second_ * to_seconds(kSmallEdgeBatchingInterval) < kMaxDatagramsPerLongInterval;
-  loop_.set_batching_interval(is_small_edge ? kSmallEdgeBatchingInterval : std::min<Duration>(delay_ / 400, 1ms));
+  // An edge keeps its timers exact, because they pace last miles with short queues.
+  loop_.set_batching_interval(is_small_edge ? kSmallEdgeBatchingInterval : std::min<Duration>(delay_ / 320, 1ms),
+                              role_ != Role::kEdge);
 }
 
 }  // namespace feedrelay

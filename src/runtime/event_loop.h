@@ -38,8 +38,11 @@ class EventLoop {
   void post(Callback task);
 
   // While events are frequent, the loop sleeps for up to `interval` and then handles them together, because a wake-up
-  // costs more than a control message does. Watchers and tasks run that much later; timers are not affected.
-  void set_batching_interval(Duration interval) { batching_interval_ = interval; }
+  // costs more than a control message does. Watchers and tasks run that much later, and timers too if `delays_timers`.
+  void set_batching_interval(Duration interval, bool delays_timers = false) {
+    batching_interval_ = interval;
+    delays_timers_ = delays_timers;
+  }
 
   // The fraction of the time since the previous call that the loop did not spend waiting.
   double measure_busy_fraction(Instant now);
@@ -71,6 +74,7 @@ class EventLoop {
   std::atomic<bool> is_stopping_ = false;
 
   Duration batching_interval_{};
+  bool delays_timers_ = false;
   Duration mean_event_wait_{};
 
   Instant measurement_start_;

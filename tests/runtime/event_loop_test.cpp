@@ -68,6 +68,15 @@ TEST(EventLoop, BatchingHandlesFrequentTasksTogether) {
   EXPECT_LT(iteration_count, kTaskCount / 2);
 }
 
+TEST(EventLoop, BatchingDelaysFrequentTimersOnRequest) {
+  EventLoop loop;
+  loop.run_once();
+  loop.set_batching_interval(1s, true);
+  const Instant start = read_monotonic_clock();
+  loop.run_once(start + 800ms);
+  EXPECT_GE(read_monotonic_clock() - start, 1s);
+}
+
 TEST(EventLoop, AnOverdueTimerDoesNotStarveTasks) {
   EventLoop loop;
   const Timer timer(
