@@ -23,6 +23,7 @@ LoadContext::LoadContext(const LoadSetup& load_setup)
     : setup(load_setup),
       plan(setup.links.plan),
       clock(setup.links.clock),
+      timers(read_monotonic_clock()),
       links(setup.links.make_table()),
       delay_queue(loop, clock, kArrivalGranularity),
       packet_cache(plan),
@@ -33,7 +34,7 @@ HostedSubscription::HostedSubscription(LoadContext& context, size_t index, std::
       index_(index),
       planned_(context.plan.subscriptions[index]),
       is_admitted_(is_admitted),
-      timer_(context.loop, [this](Instant time) { return poll_subscriber(time); }),
+
       on_inbound_arrival_([this](Instant time, DatagramBatch& batch) { handle_arrival(time, batch); }),
       on_outbound_arrival_([this](Instant, DatagramBatch& batch) {
         send_datagrams(socket_, batch.route, batch.list_datagrams(context_.sent_datagrams), context_.send_counters);
@@ -94,11 +95,12 @@ void HostedSubscription::start_subscriber(Instant now) {
                             .gateways = context_.setup.gateways[planned_.region],
                             .release_granularity = kReleaseGranularity};
   subscriber_.emplace(environment, std::move(options), static_cast<SubscriberListener&>(*this));
-  timer_.set_deadline(poll_subscriber(start.monotonic_time));
+  poll_subscriber(start.monotonic_time);
 }
 
 void HostedSubscription::read_socket(Instant start_time) {
   ++context_.socket_read_count;
+  prefetch_object(*this);
   if (context_.delay_queue.has_backlog(start_time)) return;
   socket_.receive([this](Instant now, const Route& route, std::span<const Datagram> datagrams) {
     Peer* peer = find_peer(&RelayAddress::listen_address, route.remote);
@@ -134,11 +136,13 @@ HostedSubscription::Peer* HostedSubscription::find_peer(SocketAddress RelayAddre
 }
 
 void HostedSubscription::handle_arrival(Instant now, DatagramBatch& batch) {
+  prefetch_object(*this);
   if (!subscriber_) return;
+  subscriber_->prefetch_state();
   const std::span<const Datagram> datagrams = batch.list_datagrams(context_.received_datagrams);
   if (!is_stalled_ && !is_handshake(datagrams.front())) {
     subscriber_->receive(to_local(now), batch.route, datagrams);
-    timer_.set_deadline(poll_subscriber(now));
+    poll_subscriber(now);
   } else if (held_datagram_count_ < kMaxHeldDatagramCount) {
     if (held_batches_.empty()) context_.slow_tasks.emplace_back([this](Instant time) { deliver_held_batches(time); });
     held_datagram_count_ += datagrams.size();
@@ -152,15 +156,20 @@ void HostedSubscription::deliver_held_batches(Instant now) {
     subscriber_->receive(to_local(now), batch.route, batch.list_datagrams(context_.received_datagrams));
   }
   held_datagram_count_ = 0;
-  timer_.set_deadline(poll_subscriber(now));
+  poll_subscriber(now);
 }
 
-Instant HostedSubscription::poll_subscriber(Instant now) {
-  if (!is_running()) return kNever;
+void HostedSubscription::poll_subscriber(Instant now) {
+  if (!is_running()) return;
   ++context_.counters.polls;
   const Instant deadline = subscriber_->poll(to_local(now));
-  if (deadline >= kNever) return kNever;
-  return context_.clock.to_instant(planned_.clock.to_true(context_.clock.to_scenario_time(deadline)));
+  if (deadline >= kNever) return;
+  const ScenarioClock& clock = context_.clock;
+  context_.timers.set_deadline(*this, clock.to_instant(planned_.clock.to_true(clock.to_scenario_time(deadline))));
+}
+
+void HostedSubscription::prefetch_members() const {
+  if (subscriber_) subscriber_->prefetch_state();
 }
 
 Instant HostedSubscription::to_local(Instant now) const {

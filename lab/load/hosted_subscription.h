@@ -9,10 +9,13 @@
 #include "lab/emulator/delay_queue.h"
 #include "lab/load/load_setup.h"
 #include "lab/load/packet_cache.h"
+#include "lab/load/timer_wheel.h"
 #include "node/subscriber.h"
 #include "runtime/udp_sender.h"
 
 namespace feedrelay::lab {
+
+class HostedSubscription;
 
 // What the subscriptions of one thread share.
 struct LoadContext {
@@ -22,6 +25,7 @@ struct LoadContext {
   const Plan& plan;
   const ScenarioClock& clock;
   EventLoop loop;
+  TimerWheel<HostedSubscription> timers;
   LinkTable links;
   DelayQueue delay_queue;
   PacketCache packet_cache;
@@ -47,6 +51,11 @@ class HostedSubscription final : private Network, private SubscriberListener {
   void set_stalled(Instant now, bool is_stalled);
   void finish(Instant now);
 
+  // For LoadContext::timers.
+  void poll_subscriber(Instant now);
+  void prefetch_members() const;
+  int64_t timer_tick = TimerWheel<HostedSubscription>::kNoTick;
+
  private:
   struct Peer {
     RelayAddress address;
@@ -59,8 +68,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
   void read_socket(Instant start_time);
   void handle_arrival(Instant now, DatagramBatch& batch);
   void deliver_held_batches(Instant now);
-  // Returns the next deadline.
-  Instant poll_subscriber(Instant now);
+
   Peer* find_peer(SocketAddress RelayAddress::*member, const SocketAddress& address);
   Instant to_local(Instant now) const;
   bool is_running() const { return subscriber_ && !is_stalled_; }
@@ -80,7 +88,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
   bool has_finished_ = false;
   UdpSocket socket_;
   std::optional<Watcher> watcher_;
-  Timer timer_;
+
   std::vector<Peer> peers_;
   DelayQueue::ArrivalCallback on_inbound_arrival_;
   DelayQueue::ArrivalCallback on_outbound_arrival_;

@@ -101,6 +101,9 @@ class LoadGenerator::Worker {
     const Instant start_time = read_monotonic_clock();
     context_.socket_read_count = 0;
     context_.loop.run_once(kLongAgo);
+    context_.timers.run_timers(read_monotonic_clock(), [](HostedSubscription& subscription) {
+      subscription.poll_subscriber(read_monotonic_clock());
+    });
 
     Instant now = read_monotonic_clock();
     const Instant end_time = now + std::clamp(now - start_time, kMinSlowTaskSlice, kMaxSlowTaskSlice);

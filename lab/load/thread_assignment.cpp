@@ -10,13 +10,11 @@ namespace {
 
 // The timers and status messages of a subscription cost about as much as this much media.
 constexpr DataRate kFixedCost = DataRate::from_mbps(15);
-// Parsing and verifying this much takes about 3% of a thread.
-constexpr DataRate kParsingBudget = DataRate::from_mbps(200);
 
 }  // namespace
 
 // The feeds are laid out on a line, each with a length proportional to its load, and each thread takes an equal part.
-// While the parsing budget allows, the line is repeated, which spreads a burst of handshakes for one feed.
+// A thread then parses and verifies few feeds, and finds their packets in its cache.
 std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count) {
   std::vector<double> feed_loads(plan.feeds.size());
   for (const PlannedSubscription& subscription : plan.subscriptions) {
@@ -26,11 +24,6 @@ std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count) {
   std::exclusive_scan(feed_loads.begin(), feed_loads.end(), feed_offsets.begin(), 0.0);
   const double total_load = std::accumulate(feed_loads.begin(), feed_loads.end(), 0.0);
 
-  DataRate total_bitrate;
-  for (const PlannedFeed& feed : plan.feeds) total_bitrate += feed.bitrate;
-  const auto threads = static_cast<double>(thread_count);
-  const auto repeat_count = static_cast<size_t>(std::clamp(kParsingBudget * threads / total_bitrate, 1.0, threads));
-
   std::vector<size_t> seen_counts(plan.feeds.size());
   std::vector<size_t> thread_indexes;
   for (const PlannedSubscription& subscription : plan.subscriptions) {
@@ -38,8 +31,7 @@ std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count) {
     // Multiples of the golden ratio cover a feed's interval evenly, however few of its subscriptions have started.
     const double fraction = std::fmod(static_cast<double>(rank) * std::numbers::phi, 1.0);
     const double position = (feed_offsets[subscription.feed] + fraction * feed_loads[subscription.feed]) / total_load;
-    const double repeat = static_cast<double>((rank + subscription.feed) % repeat_count);
-    const auto thread_index = static_cast<size_t>((repeat + position) / static_cast<double>(repeat_count) * threads);
+    const auto thread_index = static_cast<size_t>(position * static_cast<double>(thread_count));
     thread_indexes.push_back(std::min(thread_index, thread_count - 1));
   }
   return thread_indexes;

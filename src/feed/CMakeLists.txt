@@ -1,1 +1,1 @@
-add_module(feed feedrelay_wire)
+add_module(feed feedrelay_wire absl::inlined_vector)

@@ -84,6 +84,11 @@ void Epoch::merge_info(Instant now, const EpochInfo& info) {
   }
 }
 
+double Epoch::get_mean_wire_size() const {
+  const auto packet_count = static_cast<double>(std::max<uint64_t>(ring_.get_packet_count(), 1));
+  return static_cast<double>(ring_.get_payload_bytes()) / packet_count + kMediaOverheadBytes;
+}
+
 const MediaKey* Epoch::find_key(WallTime timestamp) const {
   const uint64_t generation = get_key_generation(timestamp);
   for (const KeyGeneration& key : info_.keys) {

@@ -43,6 +43,8 @@ class Epoch {
   Duration get_arrival_margin() const { return arrival_margin_; }
   // The declared bitrate, or the measured one if that is higher, with all headers.
   DataRate get_wire_rate() const { return wire_rate_; }
+  // Of the held packets, with all headers.
+  double get_mean_wire_size() const;
   const MediaKey* find_key(WallTime timestamp) const;
   uint64_t get_key_end() const { return info_.keys.empty() ? 0 : info_.keys.back().generation + 1; }
 

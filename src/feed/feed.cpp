@@ -82,7 +82,8 @@ void Feed::expire(Instant now) {
   if (epochs_.size() < 2) return;
   // The last packets of an epoch can be newer than its last heartbeat, by at most a few progress intervals.
   const Epoch* newest = find_newest_epoch();
-  std::erase_if(epochs_, [&](const auto& epoch) { return epoch.get() != newest && epoch->get_last_slot() + 1s < now; });
+  const auto has_ended = [&](const auto& epoch) { return epoch.get() != newest && epoch->get_last_slot() + 1s < now; };
+  epochs_.erase(std::remove_if(epochs_.begin(), epochs_.end(), has_ended), epochs_.end());
 }
 
 }  // namespace feedrelay

@@ -1,6 +1,8 @@
 // One worker's copy of a feed.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <span>
 #include <string>
@@ -25,6 +27,7 @@ struct FeedCounters {
 class Feed {
  public:
   static constexpr size_t kMaxEpochCount = 3;
+  using EpochList = absl::InlinedVector<std::unique_ptr<Epoch>, kMaxEpochCount>;
 
   Feed(std::string name, const FeedParameters& parameters) : name_(std::move(name)), parameters_(parameters) {}
 
@@ -34,7 +37,7 @@ class Feed {
   // Changes with every new packet.
   uint64_t get_version() const { return counters_.received_packets; }
   // In order of discovery. Only merge_epoch and expire invalidate epochs.
-  const std::vector<std::unique_ptr<Epoch>>& get_epochs() const { return epochs_; }
+  const EpochList& get_epochs() const { return epochs_; }
   Epoch* find_epoch(EpochId id) const;
   // The epoch with the newest heartbeat, or null.
   const Epoch* find_newest_epoch() const;
@@ -65,7 +68,7 @@ class Feed {
  private:
   std::string name_;
   FeedParameters parameters_;
-  std::vector<std::unique_ptr<Epoch>> epochs_;
+  EpochList epochs_;
   FeedCounters counters_;
 };
 

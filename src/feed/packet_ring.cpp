@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "wire/packet_memory.h"
+
 namespace feedrelay {
 namespace {
 
@@ -56,6 +58,11 @@ void PacketRing::collect_missing(SequenceRange range, size_t max_count, std::vec
   }
 }
 
+bool PacketRing::is_in_chunk_of(Sequence sequence, const Packet& packet) const {
+  const Packet* held = find(sequence);
+  return held != nullptr && is_in_same_chunk(held, &packet);
+}
+
 bool PacketRing::insert(const Packet& packet) {
   const Sequence sequence = packet.get_header().sequence;
   if (find(sequence) != nullptr) return false;
@@ -66,19 +73,24 @@ bool PacketRing::insert(const Packet& packet) {
     if (span.get_size() > kMaxSpan) return false;
     grow(span.get_size());
   }
+  const bool follows_run = is_in_chunk_of(sequence - 1, packet);
+  const bool precedes_run = is_in_chunk_of(sequence + 1, packet);
+  if (!follows_run && !precedes_run) retain_packet_memory(&packet);
+  if (follows_run && precedes_run) release_packet_memory(&packet);
   span_ = span;
-  slots_[sequence & mask_] = PacketRef(&packet);
+  slots_[sequence & mask_] = &packet;
   held_bits_[(sequence & mask_) / kWordBits] |= get_bit(sequence);
+  ++packet_count_;
   payload_bytes_ += packet.get_payload_size();
   return true;
 }
 
 void PacketRing::grow(uint64_t span_size) {
   const uint64_t capacity = std::bit_ceil(std::max(span_size, kWordBits));
-  std::vector<PacketRef> slots(capacity);
+  std::vector<const Packet*> slots(capacity);
   std::vector<uint64_t> held_bits(capacity / kWordBits);
   for (Sequence sequence = span_.begin; sequence < span_.end; sequence = find_held(sequence + 1)) {
-    slots[sequence % capacity] = std::move(slots_[sequence & mask_]);
+    slots[sequence % capacity] = slots_[sequence & mask_];
     held_bits[sequence % capacity / kWordBits] |= get_bit(sequence);
   }
   slots_ = std::move(slots);
@@ -87,9 +99,10 @@ void PacketRing::grow(uint64_t span_size) {
 }
 
 void PacketRing::remove_first() {
-  PacketRef& slot = slots_[span_.begin & mask_];
-  payload_bytes_ -= slot->get_payload_size();
-  slot = {};
+  const Packet* packet = std::exchange(slots_[span_.begin & mask_], nullptr);
+  --packet_count_;
+  payload_bytes_ -= packet->get_payload_size();
+  if (!is_in_chunk_of(span_.begin + 1, *packet)) release_packet_memory(packet);
   held_bits_[(span_.begin & mask_) / kWordBits] &= ~get_bit(span_.begin);
   span_.begin = find_held(span_.begin + 1);
 }
@@ -97,7 +110,8 @@ void PacketRing::remove_first() {
 void PacketRing::expire(WallTime time) {
   const Packet* last_expired = find_last_before(time);
   if (last_expired == nullptr) return;
-  while (span_.begin < last_expired->get_header().sequence) remove_first();
+  const Sequence end = last_expired->get_header().sequence;
+  while (span_.begin < end) remove_first();
 }
 
 void PacketRing::clear() {

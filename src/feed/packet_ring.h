@@ -13,14 +13,18 @@ class PacketRing {
  public:
   static constexpr uint64_t kMaxSpan = uint64_t{1} << 21;
 
+  PacketRing() = default;
+  PacketRing(const PacketRing&) = delete;
+  PacketRing& operator=(const PacketRing&) = delete;
+  ~PacketRing() { clear(); }
+
   bool is_empty() const { return span_.is_empty(); }
   // From the first packet to the last.
   SequenceRange get_span() const { return span_; }
+  uint64_t get_packet_count() const { return packet_count_; }
   uint64_t get_payload_bytes() const { return payload_bytes_; }
 
-  const Packet* find(Sequence sequence) const {
-    return span_.contains(sequence) ? slots_[sequence & mask_].get() : nullptr;
-  }
+  const Packet* find(Sequence sequence) const { return span_.contains(sequence) ? slots_[sequence & mask_] : nullptr; }
   // The first held, or missing, sequence number from `sequence` on; get_span().end if the span has none.
   Sequence find_held(Sequence sequence) const;
   Sequence find_missing(Sequence sequence) const;
@@ -38,13 +42,16 @@ class PacketRing {
 
  private:
   Sequence find_bit(Sequence sequence, uint64_t inversion) const;
+  bool is_in_chunk_of(Sequence sequence, const Packet& packet) const;
   void grow(uint64_t span_size);
   void remove_first();
 
-  std::vector<PacketRef> slots_;
+  // Consecutive packets in one chunk of memory share one reference, which belongs to the last of them.
+  std::vector<const Packet*> slots_;
   std::vector<uint64_t> held_bits_;
   uint64_t mask_ = 0;
   SequenceRange span_;
+  uint64_t packet_count_ = 0;
   uint64_t payload_bytes_ = 0;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/prefetch.h"
+
 namespace feedrelay {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr size_t kMaxRunPackets = 256;
 }  // namespace
 
 Instant ReleaseBuffer::poll(Instant now) {
+  for (const auto& epoch : feed_.get_epochs()) prefetch_object(*epoch);
   const auto find_current = [&]() { return current_ ? feed_.find_epoch(current_->epoch) : nullptr; };
   const Epoch* epoch = find_current();
   Instant deadline = epoch != nullptr ? release_due_packets(now, *epoch) : kNever;
@@ -66,6 +69,7 @@ void ReleaseBuffer::enter_epoch(Instant now, Epoch& epoch, Sequence next) {
   }
   current_ = {epoch.get_id(), next};
   checkpoints_.clear();
+  published_end_ = 0;
   epoch.start_slewing();
 }
 
@@ -109,6 +113,8 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
 // Reports packets that heartbeats have announced and whose slots have passed, without waiting for a later packet.
 Instant ReleaseBuffer::report_lost_tail(Instant now, const Epoch& epoch) {
   const Checkpoint newest{epoch.get_last_slot(), epoch.get_info().published_end};
+  const bool has_news = std::exchange(published_end_, newest.end) != newest.end;
+  if (!has_news && epoch.get_ring().find(current_->next) != nullptr) return kNever;
   if (newest.end > (checkpoints_.empty() ? current_->next : checkpoints_.back().end)) {
     const size_t count = checkpoints_.size();
     if (count >= 2 && checkpoints_[count - 1].slot - checkpoints_[count - 2].slot < kCheckpointInterval)
@@ -118,6 +124,7 @@ Instant ReleaseBuffer::report_lost_tail(Instant now, const Epoch& epoch) {
   for (; !checkpoints_.empty(); checkpoints_.pop_front()) {
     const Checkpoint& checkpoint = checkpoints_.front();
     if (checkpoint.end <= current_->next) continue;
+    if (epoch.get_ring().find(current_->next) != nullptr) break;
     if (checkpoint.slot + kMaxLateness > now) return checkpoint.slot + kMaxLateness;
     // The clock may have slewed since the checkpoint, so a held packet keeps its own slot.
     const Sequence held = epoch.get_ring().find_held(current_->next);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/random.h"
 #include "feed/release_buffer.h"
 #include "node/dial_options.h"
@@ -40,14 +41,18 @@ class Subscriber::State final : public SubscriberHost {
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     endpoint_.receive(now, route, datagrams);
+    endpoint_deadline_ = now;
   }
 
   Instant poll(Instant now) {
     if (is_closed_) return kNever;
     const Instant release_deadline = release_buffer_.poll(now);
-    endpoint_.poll(now);
-    if (now >= review_time_) review(now);
-    return std::min({release_deadline, review_time_, endpoint_.poll(now)});
+    if (now >= endpoint_deadline_) endpoint_deadline_ = endpoint_.poll(now);
+    if (now >= review_time_) {
+      review(now);
+      endpoint_deadline_ = endpoint_.poll(now);
+    }
+    return std::min({release_deadline, review_time_, endpoint_deadline_});
   }
 
   void close() {
@@ -218,6 +223,7 @@ class Subscriber::State final : public SubscriberHost {
   uint64_t last_peer_id_ = 0;
   std::vector<FeedPuller::Candidate> candidates_;
   std::optional<Instant> acceptance_time_;
+  Instant endpoint_deadline_ = kLongAgo;
   Instant review_time_ = kLongAgo;
   Instant planned_review_time_ = kNever;
   uint64_t invalid_message_count_ = 0;
@@ -234,6 +240,7 @@ void Subscriber::receive(Instant now, const Route& route, std::span<const Datagr
   state_->receive(now, route, datagrams);
 }
 Instant Subscriber::poll(Instant now) { return state_->poll(now); }
+void Subscriber::prefetch_state() const { prefetch_object(*state_); }
 NodeStatus Subscriber::get_status(Instant now) const { return state_->get_status(now); }
 
 }  // namespace feedrelay

@@ -38,6 +38,8 @@ class Subscriber final : public Node {
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
   Instant poll(Instant now) override;
+  // Starts to load what poll reads into the CPU cache, for a host of many subscribers.
+  void prefetch_state() const;
   NodeStatus get_status(Instant now) const;
 
  private:

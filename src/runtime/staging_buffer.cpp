@@ -6,8 +6,11 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kNoEntry = SIZE_MAX;
-// Each discontinuity costs every later peer an iovec. Beyond this many, a contiguous copy is cheaper.
+// Each discontinuity costs every later peer an iovec. Beyond this many, and one per eight packets, a contiguous copy is
+// cheaper.
 constexpr size_t kMaxFragmentCount = 8;
+// Fewer new packets are usually repairs, which must not displace the run.
+constexpr size_t kMinRunPackets = 16;
 
 uint16_t hash_digest(const Block& digest) { return load_integer<uint16_t>(digest.data()); }
 
@@ -17,11 +20,15 @@ StagingBuffer::StagingBuffer() { entries_.reserve(kMaxEntryCount); }
 
 std::span<uint8_t* const> StagingBuffer::stage(std::span<const Datagram> datagrams) {
   ++call_count_;
-  if (used_bytes_ + kMaxBytes > kCapacityBytes || entries_.size() + kMaxDatagramCount > kMaxEntryCount) {
+  const bool has_room =
+      used_bytes_ + kMaxBytes <= kCapacityBytes && entries_.size() + kMaxDatagramCount <= kMaxEntryCount;
+  const std::optional<size_t> found_count = has_room ? find_staged_packets(datagrams) : std::nullopt;
+  const bool is_new_run = found_count == 0 && datagrams.size() >= kMinRunPackets;
+  if (!found_count || (is_new_run && used_bytes_ > kMinRetainedBytes)) {
     used_bytes_ = 0;
     entries_.clear();
+    std::fill_n(addresses_.begin(), datagrams.size(), nullptr);
   }
-  if (!find_staged_packets(datagrams)) std::fill_n(addresses_.begin(), datagrams.size(), nullptr);
 
   size_t retained_bytes = used_bytes_;
   for (size_t index = 0; index < datagrams.size(); ++index) {
@@ -36,20 +43,24 @@ std::span<uint8_t* const> StagingBuffer::stage(std::span<const Datagram> datagra
   return std::span(addresses_).first(datagrams.size());
 }
 
-// Sets the address of every staged packet, and null for the rest. Returns false if they are too fragmented.
-bool StagingBuffer::find_staged_packets(std::span<const Datagram> datagrams) {
+// Sets the address of every staged packet, and null for the rest. Returns how many there are, or nullopt if they are
+// too fragmented.
+std::optional<size_t> StagingBuffer::find_staged_packets(std::span<const Datagram> datagrams) {
+  size_t found_count = 0;
   size_t fragment_count = 0;
   size_t expected_index = kNoEntry;
   for (size_t index = 0; index < datagrams.size(); ++index) {
     const size_t entry_index = find_entry(datagrams[index], expected_index);
     addresses_[index] = nullptr;
     if (entry_index == kNoEntry) continue;
-    if (entry_index != expected_index && ++fragment_count > kMaxFragmentCount) return false;
+    if (entry_index != expected_index && ++fragment_count > kMaxFragmentCount + datagrams.size() / 8)
+      return std::nullopt;
+    ++found_count;
     entries_[entry_index].last_call = call_count_;
     addresses_[index] = storage_->data() + entries_[entry_index].offset;
     expected_index = entry_index + 1;
   }
-  return true;
+  return found_count;
 }
 
 size_t StagingBuffer::find_entry(const Datagram& datagram, size_t expected_index) const {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,8 +14,8 @@ namespace feedrelay {
 class StagingBuffer {
  public:
   // The limits of one call of stage.
-  static constexpr size_t kMaxDatagramCount = 128;
-  static constexpr size_t kMaxBytes = size_t{128} << 10;
+  static constexpr size_t kMaxDatagramCount = 400;
+  static constexpr size_t kMaxBytes = size_t{576} << 10;
 
   StagingBuffer();
 
@@ -26,10 +27,11 @@ class StagingBuffer {
   uint64_t get_copied_packet_count() const { return copied_packet_count_; }
 
  private:
-  // Small enough to stay in the L2 cache beside the kernel's copy.
   static constexpr size_t kCapacityBytes = 3 * kMaxBytes;
-  static constexpr size_t kMaxEntryCount = 1024;
-  static constexpr size_t kIndexSize = 4096;
+  // Little more than the current run is kept, so that it stays in the L2 cache beside the kernel's copy.
+  static constexpr size_t kMinRetainedBytes = size_t{128} << 10;
+  static constexpr size_t kMaxEntryCount = 2048;
+  static constexpr size_t kIndexSize = 8192;
   using Storage = std::array<uint8_t, kCapacityBytes>;
 
   // Packets are recognized by digest, because the address of a released packet is reused.
@@ -40,7 +42,7 @@ class StagingBuffer {
     uint64_t last_call;  // One copy cannot hold two tags, so it serves once per call.
   };
 
-  bool find_staged_packets(std::span<const Datagram> datagrams);
+  std::optional<size_t> find_staged_packets(std::span<const Datagram> datagrams);
   size_t find_entry(const Datagram& datagram, size_t expected_index) const;
   uint8_t* append_body(const Datagram& datagram);
 

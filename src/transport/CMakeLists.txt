@@ -1,2 +1,2 @@
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
-add_module(transport feedrelay_security feedrelay_feed absl::inlined_vector PkgConfig::ISAL)
+add_module(transport feedrelay_security feedrelay_feed  PkgConfig::ISAL)

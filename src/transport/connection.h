@@ -63,6 +63,9 @@ class Connection {
   // Sends `packets`, followed by `trailing_message` unless it is empty, in one call of Network::send.
   virtual void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) = 0;
 
+  // Starts to load what send_media reads into the CPU cache.
+  virtual void prefetch_send_state() const {}
+
   // Media datagrams carry no connection ID. After this call, those from this connection's remote addresses are
   // verified with its key and passed to on_media.
   virtual void enable_media_input() = 0;

@@ -1,16 +1,17 @@
 #include "transport/feed_output.h"
 
 #include "transport/send_stream.h"
-#include "transport/timing.h"
 
 namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxAdvertisedHoles = 24;
+constexpr Duration kRelayTickPeriod = 68ms;
 
 }  // namespace
 
-FeedOutput::FeedOutput(Instant now, Feed& feed, const Ticks& ticks) : feed_(feed), ticks_(ticks), deadline_(now) {
+FeedOutput::FeedOutput(Instant now, Feed& feed, bool is_last_hop, Duration tick_phase)
+    : feed_(feed), is_last_hop_(is_last_hop), tick_phase_(tick_phase), deadline_(now) {
   for (const auto& epoch : feed_.get_epochs()) epoch->sendable_end = epoch->get_ring().get_span().end;
 }
 
@@ -37,8 +38,18 @@ const FeedOutput::Summary& FeedOutput::get_summary(Instant now) {
   return summary_;
 }
 
+Duration FeedOutput::get_tick_period() const {
+  return is_last_hop_ ? get_edge_tick_period(feed_.get_parameters().delay) : kRelayTickPeriod;
+}
+
+Instant FeedOutput::get_next_tick(Instant time) const {
+  return time + get_tick_period() - (time.time_since_epoch() + tick_phase_) % get_tick_period();
+}
+
 bool FeedOutput::advance(Instant now) {
-  if (now < deadline_ && seen_version_ == feed_.get_version()) return false;
+  const bool is_tick = now >= tick_time_;
+  if (!is_tick && now < deadline_ && seen_version_ == feed_.get_version()) return false;
+  tick_time_ = has_regular_ticks() ? get_next_tick(now) : kNever;
   seen_version_ = feed_.get_version();
   deadline_ = kNever;
   if (waiting_since_ == kNever) waiting_since_ = now;
@@ -49,8 +60,8 @@ bool FeedOutput::advance(Instant now) {
   } else if (has_advanced) {
     waiting_since_ = now;
   }
-  batch_count_ += has_advanced ? 1 : 0;
-  return has_advanced;
+  batch_count_ += has_advanced || is_tick ? 1 : 0;
+  return has_advanced || is_tick;
 }
 
 bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
@@ -67,24 +78,30 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   const bool has_time = delay > kLongDelay && margin > delay / 5;
   const bool is_short = !has_time && margin <= kShortSlack;
   Duration timeout = get_batch_timeout(has_time ? std::max(margin, kLongDelay) : margin);
-  // A send and a wake-up cost as much as 20 more packets. So slow feeds wait longer, and all leave at the same ticks.
-  const bool is_slow =
-      has_time && margin > kShortSlack && rate.get_bytes(ticks_.period) < kPacketsPerSend * kFullPacketBytes;
-  if (is_slow) timeout = ticks_.period;
-  const Instant timeout_end =
-      is_slow    ? waiting_since_ + timeout - (waiting_since_.time_since_epoch() + ticks_.phase) % timeout
-      : is_short ? get_short_slack_send_time(epoch, begin < end, timeout)
-                 : waiting_since_ + timeout;
+  // A send and a wake-up cost as much as 20 more packets, and an edge makes one for each subscriber. So its feeds, and
+  // the slow ones of other nodes, wait longer and all leave at the same ticks.
+  const bool waits_for_tick = has_time && margin > kShortSlack &&
+                              (is_last_hop_ || rate.get_bytes(get_tick_period()) < kPacketsPerSend * kFullPacketBytes);
+  if (waits_for_tick) timeout = get_tick_period();
+  const Instant timeout_end = waits_for_tick ? get_next_tick(waiting_since_)
+                              : is_short     ? get_short_slack_send_time(epoch, begin < end, timeout)
+                                             : waiting_since_ + timeout;
+  const size_t max_packets = waits_for_tick         ? kMaxBurstPackets
+                             : has_time || is_short ? kMaxBatchPackets
+                                                    : kPacketsPerSend;
   const auto batch_packets = static_cast<size_t>(
-      std::clamp<double>(rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes + (is_slow ? 2 : 0), 2,
-                         has_time || is_short ? kMaxBatchPackets : kPacketsPerSend));
+      std::clamp<double>(waits_for_tick ? rate.get_bytes(timeout) / epoch.get_mean_wire_size() + 2
+                                        : rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes,
+                         2, max_packets));
   // A stream sends the late arrivals in the same batch.
   const size_t fresh_packets = batch_packets - std::min(epoch.late_arrivals.size(), batch_packets / 2);
   bucket_.refill(now, rate, std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));
-  const bool is_full = end - begin >= fresh_packets + (is_slow ? fresh_packets / 2 : 0);
-  const Instant ready_time = is_full   ? bucket_.get_ready_time()
-                             : is_slow ? timeout_end
-                                       : std::max(bucket_.get_ready_time(), timeout_end);
+  // A keyframe can wait for further ticks, but a feed that exceeds a burst per tick cannot.
+  const bool is_full = end - begin >= fresh_packets + (waits_for_tick ? fresh_packets / 2 : 0) &&
+                       !(waits_for_tick && is_last_hop_ && batch_packets < max_packets);
+  const Instant ready_time = is_full          ? bucket_.get_ready_time()
+                             : waits_for_tick ? timeout_end
+                                              : std::max(bucket_.get_ready_time(), timeout_end);
   if (ready_time > now) {
     deadline_ = std::min(deadline_, align_deadline(ready_time, get_batch_timeout(margin) / 8));
     return false;
@@ -93,7 +110,8 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   // The newest packets wait for the next batch if they would start a partial send.
   const size_t late_packets = batch_packets - fresh_packets;
   size_t packet_count = std::min<size_t>(end - begin, fresh_packets) + late_packets;
-  if (!is_short && packet_count > kPacketsPerSend && late_packets < kPacketsPerSend)
+  const bool is_backlogged = waits_for_tick && end - begin > fresh_packets;
+  if (packet_count > kPacketsPerSend && late_packets < kPacketsPerSend && !is_backlogged && !is_short)
     packet_count -= packet_count % kPacketsPerSend;
   epoch.sendable_end = std::max(epoch.sendable_end, begin + packet_count - late_packets);
   for (Sequence sequence = begin; sequence < epoch.sendable_end; ++sequence) {
@@ -122,7 +140,7 @@ void FeedOutput::forward_late_arrivals(Epoch& epoch) {
   RangeSet late;
   for (const Sequence sequence : epoch.late_arrivals) late.add({sequence, sequence + 1});
   epoch.late_arrivals.clear();
-  for (SendStream* stream : streams_) stream->add_late_arrivals(epoch.get_id(), late);
+  for (const Reader& reader : readers_) reader.stream->add_late_arrivals(epoch.get_id(), late);
   summary_expiry_ = kLongAgo;
 }
 

@@ -5,9 +5,11 @@
 
 #include "base/token_bucket.h"
 #include "feed/feed.h"
+#include "transport/timing.h"
 
 namespace feedrelay {
 
+class LinkSender;
 class SendStream;
 
 // Batching and smoothing per feed, not per peer, gives every peer that keeps up the same run of packets at the same
@@ -20,38 +22,46 @@ class FeedOutput {
     std::vector<std::vector<RangeStep>> holes;  // Per epoch.
   };
 
-  // When the slow feeds of a worker leave.
-  struct Ticks {
-    Duration period{};
-    Duration phase{};
+  struct Reader {
+    SendStream* stream;
+    LinkSender* link;
   };
 
-  FeedOutput(Instant now, Feed& feed, const Ticks& ticks);
+  // The feeds of a worker share `tick_phase`, and so their wake-ups.
+  FeedOutput(Instant now, Feed& feed, bool is_last_hop, Duration tick_phase);
   ~FeedOutput();
   FeedOutput(const FeedOutput&) = delete;
   FeedOutput& operator=(const FeedOutput&) = delete;
 
   Feed& get_feed() const { return feed_; }
-  const std::vector<SendStream*>& get_streams() const { return streams_; }
-  void add_stream(SendStream& stream) { streams_.push_back(&stream); }
-  void remove_stream(SendStream& stream) { std::erase(streams_, &stream); }
+  const std::vector<Reader>& get_readers() const { return readers_; }
+  void add_reader(const Reader& reader) { readers_.push_back(reader); }
+  void remove_reader(const SendStream& stream) {
+    std::erase_if(readers_, [&](const Reader& reader) { return reader.stream == &stream; });
+  }
   const Summary& get_summary(Instant now);
 
+  // True if advance returns true at every tick, even without packets. The links then need no timers of their own.
+  bool has_regular_ticks() const { return is_last_hop_ && feed_.get_parameters().delay > kLongDelay; }
+  Duration get_tick_period() const;
   // Makes the next batch sendable if it is full or has waited long enough, and returns true if so.
   bool advance(Instant now);
   // How often advance has returned true.
   uint64_t get_batch_count() const { return batch_count_; }
   // When advance has to be called again, unless packets arrive before.
-  Instant get_deadline() const { return deadline_; }
+  Instant get_deadline() const { return std::min(deadline_, tick_time_); }
 
  private:
+  Instant get_next_tick(Instant time) const;
   bool advance_epoch(Instant now, Epoch& epoch);
   Instant get_short_slack_send_time(const Epoch& epoch, bool has_fresh_packets, Duration timeout) const;
   void forward_late_arrivals(Epoch& epoch);
 
   Feed& feed_;
-  Ticks ticks_;
-  std::vector<SendStream*> streams_;
+  bool is_last_hop_;
+  Duration tick_phase_;
+  Instant tick_time_ = kLongAgo;  // The next regular tick.
+  std::vector<Reader> readers_;
   TokenBucket bucket_;
   uint64_t seen_version_ = 0;
   uint64_t batch_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "transport/scheduler.h"
 
 namespace feedrelay {
@@ -21,6 +22,8 @@ constexpr Duration kLongestBatch = 90ms;
 constexpr Duration kMinProbeInterval = 6ms;
 // From this rate on, a link's media shows that it is alive between two progress messages.
 constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
+// In case a link that follows the ticks waits in the queue of a full uplink.
+constexpr Duration kTickTimeout = 1s;
 constexpr Duration kProgressLossMemory = 3s;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
@@ -54,13 +57,30 @@ LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection
 
 LinkSender::~LinkSender() { scheduler_.remove_link(*this); }
 
+template <class Predicate>
+void LinkSender::remove_streams(const Predicate& predicate) {
+  streams_.erase(std::remove_if(streams_.begin(), streams_.end(), predicate), streams_.end());
+}
+
 void LinkSender::set_permitted_feed(const std::string& feed) {
   permitted_feed_ = feed;
-  std::erase_if(streams_, [&](const auto& stream) { return stream->get_feed().get_name() != feed; });
+  remove_streams([&](const auto& stream) { return stream->get_feed().get_name() != feed; });
+  scheduler_.schedule_timer(*this);
 }
 
 void LinkSender::remove_streams_of(const FeedOutput& output) {
-  std::erase_if(streams_, [&](const auto& stream) { return &stream->get_output() == &output; });
+  remove_streams([&](const auto& stream) { return &stream->get_output() == &output; });
+  scheduler_.schedule_timer(*this);
+}
+
+void LinkSender::prefetch_members() const {
+  __builtin_prefetch(&connection_);
+  if (!streams_.empty()) prefetch_object(*streams_.front());
+}
+
+void LinkSender::prefetch_buffers() const {
+  connection_.prefetch_send_state();
+  if (!streams_.empty()) streams_.front()->prefetch_buffers();
 }
 
 bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) {
@@ -89,22 +109,19 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   const bool is_newest = report->send_time >= newest_report_send_time_;
   newest_report_send_time_ = std::max(newest_report_send_time_, report->send_time);
   const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
-  for (const FeedRequest& request : report->entries) {
-    const auto stream = std::find_if(streams_.begin(), streams_.end(),
-                                     [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
-    const bool is_same_mode =
-        stream != streams_.end() && request.mode == ((*stream)->is_live() ? PullMode::kLive : PullMode::kStandby);
-    if (is_newest || is_same_mode) apply_request(now, request, horizon);
-  }
+  for (const FeedRequest& request : report->entries) apply_request(now, request, horizon, is_newest);
   if (needs_progress_) send_progress(now);
   if (!report->entries.empty()) scheduler_.wake_link(now, *this);
   scheduler_.schedule_timer(*this);
   return true;
 }
 
-void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon) {
+void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest) {
   auto stream = std::find_if(streams_.begin(), streams_.end(),
                              [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
+  const bool is_same_mode =
+      stream != streams_.end() && request.mode == ((*stream)->is_live() ? PullMode::kLive : PullMode::kStandby);
+  if (!is_newest && !is_same_mode) return;
   if (request.mode != PullMode::kLive && request.mode != PullMode::kStandby) {
     if (stream != streams_.end()) streams_.erase(stream);
     return;
@@ -121,7 +138,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant 
 }
 
 void LinkSender::update_load(Instant now) {
-  std::erase_if(streams_, [&](const auto& stream) {
+  remove_streams([&](const auto& stream) {
     return now - stream->get_request_time() > get_pull_timeout(stream->get_feed().get_parameters().delay);
   });
   load_ = {.slack = 1h, .interval = idle_interval_, .margin = 1h};
@@ -136,16 +153,7 @@ void LinkSender::update_load(Instant now) {
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
     stream->update_overload(now, paths_.is_slow_to_catch_up());
   }
-  if (!streams_.empty()) {
-    load_.is_progress_in_batches = load_.slack < kShortSlack && is_single_stream() && load_.demand > kMinBatchedRate;
-    Duration interval =
-        get_progress_interval(load_.slack, paths_.get_best_path().get_round_trip(), load_.is_progress_in_batches);
-    // A failing path wastes what is sent until it is noticed, so a busy link with a choice of paths probes more often.
-    if (paths_.get_count() > 1 && has_live_streams())
-      interval =
-          std::min(std::max({load_.demand.get_duration(3 * kBatchBytes), interval / 3, kMinProbeInterval}), interval);
-    load_.interval = std::min(load_.interval, interval);
-  }
+  update_interval();
   // With one path, the peer answers only when it has something to say.
   LinkLoad probed_load = load_;
   if (paths_.get_count() == 1) probed_load.interval += get_relaxed_keepalive_interval(load_.slack);
@@ -153,6 +161,30 @@ void LinkSender::update_load(Instant now) {
   paths_.update(now, probed_load, scheduler_.get_policy());
   if (has_live_streams() && paths_.get_ranking().front() != previous_best) ++scheduler_.get_counters().path_changes;
   degraded_since_ = paths_.is_degraded() ? std::min(degraded_since_, now) : kNever;
+}
+
+void LinkSender::update_interval() {
+  has_time_for_ticks_ = false;
+  if (streams_.empty()) return;
+  load_.is_progress_in_batches = load_.slack < kShortSlack && is_single_stream() && load_.demand > kMinBatchedRate;
+  Duration interval =
+      get_progress_interval(load_.slack, paths_.get_best_path().get_round_trip(), load_.is_progress_in_batches);
+  // A failing path wastes what is sent until it is noticed, so a busy link with a choice of paths probes more often.
+  if (paths_.get_count() > 1 && has_live_streams())
+    interval =
+        std::min(std::max({load_.demand.get_duration(3 * kBatchBytes), interval / 3, kMinProbeInterval}), interval);
+  load_.interval = std::min(load_.interval, interval);
+
+  const SendStream& stream = *streams_.front();
+  const Duration tick_period = stream.get_output().get_tick_period();
+  const Duration peer_margin = stream.get_demand().first_slot - stream.get_request_time();
+  // Timers cost CPU time, and give a peer that lags more repair rounds.
+  const Duration min_margin =
+      scheduler_.is_saturated() ? kShortSlack : std::min(stream.get_feed().get_parameters().delay / 2, kLongDelay);
+  has_time_for_ticks_ = stream.get_output().has_regular_ticks() && stream.is_live() &&
+                        load_.interval > tick_period / 2 &&
+                        std::min(peer_margin, stream.get_feed().get_arrival_margin()) > min_margin;
+  if (follows_ticks()) load_.interval = tick_period;
 }
 
 bool LinkSender::is_within_guarantee(Instant now) {
@@ -185,6 +217,18 @@ bool LinkSender::is_rate_available(Instant now, Duration margin) {
   return send_deadline_ <= now;
 }
 
+size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index, Duration margin) const {
+  // A backlog leaves in batches little larger than the fresh ones, unless its packets are nearly due.
+  const DataRate rate = stream.get_feed().get_wire_rate() * std::max(1.0, get_pacing_factor(margin) / 8);
+  const Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
+  const auto feed_limit =
+      static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
+  const size_t path_limit = scheduler_.is_saturated() ? kMaxBatchPackets : paths_.get_batch_limit(path_index);
+  const bool may_burst = path_limit == kMaxBatchPackets && paths_.get_path(path_index).burst_probe.has_passed() &&
+                         scheduler_.has_fast_uplink();
+  return std::min(feed_limit, may_burst ? kMaxBurstPackets : path_limit);
+}
+
 bool LinkSender::send_batch(Instant now) {
   send_deadline_ = kNever;
   Instant slot;
@@ -194,18 +238,19 @@ bool LinkSender::send_batch(Instant now) {
     send_progress(now);
     stream = find_most_urgent_stream(now, slot);
   }
+  const bool is_progress_due =
+      now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
+  if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due) send_progress(now);
   if (stream == nullptr || !is_rate_available(now, slot - now - stream->get_demand().reserve)) return false;
   const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_);
   if (!path_index) return false;
   send_deadline_ = kNever;
 
-  // A backlog leaves in batches no larger than the fresh ones, unless its packets are nearly due.
-  const DataRate batch_rate = stream->get_feed().get_wire_rate() * std::max(1.0, get_pacing_factor(slot - now) / 8);
-  const auto feed_batch_limit = static_cast<size_t>(batch_rate.get_bytes(kLongestBatch) / kFullPacketBytes) + 4;
-  const size_t batch_limit =
-      std::min(scheduler_.is_saturated() ? kMaxBatchPackets : paths_.get_batch_limit(*path_index), feed_batch_limit);
+  const size_t batch_limit = get_batch_limit(*stream, *path_index, slot - now);
   // A send costs as much as 20 packets do, so repairs and the packets that they displace wait for the next batch.
-  const Instant hold_end = last_batch_time_ + get_hold_timeout(slot - now - stream->get_demand().reserve);
+  const Duration time_left = slot - now - stream->get_demand().reserve;
+  const Instant hold_end =
+      follows_ticks() && time_left > kShortSlack ? kNever : last_batch_time_ + get_hold_timeout(time_left);
   if (is_single_stream() && now < hold_end && !stream->is_batch_due(batch_limit)) {
     send_deadline_ = hold_end;
     return false;
@@ -215,8 +260,7 @@ bool LinkSender::send_batch(Instant now) {
   stream->take_batch(now, batch_limit, batch);
   last_batch_time_ = now;
   // Appending the progress message to a batch saves a system call.
-  const bool adds_progress =
-      can_append_progress() && now - last_progress_time_ >= load_.interval * (load_.is_progress_in_batches ? 1 : 6) / 8;
+  const bool adds_progress = can_append_progress() && is_progress_due;
   send_packets(now, *path_index, batch.get_packets(), adds_progress);
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
@@ -225,7 +269,7 @@ bool LinkSender::send_batch(Instant now) {
   protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) {
     update_load(now);
-  } else if (paths_.get_count() == 1 && streams_.size() > 1 && now - last_progress_time_ >= load_.interval * 3 / 4) {
+  } else if (paths_.get_count() == 1 && streams_.size() > 1 && is_progress_due) {
     // The peer wakes up for the batch anyway.
     send_progress(now);
   }
@@ -243,6 +287,8 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
   if (adds_progress) {
     last_progress_time_ = now;
     LinkProgress progress = prepare_progress(now, path_index);
+    progress.requests_report |=
+        follows_ticks() && packets.size() >= kMaxBatchPackets && path.burst_probe.start_probe(now);
     progress.entries = describe_streams(now, progress);
     path.stamp_progress(now, progress);
     message = encode_message(progress);
@@ -281,6 +327,7 @@ bool LinkSender::can_append_progress() const {
 }
 
 Instant LinkSender::get_progress_time() const {
+  if (follows_ticks() && send_deadline_ == kNever) return last_progress_time_ + kTickTimeout;
   const bool expects_batch = can_append_progress() && last_batch_time_ >= last_progress_time_;
   const Duration batch_wait = load_.is_progress_in_batches ? load_.interval : get_hold_timeout(load_.slack);
   return last_progress_time_ + load_.interval + (expects_batch ? batch_wait / 4 : 0ms);

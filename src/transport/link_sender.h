@@ -42,6 +42,9 @@ class LinkSender {
   // For the scheduler.
   // Sends one batch, or returns false and sets send_deadline_.
   bool send_batch(Instant now);
+  // Two stages of loading what send_batch reads into the CPU cache, after the link itself.
+  void prefetch_members() const;
+  void prefetch_buffers() const;
   bool has_work(Instant now) {
     Instant slot;
     return find_most_urgent_stream(now, slot) != nullptr;
@@ -53,11 +56,17 @@ class LinkSender {
   bool is_within_guarantee(Instant now);
   void remove_streams_of(const FeedOutput& output);
 
-  void apply_request(Instant now, const FeedRequest& request, Instant horizon);
+  void apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest);
+  template <class Predicate>
+  void remove_streams(const Predicate& predicate);
   void update_load(Instant now);
+  void update_interval();
   Duration get_one_way_delay() const { return paths_.get_best_path().get_round_trip() / 2; }
   // One feed on one path, as towards a subscriber.
   bool is_single_stream() const { return streams_.size() == 1 && paths_.get_count() == 1; }
+  // Batches, repairs and progress leave together, at the ticks of the feed's output.
+  bool follows_ticks() const { return has_time_for_ticks_ && can_append_progress(); }
+  size_t get_batch_limit(const SendStream& stream, uint8_t path_index, Duration margin) const;
   // When a progress message is sent by itself, unless a batch has carried one.
   Instant get_progress_time() const;
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
@@ -73,7 +82,7 @@ class LinkSender {
   Connection& connection_;
   PathSet paths_;
   LinkLoad load_;
-  std::vector<std::unique_ptr<SendStream>> streams_;
+  absl::InlinedVector<std::unique_ptr<SendStream>, 1> streams_;
   std::string permitted_feed_;
   RedundancySender redundancy_;
 
@@ -92,6 +101,7 @@ class LinkSender {
   Instant degraded_since_ = kNever;
   bool has_report_ = false;
   bool needs_progress_ = false;
+  bool has_time_for_ticks_ = false;
 
   // The scheduler's bookkeeping.
   uint64_t id_;

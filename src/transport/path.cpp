@@ -73,6 +73,7 @@ void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad&
   measure_delivery(report, load);
   echo_arrival_time_ = now;
   adjust_capacity(now, load);
+  if (has_overflowed() || get_queue_delay() > kCongestionQueueDelay) burst_probe.record_congestion(now);
   if (report.counts.padded_count > last_counts_.padded_count) unconfirmed_padding_count_ = 0;
   last_counts_ = report.counts;
   last_echo_ = report.echo;
@@ -81,6 +82,7 @@ void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad&
 void Path::measure_delay(Instant now, const LinkReport& report) {
   const Duration transit = report.echo->receive_time - report.echo->send_time;
   const Duration round_trip = std::clamp<Duration>(transit + (now - report.send_time), 0s, 10s);
+  burst_probe.receive_echo(report.echo->send_time, round_trip);
   if (!has_round_trip_) {
     has_round_trip_ = true;
     round_trip_ = round_trip;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/token_bucket.h"
+#include "transport/burst_probe.h"
 #include "transport/flap_damper.h"
 #include "transport/link_status.h"
 #include "wire/link_messages.h"
@@ -49,6 +50,7 @@ class Path {
   PathStatus get_status() const;
 
   TokenBucket bucket;
+  BurstProbe burst_probe;
 
  private:
   static constexpr Duration kOverflowMemory = 30s;

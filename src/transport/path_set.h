@@ -66,8 +66,8 @@ class PathSet {
   Duration get_burst_duration(uint8_t index) const;
 
   Random random_;
-  std::vector<Path> paths_;
-  std::vector<DataRate> rates_;
+  absl::InlinedVector<Path, 1> paths_;
+  absl::InlinedVector<DataRate, kMaxPaths> rates_;
   std::vector<DataRate> path_rates_;
   DataRate other_demand_;
   double share_ = 1;

@@ -2,17 +2,15 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace feedrelay {
 namespace {
 
 // Bounds the time between two looks at the socket, and the age of `now`, to about a millisecond.
 constexpr size_t kMaxBatchesPerPoll = 32;
-constexpr Duration kUplinkBurst = 4ms;
-// A slow uplink sends for up to three times as long, because each burst costs a wake-up.
+// A slow uplink sends for up to three times kUplinkBurst, because each burst costs a wake-up.
 constexpr double kSlowUplinkBurstBytes = 48e3;
-// An edge makes one send per subscriber and tick, so it waits as long as a progress message can wait for a batch.
-constexpr Duration kTickPeriod = 68ms;
-constexpr Duration kEdgeTickPeriod = 86ms;
 constexpr Duration kReviewInterval = 100ms;
 // A peer that fails over, or a subscriber that is about to join, often requests a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
@@ -27,6 +25,13 @@ uint64_t Scheduler::add_link(LinkSender& link) {
   return last_link_id_;
 }
 
+void Scheduler::remove_link(LinkSender& link) {
+  links_.erase(link.id_);
+  if (!link.is_queued_) return;
+  std::erase(guaranteed_queue_, &link);
+  std::erase(excess_queue_, &link);
+}
+
 LinkSender* Scheduler::find_link(uint64_t id) const {
   const auto entry = links_.find(id);
   return entry != links_.end() ? entry->second : nullptr;
@@ -35,7 +40,7 @@ LinkSender* Scheduler::find_link(uint64_t id) const {
 void Scheduler::wake_link(Instant now, LinkSender& link) {
   if (link.is_queued_) return;
   link.is_queued_ = true;
-  (link.is_within_guarantee(now) ? guaranteed_queue_ : excess_queue_).push_back(link.id_);
+  (link.is_within_guarantee(now) ? guaranteed_queue_ : excess_queue_).push_back(&link);
 }
 
 void Scheduler::schedule_timer(LinkSender& link) {
@@ -51,8 +56,8 @@ FeedOutput* Scheduler::open_output(Instant now, const std::string& name) {
   }
   Feed* feed = provider_.open_feed(now, name);
   if (feed == nullptr) return nullptr;
-  const FeedOutput::Ticks ticks{policy_.is_last_hop ? kEdgeTickPeriod : kTickPeriod, tick_phase_};
-  return outputs_.emplace_back(Output{std::make_unique<FeedOutput>(now, *feed, ticks), now}).output.get();
+  return outputs_.emplace_back(Output{std::make_unique<FeedOutput>(now, *feed, policy_.is_last_hop, tick_phase_), now})
+      .output.get();
 }
 
 void Scheduler::close_output(Instant now, const std::string& name) {
@@ -60,7 +65,7 @@ void Scheduler::close_output(Instant now, const std::string& name) {
                                   [&](const Output& held) { return held.output->get_feed().get_name() == name; });
   if (entry == outputs_.end()) return;
   FeedOutput& output = *entry->output;
-  while (!output.get_streams().empty()) output.get_streams().back()->get_link().remove_streams_of(output);
+  while (!output.get_readers().empty()) output.get_readers().back().link->remove_streams_of(output);
   Feed& feed = output.get_feed();
   outputs_.erase(entry);
   provider_.close_feed(now, feed);
@@ -90,7 +95,7 @@ Instant Scheduler::advance_outputs(Instant now) {
   Instant deadline = kNever;
   for (const Output& entry : outputs_) {
     if (entry.output->advance(now)) {
-      for (const SendStream* stream : entry.output->get_streams()) wake_link(now, stream->get_link());
+      for (const FeedOutput::Reader& reader : entry.output->get_readers()) wake_link(now, *reader.link);
     }
     deadline = std::min(deadline, entry.output->get_deadline());
   }
@@ -124,15 +129,17 @@ Instant Scheduler::serve_links(Instant now) {
     if (batch_count == kMaxBatchesPerPoll) return now;
     // A link that waits in the excess queue earns its guarantee again meanwhile.
     if (!guaranteed_queue_.empty() && !excess_queue_.empty()) {
-      LinkSender* waiting = find_link(excess_queue_.front());
-      if (waiting != nullptr)
-        (waiting->is_within_guarantee(now) ? guaranteed_queue_ : excess_queue_).push_back(waiting->id_);
+      LinkSender* waiting = excess_queue_.front();
+      (waiting->is_within_guarantee(now) ? guaranteed_queue_ : excess_queue_).push_back(waiting);
       excess_queue_.pop_front();
     }
-    std::deque<uint64_t>& queue = guaranteed_queue_.empty() ? excess_queue_ : guaranteed_queue_;
-    LinkSender* link = find_link(queue.front());
+    std::deque<LinkSender*>& queue = guaranteed_queue_.empty() ? excess_queue_ : guaranteed_queue_;
+    LinkSender* link = queue.front();
     queue.pop_front();
-    if (link == nullptr) continue;
+    // The addresses of each stage come from what the one before has loaded.
+    if (queue.size() > 2) prefetch_object(*queue[2]);
+    if (queue.size() > 1) queue[1]->prefetch_members();
+    if (!queue.empty()) queue[0]->prefetch_buffers();
     link->is_queued_ = false;
     if (link->send_batch(now)) {
       ++batch_count;
@@ -150,7 +157,7 @@ void Scheduler::review_outputs(Instant now) {
   for (Output& entry : outputs_) {
     Feed& feed = entry.output->get_feed();
     Duration reserve{};
-    for (const SendStream* stream : entry.output->get_streams()) {
+    for (const auto& [stream, link] : entry.output->get_readers()) {
       entry.last_stream_time = now;
       reserve = std::max(reserve, stream->get_demand().reserve);
       if (stream->is_live()) demand_ += feed.get_wire_rate();

@@ -50,6 +50,7 @@ class Scheduler {
   friend class LinkSender;
 
   static constexpr double kSaturatedFraction = 0.85;
+  static constexpr Duration kUplinkBurst = 4ms;
 
   struct Output {
     std::unique_ptr<FeedOutput> output;
@@ -59,7 +60,7 @@ class Scheduler {
 
   // For LinkSender.
   uint64_t add_link(LinkSender& link);
-  void remove_link(LinkSender& link) { links_.erase(link.id_); }
+  void remove_link(LinkSender& link);
   void wake_link(Instant now, LinkSender& link);
   void schedule_timer(LinkSender& link);
   FeedOutput* open_output(Instant now, const std::string& name);
@@ -68,6 +69,8 @@ class Scheduler {
   uint64_t draw_seed() { return random_.draw_bits(); }
   // A worker without CPU time to spare causes the delay that its links take for congestion.
   bool is_saturated() const { return is_saturated_; }
+  // True if a burst is short on the uplink.
+  bool has_fast_uplink() const { return uplink_rate_.get_bytes(kUplinkBurst) > kMaxBurstPackets * kFullPacketBytes; }
   const LinkPolicy& get_policy() const { return policy_; }
 
   LinkSender* find_link(uint64_t id) const;
@@ -90,8 +93,8 @@ class Scheduler {
 
   uint64_t last_link_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkSender*> links_;
-  std::deque<uint64_t> guaranteed_queue_;
-  std::deque<uint64_t> excess_queue_;
+  std::deque<LinkSender*> guaranteed_queue_;
+  std::deque<LinkSender*> excess_queue_;
   // An entry is stale unless it equals its link's timer_deadline_.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
 

@@ -2,6 +2,8 @@
 // secure_connection_send.cpp its send side.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -39,6 +41,7 @@ class SecureConnection final : public Connection {
   const Route* find_route(size_t path_index) const override;
   void send_messages(size_t path_index, std::span<const Bytes> messages) override;
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
+  void prefetch_send_state() const override;
   void enable_media_input() override;
   void close(CloseReason reason) override;
 
@@ -82,7 +85,7 @@ class SecureConnection final : public Connection {
 
   ConnectionTable& table_;
   Network& network_;
-  std::vector<PathState> paths_;
+  absl::InlinedVector<PathState, 1> paths_;
   ConnectionHandler* handler_ = nullptr;
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;

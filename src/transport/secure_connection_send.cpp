@@ -1,4 +1,5 @@
 // The send side of SecureConnection.
+#include "base/prefetch.h"
 #include "transport/media_tags.h"
 #include "transport/secure_connection.h"
 
@@ -54,6 +55,8 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
   }
   if (datagram_count > 0) network_.send(*route, {datagrams, datagram_count});
 }
+
+void SecureConnection::prefetch_send_state() const { prefetch_object(*this); }
 
 void SecureConnection::send_frame(size_t path_index, const Route& route, Bytes frame) {
   const Datagram datagram = seal_plaintext(path_index, true, frame, get_scratch<uint8_t>(kMaxControlDatagramBytes));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace feedrelay {
 namespace {
 
@@ -28,8 +30,8 @@ Sequence find_first_useful(const Epoch& epoch, Instant first_slot, Instant reach
 }  // namespace
 
 SendStream::SendStream(FeedOutput& output, LinkSender& link, SendCounters& counters)
-    : output_(output), link_(link), counters_(counters) {
-  output_.add_stream(*this);
+    : output_(output), counters_(counters) {
+  output_.add_reader({this, &link});
 }
 
 SendStream::EpochState& SendStream::get_state(EpochId id) {
@@ -38,7 +40,8 @@ SendStream::EpochState& SendStream::get_state(EpochId id) {
   }
   // States of unknown epochs are kept while there is room: they say where a peer continues once the epoch is known.
   if (states_.size() >= 2 * Feed::kMaxEpochCount) {
-    std::erase_if(states_, [&](const EpochState& state) { return get_feed().find_epoch(state.id) == nullptr; });
+    const auto is_unknown = [&](const EpochState& state) { return get_feed().find_epoch(state.id) == nullptr; };
+    states_.erase(std::remove_if(states_.begin(), states_.end(), is_unknown), states_.end());
   }
   return states_.emplace_back(EpochState{.id = id});
 }
@@ -62,6 +65,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
   request_time_ = now;
   demand_ = {.first_slot = std::clamp(get_first_slot(request, now - one_way_delay), now, now + delay + 2s),
              .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + one_way_delay};
+  for (EpochState& state : states_) state.needed = 0;
   for (const EpochRequest& epoch_request : request.epochs) {
     EpochState& state = get_state(epoch_request.id);
     state.key_end = epoch_request.key_end;
@@ -173,14 +177,13 @@ std::optional<Instant> SendStream::find_next_slot(Instant arrival_time) {
 
 bool SendStream::is_batch_due(size_t max_packets) const {
   const EpochState& state = states_[next_state_index_];
-  return feed_batch_count_ != output_.get_batch_count() ||
-         state.count_waiting_packets(*get_feed().find_epoch(state.id)) >= max_packets;
+  return feed_batch_count_ != output_.get_batch_count() || state.count_waiting_packets(get_next_epoch()) >= max_packets;
 }
 
 void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
   feed_batch_count_ = output_.get_batch_count();
   EpochState& state = states_[next_state_index_];
-  batch.epoch = get_feed().find_epoch(state.id);
+  batch.epoch = &get_next_epoch();
   if (!is_overloaded_ || state.cursor >= batch.epoch->sendable_end) take_repairs(now, state, max_packets, batch);
   batch.repair_count = batch.size;
   take_fresh(now, state, max_packets, batch);
@@ -245,6 +248,21 @@ void SendStream::update_overload(Instant now, bool is_constrained) {
   }
 }
 
+void SendStream::prefetch_buffers() const {
+  if (states_.empty() || states_.front().fresh_sends.empty()) return;
+  prefetch_object(states_.front().fresh_sends.front());
+  prefetch_object(states_.front().fresh_sends.back());
+}
+
+// The search reads a dozen packets, so its result is kept until the next request.
+const Packet* SendStream::find_first_settled(EpochState& state, const Epoch& epoch, Instant reachable_slot) const {
+  const Packet* first = state.needed != 0 ? epoch.get_ring().find(state.needed) : nullptr;
+  if (first != nullptr && epoch.get_slot(*first) >= reachable_slot) return first;
+  first = epoch.get_ring().find(find_first_useful(epoch, demand_.first_slot, reachable_slot));
+  state.needed = first != nullptr && epoch.get_slot(*first) < demand_.first_slot ? first->get_header().sequence : 0;
+  return first;
+}
+
 FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant reachable_slot,
                                            bool advertises_holes) {
   const Feed& feed = get_feed();
@@ -274,7 +292,7 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     const auto unsettled = std::partition_point(state.fresh_sends.begin(), state.fresh_sends.end(),
                                                 [&](const FreshSend& send) { return send.time <= horizon; });
     entry.settled.end = unsettled != state.fresh_sends.end() ? unsettled->previous_cursor : state.cursor;
-    const Packet* first = epoch.get_ring().find(find_first_useful(epoch, demand_.first_slot, reachable_slot));
+    const Packet* first = find_first_settled(state, epoch, reachable_slot);
     entry.settled.begin =
         first != nullptr ? std::min(entry.settled.end, first->get_header().sequence) : entry.settled.end;
     if (first != nullptr) entry.first_settled_timestamp = first->get_header().timestamp;

@@ -1,6 +1,8 @@
 // One feed on one link: which packets the peer still has to be sent, and in which order.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <optional>
 #include <span>
@@ -17,7 +19,7 @@ class LinkSender;
 
 // Packets of one epoch: first the repairs, then the fresh ones.
 struct Batch {
-  std::array<const Packet*, kMaxBatchPackets> packets;
+  std::array<const Packet*, kMaxBurstPackets> packets;
   size_t size = 0;
   size_t repair_count = 0;
   size_t wire_bytes = 0;
@@ -29,13 +31,13 @@ struct Batch {
 class SendStream {
  public:
   SendStream(FeedOutput& output, LinkSender& link, SendCounters& counters);
-  ~SendStream() { output_.remove_stream(*this); }
+  ~SendStream() { output_.remove_reader(*this); }
   SendStream(const SendStream&) = delete;
   SendStream& operator=(const SendStream&) = delete;
 
   FeedOutput& get_output() const { return output_; }
   const Feed& get_feed() const { return output_.get_feed(); }
-  LinkSender& get_link() const { return link_; }
+
   bool is_live() const { return mode_ == PullMode::kLive; }
   const Demand& get_demand() const { return demand_; }
   void limit_reserve(Duration limit) { demand_.reserve = std::min(demand_.reserve, limit); }
@@ -49,13 +51,19 @@ class SendStream {
   bool open_new_epochs(Instant now, Duration one_way_delay);
   // Drops what would arrive after its slot. Returns the slot of the packet to send next, or nullopt if there is none.
   std::optional<Instant> find_next_slot(Instant arrival_time);
+  // Of the packet that find_next_slot has found.
+  const Epoch& get_next_epoch() const { return *get_feed().find_epoch(states_[next_state_index_].id); }
   // After find_next_slot has found a packet: false if the batch would be partial, and the feed has had no new batch
   // since take_batch.
   bool is_batch_due(size_t max_packets) const;
+  // Returns true once for each batch or tick of the feed that take_batch has not followed.
+  bool take_tick() { return std::exchange(feed_batch_count_, output_.get_batch_count()) != output_.get_batch_count(); }
   // Takes up to `max_packets` after find_next_slot has found one.
   void take_batch(Instant now, size_t max_packets, Batch& batch);
   // A peer that stays below the feed rate gets the newest packets first, so that it is not always about to miss.
   void update_overload(Instant now, bool is_constrained);
+
+  void prefetch_buffers() const;
 
   // `reachable_slot` is the earliest slot that a repair could meet, if this message prompted it.
   FeedProgress describe_progress(Instant now, Instant horizon, Instant reachable_slot, bool advertises_holes);
@@ -74,6 +82,7 @@ class SendStream {
     bool is_open = false;
     Sequence start = 0;   // Packets before it are sent only on request.
     Sequence cursor = 0;  // The next fresh packet.
+    Sequence needed = 0;  // A packet that is just older than demand_.first_slot, or else 0.
     uint64_t key_end = 0;
     RangeSet repairs;
     std::vector<FreshSend> fresh_sends;    // The recent ones, oldest first.
@@ -89,17 +98,18 @@ class SendStream {
   void queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon);
   const Packet* find_repair(EpochState& state, const Epoch& epoch, Instant arrival_time);
   const Packet* find_fresh(EpochState& state, const Epoch& epoch, Instant arrival_time);
+  const Packet* find_first_settled(EpochState& state, const Epoch& epoch, Instant reachable_slot) const;
   void take_repairs(Instant now, EpochState& state, size_t max_packets, Batch& batch) const;
   static void take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch);
 
   FeedOutput& output_;
-  LinkSender& link_;
+
   SendCounters& counters_;
   PullMode mode_ = PullMode::kNone;
   Demand demand_;
   Instant request_time_;
   Instant last_horizon_ = kLongAgo;
-  std::vector<EpochState> states_;
+  absl::InlinedVector<EpochState, 1> states_;
   size_t next_state_index_ = 0;  // Set by find_next_slot.
   Instant next_slot_ = kNever;
   uint64_t feed_batch_count_ = 0;  // At the last take_batch.

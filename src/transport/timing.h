@@ -14,6 +14,8 @@ namespace feedrelay {
 inline constexpr size_t kPacketsPerSend = 48;
 // A second send to the same peer finds its state in the CPU cache. journal/batch-size.md compares the sizes.
 inline constexpr size_t kMaxBatchPackets = 2 * kPacketsPerSend;
+// A tick of an edge, to a subscriber whose path has passed the BurstProbe.
+inline constexpr size_t kMaxBurstPackets = 8 * kPacketsPerSend;
 inline constexpr double kFullPacketBytes = 1387;
 // Below this slack, a link spends bandwidth and CPU time to save delay.
 inline constexpr Duration kShortSlack = 800ms;
@@ -52,6 +54,10 @@ constexpr Duration get_reorder_allowance(Duration slack) {
 
 // The silence after which a receiver gives up on its upstream: half of the interruption that a healthy path may have.
 constexpr Duration get_failure_timeout(Duration delay) { return std::clamp<Duration>(delay / 10, 60ms, 300ms); }
+
+// With a long delay, an edge sends each subscriber one batch per tick, with its repairs and its progress message. Two
+// ticks in a row can be lost within the failure timeout.
+constexpr Duration get_edge_tick_period(Duration delay) { return get_failure_timeout(delay) * 10 / 29; }
 
 // Between the reports that renew a receiver's pulls.
 constexpr Duration get_keepalive_interval(Duration delay) { return get_failure_timeout(delay); }

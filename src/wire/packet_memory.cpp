@@ -12,13 +12,14 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace feedrelay {
 namespace {
 
 constexpr size_t kChunkBytes = kPacketChunkBytes;
 constexpr size_t kSlabBytes = size_t{2} << 20;
-constexpr size_t kCacheLineBytes = 64;
+
 // A node with little traffic stays on small pages, of which it touches few.
 constexpr size_t kSmallPageSlabCount = 4;
 // Memory per payload byte, with the Packet, its header and the padding of packets and chunks.
