@@ -85,7 +85,8 @@ class Archive::State {
     replicas_.emplace(name_, endpoint, store, ledger_);
     replicas_->set_config(now, *config_);
     context_.emplace(SessionContext{store, ledger_, *replicas_, config_,
-                                    [this](const StreamKey& stream) { return find_save_lag(stream); }});
+                                    [this](const StreamKey& stream) { return find_save_lag(stream); },
+                                    [this](const StreamKey& stream) { return admits_stream(stream); }});
   }
 
   ConnectionHandler* accept_connection(Instant now, Connection& connection) {
@@ -96,9 +97,16 @@ class Archive::State {
     return &sessions_.emplace_back(now, connection, *context_).get_channel();
   }
 
+  bool admits_stream(const StreamKey& stream) const {
+    const auto count = store.get_epoch_counts().find(stream.feed);
+    return count == store.get_epoch_counts().end() || count->second < options_.max_epochs_per_feed ||
+           store.has_stream(stream);
+  }
+
   void store_live_packets() {
     for (const auto& [stream, run] : recorder.take_runs()) {
-      (store.store_packets(stream, run) ? live_count_ : dropped_live_count_) += run.get_range().get_size();
+      const bool is_stored = admits_stream(stream) && store.store_packets(stream, run);
+      (is_stored ? live_count_ : dropped_live_count_) += run.get_range().get_size();
     }
   }
 
@@ -164,6 +172,17 @@ class Archive::State {
       if (peer.is_lost) lost_peers += (lost_peers.empty() ? "unreachable: " : ", ") + peer.name;
     }
     alarms_.set_alarm(now, "peer_lost", lost_peers);
+    alarms_.set_alarm(now, "too_many_epochs", describe_epoch_excess());
+  }
+
+  // The alarm comes at nine tenths of the limit, while new epochs are still recorded.
+  std::string describe_epoch_excess() const {
+    for (const auto& [feed, count] : store.get_epoch_counts()) {
+      if (10 * count < 9 * options_.max_epochs_per_feed) continue;
+      return fmt::format("feed {} has {} epochs, and no more than {} are recorded; delete old ones", feed, count,
+                         options_.max_epochs_per_feed);
+    }
+    return {};
   }
 
   const std::string name_;

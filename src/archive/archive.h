@@ -20,6 +20,8 @@ struct ArchiveOptions {
   std::function<void(Instant now, std::vector<std::string> feeds)> on_recorded_feeds;
   uint64_t segment_bytes = uint64_t{256} << 20;
   DataRate scrub_rate = DataRate::from_mbps(200);
+  // Each epoch takes memory, and room in every listing and first inventory. Deleting from an epoch frees its slot.
+  size_t max_epochs_per_feed = 32768;
 };
 
 // The node on the bulk addresses of the archive that the credentials name. Its host also runs a Relay with the same

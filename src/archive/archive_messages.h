@@ -166,10 +166,15 @@ struct InventoryReply {
   uint64_t version = 0;
   bool has_requester_lost_data = false;
   std::vector<StreamSummary> streams;  // Those that changed after known_version.
+  bool is_writable = true;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(version, has_requester_lost_data, streams);
+    if constexpr (requires { visit.get_remaining(); }) {
+      if (visit.get_remaining().empty()) return;
+    }
+    visit(is_writable);
   }
 };
 

@@ -20,7 +20,8 @@ ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionConte
       peer_(connection.get_peer()),
       channel_(now, connection),
       source_(context.store, context.ledger) {
-  channel_.set_receive_limits({kMaxMessageBytesFromClient, kMaxMessageBytesFromClient});
+  // An operator may delete tens of thousands of epochs at once.
+  if (!is_peer_an_archive()) channel_.set_receive_limits({kMaxMessageBytesFromClient, kMaxMessageBytesFromClient});
 }
 
 Instant ArchiveSession::poll(Instant now) {
@@ -50,7 +51,7 @@ void ArchiveSession::process_message(Instant now, Bytes message) {
     const bool lists_granted_feeds = list->feed.empty() && !peer_.grant.replay_feeds.empty();
     if (lists_granted_feeds || check_grant(peer_.grant.replay_feeds, list->feed, "replay")) start_listing(*list);
   } else if (const auto inventory = decode_message<InventoryRequest>(message)) {
-    if (check_archive()) send_inventory(*inventory);
+    if (check_archive()) send_inventory(now, *inventory);
   } else if (const auto request = decode_message<DeleteRequest>(message); request && check_archive()) {
     for (const Deletion& deletion : request->deletions)
       context_.store.merge_knowledge(deletion.stream, {.deleted = deletion.ranges});
@@ -93,14 +94,15 @@ void ArchiveSession::process_offer(SaveOffer offer) {
     const StreamKey stream{offer.feed, epoch.epoch};
     // An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.
     if (!context_.store.get_held(stream).is_empty()) context_.store.merge_knowledge(stream, {epoch.epoch_start});
-    if (!epoch.overdue.is_empty()) source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
+    if (!epoch.overdue.is_empty() && context_.admits_stream(stream))
+      source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
   offer_ = std::move(offer);
 }
 
 void ArchiveSession::send_report(Instant now) {
   const ArchiveStore& store = context_.store;
-  const bool is_writable = !store.get_log().get_write_error() && !store.get_log().find_stall(now);
+  const bool is_writable = store.is_writable(now);
   const bool is_due =
       report_.serial == 0 || report_.offer_time != offer_->send_time || report_.is_writable != is_writable;
   if (!is_due && reported_version_ == store.get_version()) return;
@@ -148,10 +150,10 @@ void ArchiveSession::start_listing(const ListRequest& request) {
   }
 }
 
-void ArchiveSession::send_inventory(const InventoryRequest& request) {
+void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request) {
   ArchiveStore& store = context_.store;
   channel_.send(InventoryReply{store.get_version(), store.check_peer_mark(peer_.name, request),
-                               store.summarize_changes(request.known_version)});
+                               store.summarize_changes(request.known_version), store.is_writable(now)});
 }
 
 }  // namespace feedrelay

@@ -15,6 +15,8 @@ struct SessionContext {
   const std::shared_ptr<const NetworkConfig>& config;
   // Returns the stream's save lag, or nullopt if it is not being recorded.
   std::function<std::optional<Duration>(const StreamKey& stream)> find_save_lag;
+  // False for a new epoch of a feed that has too many.
+  std::function<bool(const StreamKey& stream)> admits_stream;
   uint64_t served_packet_count = 0;
   uint64_t refused_request_count = 0;
 };
@@ -43,7 +45,7 @@ class ArchiveSession {
   void send_refusal(std::string reason);
   void process_offer(SaveOffer offer);
   void start_listing(const ListRequest& request);
-  void send_inventory(const InventoryRequest& request);
+  void send_inventory(Instant now, const InventoryRequest& request);
   void send_report(Instant now);
 
   SessionContext& context_;

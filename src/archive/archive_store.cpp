@@ -37,9 +37,15 @@ void ArchiveStore::run_completions(Instant now) {
   for (const StreamKey& stream : log_.take_changed_streams()) note_held_packets(stream);
 }
 
+ArchiveStore::StreamState& ArchiveStore::find_or_add_stream(const StreamKey& stream) {
+  const auto [entry, is_new] = streams_.try_emplace(stream);
+  if (is_new) ++epoch_counts_[stream.feed];
+  return entry->second;
+}
+
 void ArchiveStore::note_held_packets(const StreamKey& stream) {
   const StreamIndex& index = log_.get_index().get_stream(stream);
-  StreamState& state = streams_[stream];
+  StreamState& state = find_or_add_stream(stream);
   state.version = ++version_;
   if (index.get_held().is_empty()) return;
   state.knowledge.merge({.epoch_start = index.get_epoch_start(),
@@ -54,12 +60,13 @@ bool ArchiveStore::store_packets(const StreamKey& stream, const PacketRun& run) 
 }
 
 void ArchiveStore::merge_knowledge(const StreamKey& stream, const StreamKnowledge& knowledge) {
-  StreamState& state = streams_[stream];
+  StreamState& state = find_or_add_stream(stream);
   const StreamKnowledge previous = state.knowledge;
   state.knowledge.merge(knowledge);
   if (state.knowledge == previous) return;
   state.version = ++version_;
   if (state.knowledge.deleted == previous.deleted) return;
+  if (previous.deleted.is_empty()) --epoch_counts_[stream.feed];
   // Space is freed before the manifest is written, so that deleting also works on a full disk.
   log_.remove(stream, state.knowledge.deleted);
   ++deletion_count_;

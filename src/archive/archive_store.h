@@ -29,6 +29,9 @@ class ArchiveStore {
   // Remembers the mark of peer `name`, and returns true if that peer has lost data.
   bool check_peer_mark(const std::string& name, const InventoryRequest& request);
 
+  bool has_stream(const StreamKey& stream) const { return streams_.contains(stream); }
+  // By feed: the epochs from which nothing is deleted.
+  const std::map<std::string, size_t>& get_epoch_counts() const { return epoch_counts_; }
   const RangeSet& get_held(const StreamKey& stream) const { return log_.get_index().get_stream(stream).get_held(); }
   const StreamKnowledge& get_knowledge(const StreamKey& stream) const;
   StreamSummary summarize_stream(const StreamKey& stream) const {
@@ -41,6 +44,7 @@ class ArchiveStore {
   std::vector<StreamSummary> summarize_changes(uint64_t known_version) const;
   uint64_t get_disk_id() const { return manifest_.disk_id; }
   DiskMark compute_mark() const;
+  bool is_writable(Instant now) const { return !log_.get_write_error() && !log_.find_stall(now); }
   bool was_manifest_damaged() const { return was_manifest_damaged_; }
   const std::optional<Error>& get_manifest_error() const { return manifest_error_; }
   SegmentLog& get_log() { return log_; }
@@ -53,6 +57,7 @@ class ArchiveStore {
   };
 
   void adopt_manifest(const Result<LoadedManifest>& loaded, uint64_t new_disk_id);
+  StreamState& find_or_add_stream(const StreamKey& stream);
   void note_held_packets(const StreamKey& stream);
   void start_manifest_write(Instant now);
 
@@ -61,6 +66,7 @@ class ArchiveStore {
   bool is_open_ = false;
   std::optional<Error> open_error_;
   std::map<StreamKey, StreamState> streams_;
+  std::map<std::string, size_t> epoch_counts_;
   uint64_t version_ = 0;
 
   Manifest manifest_;  // Its deletions are filled in for each write.

@@ -52,7 +52,9 @@ Result<DeleteRequest> DeletionClient::make_request() {
     request.deletions.push_back({stream, {intersect_ranges(epoch.range, limits)}});
   }
   // Repeating earlier deletions lets a second run finish one that too few archives confirmed.
-  for (const auto& [stream, merged] : epochs) request.deletions.push_back({stream, merged.knowledge.deleted});
+  for (const auto& [stream, merged] : epochs) {
+    if (!merged.knowledge.deleted.is_empty()) request.deletions.push_back({stream, merged.knowledge.deleted});
+  }
   return request;
 }
 

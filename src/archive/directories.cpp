@@ -32,11 +32,6 @@ std::string compute_network_id(std::string trust_anchor) {
   return fmt::format("{:016x}", hash_text(trust_anchor));
 }
 
-bool has_files(const fs::path& directory) {
-  std::error_code error;
-  return !fs::is_empty(directory, error) && !error;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_archive_disk(const fs::path& directory) {
@@ -46,21 +41,43 @@ Result<std::unique_ptr<Disk>> open_archive_disk(const fs::path& directory) {
   return make_threaded_disk(std::move(*file_system), kArchiveReaderCount);
 }
 
-Result<std::unique_ptr<Disk>> open_spool_disk(const fs::path& root, const std::string& trust_anchor,
-                                              const std::string& feed) {
+Result<std::vector<fs::path>> list_spool_directories(const fs::path& root, const std::string& trust_anchor,
+                                                     const std::string& feed) {
   if (const Result<> valid = validate_name(feed); !valid) return tl::unexpected(valid.error());
   const Result<fs::path> chosen_root = root.empty() ? find_default_spool_root() : root;
   if (!chosen_root) return tl::unexpected(chosen_root.error());
   const fs::path feed_directory = *chosen_root / compute_network_id(trust_anchor) / feed;
-  std::vector<fs::path> candidates(kSpoolsPerFeed);
-  for (size_t index = 0; index < candidates.size(); ++index) candidates[index] = feed_directory / std::to_string(index);
-  std::stable_partition(candidates.begin(), candidates.end(), has_files);
-  for (const fs::path& candidate : candidates) {
-    Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(candidate, PageCache::kUse);
-    if (!file_system) return make_error("spool: {}", file_system.error().message);
-    if (*file_system != nullptr) return make_threaded_disk(std::move(*file_system), kSpoolReaderCount);
+  std::vector<fs::path> directories(kSpoolsPerFeed);
+  for (size_t index = 0; index < directories.size(); ++index)
+    directories[index] = feed_directory / std::to_string(index);
+  return directories;
+}
+
+bool has_segments(const fs::path& directory) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::end(entry); entry.increment(error)) {
+    if (entry->path().extension() == ".log") return true;
   }
-  return make_error("all {} spools in {} are in use by other publishers", kSpoolsPerFeed, feed_directory.string());
+  return false;
+}
+
+Result<std::unique_ptr<Disk>> open_spool_directory(const fs::path& directory) {
+  return open_posix_file_system(directory, PageCache::kUse).map([](std::unique_ptr<FileSystem> file_system) {
+    return file_system != nullptr ? make_threaded_disk(std::move(file_system), kSpoolReaderCount) : nullptr;
+  });
+}
+
+Result<std::unique_ptr<Disk>> open_spool_disk(const fs::path& root, const std::string& trust_anchor,
+                                              const std::string& feed) {
+  Result<std::vector<fs::path>> directories = list_spool_directories(root, trust_anchor, feed);
+  if (!directories) return tl::unexpected(directories.error());
+  std::stable_partition(directories->begin(), directories->end(), has_segments);
+  for (const fs::path& directory : *directories) {
+    Result<std::unique_ptr<Disk>> disk = open_spool_directory(directory);
+    if (!disk || *disk != nullptr) return disk;
+  }
+  return make_error("all {} spools in {} are in use by other publishers", kSpoolsPerFeed,
+                    directories->front().parent_path().string());
 }
 
 }  // namespace feedrelay

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "storage/disk.h"
 
@@ -12,9 +13,16 @@ namespace feedrelay {
 // Fails if another process uses `directory`.
 Result<std::unique_ptr<Disk>> open_archive_disk(const std::filesystem::path& directory);
 
-// Opens and locks ROOT/NETWORK/FEED/N, so that networks, feeds and concurrent publishers can share one `root`. It
-// prefers a directory that an earlier publisher left packets in. An empty `root` stands for
-// $XDG_STATE_HOME/feedrelay/spool, by default under ~/.local/state. `trust_anchor` identifies the network.
+// The directories ROOT/NETWORK/FEED/N, so that networks, feeds and concurrent publishers can share one `root`. An empty
+// `root` stands for $XDG_STATE_HOME/feedrelay/spool, by default under ~/.local/state. `trust_anchor` identifies the
+// network.
+Result<std::vector<std::filesystem::path>> list_spool_directories(const std::filesystem::path& root,
+                                                                  const std::string& trust_anchor,
+                                                                  const std::string& feed);
+bool has_segments(const std::filesystem::path& directory);
+// Creates and locks `directory`. Returns null if it is locked already.
+Result<std::unique_ptr<Disk>> open_spool_directory(const std::filesystem::path& directory);
+// Opens the first of the feed's directories that is not locked, and prefers one that a publisher left packets in.
 Result<std::unique_ptr<Disk>> open_spool_disk(const std::filesystem::path& root, const std::string& trust_anchor,
                                               const std::string& feed);
 

@@ -6,7 +6,6 @@ namespace {
 constexpr size_t kMaxReplyBytes = kMaxFetchPackets * (kMaxPayloadBytes + 16);
 constexpr size_t kReadAheadBytes = 8 * kMaxReplyBytes;
 constexpr size_t kRunOverheadBytes = 32;
-constexpr Duration kStallTimeout = 10s;
 
 Buffer encode_reply(const FetchReply& reply) {
   size_t size = kRunOverheadBytes;
@@ -77,7 +76,7 @@ std::optional<FetchResult> FetchClient::process_reply(Instant now, Bytes message
 
 bool FetchClient::detect_stall(Instant now, const BulkChannel& channel) {
   if (channel.has_partial_message()) progress_time_ = now;
-  return !requests_.empty() && now - progress_time_ > kStallTimeout;
+  return !requests_.empty() && now - progress_time_ > kFetchStallTimeout;
 }
 
 std::vector<FetchRequest> FetchClient::cancel_requests() {

@@ -11,6 +11,8 @@
 
 namespace feedrelay {
 
+inline constexpr Duration kFetchStallTimeout = 10s;
+
 // Answers the requests of one channel from a log, reading only a little ahead of what the channel has sent.
 class FetchServer {
  public:

@@ -28,8 +28,12 @@ SequenceRange select_range(const Selection& selection, const MergedEpoch& epoch)
 
 // True if more packets before `selection.to` may still be saved.
 bool is_unsettled(const Selection& selection, const MergedEpoch& epoch, WallTime wall_time) {
-  return selection.to && epoch.save_lag && epoch.knowledge.last_timestamp < *selection.to &&
-         wall_time - *epoch.save_lag - kSaveLagMargin < *selection.to;
+  if (!selection.to || !epoch.save_lag || wall_time - *epoch.save_lag - kSaveLagMargin >= *selection.to) return false;
+  // An epoch that began in an outage has later packets on the archives, and its first ones only in the spool.
+  const StreamKnowledge& knowledge = epoch.knowledge;
+  const bool lacks_start = knowledge.epoch_start && !knowledge.known.contains(*knowledge.epoch_start) &&
+                           !knowledge.deleted.contains(*knowledge.epoch_start);
+  return knowledge.last_timestamp < *selection.to || (lacks_start && knowledge.first_timestamp >= *selection.to);
 }
 
 }  // namespace

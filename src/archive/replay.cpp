@@ -24,6 +24,7 @@ class ReplayClient::State {
         options_(std::move(options)),
         listener_(listener),
         clients_(options_.archives.size()),
+        stalled_times_(options_.archives.size()),
         preference_(options_.archives.size()) {
     std::iota(preference_.begin(), preference_.end(), 0);
   }
@@ -56,14 +57,10 @@ class ReplayClient::State {
     listener_.on_listing(now, listing);
     result_.problems = listing.problems;
     if (listing.is_still_growing)
-      result_.problems.emplace_back("the recording has not reached the end of the time range yet");
+      result_.problems.emplace_back("the time range is not completely recorded and saved yet");
     if (options_.is_listing_only) return finish(now);
-    if (listing.epochs.empty()) {
-      return finish(now, ReplayOutcome::kIncomplete,
-                    survey.get_replies().empty()
-                        ? ""
-                        : fmt::format("nothing of feed {} is recorded in the selected range", selection.feed));
-    }
+    if (listing.epochs.empty())
+      return finish(now, ReplayOutcome::kIncomplete, survey.get_replies().empty() ? "" : describe_empty_result());
     if (listing.epochs.size() > 1 && (selection.first_sequence || selection.last_sequence)) {
       return finish(now, ReplayOutcome::kAmbiguous,
                     fmt::format("a sequence range needs an epoch, because feed {} has {}", selection.feed,
@@ -71,6 +68,10 @@ class ReplayClient::State {
     }
     change_time_ = now;
     start_epoch(0);
+  }
+
+  std::string describe_empty_result() const {
+    return fmt::format("nothing of feed {} is recorded in the selected range", options_.selection.feed);
   }
 
   void start_epoch(size_t index) {
@@ -107,6 +108,7 @@ class ReplayClient::State {
   void process_reply(Instant now, size_t archive_index, Bytes message) {
     std::optional<FetchResult> result = clients_[archive_index].process_reply(now, message);
     if (!result) return;
+    stalled_times_[archive_index] = {};
     for (PacketRun& run : result->runs) ready_.emplace(run.get_range().begin, std::move(run));
     if (result->absent.is_empty()) return;
     unrequested_.add(result->absent);
@@ -122,6 +124,11 @@ class ReplayClient::State {
 
   void merge_listings(Instant now) {
     if (std::exchange(merged_version_, survey.get_reply_version()) == survey.get_reply_version()) return;
+    // An archive whose disk hangs still lists its packets, and would be asked for them forever.
+    for (size_t index = 0; index < clients_.size(); ++index) {
+      RangeSet* const held = stalled_times_[index] >= options_.timeout ? find_held(index) : nullptr;
+      if (held != nullptr) held->clear();
+    }
     merged_ = merge_replies(survey.get_replies())[get_stream()];
     const uint64_t missing_count = RangeSet{get_epoch().range}.get_difference(merged_.held).count_members();
     if (missing_count < std::exchange(missing_count_, missing_count)) change_time_ = now;
@@ -134,6 +141,7 @@ class ReplayClient::State {
       const RangeSet* const held = find_held(index);
       if (channel == nullptr || held == nullptr) continue;
       if (clients_[index].detect_stall(now, *channel)) {
+        stalled_times_[index] += kFetchStallTimeout;
         std::rotate(&preference_[rank], &preference_[rank] + 1, preference_.data() + preference_.size());
         return channel->close();
       }
@@ -160,7 +168,8 @@ class ReplayClient::State {
         if (ready_time > now) return ready_time;
       }
     }
-    finish(now);
+    const bool is_empty = result_.packet_count == 0 && result_.gap_packet_count == 0;
+    finish(now, ReplayOutcome::kIncomplete, is_empty ? describe_empty_result() : "");
     return kNever;
   }
 
@@ -202,7 +211,8 @@ class ReplayClient::State {
   const ReplayOptions options_;
   ReplayListener& listener_;
   std::vector<FetchClient> clients_;
-  std::vector<size_t> preference_;  // Archive indexes. One that stalls moves to the end.
+  std::vector<Duration> stalled_times_;  // Of each archive, since its last reply.
+  std::vector<size_t> preference_;       // Archive indexes. One that stalls moves to the end.
   ReplayResult result_;
   bool is_finished_ = false;
 

@@ -36,7 +36,7 @@ void ReplicaSet::set_config(Instant now, const NetworkConfig& config) {
     if (existing != peers_.end()) {
       peers.splice(position, peers_, existing);
     } else {
-      peers.insert(position, {ArchiveLink(node.name, std::move(routes)), now});
+      peers.insert(position, {ArchiveLink(node.name, std::move(routes)), now, now});
     }
   }
   for (Peer& removed : peers_) removed.link.close();
@@ -49,7 +49,7 @@ void ReplicaSet::update_placement() {
   const bool is_isolated = std::ranges::all_of(peers_, &Peer::is_lost);
   candidates_ = {config_->find_node(name_)};
   for (const Peer& peer : peers_) {
-    if (!peer.is_lost || is_isolated) candidates_.push_back(config_->find_node(peer.link.get_name()));
+    if (!peer.is_replaced || is_isolated) candidates_.push_back(config_->find_node(peer.link.get_name()));
   }
   ++placement_version_;
   reconsider_inventories();
@@ -77,7 +77,11 @@ Instant ReplicaSet::poll(Instant now) {
   for (Peer& peer : peers_) {
     deadline = std::min(deadline, poll_peer(now, peer));
     const bool is_lost = now - peer.contact_time > kLostPeerTimeout;
-    if (std::exchange(peer.is_lost, is_lost) != is_lost) update_placement();
+    const bool is_replaced = now - peer.writable_time > kLostPeerTimeout;
+    if (is_lost == peer.is_lost && is_replaced == peer.is_replaced) continue;
+    peer.is_lost = is_lost;
+    peer.is_replaced = is_replaced;
+    update_placement();
   }
   if (!is_caught_up_) update_progress();
   return deadline;
@@ -110,6 +114,7 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
   has_lost_data_ |= reply.has_requester_lost_data;
   peer.has_replied = true;
   peer.contact_time = now;
+  if (reply.is_writable) peer.writable_time = now;
   peer.comparison->known_version = reply.version;
   peer.comparison->request_time = now + kInventoryInterval;
   peer.comparison->fresh_inventories.push_back({now, std::move(reply.streams)});

@@ -49,9 +49,11 @@ class ReplicaSet {
   struct Peer {
     ArchiveLink link;
     Instant contact_time;
+    Instant writable_time;  // When it last replied that its disk works.
     std::unique_ptr<Comparison> comparison;
     bool has_replied = false;
     bool is_lost = false;
+    bool is_replaced = false;  // It is lost, or has been unable to write for as long.
   };
 
   Instant poll_peer(Instant now, Peer& peer);
@@ -68,7 +70,7 @@ class ReplicaSet {
   const DiskMark start_mark_;
   const NetworkConfig* config_ = nullptr;
   std::list<Peer> peers_;
-  std::vector<const NodeConfig*> candidates_;  // The archives that are not lost, this one included.
+  std::vector<const NodeConfig*> candidates_;  // The archives that are not replaced, this one included.
   uint64_t placement_version_ = 0;
   uint64_t damaged_block_count_ = 0;
   bool has_lost_data_ = false;

@@ -3,7 +3,6 @@
 
 #include <CLI/CLI.hpp>
 
-#include "archive/directories.h"
 #include "cli/publish_session.h"
 
 namespace feedrelay {
@@ -35,10 +34,9 @@ ExitStatus run_publish(const PublishArguments& arguments) {
                           {fmt::format("--input {}: {}", setup->url.to_string(), opened.error().message)});
   }
   if (!profile.archives.empty()) {
-    Result<std::unique_ptr<Disk>> spool =
-        open_spool_disk(arguments.spool_directory, profile.credentials.trust_anchor, setup->feed);
-    if (!spool) return report_failure(ExitStatus::kBadUsage, {fmt::format("--spool-dir: {}", spool.error().message)});
-    session.start_saving(**bulk_network, std::move(*spool), static_cast<uint64_t>(arguments.spool_gigabytes * 1e9));
+    const Result<> started = session.start_saving(**bulk_network, arguments.spool_directory,
+                                                  static_cast<uint64_t>(arguments.spool_gigabytes * 1e9));
+    if (!started) return report_failure(ExitStatus::kBadUsage, {"--spool-dir: " + started.error().message});
   }
   spdlog::info("publishing feed \"{}\" from {}", setup->feed, setup->url.to_string());
   return session.run();

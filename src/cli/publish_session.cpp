@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/directories.h"
 #include "monitoring/node_monitor.h"
 #include "runtime/host_environment.h"
 #include "runtime/signal_watcher.h"
@@ -33,7 +34,11 @@ Result<> PublishSession::open_input() {
   });
 }
 
-void PublishSession::start_saving(UdpNetwork& network, std::unique_ptr<Disk> spool, uint64_t max_spool_bytes) {
+Result<> PublishSession::start_saving(UdpNetwork& network, const std::filesystem::path& spool_root,
+                                      uint64_t max_spool_bytes) {
+  const std::string& trust_anchor = setup_.profile.credentials.trust_anchor;
+  Result<std::unique_ptr<Disk>> spool = open_spool_disk(spool_root, trust_anchor, setup_.feed);
+  if (!spool) return tl::unexpected(spool.error());
   const auto on_saved = [this](Instant now, EpochId epoch, SequenceRange range) {
     save_time_ = now;
     setup_.events.write_event("saved", describe_range(epoch, range));
@@ -42,13 +47,17 @@ void PublishSession::start_saving(UdpNetwork& network, std::unique_ptr<Disk> spo
     setup_.events.write_event(is_raised ? "alarm" : "alarm_cleared", {{"name", alarm.name}, {"reason", alarm.message}});
   };
   saver_.emplace(create_host_environment(network, setup_.credentials),
-                 SaverOptions{.feed = setup_.feed,
-                              .archives = setup_.profile.archives,
-                              .max_spool_bytes = max_spool_bytes,
-                              .on_saved = on_saved,
-                              .on_alarm = on_alarm},
-                 std::move(spool));
+                 SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, on_saved, on_alarm},
+                 std::move(*spool));
   saver_network_ = &network;
+
+  const auto post_saved = [this, on_saved](Instant, EpochId epoch, SequenceRange range) {
+    loop_.post([=](Instant now) { on_saved(now, epoch, range); });
+  };
+  abandoned_spool_saver_.emplace(list_spool_directories(spool_root, trust_anchor, setup_.feed).value(),
+                                 setup_.credentials,
+                                 SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, post_saved});
+  return {};
 }
 
 ExitStatus PublishSession::run() {
@@ -68,6 +77,8 @@ ExitStatus PublishSession::run() {
                           }});
   if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
   loop_.run();
+  abandoned_spool_saver_.reset();
+  loop_.run_once(kLongAgo);  // Writes its last events.
   if (saver_) saver_->close();
   return finish();
 }

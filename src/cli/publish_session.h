@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "archive/saver.h"
+#include "cli/abandoned_spool_saver.h"
 #include "cli/client_setup.h"
 #include "cli/command.h"
 #include "media/input.h"
@@ -20,7 +21,7 @@ class PublishSession final : public InputListener {
 
   // Both precede run. The saver needs a network of its own.
   Result<> open_input();
-  void start_saving(UdpNetwork& network, std::unique_ptr<Disk> spool, uint64_t max_spool_bytes);
+  Result<> start_saving(UdpNetwork& network, const std::filesystem::path& spool_root, uint64_t max_spool_bytes);
   // Returns once the input has ended or a signal has arrived, and what was published is delivered and saved.
   ExitStatus run();
 
@@ -54,6 +55,7 @@ class PublishSession final : public InputListener {
   Publisher publisher_;
   std::optional<Saver> saver_;
   UdpNetwork* saver_network_ = nullptr;
+  std::optional<AbandonedSpoolSaver> abandoned_spool_saver_;
   KeyframeMarker marker_;
   InputPackets marked_packets_;
   Sample sample_;

@@ -35,7 +35,6 @@ struct ReplaySetup {
   ReplayOptions options;
   EventWriter events;
   std::unique_ptr<ReplayOutput> output;  // Null for a listing.
-  bool is_paced = false;
 };
 
 class ReplaySession final : private ReplayListener {
@@ -47,6 +46,7 @@ class ReplaySession final : private ReplayListener {
       is_interrupted_ = true;
       loop_.stop();
     });
+    if (setup_.output != nullptr) spdlog::info("replaying feed \"{}\"", setup_.options.selection.feed);
     {
       ReplayClient client(create_host_environment(network, setup_.credentials), setup_.options, *this);
       const HostedNode hosted(loop_, network, client);
@@ -115,14 +115,20 @@ class ReplaySession final : private ReplayListener {
     loop_.stop();
   }
 
+  // The exit status after a signal is 0, so the file's name and the events must show that the output is short.
+  ExitStatus report_interruption() {
+    const Result<std::string> partial_path = setup_.output != nullptr ? setup_.output->mark_partial() : std::string{};
+    EventFields fields{{"problems", {"interrupted"}}};
+    const bool is_renamed = partial_path && !partial_path->empty();
+    if (is_renamed) fields["output"] = *partial_path;
+    setup_.events.write_event("incomplete", fields);
+    spdlog::warn("interrupted: the output is incomplete{}", is_renamed ? ", and was renamed to " + *partial_path : "");
+    return partial_path ? ExitStatus::kSuccess : report_failure(ExitStatus::kIncompleteReplay, partial_path.error());
+  }
+
   ExitStatus report_outcome() {
+    if (is_interrupted_) return report_interruption();
     if (!written_) return report_failure(ExitStatus::kFailure, written_.error());
-    if (is_interrupted_) {
-      setup_.events.write_event("incomplete", {{"problems", {"interrupted"}}});
-      spdlog::warn("interrupted: the output is incomplete");
-      // A signal is the ordinary way to end a playout, but a truncated file must not look like a success.
-      return setup_.is_paced || setup_.output == nullptr ? ExitStatus::kSuccess : ExitStatus::kIncompleteReplay;
-    }
     if (first_timestamp_) {
       spdlog::info("replayed {} packets from {} to {}: {}", result_.packet_count, format_event_time(*first_timestamp_),
                    format_event_time(last_timestamp_), progress_.describe_throughput(read_monotonic_clock()));
@@ -163,8 +169,7 @@ Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
   if (arguments.is_listing_only) return {};
   const Result<Url> url = Url::parse(arguments.url);
   if (!url) return tl::unexpected(url.error());
-  setup.is_paced = url->scheme != Scheme::kFile;
-  if (!setup.is_paced && url->path == arguments.events_path)
+  if (url->scheme == Scheme::kFile && url->path == arguments.events_path)
     return make_error("--output and --events are both \"{}\"", url->path);
   Result<std::unique_ptr<ReplayOutput>> output = open_replay_output(*url);
   if (!output) return make_error("--output {}: {}", url->to_string(), output.error().message);
@@ -218,7 +223,8 @@ CommandAction define_command(CLI::App& command) {
   command.add_option("--events", arguments->events_path, "Append gaps and the outcome to this file as JSON Lines")
       ->type_name("FILE");
   command.footer(
-      "Exit status 4 means that the output has gaps, is cut short, or that the archives cannot vouch for it.");
+      "Exit status 4 means that the output has gaps, is cut short, or that the archives cannot vouch for it.\n"
+      "After SIGINT or SIGTERM the status is 0, and an output file is renamed to FILE.partial.");
   return [arguments] { return run_replay(*arguments); };
 }
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "media/background_writer.h"
@@ -39,7 +40,8 @@ class BufferedOutput : public ReplayOutput {
 class FileReplayOutput final : public BufferedOutput {
  public:
   FileReplayOutput(const std::string& path, FileDescriptor descriptor)
-      : writer_(path, std::move(descriptor),
+      : path_(path),
+        writer_(path, std::move(descriptor),
                 path == "-" ? BackgroundWriter::Mode::kAppend : BackgroundWriter::Mode::kReplace) {}
 
   Result<Instant> get_ready_time(Instant now, const PacketHeader& /*header*/) override {
@@ -58,6 +60,17 @@ class FileReplayOutput final : public BufferedOutput {
     }
   }
 
+  Result<std::string> mark_partial() override {
+    // Through a symbolic link, it is the target that is short.
+    std::error_code error;
+    const std::filesystem::path path = std::filesystem::canonical(path_, error);
+    if (path_ == "-" || !std::filesystem::is_regular_file(path, error)) return {};
+    const std::string new_path = path.string() + ".partial";
+    std::filesystem::rename(path, new_path, error);
+    if (error) return make_error("cannot rename \"{}\" to \"{}\": {}", path.string(), new_path, error.message());
+    return new_path;
+  }
+
  private:
   Result<bool> drain_buffer(Instant /*now*/) override {
     const Bytes bytes = buffer_;
@@ -66,6 +79,7 @@ class FileReplayOutput final : public BufferedOutput {
     return is_queued;
   }
 
+  const std::string path_;
   BackgroundWriter writer_;
 };
 

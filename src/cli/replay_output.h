@@ -17,6 +17,9 @@ class ReplayOutput {
   virtual void write(Instant now, Bytes payload) = 0;
   // Blocks until everything is written, or `is_interrupted` returns true.
   virtual Result<> finish(const std::function<bool()>& is_interrupted) = 0;
+  // Renames a regular file to PATH.partial, so that it cannot pass for a whole recording. Returns the new path, which
+  // is empty for any other output.
+  virtual Result<std::string> mark_partial() { return {}; }
 };
 
 // A file or pipe takes packets as fast as it can. A network output gets them with their original spacing.

@@ -8,6 +8,10 @@
 
 namespace feedrelay {
 
+// A publisher rejects input beyond this multiple of the declared bitrate, after this burst.
+inline constexpr double kMaxBitrateFactor = 4;
+inline constexpr double kMaxInputBurstBytes = 16 << 20;
+
 struct PublishRequest {
   static constexpr uint8_t kType = kFirstPublishMessageType;
 

@@ -8,8 +8,6 @@ namespace feedrelay {
 namespace {
 
 constexpr FeedParameters kDefaultParameters{2500ms, DataRate::from_mbps(100)};
-constexpr double kMaxBitrateFactor = 4;
-constexpr double kMaxBurstBytes = 16 << 20;
 // After one ingest has accepted, another one has this long to report a rival that the first cannot hear.
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kUnreachableTimeout = 1500ms;
@@ -42,7 +40,7 @@ class Publisher::State final : public FeedProvider {
       return make_error("a packet of {} bytes exceeds the limit of {} bytes", payload.size(), kMaxPayloadBytes);
     }
     const DataRate bitrate = feed_.get_parameters().bitrate;
-    input_bucket_.refill(now, bitrate * kMaxBitrateFactor, kMaxBurstBytes);
+    input_bucket_.refill(now, bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
     if (input_bucket_.get_balance() < 0) {
       return make_error("the input exceeds {} times the declared bitrate of {:g} Mbit/s", kMaxBitrateFactor,
                         bitrate.to_mbps());

@@ -49,7 +49,7 @@ class PublisherGate::Session final : public ConnectionHandler {
     connection->send_message(path_index, encode_message(reply));
   }
   void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override {
-    if (link) link->receive_media(now, path_index, packets);
+    if (link) gate_.receive_media(now, *this, path_index, packets);
   }
   void on_closed(Instant /*now*/, CloseReason /*reason*/) override {
     connection = nullptr;
@@ -114,6 +114,29 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   session.link->attach(now, session.connection);
   on_change_(nullptr);
   return {};
+}
+
+// Only packets that are new to the feed count, because only they are forwarded. A publisher that keeps to its own limit
+// stays within this one, even if an outage compresses a whole delay of its input into an instant.
+void PublisherGate::receive_media(Instant now, Session& session, size_t path_index,
+                                  std::span<const Packet* const> packets) {
+  const std::string& feed = session.request.feed;
+  const DataRate max_rate = config_->find_feed(feed)->bitrate * kMaxBitrateFactor;
+  RateLimit& limit = rate_limits_[feed];
+  limit.bucket.refill(now, max_rate, kMaxInputBurstBytes + max_rate.get_bytes(config_->delay));
+  while (!packets.empty() && limit.bucket.get_balance() >= 0) {
+    const size_t size = packets.front()->get_wire_size();
+    const auto end =
+        std::ranges::find_if(packets, [&](const Packet* packet) { return packet->get_wire_size() != size; });
+    const size_t new_count = session.link->receive_media(now, path_index, {packets.begin(), end});
+    limit.bucket.consume(static_cast<double>(new_count * size));
+    packets = {end, packets.end()};
+  }
+  invalid_message_count_ += packets.size();
+  if (packets.empty() || now < limit.next_warning_time) return;
+  limit.next_warning_time = now + 1min;
+  spdlog::warn("dropping packets of feed {}: {} sends more than {} times its declared bitrate", feed,
+               session.link->get_peer_name(), kMaxBitrateFactor);
 }
 
 void PublisherGate::append_status(Instant now, NodeStatus& status) const {

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "node/publish_messages.h"
 #include "node/status.h"
 #include "routing/network_config.h"
@@ -27,14 +29,20 @@ class PublisherGate {
 
  private:
   class Session;
+  struct RateLimit {
+    TokenBucket bucket;
+    Instant next_warning_time = kLongAgo;
+  };
 
   Session* find_publisher(const std::string& feed) const;
+  void receive_media(Instant now, Session& session, size_t path_index, std::span<const Packet* const> packets);
   Verdict decide(Instant now, Session& session, const PublishRequest& request);
 
   std::string venue_;
   std::function<void(const LinkReceiver*)> on_change_;
   std::shared_ptr<const NetworkConfig> config_;
   std::vector<std::unique_ptr<Session>> sessions_;
+  std::map<std::string, RateLimit> rate_limits_;  // By feed, so that reconnecting does not renew the burst.
   uint64_t invalid_message_count_ = 0;
 };
 

@@ -151,11 +151,12 @@ void LinkReceiver::mark_heard(Instant now) {
   last_heard_time_ = now;
 }
 
-void LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {
+size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {
   mark_heard(now);
   if (path_index >= paths_.size()) paths_.resize(path_index + 1);
   InboundPath& path = paths_[path_index];
   path.counts.received_count += packets.size();
+  size_t total_new_count = 0;
   while (!packets.empty()) {
     const EpochId epoch = packets.front()->get_header().epoch;
     size_t run_size = 0;
@@ -165,11 +166,13 @@ void LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const
     }
     if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
       const size_t new_count = insert_packets(now, *feed->second, packets.first(run_size));
+      total_new_count += new_count;
       if (const size_t index = find_pull_index(*feed->second); index < pulls_.size())
         pulls_[index].new_packet_count += new_count;
     }
     packets = packets.subspan(run_size);
   }
+  return total_new_count;
 }
 
 // Returns how many packets were new to `feed`. `packets` are of one epoch, and may be parity rows.

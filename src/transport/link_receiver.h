@@ -43,7 +43,8 @@ class LinkReceiver {
 
   // Returns false if `message` is no valid LinkProgress, or if an impossible epoch in it had to be ignored.
   bool receive_message(Instant now, size_t path_index, Bytes message);
-  void receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets);
+  // Returns how many packets were new to their feeds.
+  size_t receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets);
   Instant poll(Instant now);
 
   // The upstream is healthy until this time: it is heard, and it hears this end.

@@ -161,6 +161,16 @@ TEST_F(BulkChannelTest, AvoidsAPathThatIsCutLossyOrPassesOnlySmallPackets) {
   }
 }
 
+TEST(OutgoingMessages, SmallControlMessagesOvertakeUrgentAndLostDataAndAreNotPaced) {
+  OutgoingMessages messages;
+  messages.add_message(Buffer(kMessageBytes), BulkPriority::kUrgentData);
+  messages.add_loss(messages.take_fragment());
+  EXPECT_FALSE(messages.has_unpaced_fragment());
+  messages.add_message(Buffer(100), BulkPriority::kControl);
+  EXPECT_TRUE(messages.has_unpaced_fragment());
+  EXPECT_EQ(messages.take_fragment().make_frame().message_size, 100U);
+}
+
 TEST_F(BulkChannelTest, ClosesWhenThePeerFallsSilent) {
   connect(2);
   sender_.message_limit = 0;

@@ -156,6 +156,24 @@ TEST(Placement, RebuildsALostArchivesCopiesOnAnother) {
   EXPECT_EQ(count_copies(), 3U);
 }
 
+TEST(Placement, ReplacesAnArchiveThatAnswersAndCannotWrite) {
+  TestCluster cluster(4);
+  const auto is_recording = &TestCluster::ArchiveHost::is_recording;
+  const auto spare = std::ranges::find(cluster.archives, false, is_recording);
+  std::ranges::find(cluster.archives, true, is_recording)->file_system->conditions.capacity_bytes = 0;
+  cluster.start_publisher();
+  cluster.publish_for(20s);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.count_stored_packets(static_cast<size_t>(spare - cluster.archives.begin())), 4000U);
+}
+
+TEST(Placement, AnInventoryWithoutItsLastFieldIsFromAWritableArchive) {
+  Buffer message = encode_message(InventoryReply{.is_writable = false});
+  EXPECT_FALSE(decode_message<InventoryReply>(message).value().is_writable);
+  message.pop_back();
+  EXPECT_TRUE(decode_message<InventoryReply>(message).value().is_writable);
+}
+
 TEST(Placement, SpreadsFeedsEvenlyOverDistinctRegions) {
   std::vector<NodeConfig> nodes(8);
   std::vector<const NodeConfig*> archives;

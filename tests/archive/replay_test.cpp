@@ -108,6 +108,11 @@ TEST_F(Replay, LeavesAnArchiveWhoseDiskHangs) {
   expect_complete({kFeed}, cluster_.published);
 }
 
+TEST_F(Replay, EndsWithAGapWhenEveryDiskHangs) {
+  for (const TestCluster::ArchiveHost& host : cluster_.archives) host.file_system->conditions = {1h, 1h};
+  EXPECT_EQ(cluster_.replay().gaps, cluster_.published);
+}
+
 TEST_F(Replay, ReportsTheRestAsAGapWhenAllArchivesDie) {
   ReplayRecord record;
   record.on_each_packet = [&](const PacketHeader&) { cluster_.loss_fraction = 1; };
@@ -131,6 +136,22 @@ TEST_F(Replay, WaitsForASlowListenerFarLongerThanItsTimeout) {
   cluster_.replay(record, {.selection = {TestCluster::kFeed}, .timeout = 2s});
   EXPECT_GT(cluster_.network.get_time() - start_time, 59s);
   EXPECT_TRUE(record.is_complete());
+}
+
+TEST_F(Replay, ARangeWhoseEndIsStillInTheSpoolIsIncomplete) {
+  // Nothing is fetched from the spool, so the third epoch lacks its first 400 packets.
+  cluster_.kill_publisher();
+  cluster_.start_publisher();
+  cluster_.is_publisher_cut_off = true;
+  cluster_.publish_for(2s);
+  cluster_.spool->conditions = {1h, 1h};
+  cluster_.is_publisher_cut_off = false;
+  cluster_.publish_for(3s);
+  const Listing listing =
+      cluster_.replay({.feed = kFeed, .from = get_recorded_timestamp(2500), .to = get_recorded_timestamp(3200)})
+          .listing;
+  EXPECT_EQ(listing.epochs.size(), 1U);
+  EXPECT_TRUE(listing.is_still_growing);
 }
 
 TEST(ReplayOfHoles, ReportsALostStartAndALostMiddle) {

@@ -181,6 +181,26 @@ TEST(Saving, UsesOtherArchivesWhileTheDisksOfTheReplicasHang) {
   EXPECT_TRUE(has_alarm(cluster.get_status(2).alarms, "disk_stalled"));
 }
 
+TEST(Saving, EpochsBeyondTheLimitStayInTheSpoolUntilOthersAreDeleted) {
+  TestCluster cluster(2);
+  cluster.max_epochs_per_feed = 3;
+  for (size_t index = 0; index < 2; ++index) {
+    cluster.kill_archive(index);
+    cluster.start_archive(index);
+  }
+  for (int count = 0; count < 4; ++count) {
+    cluster.kill_publisher();
+    cluster.start_publisher();
+    cluster.publish_for(1s);
+    EXPECT_EQ(cluster.wait_until_saved(), count < 3);
+  }
+  EXPECT_EQ(cluster.count_stored_packets(0), 600U);
+  EXPECT_TRUE(has_alarm(cluster.get_status(0).alarms, "too_many_epochs"));
+  EXPECT_FALSE(cluster.delete_packets({.feed = TestCluster::kFeed, .epoch = EpochId{1000}}).error);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  EXPECT_EQ(cluster.saved, cluster.published);
+}
+
 TEST(Saving, NeedsTheGrantToPublishTheFeed) {
   TestCluster cluster;
   for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;

@@ -106,7 +106,7 @@ TEST(SpoolDirectory, IsPrivateToItsNetworkFeedAndProcessAndPrefersLeftoverPacket
     size_t count = 0;
     disk->submit(DiskQueue::kWrite, [&](FileSystem& file_system) {
       count = file_system.list_files()->size();
-      file_system.write("file", 0, Buffer{1}, Durability::kBuffered);
+      file_system.write("segment.log", 0, Buffer{1}, Durability::kBuffered);
       return nullptr;
     });
     disk.reset();

@@ -79,7 +79,8 @@ Environment TestCluster::make_host_environment(TestNetwork::Host& host, const Cr
 void TestCluster::start_archive(size_t index) {
   ArchiveHost& host = archives[index];
   const ArchiveOptions options{
-      [&host](Instant, const std::vector<std::string>& feeds) { host.is_recording = !feeds.empty(); }, 400'000};
+      [&host](Instant, const std::vector<std::string>& feeds) { host.is_recording = !feeds.empty(); }, 400'000,
+      ArchiveOptions{}.scrub_rate, max_epochs_per_feed};
   host.archive = std::make_unique<Archive>(make_host_environment(*host.host, host.credentials), config, options,
                                            make_simulated_disk(host.file_system));
   host.host->node = host.archive.get();

@@ -90,6 +90,7 @@ class TestCluster {
   double loss_fraction = 0;           // Of bulk datagrams.
   double live_loss_fraction = 0;      // For good.
   uint64_t sent_bytes = 0;
+  size_t max_epochs_per_feed = ArchiveOptions{}.max_epochs_per_feed;  // For archives that start later.
 
  private:
   bool filter_datagram(const SentDatagram& datagram);

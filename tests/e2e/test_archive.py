@@ -103,6 +103,44 @@ def test_a_killed_publishers_spool_is_saved_by_its_successor(network, recording)
     assert [path for path in (recording.directory / "spool").rglob("*") if path.is_file()] == []
 
 
+def test_a_running_publisher_saves_the_spool_of_the_one_that_it_replaced(network, recording):
+    for name in ARCHIVES:
+        network.stop_process(name, signal.SIGKILL)
+    recording.send_packets(500)
+    time.sleep(3)  # Their slots pass, so only the spool has them.
+    network.processes["frozen"] = network.processes.pop("publisher")
+    network.processes["frozen"].send_signal(signal.SIGSTOP)  # It keeps its spool locked.
+    recording.input_address = (network.host, 7992)
+    recording.start_publisher()
+    network.stop_process("frozen", signal.SIGKILL)
+    network.start_nodes(*ARCHIVES)
+    recording.wait_until_saved()
+    assert recording.replay_bytes() == b"".join(recording.payloads)
+
+
+def test_an_interrupted_replay_exits_with_status_0_and_renames_its_file(network, recording):
+    for name in ARCHIVES:
+        network.stop_process(name, signal.SIGKILL)
+    events_path = recording.directory / "replay.jsonl"
+    options = ["--profile", recording.holder, "--feed", "feed-0", "--events", events_path, "--timeout", 600]
+    network.start_process("replay", "replay", *options, "--output", recording.output_path)
+    wait_until(lambda: "replaying" in network.read_log("replay"), "the replay has started")
+    assert network.stop_process("replay", signal.SIGINT) == 0
+    partial_path = recording.directory / "replay.bin.partial"
+    assert partial_path.exists() and not recording.output_path.exists()
+    assert [(e["event"], e["output"]) for e in read_events(events_path)] == [("incomplete", str(partial_path))]
+
+
+def test_an_interrupted_replay_to_a_blocked_pipe_exits_with_status_0(recording):
+    events_path = recording.directory / "replay.jsonl"
+    command = [FEEDRELAY, "replay", "--profile", recording.holder, "--feed", "feed-0", "--events", events_path]
+    with subprocess.Popen([*command, "--output", "-"], stdout=subprocess.PIPE) as replay:
+        replay.stdout.read(1)
+        replay.terminate()
+        assert replay.wait(timeout=30) == 0
+    assert read_events(events_path)[-1]["event"] == "incomplete"
+
+
 def test_rebuilds_a_wiped_disk_and_mends_a_damaged_one(network, recording):
     network.stop_process("publisher")
     for name in ARCHIVES:

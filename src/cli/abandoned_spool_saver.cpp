@@ -1,0 +1,54 @@
+#include "cli/abandoned_spool_saver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/directories.h"
+#include "runtime/host_environment.h"
+#include "runtime/udp_network.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kScanInterval = 1s;
+
+}  // namespace
+
+AbandonedSpoolSaver::AbandonedSpoolSaver(std::vector<std::filesystem::path> directories, Credentials credentials,
+                                         SaverOptions options)
+    : directories_(std::move(directories)),
+      credentials_(std::move(credentials)),
+      options_(std::move(options)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+AbandonedSpoolSaver::~AbandonedSpoolSaver() {
+  thread_.request_stop();
+  loop_.post([](Instant) {});
+}
+
+void AbandonedSpoolSaver::run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    loop_.run_once(read_monotonic_clock() + kScanInterval);
+    std::erase_if(directories_, [&](const std::filesystem::path& directory) {
+      return !stop.stop_requested() && has_segments(directory) && !save_spool(directory, stop);
+    });
+  }
+}
+
+bool AbandonedSpoolSaver::save_spool(const std::filesystem::path& directory, const std::stop_token& stop) {
+  Result<std::unique_ptr<Disk>> disk = open_spool_directory(directory);
+  if (!disk || *disk == nullptr) return true;
+  const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
+  if (!network) return true;
+  spdlog::info("saving the packets that another publisher left in {}", directory.string());
+  {
+    Saver saver(create_host_environment(**network, credentials_), options_, std::move(*disk));
+    const HostedNode hosted(loop_, **network, saver);
+    while (!saver.is_drained() && !stop.stop_requested()) loop_.run_once();
+    saver.close();
+  }
+  if (stop.stop_requested() || !has_segments(directory)) return true;
+  spdlog::error("the spool {} cannot be opened or emptied, and its packets may be unsaved", directory.string());
+  return false;
+}
+
+}  // namespace feedrelay
