@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "wire/datagram.h"
 #include "wire/packet_memory.h"
 
@@ -27,6 +28,7 @@ class DatagramBatch {
 
   // Fills `storage`. The result is valid until this batch or `storage` changes.
   std::span<const Datagram> list_datagrams(std::vector<Datagram>& storage) const {
+    prefetch_bytes(entries_.data(), entries_.size() * sizeof(Entry));
     storage.resize(entries_.size());
     const uint8_t* next_bytes = bytes_.data();
     for (size_t index = 0; index < entries_.size(); ++index) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/prefetch.h"
+
 namespace feedrelay::lab {
 namespace {
 
@@ -51,6 +53,10 @@ Instant DelayQueue::deliver_due_batches(Instant now) {
   for (; !arrivals_.empty() && arrivals_.top().time <= now && now < end_time; now = read_monotonic_clock()) {
     const Arrival arrival = arrivals_.top();
     arrivals_.pop();
+    if (!arrivals_.empty()) {
+      prefetch_object(*arrivals_.top().batch);
+      prefetch_object(*arrivals_.top().callback);
+    }
     std::vector<DatagramBatch*>& free_batches = free_batches_[std::bit_width(arrival.batch->get_datagram_count())];
     (*arrival.callback)(now, *arrival.batch);
     arrival.batch->clear();

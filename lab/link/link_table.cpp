@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace feedrelay::lab {
 namespace {
 
@@ -51,6 +53,10 @@ void count_bytes(BackboneMeter meter, bool is_bulk, Duration now, const std::vec
 }  // namespace
 
 // Every channel sees the packets at `now`, and their delays add up. Shared queues therefore see time only advance.
+void EmulatedRoute::prefetch_channels() const {
+  for (const Channel* channel : channels_) prefetch_object(*channel);
+}
+
 void EmulatedRoute::transmit(Duration now, std::vector<Transit>& packets) {
   for (Transit& packet : packets) {
     packet.is_reordered = false;

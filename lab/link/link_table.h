@@ -1,6 +1,8 @@
 // The emulated links between any two hosts of a plan, with all scheduled faults.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <memory>
 #include <tuple>
@@ -19,9 +21,11 @@ class EmulatedRoute {
   // overtake earlier ones, as after a route change.
   void transmit(Duration now, std::vector<Transit>& packets);
 
+  void prefetch_channels() const;
+
  private:
   friend class LinkTable;
-  std::vector<Channel*> channels_;
+  absl::InlinedVector<Channel*, 4> channels_;
   const Channel* backbone_channel_ = nullptr;
   BackboneMeter meter_;
   bool is_bulk_ = false;

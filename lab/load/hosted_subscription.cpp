@@ -102,9 +102,11 @@ void HostedSubscription::read_socket(Instant start_time) {
   ++context_.socket_read_count;
   prefetch_object(*this);
   if (context_.delay_queue.has_backlog(start_time)) return;
+  prefetch_bytes(peers_.data(), peers_.size() * sizeof(Peer));
   socket_.receive([this](Instant now, const Route& route, std::span<const Datagram> datagrams) {
     Peer* peer = find_peer(&RelayAddress::listen_address, route.remote);
     if (peer == nullptr) return;
+    peer->inbound_link.prefetch_channels();
     ++context_.counters.received_batches;
     context_.counters.received_datagrams += datagrams.size();
     context_.delay_queue.transmit(now, peer->inbound_link, {.remote = peer->address.advertised_address},

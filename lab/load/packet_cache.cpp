@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/prefetch.h"
+
 namespace feedrelay::lab {
 namespace {
 
@@ -19,7 +21,10 @@ std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::sp
   for (Datagram& datagram : datagrams_) {
     const Bytes body = datagram.body;
     if (body.size() < kMediaHeaderBytes || body[0] != static_cast<uint8_t>(DatagramType::kMedia)) continue;
-    PacketRef& entry = ring[Packet::read_sequence(body) % ring.size()];
+    const Sequence sequence = Packet::read_sequence(body);
+    if (const PacketRef& later = ring[(sequence + 2) % ring.size()])
+      prefetch_bytes(later.get(), sizeof(Packet) + body.size());
+    PacketRef& entry = ring[sequence % ring.size()];
     if (!has_body(entry, body))
       evicted_packets_.push_back(std::exchange(entry, PacketRef(new_packets_.add_parsed(body))));
     datagram.packet = entry.get();

@@ -8,11 +8,15 @@ namespace feedrelay {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
+inline void prefetch_bytes(const void* address, size_t size) {
+  const auto* bytes = static_cast<const char*>(address);
+  for (size_t offset = 0; offset < size; offset += kCacheLineBytes) __builtin_prefetch(bytes + offset);
+  if (size > 0) __builtin_prefetch(bytes + size - 1);
+}
+
 template <class Object>
 void prefetch_object(const Object& object) {
-  const auto* bytes = reinterpret_cast<const char*>(&object);
-  for (size_t offset = 0; offset < sizeof object; offset += kCacheLineBytes) __builtin_prefetch(bytes + offset);
-  __builtin_prefetch(bytes + sizeof object - 1);
+  prefetch_bytes(&object, sizeof object);
 }
 
 }  // namespace feedrelay

@@ -103,20 +103,38 @@ const Packet* Epoch::find_start(Instant slot) const {
 }
 
 Instant Epoch::find_first_missing_slot(Instant slot) const {
-  const Packet* start = find_start(slot);
-  if (start == nullptr) return info_.published_end > info_.first_sequence && get_last_slot() >= slot ? slot : kNever;
-  const Sequence start_sequence = start->get_header().sequence;
-  if (get_slot(*start) >= slot && start_sequence > info_.first_sequence) return slot;
-  const Sequence missing = ring_.find_missing(start_sequence);
+  if (ring_.is_empty()) return info_.published_end > info_.first_sequence && get_last_slot() >= slot ? slot : kNever;
+  const Sequence begin = ring_.get_span().begin;
+  if (begin > info_.first_sequence && get_slot(*ring_.find(begin)) >= slot) return slot;
+  // The bitmap is cheaper to search than the timestamps, and its first hole is usually the answer.
+  Sequence missing = ring_.find_missing(begin);
+  if (missing < ring_.get_span().end && get_slot(*ring_.find(missing - 1)) < slot)
+    missing = ring_.find_missing(find_start(slot)->get_header().sequence);
   const bool is_tail = missing == ring_.get_span().end;
   if (is_tail && (missing >= info_.published_end || get_last_slot() < slot)) return kNever;
   return std::max(slot, get_slot(*ring_.find(missing - 1)) - kClockNoise);
 }
 
-bool Epoch::insert(Instant now, const Packet& packet) {
+bool Epoch::is_insertable(Instant now, const Packet& packet) const {
   const Duration time_left = get_slot(packet) - now;
-  if (time_left < 0s || time_left > parameters_.delay + kMaxClockError) return false;
-  if (ring_.get_payload_bytes() > max_payload_bytes_) return false;
+  return time_left >= 0s && time_left <= parameters_.delay + kMaxClockError &&
+         ring_.get_payload_bytes() <= max_payload_bytes_;
+}
+
+std::span<const Packet* const> Epoch::append_run(Instant now, std::span<const Packet* const> packets) {
+  const Sequence end = ring_.get_span().end;
+  size_t count = 0;
+  while (count < packets.size() && packets[count]->get_header().sequence == end + count &&
+         is_insertable(now, *packets[count]))
+    ++count;
+  const uint64_t previous_bytes = ring_.get_payload_bytes();
+  if (count == 0 || end < sendable_end || !ring_.append_run(packets.first(count))) return {};
+  measure_rate(packets.front()->get_header().timestamp, count, ring_.get_payload_bytes() - previous_bytes);
+  return packets.first(count);
+}
+
+bool Epoch::insert(Instant now, const Packet& packet) {
+  if (!is_insertable(now, packet)) return false;
   const Sequence sequence = packet.get_header().sequence;
   const SequenceRange span = ring_.get_span();
   // After a long pause only the last expired packet is left, and it must not stretch the ring over the pause.
@@ -126,26 +144,26 @@ bool Epoch::insert(Instant now, const Packet& packet) {
   if (next != nullptr && packet.get_header().timestamp > next->get_header().timestamp) return false;
   if (!ring_.insert(packet)) return false;
   if (sequence < sendable_end) late_arrivals.push_back(sequence);
-  if (sequence >= span.end) measure_rate(packet);
+  if (sequence >= span.end) measure_rate(packet.get_header().timestamp, 1, packet.get_payload_size());
   return true;
 }
 
-void Epoch::measure_rate(const Packet& packet) {
-  const Duration elapsed = packet.get_header().timestamp - rate_window_start_;
+void Epoch::measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t payload_bytes) {
+  const Duration elapsed = timestamp - rate_window_start_;
   if (elapsed >= kRateWindow) {
     if (rate_window_payload_bytes_ > 0) {
-      const auto payload_bytes = static_cast<double>(rate_window_payload_bytes_);
-      const DataRate measured{payload_bytes / to_seconds(elapsed) / kKeyframeRateAllowance};
-      const double header_factor = 1 + static_cast<double>(rate_window_packets_ * kMediaOverheadBytes) / payload_bytes;
+      const auto window_bytes = static_cast<double>(rate_window_payload_bytes_);
+      const DataRate measured{window_bytes / to_seconds(elapsed) / kKeyframeRateAllowance};
+      const double header_factor = 1 + static_cast<double>(rate_window_packets_ * kMediaOverheadBytes) / window_bytes;
       wire_rate_ =
           std::max(parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor), measured * header_factor);
     }
-    rate_window_start_ = packet.get_header().timestamp;
+    rate_window_start_ = timestamp;
     rate_window_packets_ = 0;
     rate_window_payload_bytes_ = 0;
   }
-  ++rate_window_packets_;
-  rate_window_payload_bytes_ += packet.get_payload_size();
+  rate_window_packets_ += packet_count;
+  rate_window_payload_bytes_ += payload_bytes;
 }
 
 void Epoch::expire(Instant now) {

@@ -61,6 +61,8 @@ class Epoch {
   void start_slewing() { clock_.start_slewing(); }
   // False for a duplicate, an expired packet, or one over the memory limit.
   bool insert(Instant now, const Packet& packet);
+  // As insert, but faster, for the prefix of `packets` that continues the ring without a hole. Returns that prefix.
+  std::span<const Packet* const> append_run(Instant now, std::span<const Packet* const> packets);
   void expire(Instant now);
 
   // Packets before `sendable_end` have been offered to downstream peers. Those that arrive later are logged in
@@ -70,7 +72,8 @@ class Epoch {
 
  private:
   void discard_after_clock_setback(Instant now);
-  void measure_rate(const Packet& packet);
+  void measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t payload_bytes);
+  bool is_insertable(Instant now, const Packet& packet) const;
 
   EpochInfo info_;
   FeedParameters parameters_;

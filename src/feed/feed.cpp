@@ -64,15 +64,22 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock) {
 size_t Feed::insert(Instant now, std::span<const Packet* const> packets) {
   Epoch* epoch = find_epoch(packets.front()->get_header().epoch);
   if (epoch == nullptr) return 0;
+  epoch->get_ring().prefetch_index(packets.back()->get_header().sequence + 1 - packets.size(), packets.size());
   const uint64_t previous_count = counters_.received_packets;
-  for (const Packet* packet : packets) {
-    if (!epoch->insert(now, *packet)) {
+  while (!packets.empty()) {
+    const uint64_t previous_bytes = epoch->get_ring().get_payload_bytes();
+    std::span<const Packet* const> run = epoch->append_run(now, packets);
+    if (!run.empty()) {
+      counters_.received_payload_bytes += epoch->get_ring().get_payload_bytes() - previous_bytes;
+    } else if (epoch->insert(now, *packets.front())) {
+      run = packets.first(1);
+      counters_.received_payload_bytes += packets.front()->get_payload_size();
+    } else {
       ++counters_.duplicate_packets;
-      continue;
     }
-    ++counters_.received_packets;
-    counters_.received_payload_bytes += packet->get_payload_size();
-    if (logs_arrivals) arrivals.emplace_back(packet);
+    counters_.received_packets += run.size();
+    for (size_t index = 0; logs_arrivals && index < run.size(); ++index) arrivals.emplace_back(run[index]);
+    packets = packets.subspan(std::max<size_t>(run.size(), 1));
   }
   return counters_.received_packets - previous_count;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/prefetch.h"
 #include "wire/packet_memory.h"
 
 namespace feedrelay {
@@ -58,6 +59,17 @@ void PacketRing::collect_missing(SequenceRange range, size_t max_count, std::vec
   }
 }
 
+void PacketRing::prefetch_index(Sequence sequence, size_t count) const {
+  if (slots_.empty()) return;
+  __builtin_prefetch(&held_bits_[(sequence & mask_) / kWordBits]);
+  for (size_t offset = 0; offset < count; offset += kCacheLineBytes / sizeof(const Packet*))
+    __builtin_prefetch(&slots_[(sequence + offset) & mask_]);
+}
+
+void PacketRing::prefetch_headers(Sequence sequence, size_t count) const {
+  for (size_t offset = 0; offset < count; ++offset) __builtin_prefetch(find(sequence + offset));
+}
+
 bool PacketRing::is_in_chunk_of(Sequence sequence, const Packet& packet) const {
   const Packet* held = find(sequence);
   return held != nullptr && is_in_same_chunk(held, &packet);
@@ -69,10 +81,7 @@ bool PacketRing::insert(const Packet& packet) {
   const SequenceRange span = is_empty()
                                  ? SequenceRange{sequence, sequence + 1}
                                  : SequenceRange{std::min(span_.begin, sequence), std::max(span_.end, sequence + 1)};
-  if (span.get_size() > slots_.size()) {
-    if (span.get_size() > kMaxSpan) return false;
-    grow(span.get_size());
-  }
+  if (!reserve(span.get_size())) return false;
   const bool follows_run = is_in_chunk_of(sequence - 1, packet);
   const bool precedes_run = is_in_chunk_of(sequence + 1, packet);
   if (!follows_run && !precedes_run) retain_packet_memory(&packet);
@@ -85,7 +94,28 @@ bool PacketRing::insert(const Packet& packet) {
   return true;
 }
 
-void PacketRing::grow(uint64_t span_size) {
+bool PacketRing::append_run(std::span<const Packet* const> packets) {
+  if (is_empty() || !reserve(span_.get_size() + packets.size())) return false;
+  Sequence sequence = span_.end;
+  const Packet* previous = find(sequence - 1);
+  const uint64_t mask = mask_;
+  uint64_t payload_bytes = 0;
+  for (const Packet* packet : packets) {
+    if (!is_in_same_chunk(std::exchange(previous, packet), packet)) retain_packet_memory(packet);
+    slots_[sequence & mask] = packet;
+    held_bits_[(sequence & mask) / kWordBits] |= get_bit(sequence);
+    payload_bytes += packet->get_payload_size();
+    ++sequence;
+  }
+  span_.end = sequence;
+  packet_count_ += packets.size();
+  payload_bytes_ += payload_bytes;
+  return true;
+}
+
+bool PacketRing::reserve(uint64_t span_size) {
+  if (span_size <= slots_.size()) return true;
+  if (span_size > kMaxSpan) return false;
   const uint64_t capacity = std::bit_ceil(std::max(span_size, kWordBits));
   std::vector<const Packet*> slots(capacity);
   std::vector<uint64_t> held_bits(capacity / kWordBits);
@@ -96,26 +126,46 @@ void PacketRing::grow(uint64_t span_size) {
   slots_ = std::move(slots);
   held_bits_ = std::move(held_bits);
   mask_ = capacity - 1;
+  return true;
 }
 
-void PacketRing::remove_first() {
-  const Packet* packet = std::exchange(slots_[span_.begin & mask_], nullptr);
-  --packet_count_;
-  payload_bytes_ -= packet->get_payload_size();
-  if (!is_in_chunk_of(span_.begin + 1, *packet)) release_packet_memory(packet);
-  held_bits_[(span_.begin & mask_) / kWordBits] &= ~get_bit(span_.begin);
-  span_.begin = find_held(span_.begin + 1);
+void PacketRing::remove_before(Sequence end) {
+  const uint64_t mask = mask_;
+  const Sequence span_end = span_.end;
+  uint64_t packet_count = 0;
+  uint64_t payload_bytes = 0;
+  for (Sequence sequence = span_.begin; sequence < end;) {
+    const Packet* packet = std::exchange(slots_[sequence & mask], nullptr);
+    held_bits_[(sequence & mask) / kWordBits] &= ~get_bit(sequence);
+    ++packet_count;
+    payload_bytes += packet->get_payload_size();
+    const Packet* next = ++sequence < span_end ? slots_[sequence & mask] : nullptr;
+    if (!is_in_same_chunk(next, packet)) release_packet_memory(packet);
+    if (next == nullptr) sequence = find_held(sequence);
+  }
+  span_.begin = end;
+  packet_count_ -= packet_count;
+  payload_bytes_ -= payload_bytes;
 }
 
+// It steps through blocks of packets, whose memory can be loaded in parallel, unlike the probes of a search.
 void PacketRing::expire(WallTime time) {
-  const Packet* last_expired = find_last_before(time);
-  if (last_expired == nullptr) return;
-  const Sequence end = last_expired->get_header().sequence;
-  while (span_.begin < end) remove_first();
+  constexpr size_t kBlockSize = 32;
+  const auto has_expired = [&](Sequence sequence) {
+    return sequence < span_.end && find(sequence)->get_header().timestamp < time;
+  };
+  if (!has_expired(find_held(span_.begin + 1))) return;
+  prefetch_index(span_.begin, 2 * kBlockSize);
+  while (true) {
+    prefetch_index(span_.begin + 2 * kBlockSize, kBlockSize);
+    prefetch_headers(span_.begin + 1, kBlockSize);
+    const Sequence block_end = find_held(span_.begin + kBlockSize);
+    if (!has_expired(block_end)) break;
+    remove_before(block_end);
+  }
+  if (const Packet* last_expired = find_last_before(time)) remove_before(last_expired->get_header().sequence);
 }
 
-void PacketRing::clear() {
-  while (!is_empty()) remove_first();
-}
+void PacketRing::clear() { remove_before(span_.end); }
 
 }  // namespace feedrelay

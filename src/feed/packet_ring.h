@@ -33,8 +33,15 @@ class PacketRing {
   // Appends to `missing` the parts of `range` that are not held, until it has `max_count` elements.
   void collect_missing(SequenceRange range, size_t max_count, std::vector<SequenceRange>& missing) const;
 
+  // Starts to load the index of `count` packets from `sequence` on into the CPU cache. They need not be held yet.
+  void prefetch_index(Sequence sequence, size_t count) const;
+  // The same for the headers of the held packets.
+  void prefetch_headers(Sequence sequence, size_t count) const;
+
   // False if `packet` is already held, or would make the span exceed kMaxSpan.
   bool insert(const Packet& packet);
+  // `packets` have the sequence numbers from get_span().end on. False if the ring is empty, or would exceed kMaxSpan.
+  bool append_run(std::span<const Packet* const> packets);
   // Removes the packets with timestamps before `time`, except the last of them: that one shows whether the next
   // packet is missing.
   void expire(WallTime time);
@@ -43,8 +50,9 @@ class PacketRing {
  private:
   Sequence find_bit(Sequence sequence, uint64_t inversion) const;
   bool is_in_chunk_of(Sequence sequence, const Packet& packet) const;
-  void grow(uint64_t span_size);
-  void remove_first();
+  bool reserve(uint64_t span_size);
+  // Removes the packets before `end`, which is held or is the end of the span.
+  void remove_before(Sequence end);
 
   // Consecutive packets in one chunk of memory share one reference, which belongs to the last of them.
   std::vector<const Packet*> slots_;

@@ -76,6 +76,7 @@ void ReleaseBuffer::enter_epoch(Instant now, Epoch& epoch, Sequence next) {
 // Returns the slot of the next held packet, or kNever.
 Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
   const PacketRing& ring = epoch.get_ring();
+  ring.prefetch_index(current_->next, last_run_size_ + 8);
   std::array<const Packet*, kMaxRunPackets> run;
   for (Sequence sequence = ring.find_held(current_->next); sequence < ring.get_span().end;) {
     const Packet& first = *ring.find(sequence);
@@ -102,6 +103,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
       run[run_size++] = packet;
     }
     current_->next = sequence + run_size;
+    last_run_size_ = run_size;
     last_release_time_ = now;
     is_in_gap_ = false;
     listener_.on_release(now, {run.data(), run_size}, *key);

@@ -49,6 +49,7 @@ class ReleaseBuffer {
   std::vector<Position> left_positions_;  // Where earlier epochs were left, in case one of them resumes.
   std::deque<Checkpoint> checkpoints_;
   Sequence published_end_ = 0;  // When checkpoints_ was last updated.
+  size_t last_run_size_ = 0;
   Instant last_release_time_;
   bool is_in_gap_ = false;
   bool has_signal_ = true;

@@ -90,6 +90,7 @@ class Subscriber::State final : public SubscriberHost {
       }
     }
     void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override {
+      prefetch_object(*this);
       link->receive_media(now, path_index, packets);
     }
     void on_closed(Instant now, CloseReason reason) override {
@@ -160,6 +161,7 @@ class Subscriber::State final : public SubscriberHost {
   void report_verdict(Instant now, const Verdict& verdict) override { listener_.on_verdict(now, verdict); }
 
   void review(Instant now) {
+    for (const auto& peer : peers_) prefetch_object(*peer);
     // A host that is short of CPU must not add a failover to its load.
     if (const Duration lateness = now - planned_review_time_; lateness > kMaxReviewLateness) {
       for (const auto& peer : peers_) {

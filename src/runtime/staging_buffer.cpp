@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace feedrelay {
 namespace {
 
@@ -17,6 +19,16 @@ uint16_t hash_digest(const Block& digest) { return load_integer<uint16_t>(digest
 }  // namespace
 
 StagingBuffer::StagingBuffer() { entries_.reserve(kMaxEntryCount); }
+
+size_t StagingBuffer::count_stageable(std::span<const Datagram> datagrams) {
+  const size_t max_count = std::min(datagrams.size(), kMaxDatagramCount);
+  size_t count = 0;
+  for (size_t total_bytes = 0; count < max_count; ++count) {
+    total_bytes += datagrams[count].get_size();
+    if (total_bytes > kMaxBytes) break;
+  }
+  return count;
+}
 
 std::span<uint8_t* const> StagingBuffer::stage(std::span<const Datagram> datagrams) {
   ++call_count_;
@@ -34,6 +46,8 @@ std::span<uint8_t* const> StagingBuffer::stage(std::span<const Datagram> datagra
   for (size_t index = 0; index < datagrams.size(); ++index) {
     const Datagram& datagram = datagrams[index];
     if (addresses_[index] == nullptr) {
+      if (index + 2 < datagrams.size())
+        prefetch_bytes(datagrams[index + 2].body.data(), datagrams[index + 2].body.size());
       addresses_[index] = append_body(datagram);
       if (datagram.packet != nullptr) retained_bytes = used_bytes_;
     }

@@ -19,6 +19,8 @@ class StagingBuffer {
 
   StagingBuffer();
 
+  // The length of the prefix of `datagrams` that is within those limits.
+  static size_t count_stageable(std::span<const Datagram> datagrams);
   // Returns the address of each datagram's bytes, tag included. Runs of datagrams are mostly adjacent. The result is
   // valid until the next call.
   std::span<uint8_t* const> stage(std::span<const Datagram> datagrams);

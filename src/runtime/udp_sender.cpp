@@ -72,19 +72,6 @@ size_t count_gso_segments(std::span<const Datagram> datagrams) {
   return count;
 }
 
-// The length of the prefix that can be staged at once, in whole GSO batches.
-size_t count_stageable_datagrams(std::span<const Datagram> datagrams) {
-  size_t count = 0;
-  size_t total_bytes = 0;
-  while (count < datagrams.size()) {
-    const size_t segment_count = count_gso_segments(datagrams.subspan(count));
-    total_bytes += segment_count * datagrams[count].get_size();
-    if (total_bytes > StagingBuffer::kMaxBytes || count + segment_count > StagingBuffer::kMaxDatagramCount) break;
-    count += segment_count;
-  }
-  return count;
-}
-
 // Whether `datagram` has no shared body, and its tag already follows its body.
 bool is_contiguous(const Datagram& datagram) {
   return datagram.packet == nullptr &&
@@ -172,7 +159,7 @@ void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const
                     UdpSendCounters& counters) {
   thread_local StagingBuffer staging;
   while (!datagrams.empty()) {
-    const std::span<const Datagram> prefix = datagrams.first(count_stageable_datagrams(datagrams));
+    const std::span<const Datagram> prefix = datagrams.first(StagingBuffer::count_stageable(datagrams));
     FEEDRELAY_CHECK(!prefix.empty());
     std::array<uint8_t*, StagingBuffer::kMaxDatagramCount> addresses;
     const bool needs_staging = !std::all_of(prefix.begin(), prefix.end(), is_contiguous);

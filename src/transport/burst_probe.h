@@ -13,6 +13,7 @@ namespace feedrelay {
 class BurstProbe {
  public:
   bool has_passed() const { return has_passed_; }
+  bool has_ever_passed() const { return has_passed_ || interval_ > kFirstInterval; }
   // Returns true if the message that is sent at `now` has to be echoed, as a probe.
   bool start_probe(Instant now) {
     if (has_passed_ || now - probe_time_ < interval_) return false;
@@ -32,10 +33,11 @@ class BurstProbe {
  private:
   // A full batch at 130 Mbit/s.
   static constexpr Duration kMaxBatchDelay = 8ms;
+  static constexpr Duration kFirstInterval = 500ms;
   static constexpr Duration kMaxInterval = 64s;
 
   Duration shortest_round_trip_ = 1h;
-  Duration interval_ = 500ms;
+  Duration interval_ = kFirstInterval;
   Instant probe_time_ = kLongAgo;
   bool has_passed_ = false;
 };

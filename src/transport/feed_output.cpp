@@ -29,9 +29,10 @@ const FeedOutput::Summary& FeedOutput::get_summary(Instant now) {
   summary_.holes.clear();
   for (const auto& epoch : feed_.get_epochs()) {
     std::vector<SequenceRange> holes;
-    if (const Packet* start = epoch->find_start(summary_.first_missing_slot)) {
-      epoch->get_ring().collect_missing({start->get_header().sequence, epoch->sendable_end}, kMaxAdvertisedHoles,
-                                        holes);
+    const PacketRing& ring = epoch->get_ring();
+    const bool has_holes = ring.get_packet_count() < ring.get_span().get_size();
+    if (const Packet* start = has_holes ? epoch->find_start(summary_.first_missing_slot) : nullptr) {
+      ring.collect_missing({start->get_header().sequence, epoch->sendable_end}, kMaxAdvertisedHoles, holes);
     }
     summary_.holes.push_back(encode_ranges(holes));
   }
@@ -114,6 +115,7 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   if (packet_count > kPacketsPerSend && late_packets < kPacketsPerSend && !is_backlogged && !is_short)
     packet_count -= packet_count % kPacketsPerSend;
   epoch.sendable_end = std::max(epoch.sendable_end, begin + packet_count - late_packets);
+  ring.prefetch_headers(begin, epoch.sendable_end - std::min(begin, epoch.sendable_end));
   for (Sequence sequence = begin; sequence < epoch.sendable_end; ++sequence) {
     if (const Packet* packet = ring.find(sequence)) bucket_.consume(static_cast<double>(packet->get_wire_size()));
   }

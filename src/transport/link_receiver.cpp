@@ -160,10 +160,11 @@ size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<con
   while (!packets.empty()) {
     const EpochId epoch = packets.front()->get_header().epoch;
     size_t run_size = 0;
-    for (; run_size < packets.size() && packets[run_size]->get_header().epoch == epoch; ++run_size) {
-      path.counts.received_bytes += packets[run_size]->get_wire_size();
-      load_window_bytes_ += packets[run_size]->get_wire_size();
-    }
+    size_t wire_bytes = 0;
+    for (; run_size < packets.size() && packets[run_size]->get_header().epoch == epoch; ++run_size)
+      wire_bytes += packets[run_size]->get_wire_size();
+    path.counts.received_bytes += wire_bytes;
+    load_window_bytes_ += wire_bytes;
     if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
       const size_t new_count = insert_packets(now, *feed->second, packets.first(run_size));
       total_new_count += new_count;
@@ -254,6 +255,10 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
         requests.push_back(std::move(*request));
     }
   }
+  // A report of loss renews the only pull as well.
+  if (pulls_.size() == 1 && paths_.size() == 1 && requests.size() == 1 && requests.front().mode != PullMode::kNone &&
+      pulls_.front().is_answered && keepalive_time_ != kLongAgo)
+    keepalive_time_ = now;
   const bool needs_echo = (progress->requests_report || is_unechoed) && is_first_part;
   if (!requests.empty() || is_renewing || needs_echo) send_report(now, path_index, std::move(requests));
   return impossible_epoch_count == 0;

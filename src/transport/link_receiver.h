@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <optional>
 #include <span>
@@ -106,11 +107,11 @@ class LinkReceiver {
   bool adopts_feed_parameters_ = false;
   std::optional<EpochId> permitted_epoch_;
 
-  std::vector<Pull> pulls_;
+  absl::InlinedVector<Pull, 1> pulls_;
   std::vector<std::string> cancelled_feeds_;
   absl::flat_hash_map<EpochId, Feed*> feeds_by_epoch_;
 
-  std::vector<InboundPath> paths_;
+  absl::InlinedVector<InboundPath, 1> paths_;
   ClockEstimator clock_;
   ParityDecoder parity_decoder_;
   Duration round_trip_{};

@@ -224,8 +224,9 @@ size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index,
   const auto feed_limit =
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
   const size_t path_limit = scheduler_.is_saturated() ? kMaxBatchPackets : paths_.get_batch_limit(path_index);
-  const bool may_burst = path_limit == kMaxBatchPackets && paths_.get_path(path_index).burst_probe.has_passed() &&
-                         scheduler_.has_fast_uplink();
+  const BurstProbe& probe = paths_.get_path(path_index).burst_probe;
+  const bool may_burst = path_limit == kMaxBatchPackets && scheduler_.has_fast_uplink() &&
+                         (scheduler_.is_saturated() ? probe.has_ever_passed() : probe.has_passed());
   return std::min(feed_limit, may_burst ? kMaxBurstPackets : path_limit);
 }
 
@@ -278,8 +279,7 @@ bool LinkSender::send_batch(Instant now) {
 
 void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets,
                               bool adds_progress) {
-  size_t wire_bytes = 0;
-  for (const Packet* packet : packets) wire_bytes += packet->get_wire_size();
+  const size_t wire_bytes = sum_wire_sizes(packets);
   Path& path = paths_.get_path(path_index);
   path.record_media(now, packets.size(), wire_bytes);
   scheduler_.charge_uplink(wire_bytes);
@@ -301,9 +301,10 @@ void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batc
   for (const bool is_repair : {true, false}) {
     const auto part = is_repair ? packets.first(batch.repair_count) : packets.subspan(batch.repair_count);
     if (part.empty()) continue;
-    const Packet* oldest = *std::min_element(part.begin(), part.end(), [](const Packet* left, const Packet* right) {
+    const auto is_older = [](const Packet* left, const Packet* right) {
       return left->get_header().sequence < right->get_header().sequence;
-    });
+    };
+    const Packet* oldest = is_repair ? *std::min_element(part.begin(), part.end(), is_older) : part.front();
     redundancy_.protect_packets(now, {.packets = part,
                                       .path_index = path_index,
                                       .is_repair = is_repair,

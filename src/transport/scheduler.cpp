@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the time between two looks at the socket, and the age of `now`, to about a millisecond.
 constexpr size_t kMaxBatchesPerPoll = 32;
+constexpr uint64_t kMaxPacketsPerPoll = 2048;
 // A slow uplink sends for up to three times kUplinkBurst, because each burst costs a wake-up.
 constexpr double kSlowUplinkBurstBytes = 48e3;
 constexpr Duration kReviewInterval = 100ms;
@@ -122,11 +123,13 @@ Instant Scheduler::serve_links(Instant now) {
   const double burst_bytes =
       std::clamp(kSlowUplinkBurstBytes, uplink_rate_.get_bytes(kUplinkBurst), uplink_rate_.get_bytes(3 * kUplinkBurst));
   uplink_bucket_.refill(now, uplink_rate_, burst_bytes);
+  const uint64_t packet_limit = counters_.fresh_packets + counters_.repair_packets + kMaxPacketsPerPoll;
   for (size_t batch_count = 0; !guaranteed_queue_.empty() || !excess_queue_.empty();) {
     if (uplink_bucket_.get_balance() < 0)
       return align_deadline(uplink_bucket_.get_ready_time(burst_bytes - uplink_rate_.get_bytes(kUplinkBurst)),
                             kUplinkBurst / 2);
-    if (batch_count == kMaxBatchesPerPoll) return now;
+    if (batch_count == kMaxBatchesPerPoll || counters_.fresh_packets + counters_.repair_packets >= packet_limit)
+      return now;
     // A link that waits in the excess queue earns its guarantee again meanwhile.
     if (!guaranteed_queue_.empty() && !excess_queue_.empty()) {
       LinkSender* waiting = excess_queue_.front();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "transport/connection_frames.h"
 #include "transport/media_tags.h"
 #include "wire/codec.h"
@@ -191,6 +192,8 @@ size_t SecureConnection::find_media_path(const Route& route) const {
 }
 
 void SecureConnection::receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  prefetch_object(*this);
+  __builtin_prefetch(handler_);
   const VerifiedPackets verified(receive_tag_cipher_, datagrams, table_.get_counters());
   if (verified.get_packets().empty()) return;
   record_authentic_input(now);

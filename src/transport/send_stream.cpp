@@ -14,11 +14,6 @@ constexpr size_t kMaxKeysPerMessage = 5;
 // No settle time is longer, except at delays where a spurious repair is of no concern.
 constexpr size_t kMaxFreshSends = 256;
 
-void append_packet(Batch& batch, const Packet& packet) {
-  batch.packets[batch.size++] = &packet;
-  batch.wire_bytes += packet.get_wire_size();
-}
-
 // The first packet that is needed from `first_slot` on and has a slot from `reachable_slot` on.
 Sequence find_first_useful(const Epoch& epoch, Instant first_slot, Instant reachable_slot) {
   const Packet* start = epoch.find_start(std::max(first_slot, reachable_slot));
@@ -187,6 +182,7 @@ void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
   if (!is_overloaded_ || state.cursor >= batch.epoch->sendable_end) take_repairs(now, state, max_packets, batch);
   batch.repair_count = batch.size;
   take_fresh(now, state, max_packets, batch);
+  batch.wire_bytes = sum_wire_sizes(batch.get_packets());
   counters_.repair_packets += batch.repair_count;
   counters_.fresh_packets += batch.size - batch.repair_count;
   counters_.payload_bytes += batch.wire_bytes - batch.size * kMediaOverheadBytes;
@@ -201,7 +197,7 @@ void SendStream::take_repairs(Instant now, EpochState& state, size_t max_packets
           is_overloaded_ ? SequenceRange{range.end - room, range.end} : SequenceRange{range.begin, range.begin + room};
     state.repairs.remove(range);
     for (Sequence sequence = range.begin; sequence < range.end; ++sequence) {
-      if (const Packet* packet = batch.epoch->get_ring().find(sequence)) append_packet(batch, *packet);
+      if (const Packet* packet = batch.epoch->get_ring().find(sequence)) batch.packets[batch.size++] = packet;
     }
     if (state.repair_sends.size() < kMaxRepairRanges) state.repair_sends.push_back({now, range});
   }
@@ -210,9 +206,16 @@ void SendStream::take_repairs(Instant now, EpochState& state, size_t max_packets
 void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch) {
   const Sequence previous_cursor = state.cursor;
   const Sequence end = std::min(batch.epoch->sendable_end, state.cursor + kMaxBatchSpan);
-  for (; batch.size < max_packets && state.cursor < end; ++state.cursor) {
-    if (const Packet* packet = batch.epoch->get_ring().find(state.cursor)) append_packet(batch, *packet);
+  // Local variables, because a store to batch.packets could alias the members.
+  const PacketRing& ring = batch.epoch->get_ring();
+  Sequence cursor = state.cursor;
+  size_t size = batch.size;
+  for (; size < max_packets && cursor < end; ++cursor) {
+    batch.packets[size] = ring.find(cursor);
+    size += batch.packets[size] != nullptr ? 1 : 0;
   }
+  state.cursor = cursor;
+  batch.size = size;
   if (state.cursor == previous_cursor) return;
   if (state.fresh_sends.size() >= kMaxFreshSends) state.fresh_sends.erase(state.fresh_sends.begin());
   state.fresh_sends.push_back({now, previous_cursor});

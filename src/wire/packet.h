@@ -64,6 +64,12 @@ class Packet {
   uint32_t body_size_ = 0;
 };
 
+inline size_t sum_wire_sizes(std::span<const Packet* const> packets) {
+  size_t wire_bytes = 0;
+  for (const Packet* packet : packets) wire_bytes += packet->get_wire_size();
+  return wire_bytes;
+}
+
 class PacketRef {
  public:
   PacketRef() = default;

@@ -119,6 +119,8 @@ void* allocate_packet_memory(size_t size) {
   }
   void* memory = reinterpret_cast<uint8_t*>(arena.chunk) + arena.used_bytes;
   arena.used_bytes += size;
+  // The next packet is probably as large.
+  prefetch_bytes(static_cast<uint8_t*>(memory) + size, std::min(size, kChunkBytes - arena.used_bytes));
   return memory;
 }
 
