@@ -60,7 +60,7 @@ class Feed {
   void expire(Instant now);
 
   Demand demand;
-  std::string upstream_name;  // The only live upstream, or empty.
+  std::vector<NodeKey> requesters;  // The union of the path vectors of the downstream pulls.
   // While `logs_arrivals` is set, insert appends each new packet to `arrivals`, for the owner to take.
   bool logs_arrivals = false;
   std::vector<PacketRef> arrivals;

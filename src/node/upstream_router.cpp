@@ -47,6 +47,8 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
       upstreams.insert(upstreams_.extract(held));
     } else {
       upstreams[node.name] = std::make_unique<Upstream>(endpoint_, options, config_->delay, idle_interval, listener_);
+      if (is_gateway && node.role == Role::kGateway)
+        upstreams[node.name]->get_link().enable_path_vector(make_node_key(self_->name));
     }
   }
   for (const auto& [name, upstream] : upstreams_) {
@@ -97,7 +99,7 @@ void UpstreamRouter::publish_link_state(Instant now) {
   LinkState state{make_node_key(self_->name), environment_.get_wall_time(now)};
   for (const auto& [name, upstream] : upstreams_) {
     LinkReceiver& link = upstream->get_link();
-    if (link.is_healthy(now))
+    if (link.is_healthy(now) && link.is_confirmed())
       state.links.push_back({make_node_key(name), upstream->get_penalty(), link.measure_load(now)});
   }
   state.version = std::max(state.version, own_state_.version + 1ns);

@@ -29,8 +29,6 @@ const InboundLink* find_link(const LinkState& state, NodeKey source) {
 
 }  // namespace
 
-NodeKey make_node_key(std::string_view name) { return static_cast<NodeKey>(hash_text(name)); }
-
 std::vector<uint32_t> rank_nodes(const std::vector<const NodeConfig*>& nodes, std::string_view feed) {
   // Rendezvous hashing: adding or losing a node moves only that node's feeds.
   std::vector<uint64_t> weights;

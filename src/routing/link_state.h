@@ -12,10 +12,6 @@
 
 namespace feedrelay {
 
-// A hash of a node's name, which keeps a gateway's whole state within one message.
-enum class NodeKey : uint32_t {};
-NodeKey make_node_key(std::string_view name);
-
 struct InboundLink {
   NodeKey source{};
   uint32_t penalty = 0;  // Added to the cost of a link that is degraded, draining or recently failed.

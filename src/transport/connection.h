@@ -50,6 +50,8 @@ class Connection {
   virtual const Identity& get_peer() const = 0;
   // Null if the path has no validated address. The acceptor learns each path from the dialler's messages on it.
   virtual const Route* find_route(size_t path_index) const = 0;
+  // During on_message: how long the message has waited for the end of the handshake.
+  virtual Duration get_message_wait() const { return 0s; }
 
   // Sends each of `messages`, of 1 to kMaxMessageBytes, as a datagram. The send functions do nothing on a path
   // without a route, or before the connection is established.

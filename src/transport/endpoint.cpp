@@ -80,7 +80,7 @@ class Endpoint::State {
       ++table_.get_counters().malformed_datagrams;
     } else if (SecureConnection* connection = table_.find_connection(header->connection_id)) {
       connection->receive_control(now, route, *header, datagram);
-    } else if (!acceptor_ || !acceptor_->keep_early_datagram(header->connection_id, route, datagram)) {
+    } else if (!acceptor_ || !acceptor_->keep_early_datagram(now, header->connection_id, route, datagram)) {
       ++table_.get_counters().unauthenticated_datagrams;
     }
   }
@@ -106,8 +106,11 @@ class Endpoint::State {
     const std::vector<EarlyDatagram> early_datagrams = std::move(handshake.early_datagrams);
     SecureConnection& connection = table_.add_connection(handshake.local_id, handshake.routes.size());
     connection.start_accepted(now, std::move(handshake), accept_);
-    for (const EarlyDatagram& early : early_datagrams)
+    for (const EarlyDatagram& early : early_datagrams) {
+      connection.set_message_wait(now - early.arrival_time);
       receive_control(now, early.route, Datagram::from_bytes(early.bytes));
+    }
+    connection.set_message_wait(0s);
   }
 
   ConnectionTable table_;

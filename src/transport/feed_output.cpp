@@ -22,6 +22,23 @@ FeedOutput::~FeedOutput() {
   }
 }
 
+void FeedOutput::remove_reader(const SendStream& stream) {
+  std::erase_if(readers_, [&](const Reader& reader) { return reader.stream == &stream; });
+  if (!stream.get_path_vector().empty()) update_requesters();
+}
+
+void FeedOutput::update_requesters() {
+  std::vector<NodeKey>& requesters = feed_.requesters;
+  requesters.clear();
+  for (size_t distance = 0; distance < kMaxPathVectorSize; ++distance) {
+    for (const Reader& reader : readers_) {
+      const std::vector<NodeKey>& keys = reader.stream->get_path_vector();
+      if (distance < keys.size() && std::count(requesters.begin(), requesters.end(), keys[distance]) == 0)
+        requesters.push_back(keys[distance]);
+    }
+  }
+}
+
 const FeedOutput::Summary& FeedOutput::get_summary(Instant now) {
   if (now < summary_expiry_ && summary_.holes.size() == feed_.get_epochs().size()) return summary_;
   summary_expiry_ = now + get_batch_timeout(feed_.get_arrival_margin()) / 2;

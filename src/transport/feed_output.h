@@ -36,9 +36,9 @@ class FeedOutput {
   Feed& get_feed() const { return feed_; }
   const std::vector<Reader>& get_readers() const { return readers_; }
   void add_reader(const Reader& reader) { readers_.push_back(reader); }
-  void remove_reader(const SendStream& stream) {
-    std::erase_if(readers_, [&](const Reader& reader) { return reader.stream == &stream; });
-  }
+  void remove_reader(const SendStream& stream);
+  // Call it when the path vector of a stream has changed.
+  void update_requesters();
   const Summary& get_summary(Instant now);
 
   // True if advance returns true at every tick, even without packets. The links then need no timers of their own.

@@ -52,6 +52,7 @@ class FeedPuller {
     Instant since;
     Instant ahead_since = kNever;  // Since when it has had packets that this node lacks.
     uint64_t window_start_count = 0;
+    bool is_blamed = false;  // Another source had to be made live although this one had the packets.
   };
   struct Penalty {
     const LinkReceiver* link = nullptr;
@@ -59,17 +60,30 @@ class FeedPuller {
     Duration duration{};
   };
   // Lower is better.
-  using Rank = std::tuple<bool, bool, bool, bool, size_t>;
+  struct Rank {
+    bool is_down = false;
+    bool lacks_route = false;
+    bool is_requester = false;  // It asks this node for the feed, directly or through others.
+    bool is_draining = false;
+    bool is_penalized = false;
+    size_t index = 0;  // Among the candidates.
+
+    bool has_supply() const { return !is_down && !lacks_route && !is_requester; }
+    auto operator<=>(const Rank&) const = default;
+  };
 
   Rank get_rank(Instant now, const LinkReceiver* link) const;
-  bool is_working(Instant now, const LinkReceiver* link) const;
+  // True if the upstream has reported packets or heartbeats that this node lacks.
+  bool is_ahead(Instant now, const LinkReceiver& link) const;
+  bool is_promising(Instant now, const Source& source) const;
+  bool is_much_nearer(const LinkReceiver& link, const LinkReceiver& other) const;
   LinkReceiver* find_preferred(Instant now) const;
   bool may_add_load(Instant now, const LinkReceiver& link) const;
   Duration get_failure_timeout() const;
   Duration get_review_interval() const;
   size_t count_sources(PullMode mode) const;
 
-  void replace_failed_source(Instant now, LinkReceiver& preferred);
+  void fail_over(Instant now, LinkReceiver& preferred);
   void widen_standbys(Instant now);
   void promote_standby(Instant now);
   void choose_among_live_sources(Instant now);
@@ -92,15 +106,10 @@ class FeedPuller {
 
   Instant window_start_;  // Live sources are compared by the new packets that they deliver in a window.
   int window_count_ = 0;
-  Instant promotion_time_ = kLongAgo;
   bool has_promoted_ = false;
-  bool is_primary_blamed_ = false;
-  int promotion_count_ = 0;  // Since the feed last had its usual margin.
   size_t next_standby_index_ = 0;
-  Instant isolation_time_ = kLongAgo;  // When no upstream was last available.
   Instant move_pending_since_ = kNever;
   const LinkReceiver* last_preferred_ = nullptr;  // Only compared.
-  Instant working_time_ = kLongAgo;               // When a live source last had both a healthy link and a route.
 };
 
 }  // namespace feedrelay

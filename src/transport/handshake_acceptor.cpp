@@ -81,7 +81,8 @@ void HandshakeAcceptor::enqueue_handshake(Instant now, const Route& route, const
   ++queued_counts_[source_network];
 }
 
-bool HandshakeAcceptor::keep_early_datagram(ConnectionId local_id, const Route& route, const Datagram& datagram) {
+bool HandshakeAcceptor::keep_early_datagram(Instant now, ConnectionId local_id, const Route& route,
+                                            const Datagram& datagram) {
   const auto entry = handshakes_by_id_.find(local_id);
   if (entry == handshakes_by_id_.end() || !entry->second->tls) return false;
   HalfOpen& handshake = *entry->second;
@@ -90,7 +91,7 @@ bool HandshakeAcceptor::keep_early_datagram(ConnectionId local_id, const Route& 
   handshake.early_bytes += size;
   Buffer bytes(datagram.get_size());
   std::copy_n(datagram.tag, kTagBytes, std::copy(datagram.body.begin(), datagram.body.end(), bytes.begin()));
-  handshake.accepted.early_datagrams.push_back({route, std::move(bytes)});
+  handshake.accepted.early_datagrams.push_back({now, route, std::move(bytes)});
   return true;
 }
 

@@ -18,6 +18,7 @@ namespace feedrelay {
 
 // A control datagram that arrived before its connection was established.
 struct EarlyDatagram {
+  Instant arrival_time;
   Route route;
   Buffer bytes;
 };
@@ -51,7 +52,7 @@ class HandshakeAcceptor {
   // `datagram` has passed validate_address. Does no TLS work.
   void receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
   // Keeps a control datagram until the handshake with `local_id` completes. False if there is none, or no room.
-  bool keep_early_datagram(ConnectionId local_id, const Route& route, const Datagram& datagram);
+  bool keep_early_datagram(Instant now, ConnectionId local_id, const Route& route, const Datagram& datagram);
 
   // Lowers the rate of handshakes while the worker stays saturated, and raises it again afterwards.
   void set_utilization(double busy_fraction);

@@ -98,6 +98,11 @@ std::optional<Instant> LinkReceiver::find_upstream_missing_slot(const Feed& feed
   return index < pulls_.size() ? pulls_[index].upstream_missing_slot : std::nullopt;
 }
 
+WallTime LinkReceiver::get_upstream_heartbeat(const Feed& feed) const {
+  const size_t index = find_pull_index(feed);
+  return index < pulls_.size() ? pulls_[index].upstream_heartbeat : WallTime{};
+}
+
 uint64_t LinkReceiver::count_new_packets(const Feed& feed) const {
   const size_t index = find_pull_index(feed);
   return index < pulls_.size() ? pulls_[index].new_packet_count : 0;
@@ -151,10 +156,17 @@ void LinkReceiver::mark_heard(Instant now) {
   last_heard_time_ = now;
 }
 
-size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {
+LinkReceiver::InboundPath& LinkReceiver::record_arrival(Instant now, size_t path_index) {
   mark_heard(now);
   if (path_index >= paths_.size()) paths_.resize(path_index + 1);
   InboundPath& path = paths_[path_index];
+  if (now - std::exchange(path.arrival_time, now) > progress_interval_ * 2 && now - path.interruption_time > delay_)
+    path.interruption_time = now;
+  return path;
+}
+
+size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {
+  InboundPath& path = record_arrival(now, path_index);
   path.counts.received_count += packets.size();
   size_t total_new_count = 0;
   while (!packets.empty()) {
@@ -197,6 +209,9 @@ size_t LinkReceiver::insert_packets(Instant now, Feed& feed, std::span<const Pac
 
 void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgress& progress) {
   InboundPath& path = paths_[path_index];
+  // Reported as loss, a single interruption would lower the sender's rate just when it has to catch up.
+  if (path.last_progress && path.interruption_time > path.last_progress->receive_time)
+    path.counts.received_count = path.echoed_counts.received_count + (progress.sent_count - path.counts.sent_count);
   path.last_progress = Echo{progress.send_time, now};
   path.settle_time = progress.settle_time;
   path.counts.sent_count = progress.sent_count;
@@ -226,9 +241,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   auto progress = decode_message<LinkProgress>(message);
   if (!progress || !is_possible_progress(now, *progress)) return false;
   const bool was_healthy = is_healthy(now);
-  mark_heard(now);
-  if (path_index >= paths_.size()) paths_.resize(path_index + 1);
-  InboundPath& path = paths_[path_index];
+  InboundPath& path = record_arrival(now, path_index);
   ++path.counts.received_count;
   path.counts.padded_count += progress->is_padded ? 1 : 0;
   if (path.last_progress && progress->send_time < path.last_progress->send_time) return true;
@@ -284,6 +297,8 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   Feed& feed = *pull->feed;
   const bool is_first_answer = !std::exchange(pull->is_answered, progress.mode == pull->mode);
   pull->upstream_missing_slot = send_time + std::clamp<Duration>(progress.margin, -1h, 1h);
+  for (const EpochProgress& entry : progress.epochs)
+    pull->upstream_heartbeat = std::max(pull->upstream_heartbeat, entry.info.heartbeat);
   if (adopts_feed_parameters_ && progress.parameters.delay > 0s && progress.parameters.delay < 1h) {
     feed.set_parameters(progress.parameters);
     delay_ = progress.parameters.delay;
@@ -362,6 +377,11 @@ FeedRequest LinkReceiver::build_request(Instant now, const Pull& pull) const {
   for (const auto& epoch : feed.get_epochs()) {
     request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end,
                               epoch->get_timestamp(now + request.margin), epoch->get_key_end()});
+  }
+  if (!own_key_) return request;
+  request.path_vector.push_back(*own_key_);
+  for (const NodeKey key : feed.requesters) {
+    if (key != own_key_ && request.path_vector.size() < kMaxPathVectorSize) request.path_vector.push_back(key);
   }
   return request;
 }

@@ -29,6 +29,8 @@ class LinkReceiver {
   void adopt_feed_parameters() { adopts_feed_parameters_ = true; }
   // A publisher has one epoch. Each further one would cost every node and subscriber of the feed an extra message.
   void set_permitted_epoch(EpochId epoch) { permitted_epoch_ = epoch; }
+  // Pulls between gateways carry a path vector, which starts with `own_key`.
+  void enable_path_vector(NodeKey own_key) { own_key_ = own_key; }
 
   // `feed` must outlive the link.
   void set_pull(Instant now, Feed& feed, PullMode mode);
@@ -36,6 +38,8 @@ class LinkReceiver {
   void renew_pulls() { keepalive_time_ = kLongAgo; }
   // The slot of the oldest packet of `feed` that the upstream lacks. nullopt until it has answered the pull.
   std::optional<Instant> find_upstream_missing_slot(const Feed& feed) const;
+  // The publisher's newest heartbeat that the upstream has reported during the current pull of `feed`.
+  WallTime get_upstream_heartbeat(const Feed& feed) const;
   // How many packets of `feed` this link was the first to deliver, during the current pull.
   uint64_t count_new_packets(const Feed& feed) const;
 
@@ -51,6 +55,8 @@ class LinkReceiver {
   // The upstream is healthy until this time: it is heard, and it hears this end.
   Instant get_failure_time() const;
   bool is_healthy(Instant now) const { return now < get_failure_time(); }
+  // True once a progress message on the current connection has echoed a report.
+  bool is_confirmed() const { return clock_.get_offset().has_value(); }
   // False once a progress message is overdue, which is well before the link counts as failed.
   bool is_responsive(Instant now) const { return now - last_heard_time_ < progress_interval_ * 5 / 2 + 10ms; }
   // This end was not running for `lateness`, so what the upstream sent meanwhile may still wait in the socket.
@@ -71,6 +77,7 @@ class LinkReceiver {
     Feed* feed = nullptr;
     PullMode mode = PullMode::kNone;
     std::optional<Instant> upstream_missing_slot;
+    WallTime upstream_heartbeat;
     uint64_t new_packet_count = 0;
     bool is_answered = false;
   };
@@ -80,6 +87,8 @@ class LinkReceiver {
     PathCounts counts;         // Running.
     PathCounts echoed_counts;  // At last_progress.
     Instant last_echoed_time = kLongAgo;
+    Instant arrival_time = kNever;
+    Instant interruption_time = kLongAgo;  // When the last interruption ended that does not count as loss.
     Duration outbound_transit{};
     PathStatus status;
   };
@@ -87,6 +96,7 @@ class LinkReceiver {
   Pull* find_pull(const std::string& feed);
   size_t find_pull_index(const Feed& feed) const;
   void mark_heard(Instant now);
+  InboundPath& record_arrival(Instant now, size_t path_index);
   size_t insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets);
   void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
   size_t remove_impossible_epochs(Instant now, FeedProgress& progress) const;
@@ -106,6 +116,7 @@ class LinkReceiver {
   Duration idle_interval_;
   bool adopts_feed_parameters_ = false;
   std::optional<EpochId> permitted_epoch_;
+  std::optional<NodeKey> own_key_;
 
   absl::InlinedVector<Pull, 1> pulls_;
   std::vector<std::string> cancelled_feeds_;

@@ -37,8 +37,10 @@ constexpr Duration kMaxClientReserve = 500ms;
 // The rate limit counts reports, so the work per report must be bounded too. A client pulls one feed.
 bool is_possible_report(const LinkReport& report, const Identity& peer) {
   return (peer.is_node || report.entries.size() <= 1) &&
-         std::all_of(report.entries.begin(), report.entries.end(),
-                     [](const FeedRequest& request) { return request.epochs.size() <= Feed::kMaxEpochCount; });
+         std::all_of(report.entries.begin(), report.entries.end(), [&](const FeedRequest& request) {
+           return request.epochs.size() <= Feed::kMaxEpochCount &&
+                  request.path_vector.size() <= (peer.is_node ? kMaxPathVectorSize : 0);
+         });
 }
 
 }  // namespace
@@ -98,7 +100,8 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   has_report_ = true;
   idle_interval_ = idle_interval;
   const bool had_round_trip = paths_.get_best_path().has_round_trip();
-  paths_.receive_report(now, path_index, *report, load_);
+  // The echo of the arrival time is the peer's sample of this clock.
+  paths_.receive_report(now - connection_.get_message_wait(), path_index, *report, load_);
   if (!had_round_trip) update_load(now);
   const Path& path = paths_.get_path(path_index);
   if (had_round_trip && has_live_streams() &&
@@ -151,7 +154,7 @@ void LinkSender::update_load(Instant now) {
     load_.slack = std::min(load_.slack, slack);
     load_.margin = std::min(load_.margin, std::max(slack, feed.get_arrival_margin()));
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
-    stream->update_overload(now, paths_.is_slow_to_catch_up());
+    stream->defer_backlog(now, paths_.is_slow_to_catch_up());
   }
   update_interval();
   // With one path, the peer answers only when it has something to say.
@@ -267,7 +270,7 @@ bool LinkSender::send_batch(Instant now) {
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
   guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
-  protect_batch(now, *stream, batch, *path_index);
+  if (!batch.is_deferred) protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) {
     update_load(now);
   } else if (paths_.get_count() == 1 && streams_.size() > 1 && is_progress_due) {
@@ -349,7 +352,8 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
   const Duration degraded_after = paths_.is_narrow() && paths_.has_configured_capacity()
                                       ? load_.slack / 2
                                       : std::min<Duration>(kDegradedAfter, load_.slack / 8);
-  const bool is_degraded = now - degraded_since_ > degraded_after;
+  const bool is_degraded =
+      now - degraded_since_ > degraded_after || paths_.get_best_path().get_state() == PathState::kSmallMtu;
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
           .interval = load_.interval,
           .condition = scheduler_.is_draining() ? LinkCondition::kDraining
@@ -366,9 +370,6 @@ std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkPr
   for (const auto& stream : streams_) {
     entries.push_back(stream->describe_progress(now, now - progress.settle_time, reachable_slot,
                                                 scheduler_.get_policy().suppresses_reports));
-    // A copy that comes from the peer itself is no alternative for it, however complete.
-    if (!stream->is_live() && stream->get_feed().upstream_name == connection_.get_peer().name)
-      entries.back().margin = 0s;
   }
   return entries;
 }

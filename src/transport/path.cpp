@@ -23,6 +23,7 @@ constexpr Duration kShortQueueDelay = 9ms;
 constexpr Duration kCongestionQueueDelay = 25ms;
 // Fewer lost packets may be a burst or two on a healthy path.
 constexpr double kLongestBurstPackets = 60;
+constexpr double kMinExpectedLossCount = 6;
 // A capacity of this multiple of the demand is enough for any catch-up.
 constexpr double kRecoveredFactor = 2.6;
 
@@ -113,7 +114,8 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
     recent_loss_.add(std::exp(-to_seconds(elapsed) / to_seconds(kRecentLossWindow)), sent, lost);
     // A path that is left after heavy loss carries only probes, which must be able to outweigh that history.
     const double history_limit = 100 * std::max(sent, 1.0) * std::max(1.0, 0.08 / std::max(to_seconds(elapsed), 0.001));
-    const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kLongLossWindow));
+    const Duration loss_window = has_loss_ended() ? kRecentLossWindow : kLongLossWindow;
+    const double decay = std::exp(-to_seconds(elapsed) / to_seconds(loss_window));
     long_loss_.add(std::min(decay, std::max(0.9, history_limit / (long_loss_.sent + 1))), sent, lost);
     const Duration window = receive_time - rate_window_start_;
     if (window < kRateWindow) return;
@@ -148,6 +150,13 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
 
     capacity_ = has_overflowed() ? load.demand * kRecoveredFactor : kUnlimitedRate;
   }
+}
+
+// True if the recent samples are far too good for the long-term estimate to hold.
+bool Path::has_loss_ended() const {
+  const double expected_count = get_loss() * recent_loss_.sent;
+  return get_loss() > kCongestionLoss && expected_count > kMinExpectedLossCount &&
+         recent_loss_.lost < expected_count / 3;
 }
 
 bool Path::is_recently_lossy() const {

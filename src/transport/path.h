@@ -70,6 +70,7 @@ class Path {
   void adjust_capacity(Instant now, const LinkLoad& load);
   Duration get_queue_delay() const { return transit_ - std::min(base_transit_, previous_base_transit_); }
   Duration get_probe_timeout(const LinkLoad& load) const;
+  bool has_loss_ended() const;
   bool is_recently_lossy() const;
   PathState classify(Instant now, const LinkLoad& load) const;
 

@@ -39,6 +39,8 @@ class SecureConnection final : public Connection {
   bool is_established() const override { return phase_ == Phase::kEstablished; }
   const Identity& get_peer() const override { return peer_; }
   const Route* find_route(size_t path_index) const override;
+  Duration get_message_wait() const override { return message_wait_; }
+  void set_message_wait(Duration wait) { message_wait_ = wait; }
   void send_messages(size_t path_index, std::span<const Bytes> messages) override;
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
   void prefetch_send_state() const override;
@@ -92,6 +94,7 @@ class SecureConnection final : public Connection {
   uint8_t peer_worker_index_ = 0;
   ConnectionId local_id_;
   Instant last_input_time_;
+  Duration message_wait_{};
   std::unique_ptr<DialHandshake> handshake_;
   BlockCipher send_tag_cipher_;
   BlockCipher receive_tag_cipher_;

@@ -29,6 +29,11 @@ SendStream::SendStream(FeedOutput& output, LinkSender& link, SendCounters& count
   output_.add_reader({this, &link});
 }
 
+void SendStream::EpochState::add_repair(SequenceRange range) {
+  if (deferred.get_ranges().size() < kMaxRepairRanges) deferred.add({range.begin, std::min(range.end, deferred_end)});
+  if (repairs.get_ranges().size() < kMaxRepairRanges) repairs.add({std::max(range.begin, deferred_end), range.end});
+}
+
 SendStream::EpochState& SendStream::get_state(EpochId id) {
   for (EpochState& state : states_) {
     if (state.id == id) return state;
@@ -58,8 +63,13 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
   if (changes_mode) states_.clear();
   mode_ = request.mode;
   request_time_ = now;
+  if (request.path_vector != path_vector_) {
+    path_vector_ = request.path_vector;
+    output_.update_requesters();
+  }
+  // Standby pulls form cycles, around which a reserve would grow without limit.
   demand_ = {.first_slot = std::clamp(get_first_slot(request, now - one_way_delay), now, now + delay + 2s),
-             .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + one_way_delay};
+             .reserve = (is_live() ? std::clamp<Duration>(request.reserve, 0s, delay) : 0s) + one_way_delay};
   for (EpochState& state : states_) state.needed = 0;
   for (const EpochRequest& epoch_request : request.epochs) {
     EpochState& state = get_state(epoch_request.id);
@@ -86,18 +96,19 @@ void SendStream::queue_repairs(EpochState& state, const EpochRequest& request, I
   // The cursor is where the peer claimed to be, which may be far beyond the ring.
   const Epoch* epoch = get_feed().find_epoch(state.id);
   const SequenceRange span = epoch != nullptr ? epoch->get_ring().get_span() : SequenceRange{};
-  for (const SequenceRange range : *missing) {
-    if (state.repairs.get_ranges().size() < kMaxRepairRanges) state.repairs.add(intersect_ranges(range, span));
+  for (const SequenceRange range : *missing) state.add_repair(intersect_ranges(range, span));
+  for (const RepairSend& send : state.repair_sends) {
+    state.repairs.remove(send.range);
+    state.deferred.remove(send.range);
   }
-  for (const RepairSend& send : state.repair_sends) state.repairs.remove(send.range);
 }
 
 void SendStream::add_late_arrivals(EpochId epoch, const RangeSet& late) {
   if (!is_live()) return;
   EpochState& state = get_state(epoch);
-  if (!state.is_open || state.repairs.get_ranges().size() >= kMaxRepairRanges) return;
+  if (!state.is_open) return;
   for (const SequenceRange range : late.get_ranges()) {
-    state.repairs.add({std::max(range.begin, state.start), std::min(range.end, state.cursor)});
+    state.add_repair({std::max(range.begin, state.start), std::min(range.end, state.cursor)});
   }
 }
 
@@ -117,18 +128,18 @@ bool SendStream::open_new_epochs(Instant now, Duration one_way_delay) {
   return has_opened;
 }
 
-const Packet* SendStream::find_repair(EpochState& state, const Epoch& epoch, Instant arrival_time) {
+const Packet* SendStream::find_repair(RangeSet& repairs, const Epoch& epoch, Instant arrival_time) {
   const PacketRing& ring = epoch.get_ring();
-  while (!state.repairs.is_empty()) {
-    const SequenceRange range = state.repairs.get_ranges().front();
+  while (!repairs.is_empty()) {
+    const SequenceRange range = repairs.get_ranges().front();
     const Sequence held = ring.find_held(range.begin);
     const Packet* packet = held < range.end ? ring.find(held) : nullptr;
     if (packet != nullptr && epoch.get_slot(*packet) >= arrival_time) {
-      if (held > range.begin) state.repairs.remove({range.begin, held});
+      if (held > range.begin) repairs.remove({range.begin, held});
       return packet;
     }
     if (packet != nullptr) ++counters_.expired_packets;
-    state.repairs.remove({range.begin, packet != nullptr ? held + 1 : range.end});
+    repairs.remove({range.begin, packet != nullptr ? held + 1 : range.end});
   }
   return nullptr;
 }
@@ -147,21 +158,18 @@ const Packet* SendStream::find_fresh(EpochState& state, const Epoch& epoch, Inst
 }
 
 std::optional<Instant> SendStream::find_next_slot(Instant arrival_time) {
-  next_slot_ = kNever;
-  arrival_time += cushion_;
+  const Duration delay = get_feed().get_parameters().delay;
   std::optional<Instant> result;
   for (size_t index = 0; index < states_.size(); ++index) {
     EpochState& state = states_[index];
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
     if (epoch == nullptr) continue;
-    const Packet* repair = find_repair(state, *epoch, arrival_time);
+    const Packet* repair = find_repair(state.repairs, *epoch, arrival_time);
     const Packet* fresh = find_fresh(state, *epoch, arrival_time);
-    if (repair == nullptr && fresh == nullptr) continue;
-    Instant slot = epoch->get_slot(repair != nullptr ? *repair : *fresh);
-    next_slot_ = std::min(next_slot_, slot);
-    // The repairs of an overloaded stream come after the fresh packets of all streams.
-    if (is_overloaded_)
-      slot = fresh != nullptr ? epoch->get_slot(*fresh) : arrival_time + get_feed().get_parameters().delay;
+    const Packet* next = repair != nullptr ? repair : fresh;
+    if (find_repair(state.deferred, *epoch, arrival_time) == nullptr && next == nullptr) continue;
+    // Deferred packets come after the other packets of all streams.
+    const Instant slot = next != nullptr ? epoch->get_slot(*next) : arrival_time + delay;
     if (!result || slot < *result) {
       result = slot;
       next_state_index_ = index;
@@ -179,7 +187,8 @@ void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
   feed_batch_count_ = output_.get_batch_count();
   EpochState& state = states_[next_state_index_];
   batch.epoch = &get_next_epoch();
-  if (!is_overloaded_ || state.cursor >= batch.epoch->sendable_end) take_repairs(now, state, max_packets, batch);
+  batch.is_deferred = state.count_waiting_packets(*batch.epoch) == 0;
+  take_repairs(now, state, max_packets, batch);
   batch.repair_count = batch.size;
   take_fresh(now, state, max_packets, batch);
   batch.wire_bytes = sum_wire_sizes(batch.get_packets());
@@ -188,14 +197,16 @@ void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
   counters_.payload_bytes += batch.wire_bytes - batch.size * kMediaOverheadBytes;
 }
 
-void SendStream::take_repairs(Instant now, EpochState& state, size_t max_packets, Batch& batch) const {
-  while (batch.size < max_packets && !state.repairs.is_empty()) {
+// Deferred packets go newest first, because the oldest would expire before all were sent.
+void SendStream::take_repairs(Instant now, EpochState& state, size_t max_packets, Batch& batch) {
+  const bool is_deferred = batch.is_deferred;
+  RangeSet& repairs = is_deferred ? state.deferred : state.repairs;
+  while (batch.size < max_packets && !repairs.is_empty()) {
     const uint64_t room = max_packets - batch.size;
-    SequenceRange range = is_overloaded_ ? state.repairs.get_ranges().back() : state.repairs.get_ranges().front();
+    SequenceRange range = is_deferred ? repairs.get_ranges().back() : repairs.get_ranges().front();
     if (range.get_size() > room)
-      range =
-          is_overloaded_ ? SequenceRange{range.end - room, range.end} : SequenceRange{range.begin, range.begin + room};
-    state.repairs.remove(range);
+      range = is_deferred ? SequenceRange{range.end - room, range.end} : SequenceRange{range.begin, range.begin + room};
+    repairs.remove(range);
     for (Sequence sequence = range.begin; sequence < range.end; ++sequence) {
       if (const Packet* packet = batch.epoch->get_ring().find(sequence)) batch.packets[batch.size++] = packet;
     }
@@ -221,33 +232,31 @@ void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, 
   state.fresh_sends.push_back({now, previous_cursor});
 }
 
-void SendStream::update_overload(Instant now, bool is_constrained) {
+// The packets stamped from a fifth of the delay before the end of an outage have a healthy path. They are among those
+// with at least `required_margin`, and keep their order, so a link with any spare capacity delivers all of them.
+void SendStream::defer_backlog(Instant now, bool is_slow_to_catch_up) {
   const Duration delay = get_feed().get_parameters().delay;
-  cushion_ = 0s;
-  if (!is_overloaded_ && next_slot_ - now > delay / 8) return;
-  uint64_t backlog_packets = 0;
-  for (const EpochState& state : states_) {
-    const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
-    if (epoch != nullptr) backlog_packets += state.count_waiting_packets(*epoch);
-  }
-  const double backlog_fraction =
-      static_cast<double>(backlog_packets) * kFullPacketBytes / get_feed().get_wire_rate().get_bytes(delay);
-  if (is_overloaded_) {
-    is_overloaded_ = backlog_fraction > 0.02;
-    return;
-  }
-  const bool is_peer_missing_packets = demand_.first_slot - request_time_ < delay / 32;
-  if (backlog_fraction <= (is_peer_missing_packets && is_constrained ? 0.06 : 0.25)) return;
-  // After a blackout the peer has a gap anyway. Packets that would only just make it are lost to the first queue or
-  // loss, and sending them would keep the stream at the edge of its slots.
-  if (is_peer_missing_packets) cushion_ = delay / 10;
-  is_overloaded_ = is_constrained;
-  if (!is_overloaded_) return;
+  if (demand_.first_slot - request_time_ >= delay / 32) return;
+  const Duration required_margin = demand_.reserve + (is_slow_to_catch_up ? delay * 2 / 5 : delay / 5);
+  const double max_late_count = get_feed().get_wire_rate().get_bytes(delay / 32) / kFullPacketBytes + 2;
   for (EpochState& state : states_) {
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
-    if (epoch == nullptr || state.cursor >= epoch->sendable_end) continue;
-    state.repairs.add({state.cursor, epoch->sendable_end});
-    state.cursor = epoch->sendable_end;
+    if (epoch == nullptr) continue;
+    const auto find_end = [&](Duration margin) {
+      const Packet* last = epoch->get_ring().find_last_before(epoch->get_timestamp(now + margin));
+      return last != nullptr ? std::min(last->get_header().sequence + 1, epoch->sendable_end) : 0;
+    };
+    const Sequence late_end = find_end(required_margin - delay / 10);
+    uint64_t late_count = late_end - std::min(late_end, state.cursor);
+    for (const SequenceRange range : state.repairs.get_ranges())
+      late_count += range.begin < late_end ? std::min(range.end, late_end) - range.begin : 0;
+    if (static_cast<double>(late_count) <= max_late_count) continue;
+
+    state.deferred_end = find_end(required_margin);
+    const RangeSet repairs = std::exchange(state.repairs, {});
+    for (const SequenceRange range : repairs.get_ranges()) state.add_repair(range);
+    state.deferred.add({state.cursor, state.deferred_end});
+    state.cursor = std::max(state.cursor, state.deferred_end);
   }
 }
 
@@ -296,6 +305,9 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
                                                 [&](const FreshSend& send) { return send.time <= horizon; });
     entry.settled.end = unsettled != state.fresh_sends.end() ? unsettled->previous_cursor : state.cursor;
     const Packet* first = find_first_settled(state, epoch, reachable_slot);
+    // The holes among deferred packets would fill the peer's reports.
+    if (first != nullptr && !state.deferred.is_empty() && first->get_header().sequence < state.deferred_end)
+      first = epoch.get_ring().find(epoch.get_ring().find_held(state.deferred_end - 1));
     entry.settled.begin =
         first != nullptr ? std::min(entry.settled.end, first->get_header().sequence) : entry.settled.end;
     if (first != nullptr) entry.first_settled_timestamp = first->get_header().timestamp;

@@ -24,6 +24,7 @@ struct Batch {
   size_t repair_count = 0;
   size_t wire_bytes = 0;
   const Epoch* epoch = nullptr;
+  bool is_deferred = false;
 
   std::span<const Packet* const> get_packets() const { return {packets.data(), size}; }
 };
@@ -41,6 +42,7 @@ class SendStream {
   bool is_live() const { return mode_ == PullMode::kLive; }
   const Demand& get_demand() const { return demand_; }
   void limit_reserve(Duration limit) { demand_.reserve = std::min(demand_.reserve, limit); }
+  const std::vector<NodeKey>& get_path_vector() const { return path_vector_; }
   Instant get_request_time() const { return request_time_; }
 
   // `horizon` is the local time up to which the report covers what was sent. Returns true if the mode changed.
@@ -60,8 +62,9 @@ class SendStream {
   bool take_tick() { return std::exchange(feed_batch_count_, output_.get_batch_count()) != output_.get_batch_count(); }
   // Takes up to `max_packets` after find_next_slot has found one.
   void take_batch(Instant now, size_t max_packets, Batch& batch);
-  // A peer that stays below the feed rate gets the newest packets first, so that it is not always about to miss.
-  void update_overload(Instant now, bool is_constrained);
+  // If the peer has a gap anyway, and the stream is far behind, continues with newer packets, so that the peer is not
+  // always about to miss. The older ones are sent when nothing else waits.
+  void defer_backlog(Instant now, bool is_slow_to_catch_up);
 
   void prefetch_buffers() const;
 
@@ -85,9 +88,12 @@ class SendStream {
     Sequence needed = 0;  // A packet that is just older than demand_.first_slot, or else 0.
     uint64_t key_end = 0;
     RangeSet repairs;
+    Sequence deferred_end = 0;  // Packets before it wait in `deferred`, not in `repairs`.
+    RangeSet deferred;
     std::vector<FreshSend> fresh_sends;    // The recent ones, oldest first.
     std::vector<RepairSend> repair_sends;  // Those that no report has covered yet.
 
+    void add_repair(SequenceRange range);
     uint64_t count_waiting_packets(const Epoch& epoch) const {
       return repairs.count_members() + epoch.sendable_end - std::min(cursor, epoch.sendable_end);
     }
@@ -96,10 +102,10 @@ class SendStream {
   EpochState& get_state(EpochId id);
   Instant get_first_slot(const FeedRequest& request, Instant send_time) const;
   void queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon);
-  const Packet* find_repair(EpochState& state, const Epoch& epoch, Instant arrival_time);
+  const Packet* find_repair(RangeSet& repairs, const Epoch& epoch, Instant arrival_time);
   const Packet* find_fresh(EpochState& state, const Epoch& epoch, Instant arrival_time);
   const Packet* find_first_settled(EpochState& state, const Epoch& epoch, Instant reachable_slot) const;
-  void take_repairs(Instant now, EpochState& state, size_t max_packets, Batch& batch) const;
+  static void take_repairs(Instant now, EpochState& state, size_t max_packets, Batch& batch);
   static void take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch);
 
   FeedOutput& output_;
@@ -107,14 +113,12 @@ class SendStream {
   SendCounters& counters_;
   PullMode mode_ = PullMode::kNone;
   Demand demand_;
+  std::vector<NodeKey> path_vector_;
   Instant request_time_;
   Instant last_horizon_ = kLongAgo;
   absl::InlinedVector<EpochState, 1> states_;
-  size_t next_state_index_ = 0;  // Set by find_next_slot.
-  Instant next_slot_ = kNever;
+  size_t next_state_index_ = 0;    // Set by find_next_slot.
   uint64_t feed_batch_count_ = 0;  // At the last take_batch.
-  bool is_overloaded_ = false;
-  Duration cushion_{};  // Packets with less time than this are not sent.
 };
 
 }  // namespace feedrelay

@@ -7,10 +7,15 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/random.h"
 #include "wire/codec.h"
 #include "wire/media_key.h"
 
 namespace feedrelay {
+
+// A hash of a node's name, which keeps lists of nodes within one message.
+enum class NodeKey : uint32_t {};
+constexpr NodeKey make_node_key(std::string_view name) { return static_cast<NodeKey>(hash_text(name)); }
 
 // The newest message received on a path: when its sender sent it, and when it arrived, each on its own clock.
 struct Echo {
@@ -148,12 +153,16 @@ struct EpochRequest {
   }
 };
 
+inline constexpr size_t kMaxPathVectorSize = 8;
+
 struct FeedRequest {
   std::string feed;
   PullMode mode = PullMode::kNone;
   Duration margin{};   // From the send time to the slot of the oldest packet that the receiver lacks.
   Duration reserve{};  // What the hops after the receiver need of the delay.
   std::vector<EpochRequest> epochs;
+  // The gateways that wait for this pull, nearest first. LinkReport encodes it after all of its entries.
+  std::vector<NodeKey> path_vector;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
@@ -187,6 +196,8 @@ struct LinkReport {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(send_time, echo, counts, settle_time, idle_interval, entries);
+    if (has_ended(visit)) return;
+    for (FeedRequest& entry : entries) visit(entry.path_vector);
   }
 };
 
@@ -209,6 +220,7 @@ void send_in_parts(Message& message, std::vector<Entry> entries, size_t max_entr
   for (Entry& entry : entries) {
     encoded.clear();
     MessageWriter{encoded}(entry);
+    if constexpr (requires { entry.path_vector; }) MessageWriter{encoded}(entry.path_vector);
     if (part_bytes + encoded.size() > max_entry_bytes && !message.entries.empty()) {
       send(message);
       message.entries.clear();
