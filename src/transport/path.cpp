@@ -16,7 +16,8 @@ constexpr Duration kDeliveryRateHalfLife = 1s;
 constexpr Duration kPaddingInterval = 500ms;
 constexpr uint64_t kMaxUnconfirmedPadding = 4;
 
-// Above the 5% that a healthy path may lose: the sender may be causing it, and stops raising its rate.
+constexpr double kHealthyLoss = 0.05;
+// Above what a healthy path may lose: the sender may be causing it, and stops raising its rate.
 constexpr double kCongestionLoss = 0.08;
 constexpr Duration kShortQueueDelay = 9ms;
 // Congestion even without loss.
@@ -29,6 +30,11 @@ constexpr double kRecoveredFactor = 2.6;
 
 // The path is left for any better one.
 constexpr double kUnhealthyLoss = 0.16;
+
+// At a low rate, a burst takes fewer packets, because it is also limited in time.
+double get_longest_burst(double window_packets) {
+  return std::clamp(0.36 * window_packets, 12.0, kLongestBurstPackets);
+}
 
 Duration get_unhealthy_queue_delay(const LinkLoad& load) { return std::clamp<Duration>(load.slack / 24, 60ms, 200ms); }
 
@@ -117,6 +123,7 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
     const Duration loss_window = has_loss_ended() ? kRecentLossWindow : kLongLossWindow;
     const double decay = std::exp(-to_seconds(elapsed) / to_seconds(loss_window));
     long_loss_.add(std::min(decay, std::max(0.9, history_limit / (long_loss_.sent + 1))), sent, lost);
+    loss_bursts_.add_sample(decay, lost, sent * get_loss());
     const Duration window = receive_time - rate_window_start_;
     if (window < kRateWindow) return;
     const DataRate rate{static_cast<double>(report.counts.received_bytes - rate_window_bytes_) / to_seconds(window)};
@@ -133,7 +140,10 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   const Duration queue_delay = get_queue_delay();
   const double loss = recent_loss_.get_fraction();
   const bool has_full_queue = loss > kCongestionLoss && queue_delay > kShortQueueDelay;
-  if (has_full_queue || is_recently_lossy()) overflow_time_ = now;
+  // When the media starts, the window still holds few packets, but a burst of loss already takes many.
+  const double window_packets = load.demand.get_bytes(kRecentLossWindow) / kFullPacketBytes;
+  if (has_full_queue || (is_recently_lossy() && recent_loss_.lost > get_longest_burst(window_packets)))
+    overflow_time_ = now;
   if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
     capacity_change_time_ = now;
@@ -143,7 +153,9 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
     capacity_change_time_ = now;
   } else if (now - capacity_change_time_ > round_trip_ + kRateWindow) {
     // Batches that overflow a short queue lose their ends, without a trace in the delay of the messages that pass.
-    if (get_loss() > kCongestionLoss && long_loss_.lost > kLongestBurstPackets / 2) overflow_time_ = now;
+    if (get_loss() > kCongestionLoss && long_loss_.lost > kLongestBurstPackets / 2 &&
+        loss_bursts_.is_significant_excess(long_loss_.lost, kHealthyLoss * long_loss_.sent))
+      overflow_time_ = now;
     capacity_ = std::max({capacity_ * 1.2, delivery_rate_ * 1.3, load.demand * 0.25});
     capacity_change_time_ = now;
     if (capacity_ < load.demand * kRecoveredFactor) return;
@@ -160,9 +172,7 @@ bool Path::has_loss_ended() const {
 }
 
 bool Path::is_recently_lossy() const {
-  // At a low rate, a burst takes fewer packets, because it is also limited in time.
-  const double burst_packets = std::clamp(0.36 * recent_loss_.sent, 12.0, kLongestBurstPackets);
-  return recent_loss_.get_fraction() > kUnhealthyLoss && recent_loss_.lost > burst_packets;
+  return recent_loss_.get_fraction() > kUnhealthyLoss && recent_loss_.lost > get_longest_burst(recent_loss_.sent);
 }
 
 Duration Path::get_probe_timeout(const LinkLoad& load) const {

@@ -7,6 +7,7 @@
 #include "transport/burst_probe.h"
 #include "transport/flap_damper.h"
 #include "transport/link_status.h"
+#include "transport/loss_burst_estimator.h"
 #include "wire/link_messages.h"
 
 namespace feedrelay {
@@ -37,6 +38,7 @@ class Path {
   Duration get_typical_transit() const { return transit_; }
   Duration get_slow_transit() const { return transit_ + 3 * transit_deviation_; }
   double get_loss() const { return long_loss_.get_fraction(); }
+  double get_loss_burst_length() const { return loss_bursts_.get_burst_length(); }
   // What the path has been seen to carry when it was congested, or kUnlimitedRate.
   DataRate get_capacity() const { return capacity_; }
   Instant get_last_media_time() const { return last_media_time_; }
@@ -96,6 +98,7 @@ class Path {
   PathCounts last_counts_;
   LossWindow recent_loss_;
   LossWindow long_loss_;
+  LossBurstEstimator loss_bursts_;
 
   Instant last_padding_time_ = kLongAgo;
   uint64_t unconfirmed_padding_count_ = 0;

@@ -53,6 +53,7 @@ class PathSet {
 
   // The best path that carries load and is within its rate. Otherwise nullopt, with `ready_time` set.
   std::optional<uint8_t> choose_path(Instant now, Instant& ready_time);
+  DataRate get_rate(uint8_t index) const { return rates_[index]; }
   bool has_capacity(Instant now, uint8_t index);
   // How many packets one burst on the path may have without overflowing a short queue.
   size_t get_batch_limit(uint8_t index) const;

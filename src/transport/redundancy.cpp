@@ -16,6 +16,8 @@ constexpr int64_t kAmpleRounds = 3;
 constexpr size_t kMaxRepairCopies = 7;
 // Loss can rise faster than its estimate, and a block without a repair round has no second attempt.
 constexpr double kMinBlockLoss = 0.02;
+// A shorter estimate is within the noise of independent losses.
+constexpr double kMinBurstLength = 1.5;
 constexpr double kMaxLoss = 0.3;
 
 // A round counts only with time for a host to stall, and for a few progress messages or reports to be lost.
@@ -27,9 +29,11 @@ constexpr Duration kMaxBlockDuration = 25ms;
 constexpr Duration kMaxSpacing = 25ms;
 constexpr size_t kInstalmentCount = 3;
 
-// Budgets as multiples of the link's demand. With a short delay, parity is the normal case and not an emergency.
+// Each path's budget, as a multiple of the link's demand. With a short delay, parity is the normal case and not an
+// emergency.
 constexpr double kBudgetFactor = 1.5;
 constexpr double kShortDelayBudgetFactor = 5;
+constexpr double kFreshRateFactor = 1.2;
 constexpr size_t kMaxSmallPacketCount = 4;
 
 Sequence get_sequence(const PacketRef& packet) { return packet->get_header().sequence; }
@@ -44,7 +48,13 @@ size_t count_repair_copies(int64_t later_rounds, double loss) {
                   kMaxRepairCopies);
 }
 
-size_t count_spare_rows(size_t packet_count, double loss) {
+size_t count_spare_rows(size_t packet_count, double loss, double burst_length) {
+  if (burst_length >= kMinBurstLength) {
+    // Whole bursts are lost independently. Once each instalment alone restores the block, more rows gain little.
+    const auto burst_count = static_cast<size_t>(std::ceil(static_cast<double>(packet_count) / burst_length));
+    const auto row_count = static_cast<size_t>(burst_length * static_cast<double>(count_spare_rows(burst_count, loss)));
+    return std::min(row_count, count_spare_rows(packet_count, loss) + kInstalmentCount * (packet_count - 1));
+  }
   loss = std::clamp(loss, kMinBlockLoss, kMaxLoss);
   // The probability that exactly spare_count + 1 datagrams are lost, which dominates the binomial tail past its mode.
   const auto count = static_cast<double>(packet_count);
@@ -179,9 +189,13 @@ void RedundancySender::close_block(Instant now, const OpenBlock& block) {
   const Duration time_left = std::max<Duration>(block.last_send_time - now, 0s);
   const PathList paths = select_parity_paths(time_left);
   double loss = 0;
-  for (const uint8_t index : paths) loss = std::max(loss, paths_.get_path(index).get_loss());
+  double burst_length = 1;
+  for (const uint8_t index : paths) {
+    loss = std::max(loss, paths_.get_path(index).get_loss());
+    burst_length = std::max(burst_length, paths_.get_path(index).get_loss_burst_length());
+  }
   const size_t packet_count = block.packets.size();
-  size_t spare_count = count_spare_rows(packet_count, loss);
+  size_t spare_count = count_spare_rows(packet_count, loss, burst_length);
   if (replaces_second_path()) spare_count += packet_count + spare_count;
   const Duration spacing = std::clamp<Duration>((time_left - kStallAllowance) / 6, 0s, kMaxSpacing);
 
@@ -220,14 +234,19 @@ void RedundancySender::close_block(Instant now, const OpenBlock& block) {
 void RedundancySender::send_within_budget(Instant now, const DelayedSend& send) {
   // On a narrow path, redundancy must not displace the packets that are waiting.
   if (paths_.is_slow_to_catch_up() && !paths_.has_capacity(now, send.path_index)) return;
-  const DataRate rate = load_.demand * (load_.slack < kShortSlack ? kShortDelayBudgetFactor : kBudgetFactor);
-  budget_.refill(now, rate, rate.get_bytes(135ms) + kPacketsPerSend * kFullPacketBytes);
+  DataRate rate = load_.demand * (load_.slack < kShortSlack ? kShortDelayBudgetFactor : kBudgetFactor);
+  // Nor on a wider one: once delayed, they would need parity themselves, and the link would never catch up.
+  const DataRate spare_rate = paths_.get_rate(send.path_index) - load_.demand * kFreshRateFactor;
+  if (send.path_index == paths_.get_ranking().front() && !paths_.is_slow_to_catch_up())
+    rate = std::min(rate, std::max(spare_rate, DataRate{}));
+  TokenBucket& budget = budgets_[send.path_index];
+  budget.refill(now, rate, rate.get_bytes(135ms) + kPacketsPerSend * kFullPacketBytes);
   // The last part of the budget is kept for small blocks: those are repairs of random loss, which gain the most.
-  if (now > send.expiry || budget_.get_balance() < (send.is_small ? 0 : load_.demand.get_bytes(50ms))) return;
+  if (now > send.expiry || budget.get_balance() < (send.is_small ? 0 : load_.demand.get_bytes(50ms))) return;
   std::vector<const Packet*> packets;
   for (const PacketRef& packet : send.packets) {
     packets.push_back(packet.get());
-    budget_.consume(static_cast<double>(packet->get_wire_size()));
+    budget.consume(static_cast<double>(packet->get_wire_size()));
   }
   for (size_t index = 0; index < packets.size(); index += kMaxBatchPackets)
     send_(now, send.path_index, PacketSpan(packets).subspan(index, std::min(kMaxBatchPackets, packets.size() - index)));

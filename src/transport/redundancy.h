@@ -18,7 +18,8 @@ using PathCounters = std::array<size_t, kMaxPaths>;
 // is lost with probability `loss`. It spends copies as late as possible, because few packets reach the last rounds.
 size_t count_repair_copies(int64_t later_rounds, double loss);
 // How many datagrams beyond `packet_count` a block needs, so that `packet_count` of them almost certainly arrive.
-size_t count_spare_rows(size_t packet_count, double loss);
+// `burst_length` is the mean number of consecutive lost packets.
+size_t count_spare_rows(size_t packet_count, double loss, double burst_length = 1);
 // Returns the fewest rows per path such that, with `sent_counts`, `required_count` datagrams remain after the cut of
 // any one of `paths`. A single path is assumed to work.
 PathCounters distribute_rows(const PathList& paths, const PathCounters& sent_counts, size_t required_count);
@@ -79,7 +80,7 @@ class RedundancySender {
   SendFunction send_;
   std::vector<OpenBlock> blocks_;
   std::multimap<Instant, DelayedSend> delayed_sends_;
-  TokenBucket budget_;
+  std::array<TokenBucket, kMaxPaths> budgets_;
 };
 
 }  // namespace feedrelay

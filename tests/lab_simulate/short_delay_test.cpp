@@ -18,6 +18,17 @@ TEST_P(ShortDelayTest, MissesNothingWhileEachLossyPathIsCutInTurn) {
   expect_pass(network.simulate());
 }
 
+TEST_P(ShortDelayTest, MissesNothingWithBurstsOfLossWhileAPathIsCut) {
+  const SmallNetwork network{.duration_s = 7,
+                             .top_level = fmt::format("delay_ms = {}", GetParam()),
+                             .feed = "bitrate_mbps = 25, gop_ms = 1000, keyframe_ratio = 8",
+                             .paths = R"({rtt_ms = 150, loss_percent = 3, loss_burst_packets = 10},
+                                         {rtt_ms = 150, loss_percent = 3, loss_burst_packets = 10})",
+                             .subscription_count = 2,
+                             .events = R"({at_s = 4, action = "cut", target = "path:0", duration_s = 2})"};
+  expect_pass(network.simulate());
+}
+
 // Standby pulls make more relays fetch the feed, which a host that is short of CPU time never recovers from.
 TEST(ShortDelayLoadTest, RepairRoundsOnALateBackboneInvolveNoOtherRelay) {
   const Plan plan = SmallNetwork{.duration_s = 8,

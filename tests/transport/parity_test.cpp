@@ -97,6 +97,32 @@ TEST(RedundancyTest, SpareRowsMatchTheBinomialTail) {
   }
 }
 
+TEST(RedundancyTest, BurstsOfLossAddRowsOnlyToLargeBlocks) {
+  EXPECT_EQ(count_spare_rows(1, 0.03, 10), count_spare_rows(1, 0.03));
+  EXPECT_EQ(count_spare_rows(50, 0.03, 1.2), count_spare_rows(50, 0.03));
+  EXPECT_EQ(count_spare_rows(50, 0.03, 10), 10 * count_spare_rows(5, 0.03));
+}
+
+TEST(RedundancyTest, EstimatesTheMeanBurstLengthFromCounts) {
+  constexpr double kLoss = 0.03;
+  constexpr int kPacketsPerSample = 200;
+  for (const double burst_length : {1, 3, 10}) {
+    Random random(1);
+    LossBurstEstimator estimator;
+    bool is_lost = false;
+    for (int sample = 0; sample < 2000; ++sample) {
+      double lost_count = 0;
+      for (int index = 0; index < kPacketsPerSample; ++index) {
+        is_lost = random.draw_fraction() < (is_lost ? 1 - 1 / burst_length : kLoss / (1 - kLoss) / burst_length);
+        lost_count += is_lost ? 1 : 0;
+      }
+      estimator.add_sample(1, lost_count, kLoss * kPacketsPerSample);
+    }
+    EXPECT_NEAR(estimator.get_burst_length(), burst_length, 0.2 * burst_length);
+    EXPECT_EQ(estimator.is_significant_excess(120, 65), burst_length < 5);
+  }
+}
+
 TEST(RedundancyTest, RowsCoverTheCutOfAnyOnePath) {
   EXPECT_EQ(distribute_rows({1}, {0, 48}, 60), (PathCounters{0, 12}));
   EXPECT_EQ(distribute_rows({0, 1}, {48}, 60), (PathCounters{12, 60}));
