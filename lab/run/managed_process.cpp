@@ -9,7 +9,7 @@
 namespace feedrelay::lab {
 namespace {
 
-constexpr int kRelayNiceIncrement = 10;
+constexpr int kRelayNiceIncrement = 5;
 
 namespace fs = std::filesystem;
 

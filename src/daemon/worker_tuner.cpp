@@ -21,16 +21,16 @@ void WorkerTuner::set_delay(Duration delay) {
 }
 
 void WorkerTuner::apply_sample(const NodeSample& sample) {
+  if (role_ == Role::kEdge && worker_index_ == 0 && sample.time - host_sample_time_ >= kHostSampleInterval) {
+    host_sample_time_ = sample.time;
+    relay_.set_host_load(host_load_.measure_load(read_scheduler_times(), read_cpu_ticks));
+  }
   relay_.set_utilization(worker_index_, sample.busy_fractions.front());
-  if (role_ != Role::kEdge) return;
   const uint64_t received_count =
       sample.udp.received_datagrams - std::exchange(received_count_, sample.udp.received_datagrams);
   received_per_second_ =
       static_cast<double>(received_count) / to_seconds(sample.time - std::exchange(sample_time_, sample.time));
   update_batching_interval();
-  if (worker_index_ > 0 || sample.time - host_sample_time_ < kHostSampleInterval) return;
-  host_sample_time_ = sample.time;
-  relay_.set_host_load(host_load_.measure_load(read_scheduler_times(), read_cpu_ticks));
 }
 
 void WorkerTuner::update_batching_interval() {

@@ -91,7 +91,7 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
   FeedTable feeds;
   std::vector<std::unique_ptr<Shard>> shards;
   std::optional<RelayCore> core;
-  double host_load = 0;
+  std::atomic<double> host_load = 0;
 
  private:
   // A node that the configuration no longer lists keeps its old entry, and drains.
@@ -148,7 +148,7 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
     run_on_worker(peer, [peer, feed](RelayWorker& worker) { worker.set_permitted_feed(peer, feed); });
   }
   double get_utilization() const override {
-    double utilization = host_load;
+    double utilization = 0;
     for (const auto& shard : shards)
       utilization = std::max(utilization, shard->utilization.load(std::memory_order_relaxed));
     return utilization;
@@ -176,6 +176,7 @@ NodeStatus Relay::get_status(Instant now, size_t worker_index) const {
 }
 
 void Relay::set_utilization(size_t worker_index, double busy_fraction) {
+  busy_fraction = std::max(busy_fraction, state_->host_load.load());
   state_->shards.at(worker_index)->utilization.store(busy_fraction, std::memory_order_relaxed);
   state_->shards[worker_index]->worker.set_utilization(busy_fraction);
 }

@@ -114,8 +114,8 @@ class Subscriber::State final : public SubscriberHost {
 
   PeerId connect(Instant now, const NodeContact& node, Role role) override {
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(*this, PeerId{++last_peer_id_}));
-    const DialOptions options =
-        make_dial_options(node, static_cast<uint8_t>(role == Role::kEdge ? random_.draw_bits() : 0));
+    DialOptions options = make_dial_options(node, static_cast<uint8_t>(role == Role::kEdge ? random_.draw_bits() : 0));
+    options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
     if (role == Role::kEdge) {
       peer.link.emplace(node.name, options.routes.size(), feed_.get_parameters().delay, kStandbyProbeInterval);
       peer.link->adopt_feed_parameters();

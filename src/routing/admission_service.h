@@ -17,6 +17,9 @@
 
 namespace feedrelay {
 
+// From this delay on, a failover has time for a handshake and for slow retransmissions.
+inline constexpr Duration kAmpleDelay = 2400ms;
+
 // No function of a host calls back into the service.
 class AdmissionHost {
  public:

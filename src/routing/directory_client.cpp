@@ -19,6 +19,10 @@ Duration get_retransmit_delay(Duration round_trip, uint32_t send_count) {
   return std::max(first_delay, std::min<Duration>(first_delay * (1 << doublings), 250ms));
 }
 
+Duration apply_backoff(Duration delay, uint32_t attempt_count, Duration maximum) {
+  return std::max(delay, std::min(delay * (1 << std::min(attempt_count, 10U)), maximum));
+}
+
 Duration get_hedge_delay(Duration round_trip) { return (kHandshakeRoundTrips + 1) * round_trip + 20ms; }
 
 DirectoryClient::DirectoryClient(std::vector<NodeContact> gateways, uint64_t first_index, SubscriberHost& host)

@@ -60,6 +60,8 @@ class DirectoryClient {
 
 // How long to wait for the answer to a message that has been sent `send_count` times.
 Duration get_retransmit_delay(Duration round_trip, uint32_t send_count);
+// Doubles `delay` for each attempt, up to `maximum` unless it is larger already.
+Duration apply_backoff(Duration delay, uint32_t attempt_count, Duration maximum);
 // How long to wait for a handshake before dialling another node as well.
 Duration get_hedge_delay(Duration round_trip);
 

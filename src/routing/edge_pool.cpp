@@ -16,6 +16,7 @@ constexpr Duration kRenewalInterval = 2s;
 // With kSilenceTimeout, short enough to be connected again 2 s after a standby edge restarts.
 constexpr Duration kStandbyRenewalInterval = 1s;
 constexpr Duration kSilenceTimeout = 600ms;
+constexpr Duration kMinAmpleRoundTrip = 70ms;
 constexpr uint32_t kMinUnansweredClaims = 5;
 // While the edge denies the claim or suggests others, each reply brings current alternatives.
 constexpr Duration kUnwelcomeRenewalInterval = 300ms;
@@ -79,6 +80,16 @@ void EdgePool::dial_candidate(Instant now, bool includes_failed) {
   candidates_.erase(candidate);
 }
 
+size_t EdgePool::count_dials() const {
+  return static_cast<size_t>(std::ranges::count(sessions_, false, &EdgeSession::is_connected));
+}
+
+void EdgePool::cancel_dials(Instant now) {
+  for (size_t index = sessions_.size(); index-- > 0;) {
+    if (!sessions_[index].is_connected) close_session(now, sessions_[index]);
+  }
+}
+
 void EdgePool::close_session(Instant now, EdgeSession& session, bool is_disconnected) {
   if (!is_disconnected) host_.disconnect(session.peer);
   add_failed_candidate(now, std::move(session.contact));
@@ -96,7 +107,11 @@ void EdgePool::review_silence(Instant now) {
       return &other != &sessions_[index] && other.contact.name == sessions_[index].contact.name && other.is_confirmed &&
              !other.is_silent;
     };
-    if (std::ranges::any_of(sessions_, replaces_it)) close_session(now, sessions_[index]);
+    const auto replacement = std::ranges::find_if(sessions_, replaces_it);
+    if (replacement == sessions_.end()) continue;
+    // A late claim on the closed connection may have displaced the one on this connection.
+    replacement->send_time = now;
+    close_session(now, sessions_[index]);
   }
 }
 
@@ -136,7 +151,7 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.unanswered_since = kNever;
   session.unanswered_count = 0;
   session.is_confirmed = true;
-  session.is_silent = false;
+  session.is_silent = session.is_probed = false;
   session.has_seen_ticket = !ticket_.empty();
   session.denial = reply.denial;
   session.prefers_move = reply.prefers_move;
@@ -158,15 +173,20 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   return true;
 }
 
+Duration EdgePool::get_round_trip() const {
+  return !ticket_.empty() && host_.get_delay() >= kAmpleDelay ? std::max(round_trip_, kMinAmpleRoundTrip) : round_trip_;
+}
+
 void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {
   Claim claim{session.sequence, session.kind, feed_, subscription_id_, {}, ticket_expiry_, needs_alternatives};
   if (!session.has_seen_ticket) claim.ticket = ticket_;
   const Buffer message = encode_message(claim);
   // A start or a failover waits for this message, so one lost datagram must not cost a retransmission delay.
-  const bool is_urgent = !session.is_confirmed && session.kind == ClaimKind::kPrimary;
+  const bool is_urgent = (session.is_probed || (!session.is_confirmed && session.kind == ClaimKind::kPrimary)) &&
+                         session.unanswered_count < 2;
   for (int copy = 0; copy < (is_urgent ? 2 : 1); ++copy) host_.send_message(session.peer, message);
   session.unanswered_since = std::min(session.unanswered_since, now);
-  session.send_time = now + get_retransmit_delay(round_trip_, ++session.unanswered_count);
+  session.send_time = now + get_retransmit_delay(get_round_trip(), ++session.unanswered_count);
 }
 
 Instant EdgePool::send_claims(Instant now, bool needs_alternatives) {

@@ -16,6 +16,7 @@ struct EdgeSession {
   bool is_connected = false;
   bool is_healthy = false;  // As the host said at the last review.
   bool is_pulled = false;
+  bool is_probed = false;  // The primary edge has failed, and this one has not answered since.
   bool is_silent = false;  // Its claims time out. The edge may have restarted, so it may be dialled again.
 
   ClaimKind kind = ClaimKind::kStandby;
@@ -32,7 +33,7 @@ struct EdgeSession {
   bool has_gateway = true;
   bool is_draining = false;
 
-  bool is_usable() const { return is_connected && is_healthy && !is_silent && denial == Denial::kNone; }
+  bool is_usable() const { return is_connected && is_healthy && !is_silent && !is_probed && denial == Denial::kNone; }
   bool is_preferred() const { return is_usable() && !prefers_move && unanswered_count <= 3; }
   // Makes the claim due at `now` if `new_kind` differs.
   void set_kind(Instant now, ClaimKind new_kind);
@@ -53,6 +54,10 @@ class EdgePool {
   bool has_candidate(Instant now, bool includes_failed) const;
   // Dials the best candidate, if there is one.
   void dial_candidate(Instant now, bool includes_failed);
+  // The sessions whose handshakes are in progress.
+  size_t count_dials() const;
+  // Ends them, and remembers their edges as failed candidates.
+  void cancel_dials(Instant now);
   // Disconnects the session, unless the host has done so, and remembers its edge as a failed candidate.
   void close_session(Instant now, EdgeSession& session, bool is_disconnected = false);
   // Marks the sessions whose claims have timed out. They stay open, since their edges may only be slow, until a newer
@@ -69,7 +74,8 @@ class EdgePool {
   // Sends the claims that are due, and returns when the next one is.
   Instant send_claims(Instant now, bool needs_alternatives);
 
-  Duration get_round_trip() const { return round_trip_; }
+  // What timeouts are based on. With time to spare it is not short, so that a stall causes few retransmissions.
+  Duration get_round_trip() const;
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
 
  private:

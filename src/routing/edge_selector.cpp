@@ -4,6 +4,7 @@
 
 #include "routing/directory_client.h"
 #include "routing/edge_pool.h"
+#include "routing/search_pace.h"
 
 namespace feedrelay {
 namespace {
@@ -16,23 +17,18 @@ constexpr size_t kMaxSessions = 4;
 constexpr size_t kMaxUrgentSessions = 12;
 constexpr Duration kMaxHedgeDelay = 1s;
 constexpr Duration kStandbyDelay = 400ms;
-// With this delay a failover has time for a handshake, so the subscribers of a failed edge can take seconds to find new
-// standbys. Only the first dial waits that long.
-constexpr Duration kAmpleDelay = 2400ms;
+// With kAmpleDelay, the subscribers of a failed edge can take seconds to find new standbys. Only the first dial waits
+// that long.
 constexpr Duration kLongStandbyDelay = 1500ms;
+constexpr int kAmpleRoundTripCount = 16;
 constexpr Duration kSecondFailoverTime = 900ms;
 constexpr Duration kMoveDelay = 50ms;
 constexpr Duration kBlackoutSearchDelay = 5s;
 constexpr int kMaxBackoffFactor = 10;
-constexpr Duration kMaxUrgentSearchDelay = 500ms;
 
 std::string get_rejection_reason(CloseReason reason) {
   if (reason == CloseReason::kExpired) return "certificate_expired";
   return reason == CloseReason::kRevoked ? "certificate_revoked" : "untrusted";
-}
-
-Duration apply_backoff(Duration delay, uint32_t attempt_count, Duration maximum) {
-  return std::max(delay, std::min(delay * (1 << std::min(attempt_count, 10U)), maximum));
 }
 
 class Selector final : public EdgeSelector {
@@ -94,6 +90,9 @@ class Selector final : public EdgeSelector {
 
  private:
   bool is_accepted() const { return verdict_ && verdict_->decision == Decision::kAccepted; }
+  bool has_spare_time() const {
+    return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * pool_.get_round_trip());
+  }
   void schedule_wakeup(Instant time) { deadline_ = std::min(deadline_, time); }
   Duration get_response_timeout() const { return 2 * get_retransmit_delay(pool_.get_round_trip(), 1); }
 
@@ -172,11 +171,21 @@ class Selector final : public EdgeSelector {
   }
 
   void review_sessions(Instant now) {
-    for (EdgeSession& session : pool_.get_sessions()) {
+    std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    bool has_primary_failed = false;
+    for (EdgeSession& session : sessions) {
       const bool was_healthy = session.is_healthy;
       session.is_healthy = session.is_connected && host_.is_healthy(now, session.peer);
       // The answer tells a failed edge from a working one that lacks the feed.
       if (was_healthy && !session.is_healthy) session.send_time = now;
+      if (&session == sessions.data()) {
+        has_primary_failed = was_healthy && !session.is_healthy;
+      } else if (has_primary_failed && session.is_connected && !session.is_pulled && has_spare_time()) {
+        // If the standby is silent too, both usually return together, and no subscriber has to fail over.
+        session.is_probed = true;
+        session.send_time = probe_time_ = now;
+      }
+      session.is_probed &= !sessions[0].is_healthy && &session != sessions.data();
     }
     pool_.review_silence(now);
   }
@@ -191,12 +200,13 @@ class Selector final : public EdgeSelector {
   // Dials a candidate, in place of the least useful session if there are too many.
   bool dial_edge(Instant now, bool is_urgent) {
     if (!pool_.has_candidate(now, is_urgent)) return false;
-    if (pool_.get_sessions().size() >= (is_urgent ? kMaxUrgentSessions : kMaxSessions)) {
+    const bool has_too_many_dials = is_urgent && pool_.count_dials() >= pace_.get_max_dial_count();
+    if (has_too_many_dials || pool_.get_sessions().size() >= (is_urgent ? kMaxUrgentSessions : kMaxSessions)) {
       const Duration dial_timeout = 2 * get_hedge_delay(pool_.get_round_trip());
       EdgeSession* victim = find_session(1, [&](const EdgeSession& session) {
         return !session.is_connected && now - session.dial_time >= dial_timeout;
       });
-      if (victim == nullptr) victim = find_session(2, &EdgeSession::is_connected);
+      if (victim == nullptr && !has_too_many_dials) victim = find_session(2, &EdgeSession::is_connected);
       if (victim == nullptr) return false;
       pool_.close_session(now, *victim);
     }
@@ -246,15 +256,17 @@ class Selector final : public EdgeSelector {
     assign_claims(now);
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     const bool has_primary = !sessions.empty() && sessions[0].is_usable() && !is_claim_overdue(now, sessions[0]);
+    if (has_primary && sessions[0].is_confirmed) {
+      directory_.close();
+      request_count_ = 0;
+      request_time_ = kLongAgo;
+      // The dials of a search that has ended would still cost their handshakes.
+      if (pace_.end_search()) pool_.cancel_dials(now);
+    }
     const EdgeSession* standby = has_primary ? find_session(1, &EdgeSession::is_preferred) : nullptr;
     const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
     const bool lacks_candidates = has_primary && has_lost_standby && !pool_.has_candidate(now, false);
     if (lacks_candidates && sessions[0].unanswered_count == 0) sessions[0].send_time = now;
-    if (has_primary && sessions[0].is_confirmed) {
-      directory_.close();
-      request_count_ = urgent_search_count_ = 0;
-      request_time_ = urgent_search_time_ = kLongAgo;
-    }
     if (standby != nullptr) {
       search_time_ = kNever;
       has_dialled_standby_ = false;
@@ -275,7 +287,7 @@ class Selector final : public EdgeSelector {
       search_primary(now);
     }
     for (const EdgeSession& session : sessions) {
-      const bool is_listed = session.denial == Denial::kNone || &session == sessions.data();
+      const bool is_listed = (session.denial == Denial::kNone && !session.is_probed) || &session == sessions.data();
       if (session.is_connected && is_listed) edges_.push_back(session.peer);
     }
   }
@@ -331,7 +343,7 @@ class Selector final : public EdgeSelector {
     size_t count = 0;
     for (const EdgeSession& session : pool_.get_sessions()) {
       if (!session.is_connected || session.denial != Denial::kNone || !session.has_gateway) continue;
-      const Instant overdue_time = std::min(session.unanswered_since, now) + get_response_timeout();
+      const Instant overdue_time = std::clamp(session.unanswered_since, probe_time_, now) + get_response_timeout();
       if (now >= overdue_time) continue;
       ++count;
       if (session.unanswered_since != kNever || session.send_time <= now) schedule_wakeup(overdue_time);
@@ -360,14 +372,12 @@ class Selector final : public EdgeSelector {
 
   void search_primary(Instant now) {
     // handle_placement sets search_time_ when the directory has named new candidates.
-    if (now >= urgent_search_time_ || now >= search_time_) {
-      for (int count = urgent_search_count_ == 0 ? 2 : 4; count > 0; --count) dial_edge(now, true);
-      const Duration delay = get_hedge_delay(pool_.get_round_trip());
-      urgent_search_time_ = now + apply_backoff(delay, urgent_search_count_++ / 3, kMaxUrgentSearchDelay);
-    }
-    search_time_ = kNever;
+    if (now >= std::exchange(search_time_, kNever) && pool_.has_candidate(now, false)) pace_.hasten_round(now);
+    for (int count = pace_.start_round(now, has_spare_time(), pool_.get_round_trip()); count > 0; --count)
+      dial_edge(now, true);
+    schedule_wakeup(pace_.get_round_time());
+    if (now < pace_.get_directory_time()) return schedule_wakeup(pace_.get_directory_time());
     ask_directory(now);
-    schedule_wakeup(urgent_search_time_);
   }
 
   SubscriberHost& host_;
@@ -388,8 +398,8 @@ class Selector final : public EdgeSelector {
   Instant last_search_time_ = kLongAgo;
   uint32_t search_count_ = 0;
   bool has_dialled_standby_ = false;  // Since the subscription last had a standby.
-  Instant urgent_search_time_ = kLongAgo;
-  uint32_t urgent_search_count_ = 0;
+  Instant probe_time_ = kLongAgo;     // When the standby was last probed.
+  SearchPace pace_;
 };
 
 }  // namespace

@@ -16,28 +16,18 @@ constexpr Duration kMaxInterval = 400ms;
 constexpr int kRetransmissionsBeforeBackoff = 2;
 constexpr int kMaxBackoffExponent = 8;
 
-Duration compute_interval(std::optional<Duration> round_trip_time, int retransmission_count) {
-  const Duration first_interval = round_trip_time ? std::clamp<Duration>(scale_duration(*round_trip_time, 1.125) + 5ms,
-                                                                         kMinFirstInterval, kMaxFirstInterval)
-                                                  : kMaxFirstInterval;
-  const int exponent = std::clamp(retransmission_count - kRetransmissionsBeforeBackoff, 0, kMaxBackoffExponent);
-  return std::min(kMaxInterval, scale_duration(first_interval, std::pow(1.5, exponent)));
-}
-
 }  // namespace
 
 DialHandshake::DialHandshake(Instant now, const Environment& environment, ConnectionId local_id,
                              const DialOptions& options)
-    : network_(*environment.network),
-      tls_(environment.credentials, local_id),
+    : environment_(environment),
       peer_name_(options.peer_name),
       header_{.worker_index = options.worker_index,
               .connection_id = get_opposite_id(local_id),
               .path_count = static_cast<uint8_t>(options.routes.size())},
-      flight_(tls_.process_flight({}).output),
       start_time_(now),
-      expiry_time_(now + options.handshake_timeout) {
-  FEEDRELAY_CHECK(!flight_.empty() && flight_.size() <= kMaxFragmentBytes);
+      expiry_time_(now + options.handshake_timeout),
+      retransmits_slowly_(options.retransmits_slowly) {
   for (const Route& route : options.routes) paths_.push_back({route});
   start_flight(now, Flight::kClientHello);
 }
@@ -47,11 +37,12 @@ DialHandshake::Outcome DialHandshake::receive(Instant now, const Route& route, c
   if (header.path_index >= paths_.size() || route.remote != paths_[header.path_index].route.remote) return {};
   if (header.flight == Flight::kCookie) {
     receive_cookie(now, header);
-  } else if (header.flight == Flight::kServerHello && header_.flight == Flight::kClientHello) {
+  } else if (header.flight == Flight::kServerHello && header_.flight == Flight::kClientHello && tls_) {
     const std::optional<Buffer> flight = assembler_.add_fragment(datagram);
     if (flight) return process_server_hello(*flight, header.session_id);
   } else if (header.flight == Flight::kAlert && header_.flight == Flight::kClientFinished) {
-    if (header.session_id == header_.session_id && tls_.verify_alert(datagram.fragment)) return CloseReason::kUntrusted;
+    if (header.session_id == header_.session_id && tls_->verify_alert(datagram.fragment))
+      return CloseReason::kUntrusted;
   }
   return {};
 }
@@ -60,7 +51,9 @@ void DialHandshake::receive_cookie(Instant now, const HandshakeHeader& header) {
   PathState& path = paths_[header.path_index];
   if (path.cookie == header.cookie) return;
   path.cookie = header.cookie;
-  if (!round_trip_time_) {
+  if (!tls_) {
+    flight_ = tls_.emplace(environment_.credentials, get_opposite_id(header_.connection_id)).process_flight({}).output;
+    FEEDRELAY_CHECK(!flight_.empty() && flight_.size() <= kMaxFragmentBytes);
     round_trip_time_ = now - start_time_;
     restart_timer(now);
   }
@@ -68,11 +61,11 @@ void DialHandshake::receive_cookie(Instant now, const HandshakeHeader& header) {
 }
 
 DialHandshake::Outcome DialHandshake::process_server_hello(Bytes flight, uint32_t session_id) {
-  TlsSession::Step step = tls_.process_flight(flight);
+  TlsSession::Step step = tls_->process_flight(flight);
   if (step.status == TlsSession::Status::kUntrusted) return CloseReason::kUntrusted;
   // Corrupt input says nothing about the peer, so the user should dial again, as after a timeout.
   if (step.status != TlsSession::Status::kComplete) return CloseReason::kHandshakeTimeout;
-  Result<HandshakeResult> result = tls_.export_result(paths_.size());
+  Result<HandshakeResult> result = tls_->export_result(paths_.size());
   if (!result || !result->peer.is_node || result->peer.name != peer_name_) return CloseReason::kUntrusted;
   header_.session_id = session_id;
   flight_ = std::move(step.output);
@@ -81,7 +74,8 @@ DialHandshake::Outcome DialHandshake::process_server_hello(Bytes flight, uint32_
 
 void DialHandshake::poll(Instant now) {
   if (now < retransmission_time_) return;
-  retransmission_time_ = now + compute_interval(round_trip_time_, ++retransmission_count_);
+  ++retransmission_count_;
+  retransmission_time_ = now + compute_interval();
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
     paths_[path_index].has_answered_cookie = false;
     send_on_path(path_index);
@@ -94,15 +88,25 @@ void DialHandshake::start_flight(Instant now, Flight flight) {
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) send_on_path(path_index);
 }
 
+Duration DialHandshake::compute_interval() const {
+  if (retransmits_slowly_) return retransmission_count_ == 0 ? kMaxInterval / 2 : kMaxInterval;
+  const Duration first_interval =
+      round_trip_time_
+          ? std::clamp<Duration>(scale_duration(*round_trip_time_, 1.125) + 5ms, kMinFirstInterval, kMaxFirstInterval)
+          : kMaxFirstInterval;
+  const int exponent = std::clamp(retransmission_count_ - kRetransmissionsBeforeBackoff, 0, kMaxBackoffExponent);
+  return std::min(kMaxInterval, scale_duration(first_interval, std::pow(1.5, exponent)));
+}
+
 void DialHandshake::restart_timer(Instant now) {
   retransmission_count_ = 0;
-  retransmission_time_ = now + compute_interval(round_trip_time_, 0);
+  retransmission_time_ = now + compute_interval();
 }
 
 void DialHandshake::send_on_path(size_t path_index) {
   header_.path_index = static_cast<uint8_t>(path_index);
   header_.cookie = paths_[path_index].cookie;
-  send_flight(network_, paths_[path_index].route, header_, flight_,
+  send_flight(*environment_.network, paths_[path_index].route, header_, flight_,
               paths_.size() == 1 && retransmission_count_ <= kRetransmissionsBeforeBackoff ? kCopyCount : 1);
 }
 

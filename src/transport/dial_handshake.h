@@ -18,7 +18,7 @@ class DialHandshake {
   // Nothing yet, the acceptor's identity with the keys, or a failure.
   using Outcome = std::variant<std::monostate, HandshakeResult, CloseReason>;
 
-  // Sends the first flight.
+  // Asks for a cookie. `environment` must outlive the handshake.
   DialHandshake(Instant now, const Environment& environment, ConnectionId local_id, const DialOptions& options);
 
   Outcome receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
@@ -42,21 +42,23 @@ class DialHandshake {
   void receive_cookie(Instant now, const HandshakeHeader& header);
   Outcome process_server_hello(Bytes flight, uint32_t session_id);
   void start_flight(Instant now, Flight flight);
+  Duration compute_interval() const;
   void restart_timer(Instant now);
   void send_on_path(size_t path_index);
 
-  Network& network_;
-  TlsSession tls_;
+  const Environment& environment_;
+  std::optional<TlsSession> tls_;  // Unset until the first cookie, so that dialling a dead node costs no cryptography.
   std::string peer_name_;
   std::vector<PathState> paths_;
   HandshakeHeader header_;
-  Buffer flight_;
+  Buffer flight_{0};  // The acceptor ignores the contents of a flight without a cookie.
   FlightAssembler assembler_;
   Instant start_time_;
   Instant expiry_time_;
   Instant retransmission_time_;
   std::optional<Duration> round_trip_time_;
   int retransmission_count_ = 0;
+  bool retransmits_slowly_;
 };
 
 }  // namespace feedrelay

@@ -10,6 +10,9 @@
 namespace feedrelay {
 namespace {
 
+// So many control datagrams between two polls mean that more are waiting in the socket.
+constexpr size_t kBacklogDatagramCount = 48;
+
 bool has_type(const Datagram& datagram, DatagramType type) {
   if (datagram.tag == nullptr || datagram.body.empty()) return false;
   // Testing `packet` first avoids a cache miss on the body.
@@ -50,6 +53,7 @@ class Endpoint::State {
         const auto run_end = std::find_if_not(next, datagrams.end(), is_media);
         receive_media(now, route, {std::exchange(next, run_end), run_end});
       } else if (has_type(*next, DatagramType::kControl)) {
+        ++unpolled_count_;
         receive_control(now, route, *next++);
       } else {
         receive_handshake(now, route, *next++);
@@ -59,6 +63,7 @@ class Endpoint::State {
 
   Instant poll(Instant now) {
     if (acceptor_) {
+      if (std::exchange(unpolled_count_, 0) >= kBacklogDatagramCount) acceptor_->yield_to_input(now);
       if (std::optional<AcceptedHandshake> handshake = acceptor_->poll(now)) accept(now, std::move(*handshake));
     }
     table_.poll(now);
@@ -116,6 +121,7 @@ class Endpoint::State {
   ConnectionTable table_;
   AcceptCallback accept_;
   Random random_;
+  size_t unpolled_count_ = 0;  // Control datagrams since the last poll.
   std::unique_ptr<HandshakeAcceptor> acceptor_;
 };
 

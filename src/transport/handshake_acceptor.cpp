@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kCopyCount = 2;
 // More than a dialler with four paths asks for within kHalfOpenTimeout. Bounds what a replayed ClientHello can reflect.
 constexpr size_t kMaxRetransmissions = 160;
+// Longer than a round of forwarding.
+constexpr Duration kYieldTime = 2ms;
 constexpr double kSaturatedUtilization = 0.95;
 
 // An IPv4 address or an IPv6 /64 prefix.
@@ -102,7 +104,8 @@ std::optional<AcceptedHandshake> HandshakeAcceptor::poll(Instant now) {
   }
   // Each finishing step follows a starting step, so one rate limit bounds both.
   if (!finish_queue_.empty()) return finish_handshake(finish_queue_.front());
-  if (!start_queue_.empty() && next_start_time_ <= now) {
+  if (!start_queue_.empty() && get_start_time() <= now) {
+    last_start_time_ = now;
     const bool is_throttled = handshakes_per_second_ < kHandshakesPerSecond;
     const Duration interval = Duration{1s} / handshakes_per_second_;
     next_start_time_ = std::max(next_start_time_, now - (is_throttled ? 1 : kHandshakeBurst - 1) * interval) + interval;
@@ -111,6 +114,10 @@ std::optional<AcceptedHandshake> HandshakeAcceptor::poll(Instant now) {
     start_handshake(is_throttled && is_front_stale ? start_queue_.back() : start_queue_.front());
   }
   return std::nullopt;
+}
+
+void HandshakeAcceptor::yield_to_input(Instant now) {
+  yield_end_ = std::min(now + kYieldTime, last_start_time_ + Duration{1s} / kMinHandshakesPerSecond);
 }
 
 void HandshakeAcceptor::set_utilization(double busy_fraction) {
@@ -125,7 +132,7 @@ void HandshakeAcceptor::set_utilization(double busy_fraction) {
 Instant HandshakeAcceptor::get_deadline() const {
   if (handshakes_.empty()) return kNever;
   if (!finish_queue_.empty()) return kLongAgo;
-  return std::min(handshakes_.front().expiry_time, start_queue_.empty() ? kNever : next_start_time_);
+  return std::min(handshakes_.front().expiry_time, start_queue_.empty() ? kNever : get_start_time());
 }
 
 void HandshakeAcceptor::start_handshake(Iterator handshake) {

@@ -57,6 +57,9 @@ class HandshakeAcceptor {
   // Lowers the rate of handshakes while the worker stays saturated, and raises it again afterwards.
   void set_utilization(double busy_fraction);
 
+  // While input is waiting, handshakes start at the lowest rate only.
+  void yield_to_input(Instant now);
+
   // Runs at most one TLS step, and returns the handshake if that completes it.
   std::optional<AcceptedHandshake> poll(Instant now);
   Instant get_deadline() const;
@@ -76,6 +79,7 @@ class HandshakeAcceptor {
   };
   using Iterator = std::list<HalfOpen>::iterator;
 
+  Instant get_start_time() const { return std::max(next_start_time_, yield_end_); }
   void enqueue_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram);
   void start_handshake(Iterator handshake);
   std::optional<AcceptedHandshake> finish_handshake(Iterator handshake);
@@ -94,6 +98,8 @@ class HandshakeAcceptor {
   std::deque<Iterator> finish_queue_;
   absl::flat_hash_map<uint64_t, size_t> queued_counts_;  // Entries of start_queue_ per source network.
   Instant next_start_time_ = kLongAgo;
+  Instant last_start_time_ = kLongAgo;
+  Instant yield_end_ = kLongAgo;
   int handshakes_per_second_ = kHandshakesPerSecond;
   bool was_saturated_ = false;
 };

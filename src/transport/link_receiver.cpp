@@ -114,7 +114,10 @@ Duration LinkReceiver::get_keepalive_period() const {
   // A pull that the upstream has not answered was lost or is not permitted yet, or else the upstream is overloaded.
   const bool has_unanswered_pull =
       std::any_of(pulls_.begin(), pulls_.end(), [](const Pull& pull) { return !pull.is_answered; });
-  if (has_unanswered_pull) return std::clamp((keepalive_time_ - pull_change_time_) / 2, period / 6, period);
+  // Edges and subscribers are many, and fail over together.
+  const bool can_wait = paths_.size() == 1 && idle_interval_ > period && delay_ > kLongDelay;
+  if (has_unanswered_pull)
+    return std::clamp((keepalive_time_ - pull_change_time_) / 2, period / (can_wait ? 2 : 6), period);
   // The first reports are also the first samples of the clock.
   const bool is_established = paths_.size() == 1 && keepalive_time_ - first_pull_time_ > 4 * period;
   return is_established && idle_interval_ > period ? get_relaxed_keepalive_interval(delay_) : period;
@@ -146,8 +149,10 @@ Instant LinkReceiver::get_failure_time() const {
   } else if (last_heard_time_ <= first_pull_time_) {
     silence_time = first_pull_time_ + round_trip + timeout;
   }
+  // An edge that is short of CPU time reads reports late. Failing over from it would add to everybody's load.
+  const Duration read_timeout = timeout * (adopts_feed_parameters_ && delay_ > kLongDelay ? 3 : 1);
   const Duration echo_timeout =
-      round_trip + timeout + (pulls_.empty() ? 3 * get_keepalive_period() : progress_interval_);
+      round_trip + read_timeout + (pulls_.empty() ? 3 * get_keepalive_period() : progress_interval_);
   return std::min(silence_time, first_unechoed_time_ + echo_timeout);
 }
 
@@ -253,8 +258,12 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   if (!was_healthy) recovery_time_ = now;
 
   // Renewing in answer to a progress message gives the sender a fresh sample, and saves a timer.
-  const bool is_unechoed = now - first_unechoed_time_ > round_trip_ + progress_interval_;
-  const bool has_wrong_interval = pulls_.empty() && progress->entries.empty() && progress->interval < idle_interval_;
+  // An upstream that answers late is often short of CPU time, so with a long delay it is not reminded at every message.
+  const bool may_remind =
+      paths_.size() > 1 || delay_ <= kLongDelay || now - report_time_ >= get_failure_timeout(delay_) / 2;
+  const bool is_unechoed = may_remind && now - first_unechoed_time_ > round_trip_ + progress_interval_;
+  const bool has_wrong_interval =
+      may_remind && pulls_.empty() && progress->entries.empty() && progress->interval < idle_interval_;
   const bool is_renewal_due = has_wrong_interval || now - keepalive_time_ >= get_keepalive_period() * 3 / 4;
   const bool is_renewing = is_renewal_due && progress->entries.size() == pulls_.size() && cancelled_feeds_.empty() &&
                            (pulls_.empty() || pulls_.front().is_answered);
@@ -398,6 +407,7 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
   send_in_parts(report, std::move(entries), kMaxMessageBytes - kReportHeaderBytes,
                 [&](const LinkReport& part) { connection_->send_message(path_index, encode_message(part)); });
   first_unechoed_time_ = std::min(first_unechoed_time_, now);
+  report_time_ = now;
 }
 
 void LinkReceiver::send_keepalive(Instant now) {

@@ -140,6 +140,7 @@ class LinkReceiver {
   Instant first_unechoed_time_ = kNever;  // Of the oldest report that no later progress message has echoed.
   Instant pull_change_time_;
   Instant recovery_time_ = kNever;
+  Instant report_time_ = kLongAgo;
   Instant keepalive_time_ = kLongAgo;  // When the pulls were last renewed.
 };
 

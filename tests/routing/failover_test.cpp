@@ -20,25 +20,59 @@ void drain_edge(FakeRegion& region, const FakeHost& edge, bool is_draining) {
   });
 }
 
+// With kAmpleDelay, the standby has to answer first.
 TEST(Failover, UsesTheStandbyAndReportsNoVerdict) {
-  FakeRegion region({});
-  add_settled_subscribers(region, 100);
-  region.kill_host(region.get_edge(0));
-  region.run_for(5s);
-  EXPECT_LT(region.get_longest_outage(), 220ms);
-  for (const FakeHost* subscriber : region.get_subscribers()) {
-    EXPECT_EQ(subscriber->verdicts.size(), 1);
-    EXPECT_EQ(subscriber->count_links(Role::kEdge), 2);
+  for (const auto& [delay, max_outage] : {std::pair(1500ms, 220ms), std::pair(2500ms, 260ms)}) {
+    FakeRegion region({.delay = delay});
+    add_settled_subscribers(region, 100);
+    region.kill_host(region.get_edge(0));
+    region.run_for(5s);
+    EXPECT_LT(region.get_longest_outage(), max_outage);
+    for (const FakeHost* subscriber : region.get_subscribers()) {
+      EXPECT_EQ(subscriber->verdicts.size(), 1);
+      EXPECT_EQ(subscriber->count_links(Role::kEdge), 2);
+    }
   }
 }
 
 TEST(Failover, FindsAThirdEdgeWhenTheStandbyFailsToo) {
-  FakeRegion region({.edge_count = 40, .uplink_mbps = 300, .loss_fraction = 0.03});
-  add_settled_subscribers(region, 300);
-  for (size_t index = 0; index < 16; ++index) region.kill_host(region.get_edge(index));
-  region.run_for(5s);
-  EXPECT_LT(region.get_longest_outage(), 900ms);
-  EXPECT_EQ(region.get_gateway(0).get_status().region_load, DataRate::from_mbps(3000));
+  for (const auto& [delay, max_outage] : {std::pair(1500ms, 900ms), std::pair(2500ms, 1300ms)}) {
+    FakeRegion region({.edge_count = 40, .uplink_mbps = 300, .loss_fraction = 0.03, .delay = delay});
+    add_settled_subscribers(region, 300);
+    for (size_t index = 0; index < 16; ++index) region.kill_host(region.get_edge(index));
+    region.run_for(5s);
+    EXPECT_LT(region.get_longest_outage(), max_outage);
+    EXPECT_EQ(region.get_gateway(0).get_status().region_load, DataRate::from_mbps(3000));
+  }
+}
+
+void pause_edges(FakeRegion& region, size_t edge_count, Duration duration) {
+  for (size_t index = 0; index < edge_count; ++index) region.get_edge(index).is_paused = true;
+  region.run_for(duration);
+  for (size_t index = 0; index < edge_count; ++index) region.get_edge(index).is_paused = false;
+}
+
+TEST(Failover, ShortStallOfAllEdgesCausesNoDialsAndFewFailovers) {
+  FakeRegion region({.edge_count = 8});
+  add_settled_subscribers(region, 100);
+  region.run_for(2s);
+  const size_t dial_count = region.count_dials();
+  pause_edges(region, 8, 350ms);
+  region.run_for(3s);
+  EXPECT_EQ(region.count_dials(), dial_count);
+  uint64_t failover_count = 0;
+  for (size_t index = 0; index < 8; ++index) failover_count += region.get_edge(index).get_status().failover_requests;
+  EXPECT_LT(failover_count, 20);  // Their standbys answered first.
+}
+
+TEST(Failover, LongStallOfAllEdgesCausesFewDials) {
+  FakeRegion region({.edge_count = 20});
+  add_settled_subscribers(region, 100);
+  const size_t dial_count = region.count_dials();
+  pause_edges(region, 20, 5s);
+  EXPECT_LT(region.count_dials() - dial_count, 100 * 20);
+  region.run_for(1s);
+  EXPECT_LT(region.get_longest_outage(), 5400ms);
 }
 
 TEST(Failover, NeedsNoDirectory) {

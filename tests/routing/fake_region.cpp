@@ -48,6 +48,8 @@ bool FakeHost::is_healthy(Instant now, PeerId edge) const {
   return !region_.is_blackout && now - links.at(edge).probe_time < kProbeTimeout;
 }
 
+Duration FakeHost::get_delay() const { return region_.options_.delay; }
+
 FakeHost* FakeHost::find_pulled_edge() const {
   return pulled_peer && links.contains(*pulled_peer) ? links.at(*pulled_peer).remote : nullptr;
 }

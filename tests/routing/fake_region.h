@@ -21,6 +21,7 @@ struct RegionOptions {
   Duration round_trip = 40ms;  // Between a subscriber and any node.
   double loss_fraction = 0;
   uint64_t seed = 1;
+  Duration delay = NetworkConfig{}.delay;
 };
 
 class FakeRegion;
@@ -35,7 +36,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   PeerId connect(Instant now, const NodeContact& node, Role role) override;
   void disconnect(PeerId peer) override;
   bool is_healthy(Instant now, PeerId edge) const override;
-  Duration get_delay() const override { return NetworkConfig{}.delay; }
+  Duration get_delay() const override;
   void report_verdict(Instant now, const Verdict& verdict) override { verdicts.emplace_back(now, verdict); }
 
   bool is_accepted() const { return !verdicts.empty() && verdicts.back().second.decision == Decision::kAccepted; }

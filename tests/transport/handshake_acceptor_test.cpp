@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/support/test_endpoint.h"
+#include "wire/control_datagram.h"
 
 namespace feedrelay {
 namespace {
@@ -125,6 +126,17 @@ TEST_F(HandshakeAcceptorTest, SaturatedWorkerAcceptsFewerHandshakesUntilItRecove
   EXPECT_EQ(count_handshakes_after({1}), 300);
   EXPECT_LE(count_handshakes_after({1, 1}), HandshakeAcceptor::kMinHandshakesPerSecond + 2);
   EXPECT_GE(count_handshakes_after({0.5, 0.5, 0.5, 0.5}), 300);
+}
+
+TEST_F(HandshakeAcceptorTest, BacklogOfControlDatagramsLeavesHandshakesTheLowestRate) {
+  enqueue_handshakes(stranger, 100, invalid_hello);
+  Buffer control(kControlHeaderBytes + 1 + kTagBytes, static_cast<uint8_t>(DatagramType::kControl));
+  const std::vector<Datagram> backlog(100, Datagram::from_bytes(control));
+  for (Instant now = network.get_time(); now < network.get_time() + 200ms; now += 1ms) {
+    server.endpoint->receive(now, {server.host.addresses[0], stranger}, backlog);
+    server.endpoint->poll(now);
+  }
+  EXPECT_EQ(server.get_counters().failed_handshakes, HandshakeAcceptor::kMinHandshakesPerSecond / 5);
 }
 
 TEST_F(HandshakeAcceptorTest, FloodFromOneAddressLeavesRoomForAnother) {
