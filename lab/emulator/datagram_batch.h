@@ -28,7 +28,6 @@ class DatagramBatch {
 
   // Fills `storage`. The result is valid until this batch or `storage` changes.
   std::span<const Datagram> list_datagrams(std::vector<Datagram>& storage) const {
-    prefetch_bytes(entries_.data(), entries_.size() * sizeof(Entry));
     storage.resize(entries_.size());
     const uint8_t* next_bytes = bytes_.data();
     for (size_t index = 0; index < entries_.size(); ++index) {
@@ -44,6 +43,9 @@ class DatagramBatch {
     return storage;
   }
 
+  void prefetch_entries(size_t count) const {
+    prefetch_bytes(entries_.data(), std::min(count, entries_.capacity()) * sizeof(Entry));
+  }
   size_t get_datagram_count() const { return entries_.size(); }
   // Keeps the capacity.
   void clear() {

@@ -33,6 +33,7 @@ void DelayQueue::transmit(Instant now, EmulatedRoute& link, const Route& route, 
     const auto end = std::partition_point(begin, transits_.end(),
                                           [&](const Transit& transit) { return transit.arrival_time <= limit; });
     DatagramBatch& batch = take_batch(static_cast<size_t>(end - begin));
+    batch.prefetch_entries(static_cast<size_t>(end - begin));
     batch.route = route;
     for (; begin != end; ++begin) batch.append_datagram(datagrams[begin->index]);
     arrivals_.push({now + (std::prev(end)->arrival_time - time), next_order_++, &batch, &on_arrival});
@@ -57,6 +58,7 @@ Instant DelayQueue::deliver_due_batches(Instant now) {
       prefetch_object(*arrivals_.top().batch);
       prefetch_object(*arrivals_.top().callback);
     }
+    arrival.batch->prefetch_entries(arrival.batch->get_datagram_count());
     std::vector<DatagramBatch*>& free_batches = free_batches_[std::bit_width(arrival.batch->get_datagram_count())];
     (*arrival.callback)(now, *arrival.batch);
     arrival.batch->clear();

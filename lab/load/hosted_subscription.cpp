@@ -142,6 +142,7 @@ void HostedSubscription::handle_arrival(Instant now, DatagramBatch& batch) {
   if (!subscriber_) return;
   subscriber_->prefetch_state();
   const std::span<const Datagram> datagrams = batch.list_datagrams(context_.received_datagrams);
+  subscriber_->prefetch_epochs();
   if (!is_stalled_ && !is_handshake(datagrams.front())) {
     subscriber_->receive(to_local(now), batch.route, datagrams);
     poll_subscriber(now);
@@ -172,6 +173,10 @@ void HostedSubscription::poll_subscriber(Instant now) {
 
 void HostedSubscription::prefetch_members() const {
   if (subscriber_) subscriber_->prefetch_state();
+}
+
+void HostedSubscription::prefetch_buffers() const {
+  if (subscriber_) subscriber_->prefetch_epochs();
 }
 
 Instant HostedSubscription::to_local(Instant now) const {

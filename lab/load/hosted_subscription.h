@@ -54,6 +54,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
   // For LoadContext::timers.
   void poll_subscriber(Instant now);
   void prefetch_members() const;
+  void prefetch_buffers() const;
   int64_t timer_tick = TimerWheel<HostedSubscription>::kNoTick;
 
  private:

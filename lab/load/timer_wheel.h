@@ -34,8 +34,9 @@ class TimerWheel {
       const int64_t tick = next_tick_++;
       due_owners_.swap(get_bucket(tick));
       for (size_t index = 0; index < due_owners_.size(); ++index) {
-        if (index + 2 < due_owners_.size()) prefetch_object(*due_owners_[index + 2]);
-        if (index + 1 < due_owners_.size()) due_owners_[index + 1]->prefetch_members();
+        if (index + 3 < due_owners_.size()) prefetch_object(*due_owners_[index + 3]);
+        if (index + 2 < due_owners_.size()) due_owners_[index + 2]->prefetch_members();
+        if (index + 1 < due_owners_.size()) due_owners_[index + 1]->prefetch_buffers();
         Owner& owner = *due_owners_[index];
         if (owner.timer_tick != tick) continue;
         owner.timer_tick = kNoTick;

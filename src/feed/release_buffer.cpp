@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/prefetch.h"
-
 namespace feedrelay {
 namespace {
 
@@ -18,7 +16,6 @@ constexpr size_t kMaxRunPackets = 256;
 }  // namespace
 
 Instant ReleaseBuffer::poll(Instant now) {
-  for (const auto& epoch : feed_.get_epochs()) prefetch_object(*epoch);
   const auto find_current = [&]() { return current_ ? feed_.find_epoch(current_->epoch) : nullptr; };
   const Epoch* epoch = find_current();
   Instant deadline = epoch != nullptr ? release_due_packets(now, *epoch) : kNever;

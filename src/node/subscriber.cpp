@@ -55,6 +55,8 @@ class Subscriber::State final : public SubscriberHost {
     return std::min({release_deadline, review_time_, endpoint_deadline_});
   }
 
+  const Feed& get_feed() const { return feed_; }
+
   void close() {
     is_closed_ = true;
     for (const auto& peer : peers_) disconnect(peer->id);
@@ -243,6 +245,9 @@ void Subscriber::receive(Instant now, const Route& route, std::span<const Datagr
 }
 Instant Subscriber::poll(Instant now) { return state_->poll(now); }
 void Subscriber::prefetch_state() const { prefetch_object(*state_); }
+void Subscriber::prefetch_epochs() const {
+  for (const auto& epoch : state_->get_feed().get_epochs()) prefetch_object(*epoch);
+}
 NodeStatus Subscriber::get_status(Instant now) const { return state_->get_status(now); }
 
 }  // namespace feedrelay

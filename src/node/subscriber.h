@@ -38,8 +38,9 @@ class Subscriber final : public Node {
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
   Instant poll(Instant now) override;
-  // Starts to load what poll reads into the CPU cache, for a host of many subscribers.
+  // Two stages of loading what poll reads into the CPU cache, for a host of many subscribers.
   void prefetch_state() const;
+  void prefetch_epochs() const;
   NodeStatus get_status(Instant now) const;
 
  private:

@@ -22,6 +22,9 @@ constexpr size_t kSlabBytes = size_t{2} << 20;
 
 // A node with little traffic stays on small pages, of which it touches few.
 constexpr size_t kSmallPageSlabCount = 4;
+// The first touch of a huge page can stall a virtual machine's thread beyond the tolerance of a release. So a process
+// of a subscriber's size gets huge pages only from reserve_packet_memory.
+constexpr size_t kOnDemandSmallPageSlabCount = 64;
 // Memory per payload byte, with the Packet, its header and the padding of packets and chunks.
 constexpr double kMemoryPerPayloadByte = 1.1;
 // Packets expire in sweeps, and keyframes come in bursts.
@@ -36,7 +39,7 @@ class ChunkPool {
  public:
   ChunkHeader* take_chunk() {
     const std::lock_guard lock(mutex_);
-    if (free_chunks_.empty()) add_chunks(allocate_slab());
+    if (free_chunks_.empty()) add_chunks(allocate_slab(kOnDemandSmallPageSlabCount));
     void* chunk = free_chunks_.back();
     free_chunks_.pop_back();
     return new (chunk) ChunkHeader;
@@ -51,17 +54,17 @@ class ChunkPool {
 
   // Other threads can take chunks while the slab is touched.
   void add_touched_slab() {
-    uint8_t* slab = allocate_slab();
+    uint8_t* slab = allocate_slab(kSmallPageSlabCount);
     madvise(slab, kSlabBytes, MADV_POPULATE_WRITE);
     const std::lock_guard lock(mutex_);
     add_chunks(slab);
   }
 
  private:
-  uint8_t* allocate_slab() {
+  uint8_t* allocate_slab(size_t small_page_slab_count) {
     auto* slab = static_cast<uint8_t*>(std::aligned_alloc(kSlabBytes, kSlabBytes));
     FEEDRELAY_CHECK(slab != nullptr);
-    madvise(slab, kSlabBytes, ++slab_count_ > kSmallPageSlabCount ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    madvise(slab, kSlabBytes, ++slab_count_ > small_page_slab_count ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
     return slab;
   }
 
