@@ -15,6 +15,8 @@ constexpr Duration kFailureMemory = 2 * kEdgeReportTimeout;
 constexpr Duration kRenewalInterval = 2s;
 // With kSilenceTimeout, short enough to be connected again 2 s after a standby edge restarts.
 constexpr Duration kStandbyRenewalInterval = 1s;
+// With kAmpleDelay the link's probes show a restart soon enough, and a failover asks the standby first.
+constexpr Duration kAmpleStandbyRenewalInterval = 5s;
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kMinAmpleRoundTrip = 70ms;
 constexpr uint32_t kMinUnansweredClaims = 5;
@@ -157,7 +159,9 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.prefers_move = reply.prefers_move;
   session.has_gateway = reply.has_gateway;
   session.is_draining = reply.is_draining;
-  Duration interval = session.kind == ClaimKind::kStandby ? kStandbyRenewalInterval : kRenewalInterval;
+  const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
+  const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;
+  Duration interval = session.kind == ClaimKind::kStandby ? standby_interval : kRenewalInterval;
   const bool is_unwelcome = reply.denial != Denial::kNone || (reply.prefers_move && !reply.edges.empty());
   if (is_unwelcome && session.kind != ClaimKind::kStandby) interval = kUnwelcomeRenewalInterval;
   session.send_time = now + random.draw_duration(interval * 3 / 4, interval);
