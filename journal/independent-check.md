@@ -65,6 +65,9 @@ Four rules were looser than the promises, and are tightened:
 | After an excused gap, the first release could be any packet | A subscription starts with a keyframe | None |
 | `queued` with `region_full`, `edge_full` or `cpu_saturated` was always believed | The reason must be true | None |
 
+A run on machines without `nft` showed a fifth hole: planned link faults excused packets even though none had been
+injected. That is now `record_incomplete`.
+
 Left as they are:
 
 - Stricter than the letter: a pause, heavy loss or dropped full-size packets for up to a fifth of the delay count as an

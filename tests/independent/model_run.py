@@ -49,6 +49,7 @@ class ModelRun:
         self.replay_duration = 1
         self.exits = defaultdict(lambda: {"status": 0, "has_overflowed": False})
         self.extra_entries = []
+        self.injecting_machines = [machine.name for machine in self.plan.machines]
 
     def get_position(self, index):
         return (0, index) if index < self.restart_index else (1, index - self.restart_index)
@@ -106,6 +107,9 @@ class ModelRun:
         for data in self.replay_output:
             log.add_datagram(REPLAY_TIME, data)
         log.add_entry("exit", REPLAY_TIME + self.replay_duration, **self.exits["replay"])
+        for name in self.injecting_machines:
+            started = list(range(len(self.plan.faults)))
+            record.add_entry({"type": "faults", "subject": name, "time": 0, "started": started, "ended": []})
         for entry in self.extra_entries:
             record.add_entry(entry)
         return check_run(self.plan, record)

@@ -284,3 +284,9 @@ def test_crashes_are_caught(run):
 def test_incomplete_record_does_not_pass(run):
     run.plan.subscriptions.append(Subscription("unrecorded", "client-us", "feed", 3, 44))
     assert run.get_broken_rules() == {"record_incomplete"}
+
+
+def test_link_fault_that_was_not_injected_does_not_pass(run):
+    run.plan.faults.append(Fault("partition", 10, 12, ["gateway-us"], ["gateway-eu"]))
+    run.injecting_machines.remove("gateway-us")
+    assert run.get_broken_rules() == {"record_incomplete"}

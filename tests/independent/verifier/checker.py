@@ -4,7 +4,7 @@ from .check_admission import AdmissionCheck
 from .check_archive import ReplayCheck, SavingCheck
 from .check_delivery import DeliveryCheck
 from .evidence import Evidence
-from .plan import Plan
+from .plan import LINK_FAULTS, Plan
 from .record import Record
 from .report import Report
 
@@ -32,6 +32,19 @@ def check_processes(evidence: Evidence) -> None:
             )
         elif exits[0]["status"] not in ACCEPTED_EXIT_STATUSES[kind]:
             report.add_violation("crash", name, exits[0]["time"], f"exit status {exits[0]['status']}")
+
+
+def check_injection(evidence: Evidence) -> None:
+    """A planned link fault excuses packets, so it must have been injected. An outage may destroy earlier entries."""
+    plan, record = evidence.plan, evidence.record
+    for name in (machine.name for machine in plan.machines):
+        injected = {index for entry in record.find_entries(name, "faults") for index in entry["started"]}
+        record_start = max((entry["end"] for entry in record.find_entries(name, "outage")), default=0)
+        for index, fault in enumerate(plan.faults):
+            is_expected = fault.kind in LINK_FAULTS and name in fault.targets and fault.start >= record_start
+            if is_expected and fault.start < fault.end and index not in injected:
+                detail = f"{fault.describe()} was not injected"
+                evidence.report.add_violation("record_incomplete", name, fault.start, detail)
 
 
 def describe_conditions(evidence: Evidence) -> None:
@@ -68,6 +81,7 @@ def annotate_violations(evidence: Evidence) -> None:
 def check_run(plan: Plan, record: Record) -> Report:
     evidence = Evidence(plan, record)
     check_processes(evidence)
+    check_injection(evidence)
     for subscription in plan.subscriptions:
         AdmissionCheck(evidence, subscription).run()
         DeliveryCheck(evidence, subscription).run()
