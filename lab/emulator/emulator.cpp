@@ -1,5 +1,8 @@
 #include "lab/emulator/emulator.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <list>
 #include <map>
 #include <optional>
@@ -17,6 +20,9 @@ namespace {
 constexpr Duration kBatchGranularity = 500us;
 // A busy thread reads and delivers this often. That lengthens a link by up to twice as much, and never shortens it.
 constexpr Duration kBatchingInterval = 1ms;
+// A real network does not slow down when the hosts are busy. At an equal priority, a hundred light processes would keep
+// one of these threads behind for good. Without the privilege, the priority stays as it is.
+constexpr int kNiceValue = -20;
 
 }  // namespace
 
@@ -39,9 +45,10 @@ class Emulator::Worker {
     return listener.socket.get_address();
   }
 
-  void start(size_t heap_bytes) {
-    thread_ = std::thread([this, heap_bytes] {
+  void start(size_t heap_bytes, bool is_bulk) {
+    thread_ = std::thread([this, heap_bytes, is_bulk] {
       set_up_thread("emulator");
+      if (!is_bulk) setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kNiceValue);
       prefault_heap(heap_bytes);
       loop_.set_batching_interval(kBatchingInterval, true);
       loop_.run();
@@ -154,7 +161,8 @@ Result<SocketAddress> Emulator::add_forwarding(Forwarding forwarding) {
 }
 
 void Emulator::start(size_t heap_bytes) {
-  for (const auto& worker : workers_) worker->start(heap_bytes / workers_.size());
+  for (size_t index = 0; index < workers_.size(); ++index)
+    workers_[index]->start(heap_bytes / workers_.size(), index >= live_worker_count_);
 }
 
 Result<Duration> Emulator::stop() {
