@@ -107,7 +107,7 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
     entry.feed.expire(now);
     const Epoch* epoch = entry.feed.find_newest_epoch();
     if (entry.feed.demand.first_slot != kNever) {
-      entry.puller.update(now, find_candidates(name));
+      entry.puller.update(now, find_candidates(name), is_saturated_);
       deadline = std::min(deadline,
                           align_deadline(now + entry.puller.get_update_interval(), entry.puller.get_update_interval()));
     } else if (epoch != nullptr && epoch->get_last_slot() + 1s > now) {

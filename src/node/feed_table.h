@@ -35,6 +35,8 @@ class FeedTable {
   void close_feed(Instant now, const std::string& name, size_t worker_index);
   void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap);
 
+  // Whether worker 0 is short of CPU time.
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   void forget_link(const LinkReceiver* link);
   // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
   Instant review(Instant now, const CandidateFinder& find_candidates);
@@ -71,6 +73,7 @@ class FeedTable {
   std::vector<Entry*> logging_entries_;
   FeedTap* tap_ = nullptr;
   bool needs_review_ = false;
+  bool is_saturated_ = false;
 };
 
 }  // namespace feedrelay

@@ -179,6 +179,7 @@ void Relay::set_utilization(size_t worker_index, double busy_fraction) {
   busy_fraction = std::max(busy_fraction, state_->host_load.load());
   state_->shards.at(worker_index)->utilization.store(busy_fraction, std::memory_order_relaxed);
   state_->shards[worker_index]->worker.set_utilization(busy_fraction);
+  if (worker_index == 0) state_->feeds.set_saturated(busy_fraction > Scheduler::kSaturatedFraction);
 }
 
 void Relay::set_host_load(double busy_fraction) { state_->host_load = busy_fraction; }

@@ -19,6 +19,7 @@ constexpr double kSecondHandSeverity = 1.6;
 constexpr int kMaxWindows = 3;
 // A better upstream must stay better for this long before the feed moves to it.
 constexpr Duration kMoveDelay = 400ms;
+constexpr Duration kSaturationMemory = 1s;
 constexpr Duration kMoveTimeout = 1500ms;
 constexpr Duration kFirstPenalty = 3s;
 constexpr Duration kMaxPenalty = 48s;
@@ -36,7 +37,7 @@ Duration FeedPuller::get_update_interval() const {
   return get_review_interval() * (is_calm && feed_.get_parameters().delay > kLongDelay ? 2 : 1);
 }
 
-void FeedPuller::update(Instant now, std::span<const Candidate> candidates) {
+void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool is_worker_saturated) {
   candidates_ = candidates;
   monitor_.update(now, feed_);
   drop_sources(now, [&](const Source& source) {
@@ -49,7 +50,12 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates) {
     source.ahead_since = is_ahead(now, *source.link) ? std::min(source.ahead_since, now) : kNever;
 
   fail_over(now, *preferred);
-  if (monitor_.is_falling()) {
+  if (is_worker_saturated && feed_.get_parameters().delay <= kLongDelay) saturation_time_ = now;
+  if (now - saturation_time_ < kSaturationMemory) {
+    // The lag is probably this node's own. Standbys would make other nodes fetch the feed too, and many from this one.
+    drop_sources(now,
+                 [&](const Source& source) { return source.mode == PullMode::kStandby && source.link != preferred; });
+  } else if (monitor_.is_falling()) {
     widen_standbys(now);
     promote_standby(now);
   }

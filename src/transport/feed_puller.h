@@ -30,7 +30,7 @@ class FeedPuller {
   FeedPuller(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy), monitor_(policy.lag_fraction) {}
 
   // `candidates` are in order of preference. Call it whenever their health changes, and at get_update_interval().
-  void update(Instant now, std::span<const Candidate> candidates);
+  void update(Instant now, std::span<const Candidate> candidates, bool is_worker_saturated = false);
   Duration get_update_interval() const;
   void stop(Instant now);
   // `link` is about to be destroyed.
@@ -99,6 +99,7 @@ class FeedPuller {
   Feed& feed_;
   Policy policy_;
   MarginMonitor monitor_;
+  Instant saturation_time_ = kLongAgo;
   std::span<const Candidate> candidates_;  // Valid during update.
   std::vector<Source> sources_;            // The first is the primary, which is live.
   std::vector<Penalty> penalties_;

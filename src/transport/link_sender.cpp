@@ -170,8 +170,10 @@ void LinkSender::update_interval() {
   has_time_for_ticks_ = false;
   if (streams_.empty()) return;
   load_.is_progress_in_batches = load_.slack < kShortSlack && is_single_stream() && load_.demand > kMinBatchedRate;
+  // More messages must not follow from a lag, which they would prolong if CPU time is short.
+  const Duration usual_slack = std::max(load_.slack, streams_.front()->get_feed().get_parameters().delay * 2 / 3);
   Duration interval =
-      get_progress_interval(load_.slack, paths_.get_best_path().get_round_trip(), load_.is_progress_in_batches);
+      get_progress_interval(usual_slack, paths_.get_best_path().get_round_trip(), load_.is_progress_in_batches);
   // A failing path wastes what is sent until it is noticed, so a busy link with a choice of paths probes more often.
   if (paths_.get_count() > 1 && has_live_streams())
     interval =

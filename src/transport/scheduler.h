@@ -28,6 +28,8 @@ class FeedProvider {
 // repairs and catch-up of one peer cannot starve another.
 class Scheduler {
  public:
+  static constexpr double kSaturatedFraction = 0.85;
+
   Scheduler(FeedProvider& provider, uint64_t seed)
       : provider_(provider), random_(seed), tick_phase_(random_.draw_duration(0s, 1s)) {}
 
@@ -49,7 +51,6 @@ class Scheduler {
  private:
   friend class LinkSender;
 
-  static constexpr double kSaturatedFraction = 0.85;
   static constexpr Duration kUplinkBurst = 4ms;
 
   struct Output {

@@ -1,7 +1,8 @@
-// The number of sends that a feed with a short delay costs.
+// The sends and pulls that a feed with a short delay costs.
 #include <gtest/gtest.h>
 
 #include "tests/support/test_link.h"
+#include "transport/feed_puller.h"
 
 namespace feedrelay {
 namespace {
@@ -56,6 +57,47 @@ TEST_F(ShortSlackTest, ALateArrivalWaitsForTheNextFrameWhileItHasTime) {
   receive_packet(first_hole + 1, timestamp);
   run_for(6ms);
   EXPECT_EQ(subscriber.connection.packets.back()->get_header().sequence, first_hole + 1);
+}
+
+TEST_F(ShortSlackTest, ALagAddsNoStandbyWhileTheWorkerIsSaturated) {
+  RecordingConnection other_connection(true);
+  LinkReceiver other_link("other", 1, feed.get_parameters().delay, 50ms);
+  other_link.attach(now, &other_connection);
+  const std::array<FeedPuller::Candidate, 2> candidates{{{&upstream}, {&other_link}}};
+  FeedPuller puller(feed, {.lag_fraction = 0.2});
+  // Both upstreams announce packets that never arrive. Returns whether the second one was pulled from.
+  const auto lag_for = [&](Duration duration, bool is_saturated) {
+    bool has_pulled = false;
+    for (const Instant end_time = now + duration; now < end_time; run_for(10ms)) {
+      ++published_end;
+      receive_progress(make_progress());
+      other_link.receive_message(now, 0, encode_message(make_progress()));
+      puller.update(now, candidates, is_saturated);
+      has_pulled |= puller.is_pulling_from(&other_link);
+    }
+    return has_pulled;
+  };
+  EXPECT_FALSE(lag_for(500ms, true));
+  EXPECT_TRUE(lag_for(2s, false));
+  EXPECT_FALSE(lag_for(100ms, true));
+}
+
+TEST_F(ShortSlackTest, ALagDoesNotMultiplyProgressMessages) {
+  const auto count_messages = [&](Duration lag) {
+    subscriber.connection.messages.clear();
+    for (const Instant end_time = now + 1s; now < end_time; run_for(20ms)) {
+      LinkProgress progress = make_progress();
+      progress.entries[0].epochs[0].info.heartbeat -= lag;
+      receive_progress(progress);
+      LinkReport report = make_report();
+      report.idle_interval = 1s;
+      receive_report(subscriber, report);
+    }
+    return subscriber.connection.messages.size();
+  };
+  const size_t usual_count = count_messages(0ms);
+  EXPECT_LT(usual_count, 70);
+  EXPECT_LT(count_messages(250ms), usual_count * 5 / 4);
 }
 
 }  // namespace
