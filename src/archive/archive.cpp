@@ -15,6 +15,10 @@ namespace {
 constexpr size_t kMaxSessionsPerCertificate = 256;
 // How far behind the live edge a stream is taken to be if its publisher is not connected.
 constexpr Duration kAssumedSaveLag = 1s;
+// Collections for which packets wait behind a hole. Two cover a repair across an ocean. Without a third archive every
+// hole delays saving; waiting for one then cuts the save lag by 100 ms, and nearly doubles the index entries.
+constexpr int kHoleWaitCount = 2;
+constexpr int kShortHoleWaitCount = 1;
 
 }  // namespace
 
@@ -104,9 +108,11 @@ class Archive::State {
   }
 
   void store_live_packets() {
-    for (const auto& [stream, run] : recorder.take_runs()) {
-      const bool is_stored = admits_stream(stream) && store.store_packets(stream, run);
-      (is_stored ? live_count_ : dropped_live_count_) += run.get_range().get_size();
+    const int max_wait_count = replicas_->count_working_peers() >= 2 ? kHoleWaitCount : kShortHoleWaitCount;
+    for (auto& [stream, run] : recorder.take_runs(max_wait_count)) {
+      const uint64_t packet_count = run.get_range().get_size();
+      const bool is_stored = admits_stream(stream) && store.store_packets(stream, std::move(run));
+      (is_stored ? live_count_ : dropped_live_count_) += packet_count;
     }
   }
 

@@ -6,10 +6,6 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxOfferedEpochs = 64;
-// A commit of only a few packets causes no report this soon after another. The datagrams of saving would otherwise
-// outnumber those of a slow feed.
-constexpr Duration kMinReportInterval = 150ms;
-constexpr uint64_t kPacketsPerPromptReport = 50;
 // Room for a fetch reply. Only a publisher sends many large messages at once.
 constexpr size_t kMaxMessageBytesFromClient = size_t{2} << 20;
 
@@ -105,14 +101,7 @@ void ArchiveSession::send_report(Instant now) {
   const bool is_writable = store.is_writable(now);
   const bool is_due =
       report_.serial == 0 || report_.offer_time != offer_->send_time || report_.is_writable != is_writable;
-  if (!is_due && reported_version_ == store.get_version()) return;
-  uint64_t held_count = 0;
-  for (const OfferedEpoch& offered : offer_->epochs)
-    held_count += store.get_held({offer_->feed, offered.epoch}).count_members();
-  if (!is_due && now < report_time_ + kMinReportInterval && held_count < reported_count_ + kPacketsPerPromptReport)
-    return;
-  reported_version_ = store.get_version();
-  reported_count_ = held_count;
+  if (std::exchange(reported_version_, store.get_version()) == store.get_version() && !is_due) return;
   std::vector<ReportedEpoch> epochs;
   for (const OfferedEpoch& offered : offer_->epochs) {
     const StreamKey stream{offer_->feed, offered.epoch};
@@ -128,7 +117,6 @@ void ArchiveSession::send_report(Instant now) {
              is_writable,
              context_.replicas.is_replica(offer_->feed),
              std::move(epochs)};
-  report_time_ = now;
   channel_.send(report_);
 }
 

@@ -55,8 +55,8 @@ void ArchiveStore::note_held_packets(const StreamKey& stream) {
   log_.remove(stream, state.knowledge.deleted);
 }
 
-bool ArchiveStore::store_packets(const StreamKey& stream, const PacketRun& run) {
-  return log_.append(stream, get_knowledge(stream).epoch_start, run);
+bool ArchiveStore::store_packets(const StreamKey& stream, PacketRun run) {
+  return log_.append(stream, get_knowledge(stream).epoch_start, std::move(run));
 }
 
 void ArchiveStore::merge_knowledge(const StreamKey& stream, const StreamKnowledge& knowledge) {

@@ -22,7 +22,7 @@ class ArchiveStore {
   const std::optional<Error>& get_open_error() const { return open_error_ ? open_error_ : log_.get_open_error(); }
 
   // Returns false if the log is not accepting packets.
-  bool store_packets(const StreamKey& stream, const PacketRun& run);
+  bool store_packets(const StreamKey& stream, PacketRun run);
   // New deletions take effect at once, and are synced soon after.
   void merge_knowledge(const StreamKey& stream, const StreamKnowledge& knowledge);
   bool are_deletions_synced() const { return synced_deletion_count_ == deletion_count_; }

@@ -105,8 +105,9 @@ Instant BulkChannel::send_on_paths(Instant now) {
   const bool needs_answer = !is_any_path_up || now >= ack_time_ + kKeepAliveInterval;
   Instant deadline = needs_answer ? kNever : ack_time_ + kKeepAliveInterval;
   for (const size_t index : std::span(order).first(paths_.size())) {
-    deadline = std::min(deadline, paths_[index].receiver.send_ack(now, *connection_, index));
-    deadline = std::min(deadline, paths_[index].sender.send_frames(now, *connection_, index, needs_answer));
+    Path& path = paths_[index];
+    deadline = std::min(deadline, path.sender.send_frames(now, *connection_, index, needs_answer));
+    deadline = std::min(deadline, path.receiver.send_ack(now, *connection_, index, path.sender.get_send_time() == now));
   }
   return deadline;
 }

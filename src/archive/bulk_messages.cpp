@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace feedrelay {
 namespace {
@@ -10,6 +11,13 @@ namespace {
 // Bounds the count of partial messages and of the holes between completed ones.
 constexpr uint64_t kMaxMessageIdLead = 1 << 14;
 constexpr size_t kMaxUnpacedMessageBytes = 4 * BulkFrame::kFragmentBytes;
+constexpr size_t kPrefetchFragments = 3;
+
+// Another core has written a reply, or has last used its buffer, so each fragment would wait for main memory.
+void prefetch_later_fragment(Bytes message, size_t index) {
+  const size_t offset = (index + kPrefetchFragments) * BulkFrame::kFragmentBytes;
+  if (offset + BulkFrame::kFragmentBytes <= message.size()) prefetch_bytes(&message[offset], BulkFrame::kFragmentBytes);
+}
 
 }  // namespace
 
@@ -50,6 +58,7 @@ OutgoingMessages::Fragment OutgoingMessages::take_fragment() {
   Message& message = *queue.unsent.front();
   const Fragment fragment{&message, message.next_index++};
   if (message.next_index == BulkFrame::count_fragments(message.bytes.size())) queue.unsent.pop_front();
+  prefetch_later_fragment(message.bytes, fragment.index);
   unsent_bytes_ -= fragment.make_frame().fragment.size();
   return fragment;
 }
@@ -79,6 +88,7 @@ bool IncomingMessages::add_fragment(const BulkFrame& frame) {
   if (frame.message_size != message.bytes.size()) return false;
   if (message.has_fragment[frame.fragment_index]) return true;
   message.has_fragment[frame.fragment_index] = true;
+  prefetch_later_fragment(message.bytes, frame.fragment_index);
   std::memcpy(&message.bytes[frame.fragment_index * BulkFrame::kFragmentBytes], frame.fragment.data(),
               frame.fragment.size());
   if (--message.missing_count > 0) return true;

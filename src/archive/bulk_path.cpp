@@ -21,6 +21,8 @@ constexpr Duration kDownProbeInterval = 500ms;
 constexpr Duration kUrgentProbeInterval = 150ms;
 
 constexpr Duration kMaxAckDelay = 2ms;
+// A short message is usually answered soon, and its acknowledgement then goes with the answer. Below kMinTimeout.
+constexpr Duration kMaxControlAckDelay = 60ms;
 constexpr size_t kFramesPerAck = 64;
 // Each packet is reported this often, which outlasts a typical burst of lost acknowledgements.
 constexpr size_t kAckRepeatCount = 16;
@@ -142,11 +144,16 @@ void BulkPathReceiver::add_frame(Instant now, const BulkFrame& frame) {
   numbers.add(SequenceRange{frame.packet_number, frame.packet_number + 1});
   if (numbers.get_ranges().size() > kMaxAckRanges) numbers.remove(numbers.get_ranges().front());
   ack_.echoed_send_time = frame.send_time;
-  ack_time_ = std::min(ack_time_, ++unacked_count_ >= kFramesPerAck ? now : now + kMaxAckDelay);
+  arrival_time_ = now;
+  const bool is_control = !frame.fragment.empty() && frame.message_size < BulkFrame::kFragmentBytes;
+  const Duration delay = is_control ? kMaxControlAckDelay : kMaxAckDelay;
+  ack_time_ = std::min(ack_time_, ++unacked_count_ >= kFramesPerAck ? now : now + delay);
 }
 
-Instant BulkPathReceiver::send_ack(Instant now, Connection& connection, size_t path_index) {
-  if (now < ack_time_) return ack_time_;
+Instant BulkPathReceiver::send_ack(Instant now, Connection& connection, size_t path_index, bool is_path_busy) {
+  if (ack_time_ == kNever || (now < ack_time_ && !is_path_busy)) return ack_time_;
+  // The time that the acknowledgement was held is no part of the round trip.
+  ack_.echoed_send_time += to_wire_time(now) - to_wire_time(arrival_time_);
   connection.send_message(path_index, encode_message(ack_));
   unacked_count_ = 0;
   ack_time_ = kNever;

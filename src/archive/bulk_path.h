@@ -20,6 +20,7 @@ class BulkPathSender {
   // Returns the next deadline.
   Instant send_frames(Instant now, Connection& connection, size_t path_index, bool needs_answer);
 
+  Instant get_send_time() const { return send_time_; }
   bool is_up() const { return is_up_; }
   Duration get_round_trip() const { return rate_.get_round_trip(); }
   BulkRateController& get_rate_controller() { return rate_; }
@@ -56,13 +57,15 @@ class BulkPathSender {
 class BulkPathReceiver {
  public:
   void add_frame(Instant now, const BulkFrame& frame);
-  // Returns the next deadline.
-  Instant send_ack(Instant now, Connection& connection, size_t path_index);
+  // `is_path_busy`: something else has just been sent on the path, so the peer wakes up anyway. Returns the next
+  // deadline.
+  Instant send_ack(Instant now, Connection& connection, size_t path_index, bool is_path_busy);
 
  private:
   BulkAck ack_;
   std::deque<uint64_t> recent_ack_ends_;
   size_t unacked_count_ = 0;
+  Instant arrival_time_;  // Of the last frame.
   Instant ack_time_ = kNever;
 };
 

@@ -20,6 +20,7 @@ constexpr DataRate kMinJitterTestRate = DataRate::from_mbps(4);
 constexpr Duration kBasePeriod = 15s;
 // On a short path, a round is long enough to see past a host's scheduling delays.
 constexpr Duration kMinRound = 30ms;
+constexpr Duration kMinStartRound = 10ms;
 constexpr Duration kIdleTime = 3s;
 // A delay that outlasts this many rounds of halving the rate, and this time, is no queue that bulk traffic causes.
 constexpr int kRouteChangeRounds = 12;
@@ -158,7 +159,9 @@ void BulkRateController::halve_rate(Instant now) {
 }
 
 void BulkRateController::increase_rate(Instant now, Duration interval) {
-  const double round_seconds = to_seconds(get_round());
+  // Until the first congestion, the rate rises as fast as feedback allows.
+  const bool is_starting = plateau_ == kUnlimitedRate;
+  const double round_seconds = to_seconds(is_starting ? std::max(round_trip_, kMinStartRound) : get_round());
   const double round_count = to_seconds(interval) / round_seconds;
   if (rate_ < plateau_) {
     rate_ = std::min({kMaxRate, plateau_, rate_ * std::pow(kMaxGrowth, round_count)});

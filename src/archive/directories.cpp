@@ -16,6 +16,8 @@ namespace fs = std::filesystem;
 
 constexpr size_t kArchiveReaderCount = 6;
 constexpr size_t kSpoolReaderCount = 2;  // One of them may be busy with a sync.
+// Nothing waits for a spool's write but the next one, and the next packet causes a poll anyway.
+constexpr Duration kSpoolWritePollInterval = 25ms;
 constexpr int kSpoolsPerFeed = 8;
 
 Result<fs::path> find_default_spool_root() {
@@ -63,7 +65,9 @@ bool has_segments(const fs::path& directory) {
 
 Result<std::unique_ptr<Disk>> open_spool_directory(const fs::path& directory) {
   return open_posix_file_system(directory, PageCache::kUse).map([](std::unique_ptr<FileSystem> file_system) {
-    return file_system != nullptr ? make_threaded_disk(std::move(file_system), kSpoolReaderCount) : nullptr;
+    return file_system != nullptr
+               ? make_threaded_disk(std::move(file_system), kSpoolReaderCount, kSpoolWritePollInterval)
+               : nullptr;
   });
 }
 

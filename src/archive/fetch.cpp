@@ -27,21 +27,27 @@ void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
 }
 
 uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log) {
+  if (read_count_ == 0 && requests_.empty()) return 0;
   uint64_t packet_count = 0;
-  for (const auto& [reply, priority] : std::exchange(*replies_, {})) {
+  for (ReadResult& result : std::exchange(*replies_, {})) {
     --read_count_;
-    for (const PacketRun& run : reply.runs) packet_count += run.get_range().get_size();
-    channel.send_bytes(encode_reply(reply), priority);
+    packet_count += result.packet_count;
+    channel.send_bytes(std::move(result.message), result.priority);
   }
   while (!requests_.empty()) {
     const FetchRequest& request = requests_.front();
     const size_t queued_bytes = (request.is_urgent ? 0 : channel.get_unsent_bytes()) + read_count_ * kMaxReplyBytes;
     if (queued_bytes >= kReadAheadBytes) break;
     const BulkPriority priority = request.is_urgent ? BulkPriority::kUrgentData : BulkPriority::kData;
-    log.read(request.stream, request.range,
-             [replies = replies_, id = request.id, priority](Instant, std::vector<PacketRun> runs) {
-               replies->push_back({{id, std::move(runs)}, priority});
-             });
+    // Encoding copies the packets, which the thread that sends them has no time for.
+    log.read_and_process(
+        request.stream, request.range, [replies = replies_, id = request.id, priority](std::vector<PacketRun> runs) {
+          uint64_t count = 0;
+          for (const PacketRun& run : runs) count += run.get_range().get_size();
+          return [replies, result = ReadResult{encode_reply({id, std::move(runs)}), count, priority}](Instant) mutable {
+            replies->push_back(std::move(result));
+          };
+        });
     ++read_count_;
     requests_.pop_front();
   }

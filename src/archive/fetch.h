@@ -23,7 +23,8 @@ class FetchServer {
 
  private:
   struct ReadResult {
-    FetchReply reply;
+    Buffer message;
+    uint64_t packet_count;
     BulkPriority priority;
   };
 

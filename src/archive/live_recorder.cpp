@@ -3,11 +3,9 @@
 namespace feedrelay {
 namespace {
 
-// About two repair rounds across an ocean. Waiting longer would delay every packet behind the hole past 1 s.
-constexpr int kMaxWaitCount = 3;
 constexpr int kMaxIdleCount = 15;
 constexpr size_t kMaxBufferedBytes = size_t{512} << 20;
-constexpr size_t kInitialPieceBytes = size_t{32} << 10;
+constexpr size_t kMaxReservedBytes = size_t{640} << 10;
 
 }  // namespace
 
@@ -17,28 +15,32 @@ void LiveRecorder::on_packet(Instant /*now*/, const std::string& feed, const Pac
     ++dropped_count_;
     return;
   }
-  std::map<Sequence, Piece>& pieces = feeds_[feed][header.epoch].pieces;
+  Stream& stream = feeds_[feed][header.epoch];
+  std::map<Sequence, Piece>& pieces = stream.pieces;
   const auto next = pieces.upper_bound(header.sequence);
   PacketRun* run = next == pieces.begin() ? nullptr : &std::prev(next)->second.run;
   if (run != nullptr && run->get_range().contains(header.sequence)) return;
   if (run == nullptr || run->get_range().end != header.sequence) {
     run = &pieces[header.sequence].run;
-    if (next == pieces.end()) run->reserve_bytes(kInitialPieceBytes);
+    // Growing a buffer copies it. The first piece is likely to become a whole block.
+    const size_t expected_bytes = pieces.size() == 1 ? stream.taken_bytes * 5 / 4 : stream.taken_bytes / 4;
+    if (next == pieces.end()) run->reserve_bytes(std::min(expected_bytes, kMaxReservedBytes));
   }
   buffered_bytes_ -= run->get_byte_size();
   run->append({header.sequence, header.timestamp, header.is_keyframe, payload});
   buffered_bytes_ += run->get_byte_size();
 }
 
-std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs() {
+std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs(int max_wait_count) {
   std::vector<StreamRun> runs;
   const std::lock_guard lock(mutex_);
   for (auto& [feed, epochs] : feeds_) {
     for (auto& [epoch, stream] : epochs) {
       stream.idle_count = stream.pieces.empty() ? stream.idle_count + 1 : 0;
       Sequence overdue_end = 0;
+      const size_t previous_bytes = buffered_bytes_;
       for (auto& [sequence, piece] : stream.pieces) {
-        if (++piece.wait_count > kMaxWaitCount) overdue_end = sequence;
+        if (++piece.wait_count > max_wait_count) overdue_end = sequence;
       }
       while (!stream.pieces.empty() && stream.pieces.begin()->first <= std::max(stream.next_sequence, overdue_end)) {
         PacketRun run = std::move(stream.pieces.extract(stream.pieces.begin()).mapped().run);
@@ -46,6 +48,7 @@ std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs() {
         buffered_bytes_ -= run.get_byte_size();
         runs.push_back({{feed, epoch}, std::move(run)});
       }
+      if (buffered_bytes_ < previous_bytes) stream.taken_bytes = previous_bytes - buffered_bytes_;
     }
     std::erase_if(epochs, [](const auto& entry) { return entry.second.idle_count > kMaxIdleCount; });
   }

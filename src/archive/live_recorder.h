@@ -22,8 +22,9 @@ class LiveRecorder final : public FeedTap {
   };
 
   void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) override;
-  // Returns the runs that follow the earlier ones without a hole, or that have waited long enough for its repair.
-  std::vector<StreamRun> take_runs();
+  // Returns the runs that follow the earlier ones without a hole, or that `max_wait_count` earlier calls have held back
+  // for its repair.
+  std::vector<StreamRun> take_runs(int max_wait_count);
   // True if a packet of `stream` has arrived in the last 1.5 s.
   bool is_receiving(const StreamKey& stream) const;
   uint64_t get_dropped_count() const;
@@ -37,6 +38,7 @@ class LiveRecorder final : public FeedTap {
     std::map<Sequence, Piece> pieces;  // By first sequence number.
     Sequence next_sequence = 0;
     int idle_count = 0;
+    size_t taken_bytes = 0;  // By the last take_runs.
   };
 
   mutable std::mutex mutex_;

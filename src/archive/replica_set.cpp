@@ -144,6 +144,11 @@ void ReplicaSet::update_progress() {
     spdlog::info("{}: caught up with its peers; fetched {} packets", name_, ledger_.fetched_packet_count);
 }
 
+size_t ReplicaSet::count_working_peers() const {
+  return static_cast<size_t>(
+      std::ranges::count_if(peers_, [](const Peer& peer) { return peer.comparison != nullptr && !peer.is_replaced; }));
+}
+
 std::vector<ArchivePeerStatus> ReplicaSet::describe_peers() const {
   std::vector<ArchivePeerStatus> statuses;
   for (const Peer& peer : peers_) {

@@ -29,6 +29,8 @@ class ReplicaSet {
   bool has_compared() const { return has_compared_; }
   // It has compared, and has since held all that it should of what its peers had.
   bool is_caught_up() const { return is_caught_up_; }
+  // Those that are connected and not replaced.
+  size_t count_working_peers() const;
   std::vector<ArchivePeerStatus> describe_peers() const;
 
  private:

@@ -91,7 +91,11 @@ class Saver::State {
         archive.server.add_request(*channel, std::move(*request));
       } else if (auto report = decode_message<SaveReport>(message)) {
         archive.refusal.clear();
-        for (const ReportedEpoch& epoch : report->epochs) spool.release_packets(epoch.epoch, epoch.deleted);
+        for (ReportedEpoch& epoch : report->epochs) {
+          spool.release_packets(epoch.epoch, epoch.deleted);
+          // A third copy of saved packets needs no confirmation.
+          epoch.synced = spool.select_unsaved(epoch.epoch, epoch.synced);
+        }
         report_saved(now,
                      acknowledgements_.add_report(now, archive_index, std::move(*report), channel->get_round_trip()));
       } else if (const auto refusal = decode_message<RequestRefusal>(message)) {

@@ -35,14 +35,22 @@ void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   next_sequence_ = header.sequence + 1;
   source_clock_offset_ = header.timestamp.time_since_epoch() - now.time_since_epoch();
   unsaved_[header.epoch].add(SequenceRange{header.sequence, next_sequence_});
+  if (batch_.get_range().is_empty()) batch_.reserve_bytes(previous_batch_bytes_ + kMaxPayloadBytes);
   batch_.append({header.sequence, header.timestamp, header.is_keyframe, payload});
 }
 
 void Spool::append_batch(Instant now) {
-  const PacketRun batch = std::exchange(batch_, {});
-  if (batch.get_range().is_empty() || log_.append({feed_, *current_epoch_}, epoch_start_, batch)) return;
-  refused_count_ += batch.get_range().get_size();
+  const uint64_t packet_count = batch_.get_range().get_size();
+  if (packet_count == 0) return;
+  previous_batch_bytes_ = batch_.get_byte_size();
+  if (log_.append({feed_, *current_epoch_}, epoch_start_, std::exchange(batch_, {}))) return;
+  refused_count_ += packet_count;
   refusal_time_ = now;
+}
+
+RangeSet Spool::select_unsaved(EpochId epoch, const RangeSet& ranges) const {
+  const auto unsaved = unsaved_.find(epoch);
+  return unsaved == unsaved_.end() ? RangeSet{} : unsaved->second.get_intersection(ranges);
 }
 
 RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {

@@ -16,6 +16,7 @@ class Spool {
   Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed);
 
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
+  RangeSet select_unsaved(EpochId epoch, const RangeSet& ranges) const;
   // Stops keeping `ranges`, and returns those of them that were unsaved.
   RangeSet release_packets(EpochId epoch, const RangeSet& ranges);
   // Call the first before reading from the log, and the second after.
@@ -54,6 +55,7 @@ class Spool {
   Instant epoch_start_time_;
   uint64_t epoch_bytes_ = 0;
   PacketRun batch_;
+  size_t previous_batch_bytes_ = 0;
   Duration source_clock_offset_{};  // A timestamp minus the local time of the same instant.
 
   uint64_t refused_count_ = 0;

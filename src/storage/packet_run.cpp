@@ -38,15 +38,27 @@ void PacketRun::append(const PacketRecord& record) {
   ++range_.end;
 }
 
+void PacketRun::append(const PacketRun& other) {
+  if (range_.is_empty()) range_ = {other.range_.begin, other.range_.begin};
+  FEEDRELAY_CHECK(other.range_.begin == range_.end);
+  records_.insert(records_.end(), other.records_.begin(), other.records_.end());
+  range_.end = other.range_.end;
+}
+
 void PacketRun::trim(SequenceRange range) {
   range = intersect_ranges(range, range_);
   if (range == range_) return;
-  PacketRun trimmed;
-  trimmed.reserve_bytes(records_.size());
-  for (const PacketRecord record : *this) {
-    if (range.contains(record.sequence)) trimmed.append(record);
+  if (range.is_empty()) {
+    *this = {};
+    return;
   }
-  *this = std::move(trimmed);
+  Iterator position = begin();
+  while (position.sequence_ < range.begin) ++position;
+  const ptrdiff_t begin_offset = position.record_ - records_.data();
+  while (position.sequence_ < range.end) ++position;
+  records_.resize(static_cast<size_t>(position.record_ - records_.data()));
+  records_.erase(records_.begin(), records_.begin() + begin_offset);
+  range_ = range;
 }
 
 bool PacketRun::is_well_formed() const {

@@ -38,12 +38,15 @@ class PacketRun {
     bool operator==(const Iterator& other) const { return record_ == other.record_; }
 
    private:
+    friend class PacketRun;
     const uint8_t* record_;
     Sequence sequence_;
   };
 
   // `record` must follow the last one, unless the run is empty.
   void append(const PacketRecord& record);
+  // The same for all packets of `other`.
+  void append(const PacketRun& other);
   // Drops the packets outside `range`.
   void trim(SequenceRange range);
   void reserve_bytes(size_t size) { records_.reserve(size); }

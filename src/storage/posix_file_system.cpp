@@ -19,6 +19,8 @@ constexpr size_t kTransferBytes = size_t{4} << 20;
 class Descriptor {
  public:
   Descriptor(const fs::path& path, int flags) : value_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {}
+  Descriptor(const Descriptor& directory, const std::string& name, int flags)
+      : value_(::openat(directory.get(), name.c_str(), flags | O_CLOEXEC, 0600)) {}
   Descriptor(Descriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
   ~Descriptor() {
     if (value_ >= 0) ::close(value_);
@@ -73,7 +75,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<Buffer> read(const std::string& name, Extent extent) override {
-    const Descriptor file(path_ / name, O_RDONLY);
+    const Descriptor file(directory_, name, O_RDONLY);
     if (!file) return describe_errno("open", path_ / name);
     if (cache_ == PageCache::kBypass) bypass_page_cache(file);
     Buffer bytes;
@@ -92,14 +94,15 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> write(const std::string& name, uint64_t offset, Bytes bytes, Durability durability) override {
-    const Descriptor file(path_ / name, offset == 0 ? O_WRONLY | O_CREAT : O_WRONLY);
+    const Descriptor file(directory_, name, offset == 0 ? O_WRONLY | O_CREAT : O_WRONLY);
     if (!file) return describe_errno("open", path_ / name);
     const bool is_direct = cache_ == PageCache::kBypass && durability == Durability::kSynced &&
                            offset % kSectorBytes == 0 && bytes.size() % kSectorBytes == 0;
     if (is_direct) bypass_page_cache(file);
     while (!bytes.empty()) {
       const size_t size = std::min(bytes.size(), kTransferBytes);
-      const void* source = is_direct ? std::memcpy(get_aligned_buffer(), bytes.data(), size) : bytes.data();
+      const bool needs_copy = is_direct && reinterpret_cast<uintptr_t>(bytes.data()) % kSectorBytes != 0;
+      const void* source = needs_copy ? std::memcpy(get_aligned_buffer(), bytes.data(), size) : bytes.data();
       const ssize_t count = ::pwrite(file.get(), source, size, static_cast<off_t>(offset));
       if (count <= 0) return describe_errno("write", path_ / name);
       offset += static_cast<size_t>(count);
@@ -139,7 +142,7 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   Result<> modify_file(const std::string& name, const char* operation, const std::function<int(int)>& system_call) {
-    const Descriptor file(path_ / name, O_WRONLY);
+    const Descriptor file(directory_, name, O_WRONLY);
     if (!file || system_call(file.get()) != 0) return describe_errno(operation, path_ / name);
     return {};
   }

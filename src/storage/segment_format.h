@@ -14,7 +14,7 @@ namespace feedrelay {
 // Frame header: magic (4), header checksum (4), body size (4), body checksum (4).
 inline constexpr size_t kFrameHeaderBytes = 16;
 inline constexpr uint32_t kFrameMagic = 0x31665246;  // "FRf1"
-// A block ends with the packet that takes its records past this size.
+// A run that has to be split is cut into blocks of about this size.
 inline constexpr size_t kTargetBlockBytes = size_t{384} << 10;
 inline constexpr size_t kMaxBlockBytes = size_t{1} << 20;
 

@@ -10,6 +10,8 @@ namespace {
 // Two seconds of a tournament. With the segment size, it must keep offsets within 32 bits.
 constexpr size_t kMaxPendingBytes = size_t{512} << 20;
 constexpr uint64_t kMaxSegmentBytes = uint64_t{2} << 30;
+// 100 ms at 40 Mbit/s. A fetch reads the whole blocks at its two ends, so larger ones would waste the disk's time.
+constexpr size_t kMaxWholeRunBytes = size_t{500} << 10;
 constexpr Duration kPauseAfterFailure = 1s;
 constexpr Duration kStallTime = 2s;
 
@@ -73,14 +75,30 @@ bool SegmentLog::is_accepting() const {
          index_.get_file_bytes() + get_pending_bytes() < options_.max_bytes;
 }
 
-bool SegmentLog::append(const StreamKey& stream, std::optional<Sequence> epoch_start, const PacketRun& run) {
+bool SegmentLog::append(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun run) {
   if (!is_accepting()) return false;
   const RangeSet ranges = RangeSet{run.get_range()}
                               .get_difference(index_.get_stream(stream).get_held())
                               .get_difference(get_pending(stream));
   if (ranges.is_empty()) return true;
   pending_[stream].add(ranges);
-  queue_packets(stream, epoch_start, run, ranges);
+  if (ranges != RangeSet{run.get_range()} || !queue_whole_run(stream, epoch_start, run))
+    queue_packets(stream, epoch_start, run, ranges);
+  return true;
+}
+
+// The usual case of live packets. Returns false if `run` is too large for one block.
+bool SegmentLog::queue_whole_run(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun& run) {
+  const size_t size = run.get_byte_size();
+  if (size > kMaxWholeRunBytes) return false;
+  queued_bytes_ += size;
+  StoredBlock* const last = queued_blocks_.empty() ? nullptr : &queued_blocks_.back();
+  if (last != nullptr && last->stream == stream && last->run.get_range().end == run.get_range().begin &&
+      last->run.get_byte_size() + size <= kMaxWholeRunBytes) {
+    last->run.append(run);
+  } else {
+    queued_blocks_.push_back({stream, epoch_start, std::move(run)});
+  }
   return true;
 }
 
@@ -108,7 +126,8 @@ const RangeSet& SegmentLog::get_pending(const StreamKey& stream) const {
 }
 
 Instant SegmentLog::poll(Instant now) {
-  if (!is_open() || write_start_time_) return kNever;
+  if (!is_open()) return kNever;
+  if (write_start_time_) return !queued_blocks_.empty() && now < next_commit_time_ ? next_commit_time_ : kNever;
   free_removed_blocks();
   if (now < next_commit_time_) return is_pausing_ || !queued_blocks_.empty() ? next_commit_time_ : kNever;
   is_pausing_ = false;
@@ -184,6 +203,14 @@ void SegmentLog::record_failure(Instant now, const Error& error) {
 }
 
 void SegmentLog::read(const StreamKey& stream, SequenceRange range, ReadCallback callback) {
+  read_and_process(stream, range, [callback = std::move(callback)](std::vector<PacketRun> runs) mutable {
+    return [callback = std::move(callback), runs = std::move(runs)](Instant now) mutable {
+      callback(now, std::move(runs));
+    };
+  });
+}
+
+void SegmentLog::read_and_process(const StreamKey& stream, SequenceRange range, ReadProcessor process) {
   std::vector<BlockLocation> locations;
   const StreamIndex& stream_index = index_.get_stream(stream);
   for (const IndexEntry* entry = stream_index.find_entry(range.begin);
@@ -192,7 +219,7 @@ void SegmentLog::read(const StreamKey& stream, SequenceRange range, ReadCallback
     locations.push_back({index_.get_segments().at(entry->segment_number).id, *entry});
   }
   disk_.submit(DiskQueue::kRead, [this, stream, range, locations = std::move(locations),
-                                  callback = std::move(callback)](FileSystem& file_system) mutable {
+                                  process = std::move(process)](FileSystem& file_system) {
     std::vector<PacketRun> runs;
     std::vector<IndexEntry> damaged;
     for (const BlockLocation& location : locations) {
@@ -202,9 +229,9 @@ void SegmentLog::read(const StreamKey& stream, SequenceRange range, ReadCallback
         damaged.push_back(location.entry);
       }
     }
-    return [this, stream, runs = std::move(runs), damaged, callback = std::move(callback)](Instant now) mutable {
+    return [this, stream, damaged, completion = process(std::move(runs))](Instant now) {
       for (const IndexEntry& entry : damaged) drop_damaged_entry(stream, entry);
-      callback(now, std::move(runs));
+      completion(now);
     };
   });
 }

@@ -31,6 +31,7 @@ struct LogCounters {
 class SegmentLog {
  public:
   using ReadCallback = std::function<void(Instant now, std::vector<PacketRun> runs)>;
+  using ReadProcessor = std::function<Disk::Completion(std::vector<PacketRun> runs)>;
 
   // Starts recovery. The owner of `disk` runs its completions, and not after destroying the log.
   SegmentLog(Disk& disk, LogOptions options, uint64_t seed);
@@ -46,9 +47,11 @@ class SegmentLog {
   // False while the log is full, too far behind, or pausing after a failure.
   bool is_accepting() const;
   // Queues the packets of `run` that are neither held nor queued. Returns false, and drops them, unless is_accepting.
-  bool append(const StreamKey& stream, std::optional<Sequence> epoch_start, const PacketRun& run);
+  bool append(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun run);
   // Passes the held packets of `range` to `callback`, in order, from a completion. Damaged blocks leave the index.
   void read(const StreamKey& stream, SequenceRange range, ReadCallback callback);
+  // The same, but `process` runs on the disk's thread, and returns the completion.
+  void read_and_process(const StreamKey& stream, SequenceRange range, ReadProcessor process);
   // Not durable: removed packets can reappear after a restart. Does not affect queued packets.
   void remove(const StreamKey& stream, const RangeSet& ranges);
   // Makes earlier buffered writes durable. Does nothing while a sync is running.
@@ -68,6 +71,7 @@ class SegmentLog {
  private:
   void queue_packets(const StreamKey& stream, std::optional<Sequence> epoch_start, const PacketRun& run,
                      const RangeSet& ranges);
+  bool queue_whole_run(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun& run);
   void start_commit();
   void finish_commit(Instant now, const std::vector<StoredBlock>& blocks, const Result<Commit>& commit);
   void record_failure(Instant now, const Error& error);

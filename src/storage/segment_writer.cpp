@@ -1,6 +1,11 @@
 #include "storage/segment_writer.h"
 
 namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxBlockOverheadBytes = kFrameHeaderBytes + 64;
+
+}  // namespace
 
 void write_index_file(FileSystem& file_system, SegmentId segment, const std::vector<BlockSummary>& blocks,
                       Durability durability) {
@@ -19,25 +24,39 @@ SegmentWriter::SegmentWriter(uint64_t first_segment_number, uint64_t segment_byt
 Result<Commit> SegmentWriter::write_blocks(FileSystem& file_system, const std::vector<StoredBlock>& blocks) {
   if (segment_size_ >= segment_bytes_) close_segment(file_system);
   Commit commit{.segment = segment_};
-  buffer_.clear();
+  const size_t base = reset_buffer(blocks);
   for (const StoredBlock& block : blocks) {
     const size_t start = buffer_.size();
-    append_frame(buffer_, block, {segment_.salt, segment_size_ + start});
-    commit.blocks.push_back(summarize_block(block, segment_size_ + start, buffer_.size() - start));
+    const uint64_t offset = segment_size_ + start - base;
+    append_frame(buffer_, block, {segment_.salt, offset});
+    commit.blocks.push_back(summarize_block(block, offset, buffer_.size() - start));
   }
   const bool is_synced = durability_ == Durability::kSynced;
-  if (is_synced) buffer_.resize(align_to_sector(buffer_.size()));
+  if (is_synced) buffer_.resize(base + align_to_sector(buffer_.size() - base));
+  const Bytes bytes = Bytes(buffer_).subspan(base);
 
-  Result<> written = file_system.write(segment_.get_log_name(), segment_size_, buffer_, durability_);
+  Result<> written = file_system.write(segment_.get_log_name(), segment_size_, bytes, durability_);
   if (written && is_synced && segment_size_ == 0) written = file_system.sync_directory();
   if (!written) {
     abandon_segment(file_system);
     return tl::unexpected(written.error());
   }
-  segment_size_ += buffer_.size();
+  segment_size_ += bytes.size();
   commit.segment_size = segment_size_;
   segment_blocks_.insert(segment_blocks_.end(), commit.blocks.begin(), commit.blocks.end());
   return commit;
+}
+
+// Makes room for `blocks`, and returns an offset whose address is aligned, so that direct I/O needs no further copy.
+size_t SegmentWriter::reset_buffer(const std::vector<StoredBlock>& blocks) {
+  size_t size = 2 * kSectorBytes;
+  for (const StoredBlock& block : blocks)
+    size += block.run.get_byte_size() + block.stream.feed.size() + kMaxBlockOverheadBytes;
+  buffer_.clear();
+  if (size > buffer_.capacity()) buffer_.reserve(2 * size);
+  const auto address = reinterpret_cast<uintptr_t>(buffer_.data());
+  buffer_.resize(align_to_sector(address) - address);
+  return buffer_.size();
 }
 
 void SegmentWriter::remove_segment(FileSystem& file_system, SegmentId segment) {

@@ -29,6 +29,7 @@ class SegmentWriter {
   void remove_segment(FileSystem& file_system, SegmentId segment);
 
  private:
+  size_t reset_buffer(const std::vector<StoredBlock>& blocks);
   void close_segment(FileSystem& file_system);
   void abandon_segment(FileSystem& file_system);
 

@@ -12,11 +12,12 @@
 namespace feedrelay {
 namespace {
 
-constexpr Duration kPollInterval = 1ms;
+constexpr Duration kReadPollInterval = 1ms;
 
 class ThreadedDisk final : public Disk {
  public:
-  ThreadedDisk(std::unique_ptr<FileSystem> file_system, size_t reader_count) : file_system_(std::move(file_system)) {
+  ThreadedDisk(std::unique_ptr<FileSystem> file_system, size_t reader_count, Duration write_poll_interval)
+      : file_system_(std::move(file_system)), write_poll_interval_(write_poll_interval) {
     // The threads inherit a full signal mask, so that signals reach the host's threads.
     sigset_t all_signals;
     sigset_t host_signals;
@@ -38,7 +39,7 @@ class ThreadedDisk final : public Disk {
   }
 
   void submit(DiskQueue queue, Job job) override {
-    ++outstanding_count_;
+    ++get_queue(queue).outstanding_count;
     {
       const std::lock_guard lock(mutex_);
       get_queue(queue).jobs.push_back(std::move(job));
@@ -47,24 +48,31 @@ class ThreadedDisk final : public Disk {
   }
 
   void run_completions(Instant now) override {
-    if (outstanding_count_ == 0) return;
-    std::vector<Completion> completions;
-    {
-      const std::lock_guard lock(mutex_);
-      completions.swap(completions_);
-    }
-    outstanding_count_ -= completions.size();
-    for (const Completion& completion : completions) {
-      if (completion) completion(now);
+    for (Queue& queue : queues_) {
+      if (queue.outstanding_count == 0) continue;
+      std::vector<Completion> completions;
+      {
+        const std::lock_guard lock(mutex_);
+        completions.swap(queue.completions);
+      }
+      queue.outstanding_count -= completions.size();
+      for (const Completion& completion : completions) {
+        if (completion) completion(now);
+      }
     }
   }
 
-  Instant get_deadline(Instant now) override { return outstanding_count_ > 0 ? now + kPollInterval : kNever; }
+  Instant get_deadline(Instant now) override {
+    if (get_queue(DiskQueue::kRead).outstanding_count > 0) return now + kReadPollInterval;
+    return get_queue(DiskQueue::kWrite).outstanding_count > 0 ? now + write_poll_interval_ : kNever;
+  }
 
  private:
   struct Queue {
     std::deque<Job> jobs;
     std::condition_variable condition;
+    std::vector<Completion> completions;
+    size_t outstanding_count = 0;  // Used by the node's thread only.
   };
 
   Queue& get_queue(DiskQueue queue) { return queues_[static_cast<size_t>(queue)]; }
@@ -80,23 +88,23 @@ class ThreadedDisk final : public Disk {
       lock.unlock();
       Completion completion = std::exchange(job, {})(*file_system_);
       lock.lock();
-      completions_.push_back(std::move(completion));
+      queue.completions.push_back(std::move(completion));
     }
   }
 
   const std::unique_ptr<FileSystem> file_system_;
-  size_t outstanding_count_ = 0;  // Used by the node's thread only.
+  const Duration write_poll_interval_;
   std::mutex mutex_;
   std::array<Queue, 2> queues_;
-  std::vector<Completion> completions_;
   bool is_stopping_ = false;
   std::vector<std::thread> threads_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> make_threaded_disk(std::unique_ptr<FileSystem> file_system, size_t reader_count) {
-  return std::make_unique<ThreadedDisk>(std::move(file_system), reader_count);
+std::unique_ptr<Disk> make_threaded_disk(std::unique_ptr<FileSystem> file_system, size_t reader_count,
+                                         Duration write_poll_interval) {
+  return std::make_unique<ThreadedDisk>(std::move(file_system), reader_count, write_poll_interval);
 }
 
 }  // namespace feedrelay

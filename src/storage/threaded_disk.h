@@ -7,8 +7,10 @@
 
 namespace feedrelay {
 
-// The disk needs no wake-up from its host: while jobs are outstanding, its deadline is a millisecond away.
+// The disk needs no wake-up from its host: its deadline is a millisecond away while reads are outstanding, and
+// `write_poll_interval` while only writes are.
 // Destruction waits for the submitted write jobs.
-std::unique_ptr<Disk> make_threaded_disk(std::unique_ptr<FileSystem> file_system, size_t reader_count);
+std::unique_ptr<Disk> make_threaded_disk(std::unique_ptr<FileSystem> file_system, size_t reader_count,
+                                         Duration write_poll_interval = 1ms);
 
 }  // namespace feedrelay

@@ -2,6 +2,8 @@
 
 #include <openssl/evp.h>
 
+#include <optional>
+
 #include "base/error.h"
 #include "wire/block_cipher.h"
 
@@ -42,9 +44,12 @@ struct GcmFunctions {
 bool transform(bool is_sealing, const Block& key, const Nonce& nonce, Bytes associated_data, Bytes input,
                uint8_t* output, Block& tag) {
   static const GcmFunctions functions;
-  gcm_key_data expanded_key;
+  // A bulk transfer uses one key for many datagrams in a row, and expanding it costs as much as one of them.
+  thread_local std::optional<Block> previous_key;
+  alignas(64) thread_local gcm_key_data expanded_key;  // The library requires this, but its header omits it.
+  if (!previous_key || !is_equal_block(*previous_key, key.data())) functions.expand_key(key.data(), &expanded_key);
+  previous_key = key;
   gcm_context_data context;
-  functions.expand_key(key.data(), &expanded_key);
   Block computed_tag{};
   (is_sealing ? functions.encrypt : functions.decrypt)(&expanded_key, &context, output, input.data(), input.size(),
                                                        nonce.data(), associated_data.data(), associated_data.size(),

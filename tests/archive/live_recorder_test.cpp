@@ -17,7 +17,7 @@ class LiveRecorderTest : public testing::Test {
 
   RangeSet take_packets() {
     RangeSet taken;
-    for (const LiveRecorder::StreamRun& each : recorder_.take_runs()) {
+    for (const LiveRecorder::StreamRun& each : recorder_.take_runs(3)) {
       EXPECT_GE(each.run.get_range().begin, taken.get_bounds().end);
       taken.add(each.run.get_range());
       for (const PacketRecord record : each.run) EXPECT_TRUE(is_recorded_packet_intact(kEpoch, record));
