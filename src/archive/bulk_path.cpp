@@ -11,6 +11,9 @@ constexpr double kFullPacketBytes = kMaxMessageBytes + kPacketOverheadBytes;
 constexpr double kMaxBurstBytes = 512 << 10;
 // Each batch costs both ends and every relay of datagrams a wake-up, and adds this much queue to a full path.
 constexpr Duration kPacingInterval = 4ms;
+// Hundreds of slow channels that send single packets can saturate a relay of datagrams, and then all stay slow.
+constexpr double kMinBatchBytes = 8 * kFullPacketBytes;
+constexpr Duration kMaxPacingInterval = 100ms;
 constexpr Duration kReorderTime = 15ms;
 constexpr Duration kMinTimeout = 100ms;
 constexpr Duration kMaxRoundTrip = 30s;
@@ -114,11 +117,12 @@ Instant BulkPathSender::send_fragments(Instant now, Connection& connection, size
 
   rate_.note_backlog(now);
   const DataRate rate = rate_.get_rate();
-  const double burst_bytes = std::clamp(rate.get_bytes(2 * kPacingInterval), 2 * kFullPacketBytes, kMaxBurstBytes);
-  tokens_.refill(now, rate, burst_bytes);
+  const double interval_bytes =
+      std::max(rate.get_bytes(kPacingInterval), std::min(kMinBatchBytes, rate.get_bytes(kMaxPacingInterval)));
+  tokens_.refill(now, rate, std::clamp(2 * interval_bytes, 2 * kFullPacketBytes, kMaxBurstBytes));
   const double window_bytes = rate_.get_window_bytes();
-  const double batch_bytes = std::min({rate.get_bytes(kPacingInterval), kBatchFrames * kFullPacketBytes,
-                                       static_cast<double>(messages_.get_retained_bytes())});
+  const double batch_bytes =
+      std::min({interval_bytes, kBatchFrames * kFullPacketBytes, static_cast<double>(messages_.get_retained_bytes())});
   const auto can_send = [&] { return messages_.has_fragment() && in_flight_bytes_ < window_bytes; };
   while (can_send() && tokens_.get_balance() >= batch_bytes) {
     send_batch(now, connection, path_index, [&] { return can_send() && tokens_.get_balance() >= 0; });

@@ -15,7 +15,7 @@ constexpr Duration kSavingTimeout = 5s;
 constexpr Duration kDrainCheckInterval = 20ms;
 constexpr Duration kRejectionLogInterval = 5s;
 constexpr size_t kEthernetMtuBytes = 1500;
-constexpr size_t kMaxUnfragmentedPayloadBytes = kEthernetMtuBytes - kMediaOverheadBytes;
+constexpr size_t kMaxUnsplitPayloadBytes = kEthernetMtuBytes - kMediaOverheadBytes;
 
 }  // namespace
 
@@ -86,7 +86,7 @@ ExitStatus PublishSession::run() {
 void PublishSession::on_packets(Instant now, InputPackets packets) {
   for (InputPacket& packet : packets) {
     if (packet.payload.size() <= kMaxPayloadBytes) {
-      if (packet.payload.size() > kMaxUnfragmentedPayloadBytes) warn_of_fragmentation(packet.payload.size());
+      if (packet.payload.size() > kMaxUnsplitPayloadBytes) warn_of_splitting(packet.payload.size());
       marker_.add_packet(std::move(packet));
     } else {
       reject_packet(now,
@@ -168,12 +168,12 @@ Instant PublishSession::publish_packets(Instant now) {
   return deadline;
 }
 
-void PublishSession::warn_of_fragmentation(size_t payload_size) {
-  if (std::exchange(has_warned_of_fragmentation_, true)) return;
+void PublishSession::warn_of_splitting(size_t payload_size) {
+  if (std::exchange(has_warned_of_splitting_, true)) return;
   const std::string message = fmt::format(
-      "an input packet has {} bytes; above {} it exceeds an MTU of {} and is lost on paths that drop IP fragments; set "
-      "the encoder's packet size to {} (ffmpeg: udp://HOST:PORT?pkt_size={})",
-      payload_size, kMaxUnfragmentedPayloadBytes, kEthernetMtuBytes, kTsDatagramBytes, kTsDatagramBytes);
+      "an input packet has {} bytes; above {} it exceeds an MTU of {} and travels as two datagrams, which doubles the "
+      "effect of loss and costs CPU time; set the encoder's packet size to {} (ffmpeg: udp://HOST:PORT?pkt_size={})",
+      payload_size, kMaxUnsplitPayloadBytes, kEthernetMtuBytes, kTsDatagramBytes, kTsDatagramBytes);
   spdlog::warn("{}", message);
   setup_.events.write_event("input_exceeds_mtu", {{"reason", message}});
 }

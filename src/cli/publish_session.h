@@ -43,7 +43,7 @@ class PublishSession final : public InputListener {
   void handle_signal(Instant now);
   void end_input(Instant now);
   Instant publish_packets(Instant now);
-  void warn_of_fragmentation(size_t payload_size);
+  void warn_of_splitting(size_t payload_size);
   void reject_packet(Instant now, const std::string& cause);
   Instant check_drain(Instant now);
   bool is_saving_finished(Instant now);
@@ -61,7 +61,7 @@ class PublishSession final : public InputListener {
   Sample sample_;
   bool was_accepted_ = false;
   bool has_signal_arrived_ = false;
-  bool has_warned_of_fragmentation_ = false;
+  bool has_warned_of_splitting_ = false;
   bool is_publisher_finished_ = false;
   bool is_publisher_closed_ = false;
   std::optional<Instant> end_time_;  // Of the input.

@@ -31,4 +31,14 @@ struct AddressTokenFrame {
   }
 };
 
+// Asks whether the peer joins media parts, or answers that it does.
+struct MediaPartsFrame {
+  static constexpr uint8_t kType = 4;
+  bool is_answer = false;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(is_answer);
+  }
+};
+
 }  // namespace feedrelay

@@ -48,10 +48,14 @@ class Endpoint::State {
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     const auto is_media = [](const Datagram& datagram) { return has_type(datagram, DatagramType::kMedia); };
+    const auto is_part = [](const Datagram& datagram) { return has_type(datagram, DatagramType::kMediaPart); };
     for (auto next = datagrams.begin(); next != datagrams.end();) {
       if (is_media(*next)) {
         const auto run_end = std::find_if_not(next, datagrams.end(), is_media);
-        receive_media(now, route, {std::exchange(next, run_end), run_end});
+        receive_media(now, route, {std::exchange(next, run_end), run_end}, &SecureConnection::receive_media);
+      } else if (is_part(*next)) {
+        const auto run_end = std::find_if_not(next, datagrams.end(), is_part);
+        receive_media(now, route, {std::exchange(next, run_end), run_end}, &SecureConnection::receive_media_parts);
       } else if (has_type(*next, DatagramType::kControl)) {
         ++unpolled_count_;
         receive_control(now, route, *next++);
@@ -71,9 +75,10 @@ class Endpoint::State {
   }
 
  private:
-  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams,
+                     decltype(&SecureConnection::receive_media) receive) {
     if (SecureConnection* connection = table_.find_media_receiver(route.remote)) {
-      connection->receive_media(now, route, datagrams);
+      (connection->*receive)(now, route, datagrams);
     } else {
       table_.get_counters().unauthenticated_datagrams += datagrams.size();
     }

@@ -128,6 +128,9 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
   if (const auto close_frame = decode_message<CloseFrame>(frame)) {
     discard();
     handler_->on_closed(now, translate_peer_reason(close_frame->reason));
+  } else if (const auto parts_frame = decode_message<MediaPartsFrame>(frame)) {
+    does_peer_join_parts_ = true;
+    if (!parts_frame->is_answer) send_frame_on_all_paths(encode_message(MediaPartsFrame{true}));
   } else if (const auto token_frame = decode_message<AddressTokenFrame>(frame)) {
     if (is_dialler()) {
       send_frame(path_index, *path.route, frame);
@@ -198,6 +201,14 @@ void SecureConnection::receive_media(Instant now, const Route& route, std::span<
   if (verified.get_packets().empty()) return;
   record_authentic_input(now);
   handler_->on_media(now, find_media_path(route), verified.get_packets());
+}
+
+void SecureConnection::receive_media_parts(Instant now, const Route& route, std::span<const Datagram> parts) {
+  if (part_joiner_ == nullptr) part_joiner_ = std::make_unique<MediaPartJoiner>();
+  const std::vector<Buffer> wholes = part_joiner_->add_parts(parts, table_.get_counters().malformed_datagrams);
+  std::vector<Datagram> datagrams(wholes.size());
+  std::ranges::transform(wholes, datagrams.begin(), Datagram::from_bytes);
+  if (!datagrams.empty()) receive_media(now, route, datagrams);
 }
 
 // Input does not move the deadline: it is recomputed here when it is reached.

@@ -11,6 +11,7 @@
 #include "transport/connection_table.h"
 #include "transport/dial_handshake.h"
 #include "transport/handshake_acceptor.h"
+#include "transport/media_parts.h"
 #include "wire/block_cipher.h"
 #include "wire/control_datagram.h"
 #include "wire/replay_window.h"
@@ -33,6 +34,7 @@ class SecureConnection final : public Connection {
   // The body of `datagram` has at most kControlHeaderBytes + kMaxMessageBytes.
   void receive_control(Instant now, const Route& route, const ControlHeader& header, const Datagram& datagram);
   void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams);
+  void receive_media_parts(Instant now, const Route& route, std::span<const Datagram> parts);
   void poll(Instant now);
 
   const Environment& get_environment() const override { return table_.get_environment(); }
@@ -91,6 +93,7 @@ class SecureConnection final : public Connection {
   ConnectionHandler* handler_ = nullptr;
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;
+  bool does_peer_join_parts_ = false;
   uint8_t peer_worker_index_ = 0;
   ConnectionId local_id_;
   Instant last_input_time_;
@@ -99,6 +102,7 @@ class SecureConnection final : public Connection {
   BlockCipher send_tag_cipher_;
   BlockCipher receive_tag_cipher_;
   Identity peer_;
+  std::unique_ptr<MediaPartJoiner> part_joiner_;
 };
 
 }  // namespace feedrelay

@@ -1,7 +1,9 @@
 // The send side of SecureConnection.
 #include "base/prefetch.h"
+#include "transport/connection_frames.h"
 #include "transport/media_tags.h"
 #include "transport/secure_connection.h"
+#include "wire/codec.h"
 
 namespace feedrelay {
 namespace {
@@ -53,7 +55,13 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
     datagrams[datagram_count++] =
         seal_plaintext(path_index, false, trailing_message, get_scratch<uint8_t>(kMaxControlDatagramBytes));
   }
-  if (datagram_count > 0) network_.send(*route, {datagrams, datagram_count});
+  const std::span<const Datagram> batch(datagrams, datagram_count);
+  const bool needs_parts =
+      std::ranges::any_of(batch, [&](const Datagram& datagram) { return exceeds_mtu(*route, datagram); });
+  if (!batch.empty())
+    network_.send(*route, needs_parts && does_peer_join_parts_ ? split_datagrams(*route, batch) : batch);
+  // Until the peer has answered, IP fragments such datagrams.
+  if (needs_parts && !does_peer_join_parts_) send_frame(path_index, *route, encode_message(MediaPartsFrame{}));
 }
 
 void SecureConnection::prefetch_send_state() const { prefetch_object(*this); }

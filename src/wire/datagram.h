@@ -11,7 +11,13 @@
 namespace feedrelay {
 
 // Byte 0 of every datagram: the protocol version in the high four bits, and the type in the low four.
-enum class DatagramType : uint8_t { kMedia = 0x10, kControl = 0x11, kHandshake = 0x12, kCookie = 0x13 };
+enum class DatagramType : uint8_t {
+  kMedia = 0x10,
+  kControl = 0x11,
+  kHandshake = 0x12,
+  kCookie = 0x13,
+  kMediaPart = 0x14
+};
 
 // Byte 1 of every datagram, modulo the receiver's worker count, selects the worker that must receive it.
 inline constexpr size_t kWorkerByteOffset = 1;

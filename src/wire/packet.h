@@ -16,7 +16,7 @@ namespace feedrelay {
 // Header: type (1), worker index (1, always 0), flags (1), epoch (8), sequence (8), timestamp in ns (8).
 inline constexpr size_t kMediaHeaderBytes = 27;
 inline constexpr size_t kTagBytes = 16;
-// The largest payload of SRT. Payloads above 1,429 bytes exceed a 1,500-byte MTU and are fragmented by IP.
+// The largest payload of SRT. Payloads above 1,429 bytes exceed a 1,500-byte MTU and travel in two parts.
 inline constexpr size_t kMaxPayloadBytes = 1472;
 // What a packet adds to its payload on an IPv4 link: header, tag, UDP and IP.
 inline constexpr size_t kMediaOverheadBytes = kMediaHeaderBytes + kTagBytes + 28;
