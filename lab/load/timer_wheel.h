@@ -1,6 +1,7 @@
 // The timers of thousands of subscriptions. Setting one touches no other timer, unlike in a tree or a heap.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 

@@ -62,7 +62,7 @@ void PacketRing::collect_missing(SequenceRange range, size_t max_count, std::vec
 void PacketRing::prefetch_index(Sequence sequence, size_t count) const {
   if (slots_.empty()) return;
   __builtin_prefetch(&held_bits_[(sequence & mask_) / kWordBits]);
-  for (size_t offset = 0; offset < count; offset += kCacheLineBytes / sizeof(const Packet*))
+  for (size_t offset = 0; offset < count; offset += kCacheLineBytes / sizeof(void*))
     __builtin_prefetch(&slots_[(sequence + offset) & mask_]);
 }
 

@@ -17,6 +17,7 @@ struct CounterField {
 };
 
 inline constexpr auto kSendCounterFields = std::to_array<CounterField<SendCounters>>({
+    {&SendCounters::batches, "batches", "Batches of fresh packets and repairs."},
     {&SendCounters::fresh_packets, "fresh_packets", "Media packets sent for the first time."},
     {&SendCounters::repair_packets, "repair_packets", "Media packets sent again after a loss report."},
     {&SendCounters::redundant_packets, "redundant_packets", "Extra copies of media packets, and parity rows."},

@@ -27,6 +27,7 @@ struct PathStatus {
 };
 
 struct SendCounters {
+  uint64_t batches = 0;
   uint64_t fresh_packets = 0;
   uint64_t repair_packets = 0;
   uint64_t redundant_packets = 0;

@@ -192,6 +192,7 @@ void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
   batch.repair_count = batch.size;
   take_fresh(now, state, max_packets, batch);
   batch.wire_bytes = sum_wire_sizes(batch.get_packets());
+  ++counters_.batches;
   counters_.repair_packets += batch.repair_count;
   counters_.fresh_packets += batch.size - batch.repair_count;
   counters_.payload_bytes += batch.wire_bytes - batch.size * kMediaOverheadBytes;

@@ -46,6 +46,54 @@ RC_GTEST_PROP(PacketRing, AnswersLikeAnOrderedSet, (const std::vector<uint16_t>&
     RC_ASSERT((ring.find(sequence) != nullptr) == (sequence >= expected_last.value_or(0)));
 }
 
+// Packets of one chunk share a reference. Too few references would let later packets overwrite the held ones.
+RC_GTEST_PROP(PacketRing, KeepsItsPacketsThroughRunsHolesAndExpiry,
+              (const std::vector<std::pair<uint8_t, uint8_t>>& steps)) {
+  const auto make_packet = [](Sequence sequence) {
+    return make_test_packet(EpochId{1}, sequence, get_timestamp(sequence), false, 1316);
+  };
+  PacketRing ring;
+  std::set<Sequence> held{kBase};
+  ring.insert(*make_packet(kBase));
+  for (const auto& [kind, size] : steps) {
+    const SequenceRange span = ring.get_span();
+    if (kind % 3 == 0) {
+      std::vector<PacketRef> references;
+      std::vector<const Packet*> run;
+      for (Sequence sequence = span.end; sequence <= span.end + size; ++sequence) {
+        run.push_back(references.emplace_back(make_packet(sequence)).get());
+        held.insert(sequence);
+      }
+      RC_ASSERT(ring.append_run(run));
+    } else if (kind % 3 == 1) {
+      const Sequence sequence = std::max(span.begin, span.end + 2 - size % 6);
+      RC_ASSERT(ring.insert(*make_packet(sequence)) == held.insert(sequence).second);
+    } else {
+      const Duration time = get_timestamp(span.begin + size);
+      ring.expire(WallTime{time});
+      while (held.size() > 1 && get_timestamp(*std::next(held.begin())) < time) held.erase(held.begin());
+    }
+  }
+  for (int count = 0; count < 200; ++count) make_packet(kBase);
+  RC_ASSERT(ring.get_packet_count() == held.size());
+  RC_ASSERT(ring.get_payload_bytes() == held.size() * 1316);
+  for (const Sequence sequence : held) RC_ASSERT(ring.find(sequence)->get_header().sequence == sequence);
+}
+
+TEST(PacketRing, ReturnsTheMemoryOfExpiredPackets) {
+  PacketRing ring;
+  std::set<const Packet*> addresses;
+  for (Sequence sequence = kBase; sequence < kBase + 30'000; sequence += 3) {
+    // The middle packet joins two runs.
+    for (const Sequence member : {sequence, sequence + 2, sequence + 1}) {
+      ring.insert(*make_test_packet(EpochId{1}, member, get_timestamp(member), false, 1316));
+      addresses.insert(ring.find(member));
+    }
+    ring.expire(WallTime{get_timestamp(sequence) - 50ms});
+  }
+  EXPECT_LT(addresses.size(), 1000);
+}
+
 TEST(PacketRing, RefusesASequenceNumberBeyondItsSpan) {
   PacketRing ring;
   ASSERT_TRUE(ring.insert(*make_test_packet(EpochId{1}, 5, 0s)));
