@@ -132,7 +132,10 @@ Instant UpstreamRouter::review(Instant now) {
   for (const NodeConfig* gateway : gateways_) {
     LinkSender* link =
         gateway->region != self_->region && !config_->path_rates.empty() ? find_downstream_(gateway->name) : nullptr;
-    if (link != nullptr) link->set_shared_rates(config_->path_rates, link_states_->get_other_demand(*gateway));
+    // During an outage the last shares stay, or every link would resume at the paths' whole rate.
+    if (link != nullptr &&
+        (!link->has_shared_rates() || link_states_->has_link(make_node_key(self_->name), make_node_key(gateway->name))))
+      link->set_shared_rates(config_->path_rates, link_states_->get_other_demand(*gateway));
   }
   const Duration interval = get_failure_timeout(config_->delay) / 4;
   return align_deadline(now + interval, interval);

@@ -325,8 +325,8 @@ class Selector final : public EdgeSelector {
         session.set_kind(now, ClaimKind::kPrimary);
       } else if (session.kind != ClaimKind::kMove || !session.is_usable()) {
         // The subscriber leaves a draining edge for any other that serves it, so that takes a kMove claim.
-        const bool needs_repair = session.is_pulled && !sessions[0].is_draining;
-        session.set_kind(now, needs_repair ? ClaimKind::kRepair : ClaimKind::kStandby);
+        const ClaimKind pull_kind = sessions[0].is_draining ? ClaimKind::kMove : ClaimKind::kRepair;
+        session.set_kind(now, session.is_pulled ? pull_kind : ClaimKind::kStandby);
       }
     }
   }

@@ -91,7 +91,7 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
 
   Duration margin = begin < end ? epoch.get_slot(*ring.find(begin)) - now : epoch.get_arrival_margin();
   margin -= feed_.demand.reserve;
-  const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin);
+  const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin, feed_.get_parameters().delay);
   const Duration delay = feed_.get_parameters().delay;
   const bool has_time = delay > kLongDelay && margin > delay / 5;
   const bool is_short = !has_time && margin <= kShortSlack;

@@ -45,7 +45,11 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
   });
   LinkReceiver* preferred = find_preferred(now);
   if (preferred == nullptr) return;
-  if (count_sources(PullMode::kLive) == 0) keep_only(now, *preferred);
+  if (is_in_loop(now)) drop_sources(now, [](const Source& /*source*/) { return true; });
+  if (count_sources(PullMode::kLive) == 0) {
+    if (get_rank(now, preferred).lacks_route) return;
+    keep_only(now, *preferred);
+  }
   for (Source& source : sources_)
     source.ahead_since = is_ahead(now, *source.link) ? std::min(source.ahead_since, now) : kNever;
 
@@ -74,6 +78,7 @@ FeedPuller::Rank FeedPuller::get_rank(Instant now, const LinkReceiver* link) con
           .lacks_route = candidate == candidates_.end() || !candidate->has_route,
           .is_requester = !requesters.empty() &&
                           std::count(requesters.begin(), requesters.end(), make_node_key(link->get_peer_name())) > 0,
+          .has_small_mtu = link->has_small_mtu(),
           .is_draining = link->get_condition() == LinkCondition::kDraining,
           .is_penalized = is_penalized(now, link),
           .index = static_cast<size_t>(candidate - candidates_.begin())};
@@ -92,15 +97,19 @@ LinkReceiver* FeedPuller::find_preferred(Instant now) const {
   return best;
 }
 
+// Gateways that start to pull at the same time can choose each other on stale link state.
+bool FeedPuller::is_in_loop(Instant now) const {
+  if (feed_.requesters.empty() || count_sources(PullMode::kLive) != 1) return false;
+  const Rank rank = get_rank(now, get_primary_link());
+  return rank.is_requester && rank.lacks_route && !rank.is_down &&
+         now - monitor_.get_arrival_time() > get_failure_timeout();
+}
+
 // An upstream that takes the feed from this node is never ahead, so promotions cannot form a loop.
 bool FeedPuller::is_ahead(Instant now, const LinkReceiver& link) const {
-  if (!link.is_healthy(now)) return false;
-  // After a blackout, every node lacks packets that are about to expire.
-  const Epoch* epoch = feed_.find_newest_epoch();
-  return link.find_upstream_missing_slot(feed_).value_or(kLongAgo) >
-             monitor_.get_missing_slot() + get_failure_timeout() / 2 ||
-         link.get_upstream_heartbeat(feed_) >
-             (epoch != nullptr ? epoch->get_info().heartbeat : WallTime{}) + get_failure_timeout();
+  const Instant missing_slot = link.find_upstream_missing_slot(feed_).value_or(kLongAgo);
+  return link.is_healthy(now) &&
+         (link.has_news(feed_) || missing_slot > monitor_.get_missing_slot() + get_failure_timeout() / 2);
 }
 
 size_t FeedPuller::count_sources(PullMode mode) const {
@@ -120,6 +129,7 @@ void FeedPuller::fail_over(Instant now, LinkReceiver& preferred) {
   // A sibling's paths may have failed together with this node's, and its link state is about to say so.
   const LinkReceiver& primary = *get_primary_link();
   if (is_much_nearer(preferred, primary) && now - primary.get_failure_time() < 2 * get_review_interval()) return;
+  if (primary.is_healthy(now) && !may_add_load(now, preferred)) return;
   if (get_rank(now, &preferred).has_supply() && preferred.is_responsive(now) &&
       preferred.get_recovery_time() <= monitor_.get_arrival_time())
     set_mode(now, preferred, PullMode::kLive);
@@ -131,9 +141,11 @@ bool FeedPuller::is_much_nearer(const LinkReceiver& link, const LinkReceiver& ot
 
 // Narrow paths take seconds to catch up after an outage. A second copy of a feed on them would only prolong that, so it
 // is justified only if the first has stopped altogether.
+// A sibling would have to fetch the feed over the same paths as the primary.
 bool FeedPuller::may_add_load(Instant now, const LinkReceiver& link) const {
-  return !link.is_narrow() ||
-         now - std::max(monitor_.get_packet_time(), link.get_recovery_time()) > 2 * get_failure_timeout();
+  const LinkReceiver& narrow_link = link.is_narrow() ? link : *get_primary_link();
+  return !narrow_link.is_narrow() ||
+         now - std::max(monitor_.get_packet_time(), narrow_link.get_recovery_time()) > 2 * get_failure_timeout();
 }
 
 void FeedPuller::widen_standbys(Instant now) {
@@ -150,7 +162,8 @@ void FeedPuller::widen_standbys(Instant now) {
   for (size_t step = 0; step < candidates_.size() && count_sources(PullMode::kStandby) < target_count; ++step) {
     LinkReceiver* link = candidates_[next_standby_index_++ % candidates_.size()].link;
     const Rank rank = get_rank(now, link);
-    if (!is_pulling_from(link) && !rank.is_down && !rank.lacks_route) set_mode(now, *link, PullMode::kStandby);
+    if (!is_pulling_from(link) && !rank.is_down && !rank.lacks_route && may_add_load(now, *link))
+      set_mode(now, *link, PullMode::kStandby);
   }
 }
 
@@ -179,7 +192,7 @@ void FeedPuller::promote_standby(Instant now) {
   for (const Source& source : sources_) {
     if (source.mode == PullMode::kLive) {
       if (is_promising(now, source)) return;
-    } else if (source.ahead_since != kNever && may_add_load(now, *source.link) &&
+    } else if (source.ahead_since != kNever && (!source.link->is_narrow() || may_add_load(now, *source.link)) &&
                (best == nullptr || get_merit(source) < get_merit(*best))) {
       best = &source;
     }
@@ -187,6 +200,15 @@ void FeedPuller::promote_standby(Instant now) {
   // An upstream that has just failed to deliver is no better than one that is delivering.
   const bool is_flowing = now - monitor_.get_packet_time() < get_failure_timeout() / 2;
   if (best == nullptr || (is_flowing && sources_.front().ahead_since != kNever && is_penalized(now, best->link)))
+    return;
+  // A sibling on a better route has the same choice, and one copy for the region is enough.
+  const auto is_better_sibling = [&](const Source& source) {
+    const Rank rank = get_rank(now, source.link);
+    return is_much_nearer(*source.link, *best->link) && source.link->is_responsive(now) && !rank.lacks_route &&
+           rank.index < get_merit(*best).index && source.ahead_since == kNever;
+  };
+  if (now - best->ahead_since < best->link->get_round_trip() + 2 * get_review_interval() &&
+      std::any_of(sources_.begin(), sources_.end(), is_better_sibling))
     return;
   has_promoted_ = true;
   set_mode(now, *best->link, PullMode::kLive);
@@ -208,9 +230,6 @@ void FeedPuller::choose_among_live_sources(Instant now) {
           !policy_.defers_to_upstream || source.ahead_since != kNever || !source.link->is_responsive(now);
   }
   if (now - window_start_ < window) return;
-  // Without packets there is no evidence, but there are no duplicates either.
-  if (total_count == 0 && ++window_count_ < kMaxWindows) return start_window(now);
-
   const LinkReceiver* primary = get_primary_link();
   const auto get_merit = [&](const Source& source) {
     const bool is_useful =
@@ -223,6 +242,9 @@ void FeedPuller::choose_among_live_sources(Instant now) {
   const Source& best =
       *std::min_element(sources_.begin(), sources_.end(),
                         [&](const Source& left, const Source& right) { return get_merit(left) < get_merit(right); });
+  // Without packets there is no evidence. A source without supply may only have had a few that this node lacked.
+  if ((total_count == 0 || !get_rank(now, best.link).has_supply()) && ++window_count_ < kMaxWindows)
+    return start_window(now);
   // Without a penalty, the feed would return to the preferred upstream at once.
   for (const Source& source : sources_) {
     if (has_promoted_ && source.is_blamed && source.link != best.link && total_count > 0) penalize(now, source.link);
@@ -237,10 +259,13 @@ void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
   move_pending_since_ = &preferred == &primary ? kNever : std::min(move_pending_since_, now);
   // A feed that lags has no margin for an untried link. But a gateway that went across the ocean beside its sibling may
   // be what fills the paths.
+  const bool is_better =
+      primary.get_condition() == LinkCondition::kDegraded && preferred.get_condition() == LinkCondition::kGood;
   const bool is_urgent =
       primary.get_condition() == LinkCondition::kDraining || (is_lagging && is_much_nearer(preferred, primary));
-  const bool is_moving = !get_rank(now, &preferred).is_requester &&
-                         (is_urgent ? &preferred != &primary : !is_lagging && now - move_pending_since_ >= kMoveDelay);
+  const bool is_moving =
+      !get_rank(now, &preferred).is_requester &&
+      (is_urgent ? &preferred != &primary : (!is_lagging || is_better) && now - move_pending_since_ >= kMoveDelay);
   if (!is_lagging) {
     next_standby_index_ = 0;
     drop_sources(now, [&](const Source& source) {

@@ -64,6 +64,7 @@ class FeedPuller {
     bool is_down = false;
     bool lacks_route = false;
     bool is_requester = false;  // It asks this node for the feed, directly or through others.
+    bool has_small_mtu = false;
     bool is_draining = false;
     bool is_penalized = false;
     size_t index = 0;  // Among the candidates.
@@ -75,6 +76,7 @@ class FeedPuller {
   Rank get_rank(Instant now, const LinkReceiver* link) const;
   // True if the upstream has reported packets or heartbeats that this node lacks.
   bool is_ahead(Instant now, const LinkReceiver& link) const;
+  bool is_in_loop(Instant now) const;
   bool is_promising(Instant now, const Source& source) const;
   bool is_much_nearer(const LinkReceiver& link, const LinkReceiver& other) const;
   LinkReceiver* find_preferred(Instant now) const;

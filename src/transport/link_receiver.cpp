@@ -32,6 +32,16 @@ bool is_possible_progress(Instant now, const LinkProgress& progress) {
                      [](const FeedProgress& entry) { return entry.feed.size() <= kMaxNameBytes; });
 }
 
+// The margin of a standby does not show this if it lacks, or cannot rule out, packets that are about to expire.
+bool is_news(const Feed& feed, const EpochProgress& standby) {
+  const Epoch* epoch = feed.find_epoch(standby.info.id);
+  if (epoch == nullptr) return !standby.settled.is_empty();
+  std::vector<SequenceRange> missing;
+  if (!standby.settled.is_empty()) epoch->get_ring().collect_missing(standby.settled, 1, missing);
+  return !missing.empty() ||
+         standby.info.heartbeat > epoch->get_info().heartbeat + get_failure_timeout(feed.get_parameters().delay);
+}
+
 }  // namespace
 
 LinkReceiver::LinkReceiver(std::string peer_name, size_t path_count, Duration delay, Duration idle_interval)
@@ -98,9 +108,9 @@ std::optional<Instant> LinkReceiver::find_upstream_missing_slot(const Feed& feed
   return index < pulls_.size() ? pulls_[index].upstream_missing_slot : std::nullopt;
 }
 
-WallTime LinkReceiver::get_upstream_heartbeat(const Feed& feed) const {
+bool LinkReceiver::has_news(const Feed& feed) const {
   const size_t index = find_pull_index(feed);
-  return index < pulls_.size() ? pulls_[index].upstream_heartbeat : WallTime{};
+  return index < pulls_.size() && pulls_[index].has_news;
 }
 
 uint64_t LinkReceiver::count_new_packets(const Feed& feed) const {
@@ -154,6 +164,15 @@ Instant LinkReceiver::get_failure_time() const {
   const Duration echo_timeout =
       round_trip + read_timeout + (pulls_.empty() ? 3 * get_keepalive_period() : progress_interval_);
   return std::min(silence_time, first_unechoed_time_ + echo_timeout);
+}
+
+bool LinkReceiver::has_small_mtu() const {
+  const auto count_paths = [&](PathState state) {
+    return std::count_if(paths_.begin(), paths_.end(),
+                         [&](const InboundPath& path) { return path.status.state == state; });
+  };
+  const auto small_count = count_paths(PathState::kSmallMtu);
+  return small_count > 0 && small_count + count_paths(PathState::kDown) == std::ssize(paths_);
 }
 
 void LinkReceiver::mark_heard(Instant now) {
@@ -254,7 +273,8 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   measure_path(now, path_index, *progress);
   progress_interval_ = std::clamp<Duration>(progress->interval, 0s, 2s);
   condition_ = progress->condition;
-  is_narrow_ = progress->is_narrow;
+  // After an outage, the upstream takes a while to learn the load of the other links again.
+  if (progress->is_narrow) narrow_time_ = now;
   if (!was_healthy) recovery_time_ = now;
 
   // Renewing in answer to a progress message gives the sender a fresh sample, and saves a timer.
@@ -306,8 +326,9 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   Feed& feed = *pull->feed;
   const bool is_first_answer = !std::exchange(pull->is_answered, progress.mode == pull->mode);
   pull->upstream_missing_slot = send_time + std::clamp<Duration>(progress.margin, -1h, 1h);
-  for (const EpochProgress& entry : progress.epochs)
-    pull->upstream_heartbeat = std::max(pull->upstream_heartbeat, entry.info.heartbeat);
+  pull->has_news = progress.mode == PullMode::kStandby &&
+                   std::any_of(progress.epochs.begin(), progress.epochs.end(),
+                               [&](const EpochProgress& entry) { return is_news(feed, entry); });
   if (adopts_feed_parameters_ && progress.parameters.delay > 0s && progress.parameters.delay < 1h) {
     feed.set_parameters(progress.parameters);
     delay_ = progress.parameters.delay;
@@ -315,7 +336,7 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   // Packets of an epoch that only the standby knows would not come, and must not count as progress.
   if (pull->mode != PullMode::kLive) return is_renewing ? std::optional(build_request(now, *pull)) : std::nullopt;
 
-  bool has_news = is_first_answer;
+  bool needs_request = is_first_answer;
   if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();
   for (const EpochProgress& entry : progress.epochs) {
     EpochInfo info = entry.info;
@@ -326,7 +347,7 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
     const Epoch* known_epoch = feed.find_epoch(info.id);
     feed.merge_epoch(now, info, known_epoch == nullptr || info.heartbeat > known_epoch->get_info().heartbeat);
     feeds_by_epoch_[info.id] = &feed;
-    has_news |= !info.keys.empty();
+    needs_request |= !info.keys.empty();
   }
 
   std::vector<std::pair<EpochId, std::vector<SequenceRange>>> missing_by_epoch;
@@ -339,7 +360,7 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
     }
     if (!missing.empty()) missing_by_epoch.emplace_back(entry.info.id, std::move(missing));
   }
-  if (missing_by_epoch.empty() && !has_news && !is_renewing) return std::nullopt;
+  if (missing_by_epoch.empty() && !needs_request && !is_renewing) return std::nullopt;
   FeedRequest request = build_request(now, *pull);
   for (EpochRequest& epoch_request : request.epochs) {
     for (const auto& [id, missing] : missing_by_epoch) {
@@ -379,10 +400,14 @@ std::vector<SequenceRange> LinkReceiver::find_missing(Instant now, const Epoch& 
 
 FeedRequest LinkReceiver::build_request(Instant now, const Pull& pull) const {
   const Feed& feed = *pull.feed;
+  // Gateways without a route may pull from each other, and would add their link's delay to the reserve each time.
+  const Epoch* newest = feed.find_newest_epoch();
+  const bool is_stalled = own_key_ && (newest == nullptr || newest->get_last_slot() + 2 * get_failure_timeout(delay_) <
+                                                                now + newest->get_arrival_margin());
   FeedRequest request{.feed = feed.get_name(),
                       .mode = pull.mode,
                       .margin = feed.get_first_missing_slot(now) - now,
-                      .reserve = feed.demand.reserve};
+                      .reserve = is_stalled ? 0s : feed.demand.reserve};
   for (const auto& epoch : feed.get_epochs()) {
     request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end,
                               epoch->get_timestamp(now + request.margin), epoch->get_key_end()});
@@ -444,6 +469,12 @@ DataRate LinkReceiver::measure_load(Instant now) {
   DataRate demand;
   for (const Pull& pull : pulls_) {
     if (pull.mode == PullMode::kLive) demand += pull.feed->get_wire_rate();
+  }
+  if (recovery_time_ != kNever && recovery_time_ > load_window_start_) {
+    // What an outage left unused is needed all the more afterwards.
+    load_window_start_ = now;
+    load_window_bytes_ = 0;
+    load_window_demand_ = unused_demand_ = {};
   }
   if (now - load_window_start_ >= kLoadWindow + round_trip_) {
     const DataRate usage =

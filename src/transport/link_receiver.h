@@ -38,8 +38,8 @@ class LinkReceiver {
   void renew_pulls() { keepalive_time_ = kLongAgo; }
   // The slot of the oldest packet of `feed` that the upstream lacks. nullopt until it has answered the pull.
   std::optional<Instant> find_upstream_missing_slot(const Feed& feed) const;
-  // The publisher's newest heartbeat that the upstream has reported during the current pull of `feed`.
-  WallTime get_upstream_heartbeat(const Feed& feed) const;
+  // True if the upstream, while on standby for `feed`, has reported overdue packets or heartbeats that `feed` lacks.
+  bool has_news(const Feed& feed) const;
   // How many packets of `feed` this link was the first to deliver, during the current pull.
   uint64_t count_new_packets(const Feed& feed) const;
 
@@ -65,7 +65,9 @@ class LinkReceiver {
   // When the link last became healthy.
   Instant get_recovery_time() const { return recovery_time_; }
   LinkCondition get_condition() const { return condition_; }
-  bool is_narrow() const { return is_narrow_; }
+  // True if the upstream has found that no path passes full-size packets.
+  bool has_small_mtu() const;
+  bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_ / 2; }
   Duration get_round_trip() const { return round_trip_; }
   const std::string& get_peer_name() const { return peer_name_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.
@@ -77,7 +79,7 @@ class LinkReceiver {
     Feed* feed = nullptr;
     PullMode mode = PullMode::kNone;
     std::optional<Instant> upstream_missing_slot;
-    WallTime upstream_heartbeat;
+    bool has_news = false;
     uint64_t new_packet_count = 0;
     bool is_answered = false;
   };
@@ -128,7 +130,7 @@ class LinkReceiver {
   Duration round_trip_{};
   Duration progress_interval_{};
   LinkCondition condition_ = LinkCondition::kGood;
-  bool is_narrow_ = false;
+  Instant narrow_time_ = kLongAgo;
 
   Instant load_window_start_ = kLongAgo;
   uint64_t load_window_bytes_ = 0;

@@ -25,6 +25,7 @@ constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
 // In case a link that follows the ticks waits in the queue of a full uplink.
 constexpr Duration kTickTimeout = 1s;
 constexpr Duration kProgressLossMemory = 3s;
+constexpr Duration kMediaSilence = 300ms;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
 constexpr size_t kProgressHeaderBytes = 80;
@@ -154,7 +155,7 @@ void LinkSender::update_load(Instant now) {
     load_.slack = std::min(load_.slack, slack);
     load_.margin = std::min(load_.margin, std::max(slack, feed.get_arrival_margin()));
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
-    stream->defer_backlog(now, paths_.is_slow_to_catch_up());
+    stream->defer_backlog(now);
   }
   update_interval();
   // With one path, the peer answers only when it has something to say.
@@ -211,11 +212,15 @@ SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
   return most_urgent;
 }
 
-bool LinkSender::is_rate_available(Instant now, Duration margin) {
-  const DataRate rate = load_.demand * (get_pacing_factor(margin) * kPacingHeadroom);
+bool LinkSender::is_rate_available(Instant now, const SendStream& stream, Instant slot) {
+  const Duration margin = slot - now - stream.get_demand().reserve;
+  const Duration delay = stream.get_feed().get_parameters().delay;
+  const DataRate rate = load_.demand * (get_pacing_factor(margin, delay) * kPacingHeadroom);
   pacing_bucket_.refill(now, rate, std::max(std::min(rate.get_bytes(40ms), kBatchBytes), rate.get_bytes(5ms)));
   // A backlog sent at once would overflow a narrow last mile. Only a short delay justifies that, for keyframes.
-  const bool may_burst = load_.slack < 800ms || !scheduler_.get_policy().is_last_hop;
+  // After a blackout all feeds have a backlog, which would overflow any link.
+  const bool may_burst =
+      (load_.slack < 800ms || !scheduler_.get_policy().is_last_hop) && !stream.has_deferred_packets();
   const double burst_bytes = may_burst ? load_.demand.get_bytes(1s) + 32 * kBatchBytes : load_.demand.get_bytes(100ms);
   cap_bucket_.refill(now, load_.demand * kCapFactor, burst_bytes);
   send_deadline_ = std::max(pacing_bucket_.get_ready_time(), cap_bucket_.get_ready_time());
@@ -224,7 +229,8 @@ bool LinkSender::is_rate_available(Instant now, Duration margin) {
 
 size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index, Duration margin) const {
   // A backlog leaves in batches little larger than the fresh ones, unless its packets are nearly due.
-  const DataRate rate = stream.get_feed().get_wire_rate() * std::max(1.0, get_pacing_factor(margin) / 8);
+  const DataRate rate = stream.get_feed().get_wire_rate() *
+                        std::max(1.0, get_pacing_factor(margin, stream.get_feed().get_parameters().delay) / 8);
   const Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
   const auto feed_limit =
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
@@ -247,7 +253,7 @@ bool LinkSender::send_batch(Instant now) {
   const bool is_progress_due =
       now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
   if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due) send_progress(now);
-  if (stream == nullptr || !is_rate_available(now, slot - now - stream->get_demand().reserve)) return false;
+  if (stream == nullptr || !is_rate_available(now, *stream, slot)) return false;
   const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_);
   if (!path_index) return false;
   send_deadline_ = kNever;
@@ -272,7 +278,7 @@ bool LinkSender::send_batch(Instant now) {
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
   guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
-  if (!batch.is_deferred) protect_batch(now, *stream, batch, *path_index);
+  if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) {
     update_load(now);
   } else if (paths_.get_count() == 1 && streams_.size() > 1 && is_progress_due) {
@@ -299,6 +305,13 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
     message = encode_message(progress);
   }
   connection_.send_media(path_index, packets, message);
+}
+
+// Where capacity is short, copies cause the loss and the lag that call for more copies.
+bool LinkSender::may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const {
+  const Path& path = paths_.get_path(path_index);
+  const bool is_limited = paths_.is_slow_to_catch_up() || path.get_capacity() < kUnlimitedRate;
+  return !batch.is_deferred && !(is_limited && (path.is_overflowing() || stream.has_backlog()));
 }
 
 void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) {
@@ -377,8 +390,8 @@ std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkPr
 }
 
 void LinkSender::send_progress(Instant now) {
-  update_load(now);
   for (const auto& stream : streams_) stream->open_new_epochs(now, get_one_way_delay());
+  update_load(now);
   needs_progress_ = false;
   last_progress_time_ = now;
   const PathList& ranking = paths_.get_ranking();
@@ -396,7 +409,8 @@ void LinkSender::send_progress(Instant now) {
       connection_.send_message(index, encoded);
     };
     // On a single busy path the media itself shows that full-size packets pass.
-    const bool checks_mtu = paths_.get_count() > 1 || !has_live_streams() || path.get_state() != PathState::kHealthy;
+    const bool checks_mtu = paths_.get_count() > 1 || now - path.get_last_media_time() > kMediaSilence ||
+                            path.get_state() != PathState::kHealthy;
     if (checks_mtu && path.is_padding_due(now)) {
       progress.is_padded = true;
       send(progress);

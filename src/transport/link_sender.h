@@ -28,6 +28,7 @@ class LinkSender {
   void set_shared_rates(const std::vector<DataRate>& path_rates, DataRate other_demand) {
     paths_.set_shared_rates(path_rates, other_demand);
   }
+  bool has_shared_rates() const { return paths_.has_shared_rates(); }
   // Sends a message of another protocol on the best path.
   void send_message(Bytes message) { connection_.send_message(paths_.get_ranking().front(), message); }
 
@@ -70,9 +71,10 @@ class LinkSender {
   // When a progress message is sent by itself, unless a batch has carried one.
   Instant get_progress_time() const;
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
-  bool is_rate_available(Instant now, Duration margin);
+  bool is_rate_available(Instant now, const SendStream& stream, Instant slot);
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
   bool can_append_progress() const;
+  bool may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const;
   void protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
   void send_progress(Instant now);
   LinkProgress prepare_progress(Instant now, uint8_t path_index);

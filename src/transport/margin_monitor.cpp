@@ -23,7 +23,14 @@ constexpr double kKeepUpShare = 0.85;
 void MarginMonitor::update(Instant now, const Feed& feed) {
   const Duration delay = feed.get_parameters().delay;
   const Duration elapsed = std::max<Duration>(now - update_time_, 0s);
-  const Instant missing_slot = feed.get_first_missing_slot(now);
+  const bool has_new_packets = feed.get_counters().received_packets != received_count_;
+  // After a blackout, senders defer the oldest packets. The feed starts anew, as after a join.
+  const bool has_resumed = is_keeping_up_ || (has_new_packets && now - packet_time_ > delay / 2);
+  if (has_resumed && update_time_ != kNever && missing_slot_ < update_time_ + delay / 32) {
+    first_slot_ = now + delay / 2;
+    usual_margin_ = delay / 2;
+  }
+  const Instant missing_slot = feed.get_first_missing_slot(std::max(now, first_slot_));
   // The slot of a packet that has expired advances with the clock, which is no progress.
   const bool has_advanced = missing_slot > missing_slot_ + 1ms && missing_slot > now;
   // With a short delay, a subscription starts with packets that have yet to be published.
@@ -57,7 +64,7 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   is_falling_ = severity_ >= 1 && margin <= lowest_margin_;
   const Epoch* epoch = feed.find_newest_epoch();
   const WallTime heartbeat = epoch != nullptr ? epoch->get_info().heartbeat : WallTime{};
-  if (feed.get_counters().received_packets != received_count_ || progress_time_ == now) packet_time_ = now;
+  if (has_new_packets || progress_time_ == now) packet_time_ = now;
   if (std::exchange(heartbeat_, heartbeat) != heartbeat || packet_time_ == now) arrival_time_ = now;
   measure_arrival_rate(elapsed, feed);
 }

@@ -33,6 +33,7 @@ class MarginMonitor {
 
   double lag_fraction_;
   Instant update_time_ = kNever;
+  Instant first_slot_ = kLongAgo;  // Packets before it are not watched.
   Instant missing_slot_ = kLongAgo;
   Instant progress_time_;
   Instant arrival_time_;

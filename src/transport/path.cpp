@@ -127,8 +127,9 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
     const Duration window = receive_time - rate_window_start_;
     if (window < kRateWindow) return;
     const DataRate rate{static_cast<double>(report.counts.received_bytes - rate_window_bytes_) / to_seconds(window)};
-    delivery_rate_ =
-        std::max(rate, delivery_rate_ * std::exp2(-to_seconds(window) / to_seconds(kDeliveryRateHalfLife)));
+    delivery_rate_ = std::max(
+        rate, delivery_rate_ *
+                  std::exp2(-to_seconds(window) / to_seconds(is_overflowing() ? kRateWindow : kDeliveryRateHalfLife)));
   }
   rate_window_start_ = receive_time;
   rate_window_bytes_ = report.counts.received_bytes;
@@ -170,6 +171,8 @@ bool Path::has_loss_ended() const {
   return get_loss() > kCongestionLoss && expected_count > kMinExpectedLossCount &&
          recent_loss_.lost < expected_count / 3;
 }
+
+bool Path::is_overflowing() const { return is_recently_lossy() && get_queue_delay() > kShortQueueDelay; }
 
 bool Path::is_recently_lossy() const {
   return recent_loss_.get_fraction() > kUnhealthyLoss && recent_loss_.lost > get_longest_burst(recent_loss_.sent);

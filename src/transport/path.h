@@ -48,6 +48,8 @@ class Path {
   bool has_overflowed() const {
     return overflow_time_ != kLongAgo && echo_arrival_time_ - overflow_time_ < kOverflowMemory;
   }
+  // True while it loses more than a healthy path can, and has a queue.
+  bool is_overflowing() const;
   bool is_padding_due(Instant now) const;
   PathStatus get_status() const;
 

@@ -89,6 +89,8 @@ void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
   }
   is_constrained_ = total < load.demand * 1.6;
   is_slow_to_catch_up_ = total < load.demand * kComfortableRateFactor;
+  can_carry_copies_ =
+      std::all_of(ranking_.begin(), ranking_.end(), [&](uint8_t index) { return rates_[index] >= minimum; });
   // The links that share the paths are degraded together, idle ones too, so that feeds do not move among them in vain.
   DataRate shared_rate;
   for (const uint8_t index : ranking_) shared_rate += index < path_rates_.size() ? path_rates_[index] : kUnlimitedRate;

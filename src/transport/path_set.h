@@ -35,6 +35,7 @@ class PathSet {
     path_rates_ = path_rates;
     other_demand_ = other_demand;
   }
+  bool has_shared_rates() const { return !path_rates_.empty(); }
 
   // Ranks the paths and sets their rates.
   void update(Instant now, const LinkLoad& load, const LinkPolicy& policy);
@@ -46,7 +47,9 @@ class PathSet {
   bool is_constrained() const { return is_constrained_; }
   // True if catching up would take longer than the lag itself.
   bool is_slow_to_catch_up() const { return is_slow_to_catch_up_; }
-  // The same for the configured capacity and all links that share it.
+  // True if every usable path has the rate for a copy of the load.
+  bool can_carry_copies() const { return can_carry_copies_; }
+  // As is_slow_to_catch_up, for the configured capacity and all links that share it.
   bool is_narrow() const { return is_narrow_; }
   bool has_configured_capacity() const { return has_configured_capacity_; }
   bool is_degraded() const { return is_degraded_; }
@@ -76,6 +79,7 @@ class PathSet {
   size_t active_count_ = 1;  // The first paths of ranking_ carry the load.
   bool is_constrained_ = false;
   bool is_slow_to_catch_up_ = false;
+  bool can_carry_copies_ = true;
   bool is_narrow_ = false;
   bool has_configured_capacity_ = true;
   bool is_degraded_ = false;

@@ -132,6 +132,9 @@ PathList RedundancySender::send_on_other_paths(Instant now, const Transmission& 
   // Copies would take the capacity that a lagging link needs to catch up.
   const bool is_lagging = transmission.time_left < load_.slack * 3 / 4 && !transmission.is_repair;
   if (paths_.is_constrained() && (is_lagging || (later_rounds >= 2 && transmission.is_behind))) return used_paths;
+  // Paths that cannot carry a copy each get copies only in the time that the originals leave.
+  if (later_rounds >= kAmpleRounds && transmission.time_left < load_.slack * 15 / 16 && !paths_.can_carry_copies())
+    return used_paths;
   for (const uint8_t index : paths_.get_ranking()) {
     if (index == transmission.path_index || used_paths.size() == path_count || !paths_.has_capacity(now, index))
       continue;

@@ -22,6 +22,16 @@ Sequence find_first_useful(const Epoch& epoch, Instant first_slot, Instant reach
   return epoch.get_slot(*start) >= reachable_slot ? sequence : epoch.get_ring().find_held(sequence + 1);
 }
 
+// For a standby, the settled range is the oldest run of held packets that another upstream should have delivered.
+void describe_held_packets(const Epoch& epoch, Instant first_slot, Duration delay, EpochProgress& progress) {
+  const PacketRing& ring = epoch.get_ring();
+  const Packet* before = ring.find_last_before(epoch.get_timestamp(first_slot));
+  const Packet* last = ring.find_last_before(epoch.get_info().heartbeat - get_failure_timeout(delay));
+  const Sequence begin = ring.find_held(before != nullptr ? before->get_header().sequence + 1 : 0);
+  if (last != nullptr && begin <= last->get_header().sequence)
+    progress.settled = {begin, std::min(ring.find_missing(begin), last->get_header().sequence + 1)};
+}
+
 }  // namespace
 
 SendStream::SendStream(FeedOutput& output, LinkSender& link, SendCounters& counters)
@@ -183,6 +193,13 @@ bool SendStream::is_batch_due(size_t max_packets) const {
   return feed_batch_count_ != output_.get_batch_count() || state.count_waiting_packets(get_next_epoch()) >= max_packets;
 }
 
+bool SendStream::has_backlog() const {
+  const Epoch& epoch = get_next_epoch();
+  const auto waiting_count = static_cast<double>(states_[next_state_index_].count_waiting_packets(epoch));
+  return waiting_count * epoch.get_mean_wire_size() >
+         epoch.get_wire_rate().get_bytes(get_feed().get_parameters().delay / 8);
+}
+
 void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
   feed_batch_count_ = output_.get_batch_count();
   EpochState& state = states_[next_state_index_];
@@ -235,22 +252,22 @@ void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, 
 
 // The packets stamped from a fifth of the delay before the end of an outage have a healthy path. They are among those
 // with at least `required_margin`, and keep their order, so a link with any spare capacity delivers all of them.
-void SendStream::defer_backlog(Instant now, bool is_slow_to_catch_up) {
+void SendStream::defer_backlog(Instant now) {
   const Duration delay = get_feed().get_parameters().delay;
   if (demand_.first_slot - request_time_ >= delay / 32) return;
-  const Duration required_margin = demand_.reserve + (is_slow_to_catch_up ? delay * 2 / 5 : delay / 5);
-  const double max_late_count = get_feed().get_wire_rate().get_bytes(delay / 32) / kFullPacketBytes + 2;
+  const Duration required_margin = std::min(demand_.reserve, delay / 10) + delay * 2 / 5;
   for (EpochState& state : states_) {
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
     if (epoch == nullptr) continue;
     const auto find_end = [&](Duration margin) {
       const Packet* last = epoch->get_ring().find_last_before(epoch->get_timestamp(now + margin));
-      return last != nullptr ? std::min(last->get_header().sequence + 1, epoch->sendable_end) : 0;
+      return last != nullptr ? last->get_header().sequence + 1 : 0;
     };
     const Sequence late_end = find_end(required_margin - delay / 10);
     uint64_t late_count = late_end - std::min(late_end, state.cursor);
     for (const SequenceRange range : state.repairs.get_ranges())
       late_count += range.begin < late_end ? std::min(range.end, late_end) - range.begin : 0;
+    const double max_late_count = epoch->get_wire_rate().get_bytes(delay / 32) / epoch->get_mean_wire_size() + 2;
     if (static_cast<double>(late_count) <= max_late_count) continue;
 
     state.deferred_end = find_end(required_margin);
@@ -297,6 +314,8 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
       if (is_live() && key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
         entry.info.keys.push_back(key);
     }
+    if (!is_live())
+      describe_held_packets(epoch, std::max(demand_.first_slot, reachable_slot), feed.get_parameters().delay, entry);
     if (!state.is_open) continue;
 
     // A horizon that is an eighth of the delay older than this one can come only from a much faster path.

@@ -64,7 +64,11 @@ class SendStream {
   void take_batch(Instant now, size_t max_packets, Batch& batch);
   // If the peer has a gap anyway, and the stream is far behind, continues with newer packets, so that the peer is not
   // always about to miss. The older ones are sent when nothing else waits.
-  void defer_backlog(Instant now, bool is_slow_to_catch_up);
+  void defer_backlog(Instant now);
+  // After find_next_slot has found a packet.
+  bool has_deferred_packets() const { return !states_[next_state_index_].deferred.is_empty(); }
+  // After take_batch: true if the waiting packets are more than an eighth of the delay.
+  bool has_backlog() const;
 
   void prefetch_buffers() const;
 

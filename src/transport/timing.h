@@ -73,8 +73,9 @@ constexpr Duration get_pull_timeout(Duration delay) { return std::max<Duration>(
 
 // The send rate as a multiple of the feed rate, given the time to the oldest waiting packet's slot. It smooths
 // keyframes and catch-up while there is time, and stops doing so when there is none.
-constexpr double get_pacing_factor(Duration margin) {
-  const double urgency = 0.75 / std::max(to_seconds(margin), 0.15);
+// A longer delay permits longer interruptions, so more of it has to be regained quickly.
+constexpr double get_pacing_factor(Duration margin, Duration delay) {
+  const double urgency = std::min(std::max(0.75, 0.3 * to_seconds(delay)) / std::max(to_seconds(margin), 0.001), 5.0);
   return 1.16 + urgency * urgency;
 }
 
