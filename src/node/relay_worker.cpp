@@ -9,6 +9,8 @@ namespace {
 constexpr double kMediaShare = 0.975;
 // Admission messages are queued for worker 0, which also pulls every feed. A subscriber sends a few a second.
 constexpr DataRate kMaxClientMessageRate{500};
+// An edge that has been removed from the configuration needs its feeds until its subscribers have moved.
+constexpr Duration kUnlistedNodeTimeout = 30s;
 
 }  // namespace
 
@@ -19,8 +21,9 @@ class RelayWorker::Peer final : public ConnectionHandler {
 
   PeerId id;
   Connection& connection;
-  std::string node_name;           // Empty for a client.
-  std::optional<LinkSender> link;  // A gateway's clients have none.
+  std::string node_name;               // Empty for a client.
+  Instant unlisted_deadline = kNever;  // When a node that has left the configuration is disconnected.
+  std::optional<LinkSender> link;      // A gateway's clients have none.
 
  private:
   void on_message(Instant now, size_t path_index, Bytes message) override {
@@ -60,6 +63,11 @@ void RelayWorker::set_config(Instant now, std::shared_ptr<const NetworkConfig> c
   scheduler_.set_draining(self_->is_draining);
   endpoint_.set_revoked_serials(now, config_->revoked_serials);
   if (!previous) return;
+  for (const auto& [name, peer] : node_peers_) {
+    const bool is_listed = config_->find_node(name) != nullptr;
+    peer->unlisted_deadline = is_listed ? kNever : std::min(peer->unlisted_deadline, now + kUnlistedNodeTimeout);
+  }
+  close_unlisted_nodes(now);
   for (const FeedConfig& feed : previous->feeds) {
     if (config_->find_feed(feed.name) == nullptr) scheduler_.close_output(now, feed.name);
   }
@@ -98,6 +106,19 @@ void RelayWorker::remove_peer(Instant now, Peer& peer, CloseReason reason) {
   owner_.on_peer_removed(now, peer.id, reason);
 }
 
+void RelayWorker::close_unlisted_nodes(Instant now) {
+  unlisted_deadline_ = kNever;
+  for (auto entry = node_peers_.begin(); entry != node_peers_.end();) {
+    Peer& peer = *(entry++)->second;
+    if (now < peer.unlisted_deadline) {
+      unlisted_deadline_ = std::min(unlisted_deadline_, peer.unlisted_deadline);
+    } else {
+      peer.connection.close();
+      remove_peer(now, peer, CloseReason::kClosedByPeer);
+    }
+  }
+}
+
 RelayWorker::Peer* RelayWorker::find_peer(PeerId id) const {
   const auto entry = peers_.find(id);
   return entry != peers_.end() ? entry->second.get() : nullptr;
@@ -132,10 +153,11 @@ void RelayWorker::share_uplink() {
 }
 
 Instant RelayWorker::poll(Instant now) {
+  if (now >= unlisted_deadline_) close_unlisted_nodes(now);
   removed_peers_.clear();
   share_uplink();
   const Instant endpoint_deadline = endpoint_.poll(now);
-  return std::min(endpoint_deadline, scheduler_.poll(now));
+  return std::min({endpoint_deadline, scheduler_.poll(now), unlisted_deadline_});
 }
 
 void RelayWorker::append_status(NodeStatus& status) const {

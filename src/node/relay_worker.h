@@ -60,6 +60,7 @@ class RelayWorker {
   ConnectionHandler* accept(Instant now, Connection& connection);
   Peer* find_peer(PeerId id) const;
   void remove_peer(Instant now, Peer& peer, CloseReason reason);
+  void close_unlisted_nodes(Instant now);
   void share_uplink();
 
   size_t index_;
@@ -74,6 +75,7 @@ class RelayWorker {
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
   std::map<std::string, Peer*> node_peers_;
   std::vector<std::unique_ptr<Peer>> removed_peers_;  // Destroyed once no callback of theirs is running.
+  Instant unlisted_deadline_ = kNever;                // The earliest of the peers.
   uint64_t invalid_message_count_ = 0;
   std::atomic<double> demand_bytes_per_second_ = 0;
 };

@@ -51,5 +51,27 @@ TEST_F(RelayGuardTest, IngestCountsTheInvalidMessagesOfAPublisher) {
   EXPECT_EQ(count_invalid_messages(), 3);
 }
 
+TEST(RelayTest, DisconnectsANodeHalfAMinuteAfterItsRemovalFromTheConfiguration) {
+  TestNetwork network;
+  const SocketAddress address = make_test_address(2);
+  NetworkConfig config{
+      .nodes = {{"gateway", Role::kGateway, "region", "", {address}}, {"edge", Role::kEdge, "region"}}};
+  TestNetwork::Host& host = network.add_host({address});
+  Relay relay({make_environment(host, issue_credentials(make_node_identity("gateway")))},
+              std::make_shared<NetworkConfig>(config), nullptr);
+  host.node = &relay.get_worker(0);
+  TestEndpoint edge(network, {make_test_address(1)}, issue_credentials(make_node_identity("edge")));
+  const RecordingHandler& handler = edge.dial(DialOptions{.peer_name = "gateway", .routes = {{.remote = address}}});
+  network.run_for(1s);
+  config.nodes.pop_back();
+  for (int step = 0; step < 5; ++step) {
+    ASSERT_FALSE(handler.close_reason) << step;
+    relay.set_config(network.get_time(), std::make_shared<NetworkConfig>(config));
+    handler.connection->send_message(0, encode_message(LinkReport{}));
+    network.run_for(7s);
+  }
+  EXPECT_EQ(handler.close_reason, CloseReason::kClosedByPeer);
+}
+
 }  // namespace
 }  // namespace feedrelay
