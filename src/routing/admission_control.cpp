@@ -127,12 +127,20 @@ class AdmissionControl final : public RelayAdmissionService {
     Client* client = nullptr;
     DataRate bitrate;
     Instant deadline;
-    bool is_due = false;  // A failover is checked one report after the one that counts it.
+    HolderKey holder = 0;
+    bool is_failover = false;  // The claim is held already, and may be a repair claim.
+    bool is_due = false;       // A failover is checked one report after the one that counts it.
   };
 
   using SubscriptionKey = std::pair<HolderKey, uint64_t>;
   static SubscriptionKey get_subscription_key(const Client& client) {
     return {get_holder_key(client.identity), client.claim.subscription_id};
+  }
+
+  // A holder's repair claims are counted like the subscriptions of a second holder, so that they have the same limit as
+  // its failovers and never cause the refusal of a new subscription.
+  static HolderKey get_count_key(const Client& client, ClaimKind kind) {
+    return kind == ClaimKind::kRepair ? ~get_holder_key(client.identity) : get_holder_key(client.identity);
   }
 
   // A connection serves one subscription.
@@ -198,7 +206,10 @@ class AdmissionControl final : public RelayAdmissionService {
     const bool was_primary = client.held_kind == ClaimKind::kPrimary;
     if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
     if (kind == ClaimKind::kStandby) release_claim(client);
-    if (!was_primary && blocked_holders_.contains(get_holder_key(client.identity))) return Denial::kSubscriptionLimit;
+    if (blocked_holders_.contains(get_count_key(client, kind))) {
+      release_claim(client);
+      return Denial::kSubscriptionLimit;
+    }
     // The subscriber may have reconnected, or copied its ticket.
     const auto previous = subscriptions_.find(get_subscription_key(client));
     if (kind != ClaimKind::kStandby && previous != subscriptions_.end() && previous->second != &client) {
@@ -212,9 +223,10 @@ class AdmissionControl final : public RelayAdmissionService {
       client.is_overflow = !is_attractive(bitrate);
       ++status_.failover_requests;
     }
+    if (kind == client.held_kind) return Denial::kNone;
     hold_claim(client, kind >= ClaimKind::kMove ? ClaimKind::kPrimary : kind);
     // Tickets outlive their subscriptions, so a holder could collect more of them than its limit allows.
-    if (kind >= ClaimKind::kMove && client.identity.grant.max_subscriptions > 0) open_request(now, client);
+    if (client.identity.grant.max_subscriptions > 0 && client.request_id == 0) open_request(now, client, true);
     return Denial::kNone;
   }
 
@@ -224,17 +236,19 @@ class AdmissionControl final : public RelayAdmissionService {
   }
 
   void request_budget(Instant now, Client& client) {
+    if (client.held_kind != ClaimKind::kStandby) release_claim(client);
     if (client.request_id != 0) return;
     Denial denial = get_local_denial(has_room(get_bitrate(client), kMaxFill) ? Denial::kNone : Denial::kEdgeFull);
     if (denial == Denial::kNone && !reporter_.has_gateway(now)) denial = Denial::kEdgeIsolated;
     if (denial != Denial::kNone) return send_reply(now, client, denial);
-    open_request(now, client);
+    open_request(now, client, false);
   }
 
-  void open_request(Instant now, Client& client) {
+  void open_request(Instant now, Client& client, bool is_failover) {
     client.request_id = ++last_request_id_;
-    requests_[client.request_id] = {&client, get_bitrate(client), now + kBudgetRequestTimeout,
-                                    client.held_kind != ClaimKind::kPrimary};
+    requests_[client.request_id] = {
+        &client,     get_bitrate(client), now + kBudgetRequestTimeout, get_count_key(client, client.held_kind),
+        is_failover, !is_failover};
     reporter_.schedule_report(kRequestBatchTime);
   }
 
@@ -242,9 +256,9 @@ class AdmissionControl final : public RelayAdmissionService {
     const auto request = requests_.find(decision.id);
     if (request == requests_.end()) return;
     Client& client = *request->second.client;
-    if (client.held_kind == ClaimKind::kPrimary) {
-      if (decision.denial != Denial::kSubscriptionLimit) return hold_claim(client, ClaimKind::kPrimary);
-      blocked_holders_[get_holder_key(client.identity)] = now + kClaimLease;
+    if (request->second.is_failover) {
+      if (decision.denial != Denial::kSubscriptionLimit) return close_request(client);
+      blocked_holders_[request->second.holder] = now + kClaimLease;
     }
     release_claim(client);
     // Failovers that arrived in the meantime go first.
@@ -260,11 +274,12 @@ class AdmissionControl final : public RelayAdmissionService {
     send_reply(now, client, decision.denial);
   }
 
+  void close_request(Client& client) { requests_.erase(std::exchange(client.request_id, 0)); }
   void release_claim(Client& client) { hold_claim(client, ClaimKind::kStandby); }
 
-  // The only function that changes what a client holds. Ends its open request.
+  // The only function that changes what a client holds. A change between held claims cannot end their pending check.
   void hold_claim(Client& client, ClaimKind kind) {
-    requests_.erase(std::exchange(client.request_id, 0));
+    if (kind == ClaimKind::kStandby || client.held_kind == ClaimKind::kStandby) close_request(client);
     const ClaimKind previous_kind = std::exchange(client.held_kind, kind);
     if (kind == previous_kind) return;
     if (kind == ClaimKind::kStandby) {
@@ -275,12 +290,12 @@ class AdmissionControl final : public RelayAdmissionService {
       subscriptions_[get_subscription_key(client)] = &client;
       host_.set_permitted_feed(client.peer, client.claim.feed);
     }
-    if (kind != ClaimKind::kPrimary && previous_kind != ClaimKind::kPrimary) return;
-    const int change = kind == ClaimKind::kPrimary ? 1 : -1;
-    add_to_count(feed_counts_, client.claim.feed, change);
     if (client.identity.grant.max_subscriptions > 0) {
-      add_to_count(holder_counts_, get_holder_key(client.identity), change);
+      if (previous_kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, previous_kind), -1);
+      if (kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, kind), 1);
     }
+    if (kind != ClaimKind::kPrimary && previous_kind != ClaimKind::kPrimary) return;
+    add_to_count(feed_counts_, client.claim.feed, kind == ClaimKind::kPrimary ? 1 : -1);
     update_load();
   }
 
@@ -356,8 +371,8 @@ class AdmissionControl final : public RelayAdmissionService {
       if (report.requests.size() == EdgeReport::kMaxRequests) break;
       if (!request.is_due) continue;
       const Identity& identity = request.client->identity;
-      report.requests.push_back({id, request.bitrate, get_holder_key(identity), identity.grant.max_subscriptions,
-                                 identity.grant.priority, request.client->held_kind == ClaimKind::kPrimary});
+      report.requests.push_back({id, request.bitrate, request.holder, identity.grant.max_subscriptions,
+                                 identity.grant.priority, request.is_failover});
     }
     return report;
   }
@@ -375,9 +390,9 @@ class AdmissionControl final : public RelayAdmissionService {
   std::map<uint64_t, OpenRequest> requests_;
   uint64_t last_request_id_ = 0;
   std::map<HolderKey, Instant> blocked_holders_;  // Until when their tickets are not honoured.
+  std::map<HolderKey, uint32_t> holder_counts_;   // By get_count_key.
   // These count primary claims.
   std::map<std::string, uint32_t> feed_counts_;
-  std::map<HolderKey, uint32_t> holder_counts_;
   uint32_t subscription_count_ = 0;
   DataRate load_;
   DataRate feed_load_;

@@ -115,6 +115,34 @@ TEST(AdmissionGuard, BurstOfCollectedTicketsDoesNotLiftTheSubscriptionLimit) {
   EXPECT_LE(count_subscriptions(fixture), 4);
 }
 
+TEST(AdmissionGuard, RepairClaimsMeetTheSubscriptionLimitWithoutUsingItUp) {
+  EdgeFixture fixture(1000);
+  const auto count_permissions = [&] {
+    return std::ranges::count_if(fixture.edge_host.permitted_feeds,
+                                 [](const auto& entry) { return !entry.second.empty(); });
+  };
+  std::map<PeerId, Claim> claims;
+  const auto add_repair_claims = [&](size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      EdgeFixture issuer(100);
+      const uint64_t id = claims.size();
+      Claim claim = make_claim(id, send_claim(issuer, issuer.connect_peer(make_holder("alice", 1)), make_claim(id)));
+      claim.kind = ClaimKind::kRepair;
+      claims[fixture.connect_peer(make_holder("alice", 1))] = claim;
+    }
+    // Repetitions must not postpone the check.
+    for (int step = 0; step < 100; ++step) {
+      for (const auto& [peer, claim] : claims) fixture.edge->receive_message(fixture.now, peer, encode_message(claim));
+      fixture.advance_time(10ms);
+    }
+  };
+  add_repair_claims(4);
+  EXPECT_EQ(count_permissions(), 4);
+  EXPECT_EQ(send_claim(fixture, fixture.connect_peer(make_holder("alice", 1)), make_claim(99)).denial, Denial::kNone);
+  add_repair_claims(26);
+  EXPECT_LE(count_permissions(), 4 + 1);
+}
+
 TEST(AdmissionGuard, OnlyEdgesReportAndOnlyGatewaysDecide) {
   EdgeFixture fixture(kFailoverOnlyMbps);
   const PeerId claimant = fixture.connect_peer(make_holder("alice"));
