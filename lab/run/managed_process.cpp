@@ -3,13 +3,20 @@
 #include <csignal>
 
 #include "lab/run/deployment.h"
+#include "lab/run/host_resources.h"
 #include "lab/run/power_loss.h"
 #include "lab/run/synthetic_publisher.h"
 
 namespace feedrelay::lab {
 namespace {
 
-constexpr int kRelayNiceIncrement = 5;
+// Subscribers have machines of their own in a real network. Here, a release must not wait behind relays, which can use
+// the delay, and least of all behind hundreds of edges that one gateway has woken together.
+int choose_nice_increment(const Scenario& scenario, Role role) {
+  if (scenario.delay <= 1s) return 0;
+  const bool has_many_edges = scenario.topology.regions * scenario.topology.edges_per_region > 4 * count_cores();
+  return role == Role::kEdge && has_many_edges ? 12 : 5;
+}
 
 namespace fs = std::filesystem;
 
@@ -135,9 +142,7 @@ Result<ProcessOptions> ManagedProcess::make_options() {
   ProcessOptions options{.arguments = list_arguments(), .log_path = context_.workspace.get_log_path(name_)};
   Result<> result;
   if (host_.kind == Host::Kind::kNode) {
-    // Subscribers have machines of their own in a real network. Here, a release must not wait behind hundreds of
-    // relays, which can use the delay.
-    if (context_.plan.scenario.delay > 1s) options.nice_increment = kRelayNiceIncrement;
+    options.nice_increment = choose_nice_increment(context_.plan.scenario, context_.plan.nodes[host_.index].role);
     result = context_.preload.add_clock_variables(host_, options.environment);
   } else {
     options.standard_output = output_descriptor_;

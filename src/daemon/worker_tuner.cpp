@@ -12,6 +12,8 @@ constexpr Duration kSmallEdgeBatchingInterval = 10ms;
 constexpr double kMaxDatagramsPerLongInterval = 20;
 // /proc/stat counts in steps of 10 ms.
 constexpr Duration kHostSampleInterval = 400ms;
+// Below this it is read less often, because hundreds of edges may share a host.
+constexpr double kModerateHostLoad = 0.7;
 
 }  // namespace
 
@@ -21,9 +23,10 @@ void WorkerTuner::set_delay(Duration delay) {
 }
 
 void WorkerTuner::apply_sample(const NodeSample& sample) {
-  if (role_ == Role::kEdge && worker_index_ == 0 && sample.time - host_sample_time_ >= kHostSampleInterval) {
-    host_sample_time_ = sample.time;
-    relay_.set_host_load(host_load_.measure_load(read_scheduler_times(), read_cpu_ticks));
+  if (role_ == Role::kEdge && worker_index_ == 0 && sample.time >= host_sample_time_) {
+    const double load = host_load_.measure_load(read_scheduler_times(), read_cpu_ticks);
+    relay_.set_host_load(load);
+    host_sample_time_ = sample.time + kHostSampleInterval * (load > 0 && load < kModerateHostLoad ? 3 : 1);
   }
   relay_.set_utilization(worker_index_, sample.busy_fractions.front());
   const uint64_t received_count =
