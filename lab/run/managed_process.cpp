@@ -10,12 +10,12 @@
 namespace feedrelay::lab {
 namespace {
 
-// Subscribers have machines of their own in a real network. Here, a release must not wait behind relays, which can use
-// the delay, and least of all behind hundreds of edges that one gateway has woken together.
+// Subscribers and gateways have machines of their own in a real network. Here, they must not wait behind edges, which
+// can use the delay, and least of all behind hundreds that one gateway has woken together.
 int choose_nice_increment(const Scenario& scenario, Role role) {
-  if (scenario.delay <= 1s) return 0;
+  if (scenario.delay <= 1s || role != Role::kEdge) return 0;
   const bool has_many_edges = scenario.topology.regions * scenario.topology.edges_per_region > 4 * count_cores();
-  return role == Role::kEdge && has_many_edges ? 12 : 5;
+  return has_many_edges ? 12 : 5;
 }
 
 namespace fs = std::filesystem;

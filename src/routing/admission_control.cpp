@@ -20,9 +20,8 @@ constexpr Duration kLoadChangeReportDelay = 50ms;
 constexpr Duration kTicketLifetime = 6h;
 constexpr Duration kTicketRenewalAge = 1h;
 constexpr Duration kInvalidTicketPause = 1s;
-// Batches grow with the load, so the last tenth holds more than a tenth of the subscriptions. Failovers need it.
-constexpr double kSaturatedUtilization = 0.9;
 constexpr double kRecoveredUtilization = 0.87;
+constexpr double kExhaustedUtilization = 0.97;
 constexpr Duration kSaturationTime = 600ms;
 
 template <class Key>
@@ -205,7 +204,11 @@ class AdmissionControl final : public RelayAdmissionService {
     const ClaimKind kind = client.claim.kind;
     const bool was_primary = client.held_kind == ClaimKind::kPrimary;
     if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
-    if (kind == ClaimKind::kStandby) release_claim(client);
+    // When CPU time has run out, every subscriber lags, and second copies of their feeds would only make that worse.
+    const bool is_postponed =
+        kind == ClaimKind::kRepair && is_saturated_ && host_.get_utilization() >= kExhaustedUtilization;
+    if (kind == ClaimKind::kStandby || is_postponed) release_claim(client);
+    if (is_postponed) return Denial::kNone;
     if (blocked_holders_.contains(get_count_key(client, kind))) {
       release_claim(client);
       return Denial::kSubscriptionLimit;
@@ -363,6 +366,7 @@ class AdmissionControl final : public RelayAdmissionService {
 
   EdgeReport build_report() const {
     EdgeReport report{0, node_.uplink_rate, load_, feed_load_, subscription_count_, node_.is_draining, is_saturated_};
+    report.utilization_percent = static_cast<uint8_t>(100 * std::clamp(host_.get_utilization(), 0.0, 1.0));
     for (const auto& [feed, count] : feed_counts_) {
       if (report.feeds.size() < EdgeReport::kMaxFeeds) report.feeds.push_back(get_feed_key(feed));
     }

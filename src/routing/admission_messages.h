@@ -127,11 +127,13 @@ struct EdgeReport {
   uint32_t waiting_priority = 0;        // The highest that any gateway has reported to this edge.
   std::vector<FeedKey> feeds;           // Ascending.
   std::vector<BudgetRequest> requests;  // Undecided, so not part of `load`. Sent to one gateway only.
+  uint8_t utilization_percent = 0;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, uplink_rate, load, feed_load, subscription_count, is_draining, is_saturated, waiting_priority,
           feeds, requests);
+    if (!has_ended(visit)) visit(utilization_percent);
   }
 };
 

@@ -15,6 +15,10 @@ inline constexpr double kBudgetFill = 0.8;   // Of a region, after the loss of i
 inline constexpr double kTargetFill = 0.81;  // Of an edge; above kBudgetFill, since subscriptions are indivisible.
 inline constexpr double kMaxFill = 0.85;     // Of an edge, when no other has room below kTargetFill.
 
+// Of an edge's busiest worker or its host. Batches grow with the load, so the last tenth holds more than a tenth of the
+// subscriptions, and failovers need it.
+inline constexpr double kSaturatedUtilization = 0.9;
+
 // An edge reports to each gateway of its region at least this often.
 inline constexpr Duration kEdgeReportInterval = 400ms;
 // An edge or a gateway from which nothing has arrived for this long is considered down.

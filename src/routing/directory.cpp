@@ -21,11 +21,17 @@ constexpr Duration kQueueScanInterval = 100ms;
 constexpr Duration kQueuedSilenceTimeout = 3500ms;
 // After leaving the queue, a request keeps lower priorities waiting until it has reached its edge.
 constexpr Duration kPriorityHoldTime = 1s;
-// After most edges have been saturated, the region grows by this fraction a second at most. The edges then measure each
-// step before the next, where the whole queue at once would overload them.
-constexpr Duration kSaturationMemory = 10s;
-constexpr double kMaxGrowthPerSecond = 0.04;
-constexpr double kMinPlacementsPerSecond = 5;
+// For this long after most edges have been saturated, and then until the queue is empty, the region's growth is
+// limited. The edges then measure each step before the next, where the whole queue at once would overload them.
+constexpr Duration kSaturationMemory = 5s;
+constexpr Duration kUtilizationWindow = 2s;
+constexpr double kMinPlacementsPerSecond = 2;
+
+// As a fraction of the region's subscriptions: 1.5% at a utilization of 0.85, 4.5% at 0.8 and 36% at 0.6.
+double compute_growth_per_second(double utilization) {
+  const double headroom = std::max(0.0, kSaturatedUtilization - utilization);
+  return 0.005 + 4 * headroom * headroom;
+}
 
 class Directory final : public RelayAdmissionService {
  public:
@@ -146,8 +152,12 @@ class Directory final : public RelayAdmissionService {
   void update_totals(Instant now) {
     totals_ = region_.compute_totals(now);
     totals_.waiting_priority = std::max(totals_.waiting_priority, get_waiting_priority(now));
-    totals_time_ = now;
-    if (2 * totals_.saturated_edge_count > totals_.live_edge_count) saturation_time_ = now;
+    const double weight =
+        std::min(1.0, to_seconds(now - std::exchange(totals_time_, now)) / to_seconds(kUtilizationWindow));
+    const double utilization =
+        static_cast<double>(totals_.utilization_percent_sum) / 100 / std::max(totals_.live_edge_count, 1U);
+    mean_utilization_ += weight * (utilization - mean_utilization_);
+    if (2 * totals_.saturated_edge_count > totals_.live_edge_count) pacing_end_ = now + kSaturationMemory;
   }
 
   uint32_t get_waiting_priority(Instant now) const {
@@ -224,9 +234,13 @@ class Directory final : public RelayAdmissionService {
   }
 
   bool consume_placement_token(Instant now) {
-    if (now - saturation_time_ >= kSaturationMemory) return true;
-    if (now < next_placement_time_) return false;
-    const double region_rate = kMaxGrowthPerSecond * static_cast<double>(totals_.subscription_count);
+    if (now >= pacing_end_) return true;
+    if (now < next_placement_time_) {
+      pacing_end_ = std::max(pacing_end_, now + 2 * kQueueScanInterval);
+      return false;
+    }
+    const double region_rate =
+        compute_growth_per_second(mean_utilization_) * static_cast<double>(totals_.subscription_count);
     const double rate = std::max(region_rate / region_.get_gateway_count(), kMinPlacementsPerSecond);
     next_placement_time_ = std::max(next_placement_time_, now - kQueueScanInterval) + scale_duration(1s, 1 / rate);
     return true;
@@ -307,7 +321,8 @@ class Directory final : public RelayAdmissionService {
   std::map<PeerId, Client> clients_;
   std::map<QueueKey, Client*> queue_;
   Instant scan_time_ = kLongAgo;
-  Instant saturation_time_ = kLongAgo;
+  double mean_utilization_ = 0;  // Of the live edges, over kUtilizationWindow.
+  Instant pacing_end_ = kLongAgo;
   Instant next_placement_time_ = kLongAgo;
   uint32_t held_priority_ = 0;
   Instant held_priority_expiry_ = kLongAgo;

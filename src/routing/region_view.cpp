@@ -112,6 +112,7 @@ RegionTotals RegionView::compute_totals(Instant now) const {
     if (edge.is_live(now)) {
       ++totals.live_edge_count;
       totals.saturated_edge_count += edge.report.is_saturated ? 1 : 0;
+      totals.utilization_percent_sum += edge.report.utilization_percent;
       totals.subscription_count += edge.report.subscription_count;
       totals.load += edge.get_load();
       totals.placed_load += edge.get_placed_load(now);

@@ -44,6 +44,7 @@ struct RegionTotals {
   uint32_t live_edge_count = 0;
   uint32_t saturated_edge_count = 0;
   uint64_t subscription_count = 0;
+  uint64_t utilization_percent_sum = 0;
   uint32_t waiting_priority = 0;  // The highest in the queues of the region's gateways.
 };
 

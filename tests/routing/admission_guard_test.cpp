@@ -51,6 +51,19 @@ TEST(AdmissionGuard, RepairClaimNeedsATicket) {
   EXPECT_TRUE(fixture.edge_host.permitted_feeds.empty());
 }
 
+TEST(AdmissionGuard, EdgeWithoutCpuTimeServesFailoversButNoRepairs) {
+  Claim claim = make_claim(7, obtain_ticket());
+  EdgeFixture fixture(100);
+  fixture.edge_host.utilization = 1;
+  for (int step = 0; step < 20; ++step) fixture.advance_time(100ms);
+  const PeerId peer = fixture.connect_peer(make_holder("alice"));
+  for (const ClaimKind kind : {ClaimKind::kRepair, ClaimKind::kPrimary}) {
+    claim.kind = kind;
+    EXPECT_EQ(send_claim(fixture, peer, claim).denial, Denial::kNone);
+    EXPECT_EQ(fixture.edge_host.permitted_feeds[peer], kind == ClaimKind::kPrimary ? "a" : "");
+  }
+}
+
 TEST(AdmissionGuard, TicketIsBoundToCertificateFeedSubscriptionAndExpiry) {
   const Claim claim = make_claim(7, obtain_ticket());
   const auto get_denial = [](const std::string& holder, const Claim& sent, Duration age = 0s) {
@@ -196,6 +209,13 @@ RC_GTEST_PROP(AdmissionGuard, LoadStaysWithinTheUplinkAndMatchesThePermissions,
   }
   for (const auto& [index, peer] : peers) fixture.edge->remove_peer(fixture.now, peer, CloseReason::kClosedByPeer);
   RC_ASSERT(count_subscriptions(fixture) == 0U);
+}
+
+TEST(AdmissionMessages, EdgeReportMayEndBeforeItsUtilization) {
+  Buffer message = encode_message(EdgeReport{.sequence = 5, .utilization_percent = 80});
+  EXPECT_EQ(decode_message<EdgeReport>(message).value().utilization_percent, 80);
+  message.pop_back();
+  EXPECT_EQ(decode_message<EdgeReport>(message).value().sequence, 5);
 }
 
 TEST(AdmissionMessages, LargestReportsFitInOneMessage) {

@@ -182,11 +182,12 @@ TEST(Admission, QueueIsReleasedGraduallyAfterSaturation) {
   region.add_subscribers(100, 1s, 8);
   region.run_for(1s);
   EXPECT_EQ(region.count_accepted(), 0);
-  set_edge_utilization(region, 0.5);
-  region.run_for(3s);
+  set_edge_utilization(region, 0.85);
+  region.run_for(4s);
   EXPECT_GT(region.count_accepted(), 10);
-  EXPECT_LT(region.count_accepted(), 50);
-  region.run_for(9s);
+  EXPECT_LT(region.count_accepted(), 25);
+  set_edge_utilization(region, 0.3);
+  region.run_for(5s);
   EXPECT_EQ(region.count_accepted(), 100);
 }
 

@@ -22,8 +22,9 @@ class EdgeFixture {
       copy.assign(message.begin(), message.end());
     }
     void set_permitted_feed(PeerId peer, const std::string& feed) override { permitted_feeds[peer] = feed; }
-    double get_utilization() const override { return 0; }
+    double get_utilization() const override { return utilization; }
 
+    double utilization = 0;
     std::deque<Buffer> node_messages;
     std::map<PeerId, Buffer> last_messages;
     std::map<PeerId, std::string> permitted_feeds;
