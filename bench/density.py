@@ -23,8 +23,17 @@ class Case:
     lab_options: list[str] = field(default_factory=list)
 
 
+def create_payload_case(payload_bytes: str) -> Case:
+    return Case(
+        "edge-density",
+        {
+            "subscriptions = 3000": "subscriptions = 300",
+            "keyframe_ratio = 8": f"keyframe_ratio = 8\npayload_bytes = {payload_bytes}",
+        },
+    )
+
+
 CASES = {
-    "edge-density": Case("edge-density"),
     "no-gro": Case(
         "edge-density",
         {"subscriptions = 3000": "subscriptions = 1000"},
@@ -35,9 +44,10 @@ CASES = {
     "hot-feed": Case(
         "edge-density", {"count = 16": "count = 1", "bitrate_mbps = [20, 35]": "bitrate_mbps = [27.5, 27.5]"}
     ),
-    "surge-3000": Case("peak-load", {"count = 6000": "count = 1500"}),
-    "surge-4500": Case("peak-load", {"count = 6000": "count = 3000"}),
-    **{name: Case(name) for name in ["tournament", "low-delay", "join-surge", "peak-load", "full-surge"]},
+    "small-payloads": create_payload_case("188"),
+    "mixed-payloads": create_payload_case("[188, 1316]"),
+    "surge-9000": Case("peak-load", {"count = 6000": "count = 7500"}),
+    **{path.stem: Case(path.stem) for path in sorted((REPOSITORY / "scenarios").glob("*.toml"))},
 }
 
 

@@ -29,7 +29,9 @@ constexpr Duration kLagProbeInterval = 2ms;
 constexpr Duration kProgressInterval = 1s;
 // The heap memory of a subscription: its connections, and a ring of references to one delay of its feed.
 constexpr double kSubscriptionBytes = 50e3;
-constexpr double kRingBytesPerPayloadByte = 0.012;
+constexpr double kRingBytesPerPacket = 20;
+// What a Packet and its header add to a payload in memory.
+constexpr double kPacketOverheadBytes = 130;
 
 }  // namespace
 
@@ -147,17 +149,19 @@ LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
   std::vector<double> heap_bytes(thread_count);
   std::set<std::pair<size_t, size_t>> cached_feeds;
   DataRate cached_bitrate;
+  const double payload_bytes = plan.scenario.feeds.payload_bytes.get_mean();
   for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
     const size_t feed_index = plan.subscriptions[index].feed;
     const DataRate bitrate = plan.feeds[feed_index].bitrate;
     heap_bytes[thread_indexes_[index]] +=
-        kSubscriptionBytes + kRingBytesPerPayloadByte * bitrate.get_bytes(plan.scenario.delay);
+        kSubscriptionBytes + kRingBytesPerPacket * bitrate.get_bytes(plan.scenario.delay) / payload_bytes;
     if (cached_feeds.emplace(thread_indexes_[index], feed_index).second) cached_bitrate += bitrate;
   }
   // A stalled subscription keeps the packets of its ring and of its socket, besides those that the others hold.
   const bool has_stall = std::any_of(plan.events.begin(), plan.events.end(),
                                      [](const PlannedEvent& event) { return event.action == Action::kStall; });
-  reserve_packet_memory(cached_bitrate, plan.scenario.delay * (has_stall ? 3 : 1));
+  reserve_packet_memory(cached_bitrate * (1 + kPacketOverheadBytes / payload_bytes),
+                        plan.scenario.delay * (has_stall ? 3 : 1));
   for (const double bytes : heap_bytes)
     workers_.push_back(std::make_unique<Worker>(setup_, static_cast<size_t>(bytes)));
 }

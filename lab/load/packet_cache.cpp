@@ -1,7 +1,5 @@
 #include "lab/load/packet_cache.h"
 
-#include <numeric>
-
 #include "base/prefetch.h"
 
 namespace feedrelay::lab {
@@ -38,9 +36,8 @@ std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::sp
 std::vector<PacketRef>& PacketCache::get_ring(size_t feed_index) {
   std::vector<PacketRef>& ring = rings_[feed_index];
   if (ring.empty()) {
-    const NumberRange& payload_bytes = plan_.scenario.feeds.payload_bytes;
-    const double packet_count = plan_.feeds[feed_index].bitrate.get_bytes(plan_.scenario.delay) /
-                                std::midpoint(payload_bytes.minimum, payload_bytes.maximum);
+    const double packet_count =
+        plan_.feeds[feed_index].bitrate.get_bytes(plan_.scenario.delay) / plan_.scenario.feeds.payload_bytes.get_mean();
     ring.resize(static_cast<size_t>(packet_count) + 1);
   }
   return ring;

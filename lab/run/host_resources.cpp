@@ -21,6 +21,7 @@ constexpr DataRate kLoadThreadLoad = DataRate::from_mbps(5'000);
 constexpr DataRate kForwardingThreadLoad = DataRate::from_mbps(1'000);
 constexpr double kEmulatorThreadFlowCount = 100;
 constexpr DataRate kSubscriptionFixedLoad = DataRate::from_mbps(5);
+constexpr double kMixedSizeCostFactor = 16;
 // Subscriptions that may all be requested at once, whose handshakes must not queue for long.
 constexpr double kLoadThreadSubscriptionCount = 100;
 constexpr double kGatewayWorkerSubscriptionCount = 200;
@@ -43,10 +44,17 @@ DataRate sum_feed_bitrates(const Plan& plan) {
   return total;
 }
 
+// The CPU time per payload byte, as a multiple of that for full-size packets. Only datagrams of one size share a send.
+double get_packet_cost_factor(const Plan& plan) {
+  const NumberRange& payload_bytes = plan.scenario.feeds.payload_bytes;
+  const double size_factor = std::max(1.0, 1316 / payload_bytes.get_mean());
+  return size_factor * (payload_bytes.minimum == payload_bytes.maximum ? 1 : kMixedSizeCostFactor);
+}
+
 DataRate sum_subscription_load(const Plan& plan) {
   DataRate total;
   for (const PlannedSubscription& subscription : plan.subscriptions) {
-    total += plan.feeds[subscription.feed].bitrate + kSubscriptionFixedLoad;
+    total += plan.feeds[subscription.feed].bitrate * get_packet_cost_factor(plan) + kSubscriptionFixedLoad;
   }
   return total;
 }
@@ -90,14 +98,15 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   const DataRate load = sum_subscription_load(plan);
   const DataRate edge_load = load * (1.0 / static_cast<double>(edge_count));
   const DataRate feed_bitrate = sum_feed_bitrates(plan);
+  const double cost_factor = get_packet_cost_factor(plan);
   const DataRate emulated_bitrate = feed_bitrate * static_cast<double>(topology.regions + 1);
   const auto subscription_count = static_cast<double>(plan.subscriptions.size());
   const double gateway_workers =
-      std::max(feed_bitrate / kForwardingThreadLoad,
+      std::max(feed_bitrate * cost_factor / kForwardingThreadLoad,
                subscription_count / static_cast<double>(gateway_count) / kGatewayWorkerSubscriptionCount);
   // Control datagrams do not shrink with the bitrate, and each publisher has a channel to every archive.
   const double emulator_threads = std::max(
-      emulated_bitrate / kForwardingThreadLoad,
+      emulated_bitrate * cost_factor / kForwardingThreadLoad,
       static_cast<double>(plan.feeds.size() * (topology.regions + topology.archives)) / kEmulatorThreadFlowCount);
   const double edge_workers = std::max(
       edge_load / kEdgeWorkerLoad, subscription_count / static_cast<double>(edge_count) / kEdgeWorkerSubscriptionCount);

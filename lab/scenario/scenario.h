@@ -27,6 +27,7 @@ struct NumberRange {
 
   NumberRange(double value = 0) : minimum(value), maximum(value) {}
   NumberRange(double low, double high) : minimum(low), maximum(high) {}
+  double get_mean() const { return (minimum + maximum) / 2; }
   double draw_value(Random& random) const { return minimum + (maximum - minimum) * random.draw_fraction(); }
 };
 
