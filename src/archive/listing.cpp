@@ -58,17 +58,17 @@ std::vector<std::string> find_vouching_problems(const ListReplies& replies) {
   if (replies.empty()) return {"no archive is reachable"};
   std::set<std::string> names;
   for (const auto& [name, reply] : replies) names.insert(reply.archive_names.begin(), reply.archive_names.end());
-  std::vector<std::string> doubts;
+  std::vector<std::string> problems;
   for (const std::string& name : names) {
     const auto reply = replies.find(name);
     if (reply == replies.end()) {
-      doubts.push_back(name + " is unreachable or not in the profile");
+      problems.push_back(name + " is unreachable or not in the profile");
     } else if (!reply->second.has_compared) {
-      doubts.push_back(name + " has not compared its disk with its peers since it started");
+      problems.push_back(name + " has not compared its disk with its peers since it started");
     }
   }
-  if (doubts.size() <= 1) return {};
-  return {fmt::format("the archives cannot vouch that nothing is missing: {}", fmt::join(doubts, "; "))};
+  if (problems.size() <= 1) return {};
+  return {fmt::format("the archives cannot vouch that nothing is missing: {}", fmt::join(problems, "; "))};
 }
 
 Listing compute_listing(const Selection& selection, const ListReplies& replies, WallTime wall_time) {

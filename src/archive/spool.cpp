@@ -94,11 +94,11 @@ Instant Spool::poll(Instant now) {
 
 void Spool::abandon_lost_packets(Instant now) {
   check_time_ = now;
-  for (const auto& [epoch, ranges] : std::exchange(suspects_, {})) {
+  for (const auto& [epoch, ranges] : std::exchange(unspooled_ranges_, {})) {
     abandoned_count_ += release_packets(epoch, ranges).count_members();
   }
   for (const auto& [epoch, ranges] : unsaved_) {
-    suspects_[epoch] =
+    unspooled_ranges_[epoch] =
         ranges.get_difference(get_stream(epoch).get_held()).get_difference(log_.get_pending({feed_, epoch}));
   }
 }

@@ -61,7 +61,7 @@ class Spool {
   uint64_t refused_count_ = 0;
   Instant refusal_time_ = kLongAgo;
   uint64_t abandoned_count_ = 0;
-  std::map<EpochId, RangeSet> suspects_;  // Unsaved and not in the spool, at the last check.
+  std::map<EpochId, RangeSet> unspooled_ranges_;  // Unsaved and not in the spool, at the last check.
   Instant check_time_ = kLongAgo;
   Instant sync_time_ = kLongAgo;
 };

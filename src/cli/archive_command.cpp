@@ -3,6 +3,7 @@
 
 #include "archive/directories.h"
 #include "cli/command.h"
+#include "cli/option_checks.h"
 #include "daemon/archive_host.h"
 
 namespace feedrelay {
@@ -38,7 +39,7 @@ CommandAction define_command(CLI::App& command) {
       ->type_name("DIR")
       ->required();
   command.add_option("--scrub-mbps", arguments->scrub_mbps, "How fast to reread the recordings in search of damage")
-      ->check(CLI::Range(1.0, 100000.0))
+      ->check(make_range_check(1.0, 100000.0))
       ->capture_default_str();
   command.footer(
       "SIGHUP reloads the configuration. SIGTERM and SIGINT stop the archive; so may SIGKILL, without harm.");

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/option_checks.h"
 #include "cli/publish_session.h"
 
 namespace feedrelay {
@@ -53,7 +54,7 @@ CommandAction define_command(CLI::App& command) {
                   "Keeps packets until they are saved; the default is ~/.local/state/feedrelay/spool")
       ->type_name("DIR");
   command.add_option("--spool-gb", arguments->spool_gigabytes, "The spool's size limit")
-      ->check(CLI::Range(0.001, 1e6))
+      ->check(make_range_check(0.001, 1e6))
       ->capture_default_str();
   command.footer(
       "Runs until the input ends, SIGINT or SIGTERM (exit status 0), or a final refusal (3). Before it exits, it "

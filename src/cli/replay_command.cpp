@@ -7,6 +7,7 @@
 #include "archive/heap_tuning.h"
 #include "archive/replay.h"
 #include "cli/command.h"
+#include "cli/option_checks.h"
 #include "cli/replay_output.h"
 #include "cli/replay_progress.h"
 #include "cli/selection_options.h"
@@ -169,8 +170,8 @@ Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
   if (arguments.is_listing_only) return {};
   const Result<Url> url = Url::parse(arguments.url);
   if (!url) return tl::unexpected(url.error());
-  if (url->scheme == Scheme::kFile && url->path == arguments.events_path)
-    return make_error("--output and --events are both \"{}\"", url->path);
+  if (Result<> checked = check_output_path(*url, arguments.profile_path, arguments.events_path); !checked)
+    return checked;
   Result<std::unique_ptr<ReplayOutput>> output = open_replay_output(*url);
   if (!output) return make_error("--output {}: {}", url->to_string(), output.error().message);
   setup.output = std::move(*output);

@@ -1,7 +1,5 @@
 #include "cli/replay_output.h"
 
-#include <unistd.h>
-
 #include <filesystem>
 #include <thread>
 
@@ -39,10 +37,8 @@ class BufferedOutput : public ReplayOutput {
 
 class FileReplayOutput final : public BufferedOutput {
  public:
-  FileReplayOutput(const std::string& path, FileDescriptor descriptor)
-      : path_(path),
-        writer_(path, std::move(descriptor),
-                path == "-" ? BackgroundWriter::Mode::kAppend : BackgroundWriter::Mode::kReplace) {}
+  FileReplayOutput(std::string path, std::unique_ptr<BackgroundWriter> writer)
+      : path_(std::move(path)), writer_(std::move(writer)) {}
 
   Result<Instant> get_ready_time(Instant now, const PacketHeader& /*header*/) override {
     if (buffer_.size() < kBatchBytes) return now;
@@ -55,8 +51,8 @@ class FileReplayOutput final : public BufferedOutput {
     if (Result<> drained = wait_until_drained(is_interrupted); !drained) return drained;
     // A flush also gives up on a reader that merely pauses. Only a failed write makes append fail.
     while (true) {
-      Result<> flushed = writer_.flush();
-      if (flushed || !writer_.append({}) || is_interrupted()) return flushed;
+      Result<> flushed = writer_->flush();
+      if (flushed || !writer_->append({}) || is_interrupted()) return flushed;
     }
   }
 
@@ -74,13 +70,13 @@ class FileReplayOutput final : public BufferedOutput {
  private:
   Result<bool> drain_buffer(Instant /*now*/) override {
     const Bytes bytes = buffer_;
-    Result<bool> is_queued = bytes.empty() ? Result<bool>(true) : writer_.append({&bytes, 1});
+    Result<bool> is_queued = bytes.empty() ? Result<bool>(true) : writer_->append({&bytes, 1});
     if (is_queued.value_or(false)) buffer_.clear();
     return is_queued;
   }
 
   const std::string path_;
-  BackgroundWriter writer_;
+  const std::unique_ptr<BackgroundWriter> writer_;
 };
 
 class PacedReplayOutput final : public BufferedOutput {
@@ -135,10 +131,8 @@ Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url) {
       return std::make_unique<PacedReplayOutput>(std::move(output));
     });
   }
-  if (url.path == "-" && isatty(STDOUT_FILENO) != 0)
-    return make_error("the standard output is a terminal; redirect it");
-  return open_for_writing(url.path, 0).map([&](FileDescriptor descriptor) -> Opened {
-    return std::make_unique<FileReplayOutput>(url.path, std::move(descriptor));
+  return open_recording_writer(url.path).map([&](std::unique_ptr<BackgroundWriter> writer) -> Opened {
+    return std::make_unique<FileReplayOutput>(url.path, std::move(writer));
   });
 }
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/range_set.h"
+#include "cli/option_checks.h"
 #include "media/event_writer.h"
 
 namespace feedrelay {
@@ -39,8 +40,8 @@ Result<> parse_time(const char* option, const std::optional<std::string>& text, 
   const std::optional<absl::Time> parsed = parse_any_time(*text, now);
   if (!parsed) {
     return make_error(
-        "{} {:?} is not a time; expected RFC 3339 with a zone (2027-06-11T18:00:00Z), Unix seconds, now, or now-90s",
-        option, *text);
+        "{} {} is not a time; expected RFC 3339 with a zone (2027-06-11T18:00:00Z), Unix seconds, now, or now-90s",
+        option, quote_text(*text));
   }
   time = WallTime{
       std::clamp(absl::ToChronoNanoseconds(*parsed - absl::UnixEpoch()), Duration{}, kNever.time_since_epoch())};
@@ -53,7 +54,7 @@ Result<> parse_number(const char* option, const std::optional<std::string>& text
   if (!text) return {};
   uint64_t value = 0;
   if (!absl::SimpleAtoi(*text, &value) || value > maximum)
-    return make_error("{} {:?} is invalid; expected a number from 0 to {}", option, *text, maximum);
+    return make_error("{} {} is invalid; expected a number from 0 to {}", option, quote_text(*text), maximum);
   number = Number{value};
   return {};
 }
@@ -75,7 +76,7 @@ void add_selection_options(CLI::App& command, SelectionArguments& arguments) {
       .add_option("--timeout", arguments.timeout_seconds,
                   "How long to wait for unreachable archives and missing packets")
       ->type_name("SECONDS")
-      ->check(CLI::Range(1.0, 86400.0))
+      ->check(make_range_check(1.0, 86400.0))
       ->capture_default_str();
 }
 

@@ -5,6 +5,7 @@
 
 #include "cli/client_setup.h"
 #include "cli/command.h"
+#include "cli/option_checks.h"
 #include "media/delivery.h"
 #include "monitoring/node_monitor.h"
 #include "node/subscriber.h"
@@ -112,10 +113,7 @@ Result<> check_setup(const SubscribeArguments& arguments, const ClientSetup& set
     return make_error("{} names no gateways, so it cannot subscribe; it is not a rights-holder's profile",
                       arguments.profile_path);
   }
-  if (setup.url.scheme == Scheme::kFile && setup.url.path == arguments.events_path) {
-    return make_error("--output and --events are both \"{}\"", arguments.events_path);
-  }
-  return {};
+  return check_output_path(setup.url, arguments.profile_path, arguments.events_path);
 }
 
 ExitStatus run_subscribe(const SubscribeArguments& arguments) {
@@ -141,7 +139,7 @@ CommandAction define_command(CLI::App& command) {
   command
       .add_option("--granularity-ms", arguments->granularity_ms,
                   "Packets due within this interval leave together; less is smoother and costs more CPU")
-      ->check(CLI::Range(0.0, 10.0))
+      ->check(make_range_check(0.0, 10.0))
       ->capture_default_str();
   command.footer("Runs until SIGINT or SIGTERM (exit status 0) or a final refusal (3). It retries all else by itself.");
   return [arguments] { return run_subscribe(*arguments); };

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 constexpr size_t kMaxWriteBytes = size_t{1} << 20;
 constexpr Duration kProgressTimeout = 3s;
-// A pause after each write collects the next one, which saves wake-ups.
+// A pause after a small write collects the next one, which saves wake-ups.
 constexpr Duration kWriteInterval = 5ms;
 
 }  // namespace
@@ -46,7 +46,7 @@ struct BackgroundWriter::State {
         if (size < 0) return;
         offset += static_cast<size_t>(size);
       }
-      std::this_thread::sleep_for(kWriteInterval);
+      if (bytes.size() < kMaxWriteBytes) std::this_thread::sleep_for(kWriteInterval);
     }
   }
 
@@ -73,6 +73,13 @@ Result<FileDescriptor> open_for_writing(const std::string& path, int flags) {
                                         : open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0666));
   if (!descriptor.is_open()) return make_error("cannot open \"{}\" for writing: {}", path, describe_errno());
   return descriptor;
+}
+
+Result<std::unique_ptr<BackgroundWriter>> open_recording_writer(const std::string& path) {
+  if (path == "-" && isatty(STDOUT_FILENO) != 0) return make_error("the standard output is a terminal; redirect it");
+  const auto mode = path == "-" ? BackgroundWriter::Mode::kAppend : BackgroundWriter::Mode::kReplace;
+  return open_for_writing(path, 0).map(
+      [&](FileDescriptor descriptor) { return std::make_unique<BackgroundWriter>(path, std::move(descriptor), mode); });
 }
 
 BackgroundWriter::BackgroundWriter(std::string path, FileDescriptor descriptor, Mode mode)

@@ -18,17 +18,15 @@ constexpr Duration kReopenInterval = 50ms;
 // A recording has no deadline, so a slow disk is bridged by a queue.
 class RecordingOutput final : public Output {
  public:
-  RecordingOutput(const std::string& path, FileDescriptor descriptor)
-      : writer_(path, std::move(descriptor),
-                path == "-" ? BackgroundWriter::Mode::kAppend : BackgroundWriter::Mode::kReplace) {}
+  explicit RecordingOutput(std::unique_ptr<BackgroundWriter> writer) : writer_(std::move(writer)) {}
 
   Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
-    return writer_.append(payloads).map([&](bool is_queued) { return is_queued ? payloads.size() : 0; });
+    return writer_->append(payloads).map([&](bool is_queued) { return is_queued ? payloads.size() : 0; });
   }
-  Result<> finish() override { return writer_.flush(); }
+  Result<> finish() override { return writer_->flush(); }
 
  private:
-  BackgroundWriter writer_;
+  const std::unique_ptr<BackgroundWriter> writer_;
 };
 
 // A pipe's reader is live, so nothing is queued beyond the pipe. The reader of a named pipe may leave and return.
@@ -84,10 +82,9 @@ Result<std::unique_ptr<Output>> open_file_output(const std::string& path) {
   struct stat status {};
   const bool exists = (path == "-" ? fstat(STDOUT_FILENO, &status) : stat(path.c_str(), &status)) == 0;
   if (exists && S_ISFIFO(status.st_mode)) return std::make_unique<PipeOutput>(path);
-  if (path == "-" && isatty(STDOUT_FILENO) != 0) return make_error("the standard output is a terminal; redirect it");
-  Result<FileDescriptor> descriptor = open_for_writing(path, 0);
-  if (!descriptor) return tl::unexpected(descriptor.error());
-  return std::make_unique<RecordingOutput>(path, std::move(*descriptor));
+  Result<std::unique_ptr<BackgroundWriter>> writer = open_recording_writer(path);
+  if (!writer) return tl::unexpected(writer.error());
+  return std::make_unique<RecordingOutput>(std::move(*writer));
 }
 
 }  // namespace feedrelay

@@ -58,10 +58,15 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
   const std::span<const Datagram> batch(datagrams, datagram_count);
   const bool needs_parts =
       std::ranges::any_of(batch, [&](const Datagram& datagram) { return exceeds_mtu(*route, datagram); });
-  if (!batch.empty())
-    network_.send(*route, needs_parts && does_peer_join_parts_ ? split_datagrams(*route, batch) : batch);
-  // Until the peer has answered, IP fragments such datagrams.
-  if (needs_parts && !does_peer_join_parts_) send_frame(path_index, *route, encode_message(MediaPartsFrame{}));
+  if (!needs_parts) {
+    if (!batch.empty()) network_.send(*route, batch);
+  } else if (does_peer_join_parts_) {
+    network_.send(*route, split_datagrams(*route, batch));
+  } else {
+    // Until the peer has answered, IP fragments these datagrams, which it cannot do with a GSO batch.
+    for (const Datagram& datagram : batch) network_.send(*route, {&datagram, 1});
+    send_frame(path_index, *route, encode_message(MediaPartsFrame{}));
+  }
 }
 
 void SecureConnection::prefetch_send_state() const { prefetch_object(*this); }

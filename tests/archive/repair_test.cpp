@@ -64,9 +64,9 @@ TEST_F(Repair, AnOldDiskServesWhatItHasAndVouchesForNothingAlone) {
   // The third archive may have the only other copy of what the old disk lacks.
   cluster_.start_archive(1);
   EXPECT_FALSE(wait_until_caught_up(0));
-  const ReplayRecord doubtful = cluster_.replay();
-  EXPECT_EQ(doubtful.packets, cluster_.published);
-  EXPECT_EQ(doubtful.result->outcome, ReplayOutcome::kIncomplete);
+  const ReplayRecord unverified = cluster_.replay();
+  EXPECT_EQ(unverified.packets, cluster_.published);
+  EXPECT_EQ(unverified.result->outcome, ReplayOutcome::kIncomplete);
 
   cluster_.start_archive(2);
   EXPECT_TRUE(wait_until_caught_up(0));
@@ -86,7 +86,7 @@ TEST_F(Repair, RemovingALostArchiveFromTheConfigurationRestoresVouching) {
   EXPECT_TRUE(cluster_.replay().is_complete());
 }
 
-TEST_F(Repair, ScrubbingFindsAndMendsCorruption) {
+TEST_F(Repair, ScrubbingFindsAndRepairsCorruption) {
   for (int count = 0; count < 20; ++count) cluster_.archives[0].file_system->corrupt_bytes(100);
   cluster_.run_for(40s);
   EXPECT_GT(cluster_.get_status(0).damaged_blocks, 0U);

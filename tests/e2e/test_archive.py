@@ -141,7 +141,7 @@ def test_an_interrupted_replay_to_a_blocked_pipe_exits_with_status_0(recording):
     assert read_events(events_path)[-1]["event"] == "incomplete"
 
 
-def test_rebuilds_a_wiped_disk_and_mends_a_damaged_one(network, recording):
+def test_rebuilds_a_wiped_disk_and_repairs_a_damaged_one(network, recording):
     network.stop_process("publisher")
     for name in ARCHIVES:
         network.stop_process(name, signal.SIGKILL)
@@ -207,6 +207,15 @@ def test_reports_refusals_and_failed_outputs(network, recording):
     assert "another process" in result.stderr
 
 
+def test_does_not_overwrite_the_profile_or_the_events_file(network):
+    recording = Recording(network)
+    profile = recording.holder.read_text()
+    assert "--profile" in recording.run_replay("--output", recording.holder, expected_status=2).stderr
+    assert recording.holder.read_text() == profile
+    options = ["--output", recording.output_path, "--events", f"{recording.directory}/./replay.bin"]
+    assert "--events" in recording.run_replay(*options, expected_status=2).stderr
+
+
 @pytest.mark.parametrize(
     "options",
     [
@@ -214,6 +223,7 @@ def test_reports_refusals_and_failed_outputs(network, recording):
         ["--from", "1800000000000"],
         ["--from", "now", "--to", "now-1h"],
         ["--first-sequence", "-1"],
+        ["--timeout", "nan"],
         ["--epoch", "18446744073709551616"],
     ],
 )

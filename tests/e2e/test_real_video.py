@@ -117,7 +117,7 @@ def assert_on_time(send_times, release_times):
     assert late_release_times == []
 
 
-@pytest.mark.parametrize("datagram_bytes", [1316, 1400], ids=["aligned", "unaligned"])
+@pytest.mark.parametrize("datagram_bytes", [1316, 1472], ids=["aligned", "ffmpeg_default"])
 def test_video_from_ffmpeg_leaves_byte_for_byte_and_on_time(run_clients, clip, datagram_bytes):
     input_port = find_free_port()
     with UdpRecorder(input_port) as sent, UdpRecorder() as received:
