@@ -10,6 +10,7 @@
 #include "lab/emulator/thread_setup.h"
 #include "lab/load/hosted_subscription.h"
 #include "lab/load/thread_assignment.h"
+#include "runtime/time_slice.h"
 #include "wire/packet_memory.h"
 
 namespace feedrelay::lab {
@@ -41,6 +42,7 @@ class LoadGenerator::Worker {
   Worker(const LoadSetup& setup, size_t heap_bytes)
       : context_(setup), thread_([this, heap_bytes] {
           set_up_thread("load");
+          request_short_time_slice();
           prefault_heap(heap_bytes);
           is_ready_.count_down();
           run();

@@ -11,6 +11,7 @@
 #include "node/subscriber.h"
 #include "runtime/host_environment.h"
 #include "runtime/signal_watcher.h"
+#include "runtime/time_slice.h"
 
 namespace feedrelay {
 namespace {
@@ -32,6 +33,8 @@ void write_subscription_status(const SubscriptionSample& sample, StatusReport& r
   section.add_counter("released_bytes", "Payload bytes that the output took.", counters.released_bytes);
   section.add_counter("gap_packets", "Packets reported as gaps.", counters.gap_packets);
   section.add_counter("blocked_packets", "Packets in gaps because the output was blocked.", counters.blocked_packets);
+  section.add_counter("late_packets", "Packets in gaps that had arrived, but were not released on time.",
+                      counters.late_packets);
   section.add_counter("unread_packets", "Packets that no receiver was connected for.", counters.unread_packets);
   section.add_counter("signal_losses", "Times that the signal was lost.", counters.signal_loss_count);
   if (sample.verdict.decision != Decision::kAccepted) {
@@ -65,6 +68,7 @@ class SubscribeSession final : public SubscriberListener {
                               write_subscription_status(*sampler.get_latest(), report);
                             }});
     if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
+    request_short_time_slice();
     loop_.run();
     subscriber_.close();
     subscriber_.poll(read_monotonic_clock());
@@ -80,6 +84,7 @@ class SubscribeSession final : public SubscriberListener {
     delivery_.on_release(now, packets, key);
   }
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override { delivery_.on_gap(now, epoch, range); }
+  void on_late_packet(Duration lateness) override { delivery_.on_late_packet(lateness); }
   void on_epoch_changed(Instant now, EpochId epoch) override { delivery_.on_epoch_changed(now, epoch); }
   void on_signal_changed(Instant now, bool has_signal) override { delivery_.on_signal_changed(now, has_signal); }
 

@@ -82,6 +82,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     if (slot > now + (sequence == current_->next ? lookahead_ : lead_)) return slot - lead_;
     const MediaKey* key = epoch.find_key(first.get_header().timestamp);
     if (slot < now - kMaxLateness || key == nullptr) {
+      if (key != nullptr) listener_.on_late_packet(now - slot);
       const Sequence next_held = ring.find_held(sequence + 1);
       const bool ends_gap = next_held == ring.get_span().end || epoch.get_slot(*ring.find(next_held)) > now;
       if (ends_gap) report_gap(now, sequence + 1);

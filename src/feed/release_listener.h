@@ -16,6 +16,8 @@ class ReleaseListener {
   // `packets` have consecutive sequence numbers, and their slot is now. Packet::decrypt with `key` gives the payloads.
   virtual void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) = 0;
   virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;
+  // A packet that had arrived is dropped, because this thread ran `lateness` after its slot. A gap follows.
+  virtual void on_late_packet(Duration /*lateness*/) {}
   // Not called for the first epoch of a subscription.
   virtual void on_epoch_changed(Instant now, EpochId epoch) = 0;
   virtual void on_signal_changed(Instant now, bool has_signal) = 0;

@@ -42,9 +42,19 @@ void Delivery::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   flush_queue(now);
   counters_.gap_packets += range.get_size();
   events_.write_event("gap", describe_range(epoch, range));
+  const Duration lateness = std::exchange(lateness_, {});
   if (now < next_warning_time_) return;
   next_warning_time_ = now + kWarningInterval;
-  spdlog::warn("packets {} to {} missed their slots; {} in total", range.begin, range.end - 1, counters_.gap_packets);
+  const std::string cause = lateness > 0s
+                                ? fmt::format("the host ran this process {:.0f} ms late", to_milliseconds(lateness))
+                                : "they did not arrive";
+  spdlog::warn("packets {} to {} missed their slots, because {}; {} in total", range.begin, range.end - 1, cause,
+               counters_.gap_packets);
+}
+
+void Delivery::on_late_packet(Duration lateness) {
+  ++counters_.late_packets;
+  lateness_ = std::max(lateness_, lateness);
 }
 
 void Delivery::on_epoch_changed(Instant now, EpochId epoch) {

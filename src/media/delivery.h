@@ -14,8 +14,9 @@ namespace feedrelay {
 struct DeliveryCounters {
   uint64_t released_packets = 0;
   uint64_t released_bytes = 0;
-  uint64_t gap_packets = 0;      // Includes the blocked ones.
+  uint64_t gap_packets = 0;      // Includes the blocked and the late ones.
   uint64_t blocked_packets = 0;  // Arrived on time, but the output did not take them.
+  uint64_t late_packets = 0;     // Arrived on time, but the process did not run at their slots.
   uint64_t unread_packets = 0;   // No receiver was connected, or it was waiting for its first keyframe.
   uint64_t signal_loss_count = 0;
 };
@@ -27,6 +28,7 @@ class Delivery final : public ReleaseListener {
 
   void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
+  void on_late_packet(Duration lateness) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
 
@@ -72,6 +74,7 @@ class Delivery final : public ReleaseListener {
   DeliveryCounters counters_;
   std::optional<PacketHeader> first_header_;
   PacketHeader last_header_;
+  Duration lateness_{};  // The largest since the last gap.
   Instant record_time_ = kNever;
   Instant next_warning_time_ = kLongAgo;
 };

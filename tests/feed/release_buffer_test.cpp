@@ -38,6 +38,7 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
   void on_gap(Instant time, EpochId /*epoch*/, SequenceRange range) override {
     record(time, fmt::format("gap {}-{}", range.begin, range.end - 1));
   }
+  void on_late_packet(Duration lateness) override { latenesses.push_back(lateness); }
   void on_epoch_changed(Instant time, EpochId /*epoch*/) override { record(time, "epoch"); }
   void on_signal_changed(Instant time, bool has_signal) override { record(time, has_signal ? "restored" : "lost"); }
   void record(Instant time, const std::string& event) {
@@ -48,6 +49,7 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
   Feed feed{"feed", kTestFeedParameters};
   ReleaseBuffer buffer{feed, *this, 0s, 0s};
   Log log;
+  std::vector<Duration> latenesses;
 };
 
 TEST_F(ReleaseBufferTest, StartsAtAKeyframeAndReleasesInOrderAtTheSlots) {
@@ -67,6 +69,7 @@ TEST_F(ReleaseBufferTest, ReportsAGapBeforeTheNextPacketAndNeverFillsIt) {
   receive(2, 20ms);
   run_until(1100ms);
   EXPECT_EQ(log, (Log{"1000 packet 0", "1030 gap 1-2", "1030 packet 3", "1040 packet 4"}));
+  EXPECT_TRUE(latenesses.empty());
 }
 
 TEST_F(ReleaseBufferTest, ReportsPacketsThatAPauseHasMadeLateAsOneGap) {
@@ -75,6 +78,7 @@ TEST_F(ReleaseBufferTest, ReportsPacketsThatAPauseHasMadeLateAsOneGap) {
   now = Instant{1190ms};
   run_until(1300ms);
   EXPECT_EQ(log, (Log{"1000 packet 0", "1190 gap 1-3", "1200 packet 4"}));
+  EXPECT_EQ(latenesses, (std::vector<Duration>{140ms, 90ms, 40ms}));
 }
 
 TEST_F(ReleaseBufferTest, ReportsALostTailThatAHeartbeatAnnounced) {
