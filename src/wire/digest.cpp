@@ -8,7 +8,7 @@
 #include "base/error.h"
 
 #ifdef FEEDRELAY_HAS_IPSEC_MB
-#include <intel-ipsec-mb.h>
+#include "wire/multi_buffer.h"
 #endif
 
 namespace feedrelay {
@@ -28,47 +28,32 @@ Block compute_digest(Bytes message) {
 
 #ifdef FEEDRELAY_HAS_IPSEC_MB
 
-// Hashes one message in each lane of the vector registers. A pass costs the same however many lanes it uses.
-class MultiBufferHasher {
- public:
-  static constexpr size_t kLaneCount = 16;
-  static constexpr size_t kMinMessageCount = 7;
+// One message is hashed in each lane of the vector registers. A pass costs the same however many lanes it uses.
+constexpr size_t kLaneCount = 16;
+constexpr size_t kMinMessageCount = 7;
 
-  MultiBufferHasher() {
-    FEEDRELAY_CHECK(manager_ != nullptr);
-    init_mb_mgr_auto(manager_.get(), &architecture_);
+void check_job(const IMB_JOB* job) { FEEDRELAY_CHECK(job == nullptr || job->status == IMB_STATUS_COMPLETED); }
+
+// Takes at most kLaneCount messages.
+void compute_lane_digests(std::span<const Bytes> messages, Block* digests) {
+  IMB_MGR* const manager = &get_multi_buffer_manager();
+  std::array<Sha256Hash, kLaneCount> hashes;
+  for (size_t index = 0; index < messages.size(); ++index) {
+    IMB_JOB& job = *IMB_GET_NEXT_JOB(manager);
+    job.cipher_mode = IMB_CIPHER_NULL;
+    job.cipher_direction = IMB_DIR_ENCRYPT;
+    job.chain_order = IMB_ORDER_HASH_CIPHER;
+    job.hash_alg = IMB_AUTH_SHA_256;
+    job.src = messages[index].data();
+    job.hash_start_src_offset_in_bytes = 0;
+    job.msg_len_to_hash_in_bytes = messages[index].size();
+    job.auth_tag_output = hashes[index].data();
+    job.auth_tag_output_len_in_bytes = hashes[index].size();
+    check_job(IMB_SUBMIT_JOB(manager));
   }
-
-  // The narrower implementations are no faster than OpenSSL with the SHA extensions.
-  bool is_faster() const { return architecture_ == IMB_ARCH_AVX512; }
-
-  // Takes at most kLaneCount messages.
-  void compute_digests(std::span<const Bytes> messages, Block* digests) {
-    IMB_MGR* const manager = manager_.get();
-    std::array<Sha256Hash, kLaneCount> hashes;
-    for (size_t index = 0; index < messages.size(); ++index) {
-      IMB_JOB& job = *IMB_GET_NEXT_JOB(manager);
-      job.cipher_mode = IMB_CIPHER_NULL;
-      job.cipher_direction = IMB_DIR_ENCRYPT;
-      job.chain_order = IMB_ORDER_HASH_CIPHER;
-      job.hash_alg = IMB_AUTH_SHA_256;
-      job.src = messages[index].data();
-      job.hash_start_src_offset_in_bytes = 0;
-      job.msg_len_to_hash_in_bytes = messages[index].size();
-      job.auth_tag_output = hashes[index].data();
-      job.auth_tag_output_len_in_bytes = hashes[index].size();
-      check_job(IMB_SUBMIT_JOB(manager));
-    }
-    while (const IMB_JOB* job = IMB_FLUSH_JOB(manager)) check_job(job);
-    for (size_t index = 0; index < messages.size(); ++index) digests[index] = load_integer<Block>(hashes[index].data());
-  }
-
- private:
-  static void check_job(const IMB_JOB* job) { FEEDRELAY_CHECK(job == nullptr || job->status == IMB_STATUS_COMPLETED); }
-
-  std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager_{alloc_mb_mgr(0), free_mb_mgr};
-  IMB_ARCH architecture_ = IMB_ARCH_NONE;
-};
+  while (const IMB_JOB* job = IMB_FLUSH_JOB(manager)) check_job(job);
+  for (size_t index = 0; index < messages.size(); ++index) digests[index] = load_integer<Block>(hashes[index].data());
+}
 
 #endif
 
@@ -76,11 +61,10 @@ class MultiBufferHasher {
 
 void compute_digests(std::span<const Bytes> messages, Block* digests) {
 #ifdef FEEDRELAY_HAS_IPSEC_MB
-  while (messages.size() >= MultiBufferHasher::kMinMessageCount) {
-    thread_local MultiBufferHasher hasher;
-    if (!hasher.is_faster()) break;
-    const size_t count = std::min(messages.size(), MultiBufferHasher::kLaneCount);
-    hasher.compute_digests(messages.first(count), digests);
+  // The narrower implementations are no faster than OpenSSL with the SHA extensions.
+  while (messages.size() >= kMinMessageCount && get_multi_buffer_manager().used_arch == IMB_ARCH_AVX512) {
+    const size_t count = std::min(messages.size(), kLaneCount);
+    compute_lane_digests(messages.first(count), digests);
     messages = messages.subspan(count);
     digests += count;
   }

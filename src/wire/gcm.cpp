@@ -8,7 +8,7 @@
 #include "wire/block_cipher.h"
 
 #ifdef FEEDRELAY_HAS_IPSEC_MB
-#include <intel-ipsec-mb.h>
+#include "wire/multi_buffer.h"
 #endif
 
 namespace feedrelay {
@@ -27,9 +27,7 @@ Nonce make_nonce(uint64_t counter) {
 // The implementations for this processor. They are stateless, so threads share them.
 struct GcmFunctions {
   GcmFunctions() {
-    const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
-    FEEDRELAY_CHECK(manager != nullptr);
-    init_mb_mgr_auto(manager.get(), nullptr);
+    const IMB_MGR* manager = &get_multi_buffer_manager();
     expand_key = manager->gcm128_pre;
     encrypt = manager->gcm128_enc;
     decrypt = manager->gcm128_dec;

@@ -1,11 +1,14 @@
 #include "wire/packet.h"
 
 #include <gtest/gtest.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <set>
 #include <thread>
 
+#include "wire/block_cipher.h"
+#include "wire/codec.h"
 #include "wire/media_key.h"
 
 namespace feedrelay {
@@ -54,6 +57,29 @@ TEST(PacketTest, DigestIsTheStartOfTheBodysSha256InRunsOfEveryLength) {
       SHA256(packet->get_body().data(), packet->get_body().size(), hash.data());
       ASSERT_EQ(packet->get_digest(), load_integer<Block>(hash.data()));
     }
+  }
+}
+
+// Released programs encrypt with OpenSSL.
+TEST(PacketTest, KeystreamEqualsOpenSslsForEveryPayloadSize) {
+  const CipherContext context(EVP_CIPHER_CTX_new());
+  for (size_t size = 1; size <= kMaxPayloadBytes; ++size) {
+    const MediaKey key = MediaKey::generate();
+    Buffer key_bytes;
+    MessageWriter{key_bytes}(key);
+    const Sequence sequence = ~Sequence{size};
+    Block counter{};
+    store_integer(counter.data(), sequence);
+    const Buffer input(size, 0x5a);
+    Buffer expected(size);
+    int output_size = 0;
+    ASSERT_EQ(EVP_EncryptInit_ex2(context.get(), EVP_aes_128_ctr(), key_bytes.data(), counter.data(), nullptr), 1);
+    ASSERT_EQ(EVP_EncryptUpdate(context.get(), expected.data(), &output_size, input.data(), static_cast<int>(size)), 1);
+    // The last byte must stay untouched.
+    expected.push_back(0);
+    Buffer output(size + 1);
+    key.apply_keystream(sequence, input, output.data());
+    ASSERT_EQ(output, expected) << size << " bytes";
   }
 }
 
