@@ -77,7 +77,8 @@ class Publisher::State final : public FeedProvider {
       feed_.expire(now);
       deadline = endpoint_.poll(now);
     }
-    return std::min({deadline, review_time_, scheduler_.poll(now)});
+    // A frame usually wakes the publisher before the review is overdue.
+    return std::min({deadline, review_time_ + (is_accepted_ ? kReviewInterval : 0ms), scheduler_.poll(now)});
   }
 
   const Epoch& get_epoch() const { return *feed_.get_epochs().front(); }

@@ -46,9 +46,9 @@ void Scheduler::wake_link(Instant now, LinkSender& link) {
 
 void Scheduler::schedule_timer(LinkSender& link) {
   const Instant deadline = link.get_deadline();
-  if (deadline >= link.timer_deadline_) return;
+  if (deadline == link.timer_deadline_ || (deadline > link.timer_deadline_ && !has_few_links())) return;
   link.timer_deadline_ = deadline;
-  timers_.emplace(deadline, link.id_);
+  if (deadline != kNever) timers_.emplace(deadline, link.id_);
 }
 
 FeedOutput* Scheduler::open_output(Instant now, const std::string& name) {
@@ -88,8 +88,15 @@ Instant Scheduler::poll(Instant now) {
   const bool was_backlogged = guaranteed_queue_.size() >= kMaxBatchesPerPoll;
   deadline = std::min(deadline, serve_links(now));
   if (was_backlogged && guaranteed_queue_.empty()) deadline = now;
+  while (has_few_links() && !timers_.empty() && find_timer_link(timers_.top()) == nullptr) timers_.pop();
   if (!timers_.empty()) deadline = std::min(deadline, timers_.top().first);
-  return outputs_.empty() ? deadline : std::min(deadline, review_time_);
+  // A packet usually wakes the worker before the review is overdue.
+  return outputs_.empty() ? deadline : std::min(deadline, review_time_ + kReviewInterval / 3);
+}
+
+LinkSender* Scheduler::find_timer_link(const Timer& timer) const {
+  LinkSender* link = find_link(timer.second);
+  return link != nullptr && link->timer_deadline_ == timer.first ? link : nullptr;
 }
 
 Instant Scheduler::advance_outputs(Instant now) {
@@ -105,10 +112,9 @@ Instant Scheduler::advance_outputs(Instant now) {
 
 void Scheduler::run_timers(Instant now) {
   while (!timers_.empty() && timers_.top().first <= now) {
-    const auto [deadline, id] = timers_.top();
+    LinkSender* link = find_timer_link(timers_.top());
     timers_.pop();
-    LinkSender* link = find_link(id);
-    if (link == nullptr || link->timer_deadline_ != deadline) continue;
+    if (link == nullptr) continue;
     link->timer_deadline_ = kNever;
     link->handle_timers(now);
     if (link->send_deadline_ <= now) {

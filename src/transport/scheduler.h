@@ -75,6 +75,10 @@ class Scheduler {
   const LinkPolicy& get_policy() const { return policy_; }
 
   LinkSender* find_link(uint64_t id) const;
+  // Null if `timer` is stale.
+  LinkSender* find_timer_link(const Timer& timer) const;
+  // Such a worker mostly sleeps, so waking up for an outdated timer costs more than replacing the timer.
+  bool has_few_links() const { return links_.size() <= 8; }
   Instant advance_outputs(Instant now);
   void run_timers(Instant now);
   Instant serve_links(Instant now);
