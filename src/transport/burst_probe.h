@@ -13,7 +13,9 @@ namespace feedrelay {
 class BurstProbe {
  public:
   bool has_passed() const { return has_passed_; }
-  bool has_ever_passed() const { return has_passed_ || interval_ > kFirstInterval; }
+  bool has_ever_passed() const { return has_passed_ || failure_time_ != kLongAgo; }
+  // True while a path's estimate of loss may still include that of bursts.
+  bool has_recently_passed(Instant now) const { return has_passed_ || now - failure_time_ < 2s; }
   // Returns true if the message that is sent at `now` has to be echoed, as a probe.
   bool start_probe(Instant now) {
     if (has_passed_ || now - probe_time_ < interval_) return false;
@@ -26,19 +28,22 @@ class BurstProbe {
   }
   // The path has shown a queue, which the bursts may have caused.
   void record_congestion(Instant now) {
-    if (std::exchange(has_passed_, false)) interval_ = std::min(2 * interval_, kMaxInterval);
     probe_time_ = now;
+    if (!std::exchange(has_passed_, false)) return;
+    interval_ = std::min(2 * interval_, kMaxInterval);
+    failure_time_ = now;
   }
 
  private:
   // A full batch at 130 Mbit/s.
   static constexpr Duration kMaxBatchDelay = 8ms;
-  static constexpr Duration kFirstInterval = 500ms;
+
   static constexpr Duration kMaxInterval = 64s;
 
   Duration shortest_round_trip_ = 1h;
-  Duration interval_ = kFirstInterval;
+  Duration interval_ = 500ms;
   Instant probe_time_ = kLongAgo;
+  Instant failure_time_ = kLongAgo;
   bool has_passed_ = false;
 };
 

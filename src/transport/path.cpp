@@ -11,6 +11,8 @@ constexpr Duration kRecentLossWindow = 300ms;
 constexpr Duration kLongLossWindow = 8s;
 // After twice this, a longer route counts as the path's normal delay and no longer as a queue.
 constexpr Duration kBaseTransitWindow = 15s;
+constexpr Duration kOverflowMemory = 30s;
+constexpr Duration kBurstOverflowMemory = 1s;
 constexpr Duration kRateWindow = 100ms;
 constexpr Duration kDeliveryRateHalfLife = 1s;
 constexpr Duration kPaddingInterval = 500ms;
@@ -135,6 +137,11 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
   rate_window_bytes_ = report.counts.received_bytes;
 }
 
+// A queue that a burst has filled is usually long enough for ordinary batches, which cost far less than small ones.
+void Path::record_overflow(Instant now) {
+  overflow_end_ = now + (burst_probe.has_recently_passed(now) ? kBurstOverflowMemory : kOverflowMemory);
+}
+
 // While the path shows congestion, its capacity is slightly more than it delivers. That caps a full path near its real
 // capacity, yet lets the rate grow on one that merely has jitter or a few percent of random loss.
 void Path::adjust_capacity(Instant now, const LinkLoad& load) {
@@ -144,7 +151,7 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   // When the media starts, the window still holds few packets, but a burst of loss already takes many.
   const double window_packets = load.demand.get_bytes(kRecentLossWindow) / kFullPacketBytes;
   if (has_full_queue || (is_recently_lossy() && recent_loss_.lost > get_longest_burst(window_packets)))
-    overflow_time_ = now;
+    record_overflow(now);
   if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
     capacity_change_time_ = now;
@@ -156,7 +163,7 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
     // Batches that overflow a short queue lose their ends, without a trace in the delay of the messages that pass.
     if (get_loss() > kCongestionLoss && long_loss_.lost > kLongestBurstPackets / 2 &&
         loss_bursts_.is_significant_excess(long_loss_.lost, kHealthyLoss * long_loss_.sent))
-      overflow_time_ = now;
+      record_overflow(now);
     capacity_ = std::max({capacity_ * 1.2, delivery_rate_ * 1.3, load.demand * 0.25});
     capacity_change_time_ = now;
     if (capacity_ < load.demand * kRecoveredFactor) return;

@@ -45,9 +45,7 @@ class Path {
   // The send time of the newest progress message that is known to have arrived.
   Instant get_confirmed_time() const { return last_echo_ ? last_echo_->send_time : kLongAgo; }
   // True if the path has recently lost packets to a full queue.
-  bool has_overflowed() const {
-    return overflow_time_ != kLongAgo && echo_arrival_time_ - overflow_time_ < kOverflowMemory;
-  }
+  bool has_overflowed() const { return echo_arrival_time_ < overflow_end_; }
   // True while it loses more than a healthy path can, and has a queue.
   bool is_overflowing() const;
   bool is_padding_due(Instant now) const;
@@ -57,8 +55,6 @@ class Path {
   BurstProbe burst_probe;
 
  private:
-  static constexpr Duration kOverflowMemory = 30s;
-
   // Exponentially decaying counts.
   struct LossWindow {
     double sent = 0;
@@ -71,6 +67,7 @@ class Path {
 
   void measure_delay(Instant now, const LinkReport& report);
   void measure_delivery(const LinkReport& report, const LinkLoad& load);
+  void record_overflow(Instant now);
   void adjust_capacity(Instant now, const LinkLoad& load);
   Duration get_queue_delay() const { return transit_ - std::min(base_transit_, previous_base_transit_); }
   Duration get_probe_timeout(const LinkLoad& load) const;
@@ -110,7 +107,7 @@ class Path {
   DataRate delivery_rate_;  // A maximum that decays.
   DataRate capacity_ = kUnlimitedRate;
   Instant capacity_change_time_ = kLongAgo;
-  Instant overflow_time_ = kLongAgo;
+  Instant overflow_end_ = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -53,6 +53,7 @@ TEST(TickTest, StopsBurstsWhenTheLinkBecomesNarrow) {
   const Measurement sent = measure_edge("bitrate_mbps = 27", "loss_percent = 0",
                                         R"({at_s = 3, action = "impair", target = "access:*", rate_mbps = 40})");
   EXPECT_LE(sent.fresh_packets, sent.batches * kMaxBatchPackets);
+  EXPECT_GE(sent.fresh_packets, sent.batches * kPacketsPerSend / 2);
   EXPECT_LT(sent.loss_fraction, 0.02);
 }
 
