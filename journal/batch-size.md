@@ -16,7 +16,7 @@ large part of so short a run.
 | 48, one GSO send | 67.3 / 63.6 | 346 / 372 | 8.9 / 7.4 | 92.3 / 86.9 |
 | 96, two sends in one call (chosen) | 61.5 / 61.8 | 375 / 381 | 7.7 / 7.5 | 86.0 / 84.7 |
 
-The gain is 2 to 8%. A third send would need more than the 40 ms that a packet may wait.
+The gain is 2 to 8%. Edges have since gone to [one burst per tick](edge-ticks.md).
 
 ## Bursts
 

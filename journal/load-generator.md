@@ -13,8 +13,8 @@ allows 410 ns a packet. Hashing one takes about 1,000 ns. A
 - The access link's delay holds a pointer and a tag per packet, not the bytes.
 - Threads poll instead of waiting on sockets, so that edges pay for no wake-ups.
 - Handshakes run in slices of at most 2 ms between releases.
-- Timers are the event loop's ordered map and one binary heap. A timer wheel was planned, but they take about 3% of a
-  load thread.
+- Subscriptions' timers are in a wheel, which knows the next ones and prefetches their state. In the event loop's ordered
+  map they took 3% of a load thread at full rate, but 7% at a tenth of it.
 
 ## Measurements
 
@@ -42,7 +42,13 @@ Before the last change, a profile in steady state gave 780 ns a packet, in batch
 No function of ours takes more than 3%, and inlining across modules gained nothing, which points to cache and TLB misses
 on the state of a subscription. So the load generator is about half as fast as `full-surge.toml` requires.
 
+With [ticks](edge-ticks.md), the wheel, prefetching, and rings that insert, retain and expire packets in runs, the load
+generator takes about 540 ns a packet in `peak-load.toml`. Receiving and comparing the bytes alone takes 260.
+
 ## What failed
+
+- **Giving every thread all slow feeds,** to spread a burst of handshakes for one. Each thread then hashed and decrypted
+  every packet, and shared few of them: 9% of the load generator at 5,000 subscriptions.
 
 - **One pool of buffers for the delay queue.** Every buffer grew to the largest batch, and the lab reached 6.6 GB in
   12 s. With a pool per power of two of the datagram count it stayed under 2 GB.
