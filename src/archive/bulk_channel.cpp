@@ -55,7 +55,8 @@ void BulkChannel::on_message(Instant now, size_t path_index, Bytes message) {
 }
 
 void BulkChannel::set_initial_rate(DataRate rate) {
-  for (Path& path : paths_) path.sender.get_rate_controller().set_initial_rate(rate);
+  for (Path& path : paths_)
+    path.sender.get_rate_controller().set_initial_rate(rate * (1.0 / static_cast<double>(paths_.size())));
 }
 
 std::vector<Duration> BulkChannel::get_base_delays() {

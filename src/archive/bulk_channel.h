@@ -33,7 +33,7 @@ class BulkChannel final : public ConnectionHandler {
   void set_receive_limits(ReceiveLimits limits) { incoming_.set_limits(limits); }
   size_t get_unsent_bytes() const { return outgoing_.get_unsent_bytes(); }
   bool has_partial_message() const { return incoming_.has_partial_message(); }
-  // The rate at which each path begins to send a backlog.
+  // The rate at which the paths together begin to send a backlog.
   void set_initial_rate(DataRate rate);
   // The round trip of each path without a queue. A channel that is dialled into a congested path needs to be told.
   std::vector<Duration> get_base_delays();

@@ -17,8 +17,8 @@ constexpr size_t kRequiredCopies = 2;
 // An archive that has answered no offer of this age, plus a round trip, leaves the backlog to others.
 constexpr Duration kMaxAnswerAge = 750ms;
 constexpr Duration kAlarmLag = 5s;
-// After an outage all publishers start at once, to two archives and on up to four paths, beside their live feeds.
-constexpr double kInitialRateFraction = 1.0 / 16;
+// After an outage all publishers start at once, to two archives each, beside their live feeds.
+constexpr double kInitialRateFraction = 0.2;
 
 struct ArchiveState {
   ArchiveLink link;

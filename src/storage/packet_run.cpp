@@ -1,6 +1,9 @@
 #include "storage/packet_run.h"
 
+#include <algorithm>
+
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace feedrelay {
 namespace {
@@ -36,6 +39,9 @@ void PacketRun::append(const PacketRecord& record) {
   records_.insert(records_.end(), header.begin(), header.end());
   records_.insert(records_.end(), record.payload.begin(), record.payload.end());
   ++range_.end;
+  // The next record's memory was last used by another thread, long ago.
+  prefetch_bytes(records_.data() + records_.size(),
+                 std::min(records_.capacity() - records_.size(), kRecordHeaderBytes + record.payload.size()));
 }
 
 void PacketRun::append(const PacketRun& other) {
