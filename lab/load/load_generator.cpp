@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "lab/emulator/prefault.h"
+#include "lab/emulator/scheduling.h"
 #include "lab/emulator/thread_setup.h"
 #include "lab/load/hosted_subscription.h"
 #include "lab/load/thread_assignment.h"
@@ -44,6 +45,7 @@ class LoadGenerator::Worker {
           set_up_thread("load");
           request_short_time_slice();
           prefault_heap(heap_bytes);
+          set_priority(choose_subscriber_priority(context_.plan.scenario.delay));
           is_ready_.count_down();
           run();
         }) {

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -43,12 +42,11 @@ std::vector<std::string> merge_environment(const std::vector<std::string>& addit
 pid_t spawn_process(char* const* arguments, char* const* environment, const std::array<int, 3>& standard_files,
                     const ProcessOptions& options) {
   const pid_t parent = getpid();
-  const int nice_value = getpriority(PRIO_PROCESS, 0) + options.nice_increment;
   // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
   const pid_t pid = vfork();
   if (pid != 0) return pid;
   setpgid(0, 0);
-  setpriority(PRIO_PROCESS, 0, nice_value);
+  set_priority(options.priority);
   if (!options.outlives_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(standard_files[0], STDIN_FILENO);
   dup2(standard_files[1], STDOUT_FILENO);

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "lab/emulator/scheduling.h"
 #include "runtime/file_descriptor.h"
 
 namespace feedrelay::lab {
@@ -22,7 +23,7 @@ struct ProcessOptions {
   std::optional<int> standard_input;     // Default: /dev/null.
   std::optional<int> standard_output;
   bool outlives_parent = false;
-  int nice_increment = 0;
+  Priority priority = Priority::kNormal;
 };
 
 // Both ends are closed on exec.

@@ -10,12 +10,11 @@
 namespace feedrelay::lab {
 namespace {
 
-// Subscribers and gateways have machines of their own in a real network. Here, they must not wait behind edges, which
-// can use the delay, and least of all behind hundreds that one gateway has woken together.
-int choose_nice_increment(const Scenario& scenario, Role role) {
-  if (scenario.delay <= 1s || role != Role::kEdge) return 0;
+// Nothing must wait behind edges, least of all behind hundreds that one gateway has woken together.
+Priority choose_node_priority(const Scenario& scenario, Role role) {
+  if (scenario.delay <= kMinRankedDelay || role != Role::kEdge) return Priority::kNormal;
   const bool has_many_edges = scenario.topology.regions * scenario.topology.edges_per_region > 4 * count_cores();
-  return has_many_edges ? 12 : 5;
+  return has_many_edges ? Priority::kIdle : Priority::kLow;
 }
 
 namespace fs = std::filesystem;
@@ -142,7 +141,7 @@ Result<ProcessOptions> ManagedProcess::make_options() {
   ProcessOptions options{.arguments = list_arguments(), .log_path = context_.workspace.get_log_path(name_)};
   Result<> result;
   if (host_.kind == Host::Kind::kNode) {
-    options.nice_increment = choose_nice_increment(context_.plan.scenario, context_.plan.nodes[host_.index].role);
+    options.priority = choose_node_priority(context_.plan.scenario, context_.plan.nodes[host_.index].role);
     result = context_.preload.add_clock_variables(host_, options.environment);
   } else {
     options.standard_output = output_descriptor_;

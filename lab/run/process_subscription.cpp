@@ -79,6 +79,7 @@ Result<> ProcessSubscription::start_process() {
                     "udp://" + socket_.get_address().to_string(), "--events", "-"},
       .log_path = context_.workspace.get_log_path(name),
       .standard_output = event_socket_.get_descriptor()};
+  options.priority = choose_subscriber_priority(context_.plan.scenario.delay);
   return context_.preload.add_clock_variables({Host::Kind::kSubscriber, index_}, options.environment)
       .and_then([&] { return ChildProcess::start(options); })
       .map([&](std::unique_ptr<ChildProcess> process) { process_ = std::move(process); });

@@ -1,5 +1,6 @@
 #include "daemon/relay_host.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -56,6 +57,8 @@ Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, cons
   Result<NetworkConfig> loaded = load_network_config(config_path);
   if (!loaded) return tl::unexpected(loaded.error());
   auto config = std::make_shared<const NetworkConfig>(std::move(*loaded));
+  // The parsed file of a large network takes several times the memory of an idle node.
+  malloc_trim(0);
   const NodeConfig* node = config->find_node(node_name);
   if (node == nullptr) return make_error("{} has no node named \"{}\"", config_path.string(), node_name);
   return load_node_credentials(config_path, node_name).map([&](const Credentials& credentials) {
