@@ -47,15 +47,18 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   const Duration transit = feed.get_epochs().empty() ? 0s : std::max<Duration>(delay - best_arrival_margin_, 0s);
   const Duration lag_threshold =
       std::max(scale_duration(std::min(usual_margin_, kMaxMargin), lag_fraction_), kMinThreshold);
-  const Duration threshold = std::max(lag_threshold, scale_duration(transit, kRepairRoundFactor));
+  // At 3% loss, some packets need a second or third round. Each is tolerated while enough of the margin remains.
+  const Duration round_time = scale_duration(transit, kRepairRoundFactor);
+  const Duration repair_time =
+      std::max({round_time, std::min(2 * round_time, usual_margin_ / 2), std::min(3 * round_time, usual_margin_ / 3)});
+  const Duration threshold = std::max(lag_threshold, repair_time);
   // Late arrivals and a repair round are each compared with `threshold`, not their sum: standbys would add load to
   // hosts that are late for lack of CPU time, and keep them late.
   const Duration arrival_margin = feed.get_arrival_margin();
   const Duration longer_lag =
       std::max(usual_margin_ - arrival_margin, std::min(usual_margin_, arrival_margin) - margin);
-  severity_ = std::min(
-      to_seconds(usual_margin_ - margin) / to_seconds(threshold),
-      to_seconds(longer_lag) / to_seconds(std::max(scale_duration(transit, kRepairRoundFactor), kMinThreshold / 2)));
+  severity_ = std::min(to_seconds(usual_margin_ - margin) / to_seconds(threshold),
+                       to_seconds(longer_lag) / to_seconds(std::max(repair_time, kMinThreshold / 2)));
   // With a delay of very few round trips, only a lasting stall stands out.
   severity_ = std::max(severity_, to_seconds(now - progress_time_) / to_seconds(std::min(threshold, delay)));
 
