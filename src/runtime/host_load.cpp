@@ -7,10 +7,12 @@
 #include <string>
 #include <utility>
 
+#include "runtime/clock.h"
+
 namespace feedrelay {
 namespace {
 
-// Of the thread's run time.
+// Of the elapsed time. A worker reaches it when programs of its own priority fill about 80% of the cores.
 constexpr double kMinRunQueueFraction = 0.2;
 
 }  // namespace
@@ -46,13 +48,13 @@ SchedulerTimes read_scheduler_times() {
   int64_t run_ns = 0;
   int64_t run_queue_ns = 0;
   std::ifstream("/proc/thread-self/schedstat") >> run_ns >> run_queue_ns;
-  return {Duration{run_ns}, Duration{run_queue_ns}};
+  return {read_monotonic_clock(), Duration{run_queue_ns}};
 }
 
 double HostLoadMeter::measure_load(const SchedulerTimes& times, const std::function<CpuTicks()>& read_ticks) {
   const SchedulerTimes previous_times = std::exchange(times_, times);
   const bool has_waited = times.run_queue_time - previous_times.run_queue_time >
-                          scale_duration(times.run_time - previous_times.run_time, kMinRunQueueFraction);
+                          scale_duration(times.time - previous_times.time, kMinRunQueueFraction);
   const std::optional<CpuTicks> previous_ticks =
       std::exchange(ticks_, has_waited ? std::optional(read_ticks()) : std::nullopt);
   return previous_ticks && ticks_ ? compute_busy_fraction(*previous_ticks, *ticks_) : 0;

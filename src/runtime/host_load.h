@@ -23,9 +23,9 @@ CpuTicks parse_cpu_ticks(std::istream& text, const cpu_set_t& cores);
 CpuTicks read_cpu_ticks();
 double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end);
 
-// The totals of one thread, from /proc/thread-self/schedstat.
+// How long one thread had waited for a core by `time`, from /proc/thread-self/schedstat.
 struct SchedulerTimes {
-  Duration run_time{};
+  Instant time;
   Duration run_queue_time{};
 };
 

@@ -21,12 +21,12 @@ TEST(HostLoadTest, ReportsABusyHostOnlyWhileTheThreadWaits) {
   CpuTicks ticks;
   const auto read_ticks = [&] { return ticks = {ticks.idle_count + 5, ticks.total_count + 100}; };
   HostLoadMeter meter;
-  EXPECT_EQ(meter.measure_load({100ms, 1ms}, read_ticks), 0);
-  EXPECT_EQ(meter.measure_load({200ms, 2ms}, read_ticks), 0);
+  EXPECT_EQ(meter.measure_load({Instant{100ms}, 1ms}, read_ticks), 0);
+  EXPECT_EQ(meter.measure_load({Instant{200ms}, 2ms}, read_ticks), 0);
   EXPECT_EQ(ticks.total_count, 0U);
-  meter.measure_load({300ms, 100ms}, read_ticks);
-  EXPECT_DOUBLE_EQ(meter.measure_load({400ms, 200ms}, read_ticks), 0.95);
-  EXPECT_EQ(meter.measure_load({500ms, 201ms}, read_ticks), 0);
+  meter.measure_load({Instant{300ms}, 100ms}, read_ticks);
+  EXPECT_DOUBLE_EQ(meter.measure_load({Instant{400ms}, 200ms}, read_ticks), 0.95);
+  EXPECT_EQ(meter.measure_load({Instant{500ms}, 201ms}, read_ticks), 0);
 }
 
 TEST(HostLoadTest, ReadsTheKernelsCounters) {
