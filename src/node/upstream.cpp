@@ -26,15 +26,19 @@ void Upstream::review_health(Instant now, bool damps) {
 
 Instant Upstream::poll(Instant now) {
   const Instant failure_time = link_.get_failure_time();
-  return std::min({link_.poll(now), dialer_.poll(now, failure_time), failure_time > now ? failure_time : kNever});
+  const Instant silence_time =
+      silence_timeout_ ? std::min(failure_time, message_time_ + *silence_timeout_) : failure_time;
+  return std::min({link_.poll(now), dialer_.poll(now, silence_time), failure_time > now ? failure_time : kNever});
 }
 
 void Upstream::on_connected(Instant now) {
+  message_time_ = now;
   link_.attach(now, dialer_.get_connection());
   listener_.on_connection_changed(now, *this, dialer_.get_connection());
 }
 
 void Upstream::on_message(Instant now, size_t path_index, Bytes message) {
+  message_time_ = now;
   if (!link_.receive_message(now, path_index, message)) listener_.on_upstream_message(now, *this, message);
 }
 

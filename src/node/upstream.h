@@ -34,6 +34,8 @@ class Upstream final : public ConnectionHandler {
   // A link penalty of routing/link_state.h, as of the last call of review_health.
   uint32_t get_penalty() const { return penalty_; }
 
+  // Dials again after `timeout` without any message, even if the link does not expect a probe yet.
+  void set_silence_timeout(std::optional<Duration> timeout) { silence_timeout_ = timeout; }
   void review_health(Instant now, bool damps);
   Instant poll(Instant now);
   void close() { dialer_.close(); }
@@ -51,6 +53,8 @@ class Upstream final : public ConnectionHandler {
   LinkReceiver link_;
   FlapDamper damper_;
   uint32_t penalty_ = 0;
+  std::optional<Duration> silence_timeout_;
+  Instant message_time_ = kLongAgo;
   Dialer dialer_;
 };
 

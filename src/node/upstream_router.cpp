@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "routing/admission_policy.h"
 
 namespace feedrelay {
 namespace {
@@ -14,6 +15,16 @@ constexpr int kLinkStateRepeats = 2;
 bool is_similar(const InboundLink& left, const InboundLink& right) {
   return left.source == right.source && left.penalty == right.penalty && left.demand <= right.demand * 1.05 &&
          right.demand <= left.demand * 1.05;
+}
+
+// The edges of a large region share a budget of probes from each gateway, down to one in about 2 s for each.
+double compute_probe_slowdown(const NetworkConfig& config, const NodeConfig& self) {
+  constexpr double kFullRateEdgeCount = 32;
+  constexpr double kMaxSlowdown = 4;
+  if (self.role != Role::kEdge || config.delay <= kLongDelay) return 1;
+  const auto edge_count = std::ranges::count_if(
+      config.nodes, [&](const NodeConfig& node) { return node.role == Role::kEdge && node.region == self.region; });
+  return std::clamp(static_cast<double>(edge_count) / kFullRateEdgeCount, 1.0, kMaxSlowdown);
 }
 
 }  // namespace
@@ -30,9 +41,10 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
   const std::shared_ptr<const NetworkConfig> previous = std::exchange(config_, std::move(config));
   self_ = config_->find_node(environment_.credentials.get_identity().name);
   const bool is_gateway = self_->role == Role::kGateway;
+  const double probe_slowdown = compute_probe_slowdown(*config_, *self_);
   // Gateways must know at once when a link fails, pulled from or not. Edges are many, and find out when they pull.
-  const Duration idle_interval =
-      is_gateway ? get_failure_timeout(config_->delay) / 4 : 2 * get_failure_timeout(config_->delay);
+  const Duration idle_interval = is_gateway ? get_failure_timeout(config_->delay) / 4
+                                            : scale_duration(get_failure_timeout(config_->delay), 2 * probe_slowdown);
   const auto worker_index = static_cast<uint8_t>(is_gateway ? 0 : hash_text(self_->name));
 
   std::map<std::string, std::unique_ptr<Upstream>> upstreams;
@@ -51,6 +63,9 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
         upstreams[node.name]->get_link().enable_path_vector(make_node_key(self_->name));
     }
   }
+  // The answers to an edge's load reports show a gateway's restart before a slow probe does.
+  for (const auto& [name, upstream] : upstreams)
+    upstream->set_silence_timeout(probe_slowdown > 1 ? std::optional(kEdgeReportTimeout) : std::nullopt);
   for (const auto& [name, upstream] : upstreams_) {
     on_remove(*upstream);
     upstream->close();

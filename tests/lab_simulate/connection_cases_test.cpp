@@ -113,5 +113,19 @@ TEST(ConnectionCaseTest, StaysOnTimeWhileRejectedClientsRetryAtOnce) {
   for (const RetryingClient& client : clients) EXPECT_GT(client.rejection_count, 10);
 }
 
+// Its edges probe idle links only every 2 s.
+TEST(ConnectionCaseTest, LargeRegionUsesAGatewayTwoSecondsAfterItsRestart) {
+  const Report report =
+      SmallNetwork{.duration_s = 14,
+                   .topology = "ingests_per_venue = 1, gateways_per_region = 2, edges_per_region = 128",
+                   .feed = "bitrate_mbps = 0.5, gop_ms = 1000, keyframe_ratio = 8",
+                   .subscription_count = 60,
+                   .events = R"({at_s = 4, action = "kill", target = "gateway:*:0", duration_s = 0.1},
+{at_s = 6.1, action = "kill", target = "gateway:*:1", duration_s = 1},
+{at_s = 9.1, action = "kill", target = "gateway:*:0"})"}
+          .simulate();
+  EXPECT_TRUE(report["passed"].get<bool>()) << report["failures"];
+}
+
 }  // namespace
 }  // namespace feedrelay::lab
