@@ -27,7 +27,7 @@ class Archive::State {
   State(const Environment& environment, ArchiveOptions options, std::unique_ptr<Disk> disk)
       : endpoint(environment,
                  [this](Instant now, Connection& connection) { return accept_connection(now, connection); }),
-        store(std::move(disk), options.segment_bytes, environment.seed),
+        store(std::move(disk), options.segment_bytes, environment.seed, options.max_epochs_per_feed),
         name_(environment.credentials.get_identity().name),
         options_(std::move(options)),
         scrubber_(store.get_log(), options_.scrub_rate),
@@ -89,8 +89,7 @@ class Archive::State {
     replicas_.emplace(name_, endpoint, store, ledger_);
     replicas_->set_config(now, *config_);
     context_.emplace(SessionContext{store, ledger_, *replicas_, config_,
-                                    [this](const StreamKey& stream) { return find_save_lag(stream); },
-                                    [this](const StreamKey& stream) { return admits_stream(stream); }});
+                                    [this](const StreamKey& stream) { return find_save_lag(stream); }});
   }
 
   ConnectionHandler* accept_connection(Instant now, Connection& connection) {
@@ -101,17 +100,11 @@ class Archive::State {
     return &sessions_.emplace_back(now, connection, *context_).get_channel();
   }
 
-  bool admits_stream(const StreamKey& stream) const {
-    const auto count = store.get_epoch_counts().find(stream.feed);
-    return count == store.get_epoch_counts().end() || count->second < options_.max_epochs_per_feed ||
-           store.has_stream(stream);
-  }
-
   void store_live_packets() {
     const int max_wait_count = replicas_->count_working_peers() >= 2 ? kHoleWaitCount : kShortHoleWaitCount;
     for (auto& [stream, run] : recorder.take_runs(max_wait_count)) {
       const uint64_t packet_count = run.get_range().get_size();
-      const bool is_stored = admits_stream(stream) && store.store_packets(stream, std::move(run));
+      const bool is_stored = store.admits_stream(stream) && store.store_packets(stream, std::move(run));
       (is_stored ? live_count_ : dropped_live_count_) += packet_count;
     }
   }

@@ -90,7 +90,7 @@ void ArchiveSession::process_offer(SaveOffer offer) {
     const StreamKey stream{offer.feed, epoch.epoch};
     // An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.
     if (!context_.store.get_held(stream).is_empty()) context_.store.merge_knowledge(stream, {epoch.epoch_start});
-    if (!epoch.overdue.is_empty() && context_.admits_stream(stream))
+    if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
   offer_ = std::move(offer);

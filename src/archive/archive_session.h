@@ -15,8 +15,6 @@ struct SessionContext {
   const std::shared_ptr<const NetworkConfig>& config;
   // Returns the stream's save lag, or nullopt if it is not being recorded.
   std::function<std::optional<Duration>(const StreamKey& stream)> find_save_lag;
-  // False for a new epoch of a feed that has too many.
-  std::function<bool(const StreamKey& stream)> admits_stream;
   uint64_t served_packet_count = 0;
   uint64_t refused_request_count = 0;
 };

@@ -13,8 +13,11 @@ constexpr Duration kManifestRetryDelay = 1s;
 
 }  // namespace
 
-ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed)
-    : disk_(std::move(disk)), log_(*disk_, {segment_bytes, kCommitInterval}, seed) {
+ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed,
+                           size_t max_epochs_per_feed)
+    : disk_(std::move(disk)),
+      log_(*disk_, {segment_bytes, kCommitInterval}, seed),
+      max_epochs_per_feed_(max_epochs_per_feed) {
   disk_->submit(DiskQueue::kWrite, [this, seed](FileSystem& file_system) {
     return
         [this, seed, loaded = load_manifest(file_system)](Instant /*now*/) { adopt_manifest(loaded, mix_bits(~seed)); };
@@ -41,6 +44,11 @@ ArchiveStore::StreamState& ArchiveStore::find_or_add_stream(const StreamKey& str
   const auto [entry, is_new] = streams_.try_emplace(stream);
   if (is_new) ++epoch_counts_[stream.feed];
   return entry->second;
+}
+
+bool ArchiveStore::admits_stream(const StreamKey& stream) const {
+  const auto count = epoch_counts_.find(stream.feed);
+  return count == epoch_counts_.end() || count->second < max_epochs_per_feed_ || streams_.contains(stream);
 }
 
 void ArchiveStore::note_held_packets(const StreamKey& stream) {

@@ -11,7 +11,8 @@ namespace feedrelay {
 
 class ArchiveStore {
  public:
-  ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed);
+  ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed,
+               size_t max_epochs_per_feed = std::numeric_limits<size_t>::max());
 
   // Call the first before using the store, and the second after.
   void run_completions(Instant now);
@@ -29,7 +30,8 @@ class ArchiveStore {
   // Remembers the mark of peer `name`, and returns true if that peer has lost data.
   bool check_peer_mark(const std::string& name, const InventoryRequest& request);
 
-  bool has_stream(const StreamKey& stream) const { return streams_.contains(stream); }
+  // False for a new epoch of a feed that has too many. What a peer archive holds is stored regardless.
+  bool admits_stream(const StreamKey& stream) const;
   // By feed: the epochs from which nothing is deleted.
   const std::map<std::string, size_t>& get_epoch_counts() const { return epoch_counts_; }
   const RangeSet& get_held(const StreamKey& stream) const { return log_.get_index().get_stream(stream).get_held(); }
@@ -63,6 +65,7 @@ class ArchiveStore {
 
   const std::unique_ptr<Disk> disk_;
   SegmentLog log_;
+  const size_t max_epochs_per_feed_;
   bool is_open_ = false;
   std::optional<Error> open_error_;
   std::map<StreamKey, StreamState> streams_;
