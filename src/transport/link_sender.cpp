@@ -327,8 +327,7 @@ void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batc
                                       .path_index = path_index,
                                       .is_repair = is_repair,
                                       .time_left = batch.epoch->get_slot(*oldest) - now - stream.get_demand().reserve,
-                                      .is_behind = pacing_bucket_.get_balance() < 0,
-                                      .is_worker_saturated = scheduler_.is_saturated()});
+                                      .is_behind = pacing_bucket_.get_balance() < 0});
   }
 }
 

@@ -100,9 +100,7 @@ int64_t RedundancySender::count_later_rounds(const Transmission& transmission) c
 }
 
 void RedundancySender::protect_packets(Instant now, const Transmission& transmission) {
-  // Parity for every fresh packet would keep a worker that lags for lack of CPU time lagging for good.
-  const int64_t min_rounds = transmission.is_worker_saturated && !transmission.is_repair ? 1 : 0;
-  const int64_t later_rounds = std::max(count_later_rounds(transmission), min_rounds);
+  const int64_t later_rounds = count_later_rounds(transmission);
   if (later_rounds >= kAmpleRounds && policy_.bonding != BondingMode::kBroadcast) return;
   const PathList used_paths = send_on_other_paths(now, transmission, later_rounds);
   if (paths_.is_constrained() && transmission.packets.size() > kMaxSmallPacketCount) return;

@@ -37,7 +37,6 @@ class RedundancySender {
     bool is_repair = false;
     Duration time_left{};    // To the earliest slot, less the delay of this and the remaining hops.
     bool is_behind = false;  // The link is waiting for its pacing rate.
-    bool is_worker_saturated = false;
   };
 
   // `paths`, `load` and `policy` outlive this object.

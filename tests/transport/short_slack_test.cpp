@@ -59,6 +59,15 @@ TEST_F(ShortSlackTest, ALateArrivalWaitsForTheNextFrameWhileItHasTime) {
   EXPECT_EQ(subscriber.connection.packets.back()->get_header().sequence, first_hole + 1);
 }
 
+TEST_F(ShortSlackTest, PacketsWithoutARepairRoundGetParityOnABusyHost) {
+  scheduler.set_utilization(1);
+  for (int index = 0; index < 20; ++index) receive_packet(published_end++, get_wall_time());
+  now += 280ms;
+  receive_report(subscriber, make_report());
+  run_for(15ms);
+  EXPECT_GT(scheduler.get_counters().redundant_packets, 0);
+}
+
 TEST_F(ShortSlackTest, ALagAddsNoStandbyWhileTheWorkerIsSaturated) {
   RecordingConnection other_connection(true);
   LinkReceiver other_link("other", 1, feed.get_parameters().delay, 50ms);
