@@ -112,6 +112,7 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   session.link.emplace(identity.name, 1, config_->delay, get_idle_interval(config_->delay));
   session.link->set_permitted_epoch(request.epoch);
   session.link->attach(now, session.connection);
+  session.connection->extend_idle_timeout();
   on_change_(nullptr);
   return {};
 }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kRequestInterval = 50ms;
 constexpr Duration kRefusedRequestInterval = 500ms;
+constexpr Duration kQueuedReplyTimeout = 300ms;
 
 }  // namespace
 
@@ -48,8 +49,10 @@ Instant PublisherSession::poll(Instant now, Duration delay) {
   const bool is_accepted = reply_ && reply_->verdict.decision == Decision::kAccepted;
   const bool is_refused = reply_ && reply_->verdict.decision == Decision::kRefused;
   failure_time_ = last_heard_time_ + 2 * (is_accepted ? get_keepalive_interval(delay) : kRefusedRequestInterval);
-  const Instant deadline = dialer_.poll(now, failure_time_);
+  const Instant deadline = dialer_.poll(now, failure_time_, delay);
   if (!sender_ || is_accepted) return deadline;
+  // An ingest that has gone silent must not keep the publisher waiting for its decision.
+  if (!is_refused && now - last_heard_time_ > kQueuedReplyTimeout) reply_.reset();
   if (now >= next_request_time_) {
     dialer_.get_connection()->send_on_all_paths(encode_message(request_));
     next_request_time_ = now + (is_refused ? kRefusedRequestInterval : kRequestInterval);

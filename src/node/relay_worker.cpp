@@ -92,6 +92,7 @@ ConnectionHandler* RelayWorker::accept(Instant now, Connection& connection) {
       previous->second->connection.close();
       remove_peer(now, *previous->second, CloseReason::kClosedByPeer);
     }
+    connection.extend_idle_timeout();
     peer.node_name = identity.name;
     node_peers_[identity.name] = &peer;
   }

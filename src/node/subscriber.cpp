@@ -17,7 +17,7 @@ namespace {
 constexpr FeedParameters kDefaultParameters{2500ms, DataRate::from_mbps(20)};
 // The first keyframe is at least this far from its slot. That leaves time to fetch a feed across an ocean and to repair
 // it, and still starts within one keyframe interval plus 1.5 s.
-constexpr Duration kJoinMargin = 1300ms;
+constexpr Duration kJoinMargin = 1400ms;
 // With a short delay, the first keyframe is one that is stamped at least this long after the acceptance.
 constexpr Duration kRouteSetupTime = 500ms;
 constexpr Duration kStandbyProbeInterval = 1s;
@@ -117,6 +117,7 @@ class Subscriber::State final : public SubscriberHost {
   PeerId connect(Instant now, const NodeContact& node, Role role) override {
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(*this, PeerId{++last_peer_id_}));
     DialOptions options = make_dial_options(node, static_cast<uint8_t>(role == Role::kEdge ? random_.draw_bits() : 0));
+    if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
     options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
     if (role == Role::kEdge) {
       peer.link.emplace(node.name, options.routes.size(), feed_.get_parameters().delay, kStandbyProbeInterval);
@@ -177,7 +178,7 @@ class Subscriber::State final : public SubscriberHost {
       const bool is_peer_healthy = is_healthy(now, peer->id);
       has_health_changed |= std::exchange(peer->was_healthy, is_peer_healthy) != is_peer_healthy;
     }
-    if (has_health_changed) selector_->review_edges(now);
+    if (has_health_changed) review_edges(now);
     selector_->poll(now);
     update_pulls(now);
 
@@ -191,6 +192,14 @@ class Subscriber::State final : public SubscriberHost {
       if (peer->link->is_healthy(now)) review_time_ = std::min(review_time_, peer->link->get_failure_time());
     }
     planned_review_time_ = review_time_;
+  }
+
+  // Standbys are probed rarely. One that has failed may be back together with another edge, or be needed now.
+  void review_edges(Instant now) {
+    for (const auto& peer : peers_) {
+      if (peer->link && !peer->link->is_healthy(now)) peer->link->renew_pulls();
+    }
+    selector_->review_edges(now);
   }
 
   void update_pulls(Instant now) {

@@ -28,7 +28,8 @@ Instant Upstream::poll(Instant now) {
   const Instant failure_time = link_.get_failure_time();
   const Instant silence_time =
       silence_timeout_ ? std::min(failure_time, message_time_ + *silence_timeout_) : failure_time;
-  return std::min({link_.poll(now), dialer_.poll(now, silence_time), failure_time > now ? failure_time : kNever});
+  return std::min({link_.poll(now), dialer_.poll(now, silence_time, link_.get_delay()),
+                   failure_time > now ? failure_time : kNever});
 }
 
 void Upstream::on_connected(Instant now) {

@@ -113,6 +113,7 @@ void EdgePool::review_silence(Instant now) {
     if (replacement == sessions_.end()) continue;
     // A late claim on the closed connection may have displaced the one on this connection.
     replacement->send_time = now;
+    ++replacement->sequence;
     close_session(now, sessions_[index]);
   }
 }

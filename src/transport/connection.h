@@ -72,6 +72,9 @@ class Connection {
   // verified with its key and passed to on_media.
   virtual void enable_media_input() = 0;
 
+  // Keeps the connection through a long outage, after which it works again without a handshake.
+  virtual void extend_idle_timeout() {}
+
   // Tells the peer, and ends all callbacks. The Connection must not be used afterwards.
   virtual void close(CloseReason reason = CloseReason::kClosedByPeer) = 0;
 };

@@ -11,8 +11,7 @@ constexpr size_t kCopyCount = 2;
 // On a long path the first retransmissions are spurious. They are cheap, and they protect against bursts of loss.
 constexpr Duration kMinFirstInterval = 30ms;
 constexpr Duration kMaxFirstInterval = 80ms;
-// Bounds the time to reach a node that has just restarted.
-constexpr Duration kMaxInterval = 400ms;
+constexpr Duration kSlowInterval = 400ms;
 constexpr int kRetransmissionsBeforeBackoff = 2;
 constexpr int kMaxBackoffExponent = 8;
 
@@ -27,6 +26,7 @@ DialHandshake::DialHandshake(Instant now, const Environment& environment, Connec
               .path_count = static_cast<uint8_t>(options.routes.size())},
       start_time_(now),
       expiry_time_(now + options.handshake_timeout),
+      max_interval_(options.max_retransmission_interval),
       retransmits_slowly_(options.retransmits_slowly) {
   for (const Route& route : options.routes) paths_.push_back({route});
   start_flight(now, Flight::kClientHello);
@@ -89,13 +89,13 @@ void DialHandshake::start_flight(Instant now, Flight flight) {
 }
 
 Duration DialHandshake::compute_interval() const {
-  if (retransmits_slowly_) return retransmission_count_ == 0 ? kMaxInterval / 2 : kMaxInterval;
+  if (retransmits_slowly_) return retransmission_count_ == 0 ? kSlowInterval / 2 : kSlowInterval;
   const Duration first_interval =
       round_trip_time_
           ? std::clamp<Duration>(scale_duration(*round_trip_time_, 1.125) + 5ms, kMinFirstInterval, kMaxFirstInterval)
           : kMaxFirstInterval;
   const int exponent = std::clamp(retransmission_count_ - kRetransmissionsBeforeBackoff, 0, kMaxBackoffExponent);
-  return std::min(kMaxInterval, scale_duration(first_interval, std::pow(1.5, exponent)));
+  return std::min(max_interval_, scale_duration(first_interval, std::pow(1.5, exponent)));
 }
 
 void DialHandshake::restart_timer(Instant now) {

@@ -58,6 +58,7 @@ class DialHandshake {
   Instant retransmission_time_;
   std::optional<Duration> round_trip_time_;
   int retransmission_count_ = 0;
+  Duration max_interval_;
   bool retransmits_slowly_;
 };
 

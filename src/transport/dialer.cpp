@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "transport/timing.h"
+
 namespace feedrelay {
 namespace {
 
@@ -20,7 +22,7 @@ void Dialer::close() {
   for (Slot& slot : slots_) slot.close();
 }
 
-Instant Dialer::poll(Instant now, Instant failure_time) {
+Instant Dialer::poll(Instant now, Instant failure_time, Duration delay) {
   if (current_->connection != nullptr && now < failure_time + kRedialDelay) {
     pending_->close();
     return failure_time + kRedialDelay;
@@ -28,6 +30,7 @@ Instant Dialer::poll(Instant now, Instant failure_time) {
   if (pending_->connection != nullptr) return kNever;
   if (now < next_dial_time_) return next_dial_time_;
   next_dial_time_ = now + kRedialDelay;
+  options_.max_retransmission_interval = get_failure_timeout(delay);
   pending_->connection = &endpoint_.dial(now, options_, *pending_);
   return now;
 }
@@ -37,6 +40,7 @@ void Dialer::Slot::close() {
 }
 
 void Dialer::Slot::on_connected(Instant now) {
+  connection->extend_idle_timeout();
   dialer->current_->close();
   std::swap(dialer->current_, dialer->pending_);
   dialer->dial_error_.reset();

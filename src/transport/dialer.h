@@ -26,7 +26,7 @@ class Dialer {
   // Must precede destruction, unless the endpoint is destroyed too.
   void close();
   // The current connection counts as silent from `failure_time` on.
-  Instant poll(Instant now, Instant failure_time);
+  Instant poll(Instant now, Instant failure_time, Duration delay);
 
  private:
   struct Slot final : ConnectionHandler {

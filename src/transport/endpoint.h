@@ -16,6 +16,8 @@ struct DialOptions {
   std::vector<Route> routes;  // One per path, at most kMaxPaths.
   uint8_t worker_index = 0;   // The peer's worker, modulo its worker count. Datagrams to a dialler go to its worker 0.
   Duration handshake_timeout = 5s;
+  // Bounds the time to reach a node that has just restarted, or has become reachable again.
+  Duration max_retransmission_interval = 400ms;
   // For a dial that can wait. Thousands may be pending at once when a node stalls.
   bool retransmits_slowly = false;
 };

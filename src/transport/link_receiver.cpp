@@ -82,8 +82,8 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
   if (mode == PullMode::kNone) {
     cancelled_feeds_.push_back(feed.get_name());
     pulls_.erase(pulls_.begin() + (pull - pulls_.data()));
-    // The upstream is about to slow down to the idle interval.
-    if (pulls_.empty()) progress_interval_ = idle_interval_;
+    // The upstream is about to slow down to the idle interval. One that is silent must not seem healthy for that.
+    if (pulls_.empty() && is_responsive(now)) progress_interval_ = idle_interval_;
     return;
   }
   if (pulls_.empty() && is_healthy(now)) {
@@ -426,7 +426,7 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
                     .echo = path.last_progress,
                     .counts = path.echoed_counts,
                     .settle_time = path.settle_time,
-                    .idle_interval = now < get_overdue_time()
+                    .idle_interval = now < get_overdue_time() && is_healthy(now)
                                          ? idle_interval_
                                          : std::min(idle_interval_, get_failure_timeout(delay_) / 4)};
   send_in_parts(report, std::move(entries), kMaxMessageBytes - kReportHeaderBytes,

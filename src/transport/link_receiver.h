@@ -68,6 +68,7 @@ class LinkReceiver {
   // True if the upstream has found that no path passes full-size packets.
   bool has_small_mtu() const;
   bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_ / 2; }
+  Duration get_delay() const { return delay_; }
   Duration get_round_trip() const { return round_trip_; }
   const std::string& get_peer_name() const { return peer_name_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.

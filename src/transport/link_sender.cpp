@@ -143,7 +143,8 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant 
 
 void LinkSender::update_load(Instant now) {
   remove_streams([&](const auto& stream) {
-    return now - stream->get_request_time() > get_pull_timeout(stream->get_feed().get_parameters().delay);
+    return now - stream->get_request_time() >
+           get_pull_timeout(stream->get_feed().get_parameters().delay, scheduler_.get_policy().is_last_hop);
   });
   load_ = {.slack = 1h, .interval = idle_interval_, .margin = 1h};
   for (const auto& stream : streams_) {
@@ -311,7 +312,7 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
 bool LinkSender::may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const {
   const Path& path = paths_.get_path(path_index);
   const bool is_limited = paths_.is_slow_to_catch_up() || path.get_capacity() < kUnlimitedRate;
-  return !batch.is_deferred && !(is_limited && (path.is_overflowing() || stream.has_backlog()));
+  return !batch.is_deferred && !(is_limited && (!path.is_usable() || path.is_overflowing() || stream.has_backlog()));
 }
 
 void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) {

@@ -17,6 +17,7 @@ constexpr double kRepairRoundFactor = 2.4;
 // Above the interval between frames plus a repair round on a short link.
 constexpr Duration kMinThreshold = 60ms;
 constexpr double kKeepUpShare = 0.85;
+constexpr double kFlowShare = 0.25;
 
 }  // namespace
 
@@ -49,8 +50,10 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
       std::max(scale_duration(std::min(usual_margin_, kMaxMargin), lag_fraction_), kMinThreshold);
   // At 3% loss, some packets need a second or third round. Each is tolerated while enough of the margin remains.
   const Duration round_time = scale_duration(transit, kRepairRoundFactor);
-  const Duration repair_time =
+  Duration repair_time =
       std::max({round_time, std::min(2 * round_time, usual_margin_ / 2), std::min(3 * round_time, usual_margin_ / 3)});
+  // A link with a full queue has a long transit too. A joining feed cannot wait for that.
+  if (delay > kLongDelay) repair_time = std::min(repair_time, usual_margin_ / 3);
   const Duration threshold = std::max(lag_threshold, repair_time);
   // Late arrivals and a repair round are each compared with `threshold`, not their sum: standbys would add load to
   // hosts that are late for lack of CPU time, and keep them late.
@@ -77,8 +80,13 @@ void MarginMonitor::measure_arrival_rate(Duration elapsed, const Feed& feed) {
   const uint64_t new_count =
       feed.get_counters().received_packets - std::exchange(received_count_, feed.get_counters().received_packets);
   arrival_rate_ = (arrival_rate_ * window + static_cast<double>(new_count)) / (window + to_seconds(elapsed));
+  const Epoch* newest = feed.find_newest_epoch();
+  const bool is_flowing =
+      new_count > 0 && newest != nullptr &&
+      arrival_rate_ * newest->get_mean_wire_size() > kFlowShare * newest->get_wire_rate().bytes_per_second;
+  if (is_flowing || flow_time_ == kLongAgo) flow_time_ = update_time_;
   is_keeping_up_ = false;
-  const Epoch* epoch = severity_ >= 1 ? feed.find_newest_epoch() : nullptr;
+  const Epoch* epoch = severity_ >= 1 ? newest : nullptr;
   const Packet* oldest = epoch != nullptr ? epoch->get_ring().find(epoch->get_ring().get_span().begin) : nullptr;
   if (oldest == nullptr || epoch->get_info().published_end <= oldest->get_header().sequence) return;
   const auto published_count = static_cast<double>(epoch->get_info().published_end - oldest->get_header().sequence);

@@ -21,8 +21,8 @@ class MarginMonitor {
   bool is_falling() const { return is_falling_; }
   // True if new packets arrive about as fast as they are published.
   bool is_keeping_up() const { return is_keeping_up_; }
-  // When any new packet last arrived, or none was missing.
-  Instant get_packet_time() const { return packet_time_; }
+  // When new packets last arrived at more than a small part of the declared bitrate.
+  Instant get_flow_time() const { return flow_time_; }
   // When any new packet or heartbeat last arrived.
   Instant get_arrival_time() const { return arrival_time_; }
   // When the oldest missing packet or heartbeat last arrived.
@@ -38,6 +38,7 @@ class MarginMonitor {
   Instant progress_time_;
   Instant arrival_time_;
   Instant packet_time_;
+  Instant flow_time_ = kLongAgo;
   WallTime heartbeat_;
   Duration usual_margin_{};
   Duration best_arrival_margin_{};

@@ -11,6 +11,7 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kChallengeInterval = 10ms;
+constexpr Duration kLongIdleTimeout = 2min;
 
 // Only the reasons that concern certificates mean the same at both ends.
 CloseReason translate_peer_reason(CloseReason reason) {
@@ -222,7 +223,8 @@ void SecureConnection::poll(Instant now) {
   if (is_established()) {
     const auto validity = table_.check_certificates(now, peer_);
     if (!validity) return fail(now, validity.error());
-    const Duration time_to_idle = last_input_time_ + table_.get_idle_timeout() - now;
+    const Duration time_to_idle =
+        last_input_time_ + (has_long_idle_timeout_ ? kLongIdleTimeout : table_.get_idle_timeout()) - now;
     if (time_to_idle <= 0s) return fail(now, CloseReason::kIdleTimeout);
     deadline = std::min(deadline, now + std::min(time_to_idle, *validity));
   }

@@ -47,6 +47,7 @@ class SecureConnection final : public Connection {
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
   void prefetch_send_state() const override;
   void enable_media_input() override;
+  void extend_idle_timeout() override { has_long_idle_timeout_ = true; }
   void close(CloseReason reason) override;
 
  private:
@@ -98,6 +99,7 @@ class SecureConnection final : public Connection {
   ConnectionId local_id_;
   Instant last_input_time_;
   Duration message_wait_{};
+  bool has_long_idle_timeout_ = false;
   std::unique_ptr<DialHandshake> handshake_;
   BlockCipher send_tag_cipher_;
   BlockCipher receive_tag_cipher_;

@@ -80,6 +80,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
   // Standby pulls form cycles, around which a reserve would grow without limit.
   demand_ = {.first_slot = std::clamp(get_first_slot(request, now - one_way_delay), now, now + delay + 2s),
              .reserve = (is_live() ? std::clamp<Duration>(request.reserve, 0s, delay) : 0s) + one_way_delay};
+  if (demand_.first_slot - now >= std::min<Duration>(delay / 3, 1s)) last_margin_time_ = now;
   for (EpochState& state : states_) state.needed = 0;
   for (const EpochRequest& epoch_request : request.epochs) {
     EpochState& state = get_state(epoch_request.id);
@@ -254,7 +255,8 @@ void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, 
 // with at least `required_margin`, and keep their order, so a link with any spare capacity delivers all of them.
 void SendStream::defer_backlog(Instant now) {
   const Duration delay = get_feed().get_parameters().delay;
-  if (demand_.first_slot - request_time_ >= delay / 32) return;
+  // A joining peer starts with little margin, and may be about to miss a packet after a brief interruption.
+  if (demand_.first_slot - request_time_ >= delay / 32 || request_time_ - last_margin_time_ < delay / 3) return;
   const Duration required_margin = std::min(demand_.reserve, delay / 10) + delay * 2 / 5;
   for (EpochState& state : states_) {
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;

@@ -69,7 +69,10 @@ constexpr Duration get_relaxed_keepalive_interval(Duration delay) {
 }
 
 // After which a pull that was not renewed ends.
-constexpr Duration get_pull_timeout(Duration delay) { return std::max<Duration>(3s, delay / 2); }
+// A subscriber that has left unnoticed is still sent media, which its access link may have no room for.
+constexpr Duration get_pull_timeout(Duration delay, bool is_last_hop) {
+  return std::max<Duration>(is_last_hop ? std::min<Duration>(2 * delay, 3s) : 3s, delay / 2);
+}
 
 // The send rate as a multiple of the feed rate, given the time to the oldest waiting packet's slot. It smooths
 // keyframes and catch-up while there is time, and stops doing so when there is none.
