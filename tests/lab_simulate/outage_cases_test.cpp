@@ -1,4 +1,6 @@
 // The end of a long outage. Packets stamped in its last fifth of the delay have a healthy path.
+#include <map>
+
 #include "tests/lab_simulate/test_simulation.h"
 
 namespace feedrelay::lab {
@@ -22,6 +24,35 @@ TEST_P(OutageEndTest, DeliversThePacketsStampedInTheLastFifthOfTheDelay) {
                             .simulate();
   expect_pass(report);
   EXPECT_GT(report["packets"]["excused"], 0);
+}
+
+TEST(OutageTest, LeavesNoLoopAmongGatewaysWithoutARoute) {
+  for (const char* target : {"venue_link:*:*", "path:*"}) {
+    const Plan plan =
+        SmallNetwork{.duration_s = 12,
+                     .events = fmt::format(
+                         R"({{at_s = 4, action = "cut", target = "{}", duration_s = 6, gaps_allowed = true}})", target)}
+            .make_plan();
+    Simulation simulation(plan);
+    for (const Duration time : {6s, 7s, 8s, 9s}) {
+      simulation.run_until(time);
+      std::map<std::string, std::string> upstreams;
+      for (const char* gateway : {"gateway:0:0", "gateway:0:1", "gateway:1:0", "gateway:1:1"}) {
+        std::string name = gateway;
+        std::replace(name.begin(), name.end(), ':', '-');
+        for (const FeedStatus& feed : simulation.get_status(find_node(plan, gateway)).feeds)
+          upstreams[name] = feed.upstream;
+      }
+      ASSERT_FALSE(upstreams.empty());
+      for (const auto& [start, first_upstream] : upstreams) {
+        std::string node = first_upstream;
+        for (size_t hop = 0; hop < upstreams.size() && upstreams.contains(node); ++hop) node = upstreams.at(node);
+        EXPECT_FALSE(upstreams.contains(node))
+            << start << " at " << to_seconds(time) << " s after the cut of " << target;
+      }
+    }
+    expect_pass(simulation.finish());
+  }
 }
 
 }  // namespace
