@@ -54,6 +54,38 @@ the writes that protect against SIGKILL during exactly the blackouts that need t
 The window was first sized for one round trip. But a reply of 1,050 datagrams is complete only after its last
 retransmission, about four round trips after the request, and the output is in order.
 
-Locally, the first version spent about half of its 2.2 µs per packet at each end in OpenSSL's AES-GCM.
-Half of the disk's read speed is therefore reached only in the best runs. Reaching it reliably needs
-several bulk threads per archive, or one encryption per reply; neither was built.
+### Locally
+
+The first version spent about half of its 2.2 µs per packet at each end in OpenSSL's AES-GCM. Runs of 2 GB, on a machine
+and a disk shared with other work:
+
+| Change, each on top of the last | MB/s |
+|---|---|
+| First release | 551 to 677 |
+| AES-GCM from intel-ipsec-mb | 802 to 930 |
+| Replies encoded on the disk threads; trimming by one move | 853 to 907. No gain, because the next row's costs remained and blocks had grown to 690 KB |
+| The expanded key is kept between datagrams (17% of both threads); fragments are prefetched (copying fell from 22% to 8%); the rate rises per 10 ms | 1,005 to 1,096 |
+| Blocks of at most 500 KiB | 953 to 1,221 |
+
+A fetch of 1.35 MB reads the whole blocks at its two ends, which is a quarter more with 343 KB blocks and half more with
+690 KB. The sending thread now spends 41% of its 0.9 µs per packet in `sendmmsg` and 27% in AES-GCM. Merging adjacent fetches
+into one read, and a second sending thread, are the next steps; neither was built.
+
+The kept key first crashed: the library needs it aligned, and its header declares that only under a macro.
+
+## Cost of saving
+
+Cores used by 64 feeds (220 MB/s) and three archives in steady state, from `perf`. Old and new ran alternately; the third
+old run collapsed ([bulk-rate-control.md](bulk-rate-control.md)). The new code also has the live path's changes of the same
+time, and the rows' changes were not measured apart.
+
+| Threads | Before, two runs | After, three runs | Changes |
+|---|---|---|---|
+| Publishers | 2.18 to 2.23 | 1.53 to 1.69 | No wake-up for a spool write's completion or for a lone acknowledgement; no confirmation of a third copy |
+| Spool writers | 0.66 to 0.69 | 0.61 to 0.63 | `openat` |
+| Archives' live input | 1.23 to 1.32 | 1.01 to 1.06 | Runs are reserved at their expected size, and the next record is prefetched |
+| Archives' bulk threads | 0.66 to 0.74 | 0.38 to 0.43 | Whole runs are moved into the log; one wake-up per millisecond |
+| Archives' disk threads | 0.28 to 0.34 | 0.17 to 0.20 | Commits are built in aligned memory |
+
+Page faults were a smaller part than expected: 4.5% of the publishers' time, now 3%, about half of it in the lab's own record
+and in packet memory, and at most 6% of an archive thread's, now at most 1.2%.

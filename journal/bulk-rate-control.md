@@ -24,6 +24,37 @@ counts message bytes, so 0.93 is the most that a lossless path allows.
   difference of the delay separates them: a queue changes smoothly.
 - **Halving is enough after the start.** Feedback is a round late, so the rate had reached 2.6 times the capacity.
 
-The remaining drops are all from the start; there are none in the next 8 s. A slower start would avoid some, but a 30 s
-replay would then spend most of its time ramping up. Where the queue is only 3 ms long, loss is the only signal, and 12% of
-the packets overflow it: such a path is a poor one to share with a rebuild.
+The remaining drops are all from the start; there are none in the next 8 s. Where the queue is only 3 ms long, loss is the
+only signal, and 8% of the packets overflow it: such a path is a poor one to share with a rebuild.
+
+## Many channels on one path
+
+All of the above was tuned with one channel. After an outage there are two per feed, on up to four paths each, and the first
+release failed in two ways:
+
+- **Live packets were lost.** In `backlog-on-narrow-venue-links.toml` only the archives are down, yet their return cost
+  11,132 live packets, which then joined the backlog. Every path started at 12 Mbit/s, never went below 0.4, and took the
+  other channels' queue for a longer route, because its own reduction did not change it.
+- **Saving stopped for good.** With 64 feeds on 16 cores, the channels saturated the lab's emulator, whose queue has no
+  limit. Reports came later than their lifetime of 3 s, and offers waited behind urgent replies of the same priority. After a
+  7 s blackout, 2,388,149 of 2,500,408 packets were never saved. Two of five runs without any fault ended the same way.
+
+Live packets missed after a 7 s blackout of 16 to 24 feeds, in the simulator, on links with little spare capacity:
+
+| Version | Narrow paths | Narrower paths, which were cut | Narrow venue links | 5 s queue |
+|---|---|---|---|---|
+| First release | 8,385 | 22,250 | 81,337 | 5,790 |
+| Start at a fraction of the feed's rate; floor of 60 kbit/s; halve while the queue stays; base delay kept across redials; unpaced control messages | 52 | 1,058 | 881 | 363 |
+| The same with a threshold of ten times the noise, at most 40 ms | 91 | 1,028 | 1,868 | 399 |
+| **The second row, and a flat delay within 14 times the noise is jitter** | 17 | 1,030 | 988 | 227 |
+
+The parts of the second row were not measured apart. What remained was the live path's own catch-up, which missed packets
+without any archive too; with that fixed, all four miss none. The second row alone used 0.16 of a path with 30 ms of jitter,
+and the last uses 0.91. A longer route now costs about 7 s of low rate, and the backlog on the narrow paths takes 13 s instead
+of 11.
+
+Slow channels then sent single packets, so the emulator stayed saturated at 25,000 packets a second and 1,250,000 packets of
+backlog took over a minute. With batches of up to eight frames it takes 25 s.
+
+Starting slowly delays saving where the spool is the only path: at 300 ms, from at most 3.8 s to 4.3 s with a sixteenth of
+the feed's rate per path, and to 4.0 s with a fifth over all paths.

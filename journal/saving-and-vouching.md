@@ -37,8 +37,8 @@ An archive cannot tell its own disk from an old copy of it.
 Peers keep each other's disk ID and packet count in their manifests. Inventories also carry the ranges that are known to
 exist, so an archive that has compared can name a gap before it has fetched anything.
 
-What remains: a disk that is restored to a state less than 10 s old goes unnoticed if the peer that knew better has crashed
-too and the third archive is down.
+What remains: an old disk goes unnoticed by a peer that never saw more on it, and an empty one by a peer that has never met
+the archive. The second cannot be told from a new network whose third archive has not started yet.
 
 ## Control traffic
 
@@ -47,3 +47,32 @@ came to more datagrams than the feeds themselves. The lab's one emulator thread,
 outgrew the channels' silence timeout, and nothing was saved. Slow feeds now get at most a report per 150 ms, a confirmation
 postpones the periodic offer, and idle paths are probed every 4 s. The emulator got more threads in the same change, so the
 two effects were not measured apart. With two archives, the 99th percentile of the save lag was then 836 ms.
+
+That limit on reports is gone again. Acknowledgements now travel with answers and a third copy is not confirmed, which pays
+for it, and the 99th percentile of those feeds fell from 786 to 684 ms in the simulator.
+
+## Save lag
+
+The live path takes 135 to 210 ms to a remote archive at the median and 240 to 310 ms at the 99th percentile, because it
+batches and paces. With two remote archives, the commit interval, the report and the confirmation add 325 ms. That leaves the
+wait behind holes. With 12 feeds at full rate:
+
+| Collections waited | 99th percentile, 3 archives, simulated | 2 archives, simulated | 2 archives, real | Index entries, real |
+|---|---|---|---|---|
+| 3 | 545 ms | 729 ms | 721 ms | 1,715 |
+| **2, with three working archives** | 537 ms | 721 ms | 717 ms | 1,866 |
+| **1, with two** | 449 ms | 635 ms | 639 ms | 3,108 |
+| 0 | 410 ms | 578 ms | | |
+
+The index is an archive's main memory cost, so the shorter wait is used only where the margin is thin.
+
+## Findings of a review
+
+| Finding | Choice |
+|---|---|
+| A publisher that took over from a running one used a second spool, and the first was saved only at the next restart | A thread saves every unlocked spool of the feed |
+| A replay asked an archive with a hung disk forever, if no other had the packets | Its listing is ignored once it has stalled for the timeout |
+| A range that ended in the unsaved start of an epoch counted as complete | It is incomplete while the publisher reports such old packets |
+| An archive with a full disk stayed a replica, so no other took its feeds | Inventories say whether it can write |
+| A publisher could add epochs without limit | A limit per feed. A limit on their rate would delay the saving of a publisher that merely restarts often |
+| A signal must give exit status 0, and a short file must not look complete | The file is renamed afterwards. Writing under a temporary name would break readers that follow the growing file |
