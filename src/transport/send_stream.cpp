@@ -257,7 +257,9 @@ void SendStream::defer_backlog(Instant now) {
   const Duration delay = get_feed().get_parameters().delay;
   // A joining peer starts with little margin, and may be about to miss a packet after a brief interruption.
   if (demand_.first_slot - request_time_ >= delay / 32 || request_time_ - last_margin_time_ < delay / 3) return;
-  const Duration required_margin = std::min(demand_.reserve, delay / 10) + delay * 2 / 5;
+  // Where propagation takes most of the delay, fresh packets have little margin too, and are no backlog.
+  const Duration required_margin =
+      std::min(std::min(demand_.reserve, delay / 10) + delay * 2 / 5, get_feed().get_arrival_margin() * 3 / 5);
   for (EpochState& state : states_) {
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
     if (epoch == nullptr) continue;

@@ -68,6 +68,20 @@ TEST_F(ShortSlackTest, PacketsWithoutARepairRoundGetParityOnABusyHost) {
   EXPECT_GT(scheduler.get_counters().redundant_packets, 0);
 }
 
+TEST_F(ShortSlackTest, FreshPacketsNearTheirSlotsAreNoBacklog) {
+  constexpr Duration kTransit = 230ms;
+  run_for(kTransit + 10ms);
+  LinkProgress progress = make_progress();
+  progress.entries[0].epochs[0].info.heartbeat -= kTransit;
+  receive_progress(progress);
+  for (int index = 0; index < 50; ++index) receive_packet(published_end++, get_wall_time() - kTransit, 1316);
+  now += 20ms;  // A progress message is due before the batch.
+  receive_report(subscriber, make_report());
+  run_for(10ms);
+  EXPECT_EQ(scheduler.get_counters().repair_packets, 0);
+  EXPECT_EQ(subscriber.connection.packets.size(), 50);
+}
+
 TEST_F(ShortSlackTest, ALagAddsNoStandbyWhileTheWorkerIsSaturated) {
   RecordingConnection other_connection(true);
   LinkReceiver other_link("other", 1, feed.get_parameters().delay, 50ms);
