@@ -29,7 +29,7 @@ FAN_OUT_RECEIVER_COUNT = 30
 FAN_OUT_SENDER_COUNT = 3
 CHAIN_DURATION_S = 26
 CHAIN_CUTS = [{"at_s": 7 + 10 * path, "action": "cut", "target": f"path:{path}", "duration_s": 5} for path in (0, 1)]
-OWN_DELAYS_MS = [160, 200, 240, 280, 320, 420, 650]
+OWN_DELAYS_MS = [110, 120, 135, 160, 200, 260, 320, 650]
 # The latency of the venue, backbone and access hop. The chain's propagation adds 100 ms.
 PEER_LATENCIES_MS = [
     (30, 150, 40),
@@ -202,7 +202,10 @@ def run_receiver(case: str, protocol: str, *options: object) -> Record:
 
 
 def compare_receivers() -> list[Record]:
-    return [run_receiver(name, protocol) for protocol, name in {"feedrelay": "feedrelay", **PEER_NAMES}.items()]
+    """The contenders run at the same time, because the cost of a wake-up varies with the host's other load."""
+    names = {"feedrelay": "feedrelay", **PEER_NAMES}
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(run_receiver, names.values(), names.keys()))
 
 
 def compare_granularities() -> list[Record]:
