@@ -18,6 +18,21 @@ The default is 2 ms. It costs under half of the cheaper peer and spreads the del
 alone would use most of a 5 ms budget for release error. The aim of well under 3% of a core is not met on this host: even
 8 ms leaves over 2%.
 
+A loop that only sleeps and sends six datagrams every 2.3 ms shows the floor. Two rounds, with all of these running at once:
+
+| | CPU, % of a core | Spread, ms |
+|---|---|---|
+| That loop | 3.5 / 3.6 | |
+| The same with a connected socket; with `nanosleep` too | 3.5 / 3.4; 3.5 / 3.4 | |
+| `subscribe` at 2 ms | 5.1 / 5.2 | 2.2 |
+| At 2.5 ms | 4.5 / 4.7 | 2.7 |
+| At 3 ms | 4.1 / 4.3 | 3.2 |
+| librist | 11.7 / 11.5 | 5.4 / 5.6 |
+| libsrt | 17.2 / 16.9 | 2.4 / 2.7 |
+
+So 30% of librist is the least that this spacing allows, and `subscribe` is at 44%. A faster cipher and one copy less made no
+measurable difference. The default stays, because any coarser one spreads the delay more than libsrt does.
+
 `SO_TXTIME` would pace without wake-ups, but needs the `fq` or `etf` qdisc, and gives a GSO batch one time. Not built.
 
 ## Wrong turns
