@@ -38,7 +38,7 @@ Datagram write_part(Bytes whole, uint8_t index, uint8_t* output) {
 }
 
 bool is_well_formed(const Datagram& part) {
-  if (part.body.size() < kHeaderBytes || part.body[kIndexOffset] > 1) return false;
+  if (part.tag == nullptr || part.body.size() < kHeaderBytes || part.body[kIndexOffset] > 1) return false;
   const size_t whole_size = load_integer<uint16_t>(&part.body[kWholeSizeOffset]);
   return whole_size <= kMaxWholeBytes && part.get_size() == kHeaderBytes + get_half_size(whole_size);
 }
