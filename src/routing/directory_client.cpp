@@ -9,6 +9,10 @@ constexpr Duration kQueuedRepeatInterval = 1s;
 constexpr Duration kMinRedialInterval = 500ms;
 // After this many unanswered requests the gateway may have restarted, and needs a new connection.
 constexpr uint32_t kMaxUnansweredRequests = 8;
+constexpr Duration kMinGradualHedgeDelay = 500ms;
+constexpr uint32_t kMaxGradualDialCount = 2;
+constexpr Duration kMinPause = 400ms;
+constexpr Duration kMaxPause = 8s;
 constexpr uint32_t kHandshakeRoundTrips = 2;
 
 }  // namespace
@@ -25,21 +29,22 @@ Duration apply_backoff(Duration delay, uint32_t attempt_count, Duration maximum)
 
 Duration get_hedge_delay(Duration round_trip) { return (kHandshakeRoundTrips + 1) * round_trip + 20ms; }
 
-DirectoryClient::DirectoryClient(std::vector<NodeContact> gateways, uint64_t first_index, SubscriberHost& host)
-    : host_(host), next_index_(first_index >> 32) {
+DirectoryClient::DirectoryClient(std::vector<NodeContact> gateways, uint64_t seed, SubscriberHost& host)
+    : host_(host), random_(seed), next_index_(seed >> 32), pause_(kMinPause) {
   gateways_.reserve(gateways.size());
   for (NodeContact& contact : gateways) gateways_.push_back({std::move(contact)});
 }
 
-void DirectoryClient::start_request(Instant now, PlacementRequest request) {
+void DirectoryClient::start_request(Instant now, PlacementRequest request, bool is_gradual) {
+  is_gradual_ = is_gradual;
   request.sequence = ++sequence_;
   request_ = std::move(request);
   dial_count_ = 0;
-  hedge_time_ = now;
+  hedge_time_ = is_gradual ? std::max(now, pause_end_) : now;
   for (Gateway& gateway : gateways_) {
     if (!gateway.is_connected) continue;
     gateway.send_time = now;
-    hedge_time_ = now + get_hedge_delay(round_trip_);
+    hedge_time_ = now + get_gateway_hedge_delay();
   }
 }
 
@@ -67,7 +72,7 @@ void DirectoryClient::add_peer(Instant now, PeerId peer) {
   gateway->is_connected = true;
   gateway->send_time = now;
   gateway->unanswered_count = 0;
-  hedge_time_ = std::max(hedge_time_, now + get_hedge_delay(round_trip_));
+  hedge_time_ = std::max(hedge_time_, now + get_gateway_hedge_delay());
 }
 
 void DirectoryClient::remove_peer(Instant now, PeerId peer, CloseReason reason) {
@@ -94,6 +99,7 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
     if (&other != gateway) disconnect_gateway(other);
   }
   dial_count_ = 0;
+  pause_ = kMinPause;
   gateway->rejection.reset();
   gateway->unanswered_count = 0;
   gateway->send_time = now + kQueuedRepeatInterval;
@@ -110,9 +116,23 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
   return reply;
 }
 
+Duration DirectoryClient::get_gateway_hedge_delay() const {
+  const Duration delay = get_hedge_delay(round_trip_);
+  return is_gradual_ ? std::max(delay, kMinGradualHedgeDelay) : delay;
+}
+
 void DirectoryClient::dial_next_gateway(Instant now) {
+  // Gateways that do not answer are overloaded or out of reach, and subscribers that keep dialling prolong the former.
+  if (is_gradual_ && dial_count_ >= kMaxGradualDialCount) {
+    for (Gateway& gateway : gateways_) disconnect_gateway(gateway);
+    dial_count_ = 0;
+    pause_ = std::min(2 * pause_, kMaxPause);
+    hedge_time_ = pause_end_ = now + random_.draw_duration(pause_ / 2, pause_);
+    return;
+  }
   // Once every gateway has been dialled, the transport's retransmissions do the work.
-  hedge_time_ = now + (++dial_count_ < gateways_.size() ? get_hedge_delay(round_trip_) : kMinRedialInterval);
+  hedge_time_ =
+      now + (++dial_count_ < gateways_.size() || is_gradual_ ? get_gateway_hedge_delay() : kMinRedialInterval);
   for (size_t step = 0; step < gateways_.size(); ++step) {
     Gateway& gateway = gateways_[next_index_++ % gateways_.size()];
     if (gateway.peer || now - gateway.dial_time < kMinRedialInterval) continue;
@@ -125,7 +145,7 @@ void DirectoryClient::dial_next_gateway(Instant now) {
 void DirectoryClient::send_request(Instant now, Gateway& gateway) {
   if (++gateway.unanswered_count > kMaxUnansweredRequests) return disconnect_gateway(gateway);
   host_.send_message(*gateway.peer, encode_message(*request_));
-  gateway.send_time = now + get_retransmit_delay(round_trip_, gateway.unanswered_count);
+  gateway.send_time = now + get_retransmit_delay(round_trip_, gateway.unanswered_count) * (is_gradual_ ? 3 : 1);
 }
 
 Instant DirectoryClient::poll(Instant now) {

@@ -11,11 +11,12 @@ namespace feedrelay {
 
 class DirectoryClient {
  public:
-  // Asks the gateways in turn, starting at `first_index` modulo their count.
-  DirectoryClient(std::vector<NodeContact> gateways, uint64_t first_index, SubscriberHost& host);
+  // Asks the gateways in turn, starting at a random one.
+  DirectoryClient(std::vector<NodeContact> gateways, uint64_t seed, SubscriberHost& host);
 
-  // Sets the sequence number of `request`, and repeats it until a reply other than kQueued arrives.
-  void start_request(Instant now, PlacementRequest request);
+  // Sets the sequence number of `request`, and repeats it until a reply other than kQueued arrives. A gradual request
+  // dials few gateways, because thousands of subscribers may make one at once.
+  void start_request(Instant now, PlacementRequest request, bool is_gradual);
   bool has_request() const { return request_.has_value(); }
   // Ends the request and closes all connections.
   void close();
@@ -44,13 +45,18 @@ class DirectoryClient {
 
   Gateway* find_gateway(PeerId peer);
   void disconnect_gateway(Gateway& gateway);
+  Duration get_gateway_hedge_delay() const;
   void dial_next_gateway(Instant now);
   void send_request(Instant now, Gateway& gateway);
 
   SubscriberHost& host_;
   std::vector<Gateway> gateways_;
+  Random random_;
   size_t next_index_ = 0;
+  Duration pause_;  // Between the attempts of a gradual request.
+  Instant pause_end_ = kLongAgo;
   std::optional<PlacementRequest> request_;
+  bool is_gradual_ = false;
   uint32_t sequence_ = 0;
   Instant hedge_time_ = kNever;     // When to dial another gateway.
   uint32_t dial_count_ = 0;         // Since the last reply.

@@ -149,6 +149,7 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   // estimate could never exceed the retransmission delay, and the subscribers of a slow edge would all dial others.
   if (session.unanswered_count > 0) {
     const Duration sample = now - session.unanswered_since;
+    min_round_trip_ = std::min(min_round_trip_, sample);
     round_trip_ = sample < round_trip_ ? sample : round_trip_ + (std::min<Duration>(sample, 1s) - round_trip_) / 4;
   }
   session.unanswered_since = kNever;
@@ -191,7 +192,8 @@ void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternat
                          session.unanswered_count < 2;
   for (int copy = 0; copy < (is_urgent ? 2 : 1); ++copy) host_.send_message(session.peer, message);
   session.unanswered_since = std::min(session.unanswered_since, now);
-  session.send_time = now + get_retransmit_delay(get_round_trip(), ++session.unanswered_count);
+  session.send_time = now + get_retransmit_delay(get_round_trip(), ++session.unanswered_count) *
+                                (session.is_silent && host_.get_delay() >= kAmpleDelay ? 2 : 1);
 }
 
 Instant EdgePool::send_claims(Instant now, bool needs_alternatives) {

@@ -1,6 +1,7 @@
 // A subscriber's connections to edges, the claim on each, and the edges that it may dial next.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -76,6 +77,8 @@ class EdgePool {
 
   // What timeouts are based on. With time to spare it is not short, so that a stall causes few retransmissions.
   Duration get_round_trip() const;
+  // Of the access link itself: a slow edge does not raise it.
+  Duration get_min_round_trip() const { return std::min(min_round_trip_, round_trip_); }
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
 
  private:
@@ -95,6 +98,7 @@ class EdgePool {
   Buffer ticket_;
   WallTime ticket_expiry_;
   Duration round_trip_{};
+  Duration min_round_trip_ = Duration::max();
   std::vector<EdgeSession> sessions_;
   std::vector<Candidate> candidates_;  // Best first.
 };

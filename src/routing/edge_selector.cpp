@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kAnswerTimeout = 1500ms;
 constexpr Duration kQueueTimeout = 25s;
 constexpr size_t kMaxSessions = 4;
-// Without a usable edge. After a mass failure, many candidates are down and no directory knows yet.
-constexpr size_t kMaxUrgentSessions = 12;
 constexpr Duration kMaxHedgeDelay = 1s;
 constexpr Duration kStandbyDelay = 400ms;
 // With kAmpleDelay, the subscribers of a failed edge can take seconds to find new standbys. Only the first dial waits
@@ -91,7 +89,7 @@ class Selector final : public EdgeSelector {
  private:
   bool is_accepted() const { return verdict_ && verdict_->decision == Decision::kAccepted; }
   bool has_spare_time() const {
-    return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * pool_.get_round_trip());
+    return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * pool_.get_min_round_trip());
   }
   void schedule_wakeup(Instant time) { deadline_ = std::min(deadline_, time); }
   Duration get_response_timeout() const { return 2 * get_retransmit_delay(pool_.get_round_trip(), 1); }
@@ -194,19 +192,21 @@ class Selector final : public EdgeSelector {
     if (directory_.has_request()) return;
     if (now < request_time_) return schedule_wakeup(request_time_);
     ++request_count_;
-    directory_.start_request(now, {0, feed_, is_accepted(), pool_.list_tried_edges(now)});
+    directory_.start_request(now, {0, feed_, is_accepted(), pool_.list_tried_edges(now)},
+                             is_accepted() && has_spare_time());
   }
 
   // Dials a candidate, in place of the least useful session if there are too many.
   bool dial_edge(Instant now, bool is_urgent) {
     if (!pool_.has_candidate(now, is_urgent)) return false;
-    const bool has_too_many_dials = is_urgent && pool_.count_dials() >= pace_.get_max_dial_count();
-    if (has_too_many_dials || pool_.get_sessions().size() >= (is_urgent ? kMaxUrgentSessions : kMaxSessions)) {
+    const auto has_too_many_dials = [&] { return is_urgent && pool_.count_dials() >= pace_.get_max_dial_count(); };
+    const size_t max_session_count = is_urgent ? pace_.get_max_session_count() : kMaxSessions;
+    while (has_too_many_dials() || pool_.get_sessions().size() >= max_session_count) {
       const Duration dial_timeout = 2 * get_hedge_delay(pool_.get_round_trip());
       EdgeSession* victim = find_session(1, [&](const EdgeSession& session) {
         return !session.is_connected && now - session.dial_time >= dial_timeout;
       });
-      if (victim == nullptr && !has_too_many_dials) victim = find_session(2, &EdgeSession::is_connected);
+      if (victim == nullptr && !has_too_many_dials()) victim = find_session(2, &EdgeSession::is_connected);
       if (victim == nullptr) return false;
       pool_.close_session(now, *victim);
     }

@@ -68,11 +68,14 @@ TEST(Failover, ShortStallOfAllEdgesCausesNoDialsAndFewFailovers) {
 TEST(Failover, LongStallOfAllEdgesCausesFewDials) {
   FakeRegion region({.edge_count = 20});
   add_settled_subscribers(region, 100);
+  // Late answers raise the estimate of the round trip.
+  pause_edges(region, 20, 2s);
+  region.run_for(100ms);
   const size_t dial_count = region.count_dials();
   pause_edges(region, 20, 5s);
-  EXPECT_LT(region.count_dials() - dial_count, 100 * 20);
+  EXPECT_LT(region.count_dials() - dial_count, 100 * 17);
   region.run_for(1s);
-  EXPECT_LT(region.get_longest_outage(), 5400ms);
+  EXPECT_LT(region.get_longest_outage(), 5600ms);
 }
 
 TEST(Failover, NeedsNoDirectory) {
