@@ -34,10 +34,63 @@ cut, two gateways chose each other on stale link state, and each then saw a heal
   the sum exceeded the path. Only a link that gets under 40% of its demand now gives its claim up.
 - **A short burst limit on all links** protected narrow last miles, but slowed the catch-up between relays: 10 of 1,500
   seeds failed, most of them after blackouts. It now applies to subscribers only.
-- **A path vector in each pull** was planned and not built. A loop cannot multiply packets, since a ring takes each one
-  once. But loops did amplify two other things that travel with a feed: the start of a pull (repair-protocol.md) and
-  the clock offset (clock.md).
+- **No path vector in pulls,** at first. A loop cannot multiply packets, since a ring takes each one once. But loops
+  amplified three other things that travel with a feed: the start of a pull (repair-protocol.md), the clock offset
+  (clock.md) and the reserve (outage-recovery.md).
 - **One penalty for a degraded link and for one that has flapped.** With both direct paths dropping full-size packets,
   a detour whose two links had flapped cost more than the broken link, and gateways kept returning to that. The check on
   separate machines found it. A higher penalty for a degraded link took a simulated copy from 9 to 4 of 48 seeds failing,
   and staying 2 s with an upstream that was chosen for delivering took it to 2.
+
+## The path vector, and evidence before routes
+
+The remaining failures of that detour had another cause. The gateway that searched put the third region on standby, and
+that region's link state, stale by a second, sent it to the searching gateway for the feed. It lost 0.75 s of the margin
+finding that out. With the requesters in each pull, and no move to an untried link while the feed lags, 0 of 24 seeds fail
+(6,418,381 packets), against 5 of 36 before.
+
+It has a price. A sibling on standby used to copy from the gateway that asked, which was useless and free. Now it crosses
+the ocean, so a false alarm costs a second copy: at 3% loss the overhead rose from 1.13 to 1.25. The alarm now tolerates
+more repair rounds, and up to 1.4 times its threshold a gateway has only one standby.
+
+A standby's margin turned out to be no evidence in two cases. After a blackout every node lacks packets that are about
+to expire, and after a silent encoder a new node cannot prove that it lacks nothing. A standby now also lists packets
+that it holds.
+
+Random scenarios that failed, in the order of the changes. Other parts of the protocol changed meanwhile too.
+
+| After | Seeds | Failed |
+|---|---|---|
+| The start | 0 to 4,999 | 14 |
+| Path vector; backlog in order; one interruption is no loss | 0 to 4,999 | 6 |
+| Pulls only along a route; standbys list their packets; no copies into a full queue | 0 to 4,999 | 1 |
+| Long idle timeout; 1.4 s of join margin | 5,000 to 9,999 | 8 |
+| Trials limited by the margin; live sources survive a common cut; a silent ingest's "queued" expires | 10,000 to 13,999 | 3 |
+| A trickle on narrow paths counts as stopped; one standby at first | 0 to 4,017 | 1 |
+
+The single failure in the third row was partly luck, as the fresh seeds after it show. The eight of them, and that one,
+were each run with 12 other seeds: 26 of 108 runs failed before the next change and 2 after it.
+
+## Which rules are needed
+
+Each rule of `FeedPuller` was put behind a switch, and 35 hard scenarios were run with 12 seeds each.
+
+| Switched off | Failed of 420 | Runs with under 20% of the margin | Outcome |
+|---|---|---|---|
+| Nothing | 0 | 14 | |
+| Waiting while the upstream lags too; waiting for a sibling on a better route | 0 | 15 | The first is gone. Without both, the overhead of a reduced `relay-crash` rose from 1.244 to 1.264 |
+| Returning to the sibling while the feed lags | 0 | 15 | Gone. The overhead of a reduced `narrow-paths` fell from 1.195 to 1.178 |
+| Five rules on failover, blame and distance | 1 | 23 | Blame and an exception for narrow paths are gone |
+| Three rules on penalized standbys, sources without supply and degraded links | 2 | 22 | Kept |
+
+The rule that every link returns at a slightly different time after a common outage was dropped too, and had to come
+back: `narrow-paths` then fetched many feeds twice, at an overhead of 1.21 in place of 1.17. The class is smaller and has
+less state than before, but it is still a set of conditions and not one rule.
+
+## Still failing
+
+- A join has 1.4 s of margin whatever the delay. Choked idle paths, which look healthy until they are used, take most of it:
+  1 of 16 seeds of `join-behind-choked-paths.toml` misses packets.
+- Three edges that fail within one delay of 0.7 s leave no time to dial a fourth (seed 12319).
+- Two gateways that both fetch a feed over a narrow path catch up slowly, and a crash meanwhile costs packets (seed 12445).
+- Seed 4017, not analysed: gateways start to flap 1.1 s after a blackout.
