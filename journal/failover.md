@@ -84,8 +84,8 @@ Each rule of `FeedPuller` was put behind a switch, and 35 hard scenarios were ru
 | Three rules on penalized standbys, sources without supply and degraded links | 2 | 22 | Kept |
 
 The rule that every link returns at a slightly different time after a common outage was dropped too, and had to come
-back: `narrow-paths` then fetched many feeds twice, at an overhead of 1.21 in place of 1.17. The class is smaller and has
-less state than before, but it is still a set of conditions and not one rule.
+back: `narrow-paths` then fetched many feeds twice, at an overhead of 1.21 in place of 1.17. The ranking now has its own class,
+but `FeedPuller` is hardly shorter, and is still a set of conditions and not one rule.
 
 ## Still failing
 
