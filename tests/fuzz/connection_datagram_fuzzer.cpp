@@ -1,5 +1,6 @@
 // The parsers of control and handshake datagrams: no input crashes them, and none opens without the key.
 #include "base/error.h"
+#include "wire/block_cipher.h"
 #include "wire/control_datagram.h"
 #include "wire/handshake_datagram.h"
 
@@ -8,7 +9,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Datagram datagram = Datagram::from_bytes({data, size});
   if (const auto header = ControlHeader::parse(datagram)) {
     Buffer plaintext(size - kControlHeaderBytes - kTagBytes);
-    FEEDRELAY_CHECK(ControlCipher().open(*header, datagram, plaintext.data()).empty());
+    // libFuzzer observes comparisons, so under a fixed secret it would learn the expected tag.
+    FEEDRELAY_CHECK(ControlCipher(generate_secret_block()).open(*header, datagram, plaintext.data()).empty());
   }
   if (const auto handshake = HandshakeDatagram::parse(datagram)) {
     const std::optional<Buffer> flight = FlightAssembler().add_fragment(*handshake);
