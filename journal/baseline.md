@@ -40,6 +40,5 @@ and gateways two; the load generator had 15 threads.
 | CPU seconds of the whole machine | 868 / 765 / 768 | 632 / 613 / 607 |
 
 On `low-delay.toml` the baseline missed 6.2, 3.7 and 11.0 million of about 30 million packets, and `83759c8` missed 7.2
-million, 0 and 7.2 million. In the failed runs the ingests used twice their usual CPU time. The guess is that a gateway
-that lags sends parity for every fresh packet, which keeps it lagging, so a saturated worker no longer does. The effect
-of that change has not been measured.
+million, 0 and 7.2 million. In the failed runs the ingests used twice their usual CPU time. [short-delay-cpu.md](short-delay-cpu.md) has the cause,
+and [edge-ticks.md](edge-ticks.md) the later gains of edges.

@@ -3,7 +3,8 @@
 ## Problem
 
 The target for `edge-density.toml` was 70% of `udp_roofline`. The bare fan-out reaches 95% ([udp-fan-out.md](udp-fan-out.md)),
-but the baseline's edges reached 18 to 19%. **The target is not met: they now reach 21 to 22%.**
+but the baseline's edges reached 18 to 19%. The changes on this page took them to 21 to 22%, and [ticks](edge-ticks.md)
+further. **The target is not met.**
 
 ## Result
 
@@ -64,7 +65,7 @@ These were tried with 600 to 2,000 subscriptions on a machine at load 20 to 95, 
 | An OpenSSL library context per thread, because its locks showed in the handshake's profile | Edge CPU 11.4 and 11.2 s against 11.4 and 11.1 s |
 | The multi-buffer library's SSE and AVX2 code | 780 ns a packet in pairs, but no faster than OpenSSL in long runs |
 
-## Remaining cycles
+## Remaining cycles before the ticks
 
 One edge with three workers and 1,000 subscriptions sent 50,800 GSO messages a second, of 44 datagrams on average, with
 0.89 cores in the kernel and 0.34 in the relay. So the sends are nearly full, and each takes 17 µs in the kernel and 7 µs

@@ -40,6 +40,36 @@ was not built.
   The probe accepts only evidence for a fast path, so that a late host cannot turn bursts off and make itself later.
 - The scheduler prefetches the next three links in stages, and their small vectors are stored inline.
 
+## Result
+
+`bench/density.py edge-density` on an otherwise idle 32-vCPU guest, alternately. The six runs missed 0 of 1,194,064,375
+packets. The newer side also has cheaper handshakes and control messages.
+
+| Commit | Subscriptions per edge core | Roofline | Load generator CPU seconds |
+|---|---|---|---|
+| `ff7cc5a` | 501 / 518 / 525 | 2,432 / 2,424 / 2,188 | 194 / 201 / 195 |
+| `0443757` | 690 / 701 / 683 | 2,453 / 2,337 / 2,435 | 130 / 130 / 133 |
+
+That is 28 to 30% of the roofline. On a second guest, one run each gave 572 and 762 beside rooflines of 1,338 to 1,589, or
+about 52%. The roofline's one sending thread depends on the host far more than an edge does.
+
+The changes were not timed one by one in alternating runs. Single profiles of cut-down scenarios, in steady state and beside
+other work, gave:
+
+| Step | Scenario | Edge cores | Load generator cores |
+|---|---|---|---|
+| Ticks, prefetching of links, the timer wheel and fewer feeds per load thread | 5,000 subscriptions at 2.75 Mbit/s | 3.31 to 2.90 | 4.43 to 3.26 |
+| Prefetching of packets for staging, and of ring indexes | 2,500 subscriptions of 64 feeds at 27.5 Mbit/s | 4.08 to 3.81 | 4.39 to 4.31 |
+
+An edge of `edge-density.toml` now spends 437 ns on a packet: 324 in `sendmmsg`, which is what the bare sender above needs,
+and 100 in the relay, where no function has more than 1.5%. A third of the total is allocating, clearing, filling and
+freeing the kernel's pages.
+
+`peak-load.toml` depends on the host. One guest carried all 7,500 subscriptions at 88% of its cores in a shortened run, which
+missed one frame of one subscription. The other was full at about 4,000. On it, three runs of `0443757` missed 4,285, 44
+million and 50 million of about 460 million packets, against 357 to 370 million before. Why the same work costs that much
+more there was not examined.
+
 ## What failed
 
 | Attempt | Result |

@@ -36,3 +36,13 @@ other sessions, because the kernel schedules sessions as groups.
 
 Touching everything first delayed a restart by seconds. A thread now does it, and the relay waits for that thread for at
 most 700 ms before it serves.
+
+## Subscribers
+
+In `peak-load.toml`, single subscriptions lost exactly one frame a few seconds after joining, while no load thread had
+lagged. A `subscribe` process passes 8 MB at about that time, and its next slab was a huge page. Slabs that are allocated on
+demand now use small pages up to 128 MB. The cause is inferred, not confirmed, so the warning for a gap now says whether the
+packets had arrived.
+
+`subscribe` also asks for a 0.1 ms time slice. Beside six busy loops on one core, a test program's 7 ms sleep then ended
+0.42 to 0.46 ms late on average and at most 6.8 ms late, against 2.07 and 15.5 ms without it (two runs of 300 sleeps each).
