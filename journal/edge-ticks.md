@@ -42,7 +42,7 @@ was not built.
 
 ## Result
 
-`bench/density.py edge-density` on an otherwise idle 32-vCPU guest, alternately. The six runs missed 0 of 1,194,064,375
+`bench/density.py edge-density` on an otherwise idle 32-vCPU guest, alternately. The six runs missed 0 of 1,194,064,351
 packets. The newer side also has cheaper handshakes and control messages.
 
 | Commit | Subscriptions per edge core | Roofline | Load generator CPU seconds |
