@@ -26,7 +26,57 @@ when three edges fail at about 14,500 subscriptions: 18.8 to 27.5 million of 72 
 them, and 5.1 to 26.7 million after (three runs each). In the four runs without contention from the host, no packet was
 missed before that failure.
 
+## The collapse was a storm, not a shortage
+
+A copy of `join-surge` with 6,000 subscriptions on 16 vCPUs, about 55% busy, collapsed for good when all edges paused for
+480 ms, which the promises allow. Counting the subscribers' datagrams by kind showed why: 60 cookie requests per
+subscriber and second, where it normally sends 7 datagrams of any kind. Each row adds to those above it; one run each, on
+a shared host, of 27.9 million packets.
+
+| Change | Missed | Course |
+|---|---|---|
+| None | 14,417,058 | Never recovers |
+| No TLS state before the cookie, fewer dials, dials cancelled when an edge returns | 12,895,516 | Never recovers |
+| Slow retransmission of dials and claims; fewer reminders in reports | 1,059,780 | Recovers after 6 s |
+| Unanswered pulls repeated after 125 ms, not 41; relays at nice 5, not 10 | 451,749 | Recovers after 5 s |
+| A longer echo timeout; handshakes yield to waiting input | 683,999 | No gain that one run shows |
+| Fail over only to a standby that has answered | 136 | Over in 1 s |
+| Real-time load threads, and the cheaper edge of `edge-ticks.md` | 0 | |
+
+The wrong guess was that handshakes were the cost. Once they were paced, the failovers themselves tripled the link
+messages. A standby is probed once a second, so it looked healthy for longer than its primary, and everybody moved from
+one stalled edge to another. The price of the last change is one round trip per failover. With the slower search, the
+longest outage when 16 of 40 edges die is 1,260 ms in the fake region, where it was 600. Delays below 2.4 s keep the fast
+search.
+
+A pause of 3 s showed three more loops. Late answers raised the round trip estimate, which switched the slow search off;
+it now goes by the minimum. Every subscriber dialled all gateways, on every path; it now dials two and pauses. And the
+search never slowed down. Together, cookie requests fell from about 80,000 a second to 13,000 with 4,400 subscribers.
+
+## When to stop admitting
+
+An edge on a shared host is never 95% busy itself. It now counts the host's cores while it waits for one. The runs are of
+`peak-load` cut down to 16 feeds on 16 vCPUs, one each. The host's speed varied by more than the options do.
+
+| Rule | Subscriptions at the end of the joins | Missed | Packets checked |
+|---|---|---|---|
+| Stop at 95%, then grow by 4% a second | 3,925; 3,969 | 47.0; 40.7 million | 229.9; 231.1 million |
+| Stop at 90%, then 4% a second (after the edge's cost had fallen) | 5,529 | 50.1 million | 371.4 million |
+| Growth by headroom; no repairs at 97%; gateways at the lab's priority | 4,414 | 393,961 | 321,914,746 |
+| The same with the utilization averaged over 2 s, and real-time load threads | 3,587 | 0 | 280,461,339 |
+
+Utilization is a poor gauge near the top, because batches grow with the load: it stayed between 78 and 93% from 4,150 to
+5,150 subscriptions. A fixed growth rate crept up to the limit, and the next path cut exceeded it. The chosen rule errs
+the other way, and in its run the host settled at about 84%.
+
+Saturation used to make an edge ask its standbys and failovers to move. With a whole host saturated, that would have sent
+every subscriber dialling, so it no longer does.
+
 ## Not solved
 
-An edge refuses newcomers when its own workers are busy. It does not see that the whole host is, so with the load
-generator on the same cores, admission goes on past the point where existing subscribers lose packets.
+- When other programs take a third or more of the cores after admission, packets are missed: 6.8 million of 166 million
+  and 10.8 million of 140 million in two runs that shared their cores by accident.
+- 420 edges with 4,400 subscriptions on 16 vCPUs, 65% busy, had not recovered 8 s after all edges paused for 3 s. With
+  edges at normal priority the dials end within 3 s, yet a quarter of the packets arrive. The untested guess: every
+  lagging subscriber pulls from its standby, so each edge opens several more feeds, and the gateways saturate. The same
+  network collapsed when joins drove it to 94% before admission stopped; that run predates the three fixes above.

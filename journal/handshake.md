@@ -50,3 +50,32 @@ certificate. A per-thread cache of valid certificate signatures, run alternately
 
 The first rate limit was 1,000 handshakes a second, chosen before measuring. That would have let a flood take most of a
 worker. It is now 500 a second, with a burst of 1,000 so that a sudden surge of joins is not slowed.
+
+## A smaller OpenSSL
+
+Among 1,000 processes a handshake found nothing in the CPU cache, and libcrypto alone took 1.2 to 2 ms at each end. At 450
+joins a second, with three handshakes each, that was about five cores. "Cannot be cached from outside" above was true,
+but the decoding is slow for another reason: OpenSSL 3.0 walks every algorithm of the library context for each
+certificate. And its Ed25519 uses 32-bit limbs.
+
+| Option | Verdict |
+|---|---|
+| Resumption | Not built. A subscriber meets each of its three nodes once |
+| Keys for the edges, handed out by the gateway | Not built. A gateway could pose as an edge, and alternatives named by edges would have no key |
+| Our own TLS 1.3 or Noise on libsodium | Not built. libsodium is a third of what remains, so it might halve the cost again, for a state machine that nobody has audited |
+| No standby when the delay is long | Not built. It saves a third of the handshakes, but moves them to the moment of a failure |
+| A provider with only the needed algorithms, and libsodium's signatures and key generation | Chosen. The TLS messages are unchanged |
+
+Filtering only the key types and decoders left 11% of the time in `OSSL_DECODER_CTX_new_for_pkey`, because the walk also
+visits ciphers and digests. With all operations filtered it is 3%. libssl silently disables Ed25519 unless an ECDSA
+signature can be fetched. The parts were not timed one by one. Alternately, at the acceptor: 757, 721 and 669 µs
+before, and 516, 506 and 510 µs after. An earlier series on busier cores gave 569, 778 and 664 against 431, 270 and 403.
+
+That is about 30%, and not the severalfold gain that was the aim. The benchmark repeats one certificate; a new one, and a
+ticket, gain more, which was not measured. The rest is spread over libssl's allocations and fetches.
+
+Subscribers used to dial only a gateway's worker 0, which also pulls every feed. With a random worker, the slowest 1% of
+1,500 simultaneous requests fell from 651 and 602 ms to 438 and 440 ms, and those of `join-surge` from 557 to 373 ms.
+
+Control datagrams now use intel-ipsec-mb on x86-64: sealing 40 bytes for one of 1,500 peers fell from 472 and 452 ns to
+232 and 274 ns.

@@ -1,0 +1,48 @@
+# A thousand nodes on one machine
+
+## Problem
+
+`thousand-nodes.toml` gives each of 954 edges 16 slow subscriptions. A copy with 240 edges showed 330 wake-ups a second
+per edge, and 1.4 ms of CPU time per subscription-second: 22 cores at full size. Every wake-up finds cold caches. And
+packets were missed with a third of the machine idle, because load threads waited 35 to 41 ms for a core.
+
+## Wake-ups
+
+| Source | Change |
+|---|---|
+| Each report, claim and batch | An edge that receives fewer than 2,000 datagrams a second reads them every 10 ms, or at its next timer |
+| Pacing a 30 Mbit/s uplink in 2 ms steps | Bursts of up to 48 kB or 12 ms |
+| Standby claims | Every 5 s in place of every second |
+| Probes of idle gateway links | Every 2 s in a region of 128 edges or more |
+
+The first two, with the cheaper control datagrams of `handshake.md`, cut the 240 edges from 5.5 to 3.8 cores. They were not
+measured one by one. Delaying timers as well would save more wake-ups, but a paced uplink would then lose throughput.
+
+## Who waits for a core
+
+Reading each load thread's run queue time showed that the lag was waiting, not page faults or work. Its peaks came when 80
+edges restarted, at about 50 ms of CPU time each. On 16 vCPUs with 420 edges, one run each:
+
+| Scheduling | Timers more than 8 ms late | Latest, ms |
+|---|---|---|
+| Edges at nice 12 above the load threads | 97 | 15.2; 30.4 in another run |
+| Also a slice of 0.5 ms for load threads | 11 | 14.0 |
+| Edges at `SCHED_IDLE` instead | 4 | 13.4 |
+| Load threads real-time instead | 0 | |
+
+The lab uses all of the last three, since real-time priority needs a privilege. The cost is that edges starve first when
+the machine is full. Lowering gateways too made that worse, because one late gateway makes every subscriber lag.
+
+| Full scenario | Missed of 31.4 million | Latest release, ms | Answer p99, ms |
+|---|---|---|---|
+| Relays at nice 5 | 0 | 18.7 | 438 |
+| Edges at nice 12 | 790 | 20.3 | 426 |
+| Short slice and `SCHED_IDLE`, without privileges | 0 | 12.7 | 467 |
+| All three | 0 | 13.4 | 643 |
+
+## A gateway's control traffic is not flat
+
+Each edge reports to each gateway of its region every 400 ms, so adding gateways does not help. Slower probes cut an idle
+gateway with 318 edges from 8.5 to 3.8 Mbit/s. A fixed budget of reports per gateway was not built: at 318 edges a
+directory would go on naming dead edges for 4 to 12 s, where it now stops after 1.1 s, and subscribers that have lost both
+of their edges depend on that. The cost is a tenth of a core.
