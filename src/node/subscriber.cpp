@@ -116,7 +116,7 @@ class Subscriber::State final : public SubscriberHost {
 
   PeerId connect(Instant now, const NodeContact& node, Role role) override {
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(*this, PeerId{++last_peer_id_}));
-    DialOptions options = make_dial_options(node, static_cast<uint8_t>(role == Role::kEdge ? random_.draw_bits() : 0));
+    DialOptions options = make_dial_options(node, static_cast<uint8_t>(random_.draw_bits()));
     if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
     options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
     if (role == Role::kEdge) {
