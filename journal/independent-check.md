@@ -25,14 +25,32 @@ transit times, which keeps 32 million releases to tens of megabytes.
 | The guide's `wait_until_healthy` never returned while a feed had no publisher | Every gateway, ingest and archive exits 1 from `status` then | The guide had been corrected meanwhile |
 | `queued: no_edge_available` from a gateway that had just started or reconnected, while edges and the other gateway were healthy | 2 of 1,275 requests | Not seen in the second 20-minute run |
 | After an outage, with no live path either, fresh packets waited behind the backlog | Saved after 5.4 s; 147 packets | Fixed: the newest packets are fetched first |
-| Gateways leave a healthy detour for direct paths that drop only full-size packets | 11,156 packets in the second 20-minute run; none under the same faults in the first | Open, partly fixed. The simulator shows it only if a region has just flapped, and then on some seeds |
-| Packets from the last 0.5 s of an outage are lost; a start takes 3.1 s behind a gateway that has just restarted | 542 packets and one start in the second run; both recurred in a repeat | Open |
+| Gateways leave a healthy detour for direct paths that drop only full-size packets | 11,156 packets in the second 20-minute run; none under the same faults in the first | Fixed; not seen in the third and fourth runs. The simulator showed it only if a region had just flapped, and then on some seeds |
+| Packets from the last 0.5 s of an outage are lost; a start takes 3.1 s behind a gateway that has just restarted | 542 packets and one start in the second run; both recurred in a repeat | Fixed, see [outage-recovery.md](outage-recovery.md); not seen in the third and fourth runs, which had another schedule |
+| After a cut, subscribers whose edge and standby fail return to the dead edge, and ask the third only at a margin of 47 to 78 ms | 13 packets in the third run | Open. Not seen in the fourth run under the same faults, but seeds 1 to 3 of the simulated copy missed 6, 265 and 293 packets on `ca41d8e`; 0, 0 and 26 on `e350ca2`; 566, 0 and 478 on `6566eb4` |
+| One subscriber lost one frame, with no failover and no margin alarm | 4 packets in the third run | Cause unknown: either a hole was never repaired, or the process did not run for 21 ms. The warning now tells these apart. Not seen again |
 | Gateways keep pulling dead feeds from every upstream | 1,800 datagrams/s and 3.5 Mbit/s each, for 6 feeds | Breaks no promise |
 | A subscriber that is not scheduled for 20 ms loses its slots | 9 of 16.2 M packets on lightly loaded VMs; 9,763 of 32.5 M with 139 subscribers on 4 vCPUs; 361 with those at real-time priority | A limit of the host |
 
 The first guess about the early releases, a queued first sample after reconnection, was wrong and cost one fix. Eight
 simulator seeds of a blackout showed nothing, because sibling gateways have no jitter there. One minute on the machines
 with the offset logged showed it moving at 4 to 8 ms/s on both siblings, with a constant round trip.
+
+## The 20-minute runs
+
+| Run | Commit | Seed | On time | Missed | Other violations |
+|---|---|---|---|---|---|
+| Second | `dc744bc` | 2 | 15,973,691 | 11,698 | 5 packets late by 0.3 ms at most; 2 late starts |
+| Third | `ca41d8e` | 11 | 15,677,676 | 17 | None |
+| Fourth | `6566eb4` | 11 | 15,607,023 | 0 | None |
+
+The third and fourth used the tightened checker below. Seed 2 has not been repeated on machines since the fixes.
+
+## Fuzzers that failed by their own fault
+
+- `connection_datagram` "forged" a tag in 47,000 executions. Its key was fixed, and libFuzzer read the expected tag from a
+  comparison. It now draws a key for each input.
+- `bulk` called an empty `std::function` that only the harness left unset. That callback no longer exists.
 
 ## Mistakes in the checker
 
