@@ -46,3 +46,10 @@ Each edge reports to each gateway of its region every 400 ms, so adding gateways
 gateway with 318 edges from 8.5 to 3.8 Mbit/s. A fixed budget of reports per gateway was not built: at 318 edges a
 directory would go on naming dead edges for 4 to 12 s, where it now stops after 1.1 s, and subscribers that have lost both
 of their edges depend on that. The cost is a tenth of a core.
+
+## On a second guest
+
+`ff7cc5a` and `6566eb4` alternately, three runs each, on an otherwise idle guest. The older commit failed every run of
+`join-surge.toml` and `thousand-nodes.toml`. The newer one passed `join-surge.toml` three times, but `thousand-nodes.toml`
+only once. Its two failed runs missed 19.2 and 18.1 million packets, and their gateways took 306 and 341 CPU seconds against
+140. They were not traced.
