@@ -92,3 +92,11 @@ Only datagrams of one size share a send. With sizes drawn from 188 to 1,316 byte
 subscriptions per core. Sorting a burst by size and padding each group would need about 25 sends for 384 packets, for 4%
 more bytes. It was not built: it needs a new datagram type, and transport streams have at most a few short datagrams per
 frame.
+
+## Open: recovery from heavy loss
+
+`repair-storm.toml` passed its last run on `ff7cc5a`'s code, and now misses packets stamped from 0 to about 0.2 s after its
+links with 50% loss recover: 7,253 on a full host and 3,715 of 164,978,229 on an idle one. Copies with 60 to 150
+subscriptions of three feeds miss none, simulated or real, and have nearly idle uplinks. The cause is not known. The
+candidates are the ticks, whose progress timeout is 1 s while a link waits for the uplink, and the deferred backlog of
+[outage-recovery.md](outage-recovery.md).
