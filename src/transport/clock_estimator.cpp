@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kWindow = 3s;
 // A larger change of the round trip between windows is a route change or a queue.
 constexpr Duration kRouteChangeThreshold = 2ms;
+// 1,500 ppm. A larger shift is delay that has moved from one direction to the other.
+constexpr Duration kMaxWindowDrift = 4500us;
 constexpr Duration kNoSample = kNever.time_since_epoch();
 
 }  // namespace
@@ -53,7 +55,8 @@ void ClockEstimator::close_window() {
     // Where a bound holds the estimate, add_sample has already followed the drift.
     const Duration lower = one_way - best.current.outbound;
     const Duration upper = best.current.inbound - one_way;
-    if (*offset_ > lower && *offset_ < upper) offset_ = std::min(std::max(*offset_ + drift, lower), upper);
+    if (*offset_ > lower && *offset_ < upper && std::chrono::abs(drift) < kMaxWindowDrift)
+      offset_ = std::clamp(*offset_ + drift, lower, upper);
   }
   for (PathWindows& path : paths_) path.previous = std::exchange(path.current, {});
 }

@@ -221,7 +221,7 @@ bool LinkSender::is_rate_available(Instant now, const SendStream& stream, Instan
   // A backlog sent at once would overflow a narrow last mile. Only a short delay justifies that, for keyframes.
   // After a blackout all feeds have a backlog, which would overflow any link.
   const bool may_burst =
-      (load_.slack < 800ms || !scheduler_.get_policy().is_last_hop) && !stream.has_deferred_packets();
+      (load_.slack < kShortSlack || !scheduler_.get_policy().is_last_hop) && !stream.has_deferred_packets();
   const double burst_bytes = may_burst ? load_.demand.get_bytes(1s) + 32 * kBatchBytes : load_.demand.get_bytes(100ms);
   cap_bucket_.refill(now, load_.demand * kCapFactor, burst_bytes);
   send_deadline_ = std::max(pacing_bucket_.get_ready_time(), cap_bucket_.get_ready_time());
@@ -279,6 +279,7 @@ bool LinkSender::send_batch(Instant now) {
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
   guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
+  is_paced_ = std::min(pacing_bucket_.get_balance(), paths_.get_path(*path_index).bucket.get_balance()) < 0;
   if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) {
     update_load(now);

@@ -29,8 +29,7 @@ uint64_t Scheduler::add_link(LinkSender& link) {
 void Scheduler::remove_link(LinkSender& link) {
   links_.erase(link.id_);
   if (!link.is_queued_) return;
-  std::erase(guaranteed_queue_, &link);
-  std::erase(excess_queue_, &link);
+  for (LinkQueue* queue : {&paced_queue_, &guaranteed_queue_, &excess_queue_}) std::erase(*queue, &link);
 }
 
 LinkSender* Scheduler::find_link(uint64_t id) const {
@@ -38,10 +37,20 @@ LinkSender* Scheduler::find_link(uint64_t id) const {
   return entry != links_.end() ? entry->second : nullptr;
 }
 
+Scheduler::LinkQueue& Scheduler::select_queue(Instant now, LinkSender& link) {
+  if (!link.is_within_guarantee(now)) return excess_queue_;
+  return link.is_paced_ ? paced_queue_ : guaranteed_queue_;
+}
+
+Scheduler::LinkQueue& Scheduler::get_first_queue() {
+  if (!paced_queue_.empty()) return paced_queue_;
+  return guaranteed_queue_.empty() ? excess_queue_ : guaranteed_queue_;
+}
+
 void Scheduler::wake_link(Instant now, LinkSender& link) {
   if (link.is_queued_) return;
   link.is_queued_ = true;
-  (link.is_within_guarantee(now) ? guaranteed_queue_ : excess_queue_).push_back(&link);
+  select_queue(now, link).push_back(&link);
 }
 
 void Scheduler::schedule_timer(LinkSender& link) {
@@ -130,8 +139,9 @@ Instant Scheduler::serve_links(Instant now) {
       std::clamp(kSlowUplinkBurstBytes, uplink_rate_.get_bytes(kUplinkBurst), uplink_rate_.get_bytes(3 * kUplinkBurst));
   uplink_bucket_.refill(now, uplink_rate_, burst_bytes);
   const uint64_t packet_limit = counters_.fresh_packets + counters_.repair_packets + kMaxPacketsPerPoll;
-  for (size_t batch_count = 0; !guaranteed_queue_.empty() || !excess_queue_.empty();) {
-    if (uplink_bucket_.get_balance() < 0)
+  for (size_t batch_count = 0; !get_first_queue().empty();) {
+    // A paced link does not wait until the uplink has sent another link's burst.
+    if (uplink_bucket_.get_balance() < (paced_queue_.empty() ? 0 : -uplink_rate_.get_bytes(kUplinkBurst)))
       return align_deadline(uplink_bucket_.get_ready_time(burst_bytes - uplink_rate_.get_bytes(kUplinkBurst)),
                             kUplinkBurst / 2);
     if (batch_count == kMaxBatchesPerPoll || counters_.fresh_packets + counters_.repair_packets >= packet_limit)
@@ -139,10 +149,10 @@ Instant Scheduler::serve_links(Instant now) {
     // A link that waits in the excess queue earns its guarantee again meanwhile.
     if (!guaranteed_queue_.empty() && !excess_queue_.empty()) {
       LinkSender* waiting = excess_queue_.front();
-      (waiting->is_within_guarantee(now) ? guaranteed_queue_ : excess_queue_).push_back(waiting);
+      select_queue(now, *waiting).push_back(waiting);
       excess_queue_.pop_front();
     }
-    std::deque<LinkSender*>& queue = guaranteed_queue_.empty() ? excess_queue_ : guaranteed_queue_;
+    LinkQueue& queue = get_first_queue();
     LinkSender* link = queue.front();
     queue.pop_front();
     // The addresses of each stage come from what the one before has loaded.
@@ -152,7 +162,9 @@ Instant Scheduler::serve_links(Instant now) {
     link->is_queued_ = false;
     if (link->send_batch(now)) {
       ++batch_count;
-      if (link->has_work(now)) wake_link(now, *link);
+      const bool has_work = link->has_work(now);
+      link->is_paced_ &= has_work;
+      if (has_work) wake_link(now, *link);
     }
     schedule_timer(*link);
   }

@@ -25,7 +25,8 @@ class FeedProvider {
 };
 
 // Links take turns of one batch. When the uplink is full, links within their guaranteed rate go first, so that
-// repairs and catch-up of one peer cannot starve another.
+// repairs and catch-up of one peer cannot starve another. Among those, paced links go first: their batches are small,
+// and their rate limit does not let them make up for a wait behind the bursts of the others.
 class Scheduler {
  public:
   static constexpr double kSaturatedFraction = 0.85;
@@ -58,6 +59,7 @@ class Scheduler {
     Instant last_stream_time;
   };
   using Timer = std::pair<Instant, uint64_t>;
+  using LinkQueue = std::deque<LinkSender*>;
 
   // For LinkSender.
   uint64_t add_link(LinkSender& link);
@@ -75,6 +77,9 @@ class Scheduler {
   const LinkPolicy& get_policy() const { return policy_; }
 
   LinkSender* find_link(uint64_t id) const;
+  LinkQueue& select_queue(Instant now, LinkSender& link);
+  // The queue to serve next, which is empty only if all are.
+  LinkQueue& get_first_queue();
   // Null if `timer` is stale.
   LinkSender* find_timer_link(const Timer& timer) const;
   // Such a worker mostly sleeps, so waking up for an outdated timer costs more than replacing the timer.
@@ -98,8 +103,9 @@ class Scheduler {
 
   uint64_t last_link_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkSender*> links_;
-  std::deque<LinkSender*> guaranteed_queue_;
-  std::deque<LinkSender*> excess_queue_;
+  LinkQueue paced_queue_;
+  LinkQueue guaranteed_queue_;
+  LinkQueue excess_queue_;
   // An entry is stale unless it equals its link's timer_deadline_.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
 

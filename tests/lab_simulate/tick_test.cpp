@@ -57,5 +57,18 @@ TEST(TickTest, StopsBurstsWhenTheLinkBecomesNarrow) {
   EXPECT_LT(sent.loss_fraction, 0.02);
 }
 
+// Heavy loss makes the batches of a link small, and the ticks of the others take most of the uplink's time.
+TEST(TickTest, KeepsTheRateOfAPacedLinkBesideTheBurstsOfOthers) {
+  expect_pass(SmallNetwork{
+      .duration_s = 11,
+      .topology = "ingests_per_venue = 1, gateways_per_region = 1, edges_per_region = 1, edge_uplink_mbps = 1400",
+      .feed = "bitrate_mbps = 27, gop_ms = 1000, keyframe_ratio = 8",
+      .access_links = "rtt_ms = 30, loss_percent = 3",
+      .subscription_count = 64,
+      .events = R"({at_s = 3, action = "impair", target = "access:10%", duration_s = 4, loss_percent = 50, )"
+                "gaps_allowed = true}"}
+                  .simulate());
+}
+
 }  // namespace
 }  // namespace feedrelay::lab

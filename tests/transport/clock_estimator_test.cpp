@@ -41,5 +41,15 @@ INSTANTIATE_TEST_SUITE_P(DriftAndRouteChanges, ClockEstimatorTest,
                                          ClockCase{-100, 100ms, 0ms, 3ms}, ClockCase{100, 0ms, 100ms, 3ms},
                                          ClockCase{-100, 0ms, 100ms, 3ms}, ClockCase{100, 30ms, 60ms, 3ms}));
 
+TEST(ClockEstimatorQueueTest, IgnoresAQueueThatMovesToTheOtherDirection) {
+  ClockEstimator estimator;
+  for (Duration time{}; time < 15s; time += 100ms) {
+    const Duration inbound_queue = time >= 3s && time < 9s ? 130ms : 0ms;
+    const Duration outbound_queue = time >= 9s ? 130ms : 0ms;
+    estimator.add_sample(Instant{time}, 0, 75ms + inbound_queue + 1234ms, 75ms + outbound_queue - 1234ms);
+    ASSERT_EQ(estimator.get_offset(), 1234ms) << to_seconds(time);
+  }
+}
+
 }  // namespace
 }  // namespace feedrelay
