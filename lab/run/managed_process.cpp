@@ -1,5 +1,7 @@
 #include "lab/run/managed_process.h"
 
+#include <sys/resource.h>
+
 #include <csignal>
 
 #include "lab/run/deployment.h"
@@ -10,11 +12,12 @@
 namespace feedrelay::lab {
 namespace {
 
-// Nothing must wait behind edges, least of all behind hundreds that one gateway has woken together.
+// Nothing must wait behind edges, least of all behind hundreds that one gateway has woken together. But the
+// kernel balances idle-priority threads badly, so they are used only if the lab could not raise its own priority.
 Priority choose_node_priority(const Scenario& scenario, Role role) {
   if (scenario.delay <= kMinRankedDelay || role != Role::kEdge) return Priority::kNormal;
   const bool has_many_edges = scenario.topology.regions * scenario.topology.edges_per_region > 4 * count_cores();
-  return has_many_edges ? Priority::kIdle : Priority::kLow;
+  return has_many_edges && getpriority(PRIO_PROCESS, 0) >= 0 ? Priority::kIdle : Priority::kLow;
 }
 
 namespace fs = std::filesystem;

@@ -8,6 +8,10 @@ namespace {
 // A small edge spends more on wake-ups than on its datagrams. The longer interval adds at most half of itself to the
 // error of a first clock offset.
 constexpr Duration kSmallEdgeBatchingInterval = 10ms;
+// Among hundreds of edges on one host, this interval saves a quarter of their CPU time if it applies to timers too.
+constexpr Duration kSharedHostBatchingInterval = 20ms;
+constexpr double kSharedHostRunQueueFraction = 0.03;
+constexpr Duration kSharedHostMemory = 10s;
 // So few fit in any socket buffer.
 constexpr double kMaxDatagramsPerLongInterval = 20;
 // /proc/stat counts in steps of 10 ms.
@@ -26,6 +30,8 @@ void WorkerTuner::apply_sample(const NodeSample& sample) {
   if (role_ == Role::kEdge && worker_index_ == 0 && sample.time >= host_sample_time_) {
     const double load = host_load_.measure_load(read_scheduler_times(), read_cpu_ticks);
     relay_.set_host_load(load);
+    if (host_load_.get_run_queue_fraction() > kSharedHostRunQueueFraction)
+      contention_end_ = sample.time + kSharedHostMemory;
     host_sample_time_ = sample.time + kHostSampleInterval * (load > 0 && load < kModerateHostLoad ? 3 : 1);
   }
   relay_.set_utilization(worker_index_, sample.busy_fractions.front());
@@ -41,9 +47,13 @@ void WorkerTuner::update_batching_interval() {
   const bool is_small_edge =
       role_ == Role::kEdge && worker_index_ == 0 && delay_ > kLongDelay &&
       received_per_second_ * to_seconds(kSmallEdgeBatchingInterval) < kMaxDatagramsPerLongInterval;
-  // An edge keeps its timers exact, because they pace last miles with short queues.
-  loop_.set_batching_interval(is_small_edge ? kSmallEdgeBatchingInterval : std::min<Duration>(delay_ / 320, 1ms),
-                              role_ != Role::kEdge);
+  if (is_small_edge && sample_time_ < contention_end_) {
+    loop_.set_batching_interval(kSharedHostBatchingInterval, [this] { return !relay_.is_pacing(worker_index_); });
+  } else {
+    // An edge keeps its timers exact, because they pace last miles with short queues.
+    loop_.set_batching_interval(is_small_edge ? kSmallEdgeBatchingInterval : std::min<Duration>(delay_ / 320, 1ms),
+                                [this] { return role_ != Role::kEdge; });
+  }
 }
 
 }  // namespace feedrelay

@@ -30,6 +30,7 @@ class WorkerTuner {
   double received_per_second_ = 0;
   HostLoadMeter host_load_;
   Instant host_sample_time_ = kLongAgo;
+  Instant contention_end_ = kLongAgo;
 };
 
 }  // namespace feedrelay

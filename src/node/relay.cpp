@@ -182,6 +182,8 @@ void Relay::set_utilization(size_t worker_index, double busy_fraction) {
   if (worker_index == 0) state_->feeds.set_saturated(busy_fraction > Scheduler::kSaturatedFraction);
 }
 
+bool Relay::is_pacing(size_t worker_index) const { return state_->shards.at(worker_index)->worker.is_pacing(); }
+
 void Relay::set_host_load(double busy_fraction) { state_->host_load = busy_fraction; }
 
 void Relay::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {

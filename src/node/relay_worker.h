@@ -42,6 +42,7 @@ class RelayWorker {
     endpoint_.set_utilization(busy_fraction);
     scheduler_.set_utilization(busy_fraction);
   }
+  bool is_pacing() const { return scheduler_.is_pacing(); }
   Instant poll(Instant now);
 
   void send_on_all_paths(PeerId peer, Bytes message);

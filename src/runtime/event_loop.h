@@ -38,10 +38,11 @@ class EventLoop {
   void post(Callback task);
 
   // While events are frequent, the loop sleeps for up to `interval` and then handles them together, because a wake-up
-  // costs more than a control message does. Watchers and tasks run that much later, and timers too if `delays_timers`.
-  void set_batching_interval(Duration interval, bool delays_timers = false) {
+  // costs more than a control message does. Watchers and tasks run that much later, and timers too whenever
+  // `may_delay_timers` returns true.
+  void set_batching_interval(Duration interval, std::function<bool()> may_delay_timers = {}) {
     batching_interval_ = interval;
-    delays_timers_ = delays_timers;
+    may_delay_timers_ = std::move(may_delay_timers);
   }
 
   // The fraction of the time since the previous call that the loop did not spend waiting.
@@ -74,7 +75,7 @@ class EventLoop {
   std::atomic<bool> is_stopping_ = false;
 
   Duration batching_interval_{};
-  bool delays_timers_ = false;
+  std::function<bool()> may_delay_timers_;
   Duration mean_event_wait_{};
 
   Instant measurement_start_;

@@ -53,8 +53,9 @@ SchedulerTimes read_scheduler_times() {
 
 double HostLoadMeter::measure_load(const SchedulerTimes& times, const std::function<CpuTicks()>& read_ticks) {
   const SchedulerTimes previous_times = std::exchange(times_, times);
-  const bool has_waited = times.run_queue_time - previous_times.run_queue_time >
-                          scale_duration(times.time - previous_times.time, kMinRunQueueFraction);
+  run_queue_fraction_ =
+      to_seconds(times.run_queue_time - previous_times.run_queue_time) / to_seconds(times.time - previous_times.time);
+  const bool has_waited = run_queue_fraction_ > kMinRunQueueFraction;
   const std::optional<CpuTicks> previous_ticks =
       std::exchange(ticks_, has_waited ? std::optional(read_ticks()) : std::nullopt);
   return previous_ticks && ticks_ ? compute_busy_fraction(*previous_ticks, *ticks_) : 0;

@@ -36,8 +36,11 @@ class HostLoadMeter {
   // The busy fraction of the host's cores since the previous call, or 0 if the calling thread has hardly waited for
   // one: work of a lower priority can fill them without harm. `read_ticks` is called only while the thread waits.
   double measure_load(const SchedulerTimes& times, const std::function<CpuTicks()>& read_ticks);
+  // The share of the last measurement that the thread spent waiting for a core.
+  double get_run_queue_fraction() const { return run_queue_fraction_; }
 
  private:
+  double run_queue_fraction_ = 0;
   SchedulerTimes times_;
   std::optional<CpuTicks> ticks_;
 };

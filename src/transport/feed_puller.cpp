@@ -53,7 +53,11 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
     drop_sources(now,
                  [&](const Source& source) { return source.mode == PullMode::kStandby && source.link != preferred; });
   } else if (monitor_.is_falling()) {
-    widen_standbys(now);
+    // Edges and subscribers are many, and all lag while an upstream catches up. Their standbys would each fetch the
+    // feed.
+    const bool may_catch_up = !policy_.has_siblings && feed_.get_parameters().delay > kLongDelay &&
+                              monitor_.is_keeping_up() && monitor_.get_severity() < kWideSearchSeverity;
+    if (!may_catch_up) widen_standbys(now);
     promote_standby(now);
   }
   if (count_sources(PullMode::kLive) > 1) {

@@ -256,7 +256,10 @@ bool LinkSender::send_batch(Instant now) {
   if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due) send_progress(now);
   if (stream == nullptr || !is_rate_available(now, *stream, slot)) return false;
   const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_);
-  if (!path_index) return false;
+  if (!path_index) {
+    scheduler_.extend_pacing(send_deadline_);
+    return false;
+  }
   send_deadline_ = kNever;
 
   const size_t batch_limit = get_batch_limit(*stream, *path_index, slot - now);

@@ -27,7 +27,10 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   const bool has_new_packets = feed.get_counters().received_packets != received_count_;
   // After a blackout, senders defer the oldest packets. The feed starts anew, as after a join.
   const bool has_resumed = is_keeping_up_ || (has_new_packets && now - packet_time_ > delay / 2);
-  if (has_resumed && update_time_ != kNever && missing_slot_ < update_time_ + delay / 32) {
+  // So it does if it is requested by a peer that has lost its margin elsewhere. Otherwise this node would at once put
+  // all of its upstreams on standby, and each of those all of theirs.
+  const bool starts_late = delay > kLongDelay && feed.demand.first_slot < now + delay / 5;
+  if (update_time_ == kNever ? starts_late : has_resumed && missing_slot_ < update_time_ + delay / 32) {
     first_slot_ = now + delay / 2;
     usual_margin_ = delay / 2;
   }

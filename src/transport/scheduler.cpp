@@ -90,6 +90,7 @@ void Scheduler::extend_demand(Instant now, FeedOutput& output, const Demand& dem
 }
 
 Instant Scheduler::poll(Instant now) {
+  if (now >= pacing_end_) pacing_end_ = kLongAgo;
   if (now >= review_time_) review_outputs(now);
   run_timers(now);
   // A feed's next batch waits until the last one has left, so that all peers get the same runs.
@@ -141,9 +142,11 @@ Instant Scheduler::serve_links(Instant now) {
   const uint64_t packet_limit = counters_.fresh_packets + counters_.repair_packets + kMaxPacketsPerPoll;
   for (size_t batch_count = 0; !get_first_queue().empty();) {
     // A paced link does not wait until the uplink has sent another link's burst.
-    if (uplink_bucket_.get_balance() < (paced_queue_.empty() ? 0 : -uplink_rate_.get_bytes(kUplinkBurst)))
-      return align_deadline(uplink_bucket_.get_ready_time(burst_bytes - uplink_rate_.get_bytes(kUplinkBurst)),
-                            kUplinkBurst / 2);
+    if (uplink_bucket_.get_balance() < (paced_queue_.empty() ? 0 : -uplink_rate_.get_bytes(kUplinkBurst))) {
+      const Instant ready_time = uplink_bucket_.get_ready_time(burst_bytes - uplink_rate_.get_bytes(kUplinkBurst));
+      extend_pacing(ready_time);
+      return align_deadline(ready_time, kUplinkBurst / 2);
+    }
     if (batch_count == kMaxBatchesPerPoll || counters_.fresh_packets + counters_.repair_packets >= packet_limit)
       return now;
     // A link that waits in the excess queue earns its guarantee again meanwhile.

@@ -42,6 +42,8 @@ class Scheduler {
   void close_output(Instant now, const std::string& name);
 
   Instant poll(Instant now);
+  // True if the last poll has left a link waiting for the rate of the uplink or of its paths.
+  bool is_pacing() const { return pacing_end_ != kLongAgo; }
 
   SendCounters& get_counters() { return counters_; }
   const SendCounters& get_counters() const { return counters_; }
@@ -69,6 +71,7 @@ class Scheduler {
   FeedOutput* open_output(Instant now, const std::string& name);
   void extend_demand(Instant now, FeedOutput& output, const Demand& demand);
   void charge_uplink(size_t bytes) { uplink_bucket_.consume(static_cast<double>(bytes)); }
+  void extend_pacing(Instant deadline) { pacing_end_ = std::max(pacing_end_, deadline); }
   uint64_t draw_seed() { return random_.draw_bits(); }
   // A worker without CPU time to spare causes the delay that its links take for congestion.
   bool is_saturated() const { return is_saturated_; }
@@ -111,6 +114,7 @@ class Scheduler {
 
   DataRate uplink_rate_ = kUnlimitedRate;
   TokenBucket uplink_bucket_;
+  Instant pacing_end_ = kLongAgo;
 };
 
 }  // namespace feedrelay

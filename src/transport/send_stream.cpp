@@ -80,6 +80,9 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
   // Standby pulls form cycles, around which a reserve would grow without limit.
   demand_ = {.first_slot = std::clamp(get_first_slot(request, now - one_way_delay), now, now + delay + 2s),
              .reserve = (is_live() ? std::clamp<Duration>(request.reserve, 0s, delay) : 0s) + one_way_delay};
+  // A healthy chain takes less. A peer that is short of CPU time seems far away, and would make every upstream link
+  // send small batches and parity, to it and to all others.
+  if (delay > kLongDelay) limit_reserve(delay / 10);
   if (demand_.first_slot - now >= std::min<Duration>(delay / 3, 1s)) last_margin_time_ = now;
   for (EpochState& state : states_) state.needed = 0;
   for (const EpochRequest& epoch_request : request.epochs) {

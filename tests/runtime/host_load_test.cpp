@@ -26,6 +26,7 @@ TEST(HostLoadTest, ReportsABusyHostOnlyWhileTheThreadWaits) {
   EXPECT_EQ(ticks.total_count, 0U);
   meter.measure_load({Instant{300ms}, 100ms}, read_ticks);
   EXPECT_DOUBLE_EQ(meter.measure_load({Instant{400ms}, 200ms}, read_ticks), 0.95);
+  EXPECT_DOUBLE_EQ(meter.get_run_queue_fraction(), 1);
   EXPECT_EQ(meter.measure_load({Instant{500ms}, 201ms}, read_ticks), 0);
 }
 
