@@ -152,7 +152,7 @@ Socket* Machine::find_socket(uint16_t port, uint8_t worker_byte) {
   const auto has_port = [&](const Socket* socket) { return socket->public_port_ == port; };
   const auto first = std::find_if(open_sockets_.begin(), open_sockets_.end(), has_port);
   const auto count = std::find_if_not(first, open_sockets_.end(), has_port) - first;
-  return count == 0 ? nullptr : first[count == 1 ? 0 : worker_byte % count];
+  return count == 0 ? nullptr : first[count == 1 ? 0 : select_worker(worker_byte, count)];
 }
 
 }  // namespace feedrelay::lab

@@ -45,11 +45,14 @@ void set_buffer_sizes(int descriptor, int bytes) {
       bytes);
 }
 
+// The program computes select_worker.
 // For UDP, a reuseport program sees the payload and returns an index into the group, which is in order of binding.
 bool attach_steering_program(int descriptor, size_t socket_count) {
-  std::array<sock_filter, 3> instructions{{
+  std::array<sock_filter, 5> instructions{{
       {BPF_LD | BPF_B | BPF_ABS, 0, 0, kWorkerByteOffset},
-      {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<uint32_t>(socket_count)},
+      {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<uint32_t>(count_worker_shares(socket_count))},
+      {BPF_ALU | BPF_ADD, 0, 0, 1},
+      {BPF_ALU | BPF_DIV, 0, 0, 2},
       {BPF_RET | BPF_A, 0, 0, 0},
   }};
   const sock_fprog program{instructions.size(), instructions.data()};

@@ -29,7 +29,7 @@ class UdpSocket {
 
   // Port 0 selects a free port. [::] receives IPv4 too.
   static Result<UdpSocket> open(const SocketAddress& address, const UdpSocketOptions& options = {});
-  // Opens `count` sockets on one port. Socket i receives the datagrams whose worker byte is i, modulo `count`. Fails
+  // Opens `count` sockets on one port. Socket i receives the datagrams for which select_worker gives i. Fails
   // if any other socket is bound to the port, including another group.
   static Result<std::vector<UdpSocket>> open_group(const SocketAddress& address, size_t count,
                                                    const UdpSocketOptions& options = {});

@@ -45,7 +45,7 @@ class WorkerPool::Worker final : public Node {
  private:
   size_t get_owner_index(const Datagram& datagram) const {
     if (datagram.body.size() <= kWorkerByteOffset) return index_;
-    return datagram.body[kWorkerByteOffset] % pool_.get_size();
+    return select_worker(datagram.body[kWorkerByteOffset], pool_.get_size());
   }
 
   // Called on another worker's thread. Like a full socket buffer, a full queue drops the datagram.

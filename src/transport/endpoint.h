@@ -14,7 +14,7 @@ namespace feedrelay {
 struct DialOptions {
   std::string peer_name;      // The peer must hold a node certificate with this name.
   std::vector<Route> routes;  // One per path, at most kMaxPaths.
-  uint8_t worker_index = 0;   // The peer's worker, modulo its worker count. Datagrams to a dialler go to its worker 0.
+  uint8_t worker_index = 0;   // The argument of select_worker. Datagrams to a dialler go to its worker 0.
   Duration handshake_timeout = 5s;
   // Bounds the time to reach a node that has just restarted, or has become reachable again.
   Duration max_retransmission_interval = 400ms;

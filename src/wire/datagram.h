@@ -19,8 +19,14 @@ enum class DatagramType : uint8_t {
   kMediaPart = 0x14
 };
 
-// Byte 1 of every datagram, modulo the receiver's worker count, selects the worker that must receive it.
+// Byte 1 of every datagram selects the worker that must receive it.
 inline constexpr size_t kWorkerByteOffset = 1;
+
+// Worker 0 has one share of the peers and each other worker two, because worker 0 also receives the feeds.
+constexpr size_t count_worker_shares(size_t worker_count) { return 2 * worker_count - 1; }
+constexpr size_t select_worker(uint8_t worker_byte, size_t worker_count) {
+  return (worker_byte % count_worker_shares(worker_count) + 1) / 2;
+}
 
 // One UDP payload: `body` followed by `tag`. The two are apart because the body of a media datagram is the same for
 // every peer.

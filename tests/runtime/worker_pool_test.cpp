@@ -31,7 +31,7 @@ TEST(UdpSocketGroup, SteersByTheWorkerByte) {
   const auto client = UdpNetwork::open_client().value();
   for (const Buffer& payload : create_payloads(std::vector<size_t>(256, 40))) {
     client->send({.remote = group[0].get_address()}, to_datagrams({payload}));
-    ASSERT_EQ(receive_datagrams(group[payload[1] % 3], 1).payloads, std::vector<Buffer>{payload});
+    ASSERT_EQ(receive_datagrams(group[select_worker(payload[1], 3)], 1).payloads, std::vector<Buffer>{payload});
   }
 }
 
@@ -57,7 +57,14 @@ TEST(WorkerPool, DistributesABatchThatMixesWorkers) {
   arrivals.wait();
   pool->stop();
   for (const Buffer& payload : payloads)
-    EXPECT_EQ(std::ranges::count(nodes[payload[1] % kWorkerCount].payloads, payload), 1);
+    EXPECT_EQ(std::ranges::count(nodes[select_worker(payload[1], kWorkerCount)].payloads, payload), 1);
+}
+
+TEST(WorkerPool, GivesWorkerZeroHalfAShareOfThePeers) {
+  std::array<int, 3> peer_counts{};
+  for (uint8_t worker_byte = 0; worker_byte < 250; ++worker_byte) ++peer_counts.at(select_worker(worker_byte, 3));
+  EXPECT_EQ(peer_counts, (std::array{50, 100, 100}));
+  EXPECT_EQ(select_worker(0, 3), 0);
 }
 
 TEST(WorkerPool, ChoosesTheWorkerCountFromRoleAndCores) {
