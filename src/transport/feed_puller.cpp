@@ -38,6 +38,7 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
   ranking_.set_candidates(candidates);
   monitor_.update(now, feed_);
   LinkReceiver* preferred = ranking_.find_preferred(now);
+  if (spdlog::should_log(spdlog::level::trace)) log_state(now);
   if (preferred == nullptr || !ranking_.get_rank(now, preferred).has_supply()) no_supply_time_ = now;
   if (preferred == nullptr) return;
   review_sources(now);
@@ -65,6 +66,28 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
   } else {
     move_to_preferred(now, *preferred);
   }
+}
+
+void FeedPuller::log_state(Instant now) const {
+  std::string text;
+  for (const Candidate& candidate : ranking_.get_candidates()) {
+    const LinkReceiver& link = *candidate.link;
+    const Rank rank = ranking_.get_rank(now, &link);
+    text += fmt::format("; {}{}{}{}{}{}", link.get_peer_name(), rank.is_down ? " down" : "",
+                        rank.lacks_route ? " no-route" : "", rank.is_requester ? " requester" : "",
+                        rank.is_penalized ? " penalized" : "",
+                        link.get_condition() == LinkCondition::kDegraded ? " degraded" : "");
+    for (const Source& source : sources_) {
+      if (source.link != &link) continue;
+      text += fmt::format(" {}{} margin={:.0f} rtt={:.0f} new={}", source.mode == PullMode::kLive ? "LIVE" : "STANDBY",
+                          source.ahead_since != kNever ? " ahead" : "",
+                          to_milliseconds(link.find_upstream_missing_slot(feed_).value_or(now) - now),
+                          to_milliseconds(link.get_round_trip()), link.count_new_packets(feed_));
+    }
+  }
+  spdlog::trace("{}: margin={:.0f} severity={:.1f}{}{}{}", feed_.get_name(),
+                to_milliseconds(monitor_.get_missing_slot() - now), monitor_.get_severity(),
+                monitor_.is_falling() ? " falling" : "", monitor_.is_keeping_up() ? " keeping-up" : "", text);
 }
 
 void FeedPuller::review_sources(Instant now) {

@@ -63,6 +63,7 @@ class FeedPuller {
   Duration get_failure_timeout() const;
   Duration get_review_interval() const;
   size_t count_sources(PullMode mode) const;
+  void log_state(Instant now) const;
 
   void review_sources(Instant now);
   void widen_standbys(Instant now);
