@@ -83,7 +83,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
   // A healthy chain takes less. A peer that is short of CPU time seems far away, and would make every upstream link
   // send small batches and parity, to it and to all others.
   if (delay > kLongDelay) limit_reserve(delay / 10);
-  if (demand_.first_slot - now >= std::min<Duration>(delay / 3, 1s)) last_margin_time_ = now;
+  if (demand_.first_slot - now >= delay / 32) margin_end_ = demand_.first_slot;
   for (EpochState& state : states_) state.needed = 0;
   for (const EpochRequest& epoch_request : request.epochs) {
     EpochState& state = get_state(epoch_request.id);
@@ -258,8 +258,9 @@ void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, 
 // with at least `required_margin`, and keep their order, so a link with any spare capacity delivers all of them.
 void SendStream::defer_backlog(Instant now) {
   const Duration delay = get_feed().get_parameters().delay;
-  // A joining peer starts with little margin, and may be about to miss a packet after a brief interruption.
-  if (demand_.first_slot - request_time_ >= delay / 32 || request_time_ - last_margin_time_ < delay / 3) return;
+  // A peer whose margin has only just run out may miss nothing, because it joins with a later keyframe or requests the
+  // oldest packets for one subscriber of many.
+  if (request_time_ < margin_end_ + delay / 8) return;
   // Where propagation takes most of the delay, fresh packets have little margin too, and are no backlog.
   const Duration required_margin =
       std::min(std::min(demand_.reserve, delay / 10) + delay * 2 / 5, get_feed().get_arrival_margin() * 3 / 5);

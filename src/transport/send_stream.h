@@ -119,7 +119,7 @@ class SendStream {
   Demand demand_;
   std::vector<NodeKey> path_vector_;
   Instant request_time_;
-  Instant last_margin_time_ = kLongAgo;  // Of the last request with an ample margin.
+  Instant margin_end_ = kLongAgo;  // The first slot of the last request that had a margin.
   Instant last_horizon_ = kLongAgo;
   absl::InlinedVector<EpochState, 1> states_;
   size_t next_state_index_ = 0;    // Set by find_next_slot.
