@@ -76,12 +76,20 @@ Duration BulkChannel::get_round_trip() const {
   return round_trip;
 }
 
+// Every path is probed, so the fastest one would answer first.
+Duration BulkChannel::get_silence_timeout() const {
+  Duration round_trip = std::min<Duration>(get_round_trip(), 1s);
+  for (const Path& path : paths_) {
+    if (path.sender.get_round_trip() > 0s) round_trip = std::min(round_trip, path.sender.get_round_trip());
+  }
+  return silence_timeout_ + kSilentRoundTrips * round_trip;
+}
+
 Instant BulkChannel::poll(Instant now) {
   if (!is_open()) return kNever;
   if (now < deadline_) return deadline_;
 
-  const Instant silence_time =
-      ack_time_ + silence_timeout_ + kSilentRoundTrips * std::min<Duration>(get_round_trip(), 1s);
+  const Instant silence_time = ack_time_ + get_silence_timeout();
   if (now >= silence_time) {
     close(CloseReason::kIdleTimeout);
     return now;

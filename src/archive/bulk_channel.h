@@ -54,6 +54,7 @@ class BulkChannel final : public ConnectionHandler {
   };
 
   void add_paths(size_t count);
+  Duration get_silence_timeout() const;
   Instant send_on_paths(Instant now);
 
   Connection* connection_;
