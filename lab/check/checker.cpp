@@ -254,19 +254,19 @@ Duration SubscriptionChecker::get_start_deadline() const {
   if (packets.empty()) return kForever;
   const Duration allowance = kFrameInterval * checker_.plan_.feeds[feed_index_].gop_frames + kStartAllowance;
   Duration earliest = std::max(outcome_.accept_time, packets.front().time + delay_);
-  for (bool is_postponed = true; is_postponed;) {
-    is_postponed = false;
-    for (const ExcuseWindow& window : excuses_) {
-      if (window.begin + delay_ > earliest + allowance || window.end + delay_ <= earliest) continue;
-      earliest = window.end + delay_;
-      is_postponed = true;
-    }
+  while (true) {
+    // A silent encoder postpones it to the next keyframe.
+    const auto keyframe = std::find_if(
+        packets.begin() + static_cast<ptrdiff_t>(record_.find_first_index(earliest + kStartAllowance - delay_)),
+        packets.end(), [](const PublishedPacket& packet) { return packet.is_keyframe; });
+    if (keyframe == packets.end()) return kForever;
+    const auto excuse = std::find_if(excuses_.begin(), excuses_.end(), [&](const ExcuseWindow& window) {
+      return (window.begin + delay_ <= earliest + allowance && window.end + delay_ > earliest) ||
+             (window.begin <= keyframe->time && keyframe->time <= window.end);
+    });
+    if (excuse == excuses_.end()) return std::max(earliest + allowance, keyframe->time + delay_);
+    earliest = excuse->end + delay_;
   }
-  // A silent encoder postpones it to the next keyframe.
-  const auto keyframe = std::find_if(
-      packets.begin() + static_cast<ptrdiff_t>(record_.find_first_index(earliest + kStartAllowance - delay_)),
-      packets.end(), [](const PublishedPacket& packet) { return packet.is_keyframe; });
-  return keyframe != packets.end() ? std::max(earliest + allowance, keyframe->time + delay_) : kForever;
 }
 
 void SubscriptionChecker::skip_to(Duration now, PacketIndex index) {
