@@ -144,7 +144,8 @@ void HostedSubscription::handle_arrival(Instant now, DatagramBatch& batch) {
   const std::span<const Datagram> datagrams = batch.list_datagrams(context_.received_datagrams);
   subscriber_->prefetch_epochs();
   if (!is_stalled_ && !is_handshake(datagrams.front())) {
-    subscriber_->receive(to_local(now), batch.route, datagrams);
+    subscriber_->receive(to_local(now), batch.route,
+                         context_.packet_cache.attach_bundled_packets(planned_.feed, datagrams));
     poll_subscriber(now);
   } else if (held_datagram_count_ < kMaxHeldDatagramCount) {
     if (held_batches_.empty()) context_.slow_tasks.emplace_back([this](Instant time) { deliver_held_batches(time); });

@@ -1,6 +1,7 @@
 #include "lab/load/packet_cache.h"
 
 #include "base/prefetch.h"
+#include "transport/media_bundles.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -30,6 +31,11 @@ std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::sp
   new_packets_.finish_packets();
   new_packets_.clear();
   return datagrams_;
+}
+
+std::span<const Datagram> PacketCache::attach_bundled_packets(size_t feed_index, std::span<const Datagram> datagrams) {
+  const std::span<const Datagram> contents = unbundle_datagrams(datagrams, unbundled_datagrams_);
+  return contents.data() == datagrams.data() ? datagrams : attach_packets(feed_index, contents);
 }
 
 // A ring holds one delay of the feed, which is as far back as a joiner or a repair can reach.

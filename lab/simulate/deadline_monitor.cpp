@@ -1,6 +1,7 @@
 #include "lab/simulate/deadline_monitor.h"
 
 #include "lab/check/checker.h"
+#include "transport/media_bundles.h"
 
 namespace feedrelay::lab {
 
@@ -17,12 +18,14 @@ void DeadlineMonitor::check_request(const Machine& requester, EpochId epoch, Seq
 }
 
 void DeadlineMonitor::check_datagrams(const Machine& sender, std::span<const Datagram> datagrams) const {
-  const PacketHeader* checked = nullptr;
-  for (const Datagram& datagram : datagrams) {
-    if (datagram.packet == nullptr) continue;
-    const PacketHeader& header = datagram.packet->get_header();
-    if (checked != nullptr && checked->epoch == header.epoch && checked->timestamp <= header.timestamp) continue;
-    checked = &header;
+  std::optional<PacketHeader> checked;
+  std::vector<Datagram> storage;
+  for (const Datagram& datagram : unbundle_datagrams(datagrams, storage)) {
+    if (!datagram.has_type(DatagramType::kMedia)) continue;
+    const PacketHeader header =
+        datagram.packet != nullptr ? datagram.packet->get_header() : Packet::read_header(datagram.body);
+    if (checked && checked->epoch == header.epoch && checked->timestamp <= header.timestamp) continue;
+    checked = header;
     const Epoch& epoch = epochs_.at(header.epoch);
     check_time("sent_after_slot", sender, epoch.feed_index, header.sequence, header.timestamp - epoch.zero_timestamp);
   }

@@ -65,6 +65,9 @@ class Connection {
   // Sends `packets`, followed by `trailing_message` unless it is empty, in one call of Network::send.
   virtual void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) = 0;
 
+  // Whether send_media may put packets of mixed sizes into shared datagrams, which are lost together.
+  virtual void set_bundling(bool /*is_enabled*/) {}
+
   // Starts to load what send_media reads into the CPU cache.
   virtual void prefetch_send_state() const {}
 

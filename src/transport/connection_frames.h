@@ -31,13 +31,15 @@ struct AddressTokenFrame {
   }
 };
 
-// Asks whether the peer joins media parts, or answers that it does.
-struct MediaPartsFrame {
+// Asks which media formats the peer reads, or answers. Whoever sends it joins media parts.
+struct MediaFormatsFrame {
   static constexpr uint8_t kType = 4;
   bool is_answer = false;
+  bool reads_bundles = false;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(is_answer);
+    if (!has_ended(visit)) visit(reads_bundles);
   }
 };
 

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "transport/connection_table.h"
 #include "transport/handshake_acceptor.h"
+#include "transport/media_bundles.h"
 #include "transport/secure_connection.h"
 
 namespace feedrelay {
@@ -12,12 +13,6 @@ namespace {
 
 // So many control datagrams between two polls mean that more are waiting in the socket.
 constexpr size_t kBacklogDatagramCount = 48;
-
-bool has_type(const Datagram& datagram, DatagramType type) {
-  if (datagram.tag == nullptr || datagram.body.empty()) return false;
-  // Testing `packet` first avoids a cache miss on the body.
-  return type == (datagram.packet != nullptr ? DatagramType::kMedia : DatagramType{datagram.body[0]});
-}
 
 }  // namespace
 
@@ -47,8 +42,9 @@ class Endpoint::State {
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
-    const auto is_media = [](const Datagram& datagram) { return has_type(datagram, DatagramType::kMedia); };
-    const auto is_part = [](const Datagram& datagram) { return has_type(datagram, DatagramType::kMediaPart); };
+    datagrams = unbundle_datagrams(datagrams, unbundled_datagrams_);
+    const auto is_media = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMedia); };
+    const auto is_part = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMediaPart); };
     for (auto next = datagrams.begin(); next != datagrams.end();) {
       if (is_media(*next)) {
         const auto run_end = std::find_if_not(next, datagrams.end(), is_media);
@@ -56,7 +52,7 @@ class Endpoint::State {
       } else if (is_part(*next)) {
         const auto run_end = std::find_if_not(next, datagrams.end(), is_part);
         receive_media(now, route, {std::exchange(next, run_end), run_end}, &SecureConnection::receive_media_parts);
-      } else if (has_type(*next, DatagramType::kControl)) {
+      } else if (next->has_type(DatagramType::kControl)) {
         ++unpolled_count_;
         receive_control(now, route, *next++);
       } else {
@@ -128,6 +124,7 @@ class Endpoint::State {
   Random random_;
   size_t unpolled_count_ = 0;  // Control datagrams since the last poll.
   std::unique_ptr<HandshakeAcceptor> acceptor_;
+  std::vector<Datagram> unbundled_datagrams_;
 };
 
 Endpoint::Endpoint(const Environment& environment, AcceptCallback accept, Duration idle_timeout)

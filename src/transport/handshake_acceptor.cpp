@@ -92,7 +92,7 @@ bool HandshakeAcceptor::keep_early_datagram(Instant now, ConnectionId local_id, 
   if (handshake.early_bytes + size > kMaxEarlyBytes) return false;
   handshake.early_bytes += size;
   Buffer bytes(datagram.get_size());
-  std::copy_n(datagram.tag, kTagBytes, std::copy(datagram.body.begin(), datagram.body.end(), bytes.begin()));
+  datagram.copy_bytes(bytes.data());
   handshake.accepted.early_datagrams.push_back({now, route, std::move(bytes)});
   return true;
 }

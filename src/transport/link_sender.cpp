@@ -159,6 +159,8 @@ void LinkSender::update_load(Instant now) {
     stream->defer_backlog(now);
   }
   update_interval();
+  // Parity is sized for packets that are lost independently.
+  connection_.set_bundling(load_.slack > kShortSlack);
   // With one path, the peer answers only when it has something to say.
   LinkLoad probed_load = load_;
   if (paths_.get_count() == 1) probed_load.interval += get_relaxed_keepalive_interval(load_.slack);

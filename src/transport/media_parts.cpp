@@ -21,11 +21,6 @@ constexpr size_t kMaxUnmatchedParts = 64;
 size_t get_half_size(size_t whole_size) { return (whole_size + 1) / 2; }
 size_t get_half_offset(size_t whole_size, size_t index) { return index * (whole_size - get_half_size(whole_size)); }
 
-void copy_datagram(const Datagram& datagram, uint8_t* output) {
-  std::memcpy(output, datagram.body.data(), datagram.body.size());
-  std::memcpy(output + datagram.body.size(), datagram.tag, kTagBytes);
-}
-
 Datagram write_part(Bytes whole, uint8_t index, uint8_t* output) {
   output[0] = static_cast<uint8_t>(DatagramType::kMediaPart);
   output[kWorkerByteOffset] = 0;
@@ -72,7 +67,7 @@ std::span<const Datagram> split_datagrams(const Route& route, std::span<const Da
     }
     std::array<uint8_t, kMaxWholeBytes> whole;
     FEEDRELAY_CHECK(datagram.get_size() <= whole.size());
-    copy_datagram(datagram, whole.data());
+    datagram.copy_bytes(whole.data());
     for (const uint8_t index : {0, 1}) {
       output += result.emplace_back(write_part({whole.data(), datagram.get_size()}, index, output)).get_size();
     }
@@ -88,7 +83,7 @@ std::vector<Buffer> MediaPartJoiner::add_parts(std::span<const Datagram> parts, 
       continue;
     }
     Buffer bytes(part.get_size());
-    copy_datagram(part, bytes.data());
+    part.copy_bytes(bytes.data());
     const auto match = std::find_if(unmatched_parts_.rbegin(), unmatched_parts_.rend(),
                                     [&](const Buffer& other) { return are_counterparts(bytes, other); });
     if (match != unmatched_parts_.rend()) {

@@ -45,6 +45,7 @@ class SecureConnection final : public Connection {
   void set_message_wait(Duration wait) { message_wait_ = wait; }
   void send_messages(size_t path_index, std::span<const Bytes> messages) override;
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
+  void set_bundling(bool is_enabled) override { is_bundling_ = is_enabled; }
   void prefetch_send_state() const override;
   void enable_media_input() override;
   void extend_idle_timeout() override { has_long_idle_timeout_ = true; }
@@ -95,6 +96,8 @@ class SecureConnection final : public Connection {
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;
   bool does_peer_join_parts_ = false;
+  bool does_peer_read_bundles_ = false;
+  bool is_bundling_ = false;
   uint8_t peer_worker_index_ = 0;
   ConnectionId local_id_;
   Instant last_input_time_;

@@ -1,6 +1,7 @@
 // The send side of SecureConnection.
 #include "base/prefetch.h"
 #include "transport/connection_frames.h"
+#include "transport/media_bundles.h"
 #include "transport/media_tags.h"
 #include "transport/secure_connection.h"
 #include "wire/codec.h"
@@ -51,6 +52,8 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
   size_t datagram_count = packets.size();
   auto* datagrams = get_scratch<Datagram>(datagram_count + 1);
   tag_packets(send_tag_cipher_, packets, get_scratch<Block>(datagram_count), datagrams);
+  const bool needs_bundles = is_bundling_ && has_mixed_sizes({datagrams, datagram_count});
+  if (needs_bundles && does_peer_read_bundles_) datagram_count = bundle_datagrams(*route, {datagrams, datagram_count});
   if (!trailing_message.empty()) {
     datagrams[datagram_count++] =
         seal_plaintext(path_index, false, trailing_message, get_scratch<uint8_t>(kMaxControlDatagramBytes));
@@ -65,8 +68,9 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
   } else {
     // Until the peer has answered, IP fragments these datagrams, which it cannot do with a GSO batch.
     for (const Datagram& datagram : batch) network_.send(*route, {&datagram, 1});
-    send_frame(path_index, *route, encode_message(MediaPartsFrame{}));
   }
+  if ((needs_parts || needs_bundles) && !does_peer_join_parts_)
+    send_frame(path_index, *route, encode_message(MediaFormatsFrame{.reads_bundles = true}));
 }
 
 void SecureConnection::prefetch_send_state() const { prefetch_object(*this); }

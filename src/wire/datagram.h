@@ -1,6 +1,7 @@
 // The boundary between protocol code, which does no I/O, and its host: the daemon, the load generator or the simulator.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "base/address.h"
@@ -16,7 +17,8 @@ enum class DatagramType : uint8_t {
   kControl = 0x11,
   kHandshake = 0x12,
   kCookie = 0x13,
-  kMediaPart = 0x14
+  kMediaPart = 0x14,
+  kMediaBundle = 0x15
 };
 
 // Byte 1 of every datagram selects the worker that must receive it.
@@ -42,6 +44,15 @@ struct Datagram {
     return {bytes.first(bytes.size() - kTagBytes), bytes.last(kTagBytes).data()};
   }
   size_t get_size() const { return body.size() + (tag != nullptr ? kTagBytes : 0); }
+  bool has_type(DatagramType type) const {
+    if (tag == nullptr || body.empty()) return false;
+    // Testing `packet` first avoids a cache miss on the body.
+    return type == (packet != nullptr ? DatagramType::kMedia : DatagramType{body[0]});
+  }
+  // Needs a tag. Returns the end of what it has written.
+  uint8_t* copy_bytes(uint8_t* output) const {
+    return std::copy_n(tag, kTagBytes, std::copy(body.begin(), body.end(), output));
+  }
 };
 
 class Network {

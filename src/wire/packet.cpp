@@ -30,6 +30,13 @@ PacketRef Packet::parse(Bytes body) {
 
 Sequence Packet::read_sequence(Bytes body) { return load_integer<Sequence>(&body[kMediaSequenceOffset]); }
 
+PacketHeader Packet::read_header(Bytes body) {
+  return {.epoch = load_integer<EpochId>(&body[kMediaEpochOffset]),
+          .sequence = read_sequence(body),
+          .timestamp = WallTime{Duration{load_integer<int64_t>(&body[kMediaTimestampOffset])}},
+          .is_keyframe = (body[kMediaFlagsOffset] & kKeyframeFlag) != 0};
+}
+
 PacketRef Packet::seal(const PacketHeader& header, Bytes payload, const MediaKey& key) {
   PacketBuilder builder;
   builder.add_sealed(header, payload, key);
@@ -54,10 +61,7 @@ uint8_t* PacketBuilder::add_packet(const PacketHeader& header, size_t body_size)
 const Packet* PacketBuilder::add_parsed(Bytes body) {
   if (body.size() < kMediaHeaderBytes || body.size() > kMediaHeaderBytes + kMaxPayloadBytes) return {};
   if (body[0] != static_cast<uint8_t>(DatagramType::kMedia)) return {};
-  const PacketHeader header{.epoch = load_integer<EpochId>(&body[kMediaEpochOffset]),
-                            .sequence = load_integer<Sequence>(&body[kMediaSequenceOffset]),
-                            .timestamp = WallTime{Duration{load_integer<int64_t>(&body[kMediaTimestampOffset])}},
-                            .is_keyframe = (body[kMediaFlagsOffset] & kKeyframeFlag) != 0};
+  const PacketHeader header = Packet::read_header(body);
   const Duration since_epoch = header.timestamp.time_since_epoch();
   if (header.sequence >= kSequenceLimit || since_epoch < 0s || since_epoch > kNever.time_since_epoch()) return {};
 

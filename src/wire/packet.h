@@ -41,6 +41,7 @@ class Packet {
   static PacketRef parse(Bytes body);
   // The sequence number in `body`, which has at least kMediaHeaderBytes. It is not authenticated.
   static Sequence read_sequence(Bytes body);
+  static PacketHeader read_header(Bytes body);
   // Encrypts `payload`, of at most kMaxPayloadBytes.
   static PacketRef seal(const PacketHeader& header, Bytes payload, const MediaKey& key);
 

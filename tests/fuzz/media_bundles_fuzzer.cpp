@@ -1,0 +1,12 @@
+// The parser of media bundles, which are not authenticated: it returns only datagrams that lie within its input.
+#include "base/error.h"
+#include "transport/media_bundles.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace feedrelay;
+  const Datagram bundle = Datagram::from_bytes({data, size});
+  std::vector<Datagram> storage;
+  for (const Datagram& member : unbundle_datagrams({&bundle, 1}, storage))
+    FEEDRELAY_CHECK(member.body.data() >= data && member.body.data() + member.get_size() <= data + size);
+  return 0;
+}
