@@ -29,6 +29,8 @@ transit times, which keeps 32 million releases to tens of megabytes.
 | Packets from the last 0.5 s of an outage are lost; a start takes 3.1 s behind a gateway that has just restarted | 542 packets and one start in the second run; both recurred in a repeat | Fixed, see [outage-recovery.md](outage-recovery.md); not seen in the third and fourth runs, which had another schedule |
 | After a cut, subscribers whose edge and standby fail return to the dead edge, and ask the third only at a margin of 47 to 78 ms | 13 packets in the third run | Open. Not seen in the fourth run under the same faults, but seeds 1 to 3 of the simulated copy missed 6, 265 and 293 packets on `ca41d8e`; 0, 0 and 26 on `e350ca2`; 566, 0 and 478 on `6566eb4` |
 | One subscriber lost one frame, with no failover and no margin alarm | 4 packets in the third run | Cause unknown: either a hole was never repaired, or the process did not run for 21 ms. The warning now tells these apart. Not seen again |
+| After 3.65 s without any edge, 6 of about 70 subscribers resume only 2.3 to 2.55 s after one has returned | 323 packets in the fifth run | Open. `only-edge-returns-from-cut.toml` misses 34 to 432 packets on 18 of seeds 1 to 30 |
+| For a feed that is off the air, a gateway keeps one standby, which rotates over all upstreams at 0.83 s each. A returning ingest waits for its turn if the live one still answers | 119 packets in the fifth run; the venue's three feeds resumed after 0.4, 1.3 and 2.7 s | Open. `ingest-returns-beside-one-without-media.toml` misses 1,588 to 14,349 packets on each of seeds 1 to 20, and none if the outage lasts 3 s |
 | Gateways keep pulling dead feeds from every upstream | 1,800 datagrams/s and 3.5 Mbit/s each, for 6 feeds | Breaks no promise |
 | A subscriber that is not scheduled for 20 ms loses its slots | 9 of 16.2 M packets on lightly loaded VMs; 9,763 of 32.5 M with 139 subscribers on 4 vCPUs; 361 with those at real-time priority | A limit of the host |
 
@@ -43,8 +45,19 @@ with the offset logged showed it moving at 4 to 8 ms/s on both siblings, with a 
 | Second | `dc744bc` | 2 | 15,973,691 | 11,698 | 5 packets late by 0.3 ms at most; 2 late starts |
 | Third | `ca41d8e` | 11 | 15,677,676 | 17 | None |
 | Fourth | `6566eb4` | 11 | 15,607,023 | 0 | None |
+| Fifth | `939a1ac` | 23 | 14,467,693 | 1,869 | 42 packets late by 12.7 ms at most |
 
-The third and fourth used the tightened checker below. Seed 2 has not been repeated on machines since the fixes.
+Runs from the third on used the tightened checker below. Seed 2 has not been repeated on machines since the fixes.
+The fourth run repeated a known schedule and passed; the next new schedule found two defects.
+
+The fifth run's ingest case did not reproduce at first, for two reasons. The lab cannot cut a publisher from one ingest
+alone, and cutting the whole ingest makes the gateways leave it: 0 of 60 seeds failed. With a lab patched to cut that pair,
+1 of 100 failed, because the rotation has nearly the same phase for all feeds and seeds. With a pause 0.6 s longer, 10 of 10
+failed. The cause is taken from the simulator's debug log; the machines logged at the info level.
+
+Stalls of client machines cost 1,427 packets in the fifth run. They hit single virtual CPUs: for 1,398 of the packets, at most
+two of six were stalled throughout the time from 3 to 13 ms after the slot. The real-time monitor stalled too, so priority
+would not have helped.
 
 ## Fuzzers that failed by their own fault
 
