@@ -1,5 +1,7 @@
 #include "node/relay_core.h"
 
+#include "routing/admission_policy.h"
+
 namespace feedrelay {
 namespace {
 
@@ -37,11 +39,15 @@ void RelayCore::set_config(Instant now, const std::shared_ptr<const NetworkConfi
 Instant RelayCore::poll(Instant now) {
   if (now >= review_time_ || feeds_.needs_review()) review(now);
   feeds_.forward_arrivals(now);
-  return std::min(review_time_, admission_ ? admission_->poll(now) : kNever);
+  poll_time_ = now;
+  const Instant admission_deadline = admission_ ? admission_->poll(now) : kNever;
+  return std::min(review_time_, admission_deadline);
 }
 
 void RelayCore::review(Instant now) {
-  review_time_ = router_.review(now);
+  bool has_health_changed = false;
+  review_time_ = router_.review(now, has_health_changed);
+  if (has_health_changed && admission_) admission_->review_gateways();
   FeedPuller::Candidate publisher;
   const Instant feed_deadline =
       feeds_.review(now, [&](const std::string& feed) -> std::span<const FeedPuller::Candidate> {
@@ -102,9 +108,14 @@ void RelayCore::dispatch_message(Instant now, std::optional<PeerId> peer, const 
 void RelayCore::send_message(PeerId peer, Bytes message) {
   if (get_worker_index(peer) != kUpstreamMarker) {
     peers_.send_on_all_paths(peer, message);
-  } else if (const Upstream* upstream = router_.find_upstream(peer);
+  } else if (Upstream* upstream = router_.find_upstream(peer);
              upstream != nullptr && upstream->get_connection() != nullptr) {
     upstream->get_connection()->send_on_all_paths(message);
+    // The answers to an edge's reports show a gateway's restart before a slow probe does. An unanswered report is
+    // repeated, so only the repetition has to set a timer.
+    const Instant deadline = upstream->expect_message(poll_time_ + kEdgeReportTimeout);
+    if (deadline < poll_time_ + kEdgeReportTimeout && deadline > poll_time_)
+      review_time_ = std::min(review_time_, deadline);
   }
 }
 

@@ -64,6 +64,7 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   absl::flat_hash_map<std::string, PeerId> node_peers_;
   uint64_t upstream_peer_count_ = 0;
   uint64_t invalid_message_count_ = 0;
+  Instant poll_time_ = kLongAgo;
   Instant review_time_ = kLongAgo;
 };
 

@@ -76,6 +76,10 @@ class Subscriber::State final : public SubscriberHost {
   struct Peer final : ConnectionHandler {
     Peer(State& owner, PeerId peer_id) : state(owner), id(peer_id) {}
 
+    void on_reachable(Instant now) override {
+      state.review_time_ = now;
+      state.selector_->mark_reachable(now, id);
+    }
     void on_connected(Instant now) override {
       if (link) link->attach(now, connection);
       state.review_time_ = now;
@@ -85,6 +89,7 @@ class Subscriber::State final : public SubscriberHost {
       if (message.front() >= kFirstAdmissionMessageType) {
         state.review_time_ = now;
         state.selector_->receive_message(now, id, message);
+        admission_message_time = now;
         // The message may be the permission that a pull is waiting for.
         if (link && is_pulling && !link->find_upstream_missing_slot(state.feed_)) link->renew_pulls();
       } else if (!link || !link->receive_message(now, path_index, message)) {
@@ -100,11 +105,22 @@ class Subscriber::State final : public SubscriberHost {
       state.selector_->remove_peer(now, id, reason);
     }
 
+    // In a long outage the edge stops sending on the link. Its answer to a claim shows that a report would restart it.
+    void restart_link(Instant now) {
+      if (link->is_healthy(now) || admission_message_time - link->get_last_heard_time() < kStandbyProbeInterval) return;
+      if (now - admission_message_time > kStandbyProbeInterval || now < next_restart_time) return;
+      next_restart_time = now + get_failure_timeout(link->get_delay()) / 2;
+      link->renew_pulls();
+    }
+
     State& state;
     PeerId id;
     Connection* connection = nullptr;  // Null once closed. The peer is then removed at the next review.
     std::optional<LinkReceiver> link;  // To edges only.
+    Instant admission_message_time = kLongAgo;
+    Instant next_restart_time = kLongAgo;
     bool was_healthy = true;
+    bool was_responsive = true;
     bool is_pulling = false;
   };
 
@@ -114,11 +130,19 @@ class Subscriber::State final : public SubscriberHost {
     return peer != peers_.end() ? peer->get() : nullptr;
   }
 
-  PeerId connect(Instant now, const NodeContact& node, Role role) override {
+  PeerId connect(Instant now, const NodeContact& node, Role role) override { return dial_node(now, node, role, false); }
+  PeerId probe_edge(Instant now, const NodeContact& edge) override { return dial_node(now, edge, Role::kEdge, true); }
+
+  void start_handshake(Instant now, PeerId edge) override {
+    if (Peer* peer = find_peer(edge)) peer->connection->start_handshake(now);
+  }
+
+  PeerId dial_node(Instant now, const NodeContact& node, Role role, bool is_probe) {
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(*this, PeerId{++last_peer_id_}));
     DialOptions options = make_dial_options(node, static_cast<uint8_t>(random_.draw_bits()));
     if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
     options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
+    options.is_probe = is_probe;
     if (role == Role::kEdge) {
       peer.link.emplace(node.name, options.routes.size(), feed_.get_parameters().delay, kStandbyProbeInterval);
       peer.link->adopt_feed_parameters();
@@ -154,9 +178,15 @@ class Subscriber::State final : public SubscriberHost {
     const bool has_alternative = std::any_of(peers_.begin(), peers_.end(), [&](const auto& other) {
       return other.get() != peer && other->link && other->link->is_healthy(now);
     });
-    const bool is_suspect =
-        puller_.is_falling_behind() && !has_alternative && puller_.get_primary_link() == &*peer->link;
+    const Instant trial_end = primary_time_ + get_failure_timeout(get_delay());
+    const bool is_suspect = puller_.is_falling_behind() && !has_alternative &&
+                            puller_.get_primary_link() == &*peer->link && now >= trial_end;
     return peer->link->is_healthy(now) && !puller_.is_penalized(now, &*peer->link) && !is_suspect;
+  }
+
+  Instant get_failure_time(Instant now, PeerId edge) const override {
+    const Peer* peer = find_peer(edge);
+    return peer != nullptr && peer->link && !peer->link->is_responsive(now) ? peer->link->get_failure_time() : kNever;
   }
 
   Duration get_delay() const override { return feed_.get_parameters().delay; }
@@ -175,8 +205,11 @@ class Subscriber::State final : public SubscriberHost {
     bool has_health_changed = false;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
+      peer->restart_link(now);
       const bool is_peer_healthy = is_healthy(now, peer->id);
       has_health_changed |= std::exchange(peer->was_healthy, is_peer_healthy) != is_peer_healthy;
+      const bool is_peer_responsive = peer->link->is_responsive(now);
+      has_health_changed |= std::exchange(peer->was_responsive, is_peer_responsive) != is_peer_responsive;
     }
     if (has_health_changed) review_edges(now);
     selector_->poll(now);
@@ -202,6 +235,15 @@ class Subscriber::State final : public SubscriberHost {
     selector_->review_edges(now);
   }
 
+  // The puller would wait to see whether `first_edge` shares the fault, which the selector has found out already.
+  void leave_failed_edge(Instant now, LinkReceiver& first_edge) {
+    const LinkReceiver* primary = puller_.get_primary_link();
+    if (primary == nullptr || (primary->is_responsive(now) && primary->is_healthy(now))) return;
+    // Asked for the remainder of a blackout, the next edge would skip ahead a second time, past packets that are owed.
+    resume_slot_ = puller_.get_first_watched_slot();
+    if (!primary->is_healthy(now) && first_edge.is_healthy(now)) puller_.replace_failed_primary(now, first_edge);
+  }
+
   void update_pulls(Instant now) {
     candidates_.clear();
     const std::span<const PeerId> edges = selector_->get_edges();
@@ -216,8 +258,11 @@ class Subscriber::State final : public SubscriberHost {
 
     if (!acceptance_time_) acceptance_time_ = now;
     const Duration delay = feed_.get_parameters().delay;
-    feed_.demand.first_slot = *acceptance_time_ + std::min(kJoinMargin, delay + kRouteSetupTime);
+    if (!edges.empty()) leave_failed_edge(now, *candidates_.front().link);
+    feed_.demand.first_slot =
+        std::max(*acceptance_time_ + std::min(kJoinMargin, delay + kRouteSetupTime), resume_slot_);
     puller_.update(now, candidates_);
+    if (std::exchange(primary_link_, puller_.get_primary_link()) != puller_.get_primary_link()) primary_time_ = now;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
       peer->link->set_timing(delay, kStandbyProbeInterval);
@@ -236,6 +281,9 @@ class Subscriber::State final : public SubscriberHost {
   uint64_t last_peer_id_ = 0;
   std::vector<FeedPuller::Candidate> candidates_;
   std::optional<Instant> acceptance_time_;
+  Instant resume_slot_ = kLongAgo;              // Earlier packets are no longer requested.
+  const LinkReceiver* primary_link_ = nullptr;  // Only compared.
+  Instant primary_time_ = kLongAgo;             // When it last changed.
   Instant endpoint_deadline_ = kLongAgo;
   Instant review_time_ = kLongAgo;
   Instant planned_review_time_ = kNever;

@@ -10,7 +10,7 @@ constexpr double kFlappingFailureCount = 2.5;
 
 }  // namespace
 
-void Upstream::review_health(Instant now, bool damps) {
+bool Upstream::review_health(Instant now, bool damps) {
   const LinkCondition condition = link_.get_condition();
   if (damps) damper_.update(now, link_.is_healthy(now) && condition == LinkCondition::kGood);
   if (condition == LinkCondition::kDraining) {
@@ -22,24 +22,24 @@ void Upstream::review_health(Instant now, bool damps) {
   } else {
     penalty_ = 0;
   }
+  return std::exchange(was_healthy_, link_.is_healthy(now)) != link_.is_healthy(now);
 }
 
 Instant Upstream::poll(Instant now) {
   const Instant failure_time = link_.get_failure_time();
-  const Instant silence_time =
-      silence_timeout_ ? std::min(failure_time, message_time_ + *silence_timeout_) : failure_time;
+  const Instant silence_time = std::min(failure_time, message_deadline_);
   return std::min({link_.poll(now), dialer_.poll(now, silence_time, link_.get_delay()),
                    failure_time > now ? failure_time : kNever});
 }
 
 void Upstream::on_connected(Instant now) {
-  message_time_ = now;
+  message_deadline_ = kNever;
   link_.attach(now, dialer_.get_connection());
   listener_.on_connection_changed(now, *this, dialer_.get_connection());
 }
 
 void Upstream::on_message(Instant now, size_t path_index, Bytes message) {
-  message_time_ = now;
+  message_deadline_ = kNever;
   if (!link_.receive_message(now, path_index, message)) listener_.on_upstream_message(now, *this, message);
 }
 

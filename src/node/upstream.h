@@ -34,9 +34,11 @@ class Upstream final : public ConnectionHandler {
   // A link penalty of routing/link_state.h, as of the last call of review_health.
   uint32_t get_penalty() const { return penalty_; }
 
-  // Dials again after `timeout` without any message, even if the link does not expect a probe yet.
-  void set_silence_timeout(std::optional<Duration> timeout) { silence_timeout_ = timeout; }
-  void review_health(Instant now, bool damps);
+  // Dials again unless a message arrives by `deadline`, even if the link does not expect a probe yet.
+  // Returns the earliest deadline since the last message.
+  Instant expect_message(Instant deadline) { return message_deadline_ = std::min(message_deadline_, deadline); }
+  // Returns true if the link has failed or recovered since the last call.
+  bool review_health(Instant now, bool damps);
   Instant poll(Instant now);
   void close() { dialer_.close(); }
 
@@ -53,8 +55,8 @@ class Upstream final : public ConnectionHandler {
   LinkReceiver link_;
   FlapDamper damper_;
   uint32_t penalty_ = 0;
-  std::optional<Duration> silence_timeout_;
-  Instant message_time_ = kLongAgo;
+  bool was_healthy_ = false;
+  Instant message_deadline_ = kNever;
   Dialer dialer_;
 };
 

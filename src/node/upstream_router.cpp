@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "routing/admission_policy.h"
 
 namespace feedrelay {
 namespace {
@@ -63,9 +62,6 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
         upstreams[node.name]->get_link().enable_path_vector(make_node_key(self_->name));
     }
   }
-  // The answers to an edge's load reports show a gateway's restart before a slow probe does.
-  for (const auto& [name, upstream] : upstreams)
-    upstream->set_silence_timeout(probe_slowdown > 1 ? std::optional(kEdgeReportTimeout) : std::nullopt);
   for (const auto& [name, upstream] : upstreams_) {
     on_remove(*upstream);
     upstream->close();
@@ -135,10 +131,10 @@ void UpstreamRouter::publish_link_state(Instant now) {
   forward_link_state(state, message, true);
 }
 
-Instant UpstreamRouter::review(Instant now) {
+Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
   for (const auto& [name, upstream] : upstreams_) {
     const uint32_t penalty = upstream->get_penalty();
-    upstream->review_health(now, config_->damps_paths);
+    has_health_changed |= upstream->review_health(now, config_->damps_paths);
     if (upstream->get_penalty() != penalty && !link_states_) ++penalty_version_;
   }
   if (!link_states_) return kNever;

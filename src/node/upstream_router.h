@@ -35,7 +35,7 @@ class UpstreamRouter {
   bool receive_link_state(Instant now, const Upstream& sender, Bytes message, bool& has_changed);
 
   // Updates the links' health and the link state. Returns when to call it again.
-  Instant review(Instant now);
+  Instant review(Instant now, bool& has_health_changed);
   // Valid until the next call.
   std::span<const FeedPuller::Candidate> find_candidates(const std::string& feed);
   // Sends the links' due reports.

@@ -37,7 +37,7 @@ class AdmissionControl final : public RelayAdmissionService {
         host_(host),
         random_(environment.seed ^ hash_text("admission control")),
         tickets_(environment.credentials),
-        reporter_(host) {
+        reporter_(host, environment.seed ^ hash_text("edge reporter")) {
     node_.name = environment.credentials.get_identity().name;
     AdmissionControl::set_config(environment.start_time, std::move(config));
   }
@@ -86,18 +86,26 @@ class AdmissionControl final : public RelayAdmissionService {
       reporter_.receive_reply(now, peer, std::move(*reply));
       for (const BudgetDecision& decision : decisions) resolve_request(now, decision);
       return;
+    } else if (const std::optional<ReportRequest> request = decode_message<ReportRequest>(message);
+               request && reporter_.is_gateway(peer)) {
+      return reporter_.receive_request(now, *request);
     }
     ++status_.invalid_messages;
   }
 
+  void review_gateways() override { reporter_.schedule_report(kEdgeReportInterval); }
+
   Instant poll(Instant now) override {
-    if (now >= reporter_.get_report_time()) {
+    if (now >= get_deadline()) {
+      sample_time_ = now + kEdgeReportInterval;
       sample_utilization(now);
       expire_claims(now);
+    }
+    if (now >= reporter_.get_report_time()) {
       reporter_.send_report(now, build_report(), holder_counts_);
       for (auto& [id, request] : requests_) request.is_due = true;
     }
-    return reporter_.get_report_time();
+    return get_deadline();
   }
 
   AdmissionStatus get_status(Instant now) const override {
@@ -155,6 +163,11 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (!reporter_.is_gateway(peer)) {
       reporter_.add_gateway(peer, identity.name);
     }
+  }
+
+  // An idle edge wakes up only for its reports.
+  Instant get_deadline() const {
+    return std::min(reporter_.get_report_time(), clients_.empty() && busy_since_ == kNever ? kNever : sample_time_);
   }
 
   DataRate get_bitrate(const Client& client) const { return config_->find_feed(client.claim.feed)->bitrate; }
@@ -349,7 +362,8 @@ class AdmissionControl final : public RelayAdmissionService {
     } else {
       busy_since_ = std::min(busy_since_, now);
     }
-    is_saturated_ = now - busy_since_ >= kSaturationTime;
+    const bool was_saturated = std::exchange(is_saturated_, now - busy_since_ >= kSaturationTime);
+    if (is_saturated_ != was_saturated) reporter_.schedule_report(0s);
   }
 
   void expire_claims(Instant now) {
@@ -401,6 +415,7 @@ class AdmissionControl final : public RelayAdmissionService {
   DataRate load_;
   DataRate feed_load_;
   Instant lease_scan_time_ = kLongAgo;
+  Instant sample_time_ = kLongAgo;
   Instant busy_since_ = kNever;
   bool is_saturated_ = false;
   AdmissionStatus status_;

@@ -128,12 +128,14 @@ struct EdgeReport {
   std::vector<FeedKey> feeds;           // Ascending.
   std::vector<BudgetRequest> requests;  // Undecided, so not part of `load`. Sent to one gateway only.
   uint8_t utilization_percent = 0;
+  Duration interval{};  // Until the next report, at most. Zero from an edge that knows no ReportRequest.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, uplink_rate, load, feed_load, subscription_count, is_draining, is_saturated, waiting_priority,
           feeds, requests);
     if (!has_ended(visit)) visit(utilization_percent);
+    if (!has_ended(visit)) visit(interval);
   }
 };
 
@@ -143,11 +145,24 @@ struct EdgeReportReply {
   uint32_t live_edge_count = 0;
   uint32_t waiting_priority = 0;  // The highest in this gateway's queue.
   std::vector<BudgetDecision> decisions;
-  std::vector<NodeContact> edges;  // Alternatives with room, for the edge to pass on.
+  std::vector<NodeContact> edges;                  // Alternatives with room, for the edge to pass on.
+  Duration report_interval = kEdgeReportInterval;  // The longest that this gateway permits.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, live_edge_count, waiting_priority, decisions, edges);
+    if (!has_ended(visit)) visit(report_interval);
+  }
+};
+
+// Gateway to edge: asks for an EdgeReport now.
+struct ReportRequest {
+  static constexpr uint8_t kType = kFirstAdmissionMessageType + 7;
+  uint64_t sequence = 0;  // Of the last report that the gateway has received.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(sequence);
   }
 };
 

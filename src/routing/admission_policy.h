@@ -19,10 +19,13 @@ inline constexpr double kMaxFill = 0.85;     // Of an edge, when no other has ro
 // subscriptions, and failovers need it.
 inline constexpr double kSaturatedUtilization = 0.9;
 
-// An edge reports to each gateway of its region at least this often.
+// An edge reports to each gateway of its region this often, unless all of them permit a longer interval.
 inline constexpr Duration kEdgeReportInterval = 400ms;
-// An edge or a gateway from which nothing has arrived for this long is considered down.
-inline constexpr Duration kEdgeReportTimeout = 1100ms;
+// In a calm region with more edges than this, the interval grows in proportion.
+inline constexpr int kFullReportRateEdgeCount = 16;
+inline constexpr Duration kMaxEdgeReportInterval = 8s;
+// An edge or a gateway is considered down once its report or its reply is overdue by this long.
+inline constexpr Duration kEdgeReportTimeout = 700ms;
 
 // Why a request cannot be admitted now. The values are on the wire.
 enum class Denial : uint8_t {

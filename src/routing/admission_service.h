@@ -52,6 +52,8 @@ class RelayAdmissionService : public AdmissionService {
  public:
   // An edge drains while its own entry has `is_draining`, or is missing.
   virtual void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) = 0;
+  // The health of an edge's link to a gateway has changed.
+  virtual void review_gateways() {}
   virtual AdmissionStatus get_status(Instant now) const = 0;
 };
 
@@ -67,10 +69,16 @@ class SubscriberHost : public AdmissionHost {
  public:
   // Dials `node`; add_peer or remove_peer follows. The host keeps connections to edges alive and probes them.
   virtual PeerId connect(Instant now, const NodeContact& node, Role role) = 0;
+  // Dials `edge` only as far as its stateless answer; mark_reachable or remove_peer follows.
+  virtual PeerId probe_edge(Instant now, const NodeContact& edge) = 0;
+  // Continues after mark_reachable, as connect does.
+  virtual void start_handshake(Instant now, PeerId edge) = 0;
   // No remove_peer follows.
   virtual void disconnect(PeerId peer) = 0;
   // False while the edge's probes are overdue, or after it has failed to deliver the feed.
   virtual bool is_healthy(Instant now, PeerId edge) const = 0;
+  // When the edge becomes unhealthy if it stays silent. kNever while none of its messages is overdue.
+  virtual Instant get_failure_time(Instant now, PeerId edge) const = 0;
   // The network's delay, or a default until an edge has told it.
   virtual Duration get_delay() const = 0;
   virtual void report_verdict(Instant now, const Verdict& verdict) = 0;
@@ -85,7 +93,9 @@ class EdgeSelector : public AdmissionService {
   virtual std::span<const PeerId> get_edges() const = 0;
   // The subscriber has started or stopped pulling from `edge`; the selector claims or releases capacity there.
   virtual void set_pulling(Instant now, PeerId edge, bool is_pulling) = 0;
-  // The health of an edge has changed.
+  // `edge` has answered SubscriberHost::probe_edge.
+  virtual void mark_reachable(Instant now, PeerId edge) = 0;
+  // The health of an edge has changed, or whether its messages are overdue.
   virtual void review_edges(Instant now) = 0;
 };
 

@@ -6,6 +6,7 @@
 
 #include "routing/admission_service.h"
 #include "routing/placement.h"
+#include "routing/report_schedule.h"
 
 namespace feedrelay {
 namespace {
@@ -47,16 +48,21 @@ class Directory final : public RelayAdmissionService {
     if (const NodeConfig* own = config_->find_node(name_)) region_.set_config(now, *config_, own->region);
   }
 
-  void add_peer(Instant /*now*/, PeerId peer, const Identity& identity) override {
+  void add_peer(Instant now, PeerId peer, const Identity& identity) override {
     if (identity.is_node) {
+      // If a sibling has restarted, its edges notice that from their unanswered reports.
+      if (region_.find_edge(identity.name) == nullptr &&
+          find_regional_node(*config_, name_, identity, Role::kGateway) != nullptr)
+        schedule_.raise_alert(now);
       node_names_[peer] = identity.name;
     } else {
       clients_[peer] = {peer, identity};
     }
   }
 
-  void remove_peer(Instant /*now*/, PeerId peer, CloseReason /*reason*/) override {
-    if (EdgeView* edge = find_edge(peer); edge != nullptr && edge->peer == peer) RegionView::remove_connection(*edge);
+  void remove_peer(Instant now, PeerId peer, CloseReason /*reason*/) override {
+    if (EdgeView* edge = find_edge(peer); edge != nullptr && edge->peer == peer)
+      RegionView::remove_connection(now, *edge);
     node_names_.erase(peer);
     if (const auto client = clients_.find(peer); client != clients_.end()) {
       leave_queue(client->second);
@@ -73,7 +79,7 @@ class Directory final : public RelayAdmissionService {
       scan_queue(now);
       scan_time_ = now + kQueueScanInterval;
     }
-    return queue_.empty() ? kNever : scan_time_;
+    return std::min(queue_.empty() ? kNever : scan_time_, schedule_.poll(now));
   }
 
   AdmissionStatus get_status(Instant now) const override {
@@ -135,6 +141,8 @@ class Directory final : public RelayAdmissionService {
     // A report without requests takes constant time, so that the gateway's work per edge does not grow with the region.
     if (!report.requests.empty() || !was_live || now - totals_time_ >= kQueueScanInterval) update_totals(now);
     EdgeReportReply reply{report.sequence, totals_.live_edge_count, get_waiting_priority(now)};
+    reply.report_interval = schedule_.get_report_interval(now);
+    schedule_.expect_report(edge, now + reply.report_interval);
     for (const BudgetRequest& request : report.requests) {
       const bool is_granted = std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0;
       const Denial denial = is_granted ? Denial::kNone : region_.check_budget(now, totals_, request);
@@ -142,6 +150,7 @@ class Directory final : public RelayAdmissionService {
         edge.report.requests.push_back(request);
         totals_.load += request.bitrate;
       }
+      if (denial != Denial::kNone) schedule_.raise_alert(now);
       reply.decisions.push_back({request.id, denial});
     }
     const PlacementQuery query{.now = now, .excluded_edges = {&edge.contact.name, 1}};
@@ -182,17 +191,18 @@ class Directory final : public RelayAdmissionService {
     if (!queue_.empty() && totals_.load + client.bitrate <= totals_.budget) scan_time_ = now;
     const bool is_behind_queue = !queue_.empty() && scan_time_ <= now;
     const Denial denial = is_behind_queue ? check_request(now, client) : place_request(now, client);
+    // The subscribers of an edge whose failure has gone unnoticed are counted twice.
+    if (denial != Denial::kNone) schedule_.raise_alert(now);
     if (denial == Denial::kSubscriptionLimit) return refuse_request(client, denial);
     if (is_behind_queue || denial != Denial::kNone) enqueue_request(now, client, denial);
   }
 
   void direct_failover(Instant now, Client& client) {
-    PlacementQuery query{now, 0, client.bitrate, client.request.excluded_edges};
+    schedule_.raise_alert(now);
     ++status_.failover_requests;
     client.reply = {};
-    client.reply.edges = draw_edges(region_, query, kPlacedEdgeCount, random_);
-    query.excluded_edges = {};
-    if (client.reply.edges.empty()) client.reply.edges = draw_edges(region_, query, kPlacedEdgeCount, random_);
+    client.reply.edges = draw_failover_edges(region_, {now, 0, client.bitrate, client.request.excluded_edges},
+                                             kPlacedEdgeCount, random_);
     if (client.reply.edges.empty()) return refuse_request(client, explain_missing_edge(region_, now));
     send_reply(client);
   }
@@ -221,6 +231,7 @@ class Directory final : public RelayAdmissionService {
     // However often a connection asks, it counts once.
     if (now - client.placement_time >= kPlacementLifetime) {
       edge->placements.push_back({now + kPlacementLifetime, query.feed, client.bitrate});
+      schedule_.expect_report(*edge, now + kPlacementLifetime);
       totals_.placed_load += client.bitrate;
       client.placement_time = now;
     }
@@ -269,6 +280,8 @@ class Directory final : public RelayAdmissionService {
   }
 
   void scan_queue(Instant now) {
+    // The reports carry the waiting priority to the other gateways, and the edges' utilization.
+    schedule_.raise_alert(now);
     update_totals(now);
     for (auto entry = queue_.begin(); entry != queue_.end();) {
       const Instant arrival_time = std::get<Instant>(entry->first);
@@ -315,6 +328,7 @@ class Directory final : public RelayAdmissionService {
   Random random_;
   std::shared_ptr<const NetworkConfig> config_;
   RegionView region_;
+  ReportSchedule schedule_{region_, host_};
   RegionTotals totals_;
   Instant totals_time_ = kLongAgo;
   std::map<PeerId, std::string> node_names_;

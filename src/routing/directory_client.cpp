@@ -13,6 +13,7 @@ constexpr Duration kMinGradualHedgeDelay = 500ms;
 constexpr uint32_t kMaxGradualDialCount = 2;
 constexpr Duration kMinPause = 400ms;
 constexpr Duration kMaxPause = 8s;
+constexpr Duration kLingerTime = 1500ms;
 constexpr uint32_t kHandshakeRoundTrips = 2;
 
 }  // namespace
@@ -37,6 +38,8 @@ DirectoryClient::DirectoryClient(std::vector<NodeContact> gateways, uint64_t see
 
 void DirectoryClient::start_request(Instant now, PlacementRequest request, bool is_gradual) {
   is_gradual_ = is_gradual;
+  is_failover_ = request.is_failover;
+  close_time_ = kNever;
   request.sequence = ++sequence_;
   request_ = std::move(request);
   dial_count_ = 0;
@@ -48,8 +51,20 @@ void DirectoryClient::start_request(Instant now, PlacementRequest request, bool 
   }
 }
 
+void DirectoryClient::end_request(Instant now) {
+  if (!is_failover_) return close();
+  request_.reset();
+  pause_end_ = kLongAgo;
+  close_time_ = std::min(close_time_, now + kLingerTime);
+  for (Gateway& gateway : gateways_) {
+    if (!gateway.is_connected) disconnect_gateway(gateway);
+  }
+}
+
 void DirectoryClient::close() {
   request_.reset();
+  is_failover_ = false;
+  close_time_ = kNever;
   for (Gateway& gateway : gateways_) disconnect_gateway(gateway);
 }
 
@@ -95,16 +110,25 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
   Gateway* gateway = find_gateway(peer);
   std::optional<PlacementReply> reply = decode_message<PlacementReply>(message);
   if (gateway == nullptr || !request_ || !reply || reply->sequence != sequence_) return std::nullopt;
-  for (Gateway& other : gateways_) {
-    if (&other != gateway) disconnect_gateway(other);
-  }
+  // A gateway that sees no edge may have just started, or be cut off, so that answer counts once all have had a turn.
+  const bool is_blind = reply->verdict.reason == get_reason_name(Denial::kNoEdgeAvailable) && gateways_.size() > 1;
   dial_count_ = 0;
   pause_ = kMinPause;
   gateway->rejection.reset();
   gateway->unanswered_count = 0;
+  if (is_blind && is_failover_) {
+    // When all edges stall, every subscriber gets here. It keeps asking on its connections, and adds one at a time.
+    request_->sequence = ++sequence_;
+    gateway->send_time = now + (is_gradual_ ? kQueuedRepeatInterval : kMinRedialInterval);
+    const bool has_other_gateway = std::ranges::count(gateways_, true, &Gateway::is_connected) > 1;
+    if (!is_gradual_) hedge_time_ = now;
+    if (is_gradual_ && has_other_gateway) hedge_time_ = std::max(hedge_time_, gateway->dial_time + kMaxPause / 2);
+    return std::nullopt;
+  }
+  for (Gateway& other : gateways_) {
+    if (&other != gateway) disconnect_gateway(other);
+  }
   gateway->send_time = now + kQueuedRepeatInterval;
-  // A gateway that sees no edge may have just started, or be cut off, so that answer counts once all have had a turn.
-  const bool is_blind = reply->verdict.reason == get_reason_name(Denial::kNoEdgeAvailable) && gateways_.size() > 1;
   hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_hedge_delay(round_trip_);
   if (is_blind) disconnect_gateway(*gateway);
   blind_reply_count_ = is_blind ? blind_reply_count_ + 1 : 0;
@@ -149,7 +173,8 @@ void DirectoryClient::send_request(Instant now, Gateway& gateway) {
 }
 
 Instant DirectoryClient::poll(Instant now) {
-  if (!request_) return kNever;
+  if (now >= close_time_) close();
+  if (!request_) return close_time_;
   if (now >= hedge_time_) dial_next_gateway(now);
   Instant deadline = hedge_time_;
   for (Gateway& gateway : gateways_) {

@@ -18,6 +18,8 @@ class DirectoryClient {
   // dials few gateways, because thousands of subscribers may make one at once.
   void start_request(Instant now, PlacementRequest request, bool is_gradual);
   bool has_request() const { return request_.has_value(); }
+  // After a failover request, established connections stay for a few seconds, in case the new edge fails too.
+  void end_request(Instant now);
   // Ends the request and closes all connections.
   void close();
 
@@ -56,6 +58,8 @@ class DirectoryClient {
   Duration pause_;  // Between the attempts of a gradual request.
   Instant pause_end_ = kLongAgo;
   std::optional<PlacementRequest> request_;
+  bool is_failover_ = false;
+  Instant close_time_ = kNever;
   bool is_gradual_ = false;
   uint32_t sequence_ = 0;
   Instant hedge_time_ = kNever;     // When to dial another gateway.

@@ -1,5 +1,7 @@
 #include "routing/edge_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "routing/directory_client.h"
@@ -11,7 +13,7 @@ constexpr size_t kMaxCandidates = 8;
 constexpr size_t kMaxExcludedNameBytes = 600;
 constexpr Duration kMinRedialInterval = 250ms;
 // Directories list a failed edge until its reports time out.
-constexpr Duration kFailureMemory = 2 * kEdgeReportTimeout;
+constexpr Duration kFailureMemory = 2 * (kEdgeReportInterval + kEdgeReportTimeout);
 constexpr Duration kRenewalInterval = 2s;
 // With kSilenceTimeout, short enough to be connected again 2 s after a standby edge restarts.
 constexpr Duration kStandbyRenewalInterval = 1s;
@@ -19,7 +21,8 @@ constexpr Duration kStandbyRenewalInterval = 1s;
 constexpr Duration kAmpleStandbyRenewalInterval = 5s;
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kMinAmpleRoundTrip = 70ms;
-constexpr uint32_t kMinUnansweredClaims = 5;
+constexpr Duration kMaxAmpleRetransmitDelay = 500ms;
+constexpr uint32_t kMinUnansweredClaims = 4;
 // While the edge denies the claim or suggests others, each reply brings current alternatives.
 constexpr Duration kUnwelcomeRenewalInterval = 300ms;
 
@@ -50,6 +53,7 @@ void EdgePool::move_to_front(EdgeSession& session) { std::rotate(sessions_.data(
 
 void EdgePool::add_candidates(std::vector<NodeContact> edges) {
   for (auto edge = edges.rbegin(); edge != edges.rend(); ++edge) {
+    for (EdgeSession& session : sessions_) session.is_recommended |= session.contact.name == edge->name;
     if (edge->addresses.empty() || edge->addresses.size() > kMaxPaths || has_session(edge->name)) continue;
     std::erase_if(candidates_, [&](const Candidate& candidate) { return candidate.contact.name == edge->name; });
     candidates_.insert(candidates_.begin(), {std::move(*edge)});
@@ -75,11 +79,22 @@ bool EdgePool::has_candidate(Instant now, bool includes_failed) const {
   return find_candidate(now, includes_failed) != candidates_.end();
 }
 
-void EdgePool::dial_candidate(Instant now, bool includes_failed) {
+void EdgePool::dial_candidate(Instant now, bool includes_failed, DialStage stage) {
   const auto candidate = find_candidate(now, includes_failed);
   if (candidate == candidates_.end()) return;
-  sessions_.push_back({candidate->contact, host_.connect(now, candidate->contact, Role::kEdge), now});
+  const NodeContact& contact = candidate->contact;
+  const bool is_probe = stage == DialStage::kProbing;
+  spdlog::debug("{} {}", is_probe ? "probing" : "dialling", contact.name);
+  sessions_.push_back(
+      {contact, is_probe ? host_.probe_edge(now, contact) : host_.connect(now, contact, Role::kEdge), now, stage});
   candidates_.erase(candidate);
+}
+
+void EdgePool::start_handshake(Instant now, EdgeSession& session) {
+  spdlog::debug("dialling {}", session.contact.name);
+  session.stage = DialStage::kHandshake;
+  session.dial_time = now;
+  host_.start_handshake(now, session.peer);
 }
 
 size_t EdgePool::count_dials() const {
@@ -88,13 +103,20 @@ size_t EdgePool::count_dials() const {
 
 void EdgePool::cancel_dials(Instant now) {
   for (size_t index = sessions_.size(); index-- > 0;) {
-    if (!sessions_[index].is_connected) close_session(now, sessions_[index]);
+    EdgeSession& session = sessions_[index];
+    if (session.is_connected) continue;
+    std::vector<NodeContact> live_edges;
+    if (session.stage == DialStage::kReachable || session.is_recommended) live_edges.push_back(session.contact);
+    close_session(now, session);
+    add_candidates(std::move(live_edges));
   }
 }
 
 void EdgePool::close_session(Instant now, EdgeSession& session, bool is_disconnected) {
+  spdlog::debug("closing the session with {}", session.contact.name);
   if (!is_disconnected) host_.disconnect(session.peer);
-  add_failed_candidate(now, std::move(session.contact));
+  // The interval counts from the dial, so that an edge is probed without a break while its dials time out.
+  add_failed_candidate(std::max(session.dial_time, now - kMinRedialInterval), std::move(session.contact));
   sessions_.erase(sessions_.begin() + (&session - sessions_.data()));
 }
 
@@ -139,23 +161,29 @@ std::vector<std::string> EdgePool::list_tried_edges(Instant now) const {
 }
 
 void EdgePool::add_peer(Instant now, EdgeSession& session) {
+  spdlog::debug("connected to {}", session.contact.name);
   session.is_connected = true;
   session.send_time = now;
 }
 
 bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, Random& random) {
   if (reply.sequence != session.sequence) return false;
+  // If this edge was silent too, the primary edge is probably about to return as well.
+  const bool is_late = now - std::min(now, session.unanswered_since) > get_retransmit_delay(get_min_round_trip(), 1);
+  session.probe_end_time = std::min(session.probe_end_time, now + (is_late ? kResumeSpread : 0ms));
   // A sample that includes a retransmission is too long, and the next one corrects it. Without such samples the
   // estimate could never exceed the retransmission delay, and the subscribers of a slow edge would all dial others.
-  if (session.unanswered_count > 0) {
+  // The length of an outage is no sample.
+  if (session.unanswered_count > 0 && !session.is_silent) {
     const Duration sample = now - session.unanswered_since;
     min_round_trip_ = std::min(min_round_trip_, sample);
     round_trip_ = sample < round_trip_ ? sample : round_trip_ + (std::min<Duration>(sample, 1s) - round_trip_) / 4;
   }
+  session.reply_time = now;
   session.unanswered_since = kNever;
   session.unanswered_count = 0;
   session.is_confirmed = true;
-  session.is_silent = session.is_probed = false;
+  session.is_silent = false;
   session.has_seen_ticket = !ticket_.empty();
   session.denial = reply.denial;
   session.prefers_move = reply.prefers_move;
@@ -184,6 +212,8 @@ Duration EdgePool::get_round_trip() const {
 }
 
 void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {
+  // The replies of the standby keep the candidates current, for when both edges fail.
+  needs_alternatives |= session.kind == ClaimKind::kStandby;
   Claim claim{session.sequence, session.kind, feed_, subscription_id_, {}, ticket_expiry_, needs_alternatives};
   if (!session.has_seen_ticket) claim.ticket = ticket_;
   const Buffer message = encode_message(claim);
@@ -192,8 +222,12 @@ void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternat
                          session.unanswered_count < 2;
   for (int copy = 0; copy < (is_urgent ? 2 : 1); ++copy) host_.send_message(session.peer, message);
   session.unanswered_since = std::min(session.unanswered_since, now);
-  session.send_time = now + get_retransmit_delay(get_round_trip(), ++session.unanswered_count) *
-                                (session.is_silent && host_.get_delay() >= kAmpleDelay ? 2 : 1);
+  const uint32_t send_count = ++session.unanswered_count;
+  // A stalled edge has to answer every repetition when it resumes.
+  const bool can_wait = !ticket_.empty() && host_.get_delay() >= kAmpleDelay && send_count > 2;
+  session.send_time = now + (can_wait ? apply_backoff(get_retransmit_delay(get_round_trip(), 1), send_count - 1,
+                                                      kMaxAmpleRetransmitDelay)
+                                      : get_retransmit_delay(get_round_trip(), send_count));
 }
 
 Instant EdgePool::send_claims(Instant now, bool needs_alternatives) {

@@ -10,21 +10,30 @@
 
 namespace feedrelay {
 
+// After a common stall or cut, edges are heard again within about this time of each other.
+inline constexpr Duration kResumeSpread = 60ms;
+
+enum class DialStage : uint8_t { kProbing, kReachable, kHandshake };
+
 struct EdgeSession {
   NodeContact contact;
   PeerId peer{};
-  Instant dial_time;
+  Instant dial_time;  // When `stage` began.
+  DialStage stage = DialStage::kHandshake;
+  bool is_recommended = false;  // Since the dial, another node has named this edge as one with room.
   bool is_connected = false;
   bool is_healthy = false;  // As the host said at the last review.
   bool is_pulled = false;
-  bool is_probed = false;  // The primary edge has failed, and this one has not answered since.
-  bool is_silent = false;  // Its claims time out. The edge may have restarted, so it may be dialled again.
+  bool is_probed = false;           // The primary edge has failed, and this one has not answered since.
+  bool is_silent = false;           // Its claims time out. The edge may have restarted, so it may be dialled again.
+  Instant probe_end_time = kNever;  // When its answer counts.
 
   ClaimKind kind = ClaimKind::kStandby;
   uint32_t sequence = 0;  // Changes with the contents of the claim.
   bool is_confirmed = false;
   bool has_seen_ticket = false;
   Instant send_time = kNever;
+  Instant reply_time = kLongAgo;
   Instant unanswered_since = kNever;
   uint32_t unanswered_count = 0;
 
@@ -54,10 +63,12 @@ class EdgePool {
   // With `includes_failed`, an edge whose last session failed counts too.
   bool has_candidate(Instant now, bool includes_failed) const;
   // Dials the best candidate, if there is one.
-  void dial_candidate(Instant now, bool includes_failed);
-  // The sessions whose handshakes are in progress.
+  void dial_candidate(Instant now, bool includes_failed, DialStage stage = DialStage::kHandshake);
+  // `session` is kReachable.
+  void start_handshake(Instant now, EdgeSession& session);
+  // The sessions that are not connected yet.
   size_t count_dials() const;
-  // Ends them, and remembers their edges as failed candidates.
+  // Ends them. Their edges count as failed, unless they are known to be up.
   void cancel_dials(Instant now);
   // Disconnects the session, unless the host has done so, and remembers its edge as a failed candidate.
   void close_session(Instant now, EdgeSession& session, bool is_disconnected = false);

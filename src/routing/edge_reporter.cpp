@@ -65,6 +65,13 @@ const EdgeReporter::Gateway* EdgeReporter::select_coordinator(Instant now) const
   return live != gateways_.end() ? &*live : nullptr;
 }
 
+// Random, because an alert makes all edges report at the same time.
+Duration EdgeReporter::draw_interval(Instant now) {
+  Duration interval = has_gateway(now) ? kMaxEdgeReportInterval : kEdgeReportInterval;
+  for (const Gateway& gateway : gateways_) interval = std::min(interval, gateway.reply.report_interval);
+  return std::max(kEdgeReportInterval, random_.draw_duration(interval / 2, interval));
+}
+
 void EdgeReporter::send_report(Instant now, EdgeReport report, const std::map<HolderKey, uint32_t>& holder_counts) {
   report.sequence = ++sequence_;
   for (const Gateway& gateway : gateways_) {
@@ -72,7 +79,9 @@ void EdgeReporter::send_report(Instant now, EdgeReport report, const std::map<Ho
       report.waiting_priority = std::max(report.waiting_priority, gateway.reply.waiting_priority);
   }
   last_report_time_ = now;
-  next_report_time_ = now + (report.requests.empty() ? kEdgeReportInterval : kRequestRetransmitInterval);
+  report.interval = draw_interval(now);
+  repeat_time_ = now + kEdgeReportInterval;
+  next_report_time_ = now + (report.requests.empty() ? report.interval : kRequestRetransmitInterval);
   has_reported_holders_ |= !holder_counts.empty() || std::ranges::any_of(report.requests, [](const auto& request) {
     return request.max_subscriptions > 0;
   });
@@ -93,9 +102,18 @@ void EdgeReporter::receive_reply(Instant now, PeerId peer, EdgeReportReply reply
   const auto gateway = std::ranges::find(gateways_, peer, &Gateway::peer);
   if (gateway == gateways_.end() || reply.sequence <= gateway->reply.sequence) return;
   if (reply.waiting_priority != gateway->reply.waiting_priority) schedule_report(kRequestRetransmitInterval);
+  reply.report_interval = std::clamp(reply.report_interval, kEdgeReportInterval, kMaxEdgeReportInterval);
+  schedule_report(reply.report_interval);
   gateway->reply = std::move(reply);
-  gateway->reply_time = now;
   gateway->unanswered_since = kNever;
+  const auto is_behind = [&](const Gateway& other) { return other.is_live(now) && other.reply.sequence < sequence_; };
+  if (std::ranges::none_of(gateways_, is_behind)) repeat_time_ = kNever;
+}
+
+void EdgeReporter::receive_request(Instant now, const ReportRequest& request) {
+  // Several gateways ask at about the same time, and one report answers all.
+  const bool is_in_transit = request.sequence < sequence_ && now - last_report_time_ < kRequestRetransmitInterval;
+  if (!is_in_transit) schedule_report(kRequestRetransmitInterval);
 }
 
 std::vector<NodeContact> EdgeReporter::draw_alternatives(Instant now, Random& random) const {

@@ -1,5 +1,7 @@
 // The edge selector of a subscriber. Every event updates the state and then runs reconcile(), which compares the state
 // with the goal: before acceptance one claim at a time, afterwards a usable primary edge and a standby with room.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "routing/directory_client.h"
@@ -22,6 +24,7 @@ constexpr int kAmpleRoundTripCount = 16;
 constexpr Duration kSecondFailoverTime = 900ms;
 constexpr Duration kMoveDelay = 50ms;
 constexpr Duration kBlackoutSearchDelay = 5s;
+constexpr Duration kRoundTripAllowance = 5ms;
 constexpr int kMaxBackoffFactor = 10;
 
 std::string get_rejection_reason(CloseReason reason) {
@@ -84,9 +87,27 @@ class Selector final : public EdgeSelector {
     deadline_ = now;
   }
 
+  void mark_reachable(Instant now, PeerId edge) override {
+    EdgeSession* session = pool_.find_session(edge);
+    if (session == nullptr || session->stage != DialStage::kProbing) return;
+    const Duration answer_timeout = get_retransmit_delay(pool_.get_round_trip(), 1);
+    // A late answer suggests that a stall or a cut has ended, for the connected edges too.
+    if (now - session->dial_time >= answer_timeout && find_session(0, is_reachable) == nullptr) {
+      for (EdgeSession& other : pool_.get_sessions()) {
+        if (other.unanswered_count == 0) continue;
+        other.send_time = std::min(other.send_time, now + kResumeSpread / 2);
+        if (has_spare_time()) pace_.postpone_handshake(now + pool_.get_min_round_trip() + kResumeSpread);
+      }
+    }
+    session->stage = DialStage::kReachable;
+    session->dial_time = now;
+    reconcile(now);
+  }
+
   void review_edges(Instant now) override { reconcile(now); }
 
  private:
+  static bool is_reachable(const EdgeSession& session) { return session.stage == DialStage::kReachable; }
   bool is_accepted() const { return verdict_ && verdict_->decision == Decision::kAccepted; }
   bool has_spare_time() const {
     return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * pool_.get_min_round_trip());
@@ -116,8 +137,15 @@ class Selector final : public EdgeSelector {
 
   void handle_placement(Instant now, PlacementReply reply) {
     const Verdict& verdict = reply.verdict;
+    spdlog::debug("the directory names {} edges", reply.edges.size());
     if (verdict.decision == Decision::kAccepted) {
       if (!is_accepted()) pool_.set_round_trip(directory_.get_round_trip());
+      // The edge may just have returned. A new probe is faster than the next retransmission of an old one.
+      EdgeSession* probe = find_session(0, [&](const EdgeSession& session) {
+        return session.stage == DialStage::kProbing && is_dial_overdue(now, session) && !reply.edges.empty() &&
+               session.contact.name == reply.edges.front().name;
+      });
+      if (probe != nullptr) pool_.close_session(now, *probe);
       pool_.add_candidates(std::move(reply.edges));
       search_time_ = now;
     } else if (verdict.decision <= Decision::kRefused && (!is_accepted() || verdict.is_final_refusal())) {
@@ -142,10 +170,11 @@ class Selector final : public EdgeSelector {
     } else if (is_regional(denial) || denial == Denial::kCpuSaturated) {
       // The room has gone since the directory answered, and handshakes with its other edges would only add to the load.
       // The directory queues or refuses this request.
-      has_been_denied_ = true;
+      edge_denial_ = denial;
       pool_.clear();
     } else if (denial != Denial::kNone) {
-      has_been_denied_ = true;
+      // The reason holds for this edge only.
+      edge_denial_ = Denial::kCapacityUnconfirmed;
       pool_.close_session(now, session);
       search_time_ = now;
     }
@@ -168,22 +197,45 @@ class Selector final : public EdgeSelector {
     schedule_wakeup(directory_.poll(now));
   }
 
+  // True from a round trip before the edge of `session` counts as failed.
+  bool is_about_to_fail(Instant now, const EdgeSession& session) {
+    const Instant failure_time = session.is_confirmed ? host_.get_failure_time(now, session.peer) : kNever;
+    if (failure_time == kNever) return false;
+    const Instant warning_time = failure_time - pool_.get_min_round_trip() - kRoundTripAllowance;
+    if (now < warning_time) schedule_wakeup(warning_time);
+    return now >= warning_time;
+  }
+
   void review_sessions(Instant now) {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    const bool is_primary_overdue = is_accepted() && !sessions.empty() && is_about_to_fail(now, sessions[0]);
+    const bool has_become_overdue = is_primary_overdue && overdue_since_ == kNever;
+    overdue_since_ = is_primary_overdue ? std::min(overdue_since_, now) : kNever;
     bool has_primary_failed = false;
     for (EdgeSession& session : sessions) {
       const bool was_healthy = session.is_healthy;
       session.is_healthy = session.is_connected && host_.is_healthy(now, session.peer);
+      if (session.is_healthy != was_healthy)
+        spdlog::debug("{} is {}", session.contact.name, session.is_healthy ? "healthy" : "unhealthy");
       // The answer tells a failed edge from a working one that lacks the feed.
       if (was_healthy && !session.is_healthy) session.send_time = now;
+      if (!was_healthy && session.is_healthy && session.unanswered_count > 0)
+        session.send_time = std::min(session.send_time, now + kResumeSpread / 2);
       if (&session == sessions.data()) {
         has_primary_failed = was_healthy && !session.is_healthy;
-      } else if (has_primary_failed && session.is_connected && !session.is_pulled && has_spare_time()) {
-        // If the standby is silent too, both usually return together, and no subscriber has to fail over.
-        session.is_probed = true;
-        session.send_time = probe_time_ = now;
+      } else if (session.is_connected && !session.is_pulled && session.reply_time <= overdue_since_ &&
+                 has_spare_time()) {
+        // If the standby is silent too, both usually return together, and no subscriber has to fail over. It is asked
+        // before the primary counts as failed, so that its answer delays no failover.
+        if ((has_become_overdue || has_primary_failed) && session.unanswered_count == 0) session.send_time = now;
+        if (has_primary_failed) {
+          session.is_probed = true;
+          session.probe_end_time = kNever;
+          probe_time_ = now;
+        }
       }
-      session.is_probed &= !sessions[0].is_healthy && &session != sessions.data();
+      session.is_probed &= !sessions[0].is_healthy && &session != sessions.data() && now < session.probe_end_time;
+      if (session.is_probed) schedule_wakeup(session.probe_end_time);
     }
     pool_.review_silence(now);
   }
@@ -196,21 +248,33 @@ class Selector final : public EdgeSelector {
                              is_accepted() && has_spare_time());
   }
 
+  bool is_dial_overdue(Instant now, const EdgeSession& session) const {
+    const Duration timeout =
+        get_hedge_delay(pool_.get_round_trip()) * (session.stage == DialStage::kProbing ? 3 : 6) / 2;
+    return !session.is_connected && now - session.dial_time >= timeout;
+  }
+
+  // Closes the oldest dial that has had time to succeed. Returns false if there is none.
+  bool close_overdue_dial(Instant now) {
+    EdgeSession* dial = find_session(0, [&](const EdgeSession& session) { return is_dial_overdue(now, session); });
+    if (dial != nullptr) pool_.close_session(now, *dial);
+    return dial != nullptr;
+  }
+
+  // Closes the oldest connection other than the first two sessions. Returns false if there is none.
+  bool close_spare_connection(Instant now) {
+    EdgeSession* session = find_session(2, &EdgeSession::is_connected);
+    if (session != nullptr) pool_.close_session(now, *session);
+    return session != nullptr;
+  }
+
   // Dials a candidate, in place of the least useful session if there are too many.
-  bool dial_edge(Instant now, bool is_urgent) {
-    if (!pool_.has_candidate(now, is_urgent)) return false;
-    const auto has_too_many_dials = [&] { return is_urgent && pool_.count_dials() >= pace_.get_max_dial_count(); };
-    const size_t max_session_count = is_urgent ? pace_.get_max_session_count() : kMaxSessions;
-    while (has_too_many_dials() || pool_.get_sessions().size() >= max_session_count) {
-      const Duration dial_timeout = 2 * get_hedge_delay(pool_.get_round_trip());
-      EdgeSession* victim = find_session(1, [&](const EdgeSession& session) {
-        return !session.is_connected && now - session.dial_time >= dial_timeout;
-      });
-      if (victim == nullptr && !has_too_many_dials()) victim = find_session(2, &EdgeSession::is_connected);
-      if (victim == nullptr) return false;
-      pool_.close_session(now, *victim);
+  bool dial_edge(Instant now, bool includes_failed) {
+    if (!pool_.has_candidate(now, includes_failed)) return false;
+    while (pool_.get_sessions().size() >= kMaxSessions) {
+      if (!close_overdue_dial(now) && !close_spare_connection(now)) return false;
     }
-    pool_.dial_candidate(now, is_urgent);
+    pool_.dial_candidate(now, includes_failed);
     return true;
   }
 
@@ -244,7 +308,7 @@ class Selector final : public EdgeSelector {
     if (!verdict_ && verdict_deadline_ == kNever) verdict_deadline_ = now + kAnswerTimeout;
     if (now >= verdict_deadline_) {
       const char* silence = pool_.get_sessions().empty() ? "gateway_unreachable" : "edge_unreachable";
-      const std::string reason(has_been_denied_ ? get_reason_name(Denial::kCapacityUnconfirmed) : silence);
+      const std::string reason(edge_denial_ != Denial::kNone ? get_reason_name(edge_denial_) : silence);
       report_verdict(
           now, verdict_ ? Verdict{Decision::kRefused, verdict_->reason, 1s} : Verdict{Decision::kQueued, reason, 1s});
     }
@@ -257,11 +321,11 @@ class Selector final : public EdgeSelector {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     const bool has_primary = !sessions.empty() && sessions[0].is_usable() && !is_claim_overdue(now, sessions[0]);
     if (has_primary && sessions[0].is_confirmed) {
-      directory_.close();
+      directory_.end_request(now);
       request_count_ = 0;
       request_time_ = kLongAgo;
       // The dials of a search that has ended would still cost their handshakes.
-      if (pace_.end_search()) pool_.cancel_dials(now);
+      if (pace_.end_search() && has_spare_time()) pool_.cancel_dials(now);
     }
     const EdgeSession* standby = has_primary ? find_session(1, &EdgeSession::is_preferred) : nullptr;
     const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
@@ -272,6 +336,7 @@ class Selector final : public EdgeSelector {
       has_dialled_standby_ = false;
       if (sessions[0].is_confirmed && standby->is_confirmed) close_surplus_sessions(now, standby->peer);
     } else if (has_primary) {
+      if (!has_spare_time()) start_handshakes(now);
       // Spreading the handshakes spares the edges, but a short delay leaves no time for that before a second failure.
       const Duration delay = std::clamp((host_.get_delay() - kSecondFailoverTime) / 4, kMoveDelay, kStandbyDelay);
       const bool is_moving = sessions[0].prefers_move;
@@ -343,7 +408,10 @@ class Selector final : public EdgeSelector {
     size_t count = 0;
     for (const EdgeSession& session : pool_.get_sessions()) {
       if (!session.is_connected || session.denial != Denial::kNone || !session.has_gateway) continue;
-      const Instant overdue_time = std::clamp(session.unanswered_since, probe_time_, now) + get_response_timeout();
+      // An edge that went silent while the primary still answered has a fault of its own, and gets no new timeout.
+      const bool has_failed_first = session.unanswered_since < pool_.get_sessions()[0].reply_time;
+      const Instant overdue_time =
+          std::clamp(session.unanswered_since, has_failed_first ? kLongAgo : probe_time_, now) + get_response_timeout();
       if (now >= overdue_time) continue;
       ++count;
       if (session.unanswered_since != kNever || session.send_time <= now) schedule_wakeup(overdue_time);
@@ -370,14 +438,42 @@ class Selector final : public EdgeSelector {
     schedule_wakeup(search_time_);
   }
 
+  // Continues the probes that have been answered. Returns false if one of them has to wait.
+  bool start_handshakes(Instant now) {
+    while (find_session(0, is_reachable) != nullptr) {
+      if (now < pace_.get_handshake_time()) {
+        schedule_wakeup(pace_.get_handshake_time());
+        return false;
+      }
+      if (pool_.get_sessions().size() - pool_.count_dials() >= kMaxSessions) close_spare_connection(now);
+      pool_.start_handshake(now, *find_session(0, is_reachable));
+      pace_.record_handshake(now);
+    }
+    return true;
+  }
+
   void search_primary(Instant now) {
+    pace_.continue_search(now, has_spare_time(), pool_.get_round_trip());
     // handle_placement sets search_time_ when the directory has named new candidates.
     if (now >= std::exchange(search_time_, kNever) && pool_.has_candidate(now, false)) pace_.hasten_round(now);
-    for (int count = pace_.start_round(now, has_spare_time(), pool_.get_round_trip()); count > 0; --count)
-      dial_edge(now, true);
+    if (!start_handshakes(now)) return;
+    if (now >= pace_.get_round_time()) probe_candidates(now);
     schedule_wakeup(pace_.get_round_time());
     if (now < pace_.get_directory_time()) return schedule_wakeup(pace_.get_directory_time());
     ask_directory(now);
+  }
+
+  void probe_candidates(Instant now) {
+    for (int count = pace_.start_round(now); count > 0 && pool_.has_candidate(now, true); --count) {
+      const bool has_untried_edge = pool_.has_candidate(now, false);
+      const size_t max_dial_count = pace_.get_max_dial_count(now, has_untried_edge);
+      // An edge that has failed is worth no more than the pending probe that it would replace.
+      if (pool_.count_dials() >= max_dial_count && !has_untried_edge && !pace_.start_rotation(now, random_)) return;
+      while (pool_.count_dials() >= max_dial_count) {
+        if (!close_overdue_dial(now)) return;
+      }
+      pool_.dial_candidate(now, true, DialStage::kProbing);
+    }
   }
 
   SubscriberHost& host_;
@@ -387,7 +483,7 @@ class Selector final : public EdgeSelector {
   EdgePool pool_;
   std::vector<PeerId> edges_;
   std::optional<Verdict> verdict_;
-  bool has_been_denied_ = false;  // By an edge, before acceptance.
+  Denial edge_denial_ = Denial::kNone;  // The last one before acceptance.
   bool is_finished_ = false;
   bool needs_alternatives_ = false;
   Instant deadline_ = kLongAgo;
@@ -399,6 +495,7 @@ class Selector final : public EdgeSelector {
   uint32_t search_count_ = 0;
   bool has_dialled_standby_ = false;  // Since the subscription last had a standby.
   Instant probe_time_ = kLongAgo;     // When the standby was last probed.
+  Instant overdue_since_ = kNever;    // Since when the primary edge has been about to fail.
   SearchPace pace_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <tuple>
 
 namespace feedrelay {
@@ -94,7 +95,7 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
 Denial explain_missing_edge(const RegionView& region, Instant now) {
   Denial denial = Denial::kNoEdgeAvailable;
   for (const EdgeView& edge : region.get_edges()) {
-    if (!edge.is_live(now) || edge.is_draining()) continue;
+    if (!edge.is_live(now) || edge.is_overdue(now) || edge.is_draining()) continue;
     if (edge.report.is_saturated) return Denial::kCpuSaturated;
     denial = Denial::kEdgeFull;
   }
@@ -108,6 +109,25 @@ std::vector<NodeContact> draw_edges(const RegionView& region, const PlacementQue
     if (can_serve(edge, query)) edges.push_back(&edge);
   }
   return draw_by_room(edges, query, count, random);
+}
+
+std::vector<NodeContact> draw_failover_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                             Random& random) {
+  PlacementQuery unrestricted_query = query;
+  unrestricted_query.excluded_edges = {};
+  std::vector<const EdgeView*> recent_edges;
+  std::vector<const EdgeView*> other_edges;
+  std::vector<const EdgeView*> tried_edges;
+  for (const EdgeView& edge : region.get_edges()) {
+    if (edge.is_overdue(query.now) || !can_serve(edge, unrestricted_query)) continue;
+    const bool is_recent = query.now - edge.report_time <= kEdgeReportInterval;
+    (!can_serve(edge, query) ? tried_edges : is_recent ? recent_edges : other_edges).push_back(&edge);
+  }
+  std::vector<NodeContact> contacts;
+  for (const auto* edges : {&recent_edges, &other_edges, &tried_edges}) {
+    std::ranges::move(draw_by_room(*edges, query, count - contacts.size(), random), std::back_inserter(contacts));
+  }
+  return contacts;
 }
 
 std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const PlacementQuery& query, size_t count,

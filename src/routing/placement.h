@@ -30,5 +30,9 @@ std::vector<NodeContact> draw_edges(const RegionView& region, const PlacementQue
 // The same in constant time, from a sample of the edges, and without those that have much less room than the others.
 std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const PlacementQuery& query, size_t count,
                                             Random& random);
+// As draw_edges, for a subscriber whose edges have failed. Leaves out edges whose report is overdue. Those that have
+// just reported come first, and the excluded ones last.
+std::vector<NodeContact> draw_failover_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                             Random& random);
 
 }  // namespace feedrelay

@@ -7,6 +7,7 @@ namespace {
 
 // The subscribers of a failed edge appear in other edges' reports within this time.
 constexpr Duration kFailoverTime = 3s;
+constexpr Duration kOverdueFailoverTime = kFailoverTime - kEdgeReportInterval;
 // Until then, a failed edge is the one for which the reserve was kept. Afterwards the region reserves another.
 constexpr Duration kReserveRenewalTime = 120s;
 // A subscription that fails over repeatedly stays counted on each edge that it could not tell.
@@ -43,7 +44,8 @@ void RegionView::set_config(Instant now, const NetworkConfig& config, const std:
     if (node.role == Role::kGateway) ++gateway_count_;
     if (node.role != Role::kEdge) continue;
     const EdgeView* known = find_edge(node.name);
-    EdgeView& edge = edges.emplace_back(known != nullptr ? *known : EdgeView{.report_time = now});
+    EdgeView& edge = edges.emplace_back(
+        known != nullptr ? *known : EdgeView{.report_time = now, .due_time = now + kEdgeReportInterval});
     edge.contact = {node.name, node.addresses};
     edge.is_configured_draining = node.is_draining;
     if (!edge.peer) edge.report.uplink_rate = node.uplink_rate;
@@ -67,7 +69,7 @@ bool RegionView::apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeRepo
   if (edge.peer != peer) {
     // Only the load that the edge has lost is elsewhere, or on its way there.
     edge.unaccounted_load = std::max(DataRate{}, edge.report.load - report.load);
-    edge.unaccounted_until = edge.report_time + kFailoverTime;
+    edge.unaccounted_until = std::min(edge.due_time, now + kEdgeReportInterval) + kOverdueFailoverTime;
     edge.report.requests.clear();
     edge.holder_counts.clear();
   }
@@ -84,6 +86,7 @@ bool RegionView::apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeRepo
   edge.peer = peer;
   edge.report = std::move(report);
   edge.report_time = now;
+  edge.due_time = now + std::clamp(edge.report.interval, kEdgeReportInterval, kMaxEdgeReportInterval);
   return true;
 }
 
@@ -93,7 +96,8 @@ void RegionView::apply_holder_report(EdgeView& edge, const HolderReport& report)
   for (const HolderCount& count : report.counts) edge.holder_counts[count.holder] = count.subscription_count;
 }
 
-void RegionView::remove_connection(EdgeView& edge) {
+void RegionView::remove_connection(Instant now, EdgeView& edge) {
+  edge.due_time = std::min(edge.due_time, now + kEdgeReportInterval);
   edge.peer.reset();
   edge.holder_counts.clear();
 }
@@ -118,7 +122,7 @@ RegionTotals RegionView::compute_totals(Instant now) const {
       totals.placed_load += edge.get_placed_load(now);
       totals.waiting_priority = std::max(totals.waiting_priority, edge.report.waiting_priority);
       if (!edge.is_draining()) serving_rate += uplink_rate;
-    } else if (now - edge.report_time < kFailoverTime) {
+    } else if (now - edge.due_time < kOverdueFailoverTime) {
       totals.unaccounted_load += edge.get_load();
     }
     if (now < edge.unaccounted_until) {
@@ -138,7 +142,7 @@ Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const B
     return count > kMaxClaimsPerSubscription * request.max_subscriptions ? Denial::kSubscriptionLimit : Denial::kNone;
   }
   if (request.max_subscriptions > 0 &&
-      count_subscriptions(now - kFailoverTime, request.holder) >= request.max_subscriptions) {
+      count_subscriptions(now - kOverdueFailoverTime, request.holder) >= request.max_subscriptions) {
     return Denial::kSubscriptionLimit;
   }
   if (totals.live_edge_count == 0 || totals.budget == DataRate{}) return Denial::kNoEdgeAvailable;
@@ -150,10 +154,10 @@ Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const B
   return Denial::kNone;
 }
 
-uint64_t RegionView::count_subscriptions(Instant oldest_report_time, HolderKey holder) const {
+uint64_t RegionView::count_subscriptions(Instant oldest_due_time, HolderKey holder) const {
   uint64_t count = 0;
   for (const EdgeView& edge : edges_) {
-    if (edge.report_time <= oldest_report_time) continue;
+    if (edge.due_time <= oldest_due_time) continue;
     if (const auto entry = edge.holder_counts.find(holder); entry != edge.holder_counts.end()) count += entry->second;
     count += static_cast<uint64_t>(std::ranges::count(edge.report.requests, holder, &BudgetRequest::holder));
   }

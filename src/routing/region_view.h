@@ -10,6 +10,9 @@
 
 namespace feedrelay {
 
+// For the transit of a report, and for a busy edge.
+inline constexpr Duration kEdgeReportGrace = 100ms;
+
 // A subscriber that this gateway has directed to an edge, and that may be missing from the edge's report.
 struct RecentPlacement {
   Instant expiry;
@@ -20,16 +23,19 @@ struct RecentPlacement {
 struct EdgeView {
   NodeContact contact;
   bool is_configured_draining = false;
-  std::optional<PeerId> peer;  // The connection that carried `report`.
-  EdgeReport report;           // Its `requests` are those that this gateway has granted.
-  Instant report_time;         // Before the first report, when the edge was added.
+  std::optional<PeerId> peer;       // The connection that carried `report`.
+  EdgeReport report;                // Its `requests` are those that this gateway has granted.
+  Instant report_time;              // Before the first report, when the edge was added.
+  Instant due_time;                 // Of the next report.
+  Instant request_time = kLongAgo;  // Of the last ReportRequest.
   // Load that this edge had before it restarted, or may have before its first report.
   DataRate unaccounted_load;
   Instant unaccounted_until = kLongAgo;
   std::map<HolderKey, uint32_t> holder_counts;
   std::vector<RecentPlacement> placements;  // Oldest first.
 
-  bool is_live(Instant now) const { return peer && now - report_time < kEdgeReportTimeout; }
+  bool is_live(Instant now) const { return peer && now - due_time < kEdgeReportTimeout; }
+  bool is_overdue(Instant now) const { return now - due_time >= kEdgeReportGrace; }
   bool is_draining() const { return is_configured_draining || report.is_draining; }
   // Reported load and granted requests.
   DataRate get_load() const;
@@ -60,7 +66,7 @@ class RegionView {
   // Stores `report`, keeping those of its requests that were granted before. Returns false if it is outdated.
   static bool apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeReport report);
   static void apply_holder_report(EdgeView& edge, const HolderReport& report);
-  static void remove_connection(EdgeView& edge);
+  static void remove_connection(Instant now, EdgeView& edge);
 
   // Linear in the number of edges.
   RegionTotals compute_totals(Instant now) const;
@@ -68,7 +74,7 @@ class RegionView {
   Denial check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request) const;
 
  private:
-  uint64_t count_subscriptions(Instant oldest_report_time, HolderKey holder) const;
+  uint64_t count_subscriptions(Instant oldest_due_time, HolderKey holder) const;
 
   std::vector<EdgeView> edges_;  // Ascending by name.
   uint32_t gateway_count_ = 1;

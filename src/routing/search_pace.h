@@ -1,5 +1,6 @@
-// When a subscriber without a usable edge dials others. Thousands of subscribers lose their edges together, often to a
-// short stall, and their handshakes must not cause the next one. journal/cpu-shortage.md has the measurements.
+// When a subscriber without a usable edge probes others, and when it starts a handshake with one that has answered.
+// Thousands of subscribers lose their edges together, often to a short stall, and their handshakes must not cause the
+// next one. A probe costs an edge one stateless reply. journal/failover.md has the measurements.
 #pragma once
 
 #include <algorithm>
@@ -11,51 +12,78 @@ namespace feedrelay {
 
 class SearchPace {
  public:
-  // Called while there is no usable edge. Returns how many edges to dial now. A gradual search makes fewer dials.
-  int start_round(Instant now, bool is_gradual, Duration round_trip) {
+  // Called while there is no usable edge. A gradual search has spare time, and spends it to send less.
+  void continue_search(Instant now, bool is_gradual, Duration round_trip) {
     is_gradual_ = is_gradual;
-    if (now - std::exchange(search_time_, now) > kMemory) round_count_ = 0;
-    if (std::exchange(has_edge_, false)) {
-      start_time_ = now;
-      if (!is_prolonged()) round_time_ = now;
-    }
-    if (now < round_time_) return 0;
-    const uint32_t doubling_count = round_count_++ / (is_gradual ? 2 : 3);
-    round_time_ =
-        now + apply_backoff(get_hedge_delay(round_trip), doubling_count, kMaxRoundInterval * (is_prolonged() ? 2 : 1));
-    if (is_gradual) return round_count_ <= kPairedRoundCount ? 2 : 1;
-    return round_count_ == 1 ? 2 : 4;
+    round_trip_ = round_trip;
+    const bool is_repeated = now - std::exchange(search_time_, now) < kMemory;
+    if (std::exchange(is_searching_, true)) return;
+    false_alarm_count_ = is_repeated && is_gradual && handshake_count_ == 0 ? false_alarm_count_ + 1 : 0;
+    start_time_ = round_time_ = hedge_time_ = now;
+    handshake_count_ = 0;
   }
-  // Called while there is one. Returns true if that ends a gradual search.
-  bool end_search() { return !std::exchange(has_edge_, true) && is_gradual_; }
-  // A directory has named candidates that are known to be up.
-  void hasten_round(Instant now) {
-    if (!is_prolonged()) round_time_ = std::min(round_time_, now);
-  }
+  // Called while there is one. Returns true if that ends a search.
+  bool end_search() { return std::exchange(is_searching_, false); }
 
   Instant get_round_time() const { return round_time_; }
+  // Returns how many edges to probe now.
+  int start_round(Instant now) {
+    // Edges that keep stalling make one search follow another.
+    const bool is_slow = is_prolonged(now) || false_alarm_count_ > 1;
+    round_time_ = now + (is_slow ? kSlowRoundInterval : get_retransmit_delay(round_trip_, 1));
+    return false_alarm_count_ > 1 ? 2 : is_gradual_ ? 3 : 4;
+  }
+  // A directory has named candidates that are known to be up.
+  void hasten_round(Instant now) { round_time_ = std::min(round_time_, now); }
+  // `has_untried_edge`: a candidate is known that has not failed.
+  size_t get_max_dial_count(Instant now, bool has_untried_edge) const {
+    return is_prolonged(now) && !has_untried_edge ? 3 : is_gradual_ ? 6 : 10;
+  }
+  // Failed edges take turns in being probed. Returns true if the next turn is due.
+  bool start_rotation(Instant now, Random& random) {
+    if (now < std::max(rotation_time_, start_time_ + kFastSearchTime)) return false;
+    rotation_time_ = now + random.draw_duration(kRotationInterval * 3 / 4, kRotationInterval * 5 / 4);
+    return true;
+  }
+
+  Instant get_handshake_time() const {
+    return is_gradual_ ? std::max(hedge_time_, refill_time_ - (kHandshakeBurst - 1) * kHandshakeInterval) : hedge_time_;
+  }
+  void record_handshake(Instant now) {
+    refill_time_ = std::max(refill_time_, now) + (is_gradual_ ? kHandshakeInterval : 0s);
+    // Without spare time, the second handshake starts at once. It covers the loss of the first, or yields the standby.
+    if (++handshake_count_ % 2 == 0 || is_gradual_) hedge_time_ = now + get_hedge_delay(round_trip_);
+  }
+  void postpone_handshake(Instant time) { hedge_time_ = std::max(hedge_time_, time); }
+
   Instant get_directory_time() const { return start_time_ + (is_gradual_ ? kDirectoryDelay : 0ms); }
-  size_t get_max_dial_count() const { return is_prolonged() ? 2 : is_gradual_ ? 4 : 10; }
-  size_t get_max_session_count() const { return is_prolonged() ? 4 : is_gradual_ ? 6 : 12; }
 
  private:
-  static constexpr Duration kMaxRoundInterval = 500ms;
-  static constexpr uint32_t kPairedRoundCount = 3;
-  static constexpr uint32_t kTimelyRoundCount = 5;
-  // For about a second after a failure, directories do not know of it.
-  static constexpr Duration kDirectoryDelay = 400ms;
-  // An edge that works for less than this does not reset the backoff.
+  static constexpr Duration kFastSearchTime = 1s;
+  static constexpr Duration kSlowRoundInterval = 300ms;
+  // Searches count as consecutive if an edge has worked for less than this between them.
   static constexpr Duration kMemory = 1500ms;
+  static constexpr Duration kRotationInterval = 1s;
+  // The remembered edges usually suffice, and a directory costs a handshake.
+  static constexpr Duration kDirectoryDelay = 400ms;
+  // A token bucket that lasts across searches, for edges that fail again and again.
+  static constexpr int kHandshakeBurst = 4;
+  static constexpr Duration kHandshakeInterval = 2s;
 
-  // The packets from the start of the outage are lost by now, and the search only has to notice its end.
-  bool is_prolonged() const { return is_gradual_ && round_count_ > kTimelyRoundCount; }
+  // The remembered edges have all been probed by now, and the search only has to notice the end of the outage.
+  bool is_prolonged(Instant now) const { return is_gradual_ && now - start_time_ >= kFastSearchTime; }
 
   bool is_gradual_ = false;
-  bool has_edge_ = true;
+  bool is_searching_ = false;
+  Duration round_trip_{};
   Instant start_time_ = kLongAgo;
-  Instant search_time_ = kLongAgo;
   Instant round_time_ = kLongAgo;
-  uint32_t round_count_ = 0;
+  Instant rotation_time_ = kLongAgo;
+  Instant hedge_time_ = kLongAgo;
+  Instant refill_time_ = kLongAgo;  // When the token bucket is full again.
+  Instant search_time_ = kLongAgo;
+  uint32_t false_alarm_count_ = 0;  // Consecutive searches before this one that needed no handshake.
+  uint32_t handshake_count_ = 0;    // In this search.
 };
 
 }  // namespace feedrelay

@@ -28,6 +28,8 @@ enum class CloseReason : uint8_t {
 class ConnectionHandler {
  public:
   virtual ~ConnectionHandler() = default;
+  // The peer has answered a dial with `is_probe`. The answer is not authenticated.
+  virtual void on_reachable(Instant /*now*/) {}
   // The dialled connection is established. Not called for accepted connections. The acceptor is authenticated, but it
   // may still refuse this end's certificate: on_closed then follows one round trip later.
   virtual void on_connected(Instant /*now*/) {}
@@ -74,6 +76,9 @@ class Connection {
   // Media datagrams carry no connection ID. After this call, those from this connection's remote addresses are
   // verified with its key and passed to on_media.
   virtual void enable_media_input() = 0;
+
+  // Continues a dial after on_reachable. Does nothing at any other time.
+  virtual void start_handshake(Instant /*now*/) {}
 
   // Keeps the connection through a long outage, after which it works again without a handshake.
   virtual void extend_idle_timeout() {}

@@ -1,6 +1,7 @@
 #include "transport/dial_handshake.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace feedrelay {
@@ -12,6 +13,7 @@ constexpr size_t kCopyCount = 2;
 constexpr Duration kMinFirstInterval = 30ms;
 constexpr Duration kMaxFirstInterval = 80ms;
 constexpr Duration kSlowInterval = 400ms;
+constexpr std::array<Duration, 3> kSlowProbeIntervals{120ms, 300ms, 500ms};
 constexpr int kRetransmissionsBeforeBackoff = 2;
 constexpr int kMaxBackoffExponent = 8;
 
@@ -27,7 +29,8 @@ DialHandshake::DialHandshake(Instant now, const Environment& environment, Connec
       start_time_(now),
       expiry_time_(now + options.handshake_timeout),
       max_interval_(options.max_retransmission_interval),
-      retransmits_slowly_(options.retransmits_slowly) {
+      retransmits_slowly_(options.retransmits_slowly),
+      is_probe_(options.is_probe) {
   for (const Route& route : options.routes) paths_.push_back({route});
   start_flight(now, Flight::kClientHello);
 }
@@ -51,13 +54,28 @@ void DialHandshake::receive_cookie(Instant now, const HandshakeHeader& header) {
   PathState& path = paths_[header.path_index];
   if (path.cookie == header.cookie) return;
   path.cookie = header.cookie;
+  if (!round_trip_time_) round_trip_time_ = now - start_time_;
+  if (is_probe_) {
+    retransmission_time_ = kNever;
+    return;
+  }
   if (!tls_) {
-    flight_ = tls_.emplace(environment_.credentials, get_opposite_id(header_.connection_id)).process_flight({}).output;
-    FEEDRELAY_CHECK(!flight_.empty() && flight_.size() <= kMaxFragmentBytes);
-    round_trip_time_ = now - start_time_;
+    create_client_hello();
     restart_timer(now);
   }
   if (!std::exchange(path.has_answered_cookie, true)) send_on_path(header.path_index);
+}
+
+void DialHandshake::create_client_hello() {
+  flight_ = tls_.emplace(environment_.credentials, get_opposite_id(header_.connection_id)).process_flight({}).output;
+  FEEDRELAY_CHECK(!flight_.empty() && flight_.size() <= kMaxFragmentBytes);
+}
+
+void DialHandshake::resume(Instant now) {
+  is_probe_ = false;
+  expiry_time_ += now - start_time_;
+  create_client_hello();
+  start_flight(now, Flight::kClientHello);
 }
 
 DialHandshake::Outcome DialHandshake::process_server_hello(Bytes flight, uint32_t session_id) {
@@ -89,6 +107,7 @@ void DialHandshake::start_flight(Instant now, Flight flight) {
 }
 
 Duration DialHandshake::compute_interval() const {
+  if (retransmits_slowly_ && is_probe_) return kSlowProbeIntervals[std::min<size_t>(retransmission_count_, 2)];
   if (retransmits_slowly_) return retransmission_count_ == 0 ? kSlowInterval / 2 : kSlowInterval;
   const Duration first_interval =
       round_trip_time_
@@ -106,8 +125,10 @@ void DialHandshake::restart_timer(Instant now) {
 void DialHandshake::send_on_path(size_t path_index) {
   header_.path_index = static_cast<uint8_t>(path_index);
   header_.cookie = paths_[path_index].cookie;
-  send_flight(*environment_.network, paths_[path_index].route, header_, flight_,
-              paths_.size() == 1 && retransmission_count_ <= kRetransmissionsBeforeBackoff ? kCopyCount : 1);
+  // Several nodes are probed at a time, which makes up for the copies.
+  const bool has_copies = paths_.size() == 1 && retransmission_count_ <= kRetransmissionsBeforeBackoff &&
+                          !(is_probe_ && retransmits_slowly_);
+  send_flight(*environment_.network, paths_[path_index].route, header_, flight_, has_copies ? kCopyCount : 1);
 }
 
 }  // namespace feedrelay

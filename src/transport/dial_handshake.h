@@ -22,6 +22,10 @@ class DialHandshake {
   DialHandshake(Instant now, const Environment& environment, ConnectionId local_id, const DialOptions& options);
 
   Outcome receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  // True from the first cookie of a probe until resume.
+  bool is_suspended() const { return is_probe_ && round_trip_time_.has_value(); }
+  // Sends the ClientHello, and restarts the handshake timeout.
+  void resume(Instant now);
   // Sends the last flight, which discloses this end's certificate. Call it once the HandshakeResult has been accepted.
   void send_last_flight(Instant now) { start_flight(now, Flight::kClientFinished); }
 
@@ -40,6 +44,7 @@ class DialHandshake {
   };
 
   void receive_cookie(Instant now, const HandshakeHeader& header);
+  void create_client_hello();
   Outcome process_server_hello(Bytes flight, uint32_t session_id);
   void start_flight(Instant now, Flight flight);
   Duration compute_interval() const;
@@ -60,6 +65,7 @@ class DialHandshake {
   int retransmission_count_ = 0;
   Duration max_interval_;
   bool retransmits_slowly_;
+  bool is_probe_;
 };
 
 }  // namespace feedrelay

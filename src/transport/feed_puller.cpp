@@ -357,6 +357,11 @@ void FeedPuller::stop(Instant now) {
   monitor_.reset();
 }
 
+void FeedPuller::replace_failed_primary(Instant now, LinkReceiver& link) {
+  if (feed_.get_parameters().delay <= kLongDelay) ranking_.penalize(now, get_primary_link());
+  keep_only(now, link);
+}
+
 void FeedPuller::forget_link(const LinkReceiver* link) {
   std::erase_if(sources_, [&](const Source& source) { return source.link == link; });
   std::stable_partition(sources_.begin(), sources_.end(),

@@ -31,6 +31,8 @@ class FeedPuller {
   void update(Instant now, std::span<const Candidate> candidates, bool is_worker_saturated = false);
   Duration get_update_interval() const;
   void stop(Instant now);
+  // Makes `link` the only live source without a trial. The caller knows that it does not share the fault.
+  void replace_failed_primary(Instant now, LinkReceiver& link);
   // `link` is about to be destroyed.
   void forget_link(const LinkReceiver* link);
   // The feed's demand has changed.
@@ -41,6 +43,7 @@ class FeedPuller {
   // True for a while after `link` has failed to deliver packets that another upstream had.
   bool is_penalized(Instant now, const LinkReceiver* link) const { return ranking_.is_penalized(now, link); }
   bool is_falling_behind() const { return monitor_.is_falling(); }
+  Instant get_first_watched_slot() const { return monitor_.get_first_watched_slot(); }
   uint64_t get_change_count() const { return change_count_; }
 
  private:

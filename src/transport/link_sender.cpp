@@ -26,6 +26,8 @@ constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
 constexpr Duration kTickTimeout = 1s;
 constexpr Duration kProgressLossMemory = 3s;
 constexpr Duration kMediaSilence = 300ms;
+constexpr Duration kRareProbeInterval = 600ms;
+constexpr int kProbesPerRarePadding = 8;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
 constexpr size_t kProgressHeaderBytes = 80;
@@ -417,7 +419,11 @@ void LinkSender::send_progress(Instant now) {
     // On a single busy path the media itself shows that full-size packets pass.
     const bool checks_mtu = paths_.get_count() > 1 || now - path.get_last_media_time() > kMediaSilence ||
                             path.get_state() != PathState::kHealthy;
-    if (checks_mtu && path.is_padding_due(now)) {
+    // Only the edges of a large region are probed this rarely, and their padding would be most of a gateway's idle
+    // traffic.
+    const bool pads_rarely = load_.interval > kRareProbeInterval && connection_.get_peer().is_node &&
+                             path.get_state() != PathState::kSmallMtu;
+    if (checks_mtu && path.is_padding_due(now, pads_rarely ? kProbesPerRarePadding * load_.interval : 0s)) {
       progress.is_padded = true;
       send(progress);
       progress.is_padded = false;

@@ -15,6 +15,8 @@ class MarginMonitor {
   void reset() { *this = MarginMonitor(lag_fraction_); }
 
   Instant get_missing_slot() const { return missing_slot_; }
+  // Earlier packets are the remainder of a blackout.
+  Instant get_first_watched_slot() const { return first_slot_; }
   // The loss of margin, as a multiple of the loss at which the feed lags.
   double get_severity() const { return severity_; }
   // True while the feed lags and is not recovering.

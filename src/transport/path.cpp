@@ -47,11 +47,12 @@ void Path::LossWindow::add(double decay, double sent_count, double lost_count) {
   lost = lost * decay + lost_count;
 }
 
-bool Path::is_padding_due(Instant now) const {
+bool Path::is_padding_due(Instant now, Duration min_interval) const {
   // A lost probe is repeated soon, so that a small MTU is told from random loss quickly.
   const bool is_suspect =
       unconfirmed_padding_count_ > 0 && state_ != PathState::kSmallMtu && state_ != PathState::kDown;
-  return now - last_padding_time_ >= (is_suspect ? std::min(kPaddingInterval, round_trip_ + 100ms) : kPaddingInterval);
+  return now - last_padding_time_ >=
+         (is_suspect ? std::min(kPaddingInterval, round_trip_ + 100ms) : std::max(kPaddingInterval, min_interval));
 }
 
 void Path::stamp_progress(Instant now, LinkProgress& progress) {

@@ -48,7 +48,7 @@ class Path {
   bool has_overflowed() const { return echo_arrival_time_ < overflow_end_; }
   // True while it loses more than a healthy path can, and has a queue.
   bool is_overflowing() const;
-  bool is_padding_due(Instant now) const;
+  bool is_padding_due(Instant now, Duration min_interval) const;
   PathStatus get_status() const;
 
   TokenBucket bucket;

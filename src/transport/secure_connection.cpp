@@ -68,6 +68,7 @@ void SecureConnection::receive_handshake(Instant now, const Route& route, const 
     send_frame(header.path_index, route, encode_message(ConfirmFrame{}));
   }
   if (!handshake_) return;
+  const bool was_suspended = handshake_->is_suspended();
   DialHandshake::Outcome outcome = handshake_->receive(now, route, datagram);
   if (const auto* reason = std::get_if<CloseReason>(&outcome)) {
     fail(now, *reason);
@@ -75,7 +76,14 @@ void SecureConnection::receive_handshake(Instant now, const Route& route, const 
     complete_dialling(now, std::move(*result));
   } else {
     poll(now);  // A cookie moves the deadline.
+    if (phase_ == Phase::kDialling && !was_suspended && handshake_->is_suspended()) handler_->on_reachable(now);
   }
+}
+
+void SecureConnection::start_handshake(Instant now) {
+  if (phase_ != Phase::kDialling || !handshake_->is_suspended()) return;
+  handshake_->resume(now);
+  table_.set_deadline(local_id_, handshake_->get_deadline());
 }
 
 // The connection is usable one round trip before the acceptor confirms it. That is safe, because the acceptor is

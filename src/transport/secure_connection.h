@@ -48,6 +48,7 @@ class SecureConnection final : public Connection {
   void set_bundling(bool is_enabled) override { is_bundling_ = is_enabled; }
   void prefetch_send_state() const override;
   void enable_media_input() override;
+  void start_handshake(Instant now) override;
   void extend_idle_timeout() override { has_long_idle_timeout_ = true; }
   void close(CloseReason reason) override;
 

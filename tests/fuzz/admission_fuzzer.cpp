@@ -12,13 +12,19 @@ class SelectorHost final : public SubscriberHost {
     FEEDRELAY_CHECK(!node.addresses.empty() && node.addresses.size() <= kMaxPaths);
     return dialled_peers.emplace_back(PeerId{++last_peer});
   }
+  PeerId probe_edge(Instant /*now*/, const NodeContact& /*edge*/) override {
+    return probed_peers.emplace_back(PeerId{++last_peer});
+  }
+  void start_handshake(Instant /*now*/, PeerId edge) override { dialled_peers.push_back(edge); }
   void disconnect(PeerId peer) override { std::erase(dialled_peers, peer); }
   bool is_healthy(Instant /*now*/, PeerId /*edge*/) const override { return are_edges_healthy; }
+  Instant get_failure_time(Instant now, PeerId /*edge*/) const override { return are_edges_healthy ? kNever : now; }
   Duration get_delay() const override { return 1s; }
   void report_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}
 
   uint64_t last_peer = 0;
   std::vector<PeerId> dialled_peers;
+  std::vector<PeerId> probed_peers;
   bool are_edges_healthy = true;
 };
 
@@ -47,6 +53,7 @@ void run_steps(Bytes input) {
 
     host.are_edges_healthy = step.delay % 2 == 0;
     FEEDRELAY_CHECK(selector->poll(fixture.now) > fixture.now);
+    for (const PeerId peer : std::exchange(host.probed_peers, {})) selector->mark_reachable(fixture.now, peer);
     for (const PeerId peer : std::exchange(host.dialled_peers, {})) selector->add_peer(fixture.now, peer, {});
     selector->receive_message(fixture.now, PeerId{host.last_peer - step.sender % 4}, step.message);
   }

@@ -229,7 +229,9 @@ TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
                           true,
                           UINT32_MAX,
                           std::vector<FeedKey>(EdgeReport::kMaxFeeds, UINT32_MAX),
-                          std::vector(EdgeReport::kMaxRequests, request)};
+                          std::vector(EdgeReport::kMaxRequests, request),
+                          100,
+                          kMaxEdgeReportInterval};
   EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
   const HolderReport holders{UINT64_MAX, UINT64_MAX, UINT64_MAX,
                              std::vector(HolderReport::kMaxCounts, HolderCount{UINT64_MAX, UINT32_MAX})};

@@ -307,5 +307,23 @@ TEST(SubscriptionLimit, HoldsForMoreHoldersThanFitInOneReport) {
   }
 }
 
+TEST(Admission, SubscriberReportsTheReasonOfTheEdgeThatDeniedIt) {
+  FakeRegion region({.edge_count = 1});
+  region.get_edge(0).utilization = 0.95;
+  region.run_for(800ms);
+  // The edge becomes saturated after the placement, and no gateway is left to queue the request.
+  region.get_edge(0).is_paused = true;
+  const FakeHost& subscriber = region.add_subscriber("feed-0");
+  region.run_for(500ms);
+  region.get_edge(0).is_paused = false;
+  region.get_edge(0).is_cut = true;
+  region.kill_host(region.get_gateway(0));
+  region.kill_host(region.get_gateway(1));
+  region.run_for(300ms);
+  region.get_edge(0).is_cut = false;
+  region.run_for(1s);
+  EXPECT_EQ(subscriber.verdicts.at(0).second.reason, "cpu_saturated");
+}
+
 }  // namespace
 }  // namespace feedrelay

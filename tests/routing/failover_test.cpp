@@ -22,12 +22,12 @@ void drain_edge(FakeRegion& region, const FakeHost& edge, bool is_draining) {
 
 // With kAmpleDelay, the standby has to answer first.
 TEST(Failover, UsesTheStandbyAndReportsNoVerdict) {
-  for (const auto& [delay, max_outage] : {std::pair(1500ms, 220ms), std::pair(2500ms, 260ms)}) {
+  for (const Duration delay : {1500ms, 2500ms}) {
     FakeRegion region({.delay = delay});
     add_settled_subscribers(region, 100);
     region.kill_host(region.get_edge(0));
     region.run_for(5s);
-    EXPECT_LT(region.get_longest_outage(), max_outage);
+    EXPECT_LT(region.get_longest_outage(), 220ms);
     for (const FakeHost* subscriber : region.get_subscribers()) {
       EXPECT_EQ(subscriber->verdicts.size(), 1);
       EXPECT_EQ(subscriber->count_links(Role::kEdge), 2);
@@ -36,12 +36,12 @@ TEST(Failover, UsesTheStandbyAndReportsNoVerdict) {
 }
 
 TEST(Failover, FindsAThirdEdgeWhenTheStandbyFailsToo) {
-  for (const auto& [delay, max_outage] : {std::pair(1500ms, 900ms), std::pair(2500ms, 1300ms)}) {
+  for (const Duration delay : {1500ms, 2500ms}) {
     FakeRegion region({.edge_count = 40, .uplink_mbps = 300, .loss_fraction = 0.03, .delay = delay});
     add_settled_subscribers(region, 300);
     for (size_t index = 0; index < 16; ++index) region.kill_host(region.get_edge(index));
     region.run_for(5s);
-    EXPECT_LT(region.get_longest_outage(), max_outage);
+    EXPECT_LT(region.get_longest_outage(), 900ms);
     EXPECT_EQ(region.get_gateway(0).get_status().region_load, DataRate::from_mbps(3000));
   }
 }
@@ -75,7 +75,52 @@ TEST(Failover, LongStallOfAllEdgesCausesFewDials) {
   pause_edges(region, 20, 5s);
   EXPECT_LT(region.count_dials() - dial_count, 100 * 17);
   region.run_for(1s);
-  EXPECT_LT(region.get_longest_outage(), 5600ms);
+  EXPECT_LT(region.get_longest_outage(), 5400ms);
+}
+
+TEST(Failover, RepeatedStallsOfAllEdgesCauseFewHandshakes) {
+  FakeRegion region({.edge_count = 20});
+  add_settled_subscribers(region, 100);
+  const size_t handshake_count = region.count_handshakes();
+  for (int round = 0; round < 5; ++round) {
+    pause_edges(region, 20, 600ms);
+    region.run_for(600ms);
+  }
+  EXPECT_LT(region.count_handshakes() - handshake_count, 100);
+}
+
+TEST(Failover, SearchIsFastAgainAfterALongCut) {
+  FakeRegion region({.edge_count = 4});
+  add_settled_subscribers(region, 60);
+  for (FakeHost* subscriber : region.get_subscribers()) subscriber->is_cut = true;
+  region.run_for(17s);
+  for (FakeHost* subscriber : region.get_subscribers()) subscriber->is_cut = false;
+  region.run_for(600ms);
+  for (FakeHost* subscriber : region.get_subscribers()) subscriber->longest_outage = 0s;
+  for (size_t index = 0; index < 3; ++index) region.kill_host(region.get_edge(index));
+  region.run_for(3s);
+  EXPECT_LT(region.get_longest_outage(), 600ms);
+}
+
+TEST(Failover, FindsTheOnlyEdgeThatReturnsFromALongOutage) {
+  for (const Duration duration : {4s, 11s, 20s}) {
+    FakeRegion region({.edge_count = 20});
+    add_settled_subscribers(region, 50);
+    for (size_t index = 0; index < 20; ++index) region.get_edge(index).is_cut = true;
+    region.run_for(duration);
+    region.get_edge(7).is_cut = false;
+    region.run_for(3s);
+    EXPECT_LT(region.get_longest_outage(), duration + 1500ms);
+  }
+}
+
+TEST(Failover, FindsTheLastEdgesOfALargeRegion) {
+  FakeRegion region({.edge_count = 160});
+  add_settled_subscribers(region, 100);
+  region.run_for(10s);
+  for (size_t index = 4; index < 160; ++index) region.kill_host(region.get_edge(index));
+  region.run_for(4s);
+  EXPECT_LT(region.get_longest_outage(), 1200ms);
 }
 
 TEST(Failover, NeedsNoDirectory) {

@@ -36,6 +36,15 @@ PeerId FakeHost::connect(Instant /*now*/, const NodeContact& node, Role /*role*/
   return region_.dial_node(*this, *region_.nodes_.at(node.name));
 }
 
+PeerId FakeHost::probe_edge(Instant /*now*/, const NodeContact& edge) {
+  ++dial_count;
+  return region_.dial_node(*this, *region_.nodes_.at(edge.name), FakeRegion::DialPart::kProbe);
+}
+
+void FakeHost::start_handshake(Instant /*now*/, PeerId edge) {
+  region_.start_dial_part(*this, edge, FakeRegion::DialPart::kRest);
+}
+
 void FakeHost::disconnect(PeerId peer) {
   const Link link = links.at(peer);
   links.erase(peer);
@@ -46,6 +55,12 @@ void FakeHost::disconnect(PeerId peer) {
 
 bool FakeHost::is_healthy(Instant now, PeerId edge) const {
   return !region_.is_blackout && now - links.at(edge).probe_time < kProbeTimeout;
+}
+
+// As on a real link, a message is overdue after three quarters of the timeout.
+Instant FakeHost::get_failure_time(Instant now, PeerId edge) const {
+  const Instant probe_time = links.at(edge).probe_time;
+  return now - probe_time < kProbeTimeout * 3 / 4 ? kNever : probe_time + kProbeTimeout;
 }
 
 Duration FakeHost::get_delay() const { return region_.options_.delay; }
@@ -199,24 +214,33 @@ void FakeRegion::run_for(Duration duration) {
   }
 }
 
-PeerId FakeRegion::dial_node(FakeHost& from, FakeHost& to) {
+PeerId FakeRegion::dial_node(FakeHost& from, FakeHost& to, DialPart part) {
   const PeerId peer{++last_peer_};
   from.links[peer] = {.remote = &to, .probe_time = now_};
-  const Duration duration = 2 * (draw_latency(from, to) + draw_latency(to, from));
-  schedule(now_ + duration, from, [this, &from, peer, dial_time = now_] { attempt_handshake(from, peer, dial_time); });
+  start_dial_part(from, peer, part);
   return peer;
 }
 
-void FakeRegion::attempt_handshake(FakeHost& from, PeerId peer, Instant dial_time) {
+void FakeRegion::start_dial_part(FakeHost& from, PeerId peer, DialPart part) {
+  const FakeHost& to = *from.links.at(peer).remote;
+  const Duration duration = (part == DialPart::kWhole ? 2 : 1) * (draw_latency(from, to) + draw_latency(to, from));
+  schedule(now_ + duration, from,
+           [this, &from, peer, part, dial_time = now_] { attempt_handshake(from, peer, dial_time, part); });
+}
+
+void FakeRegion::attempt_handshake(FakeHost& from, PeerId peer, Instant dial_time, DialPart part) {
   if (!from.links.contains(peer)) return;
   FakeHost::Link& link = from.links.at(peer);
   FakeHost& to = *link.remote;
   // Any of a handshake's four datagrams may be lost.
-  if (!can_deliver(from, to) || to.is_paused || random_.draw_fraction() < 4 * options_.loss_fraction) {
+  const int datagram_count = part == DialPart::kWhole ? 4 : 2;
+  if (!can_deliver(from, to) || to.is_paused || random_.draw_fraction() < datagram_count * options_.loss_fraction) {
     if (now_ - dial_time >= kHandshakeTimeout) return close_link(from, peer, CloseReason::kHandshakeTimeout);
     return schedule(now_ + kHandshakeRetransmitDelay, from,
-                    [this, &from, peer, dial_time] { attempt_handshake(from, peer, dial_time); });
+                    [this, &from, peer, dial_time, part] { attempt_handshake(from, peer, dial_time, part); });
   }
+  if (part == DialPart::kProbe) return static_cast<EdgeSelector&>(*from.service).mark_reachable(now_, peer);
+  ++from.handshake_count;
   link = {&to, PeerId{++last_peer_}, true, now_};
   to.links[link.remote_peer] = {&from, peer, true, now_};
   to.service->add_peer(now_, link.remote_peer, from.identity);
@@ -242,6 +266,8 @@ void FakeRegion::probe_links(FakeHost& host) {
     if (now_ - link.probe_time >= (is_uplink ? kNodeRedialTimeout : kIdleTimeout)) silent_peers.push_back(peer);
     const bool is_healthy = host.is_healthy(now_, peer);
     has_changed |= std::exchange(link.was_healthy, is_healthy) != is_healthy;
+    const bool is_responsive = host.get_failure_time(now_, peer) == kNever;
+    has_changed |= std::exchange(link.was_responsive, is_responsive) != is_responsive;
   }
   for (const PeerId peer : silent_peers) close_link(host, peer, CloseReason::kIdleTimeout);
   if (host.role == Role::kEdge) {
@@ -281,6 +307,12 @@ size_t FakeRegion::count_accepted() const {
 size_t FakeRegion::count_dials() const {
   size_t count = 0;
   for (const FakeHost* subscriber : subscribers_) count += subscriber->dial_count;
+  return count;
+}
+
+size_t FakeRegion::count_handshakes() const {
+  size_t count = 0;
+  for (const FakeHost* subscriber : subscribers_) count += subscriber->handshake_count;
   return count;
 }
 

@@ -34,8 +34,11 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   void set_permitted_feed(PeerId peer, const std::string& feed) override { links.at(peer).permitted_feed = feed; }
   double get_utilization() const override { return utilization; }
   PeerId connect(Instant now, const NodeContact& node, Role role) override;
+  PeerId probe_edge(Instant now, const NodeContact& edge) override;
+  void start_handshake(Instant now, PeerId edge) override;
   void disconnect(PeerId peer) override;
   bool is_healthy(Instant now, PeerId edge) const override;
+  Instant get_failure_time(Instant now, PeerId edge) const override;
   Duration get_delay() const override;
   void report_verdict(Instant now, const Verdict& verdict) override { verdicts.emplace_back(now, verdict); }
 
@@ -52,6 +55,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
     Instant probe_time;  // When the link was last seen working.
     std::string permitted_feed;
     bool was_healthy = true;
+    bool was_responsive = true;
   };
 
   std::string name;
@@ -71,7 +75,8 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   std::optional<PeerId> pulled_peer;
   Instant delivery_time = kNever;
   Duration longest_outage{};
-  size_t dial_count = 0;
+  size_t dial_count = 0;       // Including probes.
+  size_t handshake_count = 0;  // Completed ones.
 
  private:
   FakeRegion& region_;
@@ -100,6 +105,7 @@ class FakeRegion {
 
   size_t count_accepted() const;
   size_t count_dials() const;
+  size_t count_handshakes() const;
   // The longest time for which an accepted subscriber had no working, permitted edge.
   Duration get_longest_outage() const;
   // The highest declared load of an edge so far, as a fraction of its uplink rate.
@@ -117,8 +123,11 @@ class FakeRegion {
   // Runs `action` at `time`, or as soon afterwards as `host` is not paused, and then polls `host`.
   void schedule(Instant time, FakeHost& host, std::function<void()> action);
   void poll_host(FakeHost& host);
-  PeerId dial_node(FakeHost& from, FakeHost& to);
-  void attempt_handshake(FakeHost& from, PeerId peer, Instant dial_time);
+  // A probe is the first of a dial's two round trips.
+  enum class DialPart : uint8_t { kWhole, kProbe, kRest };
+  PeerId dial_node(FakeHost& from, FakeHost& to, DialPart part = DialPart::kWhole);
+  void start_dial_part(FakeHost& from, PeerId peer, DialPart part);
+  void attempt_handshake(FakeHost& from, PeerId peer, Instant dial_time, DialPart part);
   void close_link(FakeHost& host, PeerId peer, CloseReason reason);
   void probe_links(FakeHost& host);
   void update_pull(FakeHost& subscriber);

@@ -13,6 +13,7 @@
 namespace feedrelay {
 
 struct RecordingHandler final : ConnectionHandler {
+  void on_reachable(Instant /*now*/) override { ++reachable_count; }
   void on_connected(Instant now) override {
     connect_time = now;
     if (connect_action) connect_action();
@@ -46,6 +47,7 @@ struct RecordingHandler final : ConnectionHandler {
   std::vector<Sequence> sequences;
   size_t last_path_index = 0;
   size_t media_call_count = 0;
+  size_t reachable_count = 0;
 };
 
 // Accepts every connection.

@@ -52,6 +52,23 @@ TEST_F(HandshakeTest, FirstRequestIsAnsweredAfterThreeRoundTrips) {
   EXPECT_EQ(server.get_counters().completed_handshakes, 1);
 }
 
+TEST_F(HandshakeTest, ProbeWaitsAtTheCookieAndThenConnectsInOneRoundTrip) {
+  options.is_probe = true;
+  RecordingHandler& dialler = client.dial(options);
+  dialler.connection->start_handshake(network.get_time());  // Has no effect before the cookie.
+  network.run_for(100ms);
+  network.history.clear();
+  network.run_for(4890ms);
+  EXPECT_EQ(dialler.reachable_count, 1);
+  EXPECT_TRUE(network.history.empty());
+
+  const Instant start_time = network.get_time();
+  dialler.connection->start_handshake(start_time);
+  network.run_for(1s);
+  EXPECT_EQ(dialler.connect_time, start_time + 40ms);
+  EXPECT_EQ(server.get_counters().completed_handshakes, 1);
+}
+
 TEST_F(HandshakeTest, ConfirmedConnectionSendsNothingByItself) {
   connect();
   network.history.clear();
