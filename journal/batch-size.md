@@ -39,3 +39,17 @@ reported. The burst duration decides. A path that is limited by its configured c
 does not waste that capacity; 1 ms applies after losses to a full queue. A first version applied it after queueing delay
 too. It failed the regression `choked-gateways`, and would have shrunk the batches of a worker that is short of CPU time.
 The last column is from a later commit than the others.
+
+## Small batches on many links
+
+With 450 subscriptions behind last miles of 41 to 64 Mbit/s and queues of 5 to 50 ms, bursts of 1 ms took two edges to 87% of
+their cores after the third was killed. A saturated worker then ignored the limit and sent 96 packets at once, which those
+queues dropped. The simulator, which has no CPU, passed. One run each on real processes, of 18,128,552 packets:
+
+| Burst after an overflow | On a saturated worker | Missed | Edge CPU seconds |
+|---|---|---|---|
+| 1 ms | 96 packets | 198,730 | 27 |
+| Half the peak queueing delay, 1 to 6 ms (chosen) | At least 16 packets | 0 | 17 |
+
+Jitter looks like a queue, so heavy loss that lasts 450 ms returns the burst to 1 ms. In simulation, eight families of last miles
+with queues from 1 ms, jitter up to 15 ms and an edge failure passed 12 seeds each, before and after.

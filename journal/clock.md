@@ -24,3 +24,9 @@ The check on separate machines found this three times; the simulator had not.
 
 A host wakes late, never early, so releases aim 1.5 ms before the slot. 5 to 8 ms would absorb about half of the host
 stalls that cost packets on busy machines, but would miss the target of 99.99% within 5 ms.
+
+## A queue that changes direction
+
+On an overloaded host, some subscribers of one feed released 130 ms early. The run was not traced, but reading the estimator
+showed one way to that error: it took any change of asymmetry between two windows with equal round trips for drift. A unit test in
+which 130 ms of queue moves to the other direction covers it. A shift above 1,500 ppm is now ignored.

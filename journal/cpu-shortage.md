@@ -77,6 +77,5 @@ every subscriber dialling, so it no longer does.
 - When other programs take a third or more of the cores after admission, packets are missed: 6.8 million of 166 million
   and 10.8 million of 140 million in two runs that shared their cores by accident.
 - 420 edges with 4,400 subscriptions on 16 vCPUs, 65% busy, had not recovered 8 s after all edges paused for 3 s. With
-  edges at normal priority the dials end within 3 s, yet a quarter of the packets arrive. The untested guess: every
-  lagging subscriber pulls from its standby, so each edge opens several more feeds, and the gateways saturate. The same
-  network collapsed when joins drove it to 94% before admission stopped; that run predates the three fixes above.
+  edges at normal priority the dials end within 3 s, yet a quarter of the packets arrive. [thousand-nodes.md](thousand-nodes.md#why-it-collapsed)
+  traces such a collapse.

@@ -86,17 +86,16 @@ In simulation, 20 last miles from 37 Mbit/s to 1 Gbit/s with queues of 1 to 300 
 sixth second, each missed 0 of 222,254 packets before and after the change. So did 226 random scenarios whose feeds were
 scaled to 32 Mbit/s.
 
-## Mixed packet sizes
+## Ticks starved paced links
 
-Only datagrams of one size share a send. With sizes drawn from 188 to 1,316 bytes for each packet, an edge carried 37
-subscriptions per core. Sorting a burst by size and padding each group would need about 25 sends for 384 packets, for 4%
-more bytes. It was not built: it needs a new datagram type, and transport streams have at most a few short datagrams per
-frame.
+With the ticks, `repair-storm.toml` missed about 3,700 of 165 million packets, stamped just after its links with 50% loss had
+recovered. Copies with idle uplinks missed none. The suspects were the ticks' progress timeout, the deferred backlog and the
+rule that turns copies off, and all three were wrong.
 
-## Open: recovery from heavy loss
+A trace of one link in a simulated copy with 300 subscriptions showed a permitted rate of 1.15 times the feed, and 0.5 to 0.7
+times sent. After heavy loss its batches had three packets, and it got one turn per round, while the bursts of a tick made a
+round last 40 ms. Any narrow last mile on a busy edge had the same fault.
 
-`repair-storm.toml` passed its last run on `ff7cc5a`'s code, and now misses packets stamped from 0 to about 0.2 s after its
-links with 50% loss recover: 7,253 on a full host and 3,715 of 164,978,229 on an idle one. Copies with 60 to 150
-subscriptions of three feeds miss none, simulated or real, and have nearly idle uplinks. The cause is not known. The
-candidates are the ticks, whose progress timeout is 1 s while a link waits for the uplink, and the deferred backlog of
-[outage-recovery.md](outage-recovery.md).
+A link whose batch exhausts its rate now goes into a queue that is served first, within its guarantee, and may overdraw the
+uplink by 4 ms. That copy failed 2 of 3 seeds before, and 0 of 8 after (154,394,300 packets). Ordering all links by virtual finish
+time would do the same, but lose the order by feed on which staging and prefetching rely.

@@ -52,4 +52,42 @@ of their edges depend on that. The cost is a tenth of a core.
 `ff7cc5a` and `6566eb4` alternately, three runs each, on an otherwise idle guest. The older commit failed every run of
 `join-surge.toml` and `thousand-nodes.toml`. The newer one passed `join-surge.toml` three times, but `thousand-nodes.toml`
 only once. Its two failed runs missed 19.2 and 18.1 million packets, and their gateways took 306 and 341 CPU seconds against
-140. They were not traced.
+140.
+
+## Why it collapsed
+
+Restricting the scenario to 22 vCPUs, and a copy with 384 edges and 6,000 subscriptions to 13, made the collapse repeatable.
+The relays' debug logs, counted per second, showed three causes.
+
+| Cause | Change |
+|---|---|
+| A pull that started with no margin counted as a severe lag at once. Each gateway put six others on standby in the same instant, so one late subscriber sent its feed to all twelve within 130 ms | Such a feed is watched only from half the delay on |
+| After a gateway's failure, 12% of the subscribers went on standby while their edges were catching up, even in simulation | No standby at a moderate lag while packets arrive at the feed's rate |
+| 255 edges were runnable while 14% of the cores were idle. The kernel balances `SCHED_IDLE` threads badly | Nice 5 where the load threads can be real-time |
+
+Reading the code showed a fourth: a starved edge reports a long round trip, which made its upstreams send small batches and parity
+to everybody. That reserve is now at most a tenth of the delay. By itself this did not prevent the collapse.
+
+The copy on 15 vCPUs, two runs at a time, one run each. All four still collapsed, after this many admissions:
+
+| Code | Edges | Admitted | Gateway CPU seconds | Worst 2 s overhead |
+|---|---|---|---|---|
+| Before | `SCHED_IDLE` | 3,342 | 116 | 10.5 |
+| Reserve, and late starts | `SCHED_IDLE` | 4,184 | 112 | 4.2 |
+| The same | Nice 5 | 5,019 | 57 | 2.7 |
+| The same | Nice 0 | 5,131 | 60 | 2.1 |
+
+## Wake-ups again
+
+An edge's profile is flat, and its top entries are the first function on each page after a context switch. With 384 edges, one
+run each:
+
+| Batching interval | Timers | Edge CPU seconds |
+|---|---|---|
+| 10 ms | Exact | 130 |
+| 24 ms | Exact | 127 |
+| 24 ms, and uplink bursts twice as long | Delayed too | 96 |
+
+A longer interval makes a joiner's clock less exact, so it applies only while the edge waits for a core 3% of the time. It is 20 ms,
+and timers stay exact while a rate limit is waited for. Kernel receive timestamps would keep the clock exact, but they are wall
+clock times, which the scenarios falsify. A join costs 12 ms of CPU time over all its nodes here, a fifth of the machine.

@@ -19,6 +19,8 @@ constexpr double kPacingHeadroom = 1.1;
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
 constexpr Duration kLongestBatch = 90ms;
+// A worker that is short of CPU time cannot afford smaller batches. Larger ones overflow common last miles.
+constexpr size_t kMinSaturatedBatchPackets = 16;
 constexpr Duration kMinProbeInterval = 6ms;
 // From this rate on, a link's media shows that it is alive between two progress messages.
 constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
@@ -239,7 +241,8 @@ size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index,
   const Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
   const auto feed_limit =
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
-  const size_t path_limit = scheduler_.is_saturated() ? kMaxBatchPackets : paths_.get_batch_limit(path_index);
+  const size_t path_limit =
+      std::max(paths_.get_batch_limit(path_index), scheduler_.is_saturated() ? kMinSaturatedBatchPackets : 0);
   const BurstProbe& probe = paths_.get_path(path_index).burst_probe;
   const bool may_burst = path_limit == kMaxBatchPackets && scheduler_.has_fast_uplink() &&
                          (scheduler_.is_saturated() ? probe.has_ever_passed() : probe.has_passed());

@@ -110,6 +110,7 @@ void Path::measure_delay(Instant now, const LinkReport& report) {
     base_window_end_ = now + kBaseTransitWindow;
   }
   base_transit_ = std::min(base_transit_, transit);
+  peak_queue_delay_ = std::max(peak_queue_delay_, transit - base_transit_);
 }
 
 void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
@@ -153,6 +154,9 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   const double window_packets = load.demand.get_bytes(kRecentLossWindow) / kFullPacketBytes;
   if (has_full_queue || (is_recently_lossy() && recent_loss_.lost > get_longest_burst(window_packets)))
     record_overflow(now);
+  lossy_since_ = is_recently_lossy() ? std::min(lossy_since_, now) : kNever;
+  has_lasting_loss_ =
+      has_overflowed() && (has_lasting_loss_ || now - lossy_since_ > round_trip_ + kRecentLossWindow * 3 / 2);
   if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
     capacity_change_time_ = now;

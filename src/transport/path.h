@@ -46,6 +46,8 @@ class Path {
   Instant get_confirmed_time() const { return last_echo_ ? last_echo_->send_time : kLongAgo; }
   // True if the path has recently lost packets to a full queue.
   bool has_overflowed() const { return echo_arrival_time_ < overflow_end_; }
+  // After an overflow: a burst that takes the path this long is expected to fit its queue.
+  Duration get_safe_burst_duration() const { return has_lasting_loss_ ? 0s : peak_queue_delay_ / 2; }
   // True while it loses more than a healthy path can, and has a queue.
   bool is_overflowing() const;
   bool is_padding_due(Instant now, Duration min_interval) const;
@@ -108,6 +110,9 @@ class Path {
   DataRate capacity_ = kUnlimitedRate;
   Instant capacity_change_time_ = kLongAgo;
   Instant overflow_end_ = kLongAgo;
+  Duration peak_queue_delay_{};
+  Instant lossy_since_ = kNever;
+  bool has_lasting_loss_ = false;  // Since the overflow began. The peak delay was then jitter, and no queue.
 };
 
 }  // namespace feedrelay

@@ -16,7 +16,7 @@ constexpr double kComfortableRateFactor = 2.2;
 constexpr double kMediaShare = 0.98;
 constexpr Duration kBurstDuration = 6ms;
 // For a path that loses packets below its configured capacity. Its queue may be very short.
-constexpr Duration kOverflowBurstDuration = 1ms;
+constexpr Duration kMinBurstDuration = 1ms;
 constexpr size_t kMinBatchPackets = 3;
 
 int get_tier(PathState state) {
@@ -116,7 +116,8 @@ void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
 
 Duration PathSet::get_burst_duration(uint8_t index) const {
   const bool has_short_queue = paths_[index].has_overflowed() && rates_[index] < get_rate_limit(index);
-  return has_short_queue ? kOverflowBurstDuration : kBurstDuration;
+  return has_short_queue ? std::clamp(paths_[index].get_safe_burst_duration(), kMinBurstDuration, kBurstDuration)
+                         : kBurstDuration;
 }
 
 bool PathSet::has_capacity(Instant now, uint8_t index) {

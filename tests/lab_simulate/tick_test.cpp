@@ -49,6 +49,12 @@ TEST(TickTest, SendsNoBurstsOverANarrowLink) {
   EXPECT_EQ(sent.loss_fraction, 0);
 }
 
+TEST(TickTest, SizesBatchesByTheQueueThatHasOverflowed) {
+  const Measurement sent = measure_edge("bitrate_mbps = 27", "rate_mbps = 50, queue_ms = 10");
+  EXPECT_GE(sent.fresh_packets, sent.batches * 10);
+  EXPECT_LT(sent.loss_fraction, 0.1);
+}
+
 TEST(TickTest, StopsBurstsWhenTheLinkBecomesNarrow) {
   const Measurement sent = measure_edge("bitrate_mbps = 27", "loss_percent = 0",
                                         R"({at_s = 3, action = "impair", target = "access:*", rate_mbps = 40})");
