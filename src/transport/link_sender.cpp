@@ -30,6 +30,8 @@ constexpr Duration kProgressLossMemory = 3s;
 constexpr Duration kMediaSilence = 300ms;
 constexpr Duration kRareProbeInterval = 600ms;
 constexpr int kProbesPerRarePadding = 8;
+// The longest interval between a gateway's reports on one path. With several paths, it answers every progress message.
+constexpr Duration kGatewaySilence = 300ms;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
 constexpr size_t kProgressHeaderBytes = 80;
@@ -219,6 +221,11 @@ SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
   return most_urgent;
 }
 
+// Once a gateway is silent, its siblings divide the capacity of the shared paths among themselves.
+bool LinkSender::is_suspended(Instant now) const {
+  return paths_.has_shared_rates() && now - last_report_time_ > kGatewaySilence * (paths_.get_count() > 1 ? 1 : 2);
+}
+
 bool LinkSender::is_rate_available(Instant now, const SendStream& stream, Instant slot) {
   const Duration margin = slot - now - stream.get_demand().reserve;
   const Duration delay = stream.get_feed().get_parameters().delay;
@@ -261,7 +268,7 @@ bool LinkSender::send_batch(Instant now) {
   const bool is_progress_due =
       now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
   if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due) send_progress(now);
-  if (stream == nullptr || !is_rate_available(now, *stream, slot)) return false;
+  if (stream == nullptr || is_suspended(now) || !is_rate_available(now, *stream, slot)) return false;
   const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_);
   if (!path_index) {
     scheduler_.extend_pacing(send_deadline_);

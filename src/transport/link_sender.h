@@ -71,6 +71,7 @@ class LinkSender {
   // When a progress message is sent by itself, unless a batch has carried one.
   Instant get_progress_time() const;
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
+  bool is_suspended(Instant now) const;
   bool is_rate_available(Instant now, const SendStream& stream, Instant slot);
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
   bool can_append_progress() const;
