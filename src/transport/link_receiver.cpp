@@ -8,8 +8,6 @@
 namespace feedrelay {
 namespace {
 
-// At six bytes each, these fit one message together with the other fields.
-constexpr size_t kMaxMissingRanges = 160;
 constexpr size_t kReportHeaderBytes = 96;
 constexpr size_t kMaxKnownEpochs = 4096;
 constexpr Duration kLoadWindow = 200ms;
@@ -32,16 +30,6 @@ bool is_possible_progress(Instant now, const LinkProgress& progress) {
                      [](const FeedProgress& entry) { return entry.feed.size() <= kMaxNameBytes; });
 }
 
-// The margin of a standby does not show this if it lacks, or cannot rule out, packets that are about to expire.
-bool is_news(const Feed& feed, const EpochProgress& standby) {
-  const Epoch* epoch = feed.find_epoch(standby.info.id);
-  if (epoch == nullptr) return !standby.settled.is_empty();
-  std::vector<SequenceRange> missing;
-  if (!standby.settled.is_empty()) epoch->get_ring().collect_missing(standby.settled, 1, missing);
-  return !missing.empty() ||
-         standby.info.heartbeat > epoch->get_info().heartbeat + get_failure_timeout(feed.get_parameters().delay);
-}
-
 }  // namespace
 
 LinkReceiver::LinkReceiver(std::string peer_name, size_t path_count, Duration delay, Duration idle_interval)
@@ -54,7 +42,7 @@ void LinkReceiver::attach(Instant now, Connection* connection) {
   condition_ = LinkCondition::kGood;
   first_unechoed_time_ = kNever;
   progress_interval_ = idle_interval_;
-  for (Pull& pull : pulls_) pull = {.feed = pull.feed, .mode = pull.mode, .new_packet_count = pull.new_packet_count};
+  for (FeedPull& pull : pulls_) pull.forget_upstream();
   last_heard_time_ = kLongAgo;
   if (connection_ == nullptr) return;
   connection_->enable_media_input();
@@ -68,15 +56,16 @@ void LinkReceiver::set_timing(Duration delay, Duration idle_interval) {
   idle_interval_ = idle_interval;
 }
 
-LinkReceiver::Pull* LinkReceiver::find_pull(const std::string& feed) {
-  const auto pull =
-      std::find_if(pulls_.begin(), pulls_.end(), [&](const Pull& held) { return held.feed->get_name() == feed; });
+FeedPull* LinkReceiver::find_pull(const std::string& feed) {
+  const auto pull = std::find_if(pulls_.begin(), pulls_.end(),
+                                 [&](const FeedPull& held) { return held.get_feed().get_name() == feed; });
   return pull != pulls_.end() ? &*pull : nullptr;
 }
 
 void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
-  Pull* pull = find_pull(feed.get_name());
-  if (mode == (pull != nullptr ? pull->mode : PullMode::kNone)) return;
+  FeedPull* pull = find_pull(feed.get_name());
+  if (mode == (pull != nullptr ? pull->get_mode() : PullMode::kNone)) return;
+  if (!is_healthy(now)) known_failure_time_ = get_failure_time();
   renew_pulls();
   std::erase(cancelled_feeds_, feed.get_name());
   if (mode == PullMode::kNone) {
@@ -90,32 +79,31 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
     first_pull_time_ = now;
     first_unechoed_time_ = kNever;
   }
-  if (pull == nullptr) pull = &pulls_.emplace_back(Pull{.feed = &feed});
-  pull->mode = mode;
+  if (pull == nullptr) pull = &pulls_.emplace_back(feed);
+  pull->set_mode(mode);
   // The pull is repeated quickly until it is answered.
-  pull->is_answered = false;
   pull_change_time_ = now;
 }
 
 size_t LinkReceiver::find_pull_index(const Feed& feed) const {
   return static_cast<size_t>(
-      std::find_if(pulls_.begin(), pulls_.end(), [&](const Pull& pull) { return pull.feed == &feed; }) -
+      std::find_if(pulls_.begin(), pulls_.end(), [&](const FeedPull& pull) { return &pull.get_feed() == &feed; }) -
       pulls_.begin());
 }
 
 std::optional<Instant> LinkReceiver::find_upstream_missing_slot(const Feed& feed) const {
   const size_t index = find_pull_index(feed);
-  return index < pulls_.size() ? pulls_[index].upstream_missing_slot : std::nullopt;
+  return index < pulls_.size() ? pulls_[index].find_upstream_missing_slot() : std::nullopt;
 }
 
 bool LinkReceiver::has_news(const Feed& feed) const {
   const size_t index = find_pull_index(feed);
-  return index < pulls_.size() && pulls_[index].has_news;
+  return index < pulls_.size() && pulls_[index].has_news();
 }
 
 uint64_t LinkReceiver::count_new_packets(const Feed& feed) const {
   const size_t index = find_pull_index(feed);
-  return index < pulls_.size() ? pulls_[index].new_packet_count : 0;
+  return index < pulls_.size() ? pulls_[index].get_new_packet_count() : 0;
 }
 
 Duration LinkReceiver::get_keepalive_period() const {
@@ -123,7 +111,7 @@ Duration LinkReceiver::get_keepalive_period() const {
   if (pulls_.empty()) return std::max(period, idle_interval_);
   // A pull that the upstream has not answered was lost or is not permitted yet, or else the upstream is overloaded.
   const bool has_unanswered_pull =
-      std::any_of(pulls_.begin(), pulls_.end(), [](const Pull& pull) { return !pull.is_answered; });
+      std::any_of(pulls_.begin(), pulls_.end(), [](const FeedPull& pull) { return !pull.is_answered(); });
   // Edges and subscribers are many, and fail over together.
   const bool can_wait = paths_.size() == 1 && idle_interval_ > period && delay_ > kLongDelay;
   if (has_unanswered_pull)
@@ -163,7 +151,7 @@ Instant LinkReceiver::get_failure_time() const {
   const Duration read_timeout = timeout * (adopts_feed_parameters_ && delay_ > kLongDelay ? 3 : 1);
   const Duration echo_timeout =
       round_trip + read_timeout + (pulls_.empty() ? 3 * get_keepalive_period() : progress_interval_);
-  return std::min(silence_time, first_unechoed_time_ + echo_timeout);
+  return std::min({silence_time, first_unechoed_time_ + echo_timeout, known_failure_time_});
 }
 
 bool LinkReceiver::has_small_mtu() const {
@@ -178,6 +166,7 @@ bool LinkReceiver::has_small_mtu() const {
 void LinkReceiver::mark_heard(Instant now) {
   if (!is_healthy(now)) recovery_time_ = now;
   last_heard_time_ = now;
+  known_failure_time_ = kNever;
 }
 
 LinkReceiver::InboundPath& LinkReceiver::record_arrival(Instant now, size_t path_index) {
@@ -205,7 +194,7 @@ size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<con
       const size_t new_count = insert_packets(now, *feed->second, packets.first(run_size));
       total_new_count += new_count;
       if (const size_t index = find_pull_index(*feed->second); index < pulls_.size())
-        pulls_[index].new_packet_count += new_count;
+        pulls_[index].add_new_packets(new_count);
     }
     packets = packets.subspan(run_size);
   }
@@ -286,7 +275,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
       may_remind && pulls_.empty() && progress->entries.empty() && progress->interval < idle_interval_;
   const bool is_renewal_due = has_wrong_interval || now - keepalive_time_ >= get_keepalive_period() * 3 / 4;
   const bool is_renewing = is_renewal_due && progress->entries.size() == pulls_.size() && cancelled_feeds_.empty() &&
-                           (pulls_.empty() || pulls_.front().is_answered);
+                           (pulls_.empty() || pulls_.front().is_answered());
   if (is_renewing) keepalive_time_ = now;
   std::vector<FeedRequest> requests;
   size_t impossible_epoch_count = 0;
@@ -299,7 +288,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   }
   // A report of loss renews the only pull as well.
   if (pulls_.size() == 1 && paths_.size() == 1 && requests.size() == 1 && requests.front().mode != PullMode::kNone &&
-      pulls_.front().is_answered && keepalive_time_ != kLongAgo)
+      pulls_.front().is_answered() && keepalive_time_ != kLongAgo)
     keepalive_time_ = now;
   const bool needs_echo = (progress->requests_report || is_unechoed) && is_first_part;
   if (!requests.empty() || is_renewing || needs_echo) send_report(now, path_index, std::move(requests));
@@ -318,106 +307,23 @@ size_t LinkReceiver::remove_impossible_epochs(Instant now, FeedProgress& progres
   });
 }
 
-// Returns the request that answers `progress`, if one is needed. `send_time` is on the local clock.
 std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
                                                         bool is_renewing) {
-  Pull* pull = find_pull(progress.feed);
+  FeedPull* pull = find_pull(progress.feed);
   if (pull == nullptr) return FeedRequest{.feed = progress.feed};
-  Feed& feed = *pull->feed;
-  const bool is_first_answer = !std::exchange(pull->is_answered, progress.mode == pull->mode);
-  pull->upstream_missing_slot = send_time + std::clamp<Duration>(progress.margin, -1h, 1h);
-  pull->has_news = progress.mode == PullMode::kStandby &&
-                   std::any_of(progress.epochs.begin(), progress.epochs.end(),
-                               [&](const EpochProgress& entry) { return is_news(feed, entry); });
   if (adopts_feed_parameters_ && progress.parameters.delay > 0s && progress.parameters.delay < 1h) {
-    feed.set_parameters(progress.parameters);
+    pull->get_feed().set_parameters(progress.parameters);
     delay_ = progress.parameters.delay;
   }
-  // Packets of an epoch that only the standby knows would not come, and must not count as progress.
-  if (pull->mode != PullMode::kLive) return is_renewing ? std::optional(build_request(now, *pull)) : std::nullopt;
-
-  bool needs_request = is_first_answer;
-  if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();
-  for (const EpochProgress& entry : progress.epochs) {
-    EpochInfo info = entry.info;
-    info.clock_offset -= *clock_.get_offset();
-    info.clock_round_trip = std::clamp<Duration>(info.clock_round_trip, 0s, 1h) + clock_.get_round_trip();
-    // In a blackout two gateways can pull from each other, and would pass the offset back and forth, adding their
-    // link's error each time. Only a message with news from the publisher says anything about its clock.
-    const Epoch* known_epoch = feed.find_epoch(info.id);
-    feed.merge_epoch(now, info, known_epoch == nullptr || info.heartbeat > known_epoch->get_info().heartbeat);
-    feeds_by_epoch_[info.id] = &feed;
-    needs_request |= !info.keys.empty();
+  if (pull->is_live()) {
+    if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();
+    for (const EpochProgress& entry : progress.epochs) feeds_by_epoch_[entry.info.id] = &pull->get_feed();
   }
-
-  std::vector<std::pair<EpochId, std::vector<SequenceRange>>> missing_by_epoch;
-  for (const EpochProgress& entry : progress.epochs) {
-    const Epoch* epoch = feed.find_epoch(entry.info.id);
-    if (epoch == nullptr) continue;
-    auto missing = find_missing(now, *epoch, entry, kMaxMissingRanges / progress.epochs.size());
-    if (const auto& observe = connection_->get_environment().on_packets_requested) {
-      for (const SequenceRange range : missing) observe(entry.info.id, range);
-    }
-    if (!missing.empty()) missing_by_epoch.emplace_back(entry.info.id, std::move(missing));
-  }
-  if (missing_by_epoch.empty() && !needs_request && !is_renewing) return std::nullopt;
-  FeedRequest request = build_request(now, *pull);
-  for (EpochRequest& epoch_request : request.epochs) {
-    for (const auto& [id, missing] : missing_by_epoch) {
-      if (id == epoch_request.id) epoch_request.missing = encode_ranges(missing);
-    }
-  }
-  return request;
+  return pull->apply_progress(now, progress, send_time, is_renewing, get_pull_context());
 }
 
-std::vector<SequenceRange> LinkReceiver::find_missing(Instant now, const Epoch& epoch, const EpochProgress& progress,
-                                                      size_t max_count) const {
-  const PacketRing& ring = epoch.get_ring();
-  SequenceRange range = progress.settled;
-  // The message may have waited in a queue. Then only the holes after a held packet that is still reachable are known
-  // to be reachable too.
-  const WallTime reachable_time = epoch.get_timestamp(now + round_trip_ / 2 + 1ms);
-  if (progress.first_settled_timestamp < reachable_time) {
-    const Packet* unreachable = ring.find_last_before(reachable_time);
-    range.begin =
-        std::max(range.begin, ring.find_held(unreachable != nullptr ? unreachable->get_header().sequence + 1 : 0));
-    if (range.begin >= ring.get_span().end) return {};
-  }
-  std::vector<SequenceRange> missing;
-  ring.collect_missing(range, SIZE_MAX, missing);
-  const auto holes = missing.empty() ? std::nullopt : decode_ranges(progress.holes);
-  if (holes && !holes->empty()) {
-    RangeSet requested;
-    for (const SequenceRange part : missing) requested.add(part);
-    for (const SequenceRange hole : *holes) requested.remove(hole);
-    missing = requested.get_ranges();
-  }
-  // The oldest holes are the most urgent. But after heavy loss there are thousands, which must not hide the new ones.
-  const auto half_count = static_cast<ptrdiff_t>(max_count / 2);
-  if (missing.size() > max_count) missing.erase(missing.begin() + half_count, missing.end() - half_count);
-  return missing;
-}
-
-FeedRequest LinkReceiver::build_request(Instant now, const Pull& pull) const {
-  const Feed& feed = *pull.feed;
-  // Gateways without a route may pull from each other, and would add their link's delay to the reserve each time.
-  const Epoch* newest = feed.find_newest_epoch();
-  const bool is_stalled = own_key_ && (newest == nullptr || newest->get_last_slot() + 2 * get_failure_timeout(delay_) <
-                                                                now + newest->get_arrival_margin());
-  FeedRequest request{.feed = feed.get_name(),
-                      .mode = pull.mode,
-                      .margin = feed.get_first_missing_slot(now) - now,
-                      .reserve = is_stalled ? 0s : feed.demand.reserve};
-  for (const auto& epoch : feed.get_epochs()) {
-    request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end,
-                              epoch->get_timestamp(now + request.margin), epoch->get_key_end()});
-  }
-  if (!own_key_) return request;
-  request.path_vector.push_back(*own_key_);
-  for (const NodeKey key : feed.requesters) {
-    if (key != own_key_ && request.path_vector.size() < kMaxPathVectorSize) request.path_vector.push_back(key);
-  }
-  return request;
+FeedPull::LinkContext LinkReceiver::get_pull_context() const {
+  return {connection_->get_environment(), clock_, round_trip_, own_key_};
 }
 
 void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries) {
@@ -438,7 +344,7 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
 void LinkReceiver::send_keepalive(Instant now) {
   keepalive_time_ = now;
   std::vector<FeedRequest> requests;
-  for (const Pull& pull : pulls_) requests.push_back(build_request(now, pull));
+  for (FeedPull& pull : pulls_) requests.push_back(pull.build_keepalive(now, get_pull_context()));
   for (std::string& feed : cancelled_feeds_) requests.push_back({.feed = std::move(feed)});
   cancelled_feeds_.clear();
   for (size_t index = 0; index < paths_.size(); ++index) send_report(now, index, requests);
@@ -467,8 +373,8 @@ void LinkReceiver::send_message(Bytes message) {
 
 DataRate LinkReceiver::measure_load(Instant now) {
   DataRate demand;
-  for (const Pull& pull : pulls_) {
-    if (pull.mode == PullMode::kLive) demand += pull.feed->get_wire_rate();
+  for (const FeedPull& pull : pulls_) {
+    if (pull.is_live()) demand += pull.get_feed().get_wire_rate();
   }
   if (recovery_time_ != kNever && recovery_time_ > load_window_start_) {
     // What an outage left unused is needed all the more afterwards.
@@ -492,7 +398,7 @@ DataRate LinkReceiver::measure_load(Instant now) {
 LinkStatus LinkReceiver::get_status(Instant now) const {
   LinkStatus status{
       .peer = peer_name_, .is_upstream = true, .is_healthy = is_healthy(now) && condition_ != LinkCondition::kDegraded};
-  for (const Pull& pull : pulls_) status.feed_count += pull.mode == PullMode::kLive ? 1 : 0;
+  for (const FeedPull& pull : pulls_) status.feed_count += pull.is_live() ? 1 : 0;
   if (connection_ == nullptr) return status;
   for (const InboundPath& path : paths_) {
     PathStatus& entry = status.paths.emplace_back(path.status);

@@ -1,4 +1,4 @@
-// The receiving end of a link: pulls feeds, reports what they lack, and judges the upstream's health.
+// The receiving end of a link: measures its paths, sends its pulls' reports, and judges the upstream's health.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +12,7 @@
 #include "feed/feed.h"
 #include "transport/clock_estimator.h"
 #include "transport/connection.h"
+#include "transport/feed_pull.h"
 #include "transport/link_status.h"
 #include "transport/parity.h"
 
@@ -76,14 +77,6 @@ class LinkReceiver {
   LinkStatus get_status(Instant now) const;
 
  private:
-  struct Pull {
-    Feed* feed = nullptr;
-    PullMode mode = PullMode::kNone;
-    std::optional<Instant> upstream_missing_slot;
-    bool has_news = false;
-    uint64_t new_packet_count = 0;
-    bool is_answered = false;
-  };
   struct InboundPath {
     std::optional<Echo> last_progress;
     Duration settle_time{};
@@ -96,7 +89,7 @@ class LinkReceiver {
     PathStatus status;
   };
 
-  Pull* find_pull(const std::string& feed);
+  FeedPull* find_pull(const std::string& feed);
   size_t find_pull_index(const Feed& feed) const;
   void mark_heard(Instant now);
   InboundPath& record_arrival(Instant now, size_t path_index);
@@ -105,9 +98,7 @@ class LinkReceiver {
   size_t remove_impossible_epochs(Instant now, FeedProgress& progress) const;
   std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
                                             bool is_renewing);
-  std::vector<SequenceRange> find_missing(Instant now, const Epoch& epoch, const EpochProgress& progress,
-                                          size_t max_count) const;
-  FeedRequest build_request(Instant now, const Pull& pull) const;
+  FeedPull::LinkContext get_pull_context() const;
   void send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries);
   void send_keepalive(Instant now);
   Duration get_keepalive_period() const;
@@ -121,7 +112,7 @@ class LinkReceiver {
   std::optional<EpochId> permitted_epoch_;
   std::optional<NodeKey> own_key_;
 
-  absl::InlinedVector<Pull, 1> pulls_;
+  absl::InlinedVector<FeedPull, 1> pulls_;
   std::vector<std::string> cancelled_feeds_;
   absl::flat_hash_map<EpochId, Feed*> feeds_by_epoch_;
 
@@ -141,6 +132,7 @@ class LinkReceiver {
   Instant last_heard_time_ = kLongAgo;
   Instant first_pull_time_ = kLongAgo;    // When the link last went from idle to pulling.
   Instant first_unechoed_time_ = kNever;  // Of the oldest report that no later progress message has echoed.
+  Instant known_failure_time_ = kNever;   // A change of the pulls changes the timeouts, but does not undo a failure.
   Instant pull_change_time_;
   Instant recovery_time_ = kNever;
   Instant report_time_ = kLongAgo;

@@ -88,11 +88,8 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
   for (const EpochRequest& epoch_request : request.epochs) {
     EpochState& state = get_state(epoch_request.id);
     state.key_end = epoch_request.key_end;
-    if (!state.is_open) {
-      state.cursor = epoch_request.received_end;
-    } else if (horizon >= last_horizon_) {
-      queue_repairs(state, epoch_request, horizon);
-    }
+    if (!state.is_open) state.cursor = epoch_request.received_end;
+    if (is_live() && horizon >= last_horizon_) queue_repairs(state, epoch_request, horizon);
   }
   last_horizon_ = std::max(last_horizon_, horizon);
   return changes_mode;
