@@ -155,9 +155,13 @@ Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
 std::vector<FeedPuller::Candidate> UpstreamRouter::rank_upstreams(const FeedConfig& feed) const {
   std::vector<FeedPuller::Candidate> candidates;
   if (link_states_) {
+    const bool has_venue = std::ranges::any_of(config_->nodes, [&](const NodeConfig& node) {
+      return node.role == Role::kIngest && node.venue == feed.venue && node.region == self_->region;
+    });
     for (const LinkStateTable::Option& option : link_states_->rank_upstreams(feed)) {
+      const bool is_near_venue = has_venue && option.node->region == self_->region;
       if (Upstream* upstream = find_upstream(option.node->name))
-        candidates.push_back({&upstream->get_link(), option.cost.has_value()});
+        candidates.push_back({&upstream->get_link(), option.cost.has_value(), is_near_venue});
     }
     return candidates;
   }

@@ -31,7 +31,8 @@ Duration FeedPuller::get_review_interval() const { return get_failure_timeout() 
 
 Duration FeedPuller::get_update_interval() const {
   const bool is_calm = sources_.size() == 1 && monitor_.get_severity() < 0.5 && move_pending_since_ == kNever;
-  return get_review_interval() * (is_calm && feed_.get_parameters().delay > kLongDelay ? 2 : 1);
+  const Duration interval = get_review_interval() * (is_calm && feed_.get_parameters().delay > kLongDelay ? 2 : 1);
+  return std::max(limit_to_margin(interval, 16), get_review_interval() / 2);
 }
 
 void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool is_worker_saturated) {
@@ -85,9 +86,9 @@ void FeedPuller::log_state(Instant now) const {
                           to_milliseconds(link.get_round_trip()), link.count_new_packets(feed_));
     }
   }
-  spdlog::trace("{}: margin={:.0f} severity={:.1f}{}{}{}", feed_.get_name(),
-                to_milliseconds(monitor_.get_missing_slot() - now), monitor_.get_severity(),
-                monitor_.is_falling() ? " falling" : "", monitor_.is_keeping_up() ? " keeping-up" : "", text);
+  spdlog::trace("{}: margin={:.0f} severity={:.1f}{}{}{}", feed_.get_name(), to_milliseconds(monitor_.get_margin()),
+                monitor_.get_severity(), monitor_.is_falling() ? " falling" : "",
+                monitor_.is_keeping_up() ? " keeping-up" : "", text);
 }
 
 void FeedPuller::review_sources(Instant now) {
@@ -126,18 +127,22 @@ bool FeedPuller::is_stalled(Instant now) const { return now - monitor_.get_arriv
 // Narrow paths take seconds to catch up after an outage. A second copy of a feed on them would only prolong that, so it
 // is justified only if the first has all but stopped. A sibling would fetch its copy over the primary's paths.
 bool FeedPuller::may_add_load(Instant now, const LinkReceiver& link) const {
-  const LinkReceiver& narrow_link = link.is_narrow() ? link : *get_primary_link();
+  const LinkReceiver& narrow_link =
+      link.is_narrow() || !is_sibling(link, *get_primary_link()) ? link : *get_primary_link();
   return !narrow_link.is_narrow() ||
          now - std::max({monitor_.get_flow_time(), narrow_link.get_recovery_time(), no_supply_time_}) >
              2 * get_failure_timeout();
 }
 
-// The time that an upstream gets to show that it delivers, but no more than a part of the margin. In a gap there is no
-// margin to save.
-Duration FeedPuller::get_trial_timeout(Instant now, const LinkReceiver& link) const {
-  const Duration timeout = std::min(link.get_round_trip(), get_failure_timeout()) + get_review_interval();
-  const Duration margin = monitor_.get_missing_slot() - now;
-  return margin > get_review_interval() ? std::min(timeout, margin / 4) : timeout;
+// Returns `timeout`, or the margin divided by `divisor` if that is less. In a gap there is no margin to save.
+Duration FeedPuller::limit_to_margin(Duration timeout, int divisor) const {
+  const Duration margin = monitor_.get_margin();
+  return margin > get_review_interval() ? std::min(timeout, margin / divisor) : timeout;
+}
+
+// The time that an upstream gets to show that it delivers.
+Duration FeedPuller::get_trial_timeout(const LinkReceiver& link) const {
+  return limit_to_margin(std::min(link.get_round_trip(), get_failure_timeout()) + get_review_interval(), 4);
 }
 
 // True if the live sources are known to have failed, and `preferred` is known not to share their fault.
@@ -154,7 +159,7 @@ bool FeedPuller::needs_failover(Instant now, const LinkReceiver& preferred) cons
   if (is_sibling(preferred, primary) && now - primary.get_failure_time() < 2 * get_review_interval()) return false;
   // After an outage of all links, they return one after another.
   return preferred.is_responsive(now) &&
-         now - std::max(no_supply_time_, preferred.get_recovery_time()) > get_failure_timeout();
+         now - std::max(no_supply_time_, preferred.get_recovery_time()) > limit_to_margin(get_failure_timeout(), 7);
 }
 
 void FeedPuller::widen_standbys(Instant now) {
@@ -164,20 +169,39 @@ void FeedPuller::widen_standbys(Instant now) {
   // The first standby of a gateway has the feed nearby. A sibling or a third region would fetch a second copy across an
   // ocean.
   const bool is_narrow_search = is_off_air || (policy_.has_siblings && monitor_.get_severity() < kWideSearchSeverity);
-  const size_t target_count =
+  size_t target_count =
       is_narrow_search ? 1 : std::min(kMaxStandbys, static_cast<size_t>(4 * monitor_.get_severity()) - 2);
+  const std::vector<const LinkReceiver*> pinned_links = pin_standbys(now);
+  target_count = std::max(target_count, pinned_links.size() + 1);
   if (candidates.size() > sources_.size() && count_sources(PullMode::kStandby) >= target_count) {
     drop_sources(now, [&](const Source& source) {
       return source.mode == PullMode::kStandby && source.ahead_since == kNever &&
+             std::ranges::count(pinned_links, source.link) == 0 &&
              now - source.since > 2 * (get_failure_timeout() + source.link->get_round_trip());
     });
   }
-  for (size_t step = 0; step < candidates.size() && count_sources(PullMode::kStandby) < target_count; ++step) {
-    LinkReceiver* link = candidates[next_standby_index_++ % candidates.size()].link;
-    const Rank rank = ranking_.get_rank(now, link);
-    if (!is_pulling_from(link) && !rank.is_down && !rank.lacks_route && may_add_load(now, *link))
-      set_mode(now, *link, PullMode::kStandby);
+  for (size_t step = 0; step < candidates.size() && count_sources(PullMode::kStandby) < target_count; ++step)
+    add_standby(now, *candidates[next_standby_index_++ % candidates.size()].link);
+}
+
+// In a gap, the publisher may return at any ingest, which link state does not show. Returns the upstreams that
+// therefore stay on standby while the others take turns.
+std::vector<const LinkReceiver*> FeedPuller::pin_standbys(Instant now) {
+  std::vector<const LinkReceiver*> links;
+  if (monitor_.get_margin() > 0s) return links;
+  for (const Candidate& candidate : ranking_.get_candidates()) {
+    if (!candidate.is_near_venue || candidate.link == get_primary_link()) continue;
+    if (!ranking_.get_rank(now, candidate.link).has_supply()) continue;
+    add_standby(now, *candidate.link);
+    links.push_back(candidate.link);
   }
+  return links;
+}
+
+void FeedPuller::add_standby(Instant now, LinkReceiver& link) {
+  const Rank rank = ranking_.get_rank(now, &link);
+  if (!is_pulling_from(&link) && !rank.is_down && !rank.lacks_route && may_add_load(now, link))
+    set_mode(now, link, PullMode::kStandby);
 }
 
 // True while there is reason to expect that `source` will end the lag without `standby`.
@@ -190,16 +214,19 @@ bool FeedPuller::is_promising(Instant now, const Source& source, const Source& s
   const bool is_better_sibling =
       is_sibling(link, *standby.link) && !rank.lacks_route && rank.index < ranking_.get_rank(now, standby.link).index;
   if (is_better_sibling && !has_packets &&
-      now - standby.ahead_since < get_trial_timeout(now, *standby.link) + get_review_interval())
+      now - standby.ahead_since < get_trial_timeout(*standby.link) + get_review_interval())
     return true;
   if (source.mode != PullMode::kLive) return false;
   const Instant start = std::max({source.since, link.get_recovery_time(), has_packets ? source.ahead_since : kLongAgo});
   // A link that keeps failing and recovering gets no new trial each time.
-  const Duration timeout = get_trial_timeout(now, link);
+  const Duration timeout = get_trial_timeout(link);
   if (now < std::min(start + timeout, std::max(source.since, standby.ahead_since) + 2 * timeout)) return true;
   // At the feed's rate it will catch up. If this node's own link is the bottleneck, duplicates would prevent that.
   const bool is_no_worse = link.get_condition() == LinkCondition::kGood || ranking_.is_penalized(now, standby.link);
-  return has_packets && is_no_worse && monitor_.is_keeping_up();
+  // An upstream that does not hear the reports sends fresh packets at that rate too, but repairs nothing.
+  const bool is_repairing =
+      now - std::max(start, monitor_.get_progress_time()) <= std::max(2 * timeout, monitor_.get_margin() / 2);
+  return has_packets && is_no_worse && is_repairing && monitor_.is_keeping_up();
 }
 
 // An upstream that takes the feed from this node is never ahead, so a promotion cannot form a loop.

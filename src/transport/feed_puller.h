@@ -62,7 +62,8 @@ class FeedPuller {
   bool may_add_load(Instant now, const LinkReceiver& link) const;
   bool needs_failover(Instant now, const LinkReceiver& preferred) const;
   bool is_promising(Instant now, const Source& source, const Source& standby) const;
-  Duration get_trial_timeout(Instant now, const LinkReceiver& link) const;
+  Duration get_trial_timeout(const LinkReceiver& link) const;
+  Duration limit_to_margin(Duration timeout, int divisor) const;
   Duration get_failure_timeout() const;
   Duration get_review_interval() const;
   size_t count_sources(PullMode mode) const;
@@ -70,6 +71,8 @@ class FeedPuller {
 
   void review_sources(Instant now);
   void widen_standbys(Instant now);
+  std::vector<const LinkReceiver*> pin_standbys(Instant now);
+  void add_standby(Instant now, LinkReceiver& link);
   void promote_standby(Instant now);
   void choose_among_live_sources(Instant now);
   void move_to_preferred(Instant now, LinkReceiver& preferred);

@@ -17,6 +17,8 @@ constexpr double kRepairRoundFactor = 2.4;
 // Above the interval between frames plus a repair round on a short link.
 constexpr Duration kMinThreshold = 60ms;
 constexpr double kKeepUpShare = 0.85;
+constexpr double kChokedShare = 0.6;
+constexpr double kChokedSeverity = 0.25;
 constexpr double kFlowShare = 0.25;
 
 }  // namespace
@@ -63,8 +65,16 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   const Duration arrival_margin = feed.get_arrival_margin();
   const Duration longer_lag =
       std::max(usual_margin_ - arrival_margin, std::min(usual_margin_, arrival_margin) - margin);
-  severity_ = std::min(to_seconds(usual_margin_ - margin) / to_seconds(threshold),
-                       to_seconds(longer_lag) / to_seconds(std::max(repair_time, kMinThreshold / 2)));
+  const double total_severity = to_seconds(usual_margin_ - margin) / to_seconds(threshold);
+  // A choked link causes both. Unlike a late host, it also stays far below the feed's rate.
+  measure_arrival_rate(elapsed, feed);
+  const bool is_choked = total_severity >= kChokedSeverity && get_arrival_share(feed) < kChokedShare;
+  choked_since_ = is_choked ? std::min(choked_since_, now - elapsed) : kNever;
+  const double choked_severity =
+      is_choked ? kChokedSeverity + to_seconds(now - choked_since_) / to_seconds(threshold) : 0;
+  severity_ = std::min(
+      total_severity,
+      std::max(choked_severity, to_seconds(longer_lag) / to_seconds(std::max(repair_time, kMinThreshold / 2))));
   // With a delay of very few round trips, only a lasting stall stands out.
   severity_ = std::max(severity_, to_seconds(now - progress_time_) / to_seconds(std::min(threshold, delay)));
 
@@ -75,7 +85,7 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   const WallTime heartbeat = epoch != nullptr ? epoch->get_info().heartbeat : WallTime{};
   if (has_new_packets || progress_time_ == now) packet_time_ = now;
   if (std::exchange(heartbeat_, heartbeat) != heartbeat || packet_time_ == now) arrival_time_ = now;
-  measure_arrival_rate(elapsed, feed);
+  is_keeping_up_ = severity_ >= 1 && get_arrival_share(feed) >= kKeepUpShare;
 }
 
 void MarginMonitor::measure_arrival_rate(Duration elapsed, const Feed& feed) {
@@ -88,13 +98,15 @@ void MarginMonitor::measure_arrival_rate(Duration elapsed, const Feed& feed) {
       new_count > 0 && newest != nullptr &&
       arrival_rate_ * newest->get_mean_wire_size() > kFlowShare * newest->get_wire_rate().bytes_per_second;
   if (is_flowing || flow_time_ == kLongAgo) flow_time_ = update_time_;
-  is_keeping_up_ = false;
-  const Epoch* epoch = severity_ >= 1 ? newest : nullptr;
+}
+
+// The arrival rate as a share of the rate at which the held packets were published.
+double MarginMonitor::get_arrival_share(const Feed& feed) const {
+  const Epoch* epoch = feed.find_newest_epoch();
   const Packet* oldest = epoch != nullptr ? epoch->get_ring().find(epoch->get_ring().get_span().begin) : nullptr;
-  if (oldest == nullptr || epoch->get_info().published_end <= oldest->get_header().sequence) return;
+  if (oldest == nullptr || epoch->get_info().published_end <= oldest->get_header().sequence) return 0;
   const auto published_count = static_cast<double>(epoch->get_info().published_end - oldest->get_header().sequence);
-  is_keeping_up_ = arrival_rate_ * to_seconds(epoch->get_info().heartbeat - oldest->get_header().timestamp) >=
-                   kKeepUpShare * published_count;
+  return arrival_rate_ * to_seconds(epoch->get_info().heartbeat - oldest->get_header().timestamp) / published_count;
 }
 
 }  // namespace feedrelay

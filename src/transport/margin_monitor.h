@@ -17,6 +17,8 @@ class MarginMonitor {
   Instant get_missing_slot() const { return missing_slot_; }
   // Earlier packets are the remainder of a blackout.
   Instant get_first_watched_slot() const { return first_slot_; }
+  // At the last update, and 0 before the first.
+  Duration get_margin() const { return missing_slot_ > update_time_ ? missing_slot_ - update_time_ : 0s; }
   // The loss of margin, as a multiple of the loss at which the feed lags.
   double get_severity() const { return severity_; }
   // True while the feed lags and is not recovering.
@@ -32,6 +34,7 @@ class MarginMonitor {
 
  private:
   void measure_arrival_rate(Duration elapsed, const Feed& feed);
+  double get_arrival_share(const Feed& feed) const;
 
   double lag_fraction_;
   Instant update_time_ = kNever;
@@ -41,6 +44,7 @@ class MarginMonitor {
   Instant arrival_time_;
   Instant packet_time_;
   Instant flow_time_ = kLongAgo;
+  Instant choked_since_ = kNever;  // Since when the feed has been losing margin to a low arrival rate.
   WallTime heartbeat_;
   Duration usual_margin_{};
   Duration best_arrival_margin_{};

@@ -12,7 +12,8 @@ class UpstreamRanking {
  public:
   struct Candidate {
     LinkReceiver* link = nullptr;
-    bool has_route = true;  // False if the upstream is known to be cut off from the feed's venue.
+    bool has_route = true;       // False if the upstream is known to be cut off from the feed's venue.
+    bool is_near_venue = false;  // The upstream and this gateway are both in the region of the feed's venue.
   };
 
   // Lower is better.
