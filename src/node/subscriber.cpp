@@ -24,6 +24,7 @@ constexpr Duration kStandbyProbeInterval = 1s;
 // A host wakes late and never early, so aiming slightly early centres the releases on their slots.
 constexpr Duration kReleaseLead = 1500us;
 constexpr Duration kMaxReviewLateness = 10ms;
+constexpr int kRestartCount = 3;
 constexpr double kLagFraction = 0.33;
 
 }  // namespace
@@ -89,7 +90,7 @@ class Subscriber::State final : public SubscriberHost {
       if (message.front() >= kFirstAdmissionMessageType) {
         state.review_time_ = now;
         state.selector_->receive_message(now, id, message);
-        admission_message_time = now;
+        if (link) detect_outage_end(now);
         // The message may be the permission that a pull is waiting for.
         if (link && is_pulling && !link->find_upstream_missing_slot(state.feed_)) link->renew_pulls();
       } else if (!link || !link->receive_message(now, path_index, message)) {
@@ -105,19 +106,27 @@ class Subscriber::State final : public SubscriberHost {
       state.selector_->remove_peer(now, id, reason);
     }
 
-    // In a long outage the edge stops sending on the link. Its answer to a claim shows that a report would restart it.
+    // In a long outage the edge ends the pull and stops probing. An answer to a claim is often the first sign of its
+    // return.
+    void detect_outage_end(Instant now) {
+      const Duration answer_gap = now - std::min(now, std::exchange(admission_message_time, now));
+      const bool may_have_lost_pull = is_pulling && answer_gap > get_pull_timeout(link->get_delay(), true);
+      if (may_have_lost_pull || now - link->get_last_heard_time() > kStandbyProbeInterval)
+        restart_count = kRestartCount;
+    }
     void restart_link(Instant now) {
-      if (link->is_healthy(now) || admission_message_time - link->get_last_heard_time() < kStandbyProbeInterval) return;
-      if (now - admission_message_time > kStandbyProbeInterval || now < next_restart_time) return;
+      if (restart_count == 0 || now < next_restart_time) return;
+      --restart_count;
       next_restart_time = now + get_failure_timeout(link->get_delay()) / 2;
-      link->renew_pulls();
+      if (!link->is_healthy(now) || (is_pulling && state.puller_.is_falling_behind())) link->renew_pulls();
     }
 
     State& state;
     PeerId id;
     Connection* connection = nullptr;  // Null once closed. The peer is then removed at the next review.
     std::optional<LinkReceiver> link;  // To edges only.
-    Instant admission_message_time = kLongAgo;
+    Instant admission_message_time = kNever;
+    int restart_count = 0;  // How often restart_link may still renew the pulls.
     Instant next_restart_time = kLongAgo;
     bool was_healthy = true;
     bool was_responsive = true;

@@ -1,6 +1,6 @@
 // When a subscriber without a usable edge probes others, and when it starts a handshake with one that has answered.
 // Thousands of subscribers lose their edges together, often to a short stall, and their handshakes must not cause the
-// next one. A probe costs an edge one stateless reply. journal/failover.md has the measurements.
+// next one. A probe costs an edge one stateless reply. journal/edge-search.md has the measurements.
 #pragma once
 
 #include <algorithm>
@@ -50,6 +50,8 @@ class SearchPace {
     return is_gradual_ ? std::max(hedge_time_, refill_time_ - (kHandshakeBurst - 1) * kHandshakeInterval) : hedge_time_;
   }
   void record_handshake(Instant now) {
+    // The outage is over. Should this edge fail too, the others must be probed as in a new search.
+    if (is_prolonged(now)) start_time_ = now;
     refill_time_ = std::max(refill_time_, now) + (is_gradual_ ? kHandshakeInterval : 0s);
     // Without spare time, the second handshake starts at once. It covers the loss of the first, or yields the standby.
     if (++handshake_count_ % 2 == 0 || is_gradual_) hedge_time_ = now + get_hedge_delay(round_trip_);

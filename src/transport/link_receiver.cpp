@@ -166,7 +166,8 @@ bool LinkReceiver::has_small_mtu() const {
 void LinkReceiver::mark_heard(Instant now) {
   if (!is_healthy(now)) recovery_time_ = now;
   last_heard_time_ = now;
-  known_failure_time_ = kNever;
+  // An upstream that may not hear this end stays failed until it echoes a report.
+  if (first_unechoed_time_ >= known_failure_time_) known_failure_time_ = kNever;
 }
 
 LinkReceiver::InboundPath& LinkReceiver::record_arrival(Instant now, size_t path_index) {
@@ -235,7 +236,7 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   if (progress.echo->send_time > path.last_echoed_time) {
     path.last_echoed_time = progress.echo->send_time;
     path.outbound_transit = progress.echo->receive_time - progress.echo->send_time;
-    if (path.last_echoed_time >= first_unechoed_time_) first_unechoed_time_ = kNever;
+    if (path.last_echoed_time >= first_unechoed_time_) first_unechoed_time_ = known_failure_time_ = kNever;
   }
   // An old echo would mix samples from before and after some drift.
   if (now - path.last_echoed_time > 5s) return;
