@@ -81,3 +81,14 @@ model and passes the same scenario. Four feedback loops were removed:
 - Hedged dials of a join did not back off.
 - A silent connection was closed after 700 ms. It now stays open until a newer one to the same edge answers.
 - A saturated worker still accepted 500 handshakes a second. It now goes down to 50.
+
+## The slowest answers of `join-surge`
+
+The guess was that retransmission timers make the slowest 1%. They do not. In a simulated copy at a low bitrate, the 99th
+percentile is 254 ms without access loss, which is six of the longest round trips. It is 257 ms at the scenario's 1%, and
+295 ms at 3%.
+
+One run on real processes, with each step timed, gave 381 ms (0 of 127,855,967 packets missed). Of the 200 slowest answers,
+170 were among the 1,500 requests at time zero, which waited up to 176 ms in the gateways' queues for TLS work. The other 30
+began within about a second of the kill of an edge, and waited for the dial to a second one. None came from the surge
+itself. The timers are unchanged: shorter ones would only add handshakes to those queues.

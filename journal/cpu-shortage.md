@@ -47,7 +47,7 @@ The wrong guess was that handshakes were the cost. Once they were paced, the fai
 messages. A standby is probed once a second, so it looked healthy for longer than its primary, and everybody moved from
 one stalled edge to another. The price of the last change is one round trip per failover. With the slower search, the
 longest outage when 16 of 40 edges die is 1,260 ms in the fake region, where it was 600. Delays below 2.4 s keep the fast
-search.
+search. `edge-search.md` describes the search that replaced this one, and has neither cost.
 
 A pause of 3 s showed three more loops. Late answers raised the round trip estimate, which switched the slow search off;
 it now goes by the minimum. Every subscriber dialled all gateways, on every path; it now dials two and pauses. And the

@@ -47,6 +47,25 @@ gateway with 318 edges from 8.5 to 3.8 Mbit/s. A fixed budget of reports per gat
 directory would go on naming dead edges for 4 to 12 s, where it now stops after 1.1 s, and subscribers that have lost both
 of their edges depend on that. The cost is a tenth of a core.
 
+### Rare reports, with alerts
+
+The objection holds only if the gateway cannot ask. Reports are now rare while a region is calm, and any sign of a failure
+brings all edges back to 400 ms. Most of the bytes, though, were the padding of the probes, which only every eighth now has.
+Simulated idle networks, counting UDP payload; the two changes were measured together:
+
+| Nodes | Gateway, kbit/s | Of that, to edges | Datagrams a second from an edge |
+|---|---|---|---|
+| 10 | 321 to 321 | 43 to 44 | 8.7 to 8.7 |
+| 100 | 1,175 to 1,156 | 655 to 636 | 8.7 to 7.5 |
+| 1,000 | 3,720 to 1,437 | 2,607 to 324 | 11.8 to 2.5 |
+
+The rest goes to other gateways and to ingests, and grows with their number. In the simulated `thousand-nodes.toml`, from 20
+to 60 s, an edge sends its gateways 9.2 control datagrams a second in place of 17.1. No packet of 31,362,260 is missed, and
+the slowest 1% of answers take 385 ms against 381.
+
+The costs: a single dead edge can be named as a standby for up to 8.7 s, and a small MTU on an idle link is noticed up to 14 s
+later. If all gateways of a large region restart within 3 s, an idle edge redials after up to 3.6 s in place of 1.4 s.
+
 ## On a second guest
 
 `ff7cc5a` and `6566eb4` alternately, three runs each, on an otherwise idle guest. The older commit failed every run of
