@@ -58,8 +58,8 @@ are the control and handshake datagrams to and from subscribers.
 - **Dropping the failed edge without a penalty.** At short delays it stayed the standby, and 32 of 100 seeds of
   `failed-edge-as-standby.toml` failed. With the penalty, none does.
 - **An edge that does not hear the subscriber looked healthy** once its pull was dropped, because an idle link has a longer
-  echo timeout. Keeping it failed took `third-edge.toml` from 11 to 3 of 300 seeds (16 at `939a1ac`). Also ignoring
-  penalized edges as alternatives gave 4, and was not kept.
+  echo timeout. Keeping it failed took `third-edge.toml` from 11 to 4 of 300 seeds (16 at `939a1ac`). Also ignoring
+  penalized edges as alternatives gained nothing, and was not kept.
 
 ## Still failing
 

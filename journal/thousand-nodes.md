@@ -59,11 +59,12 @@ Simulated idle networks, counting UDP payload; the two changes were measured tog
 | 100 | 1,175 to 1,156 | 655 to 636 | 8.7 to 7.5 |
 | 1,000 | 3,720 to 1,437 | 2,607 to 324 | 11.8 to 2.5 |
 
+On real processes, the gateway at 1,000 nodes went from 3,750 to 1,587 kbit/s.
 The rest goes to other gateways and to ingests, and grows with their number. In the simulated `thousand-nodes.toml`, from 20
 to 60 s, an edge sends its gateways 9.2 control datagrams a second in place of 17.1. No packet of 31,362,260 is missed, and
 the slowest 1% of answers take 385 ms against 381.
 
-The costs: a single dead edge can be named as a standby for up to 8.7 s, and a small MTU on an idle link is noticed up to 14 s
+The costs, computed from the timeouts: a single dead edge can be named as a standby for up to 8.7 s, and a small MTU on an idle link is noticed up to 14 s
 later. If all gateways of a large region restart within 3 s, an idle edge redials after up to 3.6 s in place of 1.4 s.
 
 ## On a second guest
