@@ -9,6 +9,8 @@ namespace feedrelay::lab {
 namespace {
 
 constexpr double kRestartGraceS = 2;
+// A restarted gateway may queue a request for 3 s. One that is still queued at the end counts as not admitted.
+constexpr double kJoinDurationS = 4;
 
 // A set of interchangeable members, of which a healthy chain needs one.
 enum class Tier : uint8_t { kIngest, kGateway, kEdge, kPath, kInterruption };
@@ -33,7 +35,11 @@ std::string format_position(std::optional<size_t> position) { return position ? 
 class FaultGenerator {
  public:
   FaultGenerator(const RandomTopology& network, Chooser& chooser)
-      : network_(network), topology_(network.topology), chooser_(chooser), joins_left_(network.max_joins) {}
+      : network_(network),
+        topology_(network.topology),
+        chooser_(chooser),
+        joins_left_(network.max_joins),
+        duration_s_(network.duration_s) {}
 
   std::vector<std::string> generate_events() {
     const bool allows_blackouts = chooser_.draw_chance(0.25);
@@ -52,6 +58,7 @@ class FaultGenerator {
   }
 
   bool has_blackout() const { return has_blackout_; }
+  double get_duration_s() const { return duration_s_; }
 
  private:
   bool draw_event(Draft& draft, bool allows_blackouts) {
@@ -171,7 +178,10 @@ class FaultGenerator {
   bool draw_join_or_leave(Draft& draft) {
     const bool is_join = joins_left_ > 0 && chooser_.draw_chance(0.7);
     const size_t count = is_join ? chooser_.draw_count(1, joins_left_) : 1;
-    if (is_join) joins_left_ -= count;
+    if (is_join) {
+      joins_left_ -= count;
+      duration_s_ = std::max(duration_s_, std::ceil(draft.time_s + kJoinDurationS));
+    }
     draft.keys = fmt::format("action = \"{}\"\ncount = {}\nover_s = {}\n", is_join ? "join" : "leave", count,
                              chooser_.draw_number(0, 0.9));
     draft.duration_s = 0;
@@ -247,6 +257,7 @@ class FaultGenerator {
   const Topology& topology_;
   Chooser& chooser_;
   size_t joins_left_;
+  double duration_s_;
   bool has_blackout_ = false;
   bool has_muted_ = false;
   bool has_lost_disk_ = false;
@@ -260,9 +271,11 @@ std::string RandomScenario::get_text() const { return std::accumulate(events.beg
 
 RandomScenario generate_scenario(uint64_t seed) {
   Chooser chooser(seed);
-  const RandomTopology network = generate_topology(seed, chooser);
+  const RandomTopology network = generate_topology(chooser);
   FaultGenerator generator(network, chooser);
   RandomScenario scenario{.tables = network.text, .events = generator.generate_events()};
+  scenario.tables.insert(
+      0, fmt::format("name = \"random-{0}\"\nseed = {0}\nduration_s = {1}\n", seed, generator.get_duration_s()));
   scenario.tables += "\n[expect]\nmax_missed_packets = 0\n";
   // A region that has lost an edge may refuse for capacity, and a subscription may be unable to start within 10 s.
   if (!generator.has_blackout() && !network.topology.edge_uplink_mbps)

@@ -97,7 +97,7 @@ double append_links(RandomTopology& result, Chooser& chooser, double feed_mbps) 
 
 }  // namespace
 
-RandomTopology generate_topology(uint64_t seed, Chooser& chooser) {
+RandomTopology generate_topology(Chooser& chooser) {
   RandomTopology result;
   result.feed_count = chooser.draw_count(1, 4);
   result.max_joins = chooser.draw_count(0, 8);
@@ -111,9 +111,8 @@ RandomTopology generate_topology(uint64_t seed, Chooser& chooser) {
   if (chooser.draw_chance(0.6)) result.text += "\n[clocks]\noffset_ms = [-5000, 5000]\ndrift_ppm = [-100, 100]\n";
   result.text +=
       fmt::format("\n[subscribers]\nrights_holders = 6\nsubscriptions = {}\nzipf_exponent = 1\n", subscription_count);
-  result.text.insert(
-      0, fmt::format("name = \"random-{0}\"\nseed = {0}\nduration_s = {1}\ndelay_ms = {2}\nbonding = \"{3}\"\n", seed,
-                     result.duration_s, delay_ms, chooser.draw_item({"auto", "auto", "auto", "broadcast", "backup"})));
+  result.text.insert(0, fmt::format("delay_ms = {}\nbonding = \"{}\"\n", delay_ms,
+                                    chooser.draw_item({"auto", "auto", "auto", "broadcast", "backup"})));
   return result;
 }
 

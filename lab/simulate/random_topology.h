@@ -38,7 +38,7 @@ void append_key(std::string& text, std::string_view key, const Value& value) {
 }
 
 struct RandomTopology {
-  std::string text;  // All tables but [[events]] and [expect].
+  std::string text;  // The scenario without its name, seed, duration_s, [[events]] and [expect].
   Topology topology;
   size_t path_count = 0;
   size_t feed_count = 0;
@@ -49,6 +49,6 @@ struct RandomTopology {
 };
 
 // Every chain is healthy, even when it is interrupted for a fifth of the delay.
-RandomTopology generate_topology(uint64_t seed, Chooser& chooser);
+RandomTopology generate_topology(Chooser& chooser);
 
 }  // namespace feedrelay::lab
