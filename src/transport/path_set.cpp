@@ -18,6 +18,7 @@ constexpr Duration kBurstDuration = 6ms;
 // For a path that loses packets below its configured capacity. Its queue may be very short.
 constexpr Duration kMinBurstDuration = 1ms;
 constexpr size_t kMinBatchPackets = 3;
+constexpr int kImpairedTier = 2;
 
 int get_tier(PathState state) {
   switch (state) {
@@ -28,7 +29,7 @@ int get_tier(PathState state) {
     case PathState::kTooSlow:
       return 3;
     default:
-      return 2;
+      return kImpairedTier;
   }
 }
 
@@ -58,12 +59,19 @@ void PathSet::rank_paths(const LinkLoad& load) {
     if (paths_[index].is_usable()) ranking_.push_back(static_cast<uint8_t>(index));
   }
   if (ranking_.empty()) ranking_.push_back(previous_best);
+  // A path whose reports arrive too late for repairs is no better than a lossy one, if another is much faster.
+  Duration max_round_trip = 1h;
+  for (const uint8_t index : ranking_) {
+    const Path& path = paths_[index];
+    if (path.has_round_trip() && get_tier(path.get_state()) < kImpairedTier)
+      max_round_trip = std::min(max_round_trip, path.get_round_trip() + std::max(load.margin, kShortSlack) / 3);
+  }
   // Loss costs its share of the bandwidth, and delay a share of the slack. The current path has a bonus against noise.
   const auto get_cost = [&](uint8_t index) {
     const Path& path = paths_[index];
     const double delay_cost = 0.25 * to_seconds(path.get_round_trip()) / std::max(to_seconds(load.slack), 0.01);
-    return std::tuple(get_tier(path.get_state()), path.get_loss() + delay_cost - (index == previous_best ? 0.015 : 0),
-                      index);
+    const int tier = std::max(get_tier(path.get_state()), path.get_round_trip() > max_round_trip ? kImpairedTier : 0);
+    return std::tuple(tier, path.get_loss() + delay_cost - (index == previous_best ? 0.015 : 0), index);
   };
   std::sort(ranking_.begin(), ranking_.end(),
             [&](uint8_t left, uint8_t right) { return get_cost(left) < get_cost(right); });
