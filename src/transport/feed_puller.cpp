@@ -19,6 +19,7 @@ constexpr int kMaxWindows = 3;
 // A better upstream must stay better for this long before the feed moves to it.
 constexpr Duration kMoveDelay = 400ms;
 constexpr Duration kSaturationMemory = 1s;
+constexpr Duration kMinQueueDelay = 15ms;
 constexpr Duration kMoveTimeout = 1500ms;
 
 }  // namespace
@@ -64,6 +65,8 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
   }
   if (count_sources(PullMode::kLive) > 1) {
     choose_among_live_sources(now);
+  } else if (LinkReceiver* sibling = find_competing_sibling(now)) {
+    keep_only(now, *sibling);
   } else {
     move_to_preferred(now, *preferred);
   }
@@ -221,7 +224,10 @@ bool FeedPuller::is_promising(Instant now, const Source& source, const Source& s
   // A link that keeps failing and recovering gets no new trial each time.
   const Duration timeout = get_trial_timeout(link);
   if (now < std::min(start + timeout, std::max(source.since, standby.ahead_since) + 2 * timeout)) return true;
-  // At the feed's rate it will catch up. If this node's own link is the bottleneck, duplicates would prevent that.
+  // A queue on both links is on this node's side, where duplicates would only lengthen it.
+  const bool shares_queue = std::min(link.get_queue_delay(), standby.link->get_queue_delay()) > kMinQueueDelay;
+  if (shares_queue && has_packets && now - monitor_.get_flow_time() < get_failure_timeout() / 2) return true;
+  // At the feed's rate it will catch up.
   const bool is_no_worse = link.get_condition() == LinkCondition::kGood || ranking_.is_penalized(now, standby.link);
   // An upstream that does not hear the reports sends fresh packets at that rate too, but repairs nothing.
   const bool is_repairing =
@@ -291,6 +297,23 @@ void FeedPuller::choose_among_live_sources(Instant now) {
     if (has_failed && &source != &best && source.link != primary) ranking_.penalize(now, source.link);
   }
   keep_only(now, *best.link);
+}
+
+// Returns a sibling that fetches its own copy of the feed over the same full paths. Neither copy would catch up.
+LinkReceiver* FeedPuller::find_competing_sibling(Instant now) const {
+  const LinkReceiver& primary = *get_primary_link();
+  if (!primary.is_narrow() || primary.get_condition() != LinkCondition::kDegraded || !monitor_.is_falling())
+    return nullptr;
+  for (const Source& source : sources_) {
+    LinkReceiver& link = *source.link;
+    const Rank rank = ranking_.get_rank(now, &link);
+    const bool is_usable = rank == Rank{.index = rank.index} && link.get_condition() == LinkCondition::kGood;
+    const bool keeps_pace =
+        now - source.since > get_failure_timeout() * 3 / 2 &&
+        link.find_upstream_missing_slot(feed_).value_or(kLongAgo) > monitor_.get_missing_slot() - get_failure_timeout();
+    if (is_sibling(link, primary) && is_usable && keeps_pace) return &link;
+  }
+  return nullptr;
 }
 
 void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {

@@ -66,6 +66,7 @@ class FeedPuller {
   Duration limit_to_margin(Duration timeout, int divisor) const;
   Duration get_failure_timeout() const;
   Duration get_review_interval() const;
+  LinkReceiver* find_competing_sibling(Instant now) const;
   size_t count_sources(PullMode mode) const;
   void log_state(Instant now) const;
 

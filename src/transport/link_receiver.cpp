@@ -76,7 +76,8 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
     return;
   }
   if (pulls_.empty() && is_healthy(now)) {
-    first_pull_time_ = now;
+    // A link that is probed often keeps its timeout.
+    if (progress_interval_ > get_failure_timeout(delay_) / 3) first_pull_time_ = now;
     first_unechoed_time_ = kNever;
   }
   if (pull == nullptr) pull = &pulls_.emplace_back(feed);

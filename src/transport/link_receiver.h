@@ -71,6 +71,8 @@ class LinkReceiver {
   bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_ / 2; }
   Duration get_delay() const { return delay_; }
   Duration get_round_trip() const { return round_trip_; }
+  // The round trip less the shortest one on this connection.
+  Duration get_queue_delay() const { return std::max<Duration>(round_trip_ - clock_.get_round_trip(), 0s); }
   const std::string& get_peer_name() const { return peer_name_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.
   DataRate measure_load(Instant now);

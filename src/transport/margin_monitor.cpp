@@ -31,7 +31,7 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   const bool has_resumed = is_keeping_up_ || (has_new_packets && now - packet_time_ > delay / 2);
   // So it does if it is requested by a peer that has lost its margin elsewhere. Otherwise this node would at once put
   // all of its upstreams on standby, and each of those all of theirs.
-  const bool starts_late = delay > kLongDelay && feed.demand.first_slot < now + delay / 5;
+  const bool starts_late = delay > kLongDelay && feed.demand.first_slot < now + std::min(delay, kMaxMargin) / 5;
   if (update_time_ == kNever ? starts_late : has_resumed && missing_slot_ < update_time_ + delay / 32) {
     first_slot_ = now + delay / 2;
     usual_margin_ = delay / 2;
