@@ -72,6 +72,28 @@ the other way, and in its run the host settled at about 84%.
 Saturation used to make an edge ask its standbys and failovers to move. With a whole host saturated, that would have sent
 every subscriber dialling, so it no longer does.
 
+## Collapse at full bitrate
+
+`final-match.toml` once missed 76 million packets from its first second on. So did its network without faults on 24 vCPUs, where
+the emulator spent 58% of its time in page faults: it read faster than it delivered, and grew to 10 GB. It now leaves datagrams in
+the sockets while it is 5 ms late. Time zero could also come while relays were still touching their memory, and now waits for that.
+
+The same network never recovered from a 7 s cut of all venue links, although it missed nothing without archives. Each row adds to
+those above it; one run each.
+
+| Change | Missed | Owed | Course |
+|---|---|---|---|
+| No copies or parity from saturated workers; synced spool pages leave the page cache | 33,380,285 | 99,175,633 | No recovery |
+| Backlog limited to 1 Gbit/s per archive | 21,462,328 | 76,491,929 | No recovery, but disk threads no longer take 5.6 cores |
+| Saturated relays add no standbys, at any delay | 78,219 | 65,080,769 | Recovers in 3 s, at 95% of the cores |
+
+Every change of a pull's mode makes a progress message for all feeds of the link, so the standbys filled the gateways' first workers.
+
+In `peak-load.toml`, worker 0 of an edge was 65% busy and the other two 43%, so admission stopped at 5,242 with the host at 75%,
+and 144,991 packets were missed. With half a share of the subscribers for worker 0, 5,675 were admitted and 0 of 582,098,483 missed
+(one run each). On another guest, that let admission fill the host, and the runs missed 65 to 125 million packets against 0.02 to 36
+million before. Those runs predate the table above.
+
 ## Not solved
 
 - When other programs take a third or more of the cores after admission, packets are missed: 6.8 million of 166 million

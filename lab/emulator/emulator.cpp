@@ -36,7 +36,7 @@ class Emulator::Worker {
     if (!socket) return tl::unexpected(socket.error());
     Listener& listener = listeners_.emplace_back(Listener{std::move(forwarding), std::move(*socket)});
     watchers_.emplace_back(loop_, listener.socket.get_descriptor(), [this, &listener](Instant) {
-      listener.socket.receive([&](Instant now, const Route& route, std::span<const Datagram> datagrams) {
+      receive_datagrams(listener.socket, [&](Instant now, const Route& route, std::span<const Datagram> datagrams) {
         Flow* flow = find_or_create_flow(listener, route.remote);
         const Route target_route{.remote = listener.forwarding.target_address};
         if (flow != nullptr) queue_.transmit(now, flow->link_to_target, target_route, datagrams, flow->send_to_target);
@@ -121,11 +121,16 @@ class Emulator::Worker {
     flow.watcher.reset();
     flow.socket = std::move(*socket);
     flow.watcher.emplace(loop_, flow.socket.get_descriptor(), [this, &flow, client_address](Instant) {
-      flow.socket.receive([&](Instant now, const Route&, std::span<const Datagram> datagrams) {
+      receive_datagrams(flow.socket, [&](Instant now, const Route&, std::span<const Datagram> datagrams) {
         queue_.transmit(now, flow.link_to_client, {.remote = client_address}, datagrams, flow.send_to_client);
       });
     });
     return true;
+  }
+
+  // A thread that read faster than it delivers would take ever more memory, and page faults would slow it further.
+  void receive_datagrams(const UdpSocket& socket, const UdpSocket::ReceiveCallback& on_receive) {
+    if (!queue_.has_backlog(read_monotonic_clock())) socket.receive(on_receive);
   }
 
   void send_batch(const UdpSocket& socket, const DatagramBatch& batch) {

@@ -15,7 +15,8 @@ namespace {
 constexpr Duration kConditionInterval = 20ms;
 // Start-up goes on without a process that has not connected for this long: the scenario's links may not allow it.
 constexpr Duration kConnectTimeout = 15s;
-constexpr size_t kMemoryProgressBytes = size_t{256} << 20;
+constexpr size_t kMemoryProgressBytes = size_t{32} << 20;
+constexpr Duration kMemoryTimeout = 400ms;
 // From the last connection to time zero, for link state and load reports to spread.
 constexpr Duration kSettlingTime = 1s;
 // Waiting for saving or for replays ends after this long without progress. It exceeds ReplayOptions::timeout.
@@ -96,7 +97,14 @@ class Run final : private EventHost {
     if (!wait_until(is_finished, get_progress, kConnectTimeout) && !is_interrupted_) {
       print_progress("{} has not connected; starting regardless", processes[connected_count].get_name());
     }
+    if (result) wait_for_packet_memory();
     return result.and_then([&] { return check_interruption(); });
+  }
+
+  // Relays serve before they have touched all of it. Their page faults would slow down every process of the host.
+  void wait_for_packet_memory() {
+    wait_until([] { return false; }, [&] { return cluster_.sum_peak_rss_bytes() / kMemoryProgressBytes; },
+               kMemoryTimeout);
   }
 
   // Publishes nodes.json at time zero.

@@ -7,6 +7,9 @@ namespace {
 constexpr size_t kMaxPendingBytes = size_t{96} << 20;
 constexpr size_t kReservedUrgentRequests = 12;
 constexpr Duration kScanInterval = 20ms;
+// 1 Gbit/s of full packets. After a blackout every publisher has a backlog, and all of them at full speed would take
+// the CPU time and memory that the live feeds need to catch up.
+constexpr DataRate kMaxBacklogPacketRate{95'000};
 
 }  // namespace
 
@@ -56,8 +59,12 @@ void BackfillSource::request_packets(Instant now, BulkChannel& channel, const St
       std::min(get_request_limit(), kMaxOutstandingFetches - (is_urgent ? 0 : kReservedUrgentRequests));
   RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream));
   if (ledger_.requested.contains(stream)) needed.remove(ledger_.requested[stream]);
-  while (!needed.is_empty() && client_.get_outstanding_count() < limit) {
+  const bool is_backlog = live_stream_ && !is_urgent;
+  TokenBucket& bucket = ledger_.backlog_bucket;
+  bucket.refill(now, kMaxBacklogPacketRate, kMaxBacklogPacketRate.get_bytes(5 * kScanInterval));
+  while (!needed.is_empty() && client_.get_outstanding_count() < limit && (!is_backlog || bucket.get_balance() >= 0)) {
     const SequenceRange range = client_.send_request(now, channel, stream, needed.get_ranges().front(), is_urgent);
+    if (is_backlog) bucket.consume(static_cast<double>(range.get_size()));
     needed.remove(range);
     ledger_.requested[stream].add(range);
   }

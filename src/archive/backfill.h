@@ -5,6 +5,7 @@
 
 #include "archive/archive_store.h"
 #include "archive/fetch.h"
+#include "base/token_bucket.h"
 
 namespace feedrelay {
 
@@ -12,6 +13,7 @@ namespace feedrelay {
 struct BackfillLedger {
   std::map<StreamKey, RangeSet> requested;
   uint64_t fetched_packet_count = 0;
+  TokenBucket backlog_bucket;  // In packets, for the spools of all publishers together.
 };
 
 // One channel over which the archive can fetch.

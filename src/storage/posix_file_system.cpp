@@ -112,7 +112,14 @@ class PosixFileSystem final : public FileSystem {
     return {};
   }
 
-  Result<> sync(const std::string& name) override { return modify_file(name, "sync", ::fdatasync); }
+  // A buffered file is synced only as part of a backlog, which would otherwise fill the host's memory with its pages.
+  Result<> sync(const std::string& name) override {
+    return modify_file(name, "sync", [](int file) {
+      const int result = ::fdatasync(file);
+      if (result == 0) ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+      return result;
+    });
+  }
 
   Result<> sync_directory() override {
     if (::fsync(directory_.get()) != 0) return describe_errno("sync", path_);

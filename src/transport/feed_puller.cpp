@@ -50,7 +50,7 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
   }
 
   if (needs_failover(now, *preferred)) set_mode(now, *preferred, PullMode::kLive);
-  if (is_worker_saturated && feed_.get_parameters().delay <= kLongDelay) saturation_time_ = now;
+  if (is_worker_saturated) saturation_time_ = now;
   if (now - saturation_time_ < kSaturationMemory) {
     // The lag is probably this node's own. Standbys would make other nodes fetch the feed too, and many from this one.
     drop_sources(now,
