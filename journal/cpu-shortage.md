@@ -94,6 +94,10 @@ and 144,991 packets were missed. With half a share of the subscribers for worker
 (one run each). On another guest, that let admission fill the host, and the runs missed 65 to 125 million packets against 0.02 to 36
 million before. Those runs predate the table above.
 
+A later run admitted 700 queued subscriptions within 2 s at 84% of the cores, and then missed 1,268,701 packets. The host's load had
+counted as 0 whenever a worker waited less than a fifth of the time. With a hysteresis of 20 s, the next run admitted 6,645 in time
+and missed 0 of 628,170,463.
+
 ## Not solved
 
 - When other programs take a third or more of the cores after admission, packets are missed: 6.8 million of 166 million

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
+
 namespace feedrelay {
 
 Epoch* Feed::find_epoch(EpochId id) const {
@@ -90,7 +92,7 @@ void Feed::expire(Instant now) {
   // The last packets of an epoch can be newer than its last heartbeat, by at most a few progress intervals.
   const Epoch* newest = find_newest_epoch();
   const auto has_ended = [&](const auto& epoch) { return epoch.get() != newest && epoch->get_last_slot() + 1s < now; };
-  epochs_.erase(std::remove_if(epochs_.begin(), epochs_.end(), has_ended), epochs_.end());
+  erase_if(epochs_, has_ended);
 }
 
 }  // namespace feedrelay

@@ -14,6 +14,9 @@ namespace {
 
 // Of the elapsed time. A worker reaches it when programs of its own priority fill about 80% of the cores.
 constexpr double kMinRunQueueFraction = 0.2;
+// The wait falls steeply with the load. If a host at 80% counted as idle again, an edge would admit its whole queue.
+constexpr double kMinLastingRunQueueFraction = 0.02;
+constexpr Duration kWaitMemory = 20s;
 
 }  // namespace
 
@@ -55,7 +58,9 @@ double HostLoadMeter::measure_load(const SchedulerTimes& times, const std::funct
   const SchedulerTimes previous_times = std::exchange(times_, times);
   run_queue_fraction_ =
       to_seconds(times.run_queue_time - previous_times.run_queue_time) / to_seconds(times.time - previous_times.time);
-  const bool has_waited = run_queue_fraction_ > kMinRunQueueFraction;
+  if (run_queue_fraction_ > kMinRunQueueFraction) long_wait_time_ = times.time;
+  const bool has_waited =
+      times.time - long_wait_time_ < kWaitMemory && run_queue_fraction_ > kMinLastingRunQueueFraction;
   const std::optional<CpuTicks> previous_ticks =
       std::exchange(ticks_, has_waited ? std::optional(read_ticks()) : std::nullopt);
   return previous_ticks && ticks_ ? compute_busy_fraction(*previous_ticks, *ticks_) : 0;

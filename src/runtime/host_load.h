@@ -41,6 +41,7 @@ class HostLoadMeter {
 
  private:
   double run_queue_fraction_ = 0;
+  Instant long_wait_time_ = kLongAgo;
   SchedulerTimes times_;
   std::optional<CpuTicks> ticks_;
 };

@@ -8,6 +8,10 @@ namespace {
 constexpr size_t kMaxAdvertisedHoles = 24;
 constexpr Duration kRelayTickPeriod = 68ms;
 
+size_t limit_packet_count(double count, size_t max_count) {
+  return static_cast<size_t>(std::clamp(count, 2.0, static_cast<double>(max_count)));
+}
+
 }  // namespace
 
 FeedOutput::FeedOutput(Instant now, Feed& feed, bool is_last_hop, Duration tick_phase)
@@ -82,6 +86,35 @@ bool FeedOutput::advance(Instant now) {
   return has_advanced || is_tick;
 }
 
+FeedOutput::BatchRule FeedOutput::select_batch_rule(const Epoch& epoch, bool has_fresh_packets, Duration margin,
+                                                    DataRate rate) const {
+  const Duration delay = feed_.get_parameters().delay;
+  const bool has_time = delay > kLongDelay && margin > delay / 5;
+  // A send and a wake-up cost as much as 20 more packets, and an edge makes one for each subscriber. So its feeds, and
+  // the slow ones of other nodes, wait longer and all leave at the same ticks.
+  const double tick_bytes = rate.get_bytes(get_tick_period());
+  if (has_time && margin > kShortSlack && (is_last_hop_ || tick_bytes < kPacketsPerSend * kFullPacketBytes)) {
+    const size_t packet_count = limit_packet_count(tick_bytes / epoch.get_mean_wire_size() + 2, kMaxBurstPackets);
+    // A keyframe can wait for further ticks, but a feed that exceeds a burst per tick cannot.
+    const bool keeps_ticks = is_last_hop_ && packet_count < kMaxBurstPackets;
+    return {.packet_count = packet_count,
+            .deadline = get_next_tick(waiting_since_),
+            .full_percent = keeps_ticks ? std::nullopt : std::optional<size_t>(150),
+            .trims_backlog = false};
+  }
+  const Duration timeout = get_batch_timeout(has_time ? std::max(margin, kLongDelay) : margin);
+  const double timeout_packets = rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes;
+  if (!has_time && margin <= kShortSlack) {
+    return {
+        .packet_count = limit_packet_count(timeout_packets, kMaxBatchPackets),
+        .deadline = std::max(bucket_.get_ready_time(), get_short_slack_send_time(epoch, has_fresh_packets, timeout)),
+        .trims_partial_batch = false,
+        .trims_backlog = false};
+  }
+  return {.packet_count = limit_packet_count(timeout_packets, has_time ? kMaxBatchPackets : kPacketsPerSend),
+          .deadline = std::max(bucket_.get_ready_time(), waiting_since_ + timeout)};
+}
+
 bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   const PacketRing& ring = epoch.get_ring();
   const Sequence begin = ring.find_held(epoch.sendable_end);
@@ -92,44 +125,22 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   Duration margin = begin < end ? epoch.get_slot(*ring.find(begin)) - now : epoch.get_arrival_margin();
   margin -= feed_.demand.reserve;
   const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin, feed_.get_parameters().delay);
-  const Duration delay = feed_.get_parameters().delay;
-  const bool has_time = delay > kLongDelay && margin > delay / 5;
-  const bool is_short = !has_time && margin <= kShortSlack;
-  Duration timeout = get_batch_timeout(has_time ? std::max(margin, kLongDelay) : margin);
-  // A send and a wake-up cost as much as 20 more packets, and an edge makes one for each subscriber. So its feeds, and
-  // the slow ones of other nodes, wait longer and all leave at the same ticks.
-  const bool waits_for_tick = has_time && margin > kShortSlack &&
-                              (is_last_hop_ || rate.get_bytes(get_tick_period()) < kPacketsPerSend * kFullPacketBytes);
-  if (waits_for_tick) timeout = get_tick_period();
-  const Instant timeout_end = waits_for_tick ? get_next_tick(waiting_since_)
-                              : is_short     ? get_short_slack_send_time(epoch, begin < end, timeout)
-                                             : waiting_since_ + timeout;
-  const size_t max_packets = waits_for_tick         ? kMaxBurstPackets
-                             : has_time || is_short ? kMaxBatchPackets
-                                                    : kPacketsPerSend;
-  const auto batch_packets = static_cast<size_t>(
-      std::clamp<double>(waits_for_tick ? rate.get_bytes(timeout) / epoch.get_mean_wire_size() + 2
-                                        : rate.get_bytes(std::max<Duration>(timeout, 2ms)) / kFullPacketBytes,
-                         2, max_packets));
-  // A stream sends the late arrivals in the same batch.
-  const size_t fresh_packets = batch_packets - std::min(epoch.late_arrivals.size(), batch_packets / 2);
   bucket_.refill(now, rate, std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));
-  // A keyframe can wait for further ticks, but a feed that exceeds a burst per tick cannot.
-  const bool is_full = end - begin >= fresh_packets + (waits_for_tick ? fresh_packets / 2 : 0) &&
-                       !(waits_for_tick && is_last_hop_ && batch_packets < max_packets);
-  const Instant ready_time = is_full          ? bucket_.get_ready_time()
-                             : waits_for_tick ? timeout_end
-                                              : std::max(bucket_.get_ready_time(), timeout_end);
+  const BatchRule rule = select_batch_rule(epoch, begin < end, margin, rate);
+  // A stream sends the late arrivals in the same batch.
+  const size_t late_packets = std::min(epoch.late_arrivals.size(), rule.packet_count / 2);
+  const size_t fresh_packets = rule.packet_count - late_packets;
+  const bool is_full = rule.full_percent && end - begin >= fresh_packets * *rule.full_percent / 100;
+  const Instant ready_time = is_full ? bucket_.get_ready_time() : rule.deadline;
   if (ready_time > now) {
     deadline_ = std::min(deadline_, align_deadline(ready_time, get_batch_timeout(margin) / 8));
     return false;
   }
 
   // The newest packets wait for the next batch if they would start a partial send.
-  const size_t late_packets = batch_packets - fresh_packets;
   size_t packet_count = std::min<size_t>(end - begin, fresh_packets) + late_packets;
-  const bool is_backlogged = waits_for_tick && end - begin > fresh_packets;
-  if (packet_count > kPacketsPerSend && late_packets < kPacketsPerSend && !is_backlogged && !is_short)
+  const bool may_trim = end - begin > fresh_packets ? rule.trims_backlog : rule.trims_partial_batch;
+  if (packet_count > kPacketsPerSend && late_packets < kPacketsPerSend && may_trim)
     packet_count -= packet_count % kPacketsPerSend;
   epoch.sendable_end = std::max(epoch.sendable_end, begin + packet_count - late_packets);
   ring.prefetch_headers(begin, epoch.sendable_end - std::min(begin, epoch.sendable_end));

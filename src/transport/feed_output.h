@@ -1,6 +1,7 @@
 // Decides, once for all of a worker's peers, when the next batch of a feed may leave.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/token_bucket.h"
@@ -52,6 +53,17 @@ class FeedOutput {
   Instant get_deadline() const { return std::min(deadline_, tick_time_); }
 
  private:
+  struct BatchRule {
+    size_t packet_count = 0;
+    Instant deadline;  // For a batch that is not full.
+    // A batch is full once this percentage of it waits. With nullopt, only the deadline counts.
+    std::optional<size_t> full_percent = 100;
+    // Whether a batch is cut to whole sends if it takes all waiting packets, and if it does not.
+    bool trims_partial_batch = true;
+    bool trims_backlog = true;
+  };
+
+  BatchRule select_batch_rule(const Epoch& epoch, bool has_fresh_packets, Duration margin, DataRate rate) const;
   Instant get_next_tick(Instant time) const;
   bool advance_epoch(Instant now, Epoch& epoch);
   Instant get_short_slack_send_time(const Epoch& epoch, bool has_fresh_packets, Duration timeout) const;

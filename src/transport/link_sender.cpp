@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
 #include "base/prefetch.h"
 #include "transport/scheduler.h"
 
@@ -66,19 +67,14 @@ LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection
 
 LinkSender::~LinkSender() { scheduler_.remove_link(*this); }
 
-template <class Predicate>
-void LinkSender::remove_streams(const Predicate& predicate) {
-  streams_.erase(std::remove_if(streams_.begin(), streams_.end(), predicate), streams_.end());
-}
-
 void LinkSender::set_permitted_feed(const std::string& feed) {
   permitted_feed_ = feed;
-  remove_streams([&](const auto& stream) { return stream->get_feed().get_name() != feed; });
+  erase_if(streams_, [&](const auto& stream) { return stream->get_feed().get_name() != feed; });
   scheduler_.schedule_timer(*this);
 }
 
 void LinkSender::remove_streams_of(const FeedOutput& output) {
-  remove_streams([&](const auto& stream) { return &stream->get_output() == &output; });
+  erase_if(streams_, [&](const auto& stream) { return &stream->get_output() == &output; });
   scheduler_.schedule_timer(*this);
 }
 
@@ -148,7 +144,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant 
 }
 
 void LinkSender::update_load(Instant now) {
-  remove_streams([&](const auto& stream) {
+  erase_if(streams_, [&](const auto& stream) {
     return now - stream->get_request_time() >
            get_pull_timeout(stream->get_feed().get_parameters().delay, scheduler_.get_policy().is_last_hop);
   });

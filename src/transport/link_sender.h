@@ -58,8 +58,6 @@ class LinkSender {
   void remove_streams_of(const FeedOutput& output);
 
   void apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest);
-  template <class Predicate>
-  void remove_streams(const Predicate& predicate);
   void update_load(Instant now);
   void update_interval();
   Duration get_one_way_delay() const { return paths_.get_best_path().get_round_trip() / 2; }

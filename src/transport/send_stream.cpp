@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
 #include "base/prefetch.h"
 
 namespace feedrelay {
@@ -51,7 +52,7 @@ SendStream::EpochState& SendStream::get_state(EpochId id) {
   // States of unknown epochs are kept while there is room: they say where a peer continues once the epoch is known.
   if (states_.size() >= 2 * Feed::kMaxEpochCount) {
     const auto is_unknown = [&](const EpochState& state) { return get_feed().find_epoch(state.id) == nullptr; };
-    states_.erase(std::remove_if(states_.begin(), states_.end(), is_unknown), states_.end());
+    erase_if(states_, is_unknown);
   }
   return states_.emplace_back(EpochState{.id = id});
 }

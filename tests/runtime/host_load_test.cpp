@@ -30,6 +30,15 @@ TEST(HostLoadTest, ReportsABusyHostOnlyWhileTheThreadWaits) {
   EXPECT_EQ(meter.measure_load({Instant{500ms}, 201ms}, read_ticks), 0);
 }
 
+TEST(HostLoadTest, KeepsReportingForAWhileAfterTheWaitHasShortened) {
+  CpuTicks ticks;
+  const auto read_ticks = [&] { return ticks = {ticks.idle_count + 20, ticks.total_count + 100}; };
+  HostLoadMeter meter;
+  meter.measure_load({Instant{1s}, 500ms}, read_ticks);
+  EXPECT_DOUBLE_EQ(meter.measure_load({Instant{2s}, 600ms}, read_ticks), 0.8);
+  EXPECT_EQ(meter.measure_load({Instant{32s}, 3600ms}, read_ticks), 0);
+}
+
 TEST(HostLoadTest, ReadsTheKernelsCounters) {
   const CpuTicks ticks = read_cpu_ticks();
   EXPECT_GT(ticks.total_count, ticks.idle_count);
