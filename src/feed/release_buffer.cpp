@@ -8,6 +8,9 @@ namespace {
 
 // The promised 20 ms, less an allowance for the error of the clock offset.
 constexpr Duration kMaxLateness = 18500us;
+// After a long stall, some packet is always close to the limit, and the gap before it is there anyway.
+constexpr Duration kLongStall = 40ms;
+constexpr Duration kMaxLatenessAfterStall = 10ms;
 constexpr Duration kCheckpointInterval = 200ms;
 // Longer than the time between heartbeats, so that a silent encoder is not taken for a lost signal.
 constexpr Duration kSignalTimeout = 400ms;
@@ -16,6 +19,8 @@ constexpr size_t kMaxRunPackets = 256;
 }  // namespace
 
 Instant ReleaseBuffer::poll(Instant now) {
+  first_timely_slot_ =
+      std::max(first_timely_slot_, now - (now - deadline_ > kLongStall ? kMaxLatenessAfterStall : kMaxLateness));
   const auto find_current = [&]() { return current_ ? feed_.find_epoch(current_->epoch) : nullptr; };
   const Epoch* epoch = find_current();
   Instant deadline = epoch != nullptr ? release_due_packets(now, *epoch) : kNever;
@@ -25,7 +30,8 @@ Instant ReleaseBuffer::poll(Instant now) {
     epoch = find_current();
   }
   if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
-  return std::min(deadline, update_signal(now, epoch));
+  deadline_ = std::min(deadline, update_signal(now, epoch));
+  return deadline_;
 }
 
 // Enters the epoch of the first packet that is due and may start it. Returns when to look again.
@@ -38,7 +44,7 @@ Instant ReleaseBuffer::find_next_epoch(Instant now) {
                                    [&](const Position& position) { return position.epoch == epoch->get_id(); });
     const Sequence resume_sequence = left != left_positions_.end() ? left->next : epoch->get_info().first_sequence;
     const Packet* expired =
-        ring.find_last_before(epoch->get_timestamp(std::max(feed_.demand.first_slot, now - kMaxLateness)));
+        ring.find_last_before(epoch->get_timestamp(std::max(feed_.demand.first_slot, first_timely_slot_)));
     const Sequence first = std::max(resume_sequence, expired != nullptr ? expired->get_header().sequence + 1 : 0);
     for (Sequence sequence = ring.find_held(first); sequence < ring.get_span().end;
          sequence = ring.find_held(sequence + 1)) {
@@ -81,7 +87,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     // Releasing early across a hole would give up a packet that can still arrive in time.
     if (slot > now + (sequence == current_->next ? lookahead_ : lead_)) return slot - lead_;
     const MediaKey* key = epoch.find_key(first.get_header().timestamp);
-    if (slot < now - kMaxLateness || key == nullptr) {
+    if (slot < first_timely_slot_ || key == nullptr) {
       if (key != nullptr) listener_.on_late_packet(now - slot);
       const Sequence next_held = ring.find_held(sequence + 1);
       const bool ends_gap = next_held == ring.get_span().end || epoch.get_slot(*ring.find(next_held)) > now;

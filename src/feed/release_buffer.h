@@ -51,6 +51,8 @@ class ReleaseBuffer {
   Sequence published_end_ = 0;  // When checkpoints_ was last updated.
   size_t last_run_size_ = 0;
   Instant last_release_time_;
+  Instant deadline_ = kNever;  // What poll last returned.
+  Instant first_timely_slot_ = kLongAgo;
   bool is_in_gap_ = false;
   bool has_signal_ = true;
 };
