@@ -49,6 +49,7 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
     keep_only(now, *preferred);
   }
 
+  if (policy_.has_siblings && is_primary_blocked(now)) monitor_.set_falling();
   if (needs_failover(now, *preferred)) set_mode(now, *preferred, PullMode::kLive);
   if (is_worker_saturated) saturation_time_ = now;
   if (now - saturation_time_ < kSaturationMemory) {
@@ -127,6 +128,15 @@ bool FeedPuller::has_more_margin(const LinkReceiver& link) const {
 
 bool FeedPuller::is_stalled(Instant now) const { return now - monitor_.get_arrival_time() > get_failure_timeout(); }
 
+// The primary has the missing packets and says so, but hardly any media arrives. Neither loss nor a stall explains
+// that.
+bool FeedPuller::is_primary_blocked(Instant now) const {
+  const Source& primary = sources_.front();
+  return now - std::max({primary.ahead_since, monitor_.get_progress_time(), monitor_.get_flow_time()}) >
+             primary.link->get_round_trip() + get_failure_timeout() / 2 &&
+         primary.link->is_responsive(now);
+}
+
 // Narrow paths take seconds to catch up after an outage. A second copy of a feed on them would only prolong that, so it
 // is justified only if the first has all but stopped. A sibling would fetch its copy over the primary's paths.
 bool FeedPuller::may_add_load(Instant now, const LinkReceiver& link) const {
@@ -155,7 +165,8 @@ bool FeedPuller::needs_failover(Instant now, const LinkReceiver& preferred) cons
     if (source.link == &preferred) return false;
     const Rank rank = ranking_.get_rank(now, source.link);
     const bool is_dry = !rank.has_supply() && (is_stalled(now) || source.link->count_new_packets(feed_) == 0);
-    if (!rank.is_down && !(is_dry && may_add_load(now, preferred))) return false;
+    const bool has_failed = rank.is_down || (rank.has_small_mtu && !preferred.has_small_mtu());
+    if (!has_failed && !(is_dry && may_add_load(now, preferred))) return false;
   }
   // A sibling's paths may have failed together with this node's, and its link state is about to say so.
   const LinkReceiver& primary = *get_primary_link();
@@ -340,8 +351,10 @@ void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
   // The standby is ready when it is about as complete as this node, and near enough to repair in time.
   const Instant own_slot =
       std::min(monitor_.get_missing_slot(), primary.find_upstream_missing_slot(feed_).value_or(kNever));
-  const Instant required_slot =
-      std::max(own_slot - get_failure_timeout() / (is_lagging ? 4 : 1), now + get_review_interval());
+  // One that has received nothing yet reports the slot that it was asked for.
+  const Instant first_slot = std::ranges::find(sources_, &preferred, &Source::link)->first_slot;
+  const Instant required_slot = std::max(own_slot - get_failure_timeout() / (is_lagging ? 4 : 1),
+                                         std::max(now, first_slot) + get_review_interval());
   const bool is_complete = preferred.find_upstream_missing_slot(feed_).value_or(kLongAgo) > required_slot;
   const bool is_near =
       preferred.get_round_trip() < std::max(2 * primary.get_round_trip(), feed_.get_parameters().delay / 6);
@@ -361,6 +374,7 @@ Instant FeedPuller::set_mode(Instant now, LinkReceiver& link, PullMode mode) {
                 mode == PullMode::kLive ? "live" : "on standby", to_milliseconds(monitor_.get_missing_slot() - now));
   source->mode = mode;
   source->since = now;
+  source->first_slot = feed_.get_first_missing_slot(now);
   link.set_pull(now, feed_, mode);
   if (mode != PullMode::kLive) return now;
   start_window(now);

@@ -52,6 +52,7 @@ class FeedPuller {
     PullMode mode = PullMode::kNone;
     Instant since;
     Instant ahead_since = kNever;  // Since when it has had packets that this node lacks.
+    Instant first_slot;            // Of the oldest packet that was missing at `since`.
     uint64_t window_start_count = 0;
   };
   using Rank = UpstreamRanking::Rank;
@@ -59,6 +60,7 @@ class FeedPuller {
   bool is_sibling(const LinkReceiver& link, const LinkReceiver& distant_link) const;
   bool has_more_margin(const LinkReceiver& link) const;
   bool is_stalled(Instant now) const;
+  bool is_primary_blocked(Instant now) const;
   bool may_add_load(Instant now, const LinkReceiver& link) const;
   bool needs_failover(Instant now, const LinkReceiver& preferred) const;
   bool is_promising(Instant now, const Source& source, const Source& standby) const;

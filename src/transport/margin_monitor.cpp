@@ -26,6 +26,7 @@ constexpr double kFlowShare = 0.25;
 void MarginMonitor::update(Instant now, const Feed& feed) {
   const Duration delay = feed.get_parameters().delay;
   const Duration elapsed = std::max<Duration>(now - update_time_, 0s);
+  if (update_time_ == kNever) received_count_ = feed.get_counters().received_packets;
   const bool has_new_packets = feed.get_counters().received_packets != received_count_;
   // After a blackout, senders defer the oldest packets. The feed starts anew, as after a join.
   const bool has_resumed = is_keeping_up_ || (has_new_packets && now - packet_time_ > delay / 2);
@@ -86,6 +87,11 @@ void MarginMonitor::update(Instant now, const Feed& feed) {
   if (has_new_packets || progress_time_ == now) packet_time_ = now;
   if (std::exchange(heartbeat_, heartbeat) != heartbeat || packet_time_ == now) arrival_time_ = now;
   is_keeping_up_ = severity_ >= 1 && get_arrival_share(feed) >= kKeepUpShare;
+}
+
+void MarginMonitor::set_falling() {
+  severity_ = std::max(severity_, 1.0);
+  is_falling_ = true;
 }
 
 void MarginMonitor::measure_arrival_rate(Duration elapsed, const Feed& feed) {

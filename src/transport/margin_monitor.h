@@ -12,6 +12,8 @@ class MarginMonitor {
   explicit MarginMonitor(double lag_fraction) : lag_fraction_(lag_fraction) {}
 
   void update(Instant now, const Feed& feed);
+  // Until the next update, the feed counts as falling whatever its margin is.
+  void set_falling();
   void reset() { *this = MarginMonitor(lag_fraction_); }
 
   Instant get_missing_slot() const { return missing_slot_; }
