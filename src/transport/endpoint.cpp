@@ -42,7 +42,8 @@ class Endpoint::State {
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
-    datagrams = unbundle_datagrams(datagrams, unbundled_datagrams_);
+    if (table_.find_media_receiver(route.remote) != nullptr)
+      datagrams = unbundle_datagrams(datagrams, unbundled_datagrams_);
     const auto is_media = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMedia); };
     const auto is_part = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMediaPart); };
     for (auto next = datagrams.begin(); next != datagrams.end();) {
