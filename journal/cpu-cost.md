@@ -39,7 +39,7 @@ a run. The machine was at load 48 to 67, so **only the count of reads is outside
 | No sleep | 6.8 / 7.0 / 6.6 | 1.4 / 1.8 / 1.4 | 116 / 116 / 119 | 7,350 / 0 / 4,290 |
 | OpenSSL only | 6.2 / 6.6 / 6.8 | 1.5 / 2.0 / 2.0 | 115 / 114 / 115 | 0 |
 
-The cause of the misses was not examined. The sleep's own gain remains unproven.
+The cause of the misses was not examined. [Later runs](density-gains.md) on an idle guest show the sleep's own gain.
 
 ## Copying against zero-copy
 

@@ -53,7 +53,7 @@ packets. The newer side also has cheaper handshakes and control messages.
 That is 28 to 30% of the roofline. On a second guest, one run each gave 572 and 762 beside rooflines of 1,338 to 1,589, or
 about 52%. The roofline's one sending thread depends on the host far more than an edge does.
 
-The changes were not timed one by one in alternating runs. Single profiles of cut-down scenarios, in steady state and beside
+[density-gains.md](density-gains.md) times the changes one by one. Single profiles of cut-down scenarios, in steady state and beside
 other work, gave:
 
 | Step | Scenario | Edge cores | Load generator cores |

@@ -1,0 +1,98 @@
+# What each change gained in density
+
+## Problem
+
+Most changes to the edge had been timed only in groups, or beside other work. Those figures are in
+[cpu-cost.md](cpu-cost.md), [batch-size.md](batch-size.md) and [edge-ticks.md](edge-ticks.md).
+
+## Method
+
+```sh
+scripts/build.sh && cmake --build build/release --target udp_roofline    # in each checkout
+bench/density.py --bin-directory CHECKOUT/build/release/bin --seconds 20 edge-density
+```
+
+Each series ran its builds alternately for three rounds, without a warm-up, on an otherwise idle 32-vCPU guest (AMD EPYC).
+Each series had a new guest on a shared host, so compare rows only within a series. Every build ran with its own lab.
+Series 5 and 6 ran at full length. Handshakes weigh more in 20 s, so the shortened runs give lower densities.
+
+A change is compared with the commit before it, or with a build in which it is disabled:
+
+| Variant | Edit |
+|---|---|
+| OpenSSL only | `FEEDRELAY_HAS_IPSEC_MB` is not defined |
+| No sleep | `RelayHost` does not call `set_batching_interval` |
+| No bursts | `may_burst` is false in `LinkSender::get_batch_limit` |
+| No prefetching | No `__builtin_prefetch`, in the relay or in the load generator |
+
+## Gains
+
+The figures are medians of subscriptions per edge core. The gains overlap, so they do not multiply to the total.
+
+| Change | Series | Without | With | Gain in each round, % | Ranges overlap |
+|---|---|---|---|---|---|
+| All, from the [baseline](baseline.md) to `1462b34` | 1 | 406 | 633 | 54 / 56 / 58 | No |
+| Multi-buffer hashing, `372a712` | 2 | 430 | 422 | 4 / 2 / -5 | Yes |
+| A busy worker's sleep and held repairs, `9914ac8` and `5e36dc1` | 2 | 422 | 486 | 17 / 11 / 16 | No |
+| Of those, the sleep | 2 | 429 | 486 | 13 / 13 / 9 | No |
+| Of those, the held repairs | 2 | 422 | 429 | 4 / -2 / 6 | Yes |
+| Ticks, bursts and prefetching of peers, `864838c` | 3 | 490 | 613 | 26 / 18 / 13 | No |
+| Of those, the bursts | 3 | 511 | 613 | 8 / 20 / 14 | Yes |
+| Of those, the prefetching | 3 | 546 | 613 | 3 / 12 / 5 | Yes |
+| Insertion in runs and prefetching of packets, `3e490ca` | 4 | 576 | 528 | 1 / -15 / 2 | Yes |
+| [Bundles](media-bundles.md) and the seven commits before them, on `mixed-payloads` | 5 | 58 | 224 | 309 / 286 / 276 | No |
+| The same commits, on `edge-density` | 5 | 664 | 673 | 4 / 1 / 1 | Yes |
+
+- An edge went from 16–18% of the roofline to 24–26% in 20 s runs, and reaches 29–31% at full length. **The target of 70%
+  is not met.**
+- The sleep, whose gain was lost in the noise on a busy machine, is the larger part of the early gain.
+- Hashing, held repairs and `3e490ca` show no gain for edges on this scenario, which has only 16 feeds and 0.1% access loss.
+  A single profile with 64 feeds had suggested 7% for the prefetching of packets.
+- The prefetching of peers won every round, but the roofline was 9 to 11% lower beside the build without it. Its gain is
+  unproven. The same doubt applies to the third round of the bursts.
+
+## All runs
+
+Rounds are separated by `/`; a single value holds for all three. Packets checked are the sum of the three runs.
+
+| Series | Case | Build | Per edge core | Per relay core | Roofline | Admitted | Missed | Packets checked | Runs passed |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `edge-density`, 20 s | Baseline, `f922ff2` | 402 / 406 / 424 | 355 / 363 / 380 | 2,515 / 2,317 / 2,590 | 3,000 | 0 | 401,747,385 | 3 |
+| 1 | `edge-density`, 20 s | `1462b34` | 620 / 633 / 670 | 541 / 553 / 587 | 2,434 / 2,601 / 2,618 | 3,000 | 0 | 399,949,988 | 3 |
+| 2 | `edge-density`, 20 s | `372a712`, OpenSSL only | 381 / 430 / 444 | 330 / 383 / 394 | 2,155 / 2,339 / 2,302 | 3,000 | 0 | 387,855,721 | 3 |
+| 2 | `edge-density`, 20 s | `372a712` | 397 / 439 / 422 | 352 / 390 / 376 | 2,185 / 2,456 / 2,557 | 3,000 | 0 | 390,908,169 | 3 |
+| 2 | `edge-density`, 20 s | `5e36dc1`, no sleep | 412 / 429 / 448 | 366 / 382 / 399 | 2,398 / 2,458 / 2,599 | 3,000 | 432 / 0 / 0 | 390,900,220 | 2 |
+| 2 | `edge-density`, 20 s | `5e36dc1` | 465 / 486 / 490 | 411 / 430 / 434 | 2,443 / 2,509 / 2,424 | 3,000 | 2,016 / 0 / 0 | 393,533,411 | 2 |
+| 3 | `edge-density`, 20 s | `4ab1e0d` | 490 / 520 / 477 | 433 / 468 / 428 | 2,253 / 2,062 / 2,084 | 3,000 / 3,000 / 2,999 | 0 | 399,545,632 | 2 |
+| 3 | `edge-density`, 20 s | `864838c` | 616 / 613 / 541 | 544 / 542 / 476 | 2,558 / 2,244 / 2,099 | 3,000 | 0 | 401,030,814 | 3 |
+| 3 | `edge-density`, 20 s | `864838c`, no bursts | 569 / 511 / 473 | 507 / 458 / 423 | 2,497 / 2,301 / 1,708 | 3,000 | 0 | 401,697,126 | 3 |
+| 3 | `edge-density`, 20 s | `864838c`, no prefetching | 596 / 546 / 516 | 529 / 481 / 455 | 2,337 / 1,991 / 1,893 | 3,000 | 0 | 401,007,177 | 3 |
+| 4 | `edge-density`, 20 s | `888d5b2` | 581 / 576 / 516 | 506 / 510 / 459 | 2,117 / 2,172 / 1,957 | 3,000 | 0 | 402,391,326 | 3 |
+| 4 | `edge-density`, 20 s | `3e490ca` | 584 / 490 / 528 | 517 / 440 / 470 | 2,455 / 2,219 / 1,777 | 3,000 | 0 | 402,563,159 | 3 |
+| 5 | `edge-density` | `939a1ac` | 649 / 714 / 664 | 569 / 632 / 588 | 2,372 / 2,577 / 2,291 | 3,000 | 0 | 606,319,860 | 3 |
+| 5 | `edge-density` | `2bd3697` | 672 / 719 / 673 | 594 / 635 / 596 | 2,343 / 2,474 / 2,174 | 3,000 / 3,000 / 2,999 | 0 | 607,274,405 | 2 |
+| 5 | `lossy` | `939a1ac` | 560 / 609 / 581 | 501 / 545 / 521 | 2,148 / 2,436 / 2,243 | 2,832 / 2,992 / 2,943 | 0 | 596,455,428 | 0 |
+| 5 | `lossy` | `2bd3697` | 593 / 572 / 582 | 529 / 512 / 519 | 2,368 / 2,479 / 2,593 | 2,906 / 2,884 / 2,951 | 0 | 595,576,842 | 0 |
+| 5 | `hot-feed` | `939a1ac` | 677 / 741 / 711 | 643 / 704 / 677 | 1,997 / 2,511 / 2,220 | 2,912 / 3,000 / 2,936 | 0 | 680,953,211 | 1 |
+| 5 | `hot-feed` | `2bd3697` | 715 / 709 / 728 | 686 / 677 / 693 | 2,642 / 2,350 / 2,411 | 2,999 / 3,000 / 2,997 | 0 | 687,987,807 | 1 |
+| 5 | `no-gro` | `939a1ac` | 187 / 196 / 200 | 171 / 179 / 183 | 311 / 360 / 532 | 1,000 | 0 | 206,644,353 | 3 |
+| 5 | `no-gro` | `2bd3697` | 208 / 201 / 201 | 191 / 185 / 184 | 367 / 348 / 331 | 1,000 | 0 | 206,644,353 | 3 |
+| 5 | `mixed-payloads` | `939a1ac` | 56 / 58 / 59 | 46 / 47 / 48 | 2,356 / 2,314 / 2,474 | 300 | 0 | 109,044,864 | 3 |
+| 5 | `mixed-payloads` | `2bd3697` | 229 / 224 / 222 | 152 / 148 / 148 | 2,356 / 2,243 / 2,102 | 300 | 0 | 109,044,864 | 3 |
+| 5 | `peak-load` | `939a1ac` | 341 / 408 / 399 | 205 / 271 / 263 | 2,362 / 2,560 / 2,351 | 3,634 / 4,063 / 3,803 | 35,661,309 / 175,063 / 20,925 | 1,339,229,486 | 0 |
+| 5 | `peak-load` | `2bd3697` | 356 / 286 / 313 | 221 / 162 / 183 | 2,314 / 2,274 / 2,265 | 4,090 / 3,497 / 3,986 | 65,499,273 / 116,753,965 / 125,495,732 | 1,352,345,529 | 0 |
+| 5 | `thousand-nodes` | `939a1ac` | 7 / 8 / 8 | 5 / 5 / 5 | 2,465 / 2,364 / 2,353 | 14,917 / 15,000 / 15,000 | 19,264,084 / 17,747,692 / 18,786,808 | 94,006,618 | 0 |
+| 5 | `thousand-nodes` | `2bd3697` | 22 / 21 / 20 | 18 / 16 / 16 | 2,458 / 2,164 / 2,328 | 15,000 | 0 | 94,007,600 | 3 |
+| 6 | `peak-load` | `939a1ac` | 264 / 347 / 392 | 139 / 207 / 256 | 2,138 / 2,167 / 2,063 | 3,441 / 3,785 / 3,822 | 126,422,014 / 53,688,486 / 0 | 1,290,017,351 | 0 |
+| 6 | `peak-load` | `58e83d1` | 314 / 356 / 300 | 191 / 239 / 179 | 2,390 / 2,176 / 2,753 | 4,016 / 3,770 / 3,615 | 92,859,902 / 219,580 / 79,057,183 | 1,332,138,317 | 0 |
+
+## Failed runs
+
+- `peak-load` exhausts this guest, and admits about half of its 7,500 requests. Series 5 suggested a regression, but in
+  series 6 the older commit alone ranged from 0 to 126 million missed packets. Three rounds cannot rank these commits.
+- The first run of `939a1ac` in series 6 also released a packet 30 ms early. Its vCPUs waited 53 s in all for the host,
+  against 1 to 10 s in the other five. The third run reported `untrue_refusal`.
+- The failed runs of `edge-density`, `lossy` and `hot-feed` in series 3 and 5 missed nothing, but did not admit 1 to 168 of
+  3,000 requests. The cause was not examined.
+- The cause of the misses of `5e36dc1` was not examined either. The vCPUs waited 8 s for the host during those two runs,
+  against less than 0.5 s in its other rounds.
