@@ -98,6 +98,13 @@ A later run admitted 700 queued subscriptions within 2 s at 84% of the cores, an
 counted as 0 whenever a worker waited less than a fifth of the time. With a hysteresis of 20 s, the next run admitted 6,645 in time
 and missed 0 of 628,170,463.
 
+Two changes were taken back:
+
+- Saturated workers sent no copies or parity. That had shown no gain, and with it `repair-storm.toml` missed 1,903 scattered packets
+  after its links recovered, in one run. The simulator, which has no saturation, missed none in 14 seeds of a smaller copy.
+- The lab gave edges of 64 feeds a second worker. In one run each on a busy host, their CPU time rose by a fifth to a quarter, and
+  `final-match.toml` collapsed all the same.
+
 ## Not solved
 
 - When other programs take a third or more of the cores after admission, packets are missed: 6.8 million of 166 million

@@ -322,12 +322,9 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
   connection_.send_media(path_index, packets, message);
 }
 
-// Where capacity or CPU time is short, copies cause the loss and the lag that call for more copies.
+// Where capacity is short, copies cause the loss and the lag that call for more copies.
 bool LinkSender::may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const {
   const Path& path = paths_.get_path(path_index);
-  if (scheduler_.is_saturated() && load_.slack > kLongDelay &&
-      scheduler_.get_policy().bonding != BondingMode::kBroadcast)
-    return false;
   const bool is_limited = paths_.is_slow_to_catch_up() || path.get_capacity() < kUnlimitedRate;
   return !batch.is_deferred && !(is_limited && (!path.is_usable() || path.is_overflowing() || stream.has_backlog()));
 }
