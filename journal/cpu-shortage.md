@@ -100,8 +100,8 @@ and missed 0 of 628,170,463.
 
 Two changes were taken back:
 
-- Saturated workers sent no copies or parity. That had shown no gain, and with it `repair-storm.toml` missed 1,903 scattered packets
-  after its links recovered, in one run. The simulator, which has no saturation, missed none in 14 seeds of a smaller copy.
+- Saturated workers sent no copies or parity. That had shown no gain, and was suspected when `repair-storm.toml` missed 1,903
+  scattered packets after its links recovered. The guess was wrong: such misses recurred without it.
 - The lab gave edges of 64 feeds a second worker. In one run each on a busy host, their CPU time rose by a fifth to a quarter, and
   `final-match.toml` collapsed all the same.
 

@@ -69,3 +69,8 @@ are the control and handshake datagrams to and from subscribers.
 - In a long outage three edges are probed at a time, and gateways that are silent too are dialled only every 4 to 8 s. If
   just those three are down when a cut ends, the search takes another second or more.
 - At a delay of 1 s, the only returning edge of 12 or 20 can be found too late.
+
+## A revoked subscriber never gave up
+
+An edge that refuses a certificate still answers probes, so the search kept waiting for its next handshake and never asked the
+gateways, whose refusal alone is final. An edge's refusal now starts a directory request.

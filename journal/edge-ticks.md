@@ -99,3 +99,6 @@ round last 40 ms. Any narrow last mile on a busy edge had the same fault.
 A link whose batch exhausts its rate now goes into a queue that is served first, within its guarantee, and may overdraw the
 uplink by 4 ms. That copy failed 2 of 3 seeds before, and 0 of 8 after (154,394,300 packets). Ordering all links by virtual finish
 time would do the same, but lose the order by feed on which staging and prefetching rely.
+
+On real processes, a few subscriptions still miss packets stamped about 0.2 s after the recovery, in at least two of five runs. The
+simulated copy passes 14 of 14 seeds, so the edge's CPU time is probably involved. That was not traced.

@@ -56,9 +56,13 @@ void HostedSubscription::apply_event(Instant now, const PlannedEvent& event) {
   }
 }
 
-void HostedSubscription::set_stalled(Instant now, bool is_stalled) {
-  is_stalled_ = is_stalled;
-  deliver_held_batches(now);
+// Resuming takes milliseconds, and many subscriptions resume together.
+void HostedSubscription::set_stalled(bool is_stalled) {
+  is_stalled_ |= is_stalled;
+  context_.slow_tasks.emplace_back([this, is_stalled](Instant time) {
+    is_stalled_ = is_stalled;
+    deliver_held_batches(time);
+  });
 }
 
 void HostedSubscription::finish(Instant now) {

@@ -48,7 +48,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
   // Executes a link fault, leave or change_port, and tells the checker.
   void apply_event(Instant now, const PlannedEvent& event);
   // While stalled, the subscriber does not run, and datagrams accumulate as they would in its socket.
-  void set_stalled(Instant now, bool is_stalled);
+  void set_stalled(bool is_stalled);
   void finish(Instant now);
 
   // For LoadContext::timers.

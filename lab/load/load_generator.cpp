@@ -184,8 +184,8 @@ void LoadGenerator::apply_event(size_t subscription_index, const PlannedEvent& e
 
 void LoadGenerator::set_stalled(size_t subscription_index, bool is_stalled) {
   get_worker(subscription_index)
-      .post_task(subscription_index, [is_stalled](Instant now, HostedSubscription& subscription) {
-        subscription.set_stalled(now, is_stalled);
+      .post_task(subscription_index, [is_stalled](Instant /*now*/, HostedSubscription& subscription) {
+        subscription.set_stalled(is_stalled);
       });
 }
 

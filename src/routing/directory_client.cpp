@@ -95,9 +95,7 @@ void DirectoryClient::remove_peer(Instant now, PeerId peer, CloseReason reason) 
   if (gateway == nullptr) return;
   gateway->peer.reset();
   gateway->is_connected = false;
-  const bool is_rejection =
-      reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked;
-  gateway->rejection = is_rejection ? std::optional(reason) : std::nullopt;
+  gateway->rejection = is_rejection(reason) ? std::optional(reason) : std::nullopt;
   hedge_time_ = now;
 }
 

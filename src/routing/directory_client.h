@@ -9,6 +9,11 @@
 
 namespace feedrelay {
 
+// True if the peer has refused this end's certificate.
+constexpr bool is_rejection(CloseReason reason) {
+  return reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked;
+}
+
 class DirectoryClient {
  public:
   // Asks the gateways in turn, starting at a random one.

@@ -48,7 +48,11 @@ class Selector final : public EdgeSelector {
   }
 
   void remove_peer(Instant now, PeerId peer, CloseReason reason) override {
-    if (EdgeSession* session = pool_.find_session(peer)) pool_.close_session(now, *session, true);
+    if (EdgeSession* session = pool_.find_session(peer)) {
+      pool_.close_session(now, *session, true);
+      // Only the gateways' refusal is final, and a search whose edges answer its probes does not ask them.
+      if (is_rejection(reason) && is_accepted()) ask_directory(now);
+    }
     directory_.remove_peer(now, peer, reason);
     if (const std::optional<CloseReason> rejection = directory_.find_rejection(); rejection && !is_finished_) {
       report_verdict(now, {Decision::kRefused, get_rejection_reason(*rejection)});

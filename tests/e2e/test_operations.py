@@ -33,8 +33,8 @@ def subscription(network, live_feed):
     return live_feed
 
 
-def reload_nodes(network, expected_message="reloaded"):
-    old_counts = {name: network.read_log(name).count(expected_message) for name in network.get_nodes()}
+def reload_nodes(network, expected_message="reloaded", names=None):
+    old_counts = {name: network.read_log(name).count(expected_message) for name in names or network.get_nodes()}
     for name in old_counts:
         network.processes[name].send_signal(signal.SIGHUP)
     for name, old_count in old_counts.items():
@@ -74,6 +74,14 @@ def test_revocation_ends_delivery_to_that_grant_only(network, subscription):
     assert retry.wait_for_refusal() == "certificate_revoked"
     assert retry.read_numbers() == []
     assert_uninterrupted(subscription)
+
+
+def test_revocation_is_reported_if_the_edges_reload_first(network, subscription):
+    run_feedrelay("revoke", "--config", network.config_path, describe_profile(subscription.profile_path)["serial"])
+    reload_nodes(network, names=("edge-1", "edge-2"))
+    time.sleep(RECOVERY_TIME_S)
+    reload_nodes(network)
+    assert subscription.wait_for_refusal() == "certificate_revoked"
 
 
 def test_draining_edges_hand_over_their_subscriptions(network, subscription):
