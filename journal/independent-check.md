@@ -27,10 +27,11 @@ transit times, which keeps 32 million releases to tens of megabytes.
 | After an outage, with no live path either, fresh packets waited behind the backlog | Saved after 5.4 s; 147 packets | Fixed: the newest packets are fetched first |
 | Gateways leave a healthy detour for direct paths that drop only full-size packets | 11,156 packets in the second 20-minute run; none under the same faults in the first | Fixed; not seen in the third and fourth runs. The simulator showed it only if a region had just flapped, and then on some seeds |
 | Packets from the last 0.5 s of an outage are lost; a start takes 3.1 s behind a gateway that has just restarted | 542 packets and one start in the second run; both recurred in a repeat | Fixed, see [outage-recovery.md](outage-recovery.md); not seen in the third and fourth runs, which had another schedule |
-| After a cut, subscribers whose edge and standby fail return to the dead edge, and ask the third only at a margin of 47 to 78 ms | 13 packets in the third run | Open. Not seen in the fourth run under the same faults, but seeds 1 to 3 of the simulated copy missed 6, 265 and 293 packets on `ca41d8e`; 0, 0 and 26 on `e350ca2`; 566, 0 and 478 on `6566eb4` |
+| After a cut, subscribers whose edge and standby fail return to the dead edge, and ask the third only at a margin of 47 to 78 ms | 13 packets in the third run | Fixed by `792c4dd`. Not seen in the fourth run under the same faults, but seeds 1 to 3 of the simulated copy missed 6, 265 and 293 packets on `ca41d8e`; 0, 0 and 26 on `e350ca2`; 566, 0 and 478 on `6566eb4` |
 | One subscriber lost one frame, with no failover and no margin alarm | 4 packets in the third run | Cause unknown: either a hole was never repaired, or the process did not run for 21 ms. The warning now tells these apart. Not seen again |
-| After 3.65 s without any edge, 6 of about 70 subscribers resume only 2.3 to 2.55 s after one has returned | 323 packets in the fifth run | Open. `only-edge-returns-from-cut.toml` misses 34 to 432 packets on 18 of seeds 1 to 30 |
-| For a feed that is off the air, a gateway keeps one standby, which rotates over all upstreams at 0.83 s each. A returning ingest waits for its turn if the live one still answers | 119 packets in the fifth run; the venue's three feeds resumed after 0.4, 1.3 and 2.7 s | Open. `ingest-returns-beside-one-without-media.toml` misses 1,588 to 14,349 packets on each of seeds 1 to 20, and none if the outage lasts 3 s |
+| After 3.65 s without any edge, 6 of about 70 subscribers resume only 2.3 to 2.55 s after one has returned | 323 packets in the fifth run | Fixed by `792c4dd`. Before, `only-edge-returns-from-cut.toml` missed 34 to 432 packets on 18 of seeds 1 to 30 |
+| For a feed that is off the air, a gateway keeps one standby, which rotates over all upstreams at 0.83 s each. A returning ingest waits for its turn if the live one still answers | 119 packets in the fifth run; the venue's three feeds resumed after 0.4, 1.3 and 2.7 s | Fixed by `1462b34`. Before, `ingest-returns-beside-one-without-media.toml` missed 1,588 to 14,349 packets on each of seeds 1 to 20, and none if the outage lasts 3 s |
+| Bundles were parsed and sorted before the source address was looked up | 2.4 µs per full bundle in a batch of 44, and 102 µs for one of 64 KiB, against the documented 1 µs per forged datagram | Fixed by `0302fb6`. 1.5 million datagrams of random sizes came back unchanged from bundles under ASan |
 | Gateways keep pulling dead feeds from every upstream | 1,800 datagrams/s and 3.5 Mbit/s each, for 6 feeds | Breaks no promise |
 | A subscriber that is not scheduled for 20 ms loses its slots | 9 of 16.2 M packets on lightly loaded VMs; 9,763 of 32.5 M with 139 subscribers on 4 vCPUs; 361 with those at real-time priority | A limit of the host |
 
@@ -46,6 +47,7 @@ with the offset logged showed it moving at 4 to 8 ms/s on both siblings, with a 
 | Third | `ca41d8e` | 11 | 15,677,676 | 17 | None |
 | Fourth | `6566eb4` | 11 | 15,607,023 | 0 | None |
 | Fifth | `939a1ac` | 23 | 14,467,693 | 1,869 | 42 packets late by 12.7 ms at most |
+| Sixth | `0302fb6` | 37 | 15,596,782 | 15 | None |
 
 Runs from the third on used the tightened checker below. Seed 2 has not been repeated on machines since the fixes.
 The fourth run repeated a known schedule and passed; the next new schedule found two defects.
@@ -58,6 +60,38 @@ failed. The cause is taken from the simulator's debug log; the machines logged a
 Stalls of client machines cost 1,427 packets in the fifth run. They hit single virtual CPUs: for 1,398 of the packets, at most
 two of six were stalled throughout the time from 3 to 13 ms after the slot. The real-time monitor stalled too, so priority
 would not have helped.
+
+The sixth run had a new schedule, and its 15 packets were all in measured stalls of two client machines. The faults that
+come from outside deviated from the fifth run's: none was applied between 155 and 700 s, so the other power losses and
+replacements were closer together, and the replacement of an archive machine was left out, because its rebuild would have
+overlapped another disk's. Seed 23 was not repeated on machines. The three scenarios made from the third and fifth runs
+each pass on seeds 1 to 30 on `6573dc6`.
+
+## The surges
+
+| Commit | Machines | Subscribers per client machine | On time | Missed | Late | Worst release |
+|---|---|---|---|---|---|---|
+| `7a89787` | 213 | 139 on 4 cores | 32,455,547 | 9,763 | 225 | 61.5 ms |
+| `7a89787`, under `chrt -r 1` | 213 | 139 on 4 cores | 32,472,889 | 361 | 1 | 21.2 ms |
+| `6573dc6` | 202 | 52 on 2 cores | 11,231,424 | 19,105 | 325 | 307.9 ms |
+
+The last run had fewer subscribers per core, and yet missed over five times the share. Four of its 96 client machines had
+17,943 of the misses. Each of those had 116 to 141 stalls of over 15 ms, 9 to 28 of them before any load; no other machine
+with a miss had more than 3. Misses began 3 s into the run and followed the load, not the failures. The old and new commits
+did not run on the same machines, so the runs neither show nor exclude a regression in the subscriber's CPU cost.
+
+## Review of the test changes from `939a1ac` to `0302fb6`
+
+No limit, seed or workload of an existing test is looser, and three failover limits are tighter. Two
+changes accept runs that failed before. Both remove a requirement that the promises do not make:
+
+| Change | Verdict |
+|---|---|
+| `9f7c40d` postpones the start deadline if the first keyframe lies in an excuse window | Without a silent encoder, the old condition already covers that window. With one, the keyframe has no healthy path |
+| `4464da9` runs a random scenario until 4 s after its last join | A queued request may take 30 s; the end of the run had allowed it 2 to 3 s |
+
+The regression test `ingest-returns-beside-one-without-media.toml` has half the feeds and subscriptions of the original in
+`tests/independent/`, at lower bitrates. It still fails on `939a1ac` with each of seeds 1 to 10.
 
 ## Fuzzers that failed by their own fault
 
