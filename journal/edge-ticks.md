@@ -100,5 +100,5 @@ A link whose batch exhausts its rate now goes into a queue that is served first,
 uplink by 4 ms. That copy failed 2 of 3 seeds before, and 0 of 8 after (154,394,300 packets). Ordering all links by virtual finish
 time would do the same, but lose the order by feed on which staging and prefetching rely.
 
-On real processes, a few subscriptions still miss packets stamped about 0.2 s after the recovery, in at least two of five runs. The
+On real processes, a few subscriptions still miss packets stamped up to 0.2 s after the recovery, in at least three of six runs. The
 simulated copy passes 14 of 14 seeds, so the edge's CPU time is probably involved. That was not traced.
