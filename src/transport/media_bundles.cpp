@@ -4,6 +4,7 @@
 
 #include "transport/media_parts.h"
 #include "wire/media_header.h"
+#include "wire/packet.h"
 
 namespace feedrelay {
 namespace {
@@ -84,9 +85,7 @@ void sort_by_sequence(std::span<Datagram> datagrams) {
   };
   for (auto begin = datagrams.begin(); begin != datagrams.end();) {
     const auto end = std::find_if_not(begin, datagrams.end(), is_media);
-    std::ranges::sort(begin, end, {}, [](const Datagram& datagram) {
-      return load_integer<Sequence>(&datagram.body[kMediaSequenceOffset]);
-    });
+    std::ranges::sort(begin, end, {}, [](const Datagram& datagram) { return Packet::read_sequence(datagram.body); });
     begin = std::find_if(end, datagrams.end(), is_media);
   }
 }

@@ -138,8 +138,7 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
     discard();
     handler_->on_closed(now, translate_peer_reason(close_frame->reason));
   } else if (const auto formats_frame = decode_message<MediaFormatsFrame>(frame)) {
-    does_peer_join_parts_ = true;
-    does_peer_read_bundles_ = formats_frame->reads_bundles;
+    peer_formats_ = formats_frame->reads_bundles ? MediaFormats::kPartsAndBundles : MediaFormats::kParts;
     if (!formats_frame->is_answer)
       send_frame_on_all_paths(encode_message(MediaFormatsFrame{.is_answer = true, .reads_bundles = true}));
   } else if (const auto token_frame = decode_message<AddressTokenFrame>(frame)) {

@@ -54,6 +54,8 @@ class SecureConnection final : public Connection {
 
  private:
   enum class Phase : uint8_t { kDialling, kEstablished, kClosed };
+  // What the peer reads besides plain media datagrams, according to its MediaFormatsFrame.
+  enum class MediaFormats : uint8_t { kUnknown, kParts, kPartsAndBundles };
 
   struct AddressChallenge {
     Route route;
@@ -96,8 +98,7 @@ class SecureConnection final : public Connection {
   ConnectionHandler* handler_ = nullptr;
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;
-  bool does_peer_join_parts_ = false;
-  bool does_peer_read_bundles_ = false;
+  MediaFormats peer_formats_ = MediaFormats::kUnknown;
   bool is_bundling_ = false;
   uint8_t peer_worker_index_ = 0;
   ConnectionId local_id_;

@@ -53,7 +53,8 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
   auto* datagrams = get_scratch<Datagram>(datagram_count + 1);
   tag_packets(send_tag_cipher_, packets, get_scratch<Block>(datagram_count), datagrams);
   const bool needs_bundles = is_bundling_ && has_mixed_sizes({datagrams, datagram_count});
-  if (needs_bundles && does_peer_read_bundles_) datagram_count = bundle_datagrams(*route, {datagrams, datagram_count});
+  if (needs_bundles && peer_formats_ == MediaFormats::kPartsAndBundles)
+    datagram_count = bundle_datagrams(*route, {datagrams, datagram_count});
   if (!trailing_message.empty()) {
     datagrams[datagram_count++] =
         seal_plaintext(path_index, false, trailing_message, get_scratch<uint8_t>(kMaxControlDatagramBytes));
@@ -63,13 +64,13 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
       std::ranges::any_of(batch, [&](const Datagram& datagram) { return exceeds_mtu(*route, datagram); });
   if (!needs_parts) {
     if (!batch.empty()) network_.send(*route, batch);
-  } else if (does_peer_join_parts_) {
+  } else if (peer_formats_ != MediaFormats::kUnknown) {
     network_.send(*route, split_datagrams(*route, batch));
   } else {
     // Until the peer has answered, IP fragments these datagrams, which it cannot do with a GSO batch.
     for (const Datagram& datagram : batch) network_.send(*route, {&datagram, 1});
   }
-  if ((needs_parts || needs_bundles) && !does_peer_join_parts_)
+  if ((needs_parts || needs_bundles) && peer_formats_ == MediaFormats::kUnknown)
     send_frame(path_index, *route, encode_message(MediaFormatsFrame{.reads_bundles = true}));
 }
 

@@ -88,5 +88,20 @@ TEST_F(MediaBundlesTest, DamagedBundlesAreCounted) {
   EXPECT_EQ(client.get_counters().malformed_datagrams, 1U);
 }
 
+TEST_F(MediaBundlesTest, ABundleFromAnUnknownSourceIsNotOpened) {
+  send_batch(1, 200);
+  Buffer bundle;
+  change_next_bundle_ = [&](Buffer& bytes) { bundle = bytes; };
+  send_batch(1, 200);
+  ASSERT_FALSE(bundle.empty());
+  receiver_.sequences.clear();
+  network.inject_datagram({.source = make_test_address(9), .destination = client.host.addresses[0], .bytes = bundle});
+  network.run_for(100ms);
+  EXPECT_TRUE(receiver_.sequences.empty());
+  EXPECT_EQ(client.get_counters().malformed_datagrams, 1U);
+  // Each member of an opened bundle would be counted here.
+  EXPECT_EQ(client.get_counters().unauthenticated_datagrams, 0U);
+}
+
 }  // namespace
 }  // namespace feedrelay
