@@ -151,24 +151,14 @@ size_t ArchiveChecker::begin_replay(Duration now, size_t feed_index) {
 void ArchiveChecker::on_replay_packet(size_t replay_id, const PacketHeader& header, Bytes payload) {
   Replay& replay = replays_[replay_id];
   const FeedRecord& record = record_.get_feed(replay.feed_index);
-  check_replay_packet(replay,
-                      record.find_index(record.find_epoch(header.epoch), header.sequence).value_or(~PacketIndex{0}),
-                      &header, payload);
-}
-
-void ArchiveChecker::on_replay_payload(size_t replay_id, Bytes payload) {
-  Replay& replay = replays_[replay_id];
-  check_replay_packet(replay, read_payload_index(payload, replay.next_index), nullptr, payload);
-}
-
-void ArchiveChecker::check_replay_packet(Replay& replay, PacketIndex index, const PacketHeader* header, Bytes payload) {
-  const FeedRecord& record = record_.get_feed(replay.feed_index);
+  const PacketIndex index =
+      record.find_index(record.find_epoch(header.epoch), header.sequence).value_or(~PacketIndex{0});
   std::string error;
   if (index >= record.get_packets().size()) {
     error = "returned a packet that was never published";
   } else if (index < replay.next_index) {
     error = record.describe_packets({index, index + 1}) + ": repeated or out of order";
-  } else if (!is_packet_intact(plan_, replay.feed_index, record, index, header, payload)) {
+  } else if (!is_packet_intact(plan_, replay.feed_index, record, index, &header, payload)) {
     error = record.describe_packets({index, index + 1}) + ": corrupt";
   } else {
     if (index > replay.next_index) replay.skipped_ranges.push_back({replay.next_index, index});

@@ -35,8 +35,6 @@ class ArchiveChecker {
   size_t begin_replay(Duration now, size_t feed_index);
   // Calls for different replays may run on different threads, between calls of the other functions.
   void on_replay_packet(size_t replay_id, const PacketHeader& header, Bytes payload);
-  // In place of on_replay_packet, where only the payloads are visible.
-  void on_replay_payload(size_t replay_id, Bytes payload);
   // `error` is empty if the replay claims to be complete.
   void end_replay(Duration now, size_t replay_id, const std::string& error);
 
@@ -63,7 +61,6 @@ class ArchiveChecker {
 
   std::vector<ExcuseWindow> find_outages(size_t feed_index) const;
   SequenceRange find_unsaved_packets(size_t feed_index) const;
-  void check_replay_packet(Replay& replay, PacketIndex index, const PacketHeader* header, Bytes payload);
   void add_failure(const std::string& kind, Duration now, size_t feed_index, SequenceRange packets,
                    std::string_view message);
 

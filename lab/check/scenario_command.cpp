@@ -1,5 +1,7 @@
 #include "lab/check/scenario_command.h"
 
+#include <absl/strings/numbers.h>
+
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <fstream>
@@ -8,10 +10,12 @@
 namespace feedrelay::lab {
 namespace {
 
+constexpr uint64_t kMaxSeed = std::numeric_limits<int64_t>::max();
+
 struct Arguments {
   std::string scenario_path;
   std::string report_path;
-  std::optional<int64_t> seed;
+  std::optional<std::string> seed;  // CLI11 would read 010 as octal, and clamp a number that is too large.
 };
 
 int print_error(int exit_status, std::string_view message) {
@@ -22,7 +26,10 @@ int print_error(int exit_status, std::string_view message) {
 int execute_scenario(const Arguments& arguments, const std::function<Result<Report>(const Plan&)>& execute) {
   Result<Scenario> scenario = load_scenario(arguments.scenario_path);
   if (!scenario) return print_error(kExitBadUsage, scenario.error().message);
-  if (arguments.seed) scenario->seed = static_cast<uint64_t>(*arguments.seed);
+  if (arguments.seed && (!absl::SimpleAtoi(*arguments.seed, &scenario->seed) || scenario->seed > kMaxSeed)) {
+    return print_error(kExitBadUsage, fmt::format("--seed {} is invalid; expected a decimal integer from 0 to {}",
+                                                  quote_text(*arguments.seed), kMaxSeed));
+  }
   std::error_code ignored;
   if (std::filesystem::equivalent(arguments.report_path, arguments.scenario_path, ignored)) {
     return print_error(kExitBadUsage, "--report names the scenario file");
@@ -51,8 +58,7 @@ CLI::App* add_scenario_command(CLI::App& app, const std::string& name, const std
   CLI::App* command = app.add_subcommand(name, description);
   command->add_option("SCENARIO", arguments->scenario_path, "The scenario's TOML file")->required();
   command->add_option("--report", arguments->report_path, "Write the report to this JSON file");
-  command->add_option("--seed", arguments->seed, "Replace the scenario's seed")
-      ->check(CLI::Range(int64_t{0}, std::numeric_limits<int64_t>::max()));
+  command->add_option("--seed", arguments->seed, "Replace the scenario's seed")->type_name("N");
   command->callback(
       [arguments, &exit_status, execute = std::move(execute)] { exit_status = execute_scenario(*arguments, execute); });
   return command;

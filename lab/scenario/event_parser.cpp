@@ -1,7 +1,9 @@
 #include "lab/scenario/event_parser.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -76,11 +78,17 @@ Result<Target> parse_positions(const TargetForm& form, const std::vector<std::st
 }
 
 Result<Target> parse_target(const std::string& text, const Scenario& scenario) {
-  const std::vector<std::string> parts = absl::StrSplit(text, ':');
+  std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(text), ':');
+  // A publisher's feed is given by its index or by its name.
+  for (size_t index = 0; parts[0] == "publisher" && index < scenario.feeds.count; ++index) {
+    if (parts.back() == get_feed_name(index)) parts.back() = std::to_string(index);
+  }
+  std::vector<std::string_view> syntaxes;
   for (const TargetForm& form : list_target_forms(scenario)) {
     if (form.name == parts[0]) return parse_positions(form, parts);
+    syntaxes.push_back(form.syntax);
   }
-  return make_error("unknown target {}", quote_toml_string(text));
+  return make_error("unknown target {}; expected one of: {}", quote_text(text), fmt::join(syntaxes, ", "));
 }
 
 bool is_applicable(Action action, TargetKind kind) {

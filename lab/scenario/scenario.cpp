@@ -3,10 +3,11 @@
 #include <limits>
 #include <set>
 
+#include "admin/config_file.h"
+#include "admin/config_values.h"
 #include "admin/text_file.h"
 #include "lab/scenario/event_parser.h"
 #include "lab/scenario/value_parser.h"
-#include "security/identity.h"
 #include "transport/connection.h"
 
 namespace feedrelay::lab {
@@ -56,8 +57,7 @@ void parse_external_feeds(TomlValue array, Scenario& scenario) {
   for (size_t index = 0; index < scenario.feeds.count; ++index) names.insert(get_feed_name(index));
   for (const TomlValue table : array.get_elements()) {
     ExternalFeed& feed = scenario.external_feeds.emplace_back();
-    feed.name = table["name"].get_string();
-    table["name"].check(validate_name(feed.name));
+    feed.name = read_name(table["name"]);
     if (!names.insert(feed.name).second) table["name"].reject("another feed has this name");
     feed.venue = parse_index(table["venue"], scenario.topology.venues);
     feed.bitrate_mbps = parse_range(table["bitrate_mbps"], 0.001, kMaxBitrateMbps);
@@ -95,9 +95,8 @@ void parse_top_level(TomlValue root, Scenario& scenario) {
   scenario.name = root["name"].get_string();
   if (const auto value = root["seed"]) scenario.seed = parse_count(value, 0, kMaxInteger);
   scenario.duration = parse_seconds(root["duration_s"], 0.02);
-  if (const auto value = root["delay_ms"]) scenario.delay = from_milliseconds(value.get_number(1, kMaxMilliseconds));
-  constexpr std::string_view kBondingNames[] = {"auto", "broadcast", "backup"};
-  if (const auto value = root["bonding"]) scenario.bonding = static_cast<BondingMode>(value.get_choice(kBondingNames));
+  if (const auto value = root["delay_ms"]) scenario.delay = read_delay(value);
+  if (const auto value = root["bonding"]) scenario.bonding = read_bonding_mode(value);
   if (const auto value = root["damps_paths"]) scenario.damps_paths = value.get_bool();
   if (const auto value = root["suppresses_reports"]) scenario.suppresses_reports = value.get_bool();
 }

@@ -261,6 +261,14 @@ def test_runs_unprivileged(start_run):
         assert run.read_passed_report()["archive"]["saved_packets"] > 0
 
 
+@pytest.mark.parametrize("seed, expected_text", [("010", "(seed 10)"), (str(2**63), "expected a decimal integer")])
+def test_the_seed_option_is_a_decimal_integer(tmp_path, seed, expected_text):
+    (tmp_path / "scenario.toml").write_text(format_scenario(1))
+    command = [BIN_DIRECTORY / "feedrelay-lab", "simulate", tmp_path / "scenario.toml", "--seed", seed]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert expected_text in result.stdout + result.stderr
+
+
 def test_emulate_delays_any_udp_traffic_and_counts_its_bytes(tmp_path):
     (tmp_path / "scenario.toml").write_text(format_scenario(10).replace("loss_percent = 2.0", ""))
     with socket.socket(type=socket.SOCK_DGRAM) as client, socket.socket(type=socket.SOCK_DGRAM) as target:

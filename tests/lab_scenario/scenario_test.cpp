@@ -43,6 +43,16 @@ TEST(ScenarioTest, ReadsFractionalTimesAndPairs) {
   EXPECT_EQ(scenario.delay, 2500ms);
 }
 
+TEST(ScenarioTest, APublisherTargetTakesTheIndexOrTheNameOfItsFeed) {
+  for (const std::string target : {"publisher:1", "publisher:feed-1", "Publisher:1"}) {
+    const Plan plan = make_test_plan(add_events(R"({at_s = 1, action = "kill", target = ")" + target + "\"}"));
+    EXPECT_EQ(plan.events.at(0).publishers, std::vector<size_t>{1}) << target;
+  }
+  expect_error(add_events(R"({at_s = 1, action = "kill", target = "publisher:feed-99"})"), "feed-99");
+}
+
+TEST(ScenarioTest, RejectsADelayThatNodesWouldReject) { expect_error("delay_ms = 5\n" + kTestScenario, "10 to 60000"); }
+
 TEST(ScenarioTest, NamesTheFileAndLineOfAnUnknownKey) {
   expect_error(replace_text(kTestScenario, "rtt_ms = 120", "rtt = 120"), "test.toml:19");
   expect_error(kTestScenario + "[expect]\nmax_late_packets = 0\n", "max_late_packets");
