@@ -113,11 +113,19 @@ Result<Profile> issue_profile(const GrantOptions& options) {
       });
 }
 
-ExitStatus run_grant(const GrantOptions& options) {
-  if (std::filesystem::exists(options.output_path)) {
-    return report_failure(ExitStatus::kBadUsage, {fmt::format("--output {} already exists", options.output_path)});
+// Checked before the grant is recorded, so that a mistyped path leaves no record without a profile.
+Result<> check_profile_path(const std::filesystem::path& path) {
+  if (path.empty() || path == "-") return make_error("--output \"{}\" is invalid; expected a file name", path.string());
+  if (exists(symlink_status(path))) return make_error("--output {} already exists", path.string());
+  if (!is_directory(absolute(path).parent_path())) {
+    return make_error("--output {}: there is no directory {}", path.string(), path.parent_path().string());
   }
-  const Result<Profile> profile = issue_profile(options);
+  return {};
+}
+
+ExitStatus run_grant(const GrantOptions& options) {
+  const Result<Profile> profile =
+      check_profile_path(options.output_path).and_then([&] { return issue_profile(options); });
   if (!profile) return report_failure(ExitStatus::kBadUsage, profile.error());
   const Identity identity = Credentials::load(profile->credentials).value().get_identity();
   // The record comes first, so that no profile exists whose serial is unknown.

@@ -1,4 +1,7 @@
 // feedrelay revoke: adds a certificate's serial to network.toml.
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
@@ -6,6 +9,7 @@
 #include "admin/grant_record.h"
 #include "admin/text_file.h"
 #include "cli/command.h"
+#include "runtime/file_descriptor.h"
 
 namespace feedrelay {
 namespace {
@@ -36,7 +40,17 @@ Result<std::string> add_revocation(const RevokeOptions& options) {
       .map([&](const NetworkConfig& /*revised*/) { return *text; });
 }
 
+// Waits for other revocations, which would otherwise overwrite this one. The lock is on the directory, because the file
+// is replaced. A file system without such locks does not prevent the revocation.
+FileDescriptor lock_config_directory(const std::filesystem::path& config_path) {
+  std::error_code error;
+  FileDescriptor directory(open(canonical(config_path, error).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  flock(directory.get(), LOCK_EX);
+  return directory;
+}
+
 ExitStatus run_revoke(const RevokeOptions& options) {
+  const FileDescriptor lock = lock_config_directory(options.config_path);
   const Result<std::string> text = add_revocation(options);
   if (!text) return report_failure(ExitStatus::kBadUsage, text.error());
   const Result<> replaced = replace_text_file(options.config_path, *text);

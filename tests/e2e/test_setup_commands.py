@@ -4,6 +4,7 @@ import json
 import re
 import stat
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_network import describe_profile, run_feedrelay
@@ -110,6 +111,15 @@ def test_grant_never_overwrites_a_file(network):
     assert "already exists" in run_feedrelay("grant", *arguments, expected_status=2).stderr
 
 
+@pytest.mark.parametrize("output", ["missing/a.toml", "-", ""])
+def test_grant_records_nothing_for_an_invalid_output(network, monkeypatch, output):
+    monkeypatch.chdir(network.directory)
+    old_files = read_files(network.directory)
+    arguments = ["--config", network.config_path, "--name", "a", "--venue", "stadium", "--output", output]
+    assert "--output" in run_feedrelay("grant", *arguments, expected_status=2).stderr
+    assert read_files(network.directory) == old_files
+
+
 def test_revoke_appends_a_recorded_serial_once(network):
     serial = describe_profile(network.grant_profile("venue", "--venue", "stadium"))["serial"]
     old_text = network.config_path.read_text()
@@ -117,6 +127,15 @@ def test_revoke_appends_a_recorded_serial_once(network):
     for spelling in (serial.upper(), serial):
         run_feedrelay("revoke", "--config", network.config_path, spelling)
     assert network.config_path.read_text() == f'{old_text}\n[[revocations]]\nserial = "{serial}"\n'
+
+
+def test_concurrent_revocations_are_all_kept(network):
+    serials = [f"{number:016x}" for number in range(1, 33)]
+    command = ["revoke", "--config", network.config_path, "--force"]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda serial: run_feedrelay(*command, serial), serials))
+    revocations = tomllib.loads(network.config_path.read_text())["revocations"]
+    assert sorted(revocation["serial"] for revocation in revocations) == serials
 
 
 def test_log_messages_stay_on_one_line(tmp_path):
