@@ -1,6 +1,7 @@
 #include "media/url.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <netdb.h>
@@ -44,6 +45,20 @@ Result<> parse_authority(const std::string& text, Url& url) {
   }
   url.port = static_cast<uint16_t>(port);
   return {};
+}
+
+// As a file name, a mistyped URL would be created, and logged with its passphrase.
+Result<Url> parse_path(const std::string& text) {
+  const auto is_scheme_prefix = [&](std::string_view name) {
+    return absl::StartsWithIgnoreCase(text, std::string(name) + ":");
+  };
+  if (std::any_of(kSchemeNames.begin(), kSchemeNames.end(), is_scheme_prefix)) {
+    return make_error("the URL's scheme must be followed by \"://\"");
+  }
+  if (const Result<SocketAddress> address = SocketAddress::parse(text.substr(0, text.find('?')))) {
+    return make_error("the URL has no scheme; write udp://{0}, for example, or ./{0} for a file", address->to_string());
+  }
+  return Url{.path = text};
 }
 
 }  // namespace
@@ -116,12 +131,7 @@ Result<> UrlOptions::finish() const {
 Result<Url> Url::parse(std::string_view text) {
   if (text.empty()) return make_error("the URL is empty");
   const size_t separator = text.find("://");
-  if (separator == std::string_view::npos) {
-    // As a file name, a mistyped URL would be created, and logged with its passphrase.
-    const auto is_scheme_prefix = [&](std::string_view name) { return text.starts_with(std::string(name) + ":"); };
-    if (std::none_of(kSchemeNames.begin(), kSchemeNames.end(), is_scheme_prefix)) return Url{.path = std::string(text)};
-    return make_error("the URL's scheme must be followed by \"://\"");
-  }
+  if (separator == std::string_view::npos) return parse_path(std::string(text));
   const std::string scheme_name = absl::AsciiStrToLower(std::string(text.substr(0, separator)));
   const auto* const name = std::find(kSchemeNames.begin(), kSchemeNames.end(), scheme_name);
   if (name == kSchemeNames.end()) {
@@ -130,6 +140,7 @@ Result<Url> Url::parse(std::string_view text) {
   Url url{.scheme = static_cast<Scheme>(name - kSchemeNames.begin())};
   if (url.scheme == Scheme::kFile) {
     url.path = decode_percent_escapes(std::string(text.substr(separator + 3)));
+    if (url.path.empty()) return make_error("the URL has no path after \"file://\"");
     if (url.path == "con") url.path = "-";  // srt-live-transmit's name for the standard streams.
     return url;
   }

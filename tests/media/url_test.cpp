@@ -39,6 +39,10 @@ TEST(Url, NamesTheCauseOfEachError) {
   const std::map<std::string, std::string> causes{
       {"", "empty"},
       {"http://127.0.0.1:1", "unknown URL scheme"},
+      {"127.0.0.1:1", "no scheme"},
+      {"[::1]:1?pkt_size=1316", "no scheme"},
+      {"UDP:127.0.0.1:1", "must be followed by"},
+      {"file://", "no path"},
       {"udp://127.0.0.1", "port"},
       {"udp://127.0.0.1:65536", "port"},
       {"udp://::1:5000", "brackets"},
