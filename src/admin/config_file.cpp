@@ -79,12 +79,8 @@ class NetworkReader {
 
  private:
   void read_settings(const TomlValue& root) {
-    if (const TomlValue value = root["delay_ms"]) {
-      config_.delay = from_milliseconds(value.get_number(kMinDelayMilliseconds, kMaxDelayMilliseconds));
-    }
-    if (const TomlValue value = root["bonding"]) {
-      config_.bonding = static_cast<BondingMode>(value.get_choice(kBondingNames));
-    }
+    if (const TomlValue value = root["delay_ms"]) config_.delay = read_delay(value);
+    if (const TomlValue value = root["bonding"]) config_.bonding = read_bonding_mode(value);
     const TomlValue path_rates = root["path_rates_mbps"];
     for (const TomlValue& element : path_rates.get_elements()) config_.path_rates.push_back(read_capacity(element));
     if (config_.path_rates.size() > kMaxPaths) path_rates.reject(fmt::format("expected at most {} paths", kMaxPaths));
@@ -211,6 +207,14 @@ std::string format_network_config(const NetworkConfig& config) {
   }
   for (const std::string& serial : config.revoked_serials) text += format_revocation(serial);
   return text;
+}
+
+Duration read_delay(const TomlValue& value) {
+  return from_milliseconds(value.get_number(kMinDelayMilliseconds, kMaxDelayMilliseconds));
+}
+
+BondingMode read_bonding_mode(const TomlValue& value) {
+  return static_cast<BondingMode>(value.get_choice(kBondingNames));
 }
 
 Result<std::string> parse_serial(std::string_view text) {

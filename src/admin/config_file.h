@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "admin/toml_reader.h"
 #include "base/error.h"
 #include "routing/network_config.h"
 
@@ -15,6 +16,10 @@ Result<NetworkConfig> parse_network_config(std::string_view text, std::string fi
 Result<NetworkConfig> load_network_config(const std::filesystem::path& path);
 // The inverse of parse_network_config.
 std::string format_network_config(const NetworkConfig& config);
+
+// The values of `delay_ms` and `bonding`, which the lab's scenarios have too.
+Duration read_delay(const TomlValue& value);
+BondingMode read_bonding_mode(const TomlValue& value);
 
 // Returns the certificate serial in `text`, in the form of Identity::serial.
 Result<std::string> parse_serial(std::string_view text);

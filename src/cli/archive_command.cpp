@@ -4,6 +4,7 @@
 #include "archive/directories.h"
 #include "cli/command.h"
 #include "cli/option_checks.h"
+#include "cli/process_setup.h"
 #include "daemon/archive_host.h"
 
 namespace feedrelay {
@@ -17,6 +18,7 @@ struct ArchiveArguments {
 };
 
 ExitStatus run_archive_command(const ArchiveArguments& arguments) {
+  prepare_node_signals();
   const Result<NodeSetup> setup = load_node_setup(arguments.config_path, arguments.node_name);
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
   if (setup->node.role != Role::kArchive) {

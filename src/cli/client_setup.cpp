@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/credential_files.h"
+#include "cli/option_checks.h"
 
 namespace feedrelay {
 
@@ -23,8 +24,7 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
 }
 
 Result<ClientSetup> ClientSetup::load(const ClientArguments& arguments) {
-  if (const Result<> valid = validate_name(arguments.feed); !valid)
-    return make_error("--feed: {}", valid.error().message);
+  if (const Result<> valid = check_feed_option(arguments.feed); !valid) return tl::unexpected(valid.error());
   Result<Url> url = Url::parse(arguments.url);
   if (!url) return tl::unexpected(url.error());
   const Result<SocketAddress> admin_address = SocketAddress::parse(arguments.admin_address);

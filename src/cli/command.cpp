@@ -7,6 +7,7 @@
 #include <string>
 
 #include "admin/logging.h"
+#include "cli/process_setup.h"
 
 namespace feedrelay {
 namespace {
@@ -76,7 +77,9 @@ ExitStatus run_command_line(int argument_count, const char* const* arguments) {
   }
   const LoggingScope logging(logging_options);
   try {
-    return actions.at(program.get_subcommands().front())();
+    const ExitStatus status = actions.at(program.get_subcommands().front())();
+    const Result<> flushed = flush_standard_output();
+    return flushed ? status : report_failure(ExitStatus::kFailure, flushed.error());
   } catch (const std::exception& error) {
     return report_failure(ExitStatus::kFailure, {error.what()});
   }

@@ -5,6 +5,7 @@
 #include "admin/credential_files.h"
 #include "archive/deletion.h"
 #include "cli/command.h"
+#include "cli/option_checks.h"
 #include "cli/selection_options.h"
 #include "runtime/host_environment.h"
 #include "runtime/udp_network.h"
@@ -27,8 +28,7 @@ struct DeleteSetup {
 
 // The operator proves the right to delete with the key of any archive.
 Result<DeleteSetup> load_setup(const DeleteArguments& arguments) {
-  if (const Result<> valid = validate_name(arguments.feed); !valid)
-    return make_error("--feed: {}", valid.error().message);
+  if (const Result<> valid = check_feed_option(arguments.feed); !valid) return tl::unexpected(valid.error());
   if (arguments.selects_all == arguments.selection.has_bound())
     return make_error("give either --all, or a time range, an epoch or a sequence range");
   const Result<Selection> selection = parse_selection(arguments.feed, arguments.selection, read_wall_clock());

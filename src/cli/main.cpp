@@ -1,9 +1,7 @@
-#include <csignal>
-
 #include "cli/command.h"
+#include "cli/process_setup.h"
 
 int main(int argument_count, char** arguments) {
-  // A closed pipe or socket is reported as EPIPE by the write that finds it.
-  FEEDRELAY_CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  feedrelay::prepare_process();
   return static_cast<int>(feedrelay::run_command_line(argument_count, arguments));
 }

@@ -15,7 +15,11 @@ namespace feedrelay {
 // Unlike CLI::Range, it rejects NaN.
 CLI::Validator make_range_check(double minimum, double maximum);
 
-// Fails if writing to `output` would overwrite the profile or the events file, which is already open.
+// Fails if `feed`, the value of --feed, is not a valid name.
+Result<> check_feed_option(const std::string& feed);
+
+// Fail if two of `input` or `output`, the profile and the events file, which is already open, are the same file.
+Result<> check_input_path(const Url& input, const std::string& profile_path, const std::string& events_path);
 Result<> check_output_path(const Url& output, const std::string& profile_path, const std::string& events_path);
 
 }  // namespace feedrelay

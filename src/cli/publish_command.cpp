@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/option_checks.h"
+#include "cli/process_setup.h"
 #include "cli/publish_session.h"
 
 namespace feedrelay {
@@ -14,15 +15,18 @@ struct PublishArguments : ClientArguments {
   double spool_gigabytes = static_cast<double>(SaverOptions{}.max_spool_bytes) / 1e9;
 };
 
-ExitStatus run_publish(const PublishArguments& arguments) {
-  Result<ClientSetup> setup = ClientSetup::load(arguments);
-  if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
-  const Profile& profile = setup->profile;
-  if (profile.ingests.empty()) {
-    return report_failure(ExitStatus::kBadUsage,
-                          {fmt::format("{} names no ingests, so it cannot publish; it is not a venue's profile",
-                                       arguments.profile_path)});
+Result<> check_setup(const PublishArguments& arguments, const ClientSetup& setup) {
+  if (setup.profile.ingests.empty()) {
+    return make_error("{} names no ingests, so it cannot publish; it is not a venue's profile", arguments.profile_path);
   }
+  return check_input_path(setup.url, arguments.profile_path, arguments.events_path);
+}
+
+ExitStatus run_publish(const PublishArguments& arguments) {
+  exit_on_stop_signals();
+  Result<ClientSetup> setup = ClientSetup::load(arguments);
+  const Result<> checked = setup.and_then([&](const ClientSetup& loaded) { return check_setup(arguments, loaded); });
+  if (!checked) return report_failure(ExitStatus::kBadUsage, checked.error());
   const Result<std::unique_ptr<UdpNetwork>> live_network = UdpNetwork::open_client();
   const Result<std::unique_ptr<UdpNetwork>> bulk_network = UdpNetwork::open_client();
   if (!live_network || !bulk_network) {
@@ -34,7 +38,7 @@ ExitStatus run_publish(const PublishArguments& arguments) {
     return report_failure(ExitStatus::kBadUsage,
                           {fmt::format("--input {}: {}", setup->url.to_string(), opened.error().message)});
   }
-  if (!profile.archives.empty()) {
+  if (!setup->profile.archives.empty()) {
     const Result<> started = session.start_saving(**bulk_network, arguments.spool_directory,
                                                   static_cast<uint64_t>(arguments.spool_gigabytes * 1e9));
     if (!started) return report_failure(ExitStatus::kBadUsage, {"--spool-dir: " + started.error().message});

@@ -17,6 +17,21 @@ constexpr Duration kRejectionLogInterval = 5s;
 constexpr size_t kEthernetMtuBytes = 1500;
 constexpr size_t kMaxUnsplitPayloadBytes = kEthernetMtuBytes - kMediaOverheadBytes;
 
+// Returns false if the spool may lack some of them.
+bool report_unsaved_packets(const SaverStatus& status) {
+  if (status.unsaved_packets == 0) return true;
+  if (status.unspooled_packets == 0) {
+    spdlog::warn("{} packets are not saved yet; the next publisher of this feed with this spool directory saves them",
+                 status.unsaved_packets);
+    return true;
+  }
+  spdlog::error(
+      "{} packets are not saved, and up to {} of them are lost because the spool could not take them; the next "
+      "publisher of this feed with this spool directory saves the others",
+      status.unsaved_packets, std::min(status.unsaved_packets, status.unspooled_packets));
+  return false;
+}
+
 }  // namespace
 
 PublishSession::PublishSession(ClientSetup& setup, UdpNetwork& network)
@@ -210,15 +225,13 @@ bool PublishSession::is_saving_finished(Instant now) {
 ExitStatus PublishSession::finish() {
   const Sample sample = take_sample(read_monotonic_clock());
   spdlog::info("published {} packets; rejected {}", sample.published_packets, sample.rejected_packets);
-  if (sample.saving && sample.saving->unsaved_packets > 0) {
-    spdlog::warn("{} packets are not saved yet; the next publisher of this feed with this spool directory saves them",
-                 sample.saving->unsaved_packets);
-  }
+  const bool is_recording_safe = !sample.saving || report_unsaved_packets(*sample.saving);
   const Result<> recorded = setup_.events.flush();
   if (!input_result_ || !recorded)
     return report_failure(ExitStatus::kFailure, input_result_ ? recorded.error() : input_result_.error());
   if (sample.verdict.is_final_refusal()) return ExitStatus::kRefused;
-  if (sample.rejected_packets == 0 || has_signal_arrived_) return ExitStatus::kSuccess;
+  if (has_signal_arrived_) return ExitStatus::kSuccess;
+  if (sample.rejected_packets == 0) return is_recording_safe ? ExitStatus::kSuccess : ExitStatus::kFailure;
   return report_failure(ExitStatus::kFailure,
                         {fmt::format("{} packets of the input were not published", sample.rejected_packets)});
 }

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/process_setup.h"
 #include "daemon/relay_host.h"
 
 namespace feedrelay {
@@ -13,6 +14,7 @@ struct RelayArguments {
 };
 
 ExitStatus run_relay(const RelayArguments& arguments) {
+  prepare_node_signals();
   Result<NodeSetup> setup = load_node_setup(arguments.config_path, arguments.node_name);
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
   if (setup->node.role == Role::kArchive) {

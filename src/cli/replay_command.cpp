@@ -93,9 +93,7 @@ class ReplaySession final : private ReplayListener {
 
   void on_packet(Instant now, const PacketHeader& header, Bytes payload) override {
     if (std::exchange(epoch_, header.epoch) != header.epoch) {
-      setup_.events.write_event("started", {{"epoch", static_cast<uint64_t>(header.epoch)},
-                                            {"sequence", header.sequence},
-                                            {"timestamp", format_event_time(header.timestamp)}});
+      setup_.events.write_event("started", describe_packet(header));
     }
     if (!first_timestamp_) first_timestamp_ = header.timestamp;
     last_timestamp_ = header.timestamp;
@@ -167,11 +165,11 @@ Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
   if (!events) return make_error("--events: {}", events.error().message);
   setup.events = std::move(*events);
-  if (arguments.is_listing_only) return {};
-  const Result<Url> url = Url::parse(arguments.url);
+  const Result<Url> url = arguments.is_listing_only ? Url{} : Url::parse(arguments.url);
   if (!url) return tl::unexpected(url.error());
   if (Result<> checked = check_output_path(*url, arguments.profile_path, arguments.events_path); !checked)
     return checked;
+  if (arguments.is_listing_only) return {};
   Result<std::unique_ptr<ReplayOutput>> output = open_replay_output(*url);
   if (!output) return make_error("--output {}: {}", url->to_string(), output.error().message);
   setup.output = std::move(*output);
@@ -182,8 +180,8 @@ Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
   if (!arguments.is_listing_only && (arguments.feed.empty() || arguments.url.empty())) {
     return make_error("--feed and --output are required, unless --list is given");
   }
-  if (const Result<> valid = validate_name(arguments.feed); !valid && !arguments.feed.empty())
-    return make_error("--feed: {}", valid.error().message);
+  if (const Result<> valid = check_feed_option(arguments.feed); !valid && !arguments.feed.empty())
+    return tl::unexpected(valid.error());
   Result<Selection> selection = parse_selection(arguments.feed, arguments.selection, read_wall_clock());
   if (!selection) return tl::unexpected(selection.error());
   selection->starts_at_keyframe = arguments.starts_at_keyframe;

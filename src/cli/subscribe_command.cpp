@@ -6,6 +6,7 @@
 #include "cli/client_setup.h"
 #include "cli/command.h"
 #include "cli/option_checks.h"
+#include "cli/process_setup.h"
 #include "media/delivery.h"
 #include "monitoring/node_monitor.h"
 #include "node/subscriber.h"
@@ -122,6 +123,7 @@ Result<> check_setup(const SubscribeArguments& arguments, const ClientSetup& set
 }
 
 ExitStatus run_subscribe(const SubscribeArguments& arguments) {
+  exit_on_stop_signals();
   Result<ClientSetup> setup = ClientSetup::load(arguments);
   const Result<> checked = setup.and_then([&](const ClientSetup& loaded) { return check_setup(arguments, loaded); });
   if (!checked) return report_failure(ExitStatus::kBadUsage, checked.error());

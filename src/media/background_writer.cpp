@@ -1,6 +1,7 @@
 #include "media/background_writer.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/uio.h>
 
 #include <condition_variable>
@@ -41,7 +42,12 @@ struct BackgroundWriter::State {
       }
       for (size_t offset = 0; offset < bytes.size();) {
         const ssize_t size = write(descriptor.get(), &bytes[offset], std::min(kMaxWriteBytes, bytes.size() - offset));
-        if (size < 0 && errno == EINTR) continue;
+        if (size < 0 && (errno == EINTR || errno == EAGAIN)) {
+          // The standard output may have been inherited in non-blocking mode.
+          pollfd entry{descriptor.get(), POLLOUT};
+          poll(&entry, 1, -1);
+          continue;
+        }
         record_write(size);
         if (size < 0) return;
         offset += static_cast<size_t>(size);

@@ -14,12 +14,6 @@ constexpr Duration kBlockedRetryInterval = 50ms;
 constexpr Duration kRecordInterval = 60s;
 constexpr Duration kWarningInterval = 1s;
 
-EventFields describe_packet(const PacketHeader& header) {
-  return {{"epoch", static_cast<uint64_t>(header.epoch)},
-          {"sequence", header.sequence},
-          {"timestamp", format_event_time(header.timestamp)}};
-}
-
 }  // namespace
 
 void Delivery::on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) {

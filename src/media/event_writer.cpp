@@ -12,6 +12,12 @@ EventFields describe_range(EpochId epoch, SequenceRange range) {
   return {{"epoch", static_cast<uint64_t>(epoch)}, {"first_sequence", range.begin}, {"last_sequence", range.end - 1}};
 }
 
+EventFields describe_packet(const PacketHeader& header) {
+  return {{"epoch", static_cast<uint64_t>(header.epoch)},
+          {"sequence", header.sequence},
+          {"timestamp", format_event_time(header.timestamp)}};
+}
+
 std::string format_event_time(WallTime time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixNanos(time.time_since_epoch().count()),
                           absl::UTCTimeZone());

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "media/background_writer.h"
 #include "routing/verdict.h"
+#include "wire/packet.h"
 
 namespace feedrelay {
 
@@ -16,6 +17,8 @@ using EventFields = nlohmann::ordered_json;
 
 // "epoch", "first_sequence" and "last_sequence", for `gap` and `saved`. `range` is not empty.
 EventFields describe_range(EpochId epoch, SequenceRange range);
+// "epoch", "sequence" and "timestamp", for `started` and `delivery_record`.
+EventFields describe_packet(const PacketHeader& header);
 // RFC 3339 in UTC, with microseconds.
 std::string format_event_time(WallTime time);
 

@@ -1,7 +1,10 @@
 #include "media/file_output.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <climits>
@@ -29,10 +32,13 @@ class RecordingOutput final : public Output {
   const std::unique_ptr<BackgroundWriter> writer_;
 };
 
-// A pipe's reader is live, so nothing is queued beyond the pipe. The reader of a named pipe may leave and return.
+// The reader of a pipe or Unix socket is live, so nothing is queued beyond the kernel's buffer. The reader of a named
+// pipe may leave and return.
 class PipeOutput final : public Output {
  public:
-  explicit PipeOutput(std::string path) : path_(std::move(path)) {}
+  PipeOutput(std::string path, bool is_named) : path_(std::move(path)), is_named_(is_named) {}
+  // The standard output shares its flags with the other processes that write to it.
+  ~PipeOutput() override { fcntl(descriptor_.get(), F_SETFL, original_flags_); }
 
   bool is_connected(Instant now) override {
     if (descriptor_.is_open() || now < reopen_time_) return descriptor_.is_open();
@@ -40,12 +46,16 @@ class PipeOutput final : public Output {
     // fifo(7): a non-blocking open fails while there is no reader.
     descriptor_ = open_for_writing(path_, O_NONBLOCK).value_or(FileDescriptor());
     if (!descriptor_.is_open()) return false;
-    fcntl(descriptor_.get(), F_SETFL, O_NONBLOCK);
+    original_flags_ = fcntl(descriptor_.get(), F_GETFL);
+    fcntl(descriptor_.get(), F_SETFL, original_flags_ | O_NONBLOCK);
+    // Each of these fails on the other kind of descriptor.
     fcntl(descriptor_.get(), F_SETPIPE_SZ, kPipeBytes);
+    setsockopt(descriptor_.get(), SOL_SOCKET, SO_SNDBUF, &kPipeBytes, sizeof kPipeBytes);
     return true;
   }
 
-  // pipe(7): a write of at most PIPE_BUF bytes is atomic, so no packet is ever written in part.
+  // pipe(7): a write of at most PIPE_BUF bytes is atomic, so no packet is ever written in part. A Unix socket takes
+  // such a write as one buffer, or not at all.
   Result<size_t> write(Instant now, std::span<const Bytes> payloads) override {
     size_t count = 0;
     while (count < payloads.size() && is_connected(now)) {
@@ -65,23 +75,39 @@ class PipeOutput final : public Output {
  private:
   Result<size_t> handle_error(size_t written_count) {
     if (errno == EAGAIN) return written_count;
-    if (errno != EPIPE || path_ == "-") return make_error("cannot write to \"{}\": {}", path_, describe_errno());
+    if (errno != EPIPE || !is_named_) return make_error("cannot write to \"{}\": {}", path_, describe_errno());
     descriptor_ = {};
     return written_count;
   }
 
   std::string path_;
+  bool is_named_;
   FileDescriptor descriptor_;
+  int original_flags_ = 0;
   Instant reopen_time_ = kLongAgo;
   std::vector<iovec> vectors_;
 };
+
+// /dev/stdout and a shell's process substitution are paths of anonymous pipes.
+bool is_named_pipe(const std::string& path) {
+  struct statfs file_system {};
+  return path != "-" && statfs(path.c_str(), &file_system) == 0 && file_system.f_type != PIPEFS_MAGIC;
+}
+
+// Node.js and socat, among others, give a child process a socket in place of a pipe.
+bool is_unix_socket(int descriptor) {
+  int domain = 0;
+  socklen_t size = sizeof domain;
+  return getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_UNIX;
+}
 
 }  // namespace
 
 Result<std::unique_ptr<Output>> open_file_output(const std::string& path) {
   struct stat status {};
   const bool exists = (path == "-" ? fstat(STDOUT_FILENO, &status) : stat(path.c_str(), &status)) == 0;
-  if (exists && S_ISFIFO(status.st_mode)) return std::make_unique<PipeOutput>(path);
+  if (exists && S_ISFIFO(status.st_mode)) return std::make_unique<PipeOutput>(path, is_named_pipe(path));
+  if (path == "-" && is_unix_socket(STDOUT_FILENO)) return std::make_unique<PipeOutput>(path, false);
   Result<std::unique_ptr<BackgroundWriter>> writer = open_recording_writer(path);
   if (!writer) return tl::unexpected(writer.error());
   return std::make_unique<RecordingOutput>(std::move(*writer));

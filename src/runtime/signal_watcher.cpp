@@ -21,6 +21,16 @@ void forward_signal(int signal_number) {
   errno = saved_errno;
 }
 
+// Returns the previous action.
+struct sigaction install_handler(int signal_number) {
+  struct sigaction action {};
+  action.sa_handler = forward_signal;
+  action.sa_flags = SA_RESTART;
+  struct sigaction previous_action {};
+  FEEDRELAY_CHECK(sigaction(signal_number, &action, &previous_action) == 0);
+  return previous_action;
+}
+
 }  // namespace
 
 SignalWatcher::SignalWatcher(EventLoop& loop, const std::vector<int>& signal_numbers, Callback on_signal)
@@ -28,10 +38,12 @@ SignalWatcher::SignalWatcher(EventLoop& loop, const std::vector<int>& signal_num
         int signal_number = 0;
         if (read(signal_pipe[0], &signal_number, sizeof signal_number) > 0) on_signal(now, signal_number);
       }) {
-  struct sigaction action {};
-  action.sa_handler = forward_signal;
-  action.sa_flags = SA_RESTART;
-  for (const int number : signal_numbers) FEEDRELAY_CHECK(sigaction(number, &action, &previous_actions_[number]) == 0);
+  for (const int number : signal_numbers) previous_actions_[number] = install_handler(number);
+}
+
+void SignalWatcher::queue_signal(int signal_number) {
+  open_signal_pipe();
+  install_handler(signal_number);
 }
 
 SignalWatcher::~SignalWatcher() {

@@ -19,6 +19,9 @@ class SignalWatcher {
   // Restores the previous handlers.
   ~SignalWatcher();
 
+  // From now on, a `signal_number` that arrives while no instance exists is delivered to the next one.
+  static void queue_signal(int signal_number);
+
  private:
   std::map<int, struct sigaction> previous_actions_;
   Watcher watcher_;

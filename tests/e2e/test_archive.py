@@ -118,6 +118,19 @@ def test_a_running_publisher_saves_the_spool_of_the_one_that_it_replaced(network
     assert recording.replay_bytes() == b"".join(recording.payloads)
 
 
+@pytest.mark.parametrize(
+    "spool_gb, expected_status, expected_message", [(1, 0, "are not saved yet"), (0.001, 1, "of them are lost")]
+)
+def test_a_publisher_fails_unless_its_spool_holds_the_unsaved_packets(
+    network, tmp_path, spool_gb, expected_status, expected_message
+):
+    network.start_nodes("ingest-1")
+    (tmp_path / "input").write_bytes(bytes(3_000_000))
+    options = ["--profile", network.grant_profile("venue", "--venue", "stadium"), "--feed", "feed-0"]
+    options += ["--input", tmp_path / "input", "--spool-dir", tmp_path / "spool", "--spool-gb", spool_gb]
+    assert expected_message in run_feedrelay("publish", *options, expected_status=expected_status).stderr
+
+
 def test_an_interrupted_replay_exits_with_status_0_and_renames_its_file(network, recording):
     for name in ARCHIVES:
         network.stop_process(name, signal.SIGKILL)

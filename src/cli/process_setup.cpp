@@ -1,0 +1,37 @@
+#include "cli/process_setup.h"
+
+#include <fcntl.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "runtime/file_descriptor.h"
+#include "runtime/signal_watcher.h"
+
+namespace feedrelay {
+
+void prepare_process() {
+  // The write that finds a closed pipe, or the file size limit, fails with EPIPE or EFBIG instead.
+  for (const int number : {SIGPIPE, SIGXFSZ}) FEEDRELAY_CHECK(std::signal(number, SIG_IGN) != SIG_ERR);
+  // The next file would take the descriptor of a closed standard stream, and receive the logs or the media. The
+  // placeholder is opened for the opposite direction, so that using the stream still fails with EBADF.
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+void exit_on_stop_signals() {
+  for (const int number : {SIGINT, SIGTERM}) FEEDRELAY_CHECK(std::signal(number, [](int) { _exit(0); }) != SIG_ERR);
+}
+
+void prepare_node_signals() {
+  exit_on_stop_signals();
+  SignalWatcher::queue_signal(SIGHUP);
+}
+
+Result<> flush_standard_output() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
+  return make_error("cannot write to the standard output: {}", describe_errno());
+}
+
+}  // namespace feedrelay

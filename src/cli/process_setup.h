@@ -1,0 +1,17 @@
+// Process-wide settings of signals and of the standard streams.
+#pragma once
+
+#include "base/error.h"
+
+namespace feedrelay {
+
+// Call it before any file is opened.
+void prepare_process();
+// While no SignalWatcher exists, SIGINT and SIGTERM end the process at once with exit status 0.
+void exit_on_stop_signals();
+// The same, and a SIGHUP is kept for the node's SignalWatcher, so that a reload during start-up does not kill it.
+void prepare_node_signals();
+// Fails if anything that was printed to the standard output could not be written.
+Result<> flush_standard_output();
+
+}  // namespace feedrelay
