@@ -50,7 +50,7 @@ class Emulator::Worker {
       set_up_thread("emulator");
       if (!is_bulk) setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kNiceValue);
       prefault_heap(heap_bytes);
-      loop_.set_batching_interval(kBatchingInterval, [] { return true; });
+      loop_.set_batching_interval(kBatchingInterval, [] { return kBatchingInterval; });
       loop_.run();
       cpu_time_ = read_thread_cpu_time();
     });

@@ -58,6 +58,8 @@ void HostedSubscription::apply_event(Instant now, const PlannedEvent& event) {
 
 // Resuming takes milliseconds, and many subscriptions resume together.
 void HostedSubscription::set_stalled(bool is_stalled) {
+  // Tasks run before timers, but a release that was due before the stall must not fall into it.
+  if (is_stalled) poll_subscriber(read_monotonic_clock());
   is_stalled_ |= is_stalled;
   context_.slow_tasks.emplace_back([this, is_stalled](Instant time) {
     is_stalled_ = is_stalled;

@@ -12,6 +12,7 @@
 #include "lab/load/hosted_subscription.h"
 #include "lab/load/thread_assignment.h"
 #include "runtime/time_slice.h"
+#include "transport/timing.h"
 #include "wire/packet_memory.h"
 
 namespace feedrelay::lab {
@@ -22,6 +23,8 @@ namespace {
 constexpr int kPollsPerDelay = 320;
 constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kMaxPollInterval = 1ms;
+// Each wake-up of a real-time thread also preempts a relay.
+constexpr Duration kLongDelayPollInterval = 2ms;
 // After a round that read this many sockets, more may be ready.
 constexpr size_t kBusySocketReadCount = 32;
 // Slow tasks get as long as the rest of the round took, within these limits.
@@ -34,6 +37,11 @@ constexpr double kSubscriptionBytes = 50e3;
 constexpr double kRingBytesPerPacket = 20;
 // What a Packet and its header add to a payload in memory.
 constexpr double kPacketOverheadBytes = 130;
+
+Duration choose_poll_interval(Duration delay) {
+  return delay > kLongDelay ? kLongDelayPollInterval
+                            : std::clamp(delay / kPollsPerDelay, kMinPollInterval, kMaxPollInterval);
+}
 
 }  // namespace
 
@@ -134,8 +142,7 @@ class LoadGenerator::Worker {
   }
 
   LoadContext context_;
-  Duration poll_interval_ =
-      std::clamp(context_.plan.scenario.delay / kPollsPerDelay, kMinPollInterval, kMaxPollInterval);
+  Duration poll_interval_ = choose_poll_interval(context_.plan.scenario.delay);
   std::map<size_t, HostedSubscription> subscriptions_;
   mutable std::mutex progress_mutex_;
   LoadProgress progress_;

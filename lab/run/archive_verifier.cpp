@@ -1,22 +1,16 @@
 #include "lab/run/archive_verifier.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <thread>
 
 #include "archive/replay.h"
+#include "lab/emulator/scheduling.h"
 #include "lab/emulator/thread_setup.h"
 #include "runtime/host_environment.h"
 #include "runtime/udp_network.h"
 
 namespace feedrelay::lab {
-namespace {
-
-// A replay client stands for another machine, so it must not take CPU time from live delivery.
-constexpr int kReplayNiceIncrement = 10;
-
-}  // namespace
 
 class ArchiveVerifier::Replay final : private ReplayListener {
  public:
@@ -32,7 +26,8 @@ class ArchiveVerifier::Replay final : private ReplayListener {
  private:
   void run(size_t feed_index, const Profile& profile) {
     set_up_thread("replay");
-    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kReplayNiceIncrement);
+    // A replay client stands for another machine, so it must not take CPU time from live delivery.
+    set_priority(Priority::kBackground);
     const auto network = UdpNetwork::open_client();
     if (!network) return end_replay(network.error().message);
     ReplayClient client(

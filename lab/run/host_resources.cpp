@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "lab/check/publication_record.h"
+#include "lab/emulator/scheduling.h"
 #include "lab/run/proc_file.h"
 #include "runtime/file_descriptor.h"
 
@@ -32,7 +33,8 @@ constexpr double kProcessMemoryBytes = 8e6;
 constexpr double kSubscriptionMemoryBytes = 200e3;
 // The emulator's buffers hold about this much of its traffic.
 constexpr Duration kEmulatorHeapTime = 400ms;
-constexpr int kNiceValue = -10;
+// Above other programs, and well below the emulator.
+constexpr int kVenueNiceValue = -10;
 
 size_t count_threads(double needed_count, size_t max_count) {
   return std::clamp<size_t>(static_cast<size_t>(std::ceil(needed_count)), 1, std::max<size_t>(max_count, 1));
@@ -164,6 +166,9 @@ Result<> reserve_descriptors(size_t descriptor_count) {
   return {};
 }
 
-void raise_priority() { setpriority(PRIO_PROCESS, 0, std::min(kNiceValue, getpriority(PRIO_PROCESS, 0))); }
+void raise_priority(Duration delay) {
+  const int nice_value = kVenueNiceValue - (delay > kMinRankedDelay ? static_cast<int>(Priority::kVenue) : 0);
+  setpriority(PRIO_PROCESS, 0, std::min(nice_value, getpriority(PRIO_PROCESS, 0)));
+}
 
 }  // namespace feedrelay::lab

@@ -29,6 +29,6 @@ Result<> check_free_space(const Plan& plan, const std::filesystem::path& directo
 // Raises the open-file limit to its maximum, and fails if that is below `descriptor_count`.
 Result<> reserve_descriptors(size_t descriptor_count);
 // Raises the scheduling priority of this process and its future children, where that is permitted.
-void raise_priority();
+void raise_priority(Duration delay);
 
 }  // namespace feedrelay::lab

@@ -12,12 +12,27 @@
 namespace feedrelay::lab {
 namespace {
 
-// Nothing must wait behind edges, least of all behind hundreds that one gateway has woken together. But the
-// kernel balances idle-priority threads badly, so they are used only if the lab could not raise its own priority.
-Priority choose_node_priority(const Scenario& scenario, Role role) {
-  if (scenario.delay <= kMinRankedDelay || role != Role::kEdge) return Priority::kNormal;
-  const bool has_many_edges = scenario.topology.regions * scenario.topology.edges_per_region > 4 * count_cores();
-  return has_many_edges && getpriority(PRIO_PROCESS, 0) >= 0 ? Priority::kIdle : Priority::kLow;
+// Nothing must wait behind hundreds of edges that one gateway has woken together. But the kernel balances
+// idle-priority threads badly, so they are used only if the lab could not raise its own priority.
+Priority choose_edge_priority(const Topology& topology) {
+  const size_t edge_count = topology.regions * topology.edges_per_region;
+  if (edge_count <= count_cores()) return Priority::kBusyEdge;
+  return edge_count > 4 * count_cores() && getpriority(PRIO_PROCESS, 0) >= 0 ? Priority::kIdle : Priority::kSmallEdge;
+}
+
+Priority choose_priority(const Plan& plan, Host host) {
+  if (plan.scenario.delay <= kMinRankedDelay) return Priority::kNormal;
+  if (host.kind == Host::Kind::kPublisher) return Priority::kVenue;
+  switch (plan.nodes[host.index].role) {
+    case Role::kIngest:
+      return Priority::kVenue;
+    case Role::kEdge:
+      return choose_edge_priority(plan.scenario.topology);
+    case Role::kArchive:
+      return Priority::kArchive;
+    default:
+      return Priority::kNormal;
+  }
 }
 
 namespace fs = std::filesystem;
@@ -82,6 +97,7 @@ void ManagedProcess::stop(const PlannedEvent& event) {
   const auto size = static_cast<size_t>(process_->read_usage().peak_rss_bytes);
   if (size < kMinPageReserveBytes) return;
   page_reserve_ = std::async(std::launch::async, [this, size] {
+    set_priority(Priority::kBackground);
     process_->wait_for_exit();
     return std::make_unique<PageReserve>(size);
   });
@@ -142,9 +158,9 @@ Result<> ManagedProcess::prepare_disk() try {
 
 Result<ProcessOptions> ManagedProcess::make_options() {
   ProcessOptions options{.arguments = list_arguments(), .log_path = context_.workspace.get_log_path(name_)};
+  options.priority = choose_priority(context_.plan, host_);
   Result<> result;
   if (host_.kind == Host::Kind::kNode) {
-    options.priority = choose_node_priority(context_.plan.scenario, context_.plan.nodes[host_.index].role);
     result = context_.preload.add_clock_variables(host_, options.environment);
   } else {
     options.standard_output = output_descriptor_;

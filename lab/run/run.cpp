@@ -280,7 +280,7 @@ Result<Report> run_plan(const Plan& plan, const RunOptions& options) {
   // The progress output may be a pipe whose reader has left.
   std::signal(SIGPIPE, SIG_IGN);
   keep_heap_memory();
-  raise_priority();
+  raise_priority(plan.scenario.delay);
   const Result<AddressBlock> addresses = AddressBlock::claim();
   if (!addresses) return tl::unexpected(addresses.error());
   const auto workspace = Workspace::create(options.work_directory);

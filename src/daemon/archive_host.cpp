@@ -75,7 +75,7 @@ Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique
 
   EventLoop loop;
   // Each iteration visits every session, and each publisher sends dozens of messages a second.
-  loop.set_batching_interval(1ms);
+  loop.set_batching_interval(3ms);
   const HostedNode hosted(loop, **network, archive);
   const Sampler<ArchiveStatus> sampler(loop, [&](Instant now) {
     if (archive.get_open_error()) host.stop();

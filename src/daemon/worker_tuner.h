@@ -18,6 +18,8 @@ class WorkerTuner {
   void apply_sample(const NodeSample& sample);
 
  private:
+  Duration get_shortest_interval() const;
+  Duration choose_batching_interval() const;
   void update_batching_interval();
 
   Relay& relay_;
@@ -28,6 +30,8 @@ class WorkerTuner {
   Instant sample_time_ = kLongAgo;
   uint64_t received_count_ = 0;
   double received_per_second_ = 0;
+  uint64_t drop_count_ = 0;
+  Instant drop_time_ = kLongAgo;
   HostLoadMeter host_load_;
   Instant host_sample_time_ = kLongAgo;
   Instant contention_end_ = kLongAgo;

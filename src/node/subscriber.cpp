@@ -249,7 +249,8 @@ class Subscriber::State final : public SubscriberHost {
     const LinkReceiver* primary = puller_.get_primary_link();
     if (primary == nullptr || (primary->is_responsive(now) && primary->is_healthy(now))) return;
     // Asked for the remainder of a blackout, the next edge would skip ahead a second time, past packets that are owed.
-    resume_slot_ = puller_.get_first_watched_slot();
+    if (feed_.get_first_missing_slot(now) < puller_.get_first_watched_slot())
+      resume_slot_ = puller_.get_first_watched_slot();
     if (!primary->is_healthy(now) && first_edge.is_healthy(now)) puller_.replace_failed_primary(now, first_edge);
   }
 

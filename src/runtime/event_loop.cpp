@@ -58,8 +58,7 @@ void EventLoop::wait_for_events(Instant deadline) {
     // A watcher may have left input for this iteration.
     read_events(0ns);
     if (!ready_events_.empty()) return;
-    const bool delays_timers = may_delay_timers_ && may_delay_timers_();
-    std::this_thread::sleep_for(delays_timers ? batching_interval_ : std::min(batching_interval_, deadline - start));
+    std::this_thread::sleep_for(std::min(batching_interval_, deadline - start + get_timer_slack_()));
     event_wait_start = read_monotonic_clock();
   }
   read_events(std::clamp<Duration>(deadline - event_wait_start, 0ns, 1h));

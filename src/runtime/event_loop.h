@@ -38,11 +38,12 @@ class EventLoop {
   void post(Callback task);
 
   // While events are frequent, the loop sleeps for up to `interval` and then handles them together, because a wake-up
-  // costs more than a control message does. Watchers and tasks run that much later, and timers too whenever
-  // `may_delay_timers` returns true.
-  void set_batching_interval(Duration interval, std::function<bool()> may_delay_timers = {}) {
+  // costs more than a control message does. Watchers and tasks run that much later, and timers by at most the result of
+  // `get_timer_slack`.
+  void set_batching_interval(
+      Duration interval, std::function<Duration()> get_timer_slack = [] { return Duration{}; }) {
     batching_interval_ = interval;
-    may_delay_timers_ = std::move(may_delay_timers);
+    get_timer_slack_ = std::move(get_timer_slack);
   }
 
   // The fraction of the time since the previous call that the loop did not spend waiting.
@@ -75,7 +76,7 @@ class EventLoop {
   std::atomic<bool> is_stopping_ = false;
 
   Duration batching_interval_{};
-  std::function<bool()> may_delay_timers_;
+  std::function<Duration()> get_timer_slack_;
   Duration mean_event_wait_{};
 
   Instant measurement_start_;

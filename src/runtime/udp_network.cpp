@@ -5,6 +5,10 @@
 namespace feedrelay {
 namespace {
 
+// As many media packets as a node sends in one poll. One that is short of CPU time then falls behind with sending,
+// where packets can wait, and not with receiving, where they are dropped.
+constexpr size_t kDatagramsPerIteration = 2048;
+
 // Higher is better.
 int rank_socket(const UdpSocket& socket, const Route& route) {
   const SocketAddress& address = socket.get_address();
@@ -61,7 +65,7 @@ HostedNode::HostedNode(EventLoop& loop, UdpNetwork& network, Node& node)
       poller_(loop, [&node](Instant now) { return node.poll(now); }) {
   for (const UdpSocket& socket : network.sockets_) {
     watchers_.emplace_back(loop, socket.get_descriptor(), [this, &network, &socket](Instant) {
-      network.counters_.received_datagrams += socket.receive(on_receive_);
+      network.counters_.received_datagrams += socket.receive(on_receive_, kDatagramsPerIteration);
     });
   }
 }

@@ -17,26 +17,26 @@ namespace {
 
 constexpr size_t kReceiveBatchSize = 16;
 constexpr size_t kMaxReceiveBytes = 65536;
-// Hashing this many media packets takes about half a millisecond.
-constexpr size_t kDatagramsPerReceiveCall = 384;
 
 bool set_option(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
 }
 
-// Returns false if the host's limit is below `bytes`.
-bool set_buffer_size(int descriptor, int privileged_name, int name, int bytes) {
-  if (set_option(descriptor, SOL_SOCKET, privileged_name, bytes)) return true;
+// Returns the size that the host has granted.
+int set_buffer_size(int descriptor, int privileged_name, int name, int bytes) {
+  if (set_option(descriptor, SOL_SOCKET, privileged_name, bytes)) return bytes;
   set_option(descriptor, SOL_SOCKET, name, bytes);
   int doubled_bytes = 0;  // socket(7): the kernel doubles the value, to allow for its own overhead.
   socklen_t size = sizeof doubled_bytes;
   getsockopt(descriptor, SOL_SOCKET, name, &doubled_bytes, &size);
-  return doubled_bytes / 2 >= bytes;
+  return doubled_bytes / 2;
 }
 
-void set_buffer_sizes(int descriptor, int bytes) {
-  const bool has_receive_buffer = set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, bytes);
-  const bool has_send_buffer = set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, bytes);
+void set_buffer_sizes(int descriptor, const UdpSocketOptions& options) {
+  const int bytes = options.buffer_bytes;
+  const bool has_receive_buffer =
+      set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, bytes + options.extra_receive_bytes) >= bytes;
+  const bool has_send_buffer = set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, bytes) >= bytes;
   static std::atomic_flag has_warned;
   if ((has_receive_buffer && has_send_buffer) || has_warned.test_and_set()) return;
   spdlog::warn(
@@ -152,7 +152,7 @@ Result<UdpSocket> UdpSocket::create(const SocketAddress& address, const UdpSocke
   const int descriptor = result.get_descriptor();
   if (descriptor < 0) return make_error("cannot create a UDP socket for {}: {}", address.to_string(), describe_errno());
 
-  set_buffer_sizes(descriptor, options.buffer_bytes);
+  set_buffer_sizes(descriptor, options);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
   if (!address.is_ipv4()) set_option(descriptor, SOL_IPV6, IPV6_V6ONLY, 0);
   if (result.is_wildcard_ && options.reports_local_address) {
@@ -196,15 +196,15 @@ uint64_t UdpSocket::read_drop_count() const {
   return values[SK_MEMINFO_DROPS];
 }
 
-size_t UdpSocket::receive(const ReceiveCallback& on_receive) const {
+size_t UdpSocket::receive(const ReceiveCallback& on_receive, size_t datagram_limit) const {
   thread_local ReceiveBatch batch;
   const SocketAddress local = reports_local_address_ ? address_ : SocketAddress{};
   size_t datagram_count = 0;
-  size_t message_count = 0;
-  do {
-    message_count = batch.read_messages(get_descriptor());
+  for (size_t call_index = 0; call_index < kReadsPerCall / kReceiveBatchSize; ++call_index) {
+    const size_t message_count = batch.read_messages(get_descriptor());
     datagram_count += batch.deliver_messages(local, on_receive);
-  } while (message_count == kReceiveBatchSize && datagram_count < kDatagramsPerReceiveCall);
+    if (message_count < kReceiveBatchSize || datagram_count >= datagram_limit) break;
+  }
   return datagram_count;
 }
 

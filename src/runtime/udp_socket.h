@@ -15,7 +15,8 @@ namespace feedrelay {
 inline constexpr int kDefaultSocketBufferBytes = 16 << 20;
 
 struct UdpSocketOptions {
-  int buffer_bytes = kDefaultSocketBufferBytes;  // For each direction.
+  int buffer_bytes = kDefaultSocketBufferBytes;  // For each direction. A lower limit of the host causes a warning.
+  int extra_receive_bytes = 0;                   // Added as far as the host allows.
   // On a wildcard socket, reports in Route::local the address that each datagram was sent to. If false, Route::local
   // is always the default, so that the host may change its address.
   bool reports_local_address = true;
@@ -26,6 +27,9 @@ class UdpSocket {
  public:
   // `datagrams` are valid only during the call, which must not receive from any socket.
   using ReceiveCallback = std::function<void(Instant now, const Route& route, std::span<const Datagram> datagrams)>;
+
+  // Hashing this many media packets takes about half a millisecond.
+  static constexpr size_t kReadsPerCall = 384;
 
   // Port 0 selects a free port. [::] receives IPv4 too.
   static Result<UdpSocket> open(const SocketAddress& address, const UdpSocketOptions& options = {});
@@ -41,8 +45,9 @@ class UdpSocket {
   uint64_t read_drop_count() const;
 
   // Passes queued datagrams to `on_receive`, in runs that share a route, and returns their count. The body and the tag
-  // of each are adjacent in memory. It stops after a few hundred datagrams, so that the caller's timers stay on time.
-  size_t receive(const ReceiveCallback& on_receive) const;
+  // of each are adjacent in memory. So that the caller's timers stay on time, it stops once it has passed
+  // `datagram_limit` datagrams, or has read kReadsPerCall single datagrams and GRO batches.
+  size_t receive(const ReceiveCallback& on_receive, size_t datagram_limit = kReadsPerCall) const;
 
  private:
   static Result<UdpSocket> create(const SocketAddress& address, const UdpSocketOptions& options, bool joins_group);

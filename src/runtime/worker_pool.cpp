@@ -10,6 +10,8 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxPendingForwardCount = 1024;
+// The buffer then holds the keyframes of all feeds at once, or their traffic during a stall of a failure timeout.
+constexpr int kExtraReceiveBytes = 3 * kDefaultSocketBufferBytes;
 
 }  // namespace
 
@@ -91,7 +93,8 @@ Result<std::unique_ptr<WorkerPool>> WorkerPool::open(const std::vector<SocketAdd
   for (auto address = addresses.begin(); address != addresses.end(); ++address) {
     // Several paths may share one wildcard socket.
     if (address->port != 0 && std::find(addresses.begin(), address, *address) != address) continue;
-    Result<std::vector<UdpSocket>> group = UdpSocket::open_group(*address, worker_count);
+    Result<std::vector<UdpSocket>> group =
+        UdpSocket::open_group(*address, worker_count, {.extra_receive_bytes = kExtraReceiveBytes});
     if (!group) return tl::unexpected(group.error());
     for (size_t index = 0; index < worker_count; ++index) sockets[index].push_back(std::move((*group)[index]));
   }

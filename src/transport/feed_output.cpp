@@ -125,7 +125,10 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   Duration margin = begin < end ? epoch.get_slot(*ring.find(begin)) - now : epoch.get_arrival_margin();
   margin -= feed_.demand.reserve;
   const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin, feed_.get_parameters().delay);
-  bucket_.refill(now, rate, std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));
+  const Duration timer_slack = feed_.get_parameters().delay > kLongDelay ? kLongDelayBatchingInterval : 0ms;
+  bucket_.refill(now, rate,
+                 std::max(std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes),
+                          epoch.get_wire_rate().get_bytes(2 * timer_slack) - kMaxBatchPackets * kFullPacketBytes));
   const BatchRule rule = select_batch_rule(epoch, begin < end, margin, rate);
   // A stream sends the late arrivals in the same batch.
   const size_t late_packets = std::min(epoch.late_arrivals.size(), rule.packet_count / 2);

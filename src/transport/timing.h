@@ -24,6 +24,9 @@ inline constexpr Duration kShortSlack = 800ms;
 // messages would then cost more time than they save.
 inline constexpr Duration kLongDelay = 1500ms;
 
+// With a long delay, a busy worker wakes up this often, and its timers may be as late unless it waits for a rate limit.
+inline constexpr Duration kLongDelayBatchingInterval = 4ms;
+
 // How long packets may wait for a full batch.
 constexpr Duration get_batch_timeout(Duration slack) { return std::clamp<Duration>(slack / 56, 0ms, 40ms); }
 

@@ -71,7 +71,7 @@ TEST(EventLoop, BatchingHandlesFrequentTasksTogether) {
 TEST(EventLoop, BatchingDelaysFrequentTimersOnRequest) {
   EventLoop loop;
   loop.run_once();
-  loop.set_batching_interval(1s, [] { return true; });
+  loop.set_batching_interval(1s, [] { return 1s; });
   const Instant start = read_monotonic_clock();
   loop.run_once(start + 800ms);
   EXPECT_GE(read_monotonic_clock() - start, 1s);
