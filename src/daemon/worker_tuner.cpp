@@ -18,6 +18,8 @@ constexpr double kMaxDatagramsPerLongInterval = 20;
 constexpr Duration kDropMemory = 1min;
 // /proc/stat counts in steps of 10 ms.
 constexpr Duration kHostSampleInterval = 400ms;
+// The kernel leaves the rest of the time idle even while threads wait for cores.
+constexpr double kFullHostLoad = 0.955;
 // Below this it is read less often, because hundreds of edges may share a host.
 constexpr double kModerateHostLoad = 0.7;
 
@@ -31,7 +33,7 @@ void WorkerTuner::set_delay(Duration delay) {
 void WorkerTuner::apply_sample(const NodeSample& sample) {
   if (role_ == Role::kEdge && worker_index_ == 0 && sample.time >= host_sample_time_) {
     const double load = host_load_.measure_load(read_scheduler_times(), read_cpu_ticks);
-    relay_.set_host_load(load);
+    relay_.set_host_load(load / kFullHostLoad);
     if (host_load_.get_run_queue_fraction() > kSharedHostRunQueueFraction)
       contention_end_ = sample.time + kSharedHostMemory;
     host_sample_time_ = sample.time + kHostSampleInterval * (load > 0 && load < kModerateHostLoad ? 3 : 1);
