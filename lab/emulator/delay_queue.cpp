@@ -54,6 +54,7 @@ Instant DelayQueue::deliver_due_batches(Instant now) {
   for (; !arrivals_.empty() && arrivals_.top().time <= now && now < end_time; now = read_monotonic_clock()) {
     const Arrival arrival = arrivals_.top();
     arrivals_.pop();
+    if (clock_.to_scenario_time(arrival.time) >= 0s) max_lag_ = std::max(max_lag_, now - arrival.time);
     if (!arrivals_.empty()) {
       prefetch_object(*arrivals_.top().batch);
       prefetch_object(*arrivals_.top().callback);

@@ -29,6 +29,8 @@ class DelayQueue {
 
   // Whether a batch has been due for longer than a round of the loop should take. The host then reads no more input.
   bool has_backlog(Instant now) const { return !arrivals_.empty() && arrivals_.top().time + kMaxBacklog < now; }
+  // The longest that a delivery has been overdue, from time zero on.
+  Duration get_max_lag() const { return max_lag_; }
 
  private:
   static constexpr Duration kMaxBacklog = 5ms;
@@ -47,6 +49,7 @@ class DelayQueue {
 
   const ScenarioClock& clock_;
   Duration granularity_;
+  Duration max_lag_{};
   std::vector<Transit> transits_;
   std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals_;
   uint64_t next_order_ = 0;

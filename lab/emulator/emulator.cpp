@@ -65,6 +65,8 @@ class Emulator::Worker {
     return cpu_time_;
   }
 
+  Duration get_max_lag() const { return queue_.get_max_lag(); }
+
   void add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
     loop_.post(
         [this, &event, subscription_index](Instant) { table_.add_subscription_fault(event, subscription_index); });
@@ -178,6 +180,12 @@ Result<Duration> Emulator::stop() {
     cpu_time += *result;
   }
   return cpu_time;
+}
+
+Duration Emulator::get_max_lag() const {
+  Duration lag{};
+  for (const auto& worker : workers_) lag = std::max(lag, worker->get_max_lag());
+  return lag;
 }
 
 void Emulator::add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {

@@ -36,6 +36,8 @@ class Emulator {
   void start(size_t heap_bytes = 0);
   // Returns the CPU time of the threads, and fails if a client was dropped for lack of a socket.
   Result<Duration> stop();
+  // After stop: the longest that any thread has delayed a datagram beyond its link's delay.
+  Duration get_max_lag() const;
 
   // `event` outlives the emulator.
   void add_subscription_fault(const PlannedEvent& event, size_t subscription_index);

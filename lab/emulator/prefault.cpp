@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <latch>
 #include <memory>
 #include <vector>
 
@@ -14,13 +15,16 @@ namespace {
 constexpr int kMaxMmapThresholdBytes = 32 << 20;
 // The size of the heaps that glibc maps for a thread. It unmaps an empty one unless the top padding is that large.
 constexpr int kThreadHeapBytes = 64 << 20;
+constexpr size_t kPageBytes = 4096;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 // Below the mmap threshold, even with the padding for alignment.
 constexpr size_t kBlockBytes = size_t{28} << 20;
 
-void touch_huge_pages(void* memory, size_t size) {
+// MADV_POPULATE_WRITE would hold the process's mmap lock for up to seconds, and stop any thread whose heap has to grow.
+void touch_huge_pages(void* memory, size_t size, const std::stop_token& stop = {}) {
   madvise(memory, size, MADV_HUGEPAGE);
-  madvise(memory, size, MADV_POPULATE_WRITE);
+  for (size_t offset = 0; offset < size && !stop.stop_requested(); offset += kPageBytes)
+    static_cast<volatile char*>(memory)[offset] = 0;
 }
 
 }  // namespace
@@ -41,11 +45,14 @@ void prefault_heap(size_t size) {
   }
 }
 
-PageReserve::PageReserve(size_t size)
-    : memory_(mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)), size_(size) {
-  touch_huge_pages(memory_, size_);
+void hold_pages(size_t size, const std::stop_token& stop) {
+  void* const memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return;
+  touch_huge_pages(memory, size, stop);
+  std::latch is_stopped(1);
+  const std::stop_callback on_stop(stop, [&] { is_stopped.count_down(); });
+  is_stopped.wait();
+  munmap(memory, size);
 }
-
-PageReserve::~PageReserve() { munmap(memory_, size_); }
 
 }  // namespace feedrelay::lab

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <stop_token>
 
 namespace feedrelay::lab {
 
@@ -11,17 +12,8 @@ void keep_heap_memory();
 // Touches `size` bytes of the calling thread's heap, for its later allocations.
 void prefault_heap(size_t size);
 
-// Holds touched pages. The kernel hands recently freed pages out first, so a process that starts right after the
-// destruction gets these.
-class PageReserve {
- public:
-  explicit PageReserve(size_t size);
-  PageReserve(const PageReserve&) = delete;
-  ~PageReserve();
-
- private:
-  void* memory_;
-  size_t size_;
-};
+// Touches `size` bytes and holds them until `stop`. The kernel hands recently freed pages out first, so a process that
+// starts right afterwards gets these.
+void hold_pages(size_t size, const std::stop_token& stop);
 
 }  // namespace feedrelay::lab

@@ -1,7 +1,6 @@
 #include "lab/run/host_resources.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -86,12 +85,6 @@ double estimate_disk_bytes(const Plan& plan) {
 }
 
 }  // namespace
-
-size_t count_cores() {
-  cpu_set_t cores;
-  FEEDRELAY_CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
-  return static_cast<size_t>(CPU_COUNT(&cores));
-}
 
 Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_count) {
   const Topology& topology = plan.scenario.topology;

@@ -20,8 +20,6 @@ struct Sizing {
   size_t concurrent_replay_count = 1;
 };
 
-// The cores that this process may run on.
-size_t count_cores();
 Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_count);
 
 // Fails if the free memory, or the free disk space at `directory`, is less than the run needs.

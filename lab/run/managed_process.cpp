@@ -4,10 +4,12 @@
 
 #include <csignal>
 
+#include "lab/emulator/prefault.h"
 #include "lab/run/deployment.h"
 #include "lab/run/host_resources.h"
 #include "lab/run/power_loss.h"
 #include "lab/run/synthetic_publisher.h"
+#include "runtime/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -16,8 +18,9 @@ namespace {
 // idle-priority threads badly, so they are used only if the lab could not raise its own priority.
 Priority choose_edge_priority(const Topology& topology) {
   const size_t edge_count = topology.regions * topology.edges_per_region;
-  if (edge_count <= count_cores()) return Priority::kBusyEdge;
-  return edge_count > 4 * count_cores() && getpriority(PRIO_PROCESS, 0) >= 0 ? Priority::kIdle : Priority::kSmallEdge;
+  if (edge_count <= count_available_cores()) return Priority::kBusyEdge;
+  return edge_count > 4 * count_available_cores() && getpriority(PRIO_PROCESS, 0) >= 0 ? Priority::kIdle
+                                                                                       : Priority::kSmallEdge;
 }
 
 Priority choose_priority(const Plan& plan, Host host) {
@@ -71,7 +74,7 @@ ManagedProcess::ManagedProcess(RunContext& context, Host host, int output_descri
 Result<> ManagedProcess::start() {
   kill();
   earlier_usage_ = read_usage();
-  if (page_reserve_.valid()) page_reserve_.get();
+  page_holder_ = {};
   process_.reset();
   ++start_count_;
   return prepare_disk()
@@ -93,13 +96,13 @@ void ManagedProcess::stop(const PlannedEvent& event) {
     return;
   }
   kill();
-  if (!process_ || !event.duration || page_reserve_.valid()) return;
+  if (!process_ || !event.duration || page_holder_.joinable()) return;
   const auto size = static_cast<size_t>(process_->read_usage().peak_rss_bytes);
   if (size < kMinPageReserveBytes) return;
-  page_reserve_ = std::async(std::launch::async, [this, size] {
+  page_holder_ = std::jthread([this, size](const std::stop_token& stop) {
     set_priority(Priority::kBackground);
     process_->wait_for_exit();
-    return std::make_unique<PageReserve>(size);
+    hold_pages(size, stop);
   });
 }
 

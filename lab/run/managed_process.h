@@ -2,8 +2,8 @@
 #pragma once
 
 #include <future>
+#include <thread>
 
-#include "lab/emulator/prefault.h"
 #include "lab/run/run_context.h"
 
 namespace feedrelay::lab {
@@ -54,7 +54,7 @@ class ManagedProcess {
   ProcessUsage earlier_usage_;
   std::unique_ptr<ChildProcess> process_;
   // The pages of a killed process, kept for its successor, which on a real host would find its memory in place.
-  std::future<std::unique_ptr<PageReserve>> page_reserve_;
+  std::jthread page_holder_;
 };
 
 }  // namespace feedrelay::lab

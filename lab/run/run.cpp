@@ -8,6 +8,7 @@
 #include "lab/run/saturation_monitor.h"
 #include "lab/run/stall_monitor.h"
 #include "runtime/signal_watcher.h"
+#include "runtime/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -35,7 +36,7 @@ class Run final : private EventHost {
  public:
   Run(const Plan& plan, const RunOptions& options, const Workspace& workspace, const AddressBlock& addresses)
       : plan_(plan),
-        sizing_(choose_sizing(plan, options, count_cores())),
+        sizing_(choose_sizing(plan, options, count_available_cores())),
         context_(plan, options, workspace, addresses),
         signal_watcher_(context_.loop, {SIGINT, SIGTERM, SIGHUP}, [this](Instant, int) { is_interrupted_ = true; }),
         links_(plan, context_.clock),
@@ -197,13 +198,14 @@ class Run final : private EventHost {
       if (usage.peak_rss_bytes > 0) measurements.peak_rss_mb[role] = usage.peak_rss_bytes / 1e6;
     }
     Report report = make_report(plan_, context_.record, links_.meter, std::move(measurements));
-    report["lab"] = {{"cores", count_cores()},
+    report["lab"] = {{"cores", count_available_cores()},
                      {"edge_workers", sizing_.edge_worker_count},
                      {"gateway_workers", sizing_.gateway_worker_count},
                      {"subscriber_processes", sizing_.subscriber_process_count},
                      {"load_threads", sizing_.load_thread_count},
                      {"load_thread_busy_max", load_result_.max_busy_fraction},
                      {"load_thread_lag_max_ms", to_milliseconds(load_result_.max_timer_lag)},
+                     {"emulator_lag_max_ms", to_milliseconds(emulator_.get_max_lag())},
                      {"load_received_batches", load_result_.counters.received_batches},
                      {"load_received_datagrams", load_result_.counters.received_datagrams},
                      {"load_sent_datagrams", load_result_.counters.sent_datagrams},

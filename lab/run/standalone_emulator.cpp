@@ -9,6 +9,7 @@
 #include "lab/emulator/emulator.h"
 #include "lab/run/host_resources.h"
 #include "runtime/signal_watcher.h"
+#include "runtime/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -66,7 +67,7 @@ Result<> run_standalone_emulator(const std::string& scenario_path, const std::ve
   const Plan plan = make_plan(*scenario);
   ScenarioClock clock;
   SharedLinks links(plan, clock);
-  Emulator emulator(links, 1 + count_cores() / kCoresPerThread);
+  Emulator emulator(links, 1 + count_available_cores() / kCoresPerThread);
   std::vector<std::string> listen_addresses;
   for (const std::string& text : forwardings) {
     const Result<SocketAddress> address = parse_forwarding(plan, text).and_then([&](Forwarding forwarding) {

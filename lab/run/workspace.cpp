@@ -18,7 +18,9 @@ Result<fs::path> create_root(const fs::path& directory) {
     fs::create_directories(directory);
     return fs::canonical(directory);
   }
-  std::string path = fs::temp_directory_path() / "feedrelay-lab-XXXXXX";
+  std::error_code error;
+  std::string path = fs::temp_directory_path(error) / "feedrelay-lab-XXXXXX";
+  if (error) return make_error("cannot use $TMPDIR: {}; correct it or use --work-dir", error.message());
   if (mkdtemp(path.data()) == nullptr) return make_error("cannot create {}: {}", path, describe_errno());
   return fs::canonical(path);
 }

@@ -32,7 +32,6 @@ class LinkSender {
   // Sends a message of another protocol on the best path.
   void send_message(Bytes message) { connection_.send_message(paths_.get_ranking().front(), message); }
 
-  Instant get_last_report_time() const { return last_report_time_; }
   DataRate get_demand() const { return load_.demand; }
   bool has_live_streams() const { return load_.demand.bytes_per_second > 0; }
   LinkStatus get_status() const;

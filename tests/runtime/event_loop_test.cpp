@@ -77,6 +77,16 @@ TEST(EventLoop, BatchingDelaysFrequentTimersOnRequest) {
   EXPECT_GE(read_monotonic_clock() - start, 1s);
 }
 
+TEST(EventLoop, BatchingDelaysTimersByAtMostTheSlack) {
+  EventLoop loop;
+  loop.run_once();
+  loop.set_batching_interval(1h, [] { return 50ms; });
+  const Instant start = read_monotonic_clock();
+  loop.run_once(start + 800ms);
+  EXPECT_GE(read_monotonic_clock() - start, 850ms);
+  EXPECT_LT(read_monotonic_clock() - start, 1min);
+}
+
 TEST(EventLoop, AnOverdueTimerDoesNotStarveTasks) {
   EventLoop loop;
   const Timer timer(

@@ -1,0 +1,26 @@
+// How often a busy worker of a relay wakes up. journal/slow-host.md has the measurements.
+#pragma once
+
+#include "routing/network_config.h"
+
+namespace feedrelay {
+
+struct WorkerConditions {
+  Role role{};
+  size_t worker_index = 0;
+  Duration delay{};
+  double received_per_second = 0;  // Datagrams.
+  bool has_recent_drops = false;   // At its sockets.
+  bool waits_for_cores = false;
+};
+
+// The arguments of EventLoop::set_batching_interval.
+struct BatchingPolicy {
+  Duration interval{};
+  Duration timer_slack{};
+  Duration pacing_timer_slack{};  // While a link waits for the rate of its path or of the uplink.
+};
+
+BatchingPolicy choose_batching_policy(const WorkerConditions& worker);
+
+}  // namespace feedrelay
