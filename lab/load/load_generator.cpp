@@ -1,5 +1,6 @@
 #include "lab/load/load_generator.h"
 
+#include <condition_variable>
 #include <latch>
 #include <map>
 #include <mutex>
@@ -11,6 +12,7 @@
 #include "lab/emulator/thread_setup.h"
 #include "lab/load/hosted_subscription.h"
 #include "lab/load/thread_assignment.h"
+#include "runtime/thread_watchdog.h"
 #include "runtime/time_slice.h"
 #include "transport/timing.h"
 #include "wire/packet_memory.h"
@@ -101,6 +103,8 @@ class LoadGenerator::Worker {
     const Timer progress_timer(
         context_.loop, [this](Instant now) { return update_progress(now); }, probe_time + kProgressInterval);
 
+    const ThreadWatchdog watchdog([this] { return next_round_time_.load(); },
+                                  [this] { sleep_condition_.notify_one(); });
     while (!is_stopping_) run_round();
 
     const Instant now = read_monotonic_clock();
@@ -113,6 +117,7 @@ class LoadGenerator::Worker {
 
   void run_round() {
     const Instant start_time = read_monotonic_clock();
+    next_round_time_ = start_time + poll_interval_;
     context_.socket_read_count = 0;
     context_.loop.run_once(kLongAgo);
     context_.timers.run_timers(read_monotonic_clock(), [](HostedSubscription& subscription) {
@@ -126,8 +131,9 @@ class LoadGenerator::Worker {
       context_.slow_tasks.pop_front();
       now = read_monotonic_clock();
     }
-    if (context_.socket_read_count < kBusySocketReadCount)
-      std::this_thread::sleep_for(start_time + poll_interval_ - now);
+    if (context_.socket_read_count >= kBusySocketReadCount || now >= start_time + poll_interval_) return;
+    std::unique_lock lock(sleep_mutex_);
+    sleep_condition_.wait_for(lock, start_time + poll_interval_ - now);
   }
 
   Instant update_progress(Instant now) {
@@ -144,6 +150,9 @@ class LoadGenerator::Worker {
   LoadContext context_;
   Duration poll_interval_ = choose_poll_interval(context_.plan.scenario.delay);
   std::map<size_t, HostedSubscription> subscriptions_;
+  std::atomic<Instant> next_round_time_ = kNever;
+  std::mutex sleep_mutex_;
+  std::condition_variable sleep_condition_;
   mutable std::mutex progress_mutex_;
   LoadProgress progress_;
   LoadResult result_;

@@ -12,6 +12,7 @@
 #include "node/subscriber.h"
 #include "runtime/host_environment.h"
 #include "runtime/signal_watcher.h"
+#include "runtime/thread_watchdog.h"
 #include "runtime/time_slice.h"
 
 namespace feedrelay {
@@ -70,6 +71,7 @@ class SubscribeSession final : public SubscriberListener {
                             }});
     if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
     request_short_time_slice();
+    const ThreadWatchdog watchdog([this] { return loop_.get_wait_deadline(); }, [this] { loop_.post([](Instant) {}); });
     loop_.run();
     subscriber_.close();
     subscriber_.poll(read_monotonic_clock());

@@ -52,6 +52,7 @@ double EventLoop::measure_busy_fraction(Instant now) {
 
 void EventLoop::wait_for_events(Instant deadline) {
   const Instant start = read_monotonic_clock();
+  wait_deadline_.store(std::max(deadline, start), std::memory_order_relaxed);
   if (deadline <= start) return read_events(0ns);
   Instant event_wait_start = start;
   if (mean_event_wait_ < batching_interval_ / 2) {
