@@ -107,10 +107,10 @@ Two changes were taken back:
 
 ## Not solved
 
-- Stopping admission at 90% of a shared host is too late on a guest that is full at 4,000 subscriptions. Alternating runs of
+- Stopping admission at 90% of a shared host was too late on a guest that is full at 4,000 subscriptions. Alternating runs of
   `peak-load.toml` missed 117,858,661, 101,083,829 and 21,816,574 of 1,187,150,066 packets on `ab1efae`. `0302fb6` with 0.05 added to the
-  host's load in `WorkerTuner` missed 20,564,289, 0 and 0 of 1,287,666,284. It also refused below the lab's 85% in two runs. It is not
-  adopted, because its effect on the admissions of `thousand-nodes.toml` and `final-match.toml` is not measured.
+  host's load in `WorkerTuner` missed 20,564,289, 0 and 0 of 1,287,666,284. It also refused below the lab's 85% in two runs.
+  [slow-host.md](slow-host.md) continues from here.
 - When other programs take a third or more of the cores after admission, packets are missed: 6.8 million of 166 million
   and 10.8 million of 140 million in two runs that shared their cores by accident.
 - 420 edges with 4,400 subscriptions on 16 vCPUs, 65% busy, had not recovered 8 s after all edges paused for 3 s. With

@@ -94,3 +94,11 @@ but `FeedPuller` is hardly shorter, and is still a set of conditions and not one
 - Three edges that fail within one delay of 0.7 s leave no time to dial a fourth (seed 12319).
 - Two gateways that both fetch a feed over a narrow path catch up slowly, and a crash meanwhile costs packets (seed 12445).
 - Seed 4017, not analysed: gateways start to flap 1.1 s after a blackout.
+
+## A joiner that skipped its first keyframe
+
+One of 15,000 subscriptions in `join-surge.toml` started a keyframe late, and so did 7 of 76,800 joins in a simulated copy. All had
+been accepted at a multiple of the frame interval. A stream starts with the last packet before the first slot, as proof that nothing
+is missing. A correction of the clock offset moved that packet past the slot, so the subscriber saw a hole that nobody could repair.
+It took that for a blackout, and skipped ahead at its next failover. Streams now start 6 ms earlier, and a failover skips nothing
+unless a packet is missing.

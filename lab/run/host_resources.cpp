@@ -16,7 +16,7 @@ namespace {
 
 // What one thread carries with about half of its time to spare. A subscription also has a cost that is independent of
 // its bitrate.
-constexpr DataRate kEdgeWorkerLoad = DataRate::from_mbps(14'000);
+constexpr DataRate kEdgeWorkerLoad = DataRate::from_mbps(11'000);
 constexpr DataRate kLoadThreadLoad = DataRate::from_mbps(5'000);
 constexpr DataRate kForwardingThreadLoad = DataRate::from_mbps(1'000);
 constexpr double kEmulatorThreadFlowCount = 100;

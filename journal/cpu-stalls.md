@@ -1,0 +1,26 @@
+# Stalls of a virtual CPU
+
+## Problem
+
+All 15 packets that the independent check missed with seed 37 were due while one virtual CPU of the subscriber's machine was
+stalled for 13 to 37 ms. The other subscribers of that machine were on time. Real-time priority does not help, because the
+guest's scheduler sees nothing wrong.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Release earlier after a stall | Not built. It tolerates 8 ms more, does nothing for the first stall, and spends the allowance for clock errors |
+| A second thread that can release too | Not built. It needs a lock around the whole subscriber, which the stalled thread may hold |
+| Two threads on disjoint cores that move an overdue thread to their own core (chosen) | Below |
+
+Sixteen threads each woke every 2 ms and worked for 60 µs, half of them with the watchdog, all at the same time:
+
+| Time taken by the hypervisor | Over 20 ms late without it | With it |
+|---|---|---|
+| Not recorded; beside a build | 0 of 94,535 | 2 of 95,457 |
+| 13 to 18% | 23 of 36,383 | 2 of 36,711 |
+| 22 to 38% | 714 of 80,971 | 284 of 85,622 |
+
+A thread that is running when its CPU stalls cannot be moved, and the second CPU can stall too. Each watching thread wakes up
+at most 100 times a second.

@@ -1,0 +1,60 @@
+# Surviving a slow host
+
+## Problem
+
+`final-match.toml` collapsed in four of five runs. On a quiet host the same commit passed with 12.5 busy cores, and six minutes
+later it needed 17.2 for the same work. So the collapses were no regression: the host's speed varies by a factor of two, and
+the network broke down well before it had used the cores.
+
+## Method
+
+A 14 s copy of the scenario, with the surge, the path cut and the edge and gateway crashes, ran on fewer cores with the thread
+counts of 32. Every second, a script read each thread's `schedstat` and each node's metrics. In a collapse on 18 cores:
+
+| Second | Observation |
+|---|---|
+| 1 | The gateways' first workers were always runnable, and waited half of that time behind 96 publishers and ingests. Their sockets overflowed, and they received 52,303 duplicates |
+| 3 | The edges' sockets overflowed, and failovers and parity began |
+| 10 | The ingests sent 29,978 batches a second, against 2,500 in a healthy run |
+
+## Options
+
+Each row adds to those above it. One run each, so the host's variation is in these figures too.
+
+| Change | Cores | Busy in second 4 | Missed | Owed |
+|---|---|---|---|---|
+| None | 22 | 19.9 | 20,835,263 | 60,184,075 |
+| The lab ranks gateways and busy edges above the light processes | 22 | 16.3 | 12,182,357 | 72,652,653 |
+| Relays wake every 4 ms, timers included. Publishers every 20 ms, and spools every 50 ms | 22 | 13.6 | 0 | 72,732,328 |
+| The same | 19 | 18.0 | 29,686,922 | 53,471,649 |
+| 2,048 datagrams per read in place of 384, 64 MiB buffers, and load threads poll every 2 ms | 19 | 14.7 | 20,702,130 | 72,258,284 |
+| Without the buffers, and without the changes to publishers and spools | 20 | 14.5 | 977,416 | 72,308,424 |
+| With the buffers (chosen) | 22 | 11.6 | 0 | 72,737,453 |
+
+- A worker read 384 datagrams per socket and then sent 2,048, so a busy one dropped input that it had paid its upstream for.
+  With equal amounts, the duplicates of the first second fell from 58,313 to about 5,000. With the larger buffers too, no socket
+  overflowed even on 19 cores, and misses began only once the surge exceeded the cores.
+- Publishers and spools saved about 0.5 cores, and keep their old intervals. A late read would distort the timestamps of a real
+  input, and a longer commit interval loses more at a SIGKILL.
+- A real-time thread on every core, to imitate a slow host, upset the kernel's load balancing and was given up.
+
+## A stall of the lab itself
+
+One run of `relay-crash.toml` missed 1,531,016 packets with three quarters of the cores idle. The gap began 0.8 s after three edges
+were killed, and the lab's progress line came late. The lab then takes over their pages ([page-faults.md](page-faults.md)), and did so
+with `MADV_POPULATE_WRITE`, which holds the mmap lock throughout. An emulator thread whose heap has to grow waits for that lock. The cause
+is inferred, so the report now has `emulator_lag_max_ms`. The pages are touched by stores.
+
+The 56 packets that `repair-storm.toml` missed in one run had their slot 1 ms before their subscription's stall. The load thread
+had applied the stall before it ran the release that was due earlier.
+
+## Admission
+
+The kernel never shows more than 95 to 96% of the cores busy, so the limit of 97% for second copies never applied on a shared host.
+In `full-surge.toml`, lagging subscribers made the edges fetch 58% more packets, and 1,875 of 805,362,385 were missed. The host's
+load is now divided by 0.955, which also stops admission at 86% and not at 90%.
+
+## Not solved
+
+When the hypervisor takes 30 to 40% of the time, every full-size scenario fails: `relay-crash.toml` missed 34 and 62 million
+packets, and `repair-storm.toml` 65 million. An idle thread then wakes over 20 ms late about twice a second.
