@@ -21,6 +21,7 @@ constexpr Duration kStandbyRenewalInterval = 1s;
 constexpr Duration kAmpleStandbyRenewalInterval = 5s;
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kMinAmpleRoundTrip = 70ms;
+constexpr int kAmpleRoundTripCount = 16;
 constexpr Duration kMaxAmpleRetransmitDelay = 500ms;
 constexpr uint32_t kMinUnansweredClaims = 4;
 // While the edge denies the claim or suggests others, each reply brings current alternatives.
@@ -209,6 +210,12 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
 
 Duration EdgePool::get_round_trip() const {
   return !ticket_.empty() && host_.get_delay() >= kAmpleDelay ? std::max(round_trip_, kMinAmpleRoundTrip) : round_trip_;
+}
+
+Duration EdgePool::get_response_timeout() const { return 2 * get_retransmit_delay(get_round_trip(), 1); }
+
+bool EdgePool::has_spare_time() const {
+  return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * get_min_round_trip());
 }
 
 void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,7 @@ struct EdgeSession {
   bool has_gateway = true;
   bool is_draining = false;
 
+  bool is_reachable() const { return stage == DialStage::kReachable; }
   bool is_usable() const { return is_connected && is_healthy && !is_silent && !is_probed && denial == Denial::kNone; }
   bool is_preferred() const { return is_usable() && !prefers_move && unanswered_count <= 3; }
   // Makes the claim due at `now` if `new_kind` differs.
@@ -53,9 +55,18 @@ class EdgePool {
  public:
   EdgePool(std::string feed, uint64_t subscription_id, SubscriberHost& host);
 
+  const std::string& get_feed() const { return feed_; }
   // The first one has the primary claim.
   std::vector<EdgeSession>& get_sessions() { return sessions_; }
   EdgeSession* find_session(PeerId peer);
+  // Returns the first session from `first_index` on that satisfies `predicate`, or null.
+  template <class Predicate>
+  EdgeSession* find_session(size_t first_index, Predicate predicate) {
+    for (size_t index = first_index; index < sessions_.size(); ++index) {
+      if (std::invoke(predicate, sessions_[index])) return &sessions_[index];
+    }
+    return nullptr;
+  }
   void move_to_front(EdgeSession& session);
 
   // Puts `edges` before the remembered candidates.
@@ -91,6 +102,10 @@ class EdgePool {
   // Of the access link itself: a slow edge does not raise it.
   Duration get_min_round_trip() const { return std::min(min_round_trip_, round_trip_); }
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+  // After which an unanswered claim counts against its edge.
+  Duration get_response_timeout() const;
+  // True if a failover may spend delay to save the edges' CPU time.
+  bool has_spare_time() const;
 
  private:
   struct Candidate {
