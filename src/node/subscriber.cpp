@@ -1,11 +1,14 @@
 #include "node/subscriber.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/prefetch.h"
 #include "base/random.h"
 #include "feed/release_buffer.h"
 #include "node/dial_options.h"
+#include "node/starvation_detector.h"
 #include "routing/admission_service.h"
 #include "transport/feed_puller.h"
 #include "transport/timing.h"
@@ -36,7 +39,7 @@ class Subscriber::State final : public SubscriberHost {
         random_(environment.seed),
         feed_(options.feed, kDefaultParameters),
         release_buffer_(feed_, listener, kReleaseLead, options.release_granularity),
-        puller_(feed_, {kLagFraction}),
+        puller_(feed_, {.lag_fraction = kLagFraction, .has_access_link = true}),
         endpoint_(environment),
         selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
 
@@ -118,7 +121,7 @@ class Subscriber::State final : public SubscriberHost {
       if (restart_count == 0 || now < next_restart_time) return;
       --restart_count;
       next_restart_time = now + get_failure_timeout(link->get_delay()) / 2;
-      if (!link->is_healthy(now) || (is_pulling && state.puller_.is_falling_behind())) link->renew_pulls();
+      if (!link->is_healthy(now) || (is_pulling && state.puller_.get_monitor().is_falling())) link->renew_pulls();
     }
 
     State& state;
@@ -188,7 +191,7 @@ class Subscriber::State final : public SubscriberHost {
       return other.get() != peer && other->link && other->link->is_healthy(now);
     });
     const Instant trial_end = primary_time_ + get_failure_timeout(get_delay());
-    const bool is_suspect = puller_.is_falling_behind() && !has_alternative &&
+    const bool is_suspect = puller_.get_monitor().is_falling() && !has_alternative &&
                             puller_.get_primary_link() == &*peer->link && now >= trial_end;
     return peer->link->is_healthy(now) && !puller_.is_penalized(now, &*peer->link) && !is_suspect;
   }
@@ -199,13 +202,16 @@ class Subscriber::State final : public SubscriberHost {
   }
 
   Duration get_delay() const override { return feed_.get_parameters().delay; }
+  Duration get_margin() const override { return puller_.get_monitor().get_margin(); }
+  bool is_starved() const override { return starvation_.is_starved(); }
 
   void report_verdict(Instant now, const Verdict& verdict) override { listener_.on_verdict(now, verdict); }
 
   void review(Instant now) {
     for (const auto& peer : peers_) prefetch_object(*peer);
     // A host that is short of CPU must not add a failover to its load.
-    if (const Duration lateness = now - planned_review_time_; lateness > kMaxReviewLateness) {
+    const Duration lateness = now - planned_review_time_;
+    if (lateness > kMaxReviewLateness) {
       for (const auto& peer : peers_) {
         if (peer->link) peer->link->excuse_silence(now, lateness);
       }
@@ -223,6 +229,7 @@ class Subscriber::State final : public SubscriberHost {
     if (has_health_changed) review_edges(now);
     selector_->poll(now);
     update_pulls(now);
+    detect_starvation(now, lateness > kMaxReviewLateness);
 
     const Instant selector_deadline = selector_->poll(now);
     std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
@@ -234,6 +241,22 @@ class Subscriber::State final : public SubscriberHost {
       if (peer->link->is_healthy(now)) review_time_ = std::min(review_time_, peer->link->get_failure_time());
     }
     planned_review_time_ = review_time_;
+  }
+
+  void detect_starvation(Instant now, bool is_late) {
+    const MarginMonitor& monitor = puller_.get_monitor();
+    StarvationDetector::Sample sample{get_delay(), monitor.get_margin(), monitor.get_severity(),
+                                      puller_.has_undelivered_packets(), true};
+    for (const FeedPuller::Candidate& candidate : candidates_) {
+      if (!candidate.link->is_healthy(now)) continue;
+      sample.is_stalled = is_late;
+      sample.has_impaired_edge |= candidate.link->get_condition() == LinkCondition::kDegraded;
+    }
+    const bool was_starved = starvation_.is_starved();
+    starvation_.update(now, sample);
+    if (starvation_.is_starved() == was_starved) return;
+    spdlog::debug("the subscription is {}", was_starved ? "no longer starved" : "starved");
+    selector_->review_edges(now);
   }
 
   // Standbys are probed rarely. One that has failed may be back together with another edge, or be needed now.
@@ -249,8 +272,8 @@ class Subscriber::State final : public SubscriberHost {
     const LinkReceiver* primary = puller_.get_primary_link();
     if (primary == nullptr || (primary->is_responsive(now) && primary->is_healthy(now))) return;
     // Asked for the remainder of a blackout, the next edge would skip ahead a second time, past packets that are owed.
-    if (feed_.get_first_missing_slot(now) < puller_.get_first_watched_slot())
-      resume_slot_ = puller_.get_first_watched_slot();
+    const Instant watched_slot = puller_.get_monitor().get_first_watched_slot();
+    if (feed_.get_first_missing_slot(now) < watched_slot) resume_slot_ = watched_slot;
     if (!primary->is_healthy(now) && first_edge.is_healthy(now)) puller_.replace_failed_primary(now, first_edge);
   }
 
@@ -286,6 +309,7 @@ class Subscriber::State final : public SubscriberHost {
   Feed feed_;
   ReleaseBuffer release_buffer_;
   FeedPuller puller_;
+  StarvationDetector starvation_;
   Endpoint endpoint_;
   std::vector<std::unique_ptr<Peer>> peers_;
   uint64_t last_peer_id_ = 0;

@@ -330,6 +330,7 @@ class AdmissionControl final : public RelayAdmissionService {
 
   void send_reply(Instant now, Client& client, Denial denial) {
     ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now), node_.is_draining};
+    reply.is_saturated = is_saturated_;
     if (client.held_kind == ClaimKind::kPrimary) {
       client.is_overflow &= !is_attractive({});
       reply.prefers_move = node_.is_draining || client.is_overflow;

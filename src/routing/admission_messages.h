@@ -80,10 +80,12 @@ struct ClaimReply {
   Buffer ticket;  // Empty unless the subscriber needs a new one.
   WallTime ticket_expiry;
   std::vector<NodeContact> edges;  // Alternatives with room.
+  bool is_saturated = false;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, denial, prefers_move, has_gateway, is_draining, ticket, ticket_expiry, edges);
+    if (!has_ended(visit)) visit(is_saturated);
   }
 };
 

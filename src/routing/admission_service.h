@@ -81,6 +81,10 @@ class SubscriberHost : public AdmissionHost {
   virtual Instant get_failure_time(Instant now, PeerId edge) const = 0;
   // The network's delay, or a default until an edge has told it.
   virtual Duration get_delay() const = 0;
+  // The time until the slot of the oldest missing packet, or 0 in a gap.
+  virtual Duration get_margin() const = 0;
+  // True while the connected edges answer, but their links deliver too little.
+  virtual bool is_starved() const = 0;
   virtual void report_verdict(Instant now, const Verdict& verdict) = 0;
 };
 
@@ -95,7 +99,7 @@ class EdgeSelector : public AdmissionService {
   virtual void set_pulling(Instant now, PeerId edge, bool is_pulling) = 0;
   // `edge` has answered SubscriberHost::probe_edge.
   virtual void mark_reachable(Instant now, PeerId edge) = 0;
-  // The health of an edge has changed, or whether its messages are overdue.
+  // The health of an edge has changed, whether its messages are overdue, or whether the subscriber is starved.
   virtual void review_edges(Instant now) = 0;
 };
 

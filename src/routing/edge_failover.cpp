@@ -37,12 +37,11 @@ void EdgeFailover::review_sessions(Instant now, bool is_accepted) {
       session.send_time = std::min(session.send_time, now + kResumeSpread / 2);
     if (&session == sessions.data()) {
       has_primary_failed = was_healthy && !session.is_healthy;
-    } else if (session.is_connected && !session.is_pulled && session.reply_time <= overdue_since_ &&
-               pool_.has_spare_time()) {
+    } else if (session.is_connected && !session.is_pulled && session.reply_time <= overdue_since_) {
       // If the standby is silent too, both usually return together, and no subscriber has to fail over. It is asked
-      // before the primary counts as failed, so that its answer delays no failover.
+      // before the primary counts as failed, so that its answer delays no failover, and its silence shows sooner.
       if ((has_become_overdue || has_primary_failed) && session.unanswered_count == 0) session.send_time = now;
-      if (has_primary_failed) {
+      if (has_primary_failed && pool_.has_spare_time()) {
         session.is_probed = true;
         session.probe_end_time = kNever;
         probe_time_ = now;
@@ -54,10 +53,17 @@ void EdgeFailover::review_sessions(Instant now, bool is_accepted) {
   pool_.review_silence(now);
 }
 
+// With a small margin, an edge whose link is silent too gets less time, since a search takes three more round trips.
+Duration EdgeFailover::get_response_timeout(Instant now, const EdgeSession& session) const {
+  const Duration margin = host_.get_margin();
+  const bool is_urgent = margin > 0s && host_.get_failure_time(now, session.peer) != kNever;
+  return is_urgent ? std::min(pool_.get_response_timeout(), margin / 8) : pool_.get_response_timeout();
+}
+
 // A standby is probed rarely, so its first claim shows sooner than its health that it has failed too.
 bool EdgeFailover::is_claim_overdue(Instant now, const EdgeSession& session) {
   if (session.is_confirmed) return false;
-  const Instant overdue_time = std::min(session.unanswered_since, now) + pool_.get_response_timeout();
+  const Instant overdue_time = std::min(session.unanswered_since, now) + get_response_timeout(now, session);
   if (now < overdue_time) wakeup_.schedule(overdue_time);
   return now >= overdue_time;
 }
@@ -105,7 +111,7 @@ bool EdgeFailover::is_blackout_possible(Instant now) {
     // An edge that went silent while the primary still answered has a fault of its own, and gets no new timeout.
     const bool has_failed_first = session.unanswered_since < pool_.get_sessions()[0].reply_time;
     const Instant overdue_time = std::clamp(session.unanswered_since, has_failed_first ? kLongAgo : probe_time_, now) +
-                                 pool_.get_response_timeout();
+                                 get_response_timeout(now, session);
     if (now >= overdue_time) continue;
     ++count;
     if (session.unanswered_since != kNever || session.send_time <= now) wakeup_.schedule(overdue_time);

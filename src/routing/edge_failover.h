@@ -26,6 +26,7 @@ class EdgeFailover {
 
  private:
   bool is_about_to_fail(Instant now, const EdgeSession& session);
+  Duration get_response_timeout(Instant now, const EdgeSession& session) const;
   bool is_claim_overdue(Instant now, const EdgeSession& session);
 
   EdgePool& pool_;

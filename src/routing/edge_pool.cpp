@@ -190,6 +190,7 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.prefers_move = reply.prefers_move;
   session.has_gateway = reply.has_gateway;
   session.is_draining = reply.is_draining;
+  session.is_saturated = reply.is_saturated;
   const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
   const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;
   Duration interval = session.kind == ClaimKind::kStandby ? standby_interval : kRenewalInterval;
@@ -216,6 +217,11 @@ Duration EdgePool::get_response_timeout() const { return 2 * get_retransmit_dela
 
 bool EdgePool::has_spare_time() const {
   return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * get_min_round_trip());
+}
+
+// Edges that are short of CPU time deliver too little as well, and handshakes would make that worse.
+bool EdgePool::is_starved() const {
+  return host_.is_starved() && std::ranges::none_of(sessions_, &EdgeSession::is_saturated);
 }
 
 void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {

@@ -43,6 +43,7 @@ struct EdgeSession {
   bool prefers_move = false;
   bool has_gateway = true;
   bool is_draining = false;
+  bool is_saturated = false;
 
   bool is_reachable() const { return stage == DialStage::kReachable; }
   bool is_usable() const { return is_connected && is_healthy && !is_silent && !is_probed && denial == Denial::kNone; }
@@ -106,6 +107,8 @@ class EdgePool {
   Duration get_response_timeout() const;
   // True if a failover may spend delay to save the edges' CPU time.
   bool has_spare_time() const;
+  // True if the connected edges deliver too little, and another one may do better.
+  bool is_starved() const;
 
  private:
   struct Candidate {

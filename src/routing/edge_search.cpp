@@ -158,9 +158,10 @@ bool EdgeSearch::start_handshakes(Instant now) {
 }
 
 void EdgeSearch::search_primary(Instant now) {
-  pace_.continue_search(now, pool_.has_spare_time(), pool_.get_round_trip());
+  pace_.continue_search(now, pool_.has_spare_time(), pool_.is_starved(), pool_.get_round_trip());
   // handle_placement sets search_time_ when the directory has named new candidates.
   if (now >= std::exchange(search_time_, kNever) && pool_.has_candidate(now, false)) pace_.hasten_round(now);
+  // While an edge that has answered waits for its handshake, further candidates would only wait behind it.
   if (!start_handshakes(now)) return;
   if (now >= pace_.get_round_time()) probe_candidates(now);
   wakeup_.schedule(pace_.get_round_time());

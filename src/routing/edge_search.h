@@ -20,7 +20,7 @@ class EdgeSearch {
   void hasten_dial(Instant now) { search_time_ = now; }
   void mark_accepted();
 
-  // While no edge is usable.
+  // While no edge is usable, or the subscription is starved.
   void search_primary(Instant now);
   void end_primary_search(Instant now);
   // While only the primary edge is usable.

@@ -190,12 +190,15 @@ class Selector final : public EdgeSelector {
     failover_.assign_claims(now);
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     const bool has_primary = failover_.has_primary(now);
-    if (has_primary && sessions[0].is_confirmed) search_.end_primary_search(now);
+    const bool is_starved = pool_.is_starved();
+    if (has_primary && sessions[0].is_confirmed && !is_starved) search_.end_primary_search(now);
     const EdgeSession* standby = has_primary ? pool_.find_session(1, &EdgeSession::is_preferred) : nullptr;
     const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
     const bool lacks_candidates = has_primary && has_lost_standby && !pool_.has_candidate(now, false);
     if (lacks_candidates && sessions[0].unanswered_count == 0) sessions[0].send_time = now;
-    if (standby != nullptr) {
+    if (is_starved) {
+      search_.search_primary(now);
+    } else if (standby != nullptr) {
       search_.end_standby_search();
       if (sessions[0].is_confirmed && standby->is_confirmed) failover_.close_surplus_sessions(now, standby->peer);
     } else if (has_primary) {

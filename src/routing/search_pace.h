@@ -12,13 +12,15 @@ namespace feedrelay {
 
 class SearchPace {
  public:
-  // Called while there is no usable edge. A gradual search has spare time, and spends it to send less.
-  void continue_search(Instant now, bool is_gradual, Duration round_trip) {
-    is_gradual_ = is_gradual;
+  // Called while there is no usable edge. A gradual search has spare time, and spends it to send less. A starved
+  // subscription has used that time up, and keeps only the limits on handshakes.
+  void continue_search(Instant now, bool has_spare_time, bool is_starved, Duration round_trip) {
+    limits_handshakes_ = has_spare_time;
+    is_gradual_ = has_spare_time && !is_starved;
     round_trip_ = round_trip;
     const bool is_repeated = now - std::exchange(search_time_, now) < kMemory;
     if (std::exchange(is_searching_, true)) return;
-    false_alarm_count_ = is_repeated && is_gradual && handshake_count_ == 0 ? false_alarm_count_ + 1 : 0;
+    false_alarm_count_ = is_repeated && is_gradual_ && handshake_count_ == 0 ? false_alarm_count_ + 1 : 0;
     start_time_ = round_time_ = hedge_time_ = now;
     handshake_count_ = 0;
   }
@@ -47,18 +49,19 @@ class SearchPace {
   }
 
   Instant get_handshake_time() const {
-    return is_gradual_ ? std::max(hedge_time_, refill_time_ - (kHandshakeBurst - 1) * kHandshakeInterval) : hedge_time_;
+    return limits_handshakes_ ? std::max(hedge_time_, refill_time_ - (kHandshakeBurst - 1) * kHandshakeInterval)
+                              : hedge_time_;
   }
   void record_handshake(Instant now) {
     // The outage is over. Should this edge fail too, the others must be probed as in a new search.
     if (is_prolonged(now)) start_time_ = now;
-    refill_time_ = std::max(refill_time_, now) + (is_gradual_ ? kHandshakeInterval : 0s);
+    refill_time_ = std::max(refill_time_, now) + (limits_handshakes_ ? kHandshakeInterval : 0s);
     // Without spare time, the second handshake starts at once. It covers the loss of the first, or yields the standby.
     if (++handshake_count_ % 2 == 0 || is_gradual_) hedge_time_ = now + get_hedge_delay(round_trip_);
   }
   void postpone_handshake(Instant time) { hedge_time_ = std::max(hedge_time_, time); }
 
-  Instant get_directory_time() const { return start_time_ + (is_gradual_ ? kDirectoryDelay : 0ms); }
+  Instant get_directory_time() const { return start_time_ + (limits_handshakes_ ? kDirectoryDelay : 0ms); }
 
  private:
   static constexpr Duration kFastSearchTime = 1s;
@@ -76,6 +79,7 @@ class SearchPace {
   bool is_prolonged(Instant now) const { return is_gradual_ && now - start_time_ >= kFastSearchTime; }
 
   bool is_gradual_ = false;
+  bool limits_handshakes_ = false;
   bool is_searching_ = false;
   Duration round_trip_{};
   Instant start_time_ = kLongAgo;

@@ -235,8 +235,12 @@ bool FeedPuller::is_promising(Instant now, const Source& source, const Source& s
   // A link that keeps failing and recovering gets no new trial each time.
   const Duration timeout = get_trial_timeout(link);
   if (now < std::min(start + timeout, std::max(source.since, standby.ahead_since) + 2 * timeout)) return true;
-  // A queue on both links is on this node's side, where duplicates would only lengthen it.
-  const bool shares_queue = std::min(link.get_queue_delay(), standby.link->get_queue_delay()) > kMinQueueDelay;
+  // A queue on both links is on this node's side, where duplicates would only lengthen it. A standby's estimate lags,
+  // so on a shared access link the live source's counts, once it has had the time for a repair round.
+  const bool is_filling_link =
+      now < start + 2 * link.get_round_trip() || (monitor_.is_keeping_up() && link.get_queue_delay() > kMinQueueDelay);
+  const bool shares_queue = std::min(link.get_queue_delay(), standby.link->get_queue_delay()) > kMinQueueDelay ||
+                            (policy_.has_access_link && is_filling_link);
   if (shares_queue && has_packets && now - monitor_.get_flow_time() < get_failure_timeout() / 2) return true;
   // At the feed's rate it will catch up.
   const bool is_no_worse = link.get_condition() == LinkCondition::kGood || ranking_.is_penalized(now, standby.link);
@@ -435,6 +439,11 @@ void FeedPuller::forget_link(const LinkReceiver* link) {
 
 void FeedPuller::renew_pulls() {
   for (const Source& source : sources_) source.link->renew_pulls();
+}
+
+bool FeedPuller::has_undelivered_packets() const {
+  return std::ranges::any_of(
+      sources_, [](const Source& source) { return source.mode == PullMode::kLive && source.ahead_since != kNever; });
 }
 
 bool FeedPuller::is_pulling_from(const LinkReceiver* link) const {

@@ -22,6 +22,7 @@ class FeedPuller {
     double lag_fraction = 0;
     // The nearest upstreams fetch the feed from the same distant ones as this node.
     bool has_siblings = false;
+    bool has_access_link = false;  // All upstreams reach this node over one link.
   };
 
   FeedPuller(Feed& feed, const Policy& policy)
@@ -42,8 +43,9 @@ class FeedPuller {
   bool is_pulling_from(const LinkReceiver* link) const;
   // True for a while after `link` has failed to deliver packets that another upstream had.
   bool is_penalized(Instant now, const LinkReceiver* link) const { return ranking_.is_penalized(now, link); }
-  bool is_falling_behind() const { return monitor_.is_falling(); }
-  Instant get_first_watched_slot() const { return monitor_.get_first_watched_slot(); }
+  // True if a live source has reported packets that have not arrived.
+  bool has_undelivered_packets() const;
+  const MarginMonitor& get_monitor() const { return monitor_; }
   uint64_t get_change_count() const { return change_count_; }
 
  private:

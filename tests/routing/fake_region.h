@@ -40,6 +40,8 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   bool is_healthy(Instant now, PeerId edge) const override;
   Instant get_failure_time(Instant now, PeerId edge) const override;
   Duration get_delay() const override;
+  Duration get_margin() const override { return get_delay(); }
+  bool is_starved() const override { return has_impaired_edges; }
   void report_verdict(Instant now, const Verdict& verdict) override { verdicts.emplace_back(now, verdict); }
 
   bool is_accepted() const { return !verdicts.empty() && verdicts.back().second.decision == Decision::kAccepted; }
@@ -59,6 +61,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   };
 
   std::string name;
+  bool has_impaired_edges = false;
   std::optional<Role> role;  // Subscribers have none.
   Identity identity;
   std::optional<Credentials> credentials;
