@@ -54,6 +54,8 @@ class Connection {
   virtual const Route* find_route(size_t path_index) const = 0;
   // During on_message: how long the message has waited for the end of the handshake.
   virtual Duration get_message_wait() const { return 0s; }
+  // True while the peer sends from an address that is not validated yet. What is sent still goes to the previous one.
+  virtual bool is_address_pending(size_t /*path_index*/) const { return false; }
 
   // Sends each of `messages`, of 1 to kMaxMessageBytes, as a datagram. The send functions do nothing on a path
   // without a route, or before the connection is established.

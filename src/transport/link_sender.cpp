@@ -20,6 +20,7 @@ constexpr double kPacingHeadroom = 1.1;
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
 constexpr Duration kLongestBatch = 90ms;
+constexpr Duration kLongestCongestedBatch = 20ms;
 // A worker that is short of CPU time cannot afford smaller batches. Larger ones overflow common last miles.
 constexpr size_t kMinSaturatedBatchPackets = 16;
 constexpr Duration kMinProbeInterval = 6ms;
@@ -115,7 +116,11 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   const bool is_newest = report->send_time >= newest_report_send_time_;
   newest_report_send_time_ = std::max(newest_report_send_time_, report->send_time);
   const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
-  for (const FeedRequest& request : report->entries) apply_request(now, request, horizon, is_newest);
+  for (const FeedRequest& request : report->entries) {
+    // A stream that started now would send its oldest packets to the peer's previous address.
+    const bool must_wait = request.mode == PullMode::kLive && connection_.is_address_pending(path_index);
+    apply_request(now, request, horizon, is_newest && !must_wait);
+  }
   if (needs_progress_) send_progress(now);
   if (!report->entries.empty()) scheduler_.wake_link(now, *this);
   scheduler_.schedule_timer(*this);
@@ -246,6 +251,12 @@ size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index,
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
   const size_t path_limit =
       std::max(paths_.get_batch_limit(path_index), scheduler_.is_saturated() ? kMinSaturatedBatchPackets : 0);
+  // With a short slack, there is no time to find out whether the queue of a congested last mile holds a full batch.
+  if (load_.slack < kShortSlack && paths_.is_slow_to_catch_up() && scheduler_.get_policy().is_last_hop &&
+      !scheduler_.is_saturated()) {
+    const double packet_count = paths_.get_rate(path_index).get_bytes(kLongestCongestedBatch) / kFullPacketBytes;
+    return std::min({feed_limit, path_limit, static_cast<size_t>(packet_count) + 4});
+  }
   const BurstProbe& probe = paths_.get_path(path_index).burst_probe;
   const bool may_burst = path_limit == kMaxBatchPackets && scheduler_.has_fast_uplink() &&
                          (scheduler_.is_saturated() ? probe.has_ever_passed() : probe.has_passed());

@@ -42,6 +42,7 @@ class SecureConnection final : public Connection {
   const Identity& get_peer() const override { return peer_; }
   const Route* find_route(size_t path_index) const override;
   Duration get_message_wait() const override { return message_wait_; }
+  bool is_address_pending(size_t path_index) const override { return paths_[path_index].challenge != nullptr; }
   void set_message_wait(Duration wait) { message_wait_ = wait; }
   void send_messages(size_t path_index, std::span<const Bytes> messages) override;
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
