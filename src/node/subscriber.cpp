@@ -84,6 +84,11 @@ class Subscriber::State final : public SubscriberHost {
       state.review_time_ = now;
       state.selector_->mark_reachable(now, id);
     }
+    void on_address_changed(Instant now) override {
+      if (!link) return;
+      state.review_time_ = now;
+      link->restart_timeouts(now);
+    }
     void on_connected(Instant now) override {
       if (link) link->attach(now, connection);
       state.review_time_ = now;

@@ -196,17 +196,15 @@ class Selector final : public EdgeSelector {
     const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
     const bool lacks_candidates = has_primary && has_lost_standby && !pool_.has_candidate(now, false);
     if (lacks_candidates && sessions[0].unanswered_count == 0) sessions[0].send_time = now;
-    if (is_starved) {
+    if (is_starved || (!has_primary && !failover_.is_blackout_possible(now))) {
       search_.search_primary(now);
     } else if (standby != nullptr) {
       search_.end_standby_search();
       if (sessions[0].is_confirmed && standby->is_confirmed) failover_.close_surplus_sessions(now, standby->peer);
     } else if (has_primary) {
       search_.search_standby(now);
-    } else if (failover_.is_blackout_possible(now)) {
-      search_.search_in_blackout(now);
     } else {
-      search_.search_primary(now);
+      search_.search_in_blackout(now);
     }
     for (const EdgeSession& session : sessions) {
       const bool is_listed = (session.denial == Denial::kNone && !session.is_probed) || &session == sessions.data();

@@ -55,7 +55,8 @@ class SearchPace {
   void record_handshake(Instant now) {
     // The outage is over. Should this edge fail too, the others must be probed as in a new search.
     if (is_prolonged(now)) start_time_ = now;
-    refill_time_ = std::max(refill_time_, now) + (limits_handshakes_ ? kHandshakeInterval : 0s);
+    // An impaired edge answers probes like any other, so a starved subscription needs more attempts.
+    if (limits_handshakes_) refill_time_ = std::max(refill_time_, now) + kHandshakeInterval / (is_gradual_ ? 1 : 2);
     // Without spare time, the second handshake starts at once. It covers the loss of the first, or yields the standby.
     if (++handshake_count_ % 2 == 0 || is_gradual_) hedge_time_ = now + get_hedge_delay(round_trip_);
   }

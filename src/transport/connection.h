@@ -30,6 +30,8 @@ class ConnectionHandler {
   virtual ~ConnectionHandler() = default;
   // The peer has answered a dial with `is_probe`. The answer is not authenticated.
   virtual void on_reachable(Instant /*now*/) {}
+  // This end has answered a challenge of its new address. The peer's datagrams arrive again a round trip later.
+  virtual void on_address_changed(Instant /*now*/) {}
   // The dialled connection is established. Not called for accepted connections. The acceptor is authenticated, but it
   // may still refuse this end's certificate: on_closed then follows one round trip later.
   virtual void on_connected(Instant /*now*/) {}

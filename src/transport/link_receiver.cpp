@@ -40,12 +40,16 @@ void LinkReceiver::attach(Instant now, Connection* connection) {
   paths_.assign(paths_.size(), {});
   clock_ = {};
   condition_ = LinkCondition::kGood;
-  first_unechoed_time_ = kNever;
   progress_interval_ = idle_interval_;
   for (FeedPull& pull : pulls_) pull.forget_upstream();
   last_heard_time_ = kLongAgo;
   if (connection_ == nullptr) return;
   connection_->enable_media_input();
+  restart_timeouts(now);
+}
+
+void LinkReceiver::restart_timeouts(Instant now) {
+  first_unechoed_time_ = kNever;
   mark_heard(now);
   first_pull_time_ = pull_change_time_ = now;
   renew_pulls();

@@ -62,6 +62,8 @@ class LinkReceiver {
   bool is_responsive(Instant now) const { return now - last_heard_time_ < progress_interval_ * 5 / 2 + 10ms; }
   // This end was not running for `lateness`, so what the upstream sent meanwhile may still wait in the socket.
   void excuse_silence(Instant now, Duration lateness);
+  // The upstream is known to be up, but could not reach this end until now. Renews the pulls.
+  void restart_timeouts(Instant now);
   Instant get_last_heard_time() const { return last_heard_time_; }
   // When the link last became healthy.
   Instant get_recovery_time() const { return recovery_time_; }

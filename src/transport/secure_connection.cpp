@@ -144,6 +144,7 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
   } else if (const auto token_frame = decode_message<AddressTokenFrame>(frame)) {
     if (is_dialler()) {
       send_frame(path_index, *path.route, frame);
+      handler_->on_address_changed(now);
     } else if (path.challenge && is_equal_block(path.challenge->token, token_frame->token.data())) {
       set_route(path_index, path.challenge->route);
       path.challenge.reset();
