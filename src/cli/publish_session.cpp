@@ -210,15 +210,18 @@ Instant PublishSession::check_drain(Instant now) {
   if (is_live && now < publisher_.get_drain_time()) return now + kDrainCheckInterval;
   if (!std::exchange(is_publisher_closed_, true)) {
     publisher_.close();
-    if (saver_ && !was_accepted_ && sample_.verdict.decision == Decision::kRefused)
-      saver_->discard_epoch(publisher_.get_epoch());
+    const bool is_refused = sample_.verdict.decision == Decision::kRefused;
+    if (!was_accepted_ && (is_refused || sample_.published_packets == 0)) {
+      if (saver_) saver_->discard_epoch(publisher_.get_epoch());
+      loop_.stop();
+    }
   }
   if (is_saving_finished(now)) loop_.stop();
   return now + kDrainCheckInterval;
 }
 
 bool PublishSession::is_saving_finished(Instant now) {
-  if (!saver_ || !was_accepted_ || saver_->is_drained()) return true;
+  if (!saver_ || saver_->is_drained()) return true;
   return now >= (has_signal_arrived_ ? *end_time_ : std::max(*end_time_, save_time_)) + kSavingTimeout;
 }
 

@@ -12,6 +12,7 @@ import pytest
 from local_network import FEEDRELAY, read_events, run_feedrelay, wait_until
 
 ARCHIVES = ["archive-east", "archive-west"]
+INGESTS = ["ingest-1", "ingest-2"]
 
 
 class Recording:
@@ -27,12 +28,12 @@ class Recording:
         self.output_path = self.directory / "replay.bin"
         self.payloads = []
 
-    def start_publisher(self):
-        ready_count = len(read_events(self.events_path, "ready"))
+    def start_publisher(self, expected_event="ready"):
+        event_count = len(read_events(self.events_path, expected_event))
         options = ["--profile", self.venue, "--feed", "feed-0", "--events", self.events_path]
         options += ["--input", "udp://%s:%d" % self.input_address, "--spool-dir", self.directory / "spool"]
         self.network.start_process("publisher", "publish", *options)
-        wait_until(lambda: len(read_events(self.events_path, "ready")) > ready_count, "the publisher is ready")
+        wait_until(lambda: read_events(self.events_path, expected_event)[event_count:], f"the feed is {expected_event}")
 
     def send_packets(self, count):
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
@@ -69,6 +70,48 @@ def recording(network):
     recording.send_packets(500)
     recording.wait_until_saved()
     return recording
+
+
+@pytest.fixture
+def recording_without_ingests(network):
+    """Has a publisher that no ingest has accepted, and no packets."""
+    recording = Recording(network)
+    network.start_nodes(*(name for name in network.get_nodes() if name not in INGESTS))
+    recording.start_publisher(expected_event="queued")
+    return recording
+
+
+def test_saves_a_network_input_before_and_after_its_first_acceptance(network, recording_without_ingests):
+    recording = recording_without_ingests
+    recording.send_packets(300)
+    recording.wait_until_saved()
+    assert recording.replay_bytes() == b"".join(recording.payloads)
+    assert not read_events(recording.events_path, "ready")
+    recording.send_packets(300)
+    network.start_nodes(*INGESTS)
+    wait_until(lambda: read_events(recording.events_path, "ready"), "the feed is ready")
+    recording.send_packets(300)
+    recording.wait_until_saved()
+    assert recording.replay_bytes() == b"".join(recording.payloads)
+
+
+def test_an_unaccepted_publisher_finishes_saving_after_sigterm(network, recording_without_ingests):
+    recording = recording_without_ingests
+    recording.send_packets(300)
+    assert network.stop_process("publisher") == 0
+    assert recording.count_saved_packets() == 300
+    assert recording.replay_bytes() == b"".join(recording.payloads)
+
+
+def test_an_unaccepted_publishers_spool_is_saved_by_its_successor(network):
+    recording = Recording(network)
+    recording.start_publisher(expected_event="queued")
+    recording.send_packets(300)
+    assert network.stop_process("publisher") == 0
+    network.start_nodes(*ARCHIVES)
+    recording.start_publisher(expected_event="queued")
+    recording.wait_until_saved()
+    assert recording.replay_bytes() == b"".join(recording.payloads)
 
 
 def test_replays_time_and_sequence_ranges(recording):
