@@ -65,6 +65,37 @@ TEST(Saving, SavesNewPacketsAheadOfABacklogWithoutALivePath) {
   EXPECT_LT(saved.count_members(), backlog_end / 2);
 }
 
+TEST(Saving, LimitsTheCombinedBacklogRateOfAllPublishersButNotARebuild) {
+  constexpr double kMaxPacketsPerSecond = 95'000;
+  constexpr Sequence kSpoolPacketCount = 250'000;
+  TestCluster cluster(2);
+  cluster.network.one_way_delay = 5ms;
+  std::deque<Saver> savers;
+  for (const uint64_t index : {1U, 2U}) {
+    TestNetwork::Host& host = cluster.network.add_host({make_test_address(110 + index)});
+    const Credentials credentials = issue_credentials(make_client_identity("venue", {{"*"}}));
+    Saver& saver = savers.emplace_back(make_environment(host, credentials, index),
+                                       SaverOptions{TestCluster::kFeed, cluster.get_contacts()},
+                                       make_simulated_disk(std::make_shared<SimulatedFileSystem>(index)));
+    // Without payloads, neither the congestion control nor the disks limit the packet rate.
+    for (Sequence sequence = 0; sequence < kSpoolPacketCount; ++sequence)
+      saver.add_packet(cluster.network.get_time(), {EpochId{index}, sequence, get_recorded_timestamp(sequence)}, {});
+    host.node = &saver;
+  }
+  const auto count_fetched_packets = [&] { return cluster.get_status(0).fetched_packets; };
+  ASSERT_TRUE(cluster.run_until([&] { return count_fetched_packets() > 50'000; }, 10s));
+  const uint64_t start_count = count_fetched_packets();
+  cluster.run_for(3s);
+  EXPECT_NEAR(static_cast<double>(count_fetched_packets() - start_count) / 3, kMaxPacketsPerSecond,
+              0.05 * kMaxPacketsPerSecond);
+  ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(savers, &Saver::is_drained); }, 5s));
+
+  cluster.wipe_archive(0);
+  cluster.start_archive(0);
+  ASSERT_TRUE(cluster.run_until([&] { return count_fetched_packets() > 0; }, 10s));
+  EXPECT_TRUE(cluster.run_until([&] { return count_fetched_packets() == 2 * kSpoolPacketCount; }, 3s));
+}
+
 TEST(Saving, SyncsTheSpoolWhileSavingLags) {
   TestCluster cluster;
   cluster.is_publisher_cut_off = true;

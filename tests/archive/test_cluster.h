@@ -62,6 +62,7 @@ class TestCluster {
   void wipe_archive(size_t index);
   ArchiveStatus get_status(size_t index) const { return archives[index].archive->get_status(network.get_time()); }
   uint64_t count_stored_packets(size_t index) const { return get_status(index).feeds.at(0).stored_packets; }
+  const std::vector<NodeContact>& get_contacts() const { return contacts_; }
 
   // Starts the next epoch, with the earlier spool. Sequence numbers go on, because timestamps follow from them.
   void start_publisher(const Grant& grant = {{"*"}}, uint64_t max_spool_bytes = SaverOptions{}.max_spool_bytes);
