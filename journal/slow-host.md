@@ -48,6 +48,13 @@ is inferred, so the report now has `emulator_lag_max_ms`. The pages are touched 
 The 56 packets that `repair-storm.toml` missed in one run had their slot 1 ms before their subscription's stall. The load thread
 had applied the stall before it ran the release that was due earlier.
 
+## A paced link on a late worker
+
+`repair-storm.toml` kept missing packets that were stamped just after its ruined links recovered, but only on real processes.
+Jitter and pauses of up to 50 ms did not reproduce that in the simulator. Pausing the edges for 4 of every 6 ms, or 8 of every 10,
+did. Heavy loss leaves a link with a token bucket of 1 ms, and a worker that returns every 6 ms then sends a third of the rate. A
+link with a backlog may now make up for 20 ms of lateness. With 30 such links, 25 of 32 seeds failed before, and 0 of 96 do now.
+
 ## Admission
 
 The kernel never shows more than 95 to 96% of the cores busy, so the limit of 97% for second copies never applied on a shared host.

@@ -276,7 +276,9 @@ bool LinkSender::send_batch(Instant now) {
       now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
   if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due) send_progress(now);
   if (stream == nullptr || is_suspended(now) || !is_rate_available(now, *stream, slot)) return false;
-  const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_);
+  // A busy worker returns to a paced link milliseconds late, and would otherwise send only a fraction of its rate.
+  const Duration max_lateness = stream->has_backlog() ? get_batch_timeout(load_.slack) / 2 : 0ms;
+  const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_, max_lateness);
   if (!path_index) {
     scheduler_.extend_pacing(send_deadline_);
     return false;

@@ -128,17 +128,19 @@ Duration PathSet::get_burst_duration(uint8_t index) const {
                          : kBurstDuration;
 }
 
-bool PathSet::has_capacity(Instant now, uint8_t index) {
+bool PathSet::has_capacity(Instant now, uint8_t index, Duration max_lateness) {
   TokenBucket& bucket = paths_[index].bucket;
-  bucket.refill(now, rates_[index], rates_[index].get_bytes(get_burst_duration(index)));
+  const double burst_bytes = rates_[index].get_bytes(get_burst_duration(index));
+  const bool has_waited = bucket.get_balance() < 0 || bucket.get_balance() > burst_bytes;
+  bucket.refill(now, rates_[index], burst_bytes + (has_waited ? rates_[index].get_bytes(max_lateness) : 0));
   return bucket.get_balance() >= 0;
 }
 
-std::optional<uint8_t> PathSet::choose_path(Instant now, Instant& ready_time) {
+std::optional<uint8_t> PathSet::choose_path(Instant now, Instant& ready_time, Duration max_lateness) {
   ready_time = kNever;
   for (size_t rank = 0; rank < active_count_; ++rank) {
     const uint8_t index = ranking_[rank];
-    if (has_capacity(now, index)) return index;
+    if (has_capacity(now, index, max_lateness)) return index;
     ready_time = std::min(ready_time, paths_[index].bucket.get_ready_time());
   }
   return std::nullopt;

@@ -55,9 +55,10 @@ class PathSet {
   bool is_degraded() const { return is_degraded_; }
 
   // The best path that carries load and is within its rate. Otherwise nullopt, with `ready_time` set.
-  std::optional<uint8_t> choose_path(Instant now, Instant& ready_time);
+  std::optional<uint8_t> choose_path(Instant now, Instant& ready_time, Duration max_lateness = {});
   DataRate get_rate(uint8_t index) const { return rates_[index]; }
-  bool has_capacity(Instant now, uint8_t index);
+  // A sender that has waited for the path's rate and comes up to `max_lateness` late may make up for that in one burst.
+  bool has_capacity(Instant now, uint8_t index, Duration max_lateness = {});
   // How many packets one burst on the path may have without overflowing a short queue.
   size_t get_batch_limit(uint8_t index) const;
   // How long before a message on path `index` a packet must have been sent, on any path, to arrive before it.

@@ -67,7 +67,7 @@ class SendStream {
   void defer_backlog(Instant now);
   // After find_next_slot has found a packet.
   bool has_deferred_packets() const { return !states_[next_state_index_].deferred.is_empty(); }
-  // After take_batch: true if the waiting packets are more than an eighth of the delay.
+  // After find_next_slot has found a packet: true if the waiting packets are more than an eighth of the delay.
   bool has_backlog() const;
 
   void prefetch_buffers() const;

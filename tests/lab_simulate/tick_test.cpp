@@ -55,6 +55,15 @@ TEST(TickTest, SizesBatchesByTheQueueThatHasOverflowed) {
   EXPECT_LT(sent.loss_fraction, 0.1);
 }
 
+TEST(TickTest, ALateEdgeKeepsTheRateOfAPacedLink) {
+  std::string events =
+      R"({at_s = 1, action = "impair", target = "access:*", duration_s = 3, loss_percent = 50, gaps_allowed = true})";
+  for (Duration time = 4s; time < 10s; time += 12ms)
+    events += ",\n" + fmt::format(R"({{at_s = {}, action = "pause", target = "edge:0:0", duration_s = 0.011}})",
+                                  to_seconds(time));
+  measure_edge("bitrate_mbps = 27", "loss_percent = 3", events);
+}
+
 TEST(TickTest, StopsBurstsWhenTheLinkBecomesNarrow) {
   const Measurement sent = measure_edge("bitrate_mbps = 27", "loss_percent = 0",
                                         R"({at_s = 3, action = "impair", target = "access:*", rate_mbps = 40})");
