@@ -22,5 +22,6 @@ Sixteen threads each woke every 2 ms and worked for 60 µs, half of them with th
 | 13 to 18% | 23 of 36,383 | 2 of 36,711 |
 | 22 to 38% | 714 of 80,971 | 284 of 85,622 |
 
-A thread that is running when its CPU stalls cannot be moved, and the second CPU can stall too. Each watching thread wakes up
+A thread that is running when its CPU stalls cannot be moved, and the second CPU can stall too. The first version moved running
+threads all the same, which left a busy real-time thread pinned to one of two cores for 85% of the time. Each watching thread wakes up
 at most 100 times a second.

@@ -103,8 +103,7 @@ class LoadGenerator::Worker {
     const Timer progress_timer(
         context_.loop, [this](Instant now) { return update_progress(now); }, probe_time + kProgressInterval);
 
-    const ThreadWatchdog watchdog([this] { return next_round_time_.load(); },
-                                  [this] { sleep_condition_.notify_one(); });
+    const ThreadWatchdog watchdog([this] { return sleep_deadline_.load(); }, [this] { sleep_condition_.notify_one(); });
     while (!is_stopping_) run_round();
 
     const Instant now = read_monotonic_clock();
@@ -117,7 +116,6 @@ class LoadGenerator::Worker {
 
   void run_round() {
     const Instant start_time = read_monotonic_clock();
-    next_round_time_ = start_time + poll_interval_;
     context_.socket_read_count = 0;
     context_.loop.run_once(kLongAgo);
     context_.timers.run_timers(read_monotonic_clock(), [](HostedSubscription& subscription) {
@@ -131,9 +129,14 @@ class LoadGenerator::Worker {
       context_.slow_tasks.pop_front();
       now = read_monotonic_clock();
     }
-    if (context_.socket_read_count >= kBusySocketReadCount || now >= start_time + poll_interval_) return;
+    if (context_.socket_read_count < kBusySocketReadCount) sleep_until(now, start_time + poll_interval_);
+  }
+
+  void sleep_until(Instant now, Instant deadline) {
     std::unique_lock lock(sleep_mutex_);
-    sleep_condition_.wait_for(lock, start_time + poll_interval_ - now);
+    sleep_deadline_ = deadline;
+    if (now < deadline) sleep_condition_.wait_for(lock, deadline - now);
+    sleep_deadline_ = kLongAgo;
   }
 
   Instant update_progress(Instant now) {
@@ -150,7 +153,7 @@ class LoadGenerator::Worker {
   LoadContext context_;
   Duration poll_interval_ = choose_poll_interval(context_.plan.scenario.delay);
   std::map<size_t, HostedSubscription> subscriptions_;
-  std::atomic<Instant> next_round_time_ = kNever;
+  std::atomic<Instant> sleep_deadline_ = kLongAgo;
   std::mutex sleep_mutex_;
   std::condition_variable sleep_condition_;
   mutable std::mutex progress_mutex_;

@@ -20,7 +20,7 @@ constexpr Duration kLoadChangeReportDelay = 50ms;
 constexpr Duration kTicketLifetime = 6h;
 constexpr Duration kTicketRenewalAge = 1h;
 constexpr Duration kInvalidTicketPause = 1s;
-constexpr double kRecoveredUtilization = 0.87;
+constexpr double kRecoveredUtilization = 0.89;
 constexpr double kExhaustedUtilization = 0.97;
 constexpr Duration kSaturationTime = 600ms;
 

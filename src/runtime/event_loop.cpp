@@ -25,7 +25,10 @@ void EventLoop::run() {
 
 void EventLoop::run_once(Instant deadline) {
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
-  wait_for_events(std::min(deadline, poll_deadline_));
+  deadline = std::min(deadline, poll_deadline_);
+  wait_deadline_.store(deadline, std::memory_order_relaxed);
+  wait_for_events(deadline);
+  wait_deadline_.store(kLongAgo, std::memory_order_relaxed);
   run_watchers();
   run_timers();
   run_pollers();
@@ -52,7 +55,6 @@ double EventLoop::measure_busy_fraction(Instant now) {
 
 void EventLoop::wait_for_events(Instant deadline) {
   const Instant start = read_monotonic_clock();
-  wait_deadline_.store(std::max(deadline, start), std::memory_order_relaxed);
   if (deadline <= start) return read_events(0ns);
   Instant event_wait_start = start;
   if (mean_event_wait_ < batching_interval_ / 2) {

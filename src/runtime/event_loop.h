@@ -46,7 +46,7 @@ class EventLoop {
     get_timer_slack_ = std::move(get_timer_slack);
   }
 
-  // When the latest wait was to end. Any thread may call it.
+  // When the current wait has to end, or kLongAgo outside of one. Any thread may call it.
   Instant get_wait_deadline() const { return wait_deadline_.load(std::memory_order_relaxed); }
 
   // The fraction of the time since the previous call that the loop did not spend waiting.
@@ -77,7 +77,7 @@ class EventLoop {
   std::vector<Callback> posted_tasks_;
   std::vector<Callback> running_tasks_;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<Instant> wait_deadline_ = kNever;
+  std::atomic<Instant> wait_deadline_ = kLongAgo;
 
   Duration batching_interval_{};
   std::function<Duration()> get_timer_slack_;

@@ -48,7 +48,7 @@ void ThreadWatchdog::watch_deadlines(const std::stop_token& stop) {
     const Instant now = read_monotonic_clock();
     const Instant deadline = get_deadline_();
     const Duration time_left = deadline + kMaxLateness - now;
-    if (time_left <= 0s) move_thread_here(deadline);
+    if (time_left <= 0s && deadline != kLongAgo) move_thread_here(deadline);
     condition.wait_for(lock, stop, time_left > 0s ? std::min(time_left, kMaxCheckInterval) : kMaxLateness,
                        [] { return false; });
   }
@@ -57,11 +57,12 @@ void ThreadWatchdog::watch_deadlines(const std::stop_token& stop) {
 // The thread stays in this core's run queue when its affinity is restored.
 void ThreadWatchdog::move_thread_here(Instant deadline) {
   const std::unique_lock lock(move_mutex_, std::try_to_lock);
-  if (!lock || std::exchange(moved_deadline_, deadline) == deadline) return;
+  const int core = sched_getcpu();
   cpu_set_t allowed_cores{};
-  if (sched_getaffinity(thread_id_, sizeof allowed_cores, &allowed_cores) != 0) return;
+  sched_getaffinity(thread_id_, sizeof allowed_cores, &allowed_cores);
+  if (!lock || !CPU_ISSET(core, &allowed_cores) || std::exchange(moved_deadline_, deadline) == deadline) return;
   cpu_set_t current_core{};
-  CPU_SET(sched_getcpu(), &current_core);
+  CPU_SET(core, &current_core);
   sched_setaffinity(thread_id_, sizeof current_core, &current_core);
   wake_();
   sched_setaffinity(thread_id_, sizeof allowed_cores, &allowed_cores);

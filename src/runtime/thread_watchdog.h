@@ -17,8 +17,8 @@ namespace feedrelay {
 // Watches the thread that constructs it, from one thread in each half of its cores. With one core it does nothing.
 class ThreadWatchdog {
  public:
-  // Both functions are called on other threads. `get_deadline` returns when the watched thread has to run next, and
-  // `wake` ends its sleep.
+  // Both functions are called on other threads. `get_deadline` returns when the watched thread's sleep has to end, or
+  // kLongAgo while it runs. `wake` ends its sleep.
   ThreadWatchdog(std::function<Instant()> get_deadline, std::function<void()> wake);
 
  private:

@@ -34,6 +34,11 @@ TEST(ThreadWatchdog, WakesAnOverdueThreadOnceOnItsOwnCoreAndRestoresTheAffinity)
   EXPECT_EQ(count_available_cores(), core_count);
 }
 
+TEST(ThreadWatchdog, DoesNotMoveARunningThread) {
+  const ThreadWatchdog watchdog([] { return kLongAgo; }, [] { ADD_FAILURE() << "the thread was woken"; });
+  std::this_thread::sleep_for(50ms);
+}
+
 TEST(ThreadWatchdog, DoesNotWakeAThreadBeforeItsDeadline) {
   const ThreadWatchdog watchdog(read_monotonic_clock, [] { ADD_FAILURE() << "the thread was woken"; });
   std::this_thread::sleep_for(50ms);
