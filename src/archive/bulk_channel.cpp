@@ -59,6 +59,11 @@ void BulkChannel::set_initial_rate(DataRate rate) {
     path.sender.get_rate_controller().set_initial_rate(rate * (1.0 / static_cast<double>(paths_.size())));
 }
 
+void BulkChannel::set_required_rate(DataRate rate) {
+  for (Path& path : paths_)
+    path.sender.get_rate_controller().set_required_rate(rate * (1.0 / static_cast<double>(paths_.size())));
+}
+
 std::vector<Duration> BulkChannel::get_base_delays() {
   std::vector<Duration> delays;
   for (Path& path : paths_) delays.push_back(path.sender.get_rate_controller().get_base_delay());

@@ -35,6 +35,8 @@ class BulkChannel final : public ConnectionHandler {
   bool has_partial_message() const { return incoming_.has_partial_message(); }
   // The rate at which the paths together begin to send a backlog.
   void set_initial_rate(DataRate rate);
+  // The rate that keeps up with new data. Below it, a path regains its rate faster after congestion.
+  void set_required_rate(DataRate rate);
   // The round trip of each path without a queue. A channel that is dialled into a congested path needs to be told.
   std::vector<Duration> get_base_delays();
   void set_base_delays(const std::vector<Duration>& delays);

@@ -23,6 +23,7 @@ class BulkRateController {
   void update(Instant now);
 
   void set_initial_rate(DataRate rate);
+  void set_required_rate(DataRate rate) { required_rate_ = rate; }
   // The round trip without a queue.
   Duration get_base_delay() const { return std::min(base_delays_[0], base_delays_[1]); }
   void set_base_delay(Duration delay);
@@ -46,6 +47,7 @@ class BulkRateController {
   void check_draining(Instant now, Duration delay);
   void increase_rate(Instant now, Duration interval);
 
+  DataRate required_rate_;
   DataRate initial_rate_ = DataRate::from_mbps(8);
   DataRate rate_ = initial_rate_;
   // What the path delivered at the last congestion. The rate returns to it quickly, and passes it slowly.

@@ -19,6 +19,8 @@ constexpr Duration kMaxAnswerAge = 750ms;
 constexpr Duration kAlarmLag = 5s;
 // After an outage all publishers start at once, to two archives each, beside their live feeds.
 constexpr double kInitialRateFraction = 0.2;
+// For headers, retransmissions and the backlog that congestion has left.
+constexpr double kRequiredRateFactor = 1.5;
 
 struct ArchiveState {
   ArchiveLink link;
@@ -142,6 +144,7 @@ class Saver::State {
       for (OfferedEpoch& epoch : offer.epochs) epoch.overdue = {};
     }
     channel->set_initial_rate(spool.get_input_rate(now) * kInitialRateFraction);
+    channel->set_required_rate(spool.get_input_rate(now) * kRequiredRateFactor);
     channel->send(offer);
   }
 
