@@ -19,6 +19,8 @@ constexpr double kMaxIdleHeaderFactor = 1.5;
 // A window with a keyframe in it overstates the mean rate by about this much.
 constexpr double kKeyframeRateAllowance = 1.15;
 constexpr double kTypicalPayloadBytes = 1316;
+// Senders pace by the wire rate. Below this one, a single repair would wait for a large part of the delay.
+constexpr DataRate kMinWireRate = DataRate::from_mbps(0.1);
 constexpr size_t kMaxKeyCount = 64;
 
 }  // namespace
@@ -41,7 +43,7 @@ Epoch::Epoch(const EpochInfo& info, const FeedParameters& parameters)
 
 void Epoch::set_parameters(const FeedParameters& parameters) {
   if (parameters.bitrate != parameters_.bitrate) {
-    wire_rate_ = parameters.bitrate * (1 + kMediaOverheadBytes / kTypicalPayloadBytes);
+    wire_rate_ = std::max(kMinWireRate, parameters.bitrate * (1 + kMediaOverheadBytes / kTypicalPayloadBytes));
   }
   parameters_ = parameters;
   slot_offset_ = parameters.delay - info_.clock_offset;
@@ -155,8 +157,8 @@ void Epoch::measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t pay
       const auto window_bytes = static_cast<double>(rate_window_payload_bytes_);
       const DataRate measured{window_bytes / to_seconds(elapsed) / kKeyframeRateAllowance};
       const double header_factor = 1 + static_cast<double>(rate_window_packets_ * kMediaOverheadBytes) / window_bytes;
-      wire_rate_ =
-          std::max(parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor), measured * header_factor);
+      wire_rate_ = std::max({kMinWireRate, parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor),
+                             measured * header_factor});
     }
     rate_window_start_ = timestamp;
     rate_window_packets_ = 0;
