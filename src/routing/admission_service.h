@@ -97,8 +97,8 @@ class EdgeSelector : public AdmissionService {
   virtual std::span<const PeerId> get_edges() const = 0;
   // The subscriber has started or stopped pulling from `edge`; the selector claims or releases capacity there.
   virtual void set_pulling(Instant now, PeerId edge, bool is_pulling) = 0;
-  // `edge` has answered SubscriberHost::probe_edge.
-  virtual void mark_reachable(Instant now, PeerId edge) = 0;
+  // `peer` has answered a probe, or the first datagram of a dial.
+  virtual void mark_reachable(Instant now, PeerId peer) = 0;
   // The health of an edge has changed, whether its messages are overdue, or whether the subscriber is starved.
   virtual void review_edges(Instant now) = 0;
 };

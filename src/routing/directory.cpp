@@ -11,6 +11,8 @@
 namespace feedrelay {
 namespace {
 
+// A request arrives once on each path, and the reply leaves on all of them. A retransmission comes later than this.
+constexpr Duration kCopyWindow = 10ms;
 constexpr size_t kPlacedEdgeCount = 5;
 constexpr size_t kAlternativeEdgeCount = 4;
 // A placed subscriber appears in its edge's report within this time: a handshake, a claim and the report.
@@ -176,8 +178,10 @@ class Directory final : public RelayAdmissionService {
 
   void handle_request(Instant now, Client& client, PlacementRequest request) {
     if (request.sequence < client.request.sequence) return;
+    const bool is_repeated = request.sequence == client.request.sequence;
+    if (is_repeated && now - client.request_time < kCopyWindow) return;
     client.request_time = now;
-    if (request.sequence == client.request.sequence) return send_reply(client);
+    if (is_repeated) return send_reply(client);
     leave_queue(client);
     client.request = std::move(request);
     if (const Denial denial = check_grant(*config_, client.identity, client.request.feed); denial != Denial::kNone) {

@@ -1,5 +1,7 @@
 #include "routing/directory_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace feedrelay {
@@ -77,6 +79,10 @@ void DirectoryClient::disconnect_gateway(Gateway& gateway) {
   if (gateway.peer) host_.disconnect(*gateway.peer);
   gateway.peer.reset();
   gateway.is_connected = false;
+}
+
+void DirectoryClient::mark_reachable(Instant now, PeerId peer) {
+  if (!is_failover_ && find_gateway(peer) != nullptr) hedge_time_ = std::max(hedge_time_, now + kCookieHedgeDelay);
 }
 
 void DirectoryClient::add_peer(Instant now, PeerId peer) {
@@ -158,6 +164,7 @@ void DirectoryClient::dial_next_gateway(Instant now) {
   for (size_t step = 0; step < gateways_.size(); ++step) {
     Gateway& gateway = gateways_[next_index_++ % gateways_.size()];
     if (gateway.peer || now - gateway.dial_time < kMinRedialInterval) continue;
+    spdlog::debug("dialling {}", gateway.contact.name);
     gateway.dial_time = now;
     gateway.peer = host_.connect(now, gateway.contact, Role::kGateway);
     return;

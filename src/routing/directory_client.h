@@ -9,6 +9,9 @@
 
 namespace feedrelay {
 
+// A node that has sent its cookie is up. If its handshake is slow, it is busy, and so are the others.
+inline constexpr Duration kCookieHedgeDelay = 300ms;
+
 // True if the peer has refused this end's certificate.
 constexpr bool is_rejection(CloseReason reason) {
   return reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked;
@@ -28,7 +31,8 @@ class DirectoryClient {
   // Ends the request and closes all connections.
   void close();
 
-  // These three ignore peers other than gateways.
+  // These four ignore peers other than gateways.
+  void mark_reachable(Instant now, PeerId peer);
   void add_peer(Instant now, PeerId peer);
   void remove_peer(Instant now, PeerId peer, CloseReason reason);
   std::optional<PlacementReply> receive_reply(Instant now, PeerId peer, Bytes message);

@@ -24,6 +24,10 @@ void EdgeSearch::mark_accepted() {
 }
 
 void EdgeSearch::mark_reachable(Instant now, EdgeSession& session) {
+  if (session.stage != DialStage::kProbing) {
+    if (!is_accepted_) search_time_ = std::max(search_time_, now + kCookieHedgeDelay);
+    return;
+  }
   const Duration answer_timeout = get_retransmit_delay(pool_.get_round_trip(), 1);
   // A late answer suggests that a stall or a cut has ended, for the connected edges too.
   if (now - session.dial_time >= answer_timeout && pool_.find_session(0, &EdgeSession::is_reachable) == nullptr) {

@@ -78,10 +78,9 @@ class Selector final : public EdgeSelector {
     wakeup_.deadline = now;
   }
 
-  void mark_reachable(Instant now, PeerId edge) override {
-    EdgeSession* session = pool_.find_session(edge);
-    if (session == nullptr || session->stage != DialStage::kProbing) return;
-    search_.mark_reachable(now, *session);
+  void mark_reachable(Instant now, PeerId peer) override {
+    if (EdgeSession* session = pool_.find_session(peer)) search_.mark_reachable(now, *session);
+    directory_.mark_reachable(now, peer);
     reconcile(now);
   }
 

@@ -28,7 +28,7 @@ enum class CloseReason : uint8_t {
 class ConnectionHandler {
  public:
   virtual ~ConnectionHandler() = default;
-  // The peer has answered a dial with `is_probe`. The answer is not authenticated.
+  // The peer has answered a dial with a cookie, where one with `is_probe` stops. The answer is not authenticated.
   virtual void on_reachable(Instant /*now*/) {}
   // This end has answered a challenge of its new address. The peer's datagrams arrive again a round trip later.
   virtual void on_address_changed(Instant /*now*/) {}
@@ -81,7 +81,7 @@ class Connection {
   // verified with its key and passed to on_media.
   virtual void enable_media_input() = 0;
 
-  // Continues a dial after on_reachable. Does nothing at any other time.
+  // Continues a probe after on_reachable. Does nothing at any other time.
   virtual void start_handshake(Instant /*now*/) {}
 
   // Keeps the connection through a long outage, after which it works again without a handshake.

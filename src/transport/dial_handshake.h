@@ -22,8 +22,9 @@ class DialHandshake {
   DialHandshake(Instant now, const Environment& environment, ConnectionId local_id, const DialOptions& options);
 
   Outcome receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  bool has_cookie() const { return round_trip_time_.has_value(); }
   // True from the first cookie of a probe until resume.
-  bool is_suspended() const { return is_probe_ && round_trip_time_.has_value(); }
+  bool is_suspended() const { return is_probe_ && has_cookie(); }
   // Sends the ClientHello, and restarts the handshake timeout.
   void resume(Instant now);
   // Sends the last flight, which discloses this end's certificate. Call it once the HandshakeResult has been accepted.

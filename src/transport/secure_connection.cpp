@@ -68,7 +68,7 @@ void SecureConnection::receive_handshake(Instant now, const Route& route, const 
     send_frame(header.path_index, route, encode_message(ConfirmFrame{}));
   }
   if (!handshake_) return;
-  const bool was_suspended = handshake_->is_suspended();
+  const bool had_cookie = handshake_->has_cookie();
   DialHandshake::Outcome outcome = handshake_->receive(now, route, datagram);
   if (const auto* reason = std::get_if<CloseReason>(&outcome)) {
     fail(now, *reason);
@@ -76,7 +76,7 @@ void SecureConnection::receive_handshake(Instant now, const Route& route, const 
     complete_dialling(now, std::move(*result));
   } else {
     poll(now);  // A cookie moves the deadline.
-    if (phase_ == Phase::kDialling && !was_suspended && handshake_->is_suspended()) handler_->on_reachable(now);
+    if (phase_ == Phase::kDialling && !had_cookie && handshake_->has_cookie()) handler_->on_reachable(now);
   }
 }
 
