@@ -21,8 +21,7 @@ bool is_news(const Feed& feed, const EpochProgress& standby) {
          standby.info.heartbeat > epoch->get_info().heartbeat + get_failure_timeout(feed.get_parameters().delay);
 }
 
-std::vector<SequenceRange> find_missing(const Epoch& epoch, const EpochProgress& progress, Instant reachable_slot,
-                                        size_t max_count) {
+std::vector<SequenceRange> find_missing(const Epoch& epoch, const EpochProgress& progress, Instant reachable_slot) {
   const PacketRing& ring = epoch.get_ring();
   SequenceRange range = progress.settled;
   // The message may have waited in a queue. Then only the holes after a held packet that is still reachable are known
@@ -43,9 +42,6 @@ std::vector<SequenceRange> find_missing(const Epoch& epoch, const EpochProgress&
     for (const SequenceRange hole : *holes) requested.remove(hole);
     missing = requested.get_ranges();
   }
-  // The oldest holes are the most urgent. But after heavy loss there are thousands, which must not hide the new ones.
-  const auto half_count = static_cast<ptrdiff_t>(max_count / 2);
-  if (missing.size() > max_count) missing.erase(missing.begin() + half_count, missing.end() - half_count);
   return missing;
 }
 
@@ -90,13 +86,31 @@ std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgr
   for (const EpochProgress& entry : progress.epochs) {
     const Epoch* epoch = feed_->find_epoch(entry.info.id);
     if (epoch == nullptr) continue;
-    const std::vector<SequenceRange> missing =
-        find_missing(*epoch, entry, now + link.round_trip / 2 + 1ms, kMaxMissingRanges / progress.epochs.size());
+    std::vector<SequenceRange> missing = find_missing(*epoch, entry, now + link.round_trip / 2 + 1ms);
+    limit_ranges(now, missing, kMaxMissingRanges / progress.epochs.size(), link.round_trip);
     if (missing.empty()) continue;
     if (!request) request = build_request(now, link);
     set_missing_ranges(*request, entry.info.id, missing, link.environment);
   }
   return request;
+}
+
+// Heavy loss leaves thousands of holes. Every report lists the oldest, which are the most urgent, and the newest. The
+// reports of one round trip list consecutive parts of the rest, or a round trip would repair only `max_count` holes.
+void FeedPull::limit_ranges(Instant now, std::vector<SequenceRange>& missing, size_t max_count, Duration round_trip) {
+  if (missing.size() <= max_count) return;
+  if (now - scan_start_time_ > round_trip) {
+    scan_start_time_ = now;
+    scan_end_ = 0;
+  }
+  const auto quarter_count = static_cast<ptrdiff_t>(max_count / 4);
+  const auto first = std::partition_point(missing.begin() + quarter_count, missing.end() - 3 * quarter_count,
+                                          [&](SequenceRange range) { return range.begin < scan_end_; });
+  const auto last = first + 2 * quarter_count;
+  if (last != missing.end()) scan_end_ = last->begin;
+  const auto first_index = first - missing.begin();
+  missing.erase(last, missing.end() - quarter_count);
+  missing.erase(missing.begin() + quarter_count, missing.begin() + first_index);
 }
 
 void FeedPull::merge_epoch(Instant now, EpochInfo info, const ClockEstimator& clock) {
@@ -115,8 +129,8 @@ FeedRequest FeedPull::build_keepalive(Instant now, const LinkContext& link) {
   const Instant first_slot = now + std::max<Duration>(request.margin, link.round_trip + 3ms);
   for (const auto& epoch : feed_->get_epochs()) {
     const EpochProgress held{.settled = epoch->get_ring().get_span()};
-    const std::vector<SequenceRange> missing =
-        find_missing(*epoch, held, first_slot, kMaxMissingRanges / request.epochs.size());
+    std::vector<SequenceRange> missing = find_missing(*epoch, held, first_slot);
+    limit_ranges(now, missing, kMaxMissingRanges / request.epochs.size(), link.round_trip);
     if (!missing.empty()) set_missing_ranges(request, epoch->get_id(), missing, link.environment);
   }
   return request;

@@ -42,12 +42,15 @@ class FeedPull {
   FeedRequest build_keepalive(Instant now, const LinkContext& link);
 
  private:
+  void limit_ranges(Instant now, std::vector<SequenceRange>& missing, size_t max_count, Duration round_trip);
   void merge_epoch(Instant now, EpochInfo info, const ClockEstimator& clock);
   FeedRequest build_request(Instant now, const LinkContext& link) const;
 
   Feed* feed_;
   std::optional<Instant> upstream_missing_slot_;
   uint64_t new_packet_count_ = 0;
+  Instant scan_start_time_ = kLongAgo;
+  Sequence scan_end_ = 0;  // The reports since scan_start_time_ have listed the holes before it.
   PullMode mode_ = PullMode::kNone;
   bool has_news_ = false;
   bool is_sent_ = false;
