@@ -161,7 +161,8 @@ std::vector<FeedPuller::Candidate> UpstreamRouter::rank_upstreams(const FeedConf
     for (const LinkStateTable::Option& option : link_states_->rank_upstreams(feed)) {
       const bool is_near_venue = has_venue && option.node->region == self_->region;
       if (Upstream* upstream = find_upstream(option.node->name))
-        candidates.push_back({&upstream->get_link(), option.cost.has_value(), is_near_venue});
+        candidates.push_back(
+            {&upstream->get_link(), option.cost.has_value(), is_near_venue, hash_text(option.node->region)});
     }
     return candidates;
   }

@@ -117,6 +117,12 @@ size_t FeedPuller::count_sources(PullMode mode) const {
       std::count_if(sources_.begin(), sources_.end(), [&](const Source& source) { return source.mode == mode; }));
 }
 
+bool FeedPuller::has_source_in_region(const LinkReceiver* link, PullMode mode) const {
+  return std::ranges::any_of(sources_, [&](const Source& source) {
+    return source.mode == mode && ranking_.is_same_region(source.link, link);
+  });
+}
+
 bool FeedPuller::is_sibling(const LinkReceiver& link, const LinkReceiver& distant_link) const {
   return policy_.has_siblings && link.get_round_trip() < distant_link.get_round_trip() / 8;
 }
@@ -176,13 +182,24 @@ bool FeedPuller::needs_failover(Instant now, const LinkReceiver& preferred) cons
          now - std::max(no_supply_time_, preferred.get_recovery_time()) > limit_to_margin(get_failure_timeout(), 7);
 }
 
+// The first standby of a gateway has the feed nearby. A sibling or a third region would fetch a second copy across an
+// ocean, which takes more evidence than a lag that repair rounds may explain, or no time to wait for it.
+bool FeedPuller::needs_wide_search(Instant now) const {
+  const LinkReceiver& primary = *get_primary_link();
+  const Duration timeout = get_failure_timeout();
+  const bool is_choked = monitor_.get_choked_time() > timeout && !is_stalled(now) &&
+                         now - std::max(primary.get_recovery_time(), no_supply_time_) > 2 * timeout;
+  const bool is_urgent =
+      monitor_.get_margin() > 0s && monitor_.get_margin() < 3 * timeout && feed_.get_parameters().delay > kShortSlack;
+  return monitor_.get_severity() >= kWideSearchSeverity || primary.get_condition() == LinkCondition::kDegraded ||
+         is_choked || is_urgent;
+}
+
 void FeedPuller::widen_standbys(Instant now) {
   const std::span<const Candidate> candidates = ranking_.get_candidates();
   // After the delay has passed, the feed is probably off the air, and is watched at little cost.
   const bool is_off_air = now - monitor_.get_progress_time() > 2 * feed_.get_parameters().delay;
-  // The first standby of a gateway has the feed nearby. A sibling or a third region would fetch a second copy across an
-  // ocean.
-  const bool is_narrow_search = is_off_air || (policy_.has_siblings && monitor_.get_severity() < kWideSearchSeverity);
+  const bool is_narrow_search = is_off_air || (policy_.has_siblings && !needs_wide_search(now));
   size_t target_count =
       is_narrow_search ? 1 : std::min(kMaxStandbys, static_cast<size_t>(4 * monitor_.get_severity()) - 2);
   const std::vector<const LinkReceiver*> pinned_links = pin_standbys(now);
@@ -193,6 +210,13 @@ void FeedPuller::widen_standbys(Instant now) {
              std::ranges::count(pinned_links, source.link) == 0 &&
              now - source.since > 2 * (get_failure_timeout() + source.link->get_round_trip());
     });
+  }
+  // The fault may be in the paths from one region, so a wide search first covers every region.
+  for (const Candidate& candidate : candidates) {
+    if (is_narrow_search || count_sources(PullMode::kStandby) >= target_count) break;
+    if (!has_source_in_region(candidate.link, PullMode::kLive) &&
+        !has_source_in_region(candidate.link, PullMode::kStandby))
+      add_standby(now, *candidate.link);
   }
   for (size_t step = 0; step < candidates.size() && count_sources(PullMode::kStandby) < target_count; ++step)
     add_standby(now, *candidates[next_standby_index_++ % candidates.size()].link);
@@ -256,7 +280,7 @@ void FeedPuller::promote_standby(Instant now) {
     // Its packets say more than its route. One that lacks the oldest missing packet may have only a few others.
     Rank rank = ranking_.get_rank(now, source.link);
     rank.lacks_route = rank.is_requester = false;
-    return std::pair(!has_more_margin(*source.link), rank);
+    return std::tuple(!has_more_margin(*source.link), has_source_in_region(source.link, PullMode::kLive), rank);
   };
   const Source* best = nullptr;
   for (const Source& source : sources_) {
@@ -333,6 +357,10 @@ LinkReceiver* FeedPuller::find_competing_sibling(Instant now) const {
 
 void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
   const LinkReceiver& primary = *get_primary_link();
+  // No standby of a feed that is off the air ever becomes complete.
+  if (ranking_.is_draining_idle(now, &primary) && preferred.get_condition() != LinkCondition::kDraining &&
+      !ranking_.get_rank(now, &preferred).lacks_route)
+    return keep_only(now, preferred);
   const bool is_lagging = monitor_.get_severity() >= 1;
   if (std::exchange(last_preferred_, &preferred) != &preferred) move_pending_since_ = kNever;
   const bool is_possible = &preferred != &primary && !ranking_.get_rank(now, &preferred).is_requester;

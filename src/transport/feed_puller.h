@@ -63,6 +63,7 @@ class FeedPuller {
   bool has_more_margin(const LinkReceiver& link) const;
   bool is_stalled(Instant now) const;
   bool is_primary_blocked(Instant now) const;
+  bool needs_wide_search(Instant now) const;
   bool may_add_load(Instant now, const LinkReceiver& link) const;
   bool needs_failover(Instant now, const LinkReceiver& preferred) const;
   bool is_promising(Instant now, const Source& source, const Source& standby) const;
@@ -72,6 +73,7 @@ class FeedPuller {
   Duration get_review_interval() const;
   LinkReceiver* find_competing_sibling(Instant now) const;
   size_t count_sources(PullMode mode) const;
+  bool has_source_in_region(const LinkReceiver* link, PullMode mode) const;
   void log_state(Instant now) const;
 
   void review_sources(Instant now);

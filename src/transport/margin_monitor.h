@@ -29,6 +29,8 @@ class MarginMonitor {
   bool is_keeping_up() const { return is_keeping_up_; }
   // When new packets last arrived at more than a small part of the declared bitrate.
   Instant get_flow_time() const { return flow_time_; }
+  // For how long the feed has been losing margin to a low arrival rate.
+  Duration get_choked_time() const { return update_time_ - std::min(choked_since_, update_time_); }
   // When any new packet or heartbeat last arrived.
   Instant get_arrival_time() const { return arrival_time_; }
   // When the oldest missing packet or heartbeat last arrived.

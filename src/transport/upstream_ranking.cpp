@@ -15,13 +15,25 @@ UpstreamRanking::Rank UpstreamRanking::get_rank(Instant now, const LinkReceiver*
       std::find_if(candidates_.begin(), candidates_.end(), [&](const Candidate& held) { return held.link == link; });
   const std::vector<NodeKey>& requesters = feed_.requesters;
   return {.is_down = !link->is_healthy(now),
-          .lacks_route = candidate == candidates_.end() || !candidate->has_route,
+          .lacks_route = candidate == candidates_.end() || !candidate->has_route || is_draining_idle(now, link),
           .is_requester = !requesters.empty() &&
                           std::count(requesters.begin(), requesters.end(), make_node_key(link->get_peer_name())) > 0,
           .has_small_mtu = link->has_small_mtu(),
           .is_draining = link->get_condition() == LinkCondition::kDraining,
           .is_penalized = is_penalized(now, link),
           .index = static_cast<size_t>(candidate - candidates_.begin())};
+}
+
+bool UpstreamRanking::is_draining_idle(Instant now, const LinkReceiver* link) const {
+  if (link->get_condition() != LinkCondition::kDraining) return false;
+  const Epoch* epoch = feed_.find_newest_epoch();
+  return std::max(feed_.demand.first_slot, epoch != nullptr ? epoch->get_last_slot() : kLongAgo) < now;
+}
+
+bool UpstreamRanking::is_same_region(const LinkReceiver* link, const LinkReceiver* other_link) const {
+  const auto candidate = std::ranges::find(candidates_, link, &Candidate::link);
+  const auto other = std::ranges::find(candidates_, other_link, &Candidate::link);
+  return candidate != candidates_.end() && other != candidates_.end() && candidate->region_key == other->region_key;
 }
 
 LinkReceiver* UpstreamRanking::find_preferred(Instant now) const {

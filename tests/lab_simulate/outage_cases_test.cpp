@@ -26,6 +26,26 @@ TEST_P(OutageEndTest, DeliversThePacketsStampedInTheLastFifthOfTheDelay) {
   EXPECT_GT(report["packets"]["excused"], 0);
 }
 
+TEST(OutageTest, AFeedThatIsOffTheAirLeavesADrainingGateway) {
+  for (const char* gateway : {"gateway:0:0", "gateway:0:1", "gateway:1:0", "gateway:1:1"}) {
+    const Plan plan = SmallNetwork{.duration_s = 14,
+                                   .events = fmt::format(
+                                       R"({{at_s = 4, action = "kill", target = "publisher:0", gaps_allowed = true}},)"
+                                       R"({{at_s = 10, action = "drain", target = "{}"}})",
+                                       gateway)}
+                          .make_plan();
+    Simulation simulation(plan);
+    simulation.run_until(12s);
+    std::string name = gateway;
+    std::ranges::replace(name, ':', '-');
+    for (const auto& node : plan.nodes) {
+      if (node.target_name == gateway) continue;
+      for (const FeedStatus& feed : simulation.get_status(find_node(plan, node.target_name)).feeds)
+        EXPECT_NE(feed.upstream, name) << node.target_name;
+    }
+  }
+}
+
 TEST(OutageTest, LeavesNoLoopAmongGatewaysWithoutARoute) {
   for (const char* target : {"venue_link:*:*", "path:*"}) {
     const Plan plan =
