@@ -103,7 +103,7 @@ class LoadGenerator::Worker {
     const Timer progress_timer(
         context_.loop, [this](Instant now) { return update_progress(now); }, probe_time + kProgressInterval);
 
-    const ThreadWatchdog watchdog([this] { return sleep_deadline_.load(); }, [this] { sleep_condition_.notify_one(); });
+    const ThreadWatchdog watchdog(sleep_state_, [this] { sleep_condition_.notify_one(); });
     while (!is_stopping_) run_round();
 
     const Instant now = read_monotonic_clock();
@@ -134,9 +134,9 @@ class LoadGenerator::Worker {
 
   void sleep_until(Instant now, Instant deadline) {
     std::unique_lock lock(sleep_mutex_);
-    sleep_deadline_ = deadline;
+    sleep_state_.begin_sleep(deadline);
     if (now < deadline) sleep_condition_.wait_for(lock, deadline - now);
-    sleep_deadline_ = kLongAgo;
+    sleep_state_.end_sleep();
   }
 
   Instant update_progress(Instant now) {
@@ -153,7 +153,7 @@ class LoadGenerator::Worker {
   LoadContext context_;
   Duration poll_interval_ = choose_poll_interval(context_.plan.scenario.delay);
   std::map<size_t, HostedSubscription> subscriptions_;
-  std::atomic<Instant> sleep_deadline_ = kLongAgo;
+  SleepState sleep_state_;
   std::mutex sleep_mutex_;
   std::condition_variable sleep_condition_;
   mutable std::mutex progress_mutex_;

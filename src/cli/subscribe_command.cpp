@@ -71,7 +71,7 @@ class SubscribeSession final : public SubscriberListener {
                             }});
     if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
     request_short_time_slice();
-    const ThreadWatchdog watchdog([this] { return loop_.get_wait_deadline(); }, [this] { loop_.post([](Instant) {}); });
+    const ThreadWatchdog watchdog(loop_.get_sleep_state(), [this] { loop_.post([](Instant) {}); });
     loop_.run();
     subscriber_.close();
     subscriber_.poll(read_monotonic_clock());

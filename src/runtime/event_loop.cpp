@@ -25,10 +25,7 @@ void EventLoop::run() {
 
 void EventLoop::run_once(Instant deadline) {
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
-  deadline = std::min(deadline, poll_deadline_);
-  wait_deadline_.store(deadline, std::memory_order_relaxed);
-  wait_for_events(deadline);
-  wait_deadline_.store(kLongAgo, std::memory_order_relaxed);
+  wait_for_events(std::min(deadline, poll_deadline_));
   run_watchers();
   run_timers();
   run_pollers();
@@ -56,6 +53,7 @@ double EventLoop::measure_busy_fraction(Instant now) {
 void EventLoop::wait_for_events(Instant deadline) {
   const Instant start = read_monotonic_clock();
   if (deadline <= start) return read_events(0ns);
+  sleep_state_.begin_sleep(deadline);
   Instant event_wait_start = start;
   if (mean_event_wait_ < batching_interval_ / 2) {
     // A watcher may have left input for this iteration.
@@ -65,6 +63,7 @@ void EventLoop::wait_for_events(Instant deadline) {
     event_wait_start = read_monotonic_clock();
   }
   read_events(std::clamp<Duration>(deadline - event_wait_start, 0ns, 1h));
+  sleep_state_.end_sleep();
   const Instant end = read_monotonic_clock();
   wait_time_ += end - start;
   mean_event_wait_ += (std::min(end - event_wait_start, 4 * batching_interval_) - mean_event_wait_) / 8;

@@ -15,6 +15,7 @@
 
 #include "base/units.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/sleep_state.h"
 
 namespace feedrelay {
 
@@ -46,8 +47,7 @@ class EventLoop {
     get_timer_slack_ = std::move(get_timer_slack);
   }
 
-  // When the current wait has to end, or kLongAgo outside of one. Any thread may call it.
-  Instant get_wait_deadline() const { return wait_deadline_.load(std::memory_order_relaxed); }
+  const SleepState& get_sleep_state() const { return sleep_state_; }
 
   // The fraction of the time since the previous call that the loop did not spend waiting.
   double measure_busy_fraction(Instant now);
@@ -77,7 +77,7 @@ class EventLoop {
   std::vector<Callback> posted_tasks_;
   std::vector<Callback> running_tasks_;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<Instant> wait_deadline_ = kLongAgo;
+  SleepState sleep_state_;
 
   Duration batching_interval_{};
   std::function<Duration()> get_timer_slack_;

@@ -3,34 +3,31 @@
 // timers and the waiting threads of that CPU stall with it. journal/cpu-stalls.md has the measurements.
 #pragma once
 
-#include <sched.h>
+#include <sys/types.h>
 
 #include <functional>
-#include <mutex>
 #include <thread>
-#include <vector>
 
-#include "base/units.h"
+#include "runtime/sleep_state.h"
 
 namespace feedrelay {
 
-// Watches the thread that constructs it, from one thread in each half of its cores. With one core it does nothing.
+// Watches the thread that constructs it, from a thread that stays on other cores.
 class ThreadWatchdog {
  public:
-  // Both functions are called on other threads. `get_deadline` returns when the watched thread's sleep has to end, or
-  // kLongAgo while it runs. `wake` ends its sleep.
-  ThreadWatchdog(std::function<Instant()> get_deadline, std::function<void()> wake);
+  // `wake` ends the watched thread's sleep, and is called on the other thread.
+  ThreadWatchdog(const SleepState& sleep, std::function<void()> wake);
 
  private:
-  void watch_deadlines(const std::stop_token& stop);
-  void move_thread_here(Instant deadline);
+  void watch_deadlines(const std::stop_token& stop) const;
+  cpu_set_t read_allowed_cores() const;
+  void leave_core(int core) const;
+  void move_thread_to(int core) const;
 
-  const std::function<Instant()> get_deadline_;
+  const SleepState& sleep_;
   const std::function<void()> wake_;
   const pid_t thread_id_;
-  std::mutex move_mutex_;
-  Instant moved_deadline_ = kNever;  // The thread is moved once for each deadline.
-  std::vector<std::jthread> threads_;
+  std::jthread thread_;
 };
 
 }  // namespace feedrelay

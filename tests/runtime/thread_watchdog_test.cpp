@@ -11,36 +11,32 @@
 namespace feedrelay {
 namespace {
 
-TEST(ThreadWatchdog, WakesAnOverdueThreadOnceOnItsOwnCoreAndRestoresTheAffinity) {
+TEST(ThreadWatchdog, WakesAnOverdueThreadOnOneCoreAndRestoresTheAffinity) {
   const size_t core_count = count_available_cores();
-  if (core_count < 2) GTEST_SKIP() << "the test needs two cores";
   const pid_t thread_id = gettid();
-  const Instant deadline = read_monotonic_clock();
-  std::atomic<int> wake_count = 0;
+  SleepState sleep;
+  sleep.begin_sleep(read_monotonic_clock());
+  std::atomic<bool> is_woken = false;
   const auto wake = [&] {
     cpu_set_t cores{};
     sched_getaffinity(thread_id, sizeof cores, &cores);
     EXPECT_EQ(CPU_COUNT(&cores), 1);
-    EXPECT_GE(read_monotonic_clock(), deadline + 10ms);
-    ++wake_count;
-    wake_count.notify_one();
+    EXPECT_GE(read_monotonic_clock(), sleep.get_deadline() + 10ms);
+    is_woken = true;
+    is_woken.notify_one();
   };
   {
-    const ThreadWatchdog watchdog([&] { return deadline; }, wake);
-    wake_count.wait(0);
-    std::this_thread::sleep_for(50ms);
+    const ThreadWatchdog watchdog(sleep, wake);
+    is_woken.wait(false);
   }
-  EXPECT_EQ(wake_count, 1);
   EXPECT_EQ(count_available_cores(), core_count);
 }
 
-TEST(ThreadWatchdog, DoesNotMoveARunningThread) {
-  const ThreadWatchdog watchdog([] { return kLongAgo; }, [] { ADD_FAILURE() << "the thread was woken"; });
+TEST(ThreadWatchdog, IgnoresAThreadThatRunsOrIsNotDue) {
+  SleepState sleep;
+  const ThreadWatchdog watchdog(sleep, [] { ADD_FAILURE() << "the thread was woken"; });
   std::this_thread::sleep_for(50ms);
-}
-
-TEST(ThreadWatchdog, DoesNotWakeAThreadBeforeItsDeadline) {
-  const ThreadWatchdog watchdog(read_monotonic_clock, [] { ADD_FAILURE() << "the thread was woken"; });
+  sleep.begin_sleep(read_monotonic_clock() + 1h);
   std::this_thread::sleep_for(50ms);
 }
 
