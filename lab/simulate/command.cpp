@@ -21,6 +21,12 @@ const CLI::Range kJobRange(1, 1024);
 
 size_t count_cores() { return std::max(1U, std::thread::hardware_concurrency()); }
 
+// CLI11 would read 010 as octal.
+std::string remove_leading_zeros(std::string text) {
+  while (text.size() > 1 && text.front() == '0') text.erase(0, 1);
+  return text;
+}
+
 // Simulated disks are in memory.
 Result<> check_memory(const Plan& plan) {
   DataRate rate;
@@ -42,7 +48,10 @@ void add_sweep_command(CLI::App& app, int& exit_status) {
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command = app.add_subcommand("sweep", "Simulate the random scenarios of a range of seeds");
-  command->add_option("--first", arguments->first_seed, "The first seed")->check(kSeedRange)->capture_default_str();
+  command->add_option("--first", arguments->first_seed, "The first seed")
+      ->transform(remove_leading_zeros)
+      ->check(kSeedRange)
+      ->capture_default_str();
   command->add_option("--count", arguments->seed_count, "The number of seeds")
       ->check(CLI::Range(1, 1'000'000'000))
       ->capture_default_str();
@@ -59,7 +68,10 @@ void add_sweep_command(CLI::App& app, int& exit_status) {
 
 void add_generate_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("generate", "Print the random scenario of a seed");
-  const CLI::Option* seed = command->add_option("SEED", "A seed, as in sweep")->required()->check(kSeedRange);
+  const CLI::Option* seed = command->add_option("SEED", "A seed, as in sweep")
+                                ->required()
+                                ->transform(remove_leading_zeros)
+                                ->check(kSeedRange);
   const CLI::Option* reduce =
       command->add_flag("--reduce")->description("Leave out the events that the seed's failure does not need");
   command->callback([seed, reduce] {
