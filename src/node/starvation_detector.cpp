@@ -1,6 +1,7 @@
 #include "node/starvation_detector.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "transport/timing.h"
 
@@ -19,6 +20,7 @@ constexpr int kPauseFactor = 4;
 
 void StarvationDetector::update(Instant now, const Sample& sample) {
   const Duration timeout = get_failure_timeout(sample.delay);
+  const Duration margin_loss = std::max<Duration>(std::exchange(margin_, sample.margin) - sample.margin, 0s);
   if (sample.has_impaired_edge) impairment_time_ = now;
   if (now - impairment_time_ > 4 * timeout || (sample.is_stalled && !is_starved_)) {
     is_starved_ = false;
@@ -27,6 +29,8 @@ void StarvationDetector::update(Instant now, const Sample& sample) {
     is_starved_ = now < episode_end_ && sample.margin < reference_margin_ + timeout / 2;
     reference_margin_ = std::min(reference_margin_, sample.margin);
   } else {
+    // What is lost to a fault further upstream does not count.
+    if (!sample.has_impaired_edge) reference_margin_ -= margin_loss;
     reference_margin_ = std::max(reference_margin_, sample.margin);
     if (sample.severity < kMinSeverity || sample.margin > reference_margin_ - timeout) return;
     if (now >= episode_end_ + pause_) {

@@ -13,7 +13,7 @@ class StarvationDetector {
     Duration delay{};
     Duration margin{};
     double severity = 0;             // As in MarginMonitor.
-    bool has_impaired_edge = false;  // An edge is heard, and is degraded or does not deliver packets that it has.
+    bool has_impaired_edge = false;  // An edge is heard, and is degraded, has a queue or withholds packets.
     bool is_stalled = false;         // No edge is heard, or this process ran late.
   };
 
@@ -24,6 +24,7 @@ class StarvationDetector {
   bool is_starved_ = false;
   // The highest margin since an edge has been impaired, or 0. While starved, the lowest since then.
   Duration reference_margin_{};
+  Duration margin_{};
   Instant impairment_time_ = kLongAgo;
   Instant episode_end_ = kLongAgo;
   Duration pause_{};  // From episode_end_ to the next episode, at least.

@@ -27,6 +27,7 @@ constexpr Duration kStandbyProbeInterval = 1s;
 // A host wakes late and never early, so aiming slightly early centres the releases on their slots.
 constexpr Duration kReleaseLead = 1500us;
 constexpr Duration kMaxReviewLateness = 10ms;
+constexpr Duration kImpairedQueueDelay = 15ms;
 constexpr int kRestartCount = 3;
 constexpr double kLagFraction = 0.33;
 
@@ -250,13 +251,18 @@ class Subscriber::State final : public SubscriberHost {
 
   void detect_starvation(Instant now, bool is_late) {
     const MarginMonitor& monitor = puller_.get_monitor();
-    StarvationDetector::Sample sample{get_delay(), monitor.get_margin(), monitor.get_severity(),
-                                      puller_.has_undelivered_packets(), true};
+    bool has_healthy_link = false;
+    bool is_heard = false;
+    bool is_impaired = puller_.has_undelivered_packets();
     for (const FeedPuller::Candidate& candidate : candidates_) {
-      if (!candidate.link->is_healthy(now)) continue;
-      sample.is_stalled = is_late;
-      sample.has_impaired_edge |= candidate.link->get_condition() == LinkCondition::kDegraded;
+      const LinkReceiver& link = *candidate.link;
+      if (!link.is_healthy(now)) continue;
+      has_healthy_link = true;
+      is_heard |= now - link.get_last_heard_time() < get_failure_timeout(get_delay()) / 2;
+      is_impaired |= link.get_condition() == LinkCondition::kDegraded || link.get_queue_delay() > kImpairedQueueDelay;
     }
+    const StarvationDetector::Sample sample{get_delay(), monitor.get_margin(), monitor.get_severity(),
+                                            is_impaired && is_heard, is_late || !has_healthy_link};
     const bool was_starved = starvation_.is_starved();
     starvation_.update(now, sample);
     if (starvation_.is_starved() == was_starved) return;

@@ -36,6 +36,12 @@ TEST_F(StarvationDetectorTest, IgnoresTheFirstRepairRoundAfterAStall) {
   EXPECT_EQ(run_for(3s, 0.5, true), 0s);
 }
 
+TEST_F(StarvationDetectorTest, IgnoresMarginThatIsLostBetweenImpairments) {
+  EXPECT_EQ(run_for(100ms, -1, true), 0s);
+  EXPECT_EQ(run_for(900ms, -1, false), 0s);
+  EXPECT_EQ(run_for(100ms, -1, true), 0s);
+}
+
 TEST_F(StarvationDetectorTest, ReportsAFallingMarginUntilItRecovers) {
   EXPECT_GT(run_for(1200ms, -1, true), 0s);
   EXPECT_LT(run_for(3s, 0.5, true), 400ms);
