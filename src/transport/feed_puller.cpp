@@ -49,7 +49,7 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
     keep_only(now, *preferred);
   }
 
-  if (policy_.has_siblings && (is_primary_blocked(now) || is_primary_lagging(now))) monitor_.set_falling();
+  if (policy_.has_siblings && is_primary_blocked(now)) monitor_.set_falling();
   if (needs_failover(now, *preferred)) set_mode(now, *preferred, PullMode::kLive);
   if (is_worker_saturated) saturation_time_ = now;
   if (now - saturation_time_ < kSaturationMemory) {
@@ -62,7 +62,6 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
     const bool may_catch_up = !policy_.has_siblings && feed_.get_parameters().delay > kLongDelay &&
                               monitor_.is_keeping_up() && monitor_.get_severity() < kWideSearchSeverity;
     if (!may_catch_up) widen_standbys(now);
-    replace_lagging_primary(now);
     promote_standby(now);
   }
   if (count_sources(PullMode::kLive) > 1) {
@@ -142,20 +141,6 @@ bool FeedPuller::is_primary_blocked(Instant now) const {
   return now - std::max({primary.ahead_since, monitor_.get_progress_time(), monitor_.get_flow_time()}) >
              primary.link->get_round_trip() + get_failure_timeout() / 2 &&
          primary.link->is_responsive(now);
-}
-
-// The primary itself lacks packets, which no repair round on this link explains. Narrow paths regain a margin so slowly
-// that the search cannot wait for the usual threshold.
-bool FeedPuller::is_primary_lagging(Instant now) const {
-  const LinkReceiver& primary = *get_primary_link();
-  return primary.is_narrow() && now - primary.get_last_heard_time() < get_review_interval() &&
-         primary.find_upstream_missing_slot(feed_).value_or(kNever) <
-             now + feed_.get_arrival_margin() - get_failure_timeout() * 3 / 2;
-}
-
-// True if `link` would carry the feed over the same narrow paths as the primary, so that a move adds no load to them.
-bool FeedPuller::can_replace_primary(const LinkReceiver& link) const {
-  return get_primary_link()->is_narrow() && ranking_.is_same_region(&link, get_primary_link());
 }
 
 // Narrow paths take seconds to catch up after an outage. A second copy of a feed on them would only prolong that, so it
@@ -253,8 +238,7 @@ std::vector<const LinkReceiver*> FeedPuller::pin_standbys(Instant now) {
 
 void FeedPuller::add_standby(Instant now, LinkReceiver& link) {
   const Rank rank = ranking_.get_rank(now, &link);
-  if (!is_pulling_from(&link) && !rank.is_down && !rank.lacks_route &&
-      (may_add_load(now, link) || can_replace_primary(link)))
+  if (!is_pulling_from(&link) && !rank.is_down && !rank.lacks_route && may_add_load(now, link))
     set_mode(now, link, PullMode::kStandby);
 }
 
@@ -288,21 +272,6 @@ bool FeedPuller::is_promising(Instant now, const Source& source, const Source& s
   const bool is_repairing =
       now - std::max(start, monitor_.get_progress_time()) <= std::max(2 * timeout, monitor_.get_margin() / 2);
   return has_packets && is_no_worse && is_repairing && monitor_.is_keeping_up();
-}
-
-// Narrow paths have no room for a trial, but the margins show when the primary is at fault and not its paths.
-void FeedPuller::replace_lagging_primary(Instant now) {
-  const LinkReceiver* primary = get_primary_link();
-  const Instant primary_slot =
-      std::max(monitor_.get_missing_slot(), primary->find_upstream_missing_slot(feed_).value_or(kNever));
-  const auto standby = std::ranges::find_if(sources_, [&](const Source& source) {
-    return source.mode == PullMode::kStandby && source.ahead_since != kNever && can_replace_primary(*source.link) &&
-           !ranking_.is_penalized(now, source.link) &&
-           source.link->find_upstream_missing_slot(feed_).value_or(kLongAgo) - get_failure_timeout() > primary_slot;
-  });
-  if (standby == sources_.end()) return;
-  ranking_.penalize(now, primary);
-  keep_only(now, *standby->link);
 }
 
 // An upstream that takes the feed from this node is never ahead, so a promotion cannot form a loop.

@@ -64,8 +64,6 @@ class FeedPuller {
   bool is_stalled(Instant now) const;
   bool is_primary_blocked(Instant now) const;
   bool needs_wide_search(Instant now) const;
-  bool is_primary_lagging(Instant now) const;
-  bool can_replace_primary(const LinkReceiver& link) const;
   bool may_add_load(Instant now, const LinkReceiver& link) const;
   bool needs_failover(Instant now, const LinkReceiver& preferred) const;
   bool is_promising(Instant now, const Source& source, const Source& standby) const;
@@ -82,7 +80,6 @@ class FeedPuller {
   void widen_standbys(Instant now);
   std::vector<const LinkReceiver*> pin_standbys(Instant now);
   void add_standby(Instant now, LinkReceiver& link);
-  void replace_lagging_primary(Instant now);
   void promote_standby(Instant now);
   void choose_among_live_sources(Instant now);
   void move_to_preferred(Instant now, LinkReceiver& preferred);
