@@ -55,6 +55,10 @@ Jitter and pauses of up to 50 ms did not reproduce that in the simulator. Pausin
 did. Heavy loss leaves a link with a token bucket of 1 ms, and a worker that returns every 6 ms then sends a third of the rate. A
 link with a backlog may now make up for 20 ms of lateness. With 30 such links, 25 of 32 seeds failed before, and 0 of 96 do now.
 
+Between gateways, on a path of 1.3 times the load with a 3 ms queue, those bursts raised the overhead from 1.3 to 1.55 and missed 4,365
+to 11,744 of 439,632 packets. Allowing them only on paths with spare capacity failed 46 of 64 seeds, because the estimate of the
+capacity follows the rate sent. They are limited to the last hop.
+
 ## Admission
 
 The kernel never shows more than 95 to 96% of the cores busy, so the limit of 97% for second copies never applied on a shared host.

@@ -58,7 +58,7 @@ void EventLoop::wait_for_events(Instant deadline) {
   if (mean_event_wait_ < batching_interval_ / 2) {
     // A watcher may have left input for this iteration.
     read_events(0ns);
-    if (!ready_events_.empty()) return;
+    if (!ready_events_.empty()) return sleep_state_.end_sleep();
     std::this_thread::sleep_for(std::min(batching_interval_, deadline - start + get_timer_slack_()));
     event_wait_start = read_monotonic_clock();
   }

@@ -276,8 +276,10 @@ bool LinkSender::send_batch(Instant now) {
       now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
   if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due) send_progress(now);
   if (stream == nullptr || is_suspended(now) || !is_rate_available(now, *stream, slot)) return false;
-  // A busy worker returns to a paced link milliseconds late, and would otherwise send only a fraction of its rate.
-  const Duration max_lateness = stream->has_backlog() ? get_batch_timeout(load_.slack) / 2 : 0ms;
+  // A busy edge returns to a paced link milliseconds late, and would otherwise send only a fraction of its rate.
+  // Between relays, a rate limit means a full path, where the losses of such a burst would cost more.
+  const Duration max_lateness =
+      scheduler_.get_policy().is_last_hop && stream->has_backlog() ? get_batch_timeout(load_.slack) / 2 : 0ms;
   const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_, max_lateness);
   if (!path_index) {
     scheduler_.extend_pacing(send_deadline_);
