@@ -31,6 +31,7 @@ transit times, which keeps 32 million releases to tens of megabytes.
 | One subscriber lost one frame, with no failover and no margin alarm | 4 packets in the third run | Cause unknown: either a hole was never repaired, or the process did not run for 21 ms. The warning now tells these apart. Not seen again |
 | After 3.65 s without any edge, 6 of about 70 subscribers resume only 2.3 to 2.55 s after one has returned | 323 packets in the fifth run | Fixed by `792c4dd`. Before, `only-edge-returns-from-cut.toml` missed 34 to 432 packets on 18 of seeds 1 to 30 |
 | For a feed that is off the air, a gateway keeps one standby, which rotates over all upstreams at 0.83 s each. A returning ingest waits for its turn if the live one still answers | 119 packets in the fifth run; the venue's three feeds resumed after 0.4, 1.3 and 2.7 s | Fixed by `1462b34`. Before, `ingest-returns-beside-one-without-media.toml` missed 1,588 to 14,349 packets on each of seeds 1 to 20, and none if the outage lasts 3 s |
+| With one path cut and the other dropping full-size packets, link state is sent on the cut path, and a region refuses a healthy detour | 43,032 packets and two starts in the seventh run | `small-mtu-beside-cut-path.toml` misses 1,430 to 5,043 packets on each of seeds 1 to 10 on `1d78515`. See [the seventh run](#the-seventh-run) |
 | Bundles were parsed and sorted before the source address was looked up | 2.4 µs per full bundle in a batch of 44, and 102 µs for one of 64 KiB, against the documented 1 µs per forged datagram | Fixed by `0302fb6`. 1.5 million datagrams of random sizes came back unchanged from bundles under ASan |
 | Gateways keep pulling dead feeds from every upstream | 1,800 datagrams/s and 3.5 Mbit/s each, for 6 feeds | Breaks no promise |
 | A subscriber that is not scheduled for 20 ms loses its slots | 9 of 16.2 M packets on lightly loaded VMs; 9,763 of 32.5 M with 139 subscribers on 4 vCPUs; 361 with those at real-time priority | A limit of the host |
@@ -48,6 +49,7 @@ with the offset logged showed it moving at 4 to 8 ms/s on both siblings, with a 
 | Fourth | `6566eb4` | 11 | 15,607,023 | 0 | None |
 | Fifth | `939a1ac` | 23 | 14,467,693 | 1,869 | 42 packets late by 12.7 ms at most |
 | Sixth | `0302fb6` | 37 | 15,596,782 | 15 | None |
+| Seventh | `1d78515` | 41 | 15,204,457 | 43,100 | 2 late starts |
 
 Runs from the third on used the tightened checker below. Seed 2 has not been repeated on machines since the fixes.
 The fourth run repeated a known schedule and passed; the next new schedule found two defects.
@@ -66,6 +68,42 @@ come from outside deviated from the fifth run's: none was applied between 155 an
 replacements were closer together, and the replacement of an archive machine was left out, because its rebuild would have
 overlapped another disk's. Seed 23 was not repeated on machines. The three scenarios made from the third and fifth runs
 each pass on seeds 1 to 30 on `6573dc6`.
+
+### The seventh run
+
+It had a new schedule and every fault from outside: six power losses, and the replacement of an archive, a gateway, an edge
+and an ingest. All 2,269,838 published packets were saved, and all 17 replays passed. No release was early or late (18.4 ms at
+worst), and no process crashed. All 1,275 requests were answered within 2 s, and 1,239 had a keyframe within 10 s.
+1,664,944 undelivered packets had no healthy path.
+
+One defect cost 43,032 packets on 55 subscriptions, and both late starts. Path 1 between eu and ap dropped full-size packets
+from 922 s, and path 0 was cut from 926 s. The detour through us was healthy, yet ap lost all three eu feeds, two from 930 s
+and one from 933 s. The machines logged at the info level, so the cause is taken from the simulator's trace of the same faults:
+
+1. With no usable path, `PathSet::rank_paths` keeps the previous best one, which is the cut one. Link state is sent only there.
+2. Small progress messages pass on the other path, so the link counts as up, and the third region does not forward the state.
+3. The state expires after 2 s. Every upstream then lacks a route, and the detour is not accepted as a standby.
+
+| Scenario | Failing seeds on `1d78515` | If an empty ranking prefers a path with a small MTU |
+|---|---|---|
+| The run's node and backbone faults from 919 to 934 s | 10 of 10 | 0 of 20; 291,677 packets on seed 1 |
+| `small-mtu-beside-cut-path.toml` | 10 of 10 | 0 of 30; 32,950 packets on seed 1 |
+
+The second scenario fails on `6573dc6` too, so the defect predates the sixth run. The change has not run on machines.
+
+The other 68 packets were missed in stalls of two client machines. This was the first run with the subscriber's watchdog threads.
+An episode is a set of overlapping stalls of over 20 ms on one client machine. It costs packets if it overlaps the 20 ms
+after the first slot of a violation.
+
+| Run | Watchdog | CPU stalls over 20 ms | Episodes | Episodes that cost packets | Packets missed in them |
+|---|---|---|---|---|---|
+| Fifth | No | 148 | 117 | 86 | 911 |
+| Sixth | No | 7 | 7 | 3 | 9 |
+| Seventh | Yes | 12 | 9 | 6 | 38 |
+
+In each of the six episodes, three to six of the six CPUs stalled for over 5 ms. The only episode confined to one CPU (26 ms)
+cost nothing. Another 30 packets were missed beside stalls of 10 to 17 ms, where subscribers logged that they ran 22 to 28 ms
+late. These few episodes neither show nor exclude a gain from the watchdog.
 
 ## The surges
 
