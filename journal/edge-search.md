@@ -74,3 +74,52 @@ are the control and handshake datagrams to and from subscribers.
 
 An edge that refuses a certificate still answers probes, so the search kept waiting for its next handshake and never asked the
 gateways, whose refusal alone is final. An edge's refusal now starts a directory request.
+
+## Two impaired edges
+
+Variants of the shipped scenarios showed a gap that the sweep had not. With `impair` or `flap` on half of a region's edges,
+a quarter of the subscribers have two bad edges. Both answer claims, so the subscriber assumed a blackout and stayed.
+`StarvationDetector` now starts the search. The measure is seeds 0 to 209 of the `impaired-edges` family; after the first
+row, only the 80 seeds whose kind of fault had failed were run.
+
+| Change | Failed | Packets missed |
+|---|---|---|
+| None | 46 | 195,997 |
+| A gradual search while starved | 5 | 4,566 |
+| A search without any pacing | 1 | 389 |
+| Unpaced probes, and a burst of four handshakes | 3 | 2,002 |
+| Of eight | 1 | 413 |
+| Only margin that is lost while an impaired edge is heard counts | 5 | 2,262 |
+| A queue of 15 ms is an impairment too | 1 | 1,043 |
+
+The last two rows are for the cost. Handshakes with edges, of 100 subscriptions in the 7 s from the fault on, one run each:
+
+| Fault | Before | Fifth row | Last row |
+|---|---|---|---|
+| None | 0 | 0 | 0 |
+| 3 of 6 edges are killed | 142 | 143 | 143 |
+| All edges pause for 0.8 s | 18 | 20 | 19 |
+| For 3 s | 0 | 31 | 31 |
+| Five times for 0.9 s | 8 | 142 | 52 |
+| For 200 of every 300 ms | 91 | 445 | 175 |
+| All gateways pause for 1.3 s | 27 | 184 | 48 |
+| 50% loss on all access links | 439 | 907 | 904 |
+
+Long or repeated stalls therefore cost more handshakes than before. Simulated edges never report saturation, which stops
+this search on real ones.
+
+## A silent standby
+
+After a double failure the search waited a response timeout for the standby's answer, up to 330 ms, whatever the margin.
+Of seeds 0 to 599 of the `failed-edges` family, a new generator, 28 failed. Limiting the wait to an eighth of the margin
+gave 24. Asking the standby before the primary's timeout at every delay, not only with spare time, took a later version
+from 24 to 18. On seeds 600 to 899, which guided nothing, the gain is within the noise: 13 failed before and 12
+now. `third-edge.toml` fails in 1 of 300 variants, and failed in 0 of 150 before.
+
+`search_primary` still skips the directory while a handshake waits for its token. An edge has answered by then, and further
+candidates would wait behind it at the price of a gateway handshake each.
+
+## Second handshakes in a join
+
+With 60 ms of jitter on gateways and edges in place of busy cores, 1,506 joins dialled 2,260 gateways. Waiting 300 ms after
+a cookie made that 1,506, and the answer's p99 went from 754 to 741 ms. Dials of edges hardly changed (3,105 to 3,099).

@@ -102,3 +102,45 @@ been accepted at a multiple of the frame interval. A stream starts with the last
 is missing. A correction of the clock offset moved that packet past the slot, so the subscriber saw a hole that nobody could repair.
 It took that for a blackout, and skipped ahead at its next failover. Streams now start 6 ms earlier, and a failover skips nothing
 unless a packet is missing.
+
+## An impaired pair of regions
+
+With three or four gateways per region, the first standbys were all behind the same impaired paths. Failing variants of
+eight reduced scenarios, then of six:
+
+| Change | Before | After |
+|---|---|---|
+| A wide search covers every region, and prefers another one | 69 of 192 | 41 |
+| It starts when the feed has been choked for a failure timeout | 33 of 96 | 18 |
+| It starts on a degraded link | 33 | 31 |
+| It starts at a margin of three failure timeouts | 33 | 32 |
+| Not kept: promotion while the margin is low but not falling | 41 of 192 | 39 |
+| Not kept: edges search at once when their gateway has packets and sends none | 33 of 96 | 31 |
+
+The third and fourth rows are within the noise. They were kept because they took the two scenarios with a join or
+a cold gateway from 4 failures in 32 to 2 and to 1. The overhead of six shipped scenarios with 16 feeds did not rise
+(1.110 to 1.105 on average).
+
+One scenario, with 50% loss at 4,500 packets a second, kept failing in 10 of 16 variants although the detour was live. Every
+report listed the same 80 oldest holes, so a round trip repaired no more than those. With consecutive parts in consecutive
+reports, 0 of 16 fail.
+
+## Impaired gateways on narrow paths: not solved
+
+A killed or paused gateway is no problem on narrow paths, but one that trickles is. The traces show three causes:
+
+- While a quarter of the feed arrives, no standby is allowed, even if the upstream itself lacks the packets.
+- An impaired gateway keeps fetching its feeds for the standby pulls of lagging edges, and takes up to half of the paths.
+- Siblings fetch second copies, and count each other as requesters, so neither moves to the other.
+
+| Attempt | Scenarios of the `narrow-paths` family | Before | After |
+|---|---|---|---|
+| Commit `6923203`: replace a lagging upstream with its sibling, without a trial | 110 with two gateways per region and a link fault | 35 | 20 |
+| The same | 160 of all kinds | 21 | 19 |
+| In addition, no minimum rate for a link that loses half of its packets | The 110 | 20 | 23 |
+| In addition, 30% of its share for a link that loses a fifth | The 110 | 20 | 17 |
+| In addition, move to any sibling that is ahead, and stay for 3 s | The 110, on an earlier base | 23 | 18 |
+
+`6923203` was reverted. It passed 5,000 random seeds and `narrow-paths.toml` with 16 feeds, but at full size that scenario
+missed 8,248 packets. After its 400 ms cut, four seeds had 106 to 436 changes of upstream, against 37 to 151 without the
+commit. Which of its two rules causes that was not examined. Any change to these rules needs the full-size scenario.

@@ -88,3 +88,31 @@ promise, but a run that ended meanwhile counted it as not admitted.
 - An edge learns of an idle gateway's failure after about a second.
 - Variants of seeds 4017 and 8872 still fail, 4 and 2 of 20, against 8 and 11.
 - A join behind choked idle paths was not measured again.
+
+## The six known seeds, and scenario families
+
+| Seed | Cause | Change | Failing variants |
+|---|---|---|---|
+| 52175 | After a port change, the standby sent its backlog to the old port | A pull becomes live only from a validated address | 31 to 16 of 40 |
+| | Batches of 96 packets overflowed a queue of 50; three live edges sent duplicates | 20 ms per batch on a congested link (alone: 30); no promotion while the live edge fills the link (alone: 23) | 2 of 40 with all three |
+| | The refused pull was repeated late | The pulls are renewed at the address token | 10 to 4 of 100 |
+| 56109 | A failover's backlog and a keyframe on an access link of 1.4 times the feed's rate; not traced further | None of its own | 1 of 40 before. The seed passes |
+| 57679 | A clock correction made a false hole at the first slot, which a failover took for a blackout | Streams start 6 ms earlier; only a real hole moves the start | 2 to 0 of 40 |
+| 54255, 57064 | A cold gateway chose its impaired sibling, and searched late and narrowly | The wider search of `failover.md` | 0 of 24 each even before. The seeds pass, which proves little |
+| 24560 | The queue of two replays and a rebuild halved a saving channel to 0.3 Mbit/s, and probing upwards took 5 s | Growth of 1.3 per round below 1.5 times the feed's rate | 7 of 12 to 0 of 16 |
+
+For 52175, three attempts failed: no copies of long runs of repairs (28 of 40), no capacity estimate on idle links (31), and
+accepting the pull but holding its media until the address is valid (28 of 100, against 10).
+
+Families that apply each link fault to one kind of target found more per CPU second than the sweep: 46 of 210 scenarios with
+impaired edges failed, and 26 of 160 on narrow paths. They were prompted by 1,000 reduced variants of the shipped scenarios
+with random events, of which 12 failed on `c361d76`. Three of those still fail on `54b12b2`, and 5 of 500 new ones, so that
+rate has not measurably changed. The six of these eight that were reduced all have narrow paths and a gateway fault.
+
+| Commit | Run | Failures |
+|---|---|---|
+| `3f7fc2b` | Seeds 0 to 4,999 | 0 |
+| `3f7fc2b` | Seeds 70,000 to 71,999 | 1 (seed 70971, 3 packets) |
+
+In `docs/simulator.md`, the two edge families ran on `3f7fc2b`, `impaired-backbone` on `c361d76`, and `narrow-paths` on
+`54b12b2` without its rule for choked feeds.
