@@ -144,3 +144,10 @@ A killed or paused gateway is no problem on narrow paths, but one that trickles 
 `6923203` was reverted. It passed 5,000 random seeds and `narrow-paths.toml` with 16 feeds, but at full size that scenario
 missed 8,248 packets. After its 400 ms cut, four seeds had 106 to 436 changes of upstream, against 37 to 151 without the
 commit. Which of its two rules causes that was not examined. Any change to these rules needs the full-size scenario.
+
+## Failing over into the same choked paths
+
+`choked-region-pair.toml` passed with its own seed, but failed with 51 of 100 others. When the primary went down, a gateway made the
+next gateway of the same region live and gave it a trial, although a standby in the third region had had the packets for 100 ms.
+Taking that standby leaves 27 failures, and none of 420 in the family `impaired-backbone`, where there were 2. Also promoting a
+standby while a trickle keeps the margin from falling changed nothing.

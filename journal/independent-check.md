@@ -89,7 +89,7 @@ and one from 933 s. The machines logged at the info level, so the cause is taken
 | The run's node and backbone faults from 919 to 934 s | 10 of 10 | 0 of 20; 291,677 packets on seed 1 |
 | `small-mtu-beside-cut-path.toml` | 10 of 10 | 0 of 30; 32,950 packets on seed 1 |
 
-The second scenario fails on `6573dc6` too, so the defect predates the sixth run. The change has not run on machines.
+The second scenario fails on `6573dc6` too, so the defect predates the sixth run. The change is on main, and the scenario is a regression test.
 
 The other 68 packets were missed in stalls of two client machines. This was the first run with the subscriber's watchdog threads.
 An episode is a set of overlapping stalls of over 20 ms on one client machine. It costs packets if it overlaps the 20 ms

@@ -59,6 +59,14 @@ Between gateways, on a path of 1.3 times the load with a 3 ms queue, those burst
 to 11,744 of 439,632 packets. Allowing them only on paths with spare capacity failed 46 of 64 seeds, because the estimate of the
 capacity follows the rate sent. They are limited to the last hop.
 
+Real runs still missed 2 and 281 packets. Traces showed a second cause. These subscribers move between edges every few hundred
+milliseconds, and the capacity of a standby link that had overflowed was set to a multiple of its demand, which is 0. So each move
+began at the lowest rate again. Without that, and with such links in the queue of paced links, the smallest margin of an owed packet
+was 614 ms among 450 recovering subscribers, against 320 ms among 675 before.
+
+Three other ideas were dropped. Staying on a degraded edge gained nothing in the simulator, and doubling the capacity at each step
+gained 50 to 100 ms in the worst cases. Not deferring sparse repairs had no failing case to show a gain.
+
 ## Admission
 
 The kernel never shows more than 95 to 96% of the cores busy, so the limit of 97% for second copies never applied on a shared host.

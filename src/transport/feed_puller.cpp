@@ -50,7 +50,7 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
   }
 
   if (policy_.has_siblings && is_primary_blocked(now)) monitor_.set_falling();
-  if (needs_failover(now, *preferred)) set_mode(now, *preferred, PullMode::kLive);
+  if (needs_failover(now, *preferred)) set_mode(now, choose_failover_link(now, *preferred), PullMode::kLive);
   if (is_worker_saturated) saturation_time_ = now;
   if (now - saturation_time_ < kSaturationMemory) {
     // The lag is probably this node's own. Standbys would make other nodes fetch the feed too, and many from this one.
@@ -115,6 +115,18 @@ void FeedPuller::review_sources(Instant now) {
 size_t FeedPuller::count_sources(PullMode mode) const {
   return static_cast<size_t>(
       std::count_if(sources_.begin(), sources_.end(), [&](const Source& source) { return source.mode == mode; }));
+}
+
+// An upstream in the failed one's region may share its paths. A standby elsewhere that has the packets is a safer
+// choice.
+LinkReceiver& FeedPuller::choose_failover_link(Instant now, LinkReceiver& preferred) const {
+  if (!policy_.has_siblings || !has_source_in_region(&preferred, PullMode::kLive) || has_more_margin(preferred))
+    return preferred;
+  const auto standby = std::ranges::find_if(sources_, [&](const Source& source) {
+    return source.mode == PullMode::kStandby && source.ahead_since != kNever && has_more_margin(*source.link) &&
+           ranking_.get_rank(now, source.link).has_supply();
+  });
+  return standby != sources_.end() ? *standby->link : preferred;
 }
 
 bool FeedPuller::has_source_in_region(const LinkReceiver* link, PullMode mode) const {

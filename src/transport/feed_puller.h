@@ -65,6 +65,7 @@ class FeedPuller {
   bool is_primary_blocked(Instant now) const;
   bool needs_wide_search(Instant now) const;
   bool may_add_load(Instant now, const LinkReceiver& link) const;
+  LinkReceiver& choose_failover_link(Instant now, LinkReceiver& preferred) const;
   bool needs_failover(Instant now, const LinkReceiver& preferred) const;
   bool is_promising(Instant now, const Source& source, const Source& standby) const;
   Duration get_trial_timeout(const LinkReceiver& link) const;

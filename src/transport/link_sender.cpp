@@ -307,7 +307,8 @@ bool LinkSender::send_batch(Instant now) {
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
   guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
-  is_paced_ = std::min(pacing_bucket_.get_balance(), paths_.get_path(*path_index).bucket.get_balance()) < 0;
+  is_paced_ = std::min(pacing_bucket_.get_balance(), paths_.get_path(*path_index).bucket.get_balance()) < 0 ||
+              (max_lateness > 0ms && paths_.get_path(*path_index).has_overflowed());
   if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) {
     update_load(now);

@@ -106,7 +106,7 @@ class LinkSender {
   // The scheduler's bookkeeping.
   uint64_t id_;
   bool is_queued_ = false;
-  bool is_paced_ = false;  // The last batch has exhausted a rate limit, and more packets wait.
+  bool is_paced_ = false;  // The last batch was cut short by a rate limit, and more packets wait.
   Instant timer_deadline_ = kNever;
 };
 

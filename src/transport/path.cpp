@@ -172,8 +172,8 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
     capacity_ = std::max({capacity_ * 1.2, delivery_rate_ * 1.3, load.demand * 0.25});
     capacity_change_time_ = now;
     if (capacity_ < load.demand * kRecoveredFactor) return;
-
-    capacity_ = has_overflowed() ? load.demand * kRecoveredFactor : kUnlimitedRate;
+    // The limit of a standby link would be 0, and take a second to grow once the link is needed.
+    capacity_ = has_overflowed() && load.demand.bytes_per_second > 0 ? load.demand * kRecoveredFactor : kUnlimitedRate;
   }
 }
 

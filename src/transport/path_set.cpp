@@ -58,7 +58,12 @@ void PathSet::rank_paths(const LinkLoad& load) {
   for (size_t index = 0; index < paths_.size(); ++index) {
     if (paths_[index].is_usable()) ranking_.push_back(static_cast<uint8_t>(index));
   }
-  if (ranking_.empty()) ranking_.push_back(previous_best);
+  if (ranking_.empty()) {
+    // Link state is sent on the first path only. A path with a small MTU still delivers it.
+    const auto small_mtu_path = std::ranges::find(paths_, PathState::kSmallMtu, &Path::get_state);
+    ranking_.push_back(small_mtu_path != paths_.end() ? static_cast<uint8_t>(small_mtu_path - paths_.begin())
+                                                      : previous_best);
+  }
   // A path whose reports arrive too late for repairs is no better than a lossy one, if another is much faster.
   Duration max_round_trip = 1h;
   for (const uint8_t index : ranking_) {

@@ -40,7 +40,7 @@ class PathSet {
   // Ranks the paths and sets their rates.
   void update(Instant now, const LinkLoad& load, const LinkPolicy& policy);
 
-  // The usable paths, best first. If none is usable, the one that was best last.
+  // The usable paths, best first. If none is usable, one with a small MTU, or else the one that was best last.
   const PathList& get_ranking() const { return ranking_; }
   const Path& get_best_path() const { return paths_[ranking_.front()]; }
   // True if the paths are known to have little capacity to spare.
