@@ -14,7 +14,7 @@ bench/density.py --bin-directory CHECKOUT/build/release/bin --seconds 20 edge-de
 
 Each series ran its builds alternately for three rounds, without a warm-up, on an otherwise idle 32-vCPU guest (AMD EPYC).
 Each series had a new guest on a shared host, so compare rows only within a series. Every build ran with its own lab.
-Series 5 and 6 ran at full length. Handshakes weigh more in 20 s, so the shortened runs give lower densities.
+Series 5 to 7 ran at full length. Handshakes weigh more in 20 s, so the shortened runs give lower densities.
 
 A change is compared with the commit before it, or with a build in which it is disabled:
 
@@ -42,14 +42,18 @@ The figures are medians of subscriptions per edge core. The gains overlap, so th
 | Insertion in runs and prefetching of packets, `3e490ca` | 4 | 576 | 528 | 1 / -15 / 2 | Yes |
 | [Bundles](media-bundles.md) and the seven commits before them, on `mixed-payloads` | 5 | 58 | 224 | 309 / 286 / 276 | No |
 | The same commits, on `edge-density` | 5 | 664 | 673 | 4 / 1 / 1 | Yes |
+| The 33 commits from `c361d76` to `364b948`, on `edge-density` | 7 | 643 | 726 | -1 / 13 / 8 | Yes |
 
-- An edge went from 16–18% of the roofline to 24–26% in 20 s runs, and reaches 29–31% at full length. **The target of 70%
-  is not met.**
+- An edge went from 16–18% of the roofline to 24–26% in 20 s runs, and reaches 28–30% at full length (`364b948`).
+  **The target of 70% is not met.**
 - The sleep, whose gain was lost in the noise on a busy machine, is the larger part of the early gain.
 - Hashing, held repairs and `3e490ca` show no gain for edges on this scenario, which has only 16 feeds and 0.1% access loss.
   A single profile with 64 feeds had suggested 7% for the prefetching of packets.
 - The prefetching of peers won every round, but the roofline was 9 to 11% lower beside the build without it. Its gain is
   unproven. The same doubt applies to the third round of the bursts.
+- The host was contended in the first round of series 7. In the other two, `364b948` gained 6 and 17% on `mixed-payloads`
+  and 5 and 2% on `no-gro`, and lost 3 and 2% on `lossy` and 6% twice on `hot-feed`. On `edge-density` and `hot-feed` the
+  roofline moved further in the same direction, so neither difference is proven.
 
 ## All runs
 
@@ -85,6 +89,20 @@ Rounds are separated by `/`; a single value holds for all three. Packets checked
 | 5 | `thousand-nodes` | `2bd3697` | 22 / 21 / 20 | 18 / 16 / 16 | 2,458 / 2,164 / 2,328 | 15,000 | 0 | 94,007,600 | 3 |
 | 6 | `peak-load` | `939a1ac` | 264 / 347 / 392 | 139 / 207 / 256 | 2,138 / 2,167 / 2,063 | 3,441 / 3,785 / 3,822 | 126,422,014 / 53,688,486 / 0 | 1,290,017,351 | 0 |
 | 6 | `peak-load` | `58e83d1` | 314 / 356 / 300 | 191 / 239 / 179 | 2,390 / 2,176 / 2,753 | 4,016 / 3,770 / 3,615 | 92,859,902 / 219,580 / 79,057,183 | 1,332,138,317 | 0 |
+| 7 | `edge-density` | `c361d76` | 497 / 643 / 684 | 397 / 566 / 605 | 1,975 / 1,813 / 2,325 | 1,814 / 3,000 / 3,000 | 393,677 / 0 / 0 | 560,751,290 | 2 |
+| 7 | `edge-density` | `364b948` | 493 / 726 / 739 | 410 / 642 / 654 | 1,786 / 2,424 / 2,653 | 1,978 / 3,000 / 3,000 | 1,416,036 / 0 / 0 | 572,223,495 | 2 |
+| 7 | `lossy` | `c361d76` | 457 / 672 / 586 | 375 / 601 / 523 | 1,806 / 2,026 / 2,384 | 1,752 / 3,000 / 3,000 | 112,046 / 0 / 0 | 555,406,509 | 2 |
+| 7 | `lossy` | `364b948` | 409 / 649 / 576 | 348 / 581 / 518 | 2,476 / 2,452 / 2,078 | 2,672 / 3,000 / 3,000 | 33,789,129 / 0 / 0 | 597,297,864 | 2 |
+| 7 | `hot-feed` | `c361d76` | 588 / 798 / 766 | 544 / 760 / 729 | 1,955 / 2,794 / 2,463 | 2,636 / 3,000 / 3,000 | 178,468 / 0 / 0 | 669,995,930 | 2 |
+| 7 | `hot-feed` | `364b948` | 385 / 748 / 723 | 330 / 717 / 693 | 1,838 / 2,535 / 2,092 | 2,348 / 3,000 / 3,000 | 46,424,594 / 0 / 0 | 652,433,260 | 2 |
+| 7 | `no-gro` | `c361d76` | 152 / 201 / 204 | 138 / 185 / 188 | 270 / 421 / 372 | 1,000 | 1,105,302 / 0 / 0 | 206,471,006 | 2 |
+| 7 | `no-gro` | `364b948` | 190 / 212 / 208 | 176 / 195 / 191 | 265 / 410 / 330 | 1,000 | 0 | 206,644,353 | 3 |
+| 7 | `mixed-payloads` | `c361d76` | 139 / 204 / 201 | 90 / 138 / 136 | 1,704 / 2,333 / 2,501 | 300 | 461,255 / 0 / 0 | 109,044,864 | 2 |
+| 7 | `mixed-payloads` | `364b948` | 96 / 216 / 236 | 64 / 148 / 161 | 1,696 / 2,204 / 1,993 | 300 | 5,144,009 / 0 / 0 | 108,941,897 | 2 |
+| 7 | `peak-load` | `c361d76` | 142 / 281 / 284 | 59 / 173 / 174 | 1,943 / 2,140 / 2,107 | 1,459 / 3,865 / 3,906 | 124,897,917 / 106,958,664 / 114,286,007 | 1,109,173,131 | 0 |
+| 7 | `peak-load` | `364b948` | 309 / 295 / 313 | 202 / 195 / 206 | 2,135 / 2,276 / 2,279 | 3,424 / 3,431 / 3,162 | 69,048,044 / 39,491,642 / 27,441,254 | 1,222,497,910 | 0 |
+| 7 | `final-match` | `c361d76` | 73 / 159 / 163 | 39 / 89 / 89 | 2,199 / 2,447 / 1,608 | 1,480 / 2,490 / 2,487 | 90,942,600 / 82,154,074 / 86,129,606 | 536,015,439 | 0 |
+| 7 | `final-match` | `364b948` | 199 / 226 / 181 | 121 / 135 / 105 | 2,668 / 2,036 / 2,263 | 2,500 / 2,499 / 2,472 | 58,255,522 / 29,385,964 / 64,863,250 | 594,989,987 | 0 |
 
 ## Failed runs
 
@@ -93,6 +111,15 @@ Rounds are separated by `/`; a single value holds for all three. Packets checked
 - The first run of `939a1ac` in series 6 also released a packet 30 ms early. Its vCPUs waited 53 s in all for the host,
   against 1 to 10 s in the other five. The third run reported `untrue_refusal`.
 - The failed runs of `edge-density`, `lossy` and `hot-feed` in series 3 and 5 missed nothing, but did not admit 1 to 168 of
-  3,000 requests. The cause was not examined.
+  3,000 requests. The cause was not examined. In the second and third rounds of series 7, these cases admitted all.
 - The cause of the misses of `5e36dc1` was not examined either. The vCPUs waited 8 s for the host during those two runs,
   against less than 0.5 s in its other rounds.
+- In the first round of series 7, the vCPUs waited 2,697 s (`c361d76`) and 1,531 s (`364b948`) for the host, against 25 to
+  103 s in the other rounds, and stalls reached 261 ms. Of its 14 runs, 13 missed packets.
+- `peak-load` failed in every round of series 7. In the second and third, `364b948` missed 10 and 7% of the packets, against
+  24 and 25% for `c361d76`, but admitted 11 and 19% fewer requests. Its third run also released a packet 26 ms late, with a
+  longest stall of 24 ms.
+- `final-match` failed in every round too. In the second and third, `364b948` missed 15 and 33% of the packets, against 41 and
+  43%, and 1 to 28 of 2,500 requests were not admitted. In those rounds `c361d76` had release errors of up to 36 and 42 ms, and
+  `364b948` of 12 and 21 ms. The backbone overhead, whose limit is 1.3, was 1.54 / 1.50 / 1.55 for `c361d76` and
+  1.55 / 1.37 / 1.47 for `364b948`.
