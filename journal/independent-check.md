@@ -31,7 +31,9 @@ transit times, which keeps 32 million releases to tens of megabytes.
 | One subscriber lost one frame, with no failover and no margin alarm | 4 packets in the third run | Cause unknown: either a hole was never repaired, or the process did not run for 21 ms. The warning now tells these apart. Not seen again |
 | After 3.65 s without any edge, 6 of about 70 subscribers resume only 2.3 to 2.55 s after one has returned | 323 packets in the fifth run | Fixed by `792c4dd`. Before, `only-edge-returns-from-cut.toml` missed 34 to 432 packets on 18 of seeds 1 to 30 |
 | For a feed that is off the air, a gateway keeps one standby, which rotates over all upstreams at 0.83 s each. A returning ingest waits for its turn if the live one still answers | 119 packets in the fifth run; the venue's three feeds resumed after 0.4, 1.3 and 2.7 s | Fixed by `1462b34`. Before, `ingest-returns-beside-one-without-media.toml` missed 1,588 to 14,349 packets on each of seeds 1 to 20, and none if the outage lasts 3 s |
-| With one path cut and the other dropping full-size packets, link state is sent on the cut path, and a region refuses a healthy detour | 43,032 packets and two starts in the seventh run | `small-mtu-beside-cut-path.toml` misses 1,430 to 5,043 packets on each of seeds 1 to 10 on `1d78515`. See [the seventh run](#the-seventh-run) |
+| With one path cut and the other dropping full-size packets, link state is sent on the cut path, and a region refuses a healthy detour | 43,032 packets and two starts in the seventh run | `small-mtu-beside-cut-path.toml` misses 1,430 to 5,043 packets on each of seeds 1 to 10 on `1d78515`. Fixed by `364b948`, and not seen in the eighth run under the same faults. See [the seventh run](#the-seventh-run) |
+| A subscriber that is frozen while it releases packets sends them when it resumes | 2 packets, 4.6 s late, in the eighth run | Open. See [the eighth run](#the-eighth-run) |
+| A gap during a stall of the subscriber's machine is reported as `output_blocked` | 5 packets in the eighth run | Open. The range is exact, but the reason misleads |
 | Bundles were parsed and sorted before the source address was looked up | 2.4 µs per full bundle in a batch of 44, and 102 µs for one of 64 KiB, against the documented 1 µs per forged datagram | Fixed by `0302fb6`. 1.5 million datagrams of random sizes came back unchanged from bundles under ASan |
 | Gateways keep pulling dead feeds from every upstream | 1,800 datagrams/s and 3.5 Mbit/s each, for 6 feeds | Breaks no promise |
 | A subscriber that is not scheduled for 20 ms loses its slots | 9 of 16.2 M packets on lightly loaded VMs; 9,763 of 32.5 M with 139 subscribers on 4 vCPUs; 361 with those at real-time priority | A limit of the host |
@@ -50,6 +52,7 @@ with the offset logged showed it moving at 4 to 8 ms/s on both siblings, with a 
 | Fifth | `939a1ac` | 23 | 14,467,693 | 1,869 | 42 packets late by 12.7 ms at most |
 | Sixth | `0302fb6` | 37 | 15,596,782 | 15 | None |
 | Seventh | `1d78515` | 41 | 15,204,457 | 43,100 | 2 late starts |
+| Eighth | `364b948` | 41 | 15,275,596 | 155 | 87 packets late by 5.6 ms at most; 2 by 4.6 s |
 
 Runs from the third on used the tightened checker below. Seed 2 has not been repeated on machines since the fixes.
 The fourth run repeated a known schedule and passed; the next new schedule found two defects.
@@ -104,6 +107,46 @@ after the first slot of a violation.
 In each of the six episodes, three to six of the six CPUs stalled for over 5 ms. The only episode confined to one CPU (26 ms)
 cost nothing. Another 30 packets were missed beside stalls of 10 to 17 ms, where subscribers logged that they ran 22 to 28 ms
 late. These few episodes neither show nor exclude a gain from the watchdog.
+
+### The eighth run
+
+It repeated the seventh run's plan and faults from outside on `364b948`, once, with the same checker. Region ap had no
+violation, against 43,032 packets missed through the defect before. All 2,269,768 published packets were saved, all 17 replays
+passed, and no process crashed. No new schedule has run on this commit.
+
+| Violation | Packets | Evidence |
+|---|---|---|
+| Missed on client-us-1 | 150 in 31 gaps | Each gap has its own warning that the process ran 19 to 36 ms late, and a measured CPU stall of 6 to 32 ms |
+| Missed on client-us-1, as `output_blocked` | 5 in 1 gap | The machine's CPUs had nine stalls of 5 to 10 ms within 30 ms of the slot. `Delivery::poll` drops packets queued for 15 ms before it tries to write, so descheduling after `on_release` looks like a blocked output. The record cannot exclude a failed send |
+| Late on client-us-1 | 87 in 6 runs | At most 25.6 ms after the slot, in stalls of 14 to 25 ms. The checker counts a run whole: one of 61 packets spans 19.4 to 20.1 ms |
+| Late on client-eu-2 | 2 | The subscriber was frozen from 671.484 to 676.134 s, and the slot was at 671.485 s. The packets arrived 0.1 ms after it resumed, before the gap for the rest of the freeze |
+
+The last row's cause is inferred from the timing and the code, and was not reproduced: `Delivery` compares the queue with a
+time read earlier, and then sends. Reading the clock again just before the send would shorten that interval, but a process can
+still be stopped between the two calls.
+
+client-us-1 had 93 CPU stalls of over 15 ms; the other five clients had 0 to 5. Of its 14 episodes of over 20 ms, 5 cost
+36 packets. The other 119 were missed outside those episodes, beside shorter measured stalls. The seventh and eighth runs did not
+share machines, so 155 against 68 neither shows nor excludes a regression in the subscriber.
+
+## Interoperability and fuzzing runs
+
+The 45 s check on loopback, with old and new programs together, found no violation:
+
+| Old | New | Combinations | On time | Saved and replayed |
+|---|---|---|---|---|
+| `939a1ac` | `6573dc6` | Old clients with new nodes and the reverse, each with 2 and with 18 edges; two with both versions in every tier | 61,077 | 25,304 |
+| `c361d76` | `364b948` | Old clients with new nodes and the reverse, with 2 edges; one with both versions in every tier | 30,502 | 12,641 |
+
+Each fuzzer's newest run of at least 10 CPU minutes found no defect in the product:
+
+| Commit | Fuzzers, with executions for the newest commit |
+|---|---|
+| `364b948` | `admission` (451,891), `bulk` (1,027,539), `endpoint` (115,690), `link_receiver` (217,450), `link_sender` (107,118), `scenario` (3,495,346), `url` (12,985,174) |
+| `0302fb6` | `media_bundles` |
+| `6566eb4` | `connection_datagram` |
+| `3a0c338` | `media_parts`, `packet` |
+| `ff7cc5a` | `certificate`, `codec`, `config`, `parity`, `rtp`, `segment`, `telemetry`, `ts` |
 
 ## The surges
 
