@@ -14,7 +14,7 @@ bench/density.py --bin-directory CHECKOUT/build/release/bin --seconds 20 edge-de
 
 Each series ran its builds alternately for three rounds, without a warm-up, on an otherwise idle 32-vCPU guest (AMD EPYC).
 Each series had a new guest on a shared host, so compare rows only within a series. Every build ran with its own lab.
-Series 5 to 7 ran at full length. Handshakes weigh more in 20 s, so the shortened runs give lower densities.
+Series 5 to 8 ran at full length. Handshakes weigh more in 20 s, so the shortened runs give lower densities.
 
 A change is compared with the commit before it, or with a build in which it is disabled:
 
@@ -24,6 +24,7 @@ A change is compared with the commit before it, or with a build in which it is d
 | No sleep | `RelayHost` does not call `set_batching_interval` |
 | No bursts | `may_burst` is false in `LinkSender::get_batch_limit` |
 | No prefetching | No `__builtin_prefetch`, in the relay or in the load generator |
+| 1 ms interval | `kLongDelayBatchingInterval` is 1 ms instead of 4 ms, for both wake-ups and timer slack |
 
 ## Gains
 
@@ -43,9 +44,10 @@ The figures are medians of subscriptions per edge core. The gains overlap, so th
 | [Bundles](media-bundles.md) and the seven commits before them, on `mixed-payloads` | 5 | 58 | 224 | 309 / 286 / 276 | No |
 | The same commits, on `edge-density` | 5 | 664 | 673 | 4 / 1 / 1 | Yes |
 | The 33 commits from `c361d76` to `364b948`, on `edge-density` | 7 | 643 | 726 | -1 / 13 / 8 | Yes |
+| Of those, the 4 ms wake-up interval | 8 | 629 | 659 | 10 / 2 / 4 | No |
 
-- An edge went from 16–18% of the roofline to 24–26% in 20 s runs, and reaches 28–30% at full length (`364b948`).
-  **The target of 70% is not met.**
+- An edge went from 16–18% of the roofline to 24–26% in 20 s runs, and reaches 25–33% at full length (`364b948`, six runs,
+  median 28%). **The target of 70% is not met.**
 - The sleep, whose gain was lost in the noise on a busy machine, is the larger part of the early gain.
 - Hashing, held repairs and `3e490ca` show no gain for edges on this scenario, which has only 16 feeds and 0.1% access loss.
   A single profile with 64 feeds had suggested 7% for the prefetching of packets.
@@ -54,6 +56,8 @@ The figures are medians of subscriptions per edge core. The gains overlap, so th
 - The host was contended in the first round of series 7. In the other two, `364b948` gained 6 and 17% on `mixed-payloads`
   and 5 and 2% on `no-gro`, and lost 3 and 2% on `lossy` and 6% twice on `hot-feed`. On `edge-density` and `hot-feed` the
   roofline moved further in the same direction, so neither difference is proven.
+- The 4 ms wake-up interval gains 5% per edge core, and saves 10% of the gateways' CPU time. The largest release error of a run
+  rises from 3.9–4.1 ms to 4.2–5.7 ms.
 
 ## All runs
 
@@ -103,6 +107,8 @@ Rounds are separated by `/`; a single value holds for all three. Packets checked
 | 7 | `peak-load` | `364b948` | 309 / 295 / 313 | 202 / 195 / 206 | 2,135 / 2,276 / 2,279 | 3,424 / 3,431 / 3,162 | 69,048,044 / 39,491,642 / 27,441,254 | 1,222,497,910 | 0 |
 | 7 | `final-match` | `c361d76` | 73 / 159 / 163 | 39 / 89 / 89 | 2,199 / 2,447 / 1,608 | 1,480 / 2,490 / 2,487 | 90,942,600 / 82,154,074 / 86,129,606 | 536,015,439 | 0 |
 | 7 | `final-match` | `364b948` | 199 / 226 / 181 | 121 / 135 / 105 | 2,668 / 2,036 / 2,263 | 2,500 / 2,499 / 2,472 | 58,255,522 / 29,385,964 / 64,863,250 | 594,989,987 | 0 |
+| 8 | `edge-density` | `364b948`, 1 ms interval | 608 / 629 / 632 | 537 / 559 / 562 | 2,418 / 2,324 / 2,395 | 3,000 | 0 | 611,845,426 | 3 |
+| 8 | `edge-density` | `364b948` | 669 / 642 / 659 | 597 / 571 / 588 | 2,381 / 1,953 / 2,626 | 3,000 | 0 | 616,703,809 | 3 |
 
 ## Failed runs
 
