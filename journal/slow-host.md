@@ -75,5 +75,11 @@ load is now divided by 0.955, which also stops admission at 86% and not at 90%.
 
 ## Not solved
 
+On a host at half speed, `final-match.toml` needs 22 cores before its surge and more than 32 after it. Three runs of `364b948` missed 45, 23
+and 65 million packets. In alternating runs it missed 29 to 65 million, against 82 to 91 million before these changes
+([density-gains.md](density-gains.md)). The profile is then dominated by copies that miss the cache: 31% of the load generator, 27% of the edges and
+31% of the gateways. The ideas left would each save 1 to 4%: checksums in place of the load generator's comparison, two archive copies in
+place of three, and fewer edges per feed. Admission stops at 86% of the host, but a crash or a cut still needs more than the rest.
+
 When the hypervisor takes 30 to 40% of the time, every full-size scenario fails: `relay-crash.toml` missed 34 and 62 million
 packets, and `repair-storm.toml` 65 million. An idle thread then wakes over 20 ms late about twice a second.

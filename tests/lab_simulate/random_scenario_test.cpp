@@ -33,16 +33,23 @@ TEST_P(RandomSeedTest, KeepsEveryPromise) {
 }
 
 // Reduced random scenarios that once failed. They are files, because a seed's scenario changes with the generator.
-TEST(RandomScenarioTest, PassesEveryRegression) {
-  size_t file_count = 0;
-  for (const auto& file : std::filesystem::directory_iterator("tests/lab_simulate/regressions")) {
-    const Result<Scenario> scenario = load_scenario(file.path());
+// The files are divided among this many tests, which run in parallel.
+constexpr size_t kRegressionShardCount = 16;
+
+class RegressionTest : public testing::TestWithParam<size_t> {};
+
+TEST_P(RegressionTest, KeepsEveryPromise) {
+  std::vector<std::filesystem::path> paths(std::filesystem::directory_iterator("tests/lab_simulate/regressions"), {});
+  std::sort(paths.begin(), paths.end());
+  ASSERT_GT(paths.size(), GetParam());
+  for (size_t index = GetParam(); index < paths.size(); index += kRegressionShardCount) {
+    const Result<Scenario> scenario = load_scenario(paths[index]);
     ASSERT_TRUE(scenario) << scenario.error().message;
     expect_pass(Simulation(make_plan(*scenario)).finish());
-    ++file_count;
   }
-  EXPECT_GT(file_count, 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Shards, RegressionTest, testing::Range<size_t>(0, kRegressionShardCount));
 
 }  // namespace
 }  // namespace feedrelay::lab
