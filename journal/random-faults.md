@@ -116,3 +116,6 @@ rate has not measurably changed. The six of these eight that were reduced all ha
 
 In `docs/simulator.md`, the two edge families ran on `3f7fc2b`, `impaired-backbone` on `c361d76`, and `narrow-paths` on
 `54b12b2` without its rule for choked feeds.
+
+Seeds 0 to 4,999 and all four families of `docs/simulator.md` ran again on the code of `364b948`, and that page has those results. Seeds
+70,000 to 71,999 did not.

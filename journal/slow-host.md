@@ -75,6 +75,9 @@ load is now divided by 0.955, which also stops admission at 86% and not at 90%.
 
 ## Not solved
 
+On a nearly idle host, `d4763c9` passed `peak-load.toml` (0 of 661,805,145 missed), and admitted 8,479 subscriptions of `full-surge.toml`,
+in one run each. On a busy host, `364b948` failed both.
+
 On a host at half speed, `final-match.toml` needs 22 cores before its surge and more than 32 after it. Three runs of `364b948` missed 45, 23
 and 65 million packets. In alternating runs it missed 29 to 65 million, against 82 to 91 million before these changes
 ([density-gains.md](density-gains.md)). The profile is then dominated by copies that miss the cache: 31% of the load generator, 27% of the edges and
