@@ -15,7 +15,7 @@ constexpr uint64_t kMaxSeed = std::numeric_limits<int64_t>::max();
 struct Arguments {
   std::string scenario_path;
   std::string report_path;
-  std::optional<std::string> seed;  // CLI11 would read 010 as octal, and clamp a number that is too large.
+  std::optional<uint64_t> seed;
 };
 
 int print_error(int exit_status, std::string_view message) {
@@ -26,10 +26,7 @@ int print_error(int exit_status, std::string_view message) {
 int execute_scenario(const Arguments& arguments, const std::function<Result<Report>(const Plan&)>& execute) {
   Result<Scenario> scenario = load_scenario(arguments.scenario_path);
   if (!scenario) return print_error(kExitBadUsage, scenario.error().message);
-  if (arguments.seed && (!absl::SimpleAtoi(*arguments.seed, &scenario->seed) || scenario->seed > kMaxSeed)) {
-    return print_error(kExitBadUsage, fmt::format("--seed {} is invalid; expected a decimal integer from 0 to {}",
-                                                  quote_text(*arguments.seed), kMaxSeed));
-  }
+  scenario->seed = arguments.seed.value_or(scenario->seed);
   std::error_code ignored;
   if (std::filesystem::equivalent(arguments.report_path, arguments.scenario_path, ignored)) {
     return print_error(kExitBadUsage, "--report names the scenario file");
@@ -52,13 +49,26 @@ int execute_scenario(const Arguments& arguments, const std::function<Result<Repo
 
 }  // namespace
 
+CLI::Validator make_seed_validator() {
+  const auto normalize_seed = [](std::string& text) -> std::string {
+    uint64_t seed = 0;
+    if (!absl::SimpleAtoi(text, &seed) || seed > kMaxSeed)
+      return fmt::format("{} is invalid; expected a decimal integer from 0 to {}", quote_text(text), kMaxSeed);
+    text = std::to_string(seed);
+    return {};
+  };
+  return {normalize_seed, ""};
+}
+
 CLI::App* add_scenario_command(CLI::App& app, const std::string& name, const std::string& description, int& exit_status,
                                std::function<Result<Report>(const Plan&)> execute) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command = app.add_subcommand(name, description);
   command->add_option("SCENARIO", arguments->scenario_path, "The scenario's TOML file")->required();
   command->add_option("--report", arguments->report_path, "Write the report to this JSON file");
-  command->add_option("--seed", arguments->seed, "Replace the scenario's seed")->type_name("N");
+  command->add_option("--seed", arguments->seed, "Replace the scenario's seed")
+      ->type_name("N")
+      ->transform(make_seed_validator());
   command->callback(
       [arguments, &exit_status, execute = std::move(execute)] { exit_status = execute_scenario(*arguments, execute); });
   return command;

@@ -12,6 +12,9 @@ namespace feedrelay::lab {
 inline constexpr int kExitFailure = 1;
 inline constexpr int kExitBadUsage = 2;
 
+// A transform for a seed option. CLI11 alone would read 010 as octal, and clamp a number that is too large.
+CLI::Validator make_seed_validator();
+
 // `execute` runs when the subcommand is chosen, and `exit_status` is set afterwards. Returns the subcommand.
 CLI::App* add_scenario_command(CLI::App& app, const std::string& name, const std::string& description, int& exit_status,
                                std::function<Result<Report>(const Plan&)> execute);

@@ -4,28 +4,19 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <thread>
 
 #include "archive/replica_placement.h"
 #include "lab/check/scenario_command.h"
 #include "lab/simulate/log_context.h"
 #include "lab/simulate/simulation.h"
 #include "lab/simulate/sweep.h"
+#include "runtime/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {
 
 constexpr double kDiskOverheadFactor = 1.5;
-const CLI::Range kSeedRange(int64_t{0}, std::numeric_limits<int64_t>::max() / 2);
 const CLI::Range kJobRange(1, 1024);
-
-size_t count_cores() { return std::max(1U, std::thread::hardware_concurrency()); }
-
-// CLI11 would read 010 as octal.
-std::string remove_leading_zeros(std::string text) {
-  while (text.size() > 1 && text.front() == '0') text.erase(0, 1);
-  return text;
-}
 
 // Simulated disks are in memory.
 Result<> check_memory(const Plan& plan) {
@@ -42,15 +33,14 @@ Result<> check_memory(const Plan& plan) {
 
 void add_sweep_command(CLI::App& app, int& exit_status) {
   struct Arguments {
-    int64_t first_seed = 0;
+    uint64_t first_seed = 0;
     int64_t seed_count = 100;
-    size_t job_count = count_cores();
+    size_t job_count = count_available_cores();
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command = app.add_subcommand("sweep", "Simulate the random scenarios of a range of seeds");
   command->add_option("--first", arguments->first_seed, "The first seed")
-      ->transform(remove_leading_zeros)
-      ->check(kSeedRange)
+      ->transform(make_seed_validator())
       ->capture_default_str();
   command->add_option("--count", arguments->seed_count, "The number of seeds")
       ->check(CLI::Range(1, 1'000'000'000))
@@ -68,10 +58,8 @@ void add_sweep_command(CLI::App& app, int& exit_status) {
 
 void add_generate_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("generate", "Print the random scenario of a seed");
-  const CLI::Option* seed = command->add_option("SEED", "A seed, as in sweep")
-                                ->required()
-                                ->transform(remove_leading_zeros)
-                                ->check(kSeedRange);
+  const CLI::Option* seed =
+      command->add_option("SEED", "A seed, as in sweep")->required()->transform(make_seed_validator());
   const CLI::Option* reduce =
       command->add_flag("--reduce")->description("Leave out the events that the seed's failure does not need");
   command->callback([seed, reduce] {
@@ -83,7 +71,7 @@ void add_generate_command(CLI::App& app) {
 }  // namespace
 
 void add_simulate_commands(CLI::App& app, int& exit_status) {
-  const auto options = std::make_shared<SimulationOptions>(SimulationOptions{.thread_count = count_cores()});
+  const auto options = std::make_shared<SimulationOptions>(SimulationOptions{.thread_count = count_available_cores()});
   const auto simulate = [options](const Plan& plan) -> Result<Report> {
     configure_simulation_logging();
     return check_memory(plan).map([&] { return Simulation(plan, *options).finish(); });
