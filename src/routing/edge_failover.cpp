@@ -20,9 +20,9 @@ bool EdgeFailover::is_about_to_fail(Instant now, const EdgeSession& session) {
   return now >= warning_time;
 }
 
-void EdgeFailover::review_sessions(Instant now, bool is_accepted) {
+void EdgeFailover::review_sessions(Instant now) {
   std::vector<EdgeSession>& sessions = pool_.get_sessions();
-  const bool is_primary_overdue = is_accepted && !sessions.empty() && is_about_to_fail(now, sessions[0]);
+  const bool is_primary_overdue = pool_.is_accepted() && !sessions.empty() && is_about_to_fail(now, sessions[0]);
   const bool has_become_overdue = is_primary_overdue && overdue_since_ == kNever;
   overdue_since_ = is_primary_overdue ? std::min(overdue_since_, now) : kNever;
   bool has_primary_failed = false;

@@ -13,7 +13,7 @@ class EdgeFailover {
       : pool_(pool), host_(host), wakeup_(wakeup) {}
 
   // Updates the health of each session, and makes the claims due whose answers a failover needs.
-  void review_sessions(Instant now, bool is_accepted);
+  void review_sessions(Instant now);
   // A replaced primary does not get its position back by recovering, so the subscription does not oscillate.
   void choose_primary(Instant now);
   void assign_claims(Instant now);

@@ -57,6 +57,9 @@ class EdgePool {
   EdgePool(std::string feed, uint64_t subscription_id, SubscriberHost& host);
 
   const std::string& get_feed() const { return feed_; }
+  // True once an edge has accepted the subscription.
+  bool is_accepted() const { return is_accepted_; }
+  void mark_accepted() { is_accepted_ = true; }
   // The first one has the primary claim.
   std::vector<EdgeSession>& get_sessions() { return sessions_; }
   EdgeSession* find_session(PeerId peer);
@@ -124,6 +127,7 @@ class EdgePool {
   SubscriberHost& host_;
   const std::string feed_;
   const uint64_t subscription_id_;
+  bool is_accepted_ = false;
   Buffer ticket_;
   WallTime ticket_expiry_;
   Duration round_trip_{};

@@ -18,14 +18,9 @@ constexpr int kMaxBackoffFactor = 10;
 
 }  // namespace
 
-void EdgeSearch::mark_accepted() {
-  is_accepted_ = true;
-  search_time_ = kNever;
-}
-
 void EdgeSearch::mark_reachable(Instant now, EdgeSession& session) {
   if (session.stage != DialStage::kProbing) {
-    if (!is_accepted_) search_time_ = std::max(search_time_, now + kCookieHedgeDelay);
+    if (!pool_.is_accepted()) search_time_ = std::max(search_time_, now + kCookieHedgeDelay);
     return;
   }
   const Duration answer_timeout = get_retransmit_delay(pool_.get_round_trip(), 1);
@@ -53,9 +48,9 @@ void EdgeSearch::add_candidates(Instant now, std::vector<NodeContact> edges) {
 }
 
 void EdgeSearch::postpone_request(Instant now, const Verdict& verdict) {
-  const Duration delay = verdict.decision == Decision::kRefused && !is_accepted_
+  const Duration delay = verdict.decision == Decision::kRefused && !pool_.is_accepted()
                              ? std::clamp<Duration>(verdict.retry_after.value_or(0s), 100ms, 60s)
-                             : apply_backoff(100ms, request_count_, is_accepted_ ? 1s : 2s);
+                             : apply_backoff(100ms, request_count_, pool_.is_accepted() ? 1s : 2s);
   request_time_ = now + random_.draw_duration(delay, delay * 3 / 2);
 }
 
@@ -63,8 +58,8 @@ void EdgeSearch::ask_directory(Instant now) {
   if (directory_.has_request()) return;
   if (now < request_time_) return wakeup_.schedule(request_time_);
   ++request_count_;
-  directory_.start_request(now, {0, pool_.get_feed(), is_accepted_, pool_.list_tried_edges(now)},
-                           is_accepted_ && pool_.has_spare_time());
+  directory_.start_request(now, {0, pool_.get_feed(), pool_.is_accepted(), pool_.list_tried_edges(now)},
+                           pool_.is_accepted() && pool_.has_spare_time());
 }
 
 bool EdgeSearch::is_dial_overdue(Instant now, const EdgeSession& session) const {
@@ -163,7 +158,7 @@ bool EdgeSearch::start_handshakes(Instant now) {
 
 void EdgeSearch::search_primary(Instant now) {
   pace_.continue_search(now, pool_.has_spare_time(), pool_.is_starved(), pool_.get_round_trip());
-  // handle_placement sets search_time_ when the directory has named new candidates.
+  // add_candidates sets search_time_ when the directory has named new candidates.
   if (now >= std::exchange(search_time_, kNever) && pool_.has_candidate(now, false)) pace_.hasten_round(now);
   // While an edge that has answered waits for its handshake, further candidates would only wait behind it.
   if (!start_handshakes(now)) return;

@@ -18,7 +18,7 @@ class EdgeSearch {
   // Before the acceptance.
   void search_first_edge(Instant now);
   void hasten_dial(Instant now) { search_time_ = now; }
-  void mark_accepted();
+  void end_first_search() { search_time_ = kNever; }
 
   // While no edge is usable, or the subscription is starved.
   void search_primary(Instant now);
@@ -52,7 +52,6 @@ class EdgeSearch {
   Wakeup& wakeup_;
   Random& random_;
   SearchPace pace_;
-  bool is_accepted_ = false;
   Instant request_time_ = kLongAgo;  // The directory is not asked again before this.
   uint32_t request_count_ = 0;
   Instant search_time_ = kNever;  // When to dial the next candidate.

@@ -38,7 +38,7 @@ class Selector final : public EdgeSelector {
     if (EdgeSession* session = pool_.find_session(peer)) {
       pool_.close_session(now, *session, true);
       // Only the gateways' refusal is final, and a search whose edges answer its probes does not ask them.
-      if (is_rejection(reason) && is_accepted()) search_.ask_directory(now);
+      if (is_rejection(reason) && pool_.is_accepted()) search_.ask_directory(now);
     }
     directory_.remove_peer(now, peer, reason);
     if (const std::optional<CloseReason> rejection = directory_.find_rejection(); rejection && !is_finished_) {
@@ -70,7 +70,7 @@ class Selector final : public EdgeSelector {
     if (session == nullptr || session->is_pulled == is_pulling) return;
     session->is_pulled = is_pulling;
     // The claim must precede the pull. The rest waits for poll, since the caller may be iterating over get_edges().
-    if (is_accepted()) failover_.assign_claims(now);
+    if (pool_.is_accepted()) failover_.assign_claims(now);
     // The reason may be that the primary edge drains, and that its notice was lost.
     EdgeSession& primary = pool_.get_sessions()[0];
     if (is_pulling && session != &primary && primary.unanswered_count == 0) primary.send_time = now;
@@ -87,8 +87,6 @@ class Selector final : public EdgeSelector {
   void review_edges(Instant now) override { reconcile(now); }
 
  private:
-  bool is_accepted() const { return verdict_ && verdict_->decision == Decision::kAccepted; }
-
   void report_verdict(Instant now, const Verdict& verdict) {
     if (verdict_ && verdict_->decision == verdict.decision && verdict_->reason == verdict.reason) return;
     const bool was_queued = verdict_ && verdict_->decision == Decision::kQueued;
@@ -104,9 +102,9 @@ class Selector final : public EdgeSelector {
     const Verdict& verdict = reply.verdict;
     spdlog::debug("the directory names {} edges", reply.edges.size());
     if (verdict.decision == Decision::kAccepted) {
-      if (!is_accepted()) pool_.set_round_trip(directory_.get_round_trip());
+      if (!pool_.is_accepted()) pool_.set_round_trip(directory_.get_round_trip());
       search_.add_candidates(now, std::move(reply.edges));
-    } else if (verdict.decision <= Decision::kRefused && (!is_accepted() || verdict.is_final_refusal())) {
+    } else if (verdict.decision <= Decision::kRefused && (!pool_.is_accepted() || verdict.is_final_refusal())) {
       report_verdict(now, verdict);
     }
     search_.postpone_request(now, verdict);
@@ -114,14 +112,15 @@ class Selector final : public EdgeSelector {
 
   void handle_claim_reply(Instant now, EdgeSession& session) {
     const Denial denial = session.denial;
-    if (is_accepted()) {
+    if (pool_.is_accepted()) {
       if (session.kind != ClaimKind::kMove) return;
       if (denial == Denial::kNone) return pool_.move_to_front(session);
       session.set_kind(now, ClaimKind::kStandby);
     } else if (session.kind == ClaimKind::kPrimary && denial == Denial::kNone) {
       pool_.move_to_front(session);
+      pool_.mark_accepted();
       report_verdict(now, {});
-      search_.mark_accepted();
+      search_.end_first_search();
     } else if (is_regional(denial) || denial == Denial::kCpuSaturated) {
       // The room has gone since the directory answered, and handshakes with its other edges would only add to the load.
       // The directory queues or refuses this request.
@@ -142,8 +141,8 @@ class Selector final : public EdgeSelector {
       directory_.close();
       return pool_.clear();
     }
-    failover_.review_sessions(now, is_accepted());
-    if (is_accepted()) {
+    failover_.review_sessions(now);
+    if (pool_.is_accepted()) {
       maintain_subscription(now);
     } else {
       pursue_admission(now);
