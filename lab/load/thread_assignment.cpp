@@ -10,6 +10,8 @@ namespace {
 
 // The timers and status messages of a subscription cost about as much as this much media.
 constexpr DataRate kFixedCost = DataRate::from_mbps(15);
+// Hashing, decrypting and verifying a feed cost about as much as this many of its subscriptions.
+constexpr double kFeedCost = 4;
 
 }  // namespace
 
@@ -18,7 +20,9 @@ constexpr DataRate kFixedCost = DataRate::from_mbps(15);
 std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count) {
   std::vector<double> feed_loads(plan.feeds.size());
   for (const PlannedSubscription& subscription : plan.subscriptions) {
-    feed_loads[subscription.feed] += (plan.feeds[subscription.feed].bitrate + kFixedCost).to_mbps();
+    const DataRate bitrate = plan.feeds[subscription.feed].bitrate;
+    double& load = feed_loads[subscription.feed];
+    load = std::max(load, kFeedCost * bitrate.to_mbps()) + (bitrate + kFixedCost).to_mbps();
   }
   std::vector<double> feed_offsets(feed_loads.size());
   std::exclusive_scan(feed_loads.begin(), feed_loads.end(), feed_offsets.begin(), 0.0);
