@@ -241,7 +241,7 @@ class Directory final : public RelayAdmissionService {
     }
     query.excluded_edges = {&edge->contact.name, 1};
     client.reply = {};
-    client.reply.edges = draw_edges(region_, query, kPlacedEdgeCount - 1, random_);
+    client.reply.edges = draw_standby_edges(region_, query, kPlacedEdgeCount - 1, placement_counts_[query.feed]++);
     client.reply.edges.insert(client.reply.edges.begin(), edge->contact);
     ++status_.accepted_requests;
     send_reply(client);
@@ -330,6 +330,7 @@ class Directory final : public RelayAdmissionService {
   const std::string name_;
   RelayAdmissionHost& host_;
   Random random_;
+  std::map<FeedKey, uint64_t> placement_counts_;
   std::shared_ptr<const NetworkConfig> config_;
   RegionView region_;
   ReportSchedule schedule_{region_, host_};

@@ -14,6 +14,8 @@ constexpr double kFeedCost = 7;
 // kToleratedSubscriptions, so that a small imbalance does not open the feed on another edge.
 constexpr double kToleratedImbalance = 1.1;
 constexpr double kToleratedSubscriptions = 2 * kFeedCost;
+// The subscribers that share a standby take at most this fraction of any edge's uplink.
+constexpr double kMaxStandbyGroupFill = 0.05;
 constexpr size_t kSampledEdgeCount = 16;
 constexpr double kMinRelativeRoom = 0.25;
 
@@ -63,10 +65,11 @@ double get_room(const EdgeView& edge, const PlacementQuery& query) {
 
 // Weighted sampling without replacement: the smallest draws from exponential distributions whose rates are the weights.
 std::vector<NodeContact> draw_by_room(const std::vector<const EdgeView*>& edges, const PlacementQuery& query,
-                                      size_t count, Random& random) {
+                                      size_t count, uint64_t seed) {
   std::vector<std::pair<double, const EdgeView*>> draws;
   draws.reserve(edges.size());
   for (const EdgeView* edge : edges) {
+    Random random(hash_text(edge->contact.name, seed));
     draws.emplace_back(-std::log1p(-random.draw_fraction()) / get_room(*edge, query), edge);
   }
   const auto end = draws.begin() + static_cast<ptrdiff_t>(std::min(count, draws.size()));
@@ -102,13 +105,17 @@ Denial explain_missing_edge(const RegionView& region, Instant now) {
   return denial;
 }
 
-std::vector<NodeContact> draw_edges(const RegionView& region, const PlacementQuery& query, size_t count,
-                                    Random& random) {
+std::vector<NodeContact> draw_standby_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                            uint64_t placement_index) {
   std::vector<const EdgeView*> edges;
+  DataRate group_load = query.bitrate * (4 * kFeedCost);
   for (const EdgeView& edge : region.get_edges()) {
-    if (can_serve(edge, query)) edges.push_back(&edge);
+    if (!can_serve(edge, query)) continue;
+    edges.push_back(&edge);
+    group_load = std::min(group_load, edge.report.uplink_rate * kMaxStandbyGroupFill);
   }
-  return draw_by_room(edges, query, count, random);
+  const auto group_size = static_cast<uint64_t>(group_load / query.bitrate) / region.get_gateway_count();
+  return draw_by_room(edges, query, count, mix_bits(query.feed) + placement_index / std::max<uint64_t>(group_size, 1));
 }
 
 std::vector<NodeContact> draw_failover_edges(const RegionView& region, const PlacementQuery& query, size_t count,
@@ -125,7 +132,8 @@ std::vector<NodeContact> draw_failover_edges(const RegionView& region, const Pla
   }
   std::vector<NodeContact> contacts;
   for (const auto* edges : {&recent_edges, &other_edges, &tried_edges}) {
-    std::ranges::move(draw_by_room(*edges, query, count - contacts.size(), random), std::back_inserter(contacts));
+    std::ranges::move(draw_by_room(*edges, query, count - contacts.size(), random.draw_bits()),
+                      std::back_inserter(contacts));
   }
   return contacts;
 }
@@ -143,7 +151,7 @@ std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const Plac
     most_room = std::max(most_room, get_room(edge, query));
   }
   std::erase_if(edges, [&](const EdgeView* edge) { return get_room(*edge, query) < most_room * kMinRelativeRoom; });
-  return draw_by_room(edges, query, count, random);
+  return draw_by_room(edges, query, count, random.draw_bits());
 }
 
 }  // namespace feedrelay

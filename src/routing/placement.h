@@ -24,14 +24,16 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query);
 Denial explain_missing_edge(const RegionView& region, Instant now);
 
 // Draws up to `count` distinct edges with a probability proportional to their room, so that the subscribers of a failed
-// edge spread. Linear in the number of edges.
-std::vector<NodeContact> draw_edges(const RegionView& region, const PlacementQuery& query, size_t count,
-                                    Random& random);
-// The same in constant time, from a sample of the edges, and without those that have much less room than the others.
+// edge spread. A few consecutive placements of a feed, counted by `placement_index`, get the same result at every
+// gateway, so that the failure opens the feed on few edges. Linear in the number of edges.
+std::vector<NodeContact> draw_standby_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                            uint64_t placement_index);
+// Draws independently and in constant time, from a sample of the edges, and without those that have much less room than
+// the others.
 std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const PlacementQuery& query, size_t count,
                                             Random& random);
-// As draw_edges, for a subscriber whose edges have failed. Leaves out edges whose report is overdue. Those that have
-// just reported come first, and the excluded ones last.
+// Draws independently, for a subscriber whose edges have failed. Leaves out edges whose report is overdue. Those that
+// have just reported come first, and the excluded ones last.
 std::vector<NodeContact> draw_failover_edges(const RegionView& region, const PlacementQuery& query, size_t count,
                                              Random& random);
 
