@@ -17,6 +17,8 @@ namespace {
 
 constexpr size_t kReceiveBatchSize = 16;
 constexpr size_t kMaxReceiveBytes = 65536;
+// Sixteen GRO batches would displace each other from the L2 cache before they are processed.
+constexpr size_t kLargeReceiveBatchSize = 3;
 
 bool set_option(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
@@ -69,11 +71,21 @@ class ReceiveBatch {
     }
   }
 
-  size_t read_messages(int descriptor) {
+  // Returns true if more messages may be waiting.
+  bool read_messages(int descriptor) {
     for (size_t index = 0; index < message_count_; ++index) reset_header(index);
-    const int count = recvmmsg(descriptor, headers_.data(), kReceiveBatchSize, MSG_DONTWAIT, nullptr);
-    return message_count_ = static_cast<size_t>(std::max(count, 0));
+    const size_t max_count = expects_large_messages_ ? kLargeReceiveBatchSize : kReceiveBatchSize;
+    const int count = recvmmsg(descriptor, headers_.data(), static_cast<unsigned>(max_count), MSG_DONTWAIT, nullptr);
+    message_count_ = static_cast<size_t>(std::max(count, 0));
+    if (count > 0) {
+      expects_large_messages_ = std::any_of(headers_.begin(), headers_.begin() + count, [](const mmsghdr& header) {
+        return header.msg_len > kMaxReceiveBytes / 4;
+      });
+    }
+    return message_count_ == max_count;
   }
+
+  size_t get_message_count() const { return message_count_; }
 
   // Returns the datagram count.
   size_t deliver_messages(const SocketAddress& local, const UdpSocket::ReceiveCallback& on_receive) {
@@ -138,6 +150,7 @@ class ReceiveBatch {
   std::array<Slot, kReceiveBatchSize> slots_;
   std::array<mmsghdr, kReceiveBatchSize> headers_{};
   size_t message_count_ = 0;
+  bool expects_large_messages_ = false;
   std::vector<Datagram> run_;
 };
 
@@ -200,10 +213,10 @@ size_t UdpSocket::receive(const ReceiveCallback& on_receive, size_t datagram_lim
   thread_local ReceiveBatch batch;
   const SocketAddress local = reports_local_address_ ? address_ : SocketAddress{};
   size_t datagram_count = 0;
-  for (size_t call_index = 0; call_index < kReadsPerCall / kReceiveBatchSize; ++call_index) {
-    const size_t message_count = batch.read_messages(get_descriptor());
+  for (size_t message_count = 0; message_count < kReadsPerCall; message_count += batch.get_message_count()) {
+    const bool has_more = batch.read_messages(get_descriptor());
     datagram_count += batch.deliver_messages(local, on_receive);
-    if (message_count < kReceiveBatchSize || datagram_count >= datagram_limit) break;
+    if (!has_more || datagram_count >= datagram_limit) break;
   }
   return datagram_count;
 }
