@@ -34,6 +34,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   void poll_node();
 
   void send(const Route& route, std::span<const Datagram> datagrams) override;
+  bool has_zero_copy() const override { return true; }
 
  private:
   friend class Machine;

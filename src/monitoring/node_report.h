@@ -30,6 +30,8 @@ inline constexpr auto kSendCounterFields = std::to_array<CounterField<SendCounte
 inline constexpr auto kEndpointCounterFields = std::to_array<CounterField<EndpointCounters>>({
     {&EndpointCounters::malformed_datagrams, "malformed_datagrams", "Datagrams that could not be parsed."},
     {&EndpointCounters::unauthenticated_datagrams, "unauthenticated_datagrams", "Datagrams that no key verified."},
+    {&EndpointCounters::unlisted_datagrams, "unlisted_datagrams",
+     "Untagged media datagrams that arrived without their digest list."},
     {&EndpointCounters::replayed_datagrams, "replayed_datagrams", "Control datagrams that had arrived before."},
     {&EndpointCounters::completed_handshakes, "completed_handshakes", "Handshakes that succeeded."},
     {&EndpointCounters::failed_handshakes, "failed_handshakes", "Handshakes that failed or timed out."},
@@ -41,6 +43,8 @@ inline constexpr auto kUdpSendCounterFields = std::to_array<CounterField<UdpSend
     {&UdpSendCounters::bytes, "sent_bytes", "UDP payload that the kernel accepted."},
     {&UdpSendCounters::messages, "sent_messages", "GSO batches and single datagrams that the kernel accepted."},
     {&UdpSendCounters::failed_datagrams, "failed_datagrams", "Datagrams dropped because sending failed."},
+    {&UdpSendCounters::zero_copy_messages, "zero_copy_messages",
+     "Sends that left from the packet memory without a copy."},
     {&UdpSendCounters::refused_gso_batches, "refused_gso_batches",
      "GSO batches that had to be sent as single datagrams."},
 });

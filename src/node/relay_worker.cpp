@@ -93,6 +93,8 @@ ConnectionHandler* RelayWorker::accept(Instant now, Connection& connection) {
       remove_peer(now, *previous->second, CloseReason::kClosedByPeer);
     }
     connection.extend_idle_timeout();
+    if (self_->role == Role::kGateway && config_->find_node(identity.name)->region == self_->region)
+      peer.link->set_regional();
     peer.node_name = identity.name;
     node_peers_[identity.name] = &peer;
   }

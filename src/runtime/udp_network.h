@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
+#include "runtime/packet_splicer.h"
 #include "runtime/udp_sender.h"
 #include "runtime/udp_socket.h"
 #include "wire/datagram.h"
@@ -29,6 +30,7 @@ class UdpNetwork final : public Network {
 
   // Uses the socket bound to route.local; failing that one with its port, or the first that can reach route.remote.
   void send(const Route& route, std::span<const Datagram> datagrams) override;
+  bool has_zero_copy() const override { return can_splice_packets(); }
 
   const std::vector<UdpSocket>& get_sockets() const { return sockets_; }
   UdpCounters read_counters() const;

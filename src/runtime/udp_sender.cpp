@@ -9,13 +9,13 @@
 
 #include "runtime/clock.h"
 #include "runtime/native_address.h"
+#include "runtime/packet_splicer.h"
 #include "runtime/staging_buffer.h"
 
 namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxUdpPayloadBytes = 65507;
-constexpr size_t kMaxGsoSegments = 64;  // UDP_MAX_SEGMENTS in Linux 6.1.
 
 // EIO: the route has no checksum offload, or uses IPsec. EINVAL and EMSGSIZE: a segment exceeds the path MTU.
 bool may_be_gso_refusal(int error) { return error == EIO || error == EINVAL || error == EMSGSIZE; }
@@ -95,12 +95,17 @@ class SendBatch {
       const int sent_count =
           sendmmsg(socket_.get_descriptor(), &headers_[index], static_cast<unsigned>(message_count_ - index), 0);
       if (sent_count < 0) handle_error(messages_[index++], errno);
-      for (int remaining = sent_count; remaining > 0; --remaining, ++index) {
-        counters_.datagrams += messages_[index].datagram_count;
-        counters_.bytes += headers_[index].msg_len;
-        ++counters_.messages;
-      }
+      for (int remaining = sent_count; remaining > 0; --remaining, ++index)
+        count_message(messages_[index].datagram_count, headers_[index].msg_len);
     }
+  }
+
+  // Returns false if the GSO batch `segments` has to be copied after all.
+  bool splice_message(std::span<const Datagram> segments) {
+    if (!splice_segments(socket_.get_descriptor(), add_header(segments, nullptr), segments)) return false;
+    count_message(segments.size(), (segments.size() - 1) * segments.front().get_size() + segments.back().get_size());
+    ++counters_.zero_copy_messages;
+    return true;
   }
 
  private:
@@ -111,10 +116,25 @@ class SendBatch {
     alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
-  void add_message(std::span<const Datagram> segments, uint8_t* const* addresses) {
+  void count_message(size_t datagram_count, size_t byte_count) {
+    counters_.datagrams += datagram_count;
+    counters_.bytes += byte_count;
+    ++counters_.messages;
+  }
+
+  msghdr& add_header(std::span<const Datagram> segments, uint8_t* const* addresses) {
     Message& message = messages_[message_count_] = {segments.data(), addresses, segments.size(), {}};
     msghdr& header = headers_[message_count_++].msg_hdr;
     header = {&destination_, destination_.get_size(), &vectors_[vector_count_], 0, message.control.data(), 0};
+    if (segments.size() > 1) {
+      append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segments[0].get_size()));
+    }
+    if (socket_.is_wildcard() && !is_wildcard(route_.local)) append_source_address(header, route_.local);
+    return header;
+  }
+
+  void add_message(std::span<const Datagram> segments, uint8_t* const* addresses) {
+    msghdr& header = add_header(segments, addresses);
     const uint8_t* vector_end = nullptr;
     for (size_t index = 0; index < segments.size(); ++index) {
       if (index == 0 || addresses[index] != vector_end) header.msg_iov[header.msg_iovlen++] = {addresses[index], 0};
@@ -122,10 +142,6 @@ class SendBatch {
       vector_end = addresses[index] + segments[index].get_size();
     }
     vector_count_ += header.msg_iovlen;
-    if (segments.size() > 1) {
-      append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segments[0].get_size()));
-    }
-    if (socket_.is_wildcard() && !is_wildcard(route_.local)) append_source_address(header, route_.local);
   }
 
   // A refusal depends on the route, so it is not remembered: one peer must not turn GSO off for the others.
@@ -153,9 +169,7 @@ class SendBatch {
   std::array<iovec, StagingBuffer::kMaxDatagramCount> vectors_;
 };
 
-}  // namespace
-
-void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
+void copy_datagrams(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
                     UdpSendCounters& counters) {
   thread_local StagingBuffer staging;
   while (!datagrams.empty()) {
@@ -169,6 +183,18 @@ void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const
         .send(prefix, needs_staging ? staging.stage(prefix).data() : addresses.data(), true);
     datagrams = datagrams.subspan(prefix.size());
   }
+}
+
+}  // namespace
+
+void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
+                    UdpSendCounters& counters) {
+  while (std::ranges::any_of(datagrams, &Datagram::is_in_packet_memory)) {
+    const std::span<const Datagram> segments = datagrams.first(count_gso_segments(datagrams));
+    if (!SendBatch(socket, route, counters).splice_message(segments)) copy_datagrams(socket, route, segments, counters);
+    datagrams = datagrams.subspan(segments.size());
+  }
+  copy_datagrams(socket, route, datagrams, counters);
 }
 
 }  // namespace feedrelay

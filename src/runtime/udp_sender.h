@@ -11,6 +11,7 @@ struct UdpSendCounters {
   uint64_t datagrams = 0;
   uint64_t bytes = 0;     // Of UDP payload.
   uint64_t messages = 0;  // A GSO batch is one message.
+  uint64_t zero_copy_messages = 0;
   uint64_t failed_datagrams = 0;
   uint64_t refused_gso_batches = 0;  // Their datagrams were then sent one by one.
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "transport/connection.h"
+#include "wire/codec.h"
 
 namespace feedrelay {
 
@@ -36,11 +37,23 @@ struct MediaFormatsFrame {
   static constexpr uint8_t kType = 4;
   bool is_answer = false;
   bool reads_bundles = false;
+  bool reads_digest_lists = false;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(is_answer);
     if (!has_ended(visit)) visit(reads_bundles);
+    if (!has_ended(visit)) visit(reads_digest_lists);
   }
+};
+
+// See digest_lists.h.
+inline constexpr uint8_t kDigestListFrameType = 5;
+
+// Too many packets have arrived without their digest list.
+struct PauseListsFrame {
+  static constexpr uint8_t kType = 6;
+  template <class Visitor>
+  void visit_fields(Visitor& /*visit*/) {}
 };
 
 }  // namespace feedrelay

@@ -28,6 +28,7 @@ struct DialOptions {
 struct EndpointCounters {
   uint64_t malformed_datagrams = 0;
   uint64_t unauthenticated_datagrams = 0;
+  uint64_t unlisted_datagrams = 0;
   uint64_t replayed_datagrams = 0;
   uint64_t completed_handshakes = 0;
   uint64_t failed_handshakes = 0;

@@ -29,6 +29,8 @@ class LinkSender {
     paths_.set_shared_rates(path_rates, other_demand);
   }
   bool has_shared_rates() const { return paths_.has_shared_rates(); }
+  // The peer is a relay in the region of this gateway, so bandwidth is cheaper than CPU time.
+  void set_regional() { is_regional_ = true; }
   // Sends a message of another protocol on the best path.
   void send_message(Bytes message) { connection_.send_message(paths_.get_ranking().front(), message); }
 
@@ -70,6 +72,7 @@ class LinkSender {
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
   bool is_suspended(Instant now) const;
   bool is_rate_available(Instant now, const SendStream& stream, Instant slot);
+  bool can_afford_digest_lists(const Path& path, Duration time_left) const;
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
   bool can_append_progress() const;
   bool may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const;
@@ -99,6 +102,7 @@ class LinkSender {
   Instant progress_loss_time_ = kLongAgo;  // When a report last showed that several progress messages were lost.
   Instant send_deadline_ = kNever;
   Instant degraded_since_ = kNever;
+  bool is_regional_ = false;
   bool has_report_ = false;
   bool needs_progress_ = false;
   bool has_time_for_ticks_ = false;

@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "transport/digest_lists.h"
 #include "transport/endpoint.h"
 #include "wire/block_cipher.h"
 
@@ -16,8 +17,10 @@ void tag_packets(BlockCipher& cipher, std::span<const Packet* const> packets, Bl
 // The authentic packets of a run of media datagrams, valid while both this object and the datagrams are.
 class VerifiedPackets {
  public:
-  // There is at least one datagram, and each has a tag. Counts the rejected ones in `counters`.
-  VerifiedPackets(BlockCipher& cipher, std::span<const Datagram> datagrams, EndpointCounters& counters);
+  // There is at least one datagram, and each has a tag. Counts the rejected ones in `counters`. `digest_list` may be
+  // null.
+  VerifiedPackets(BlockCipher& cipher, DigestList* digest_list, std::span<const Datagram> datagrams,
+                  EndpointCounters& counters);
 
   std::span<const Packet* const> get_packets() const { return packets_; }
 

@@ -77,6 +77,7 @@ class Scheduler {
   bool is_saturated() const { return is_saturated_; }
   // True if a burst is short on the uplink.
   bool has_fast_uplink() const { return uplink_rate_.get_bytes(kUplinkBurst) > kMaxBurstPackets * kFullPacketBytes; }
+  bool has_spare_uplink() const { return demand_ < uplink_rate_ * 0.8; }
   const LinkPolicy& get_policy() const { return policy_; }
 
   LinkSender* find_link(uint64_t id) const;

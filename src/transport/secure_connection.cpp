@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kChallengeInterval = 10ms;
 constexpr Duration kLongIdleTimeout = 2min;
+constexpr Duration kListPause = 2min;
 
 // Only the reasons that concern certificates mean the same at both ends.
 CloseReason translate_peer_reason(CloseReason reason) {
@@ -133,14 +134,16 @@ void SecureConnection::receive_control(Instant now, const Route& route, const Co
 }
 
 void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame) {
+  if (digest_list_ && digest_list_->read_frame(frame)) return deliver_listed_packets(now, path_index);
   PathState& path = paths_[path_index];
   if (const auto close_frame = decode_message<CloseFrame>(frame)) {
     discard();
     handler_->on_closed(now, translate_peer_reason(close_frame->reason));
   } else if (const auto formats_frame = decode_message<MediaFormatsFrame>(frame)) {
-    peer_formats_ = formats_frame->reads_bundles ? MediaFormats::kPartsAndBundles : MediaFormats::kParts;
-    if (!formats_frame->is_answer)
-      send_frame_on_all_paths(encode_message(MediaFormatsFrame{.is_answer = true, .reads_bundles = true}));
+    peer_formats_ = formats_frame;
+    if (!formats_frame->is_answer) send_frame_on_all_paths(announce_media_formats(true));
+  } else if (decode_message<PauseListsFrame>(frame)) {
+    list_pause_end_ = now + kListPause;
   } else if (const auto token_frame = decode_message<AddressTokenFrame>(frame)) {
     if (is_dialler()) {
       send_frame(path_index, *path.route, frame);
@@ -150,6 +153,14 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
       path.challenge.reset();
     }
   }
+}
+
+void SecureConnection::deliver_listed_packets(Instant now, size_t path_index) {
+  const std::vector<PacketRef> references = digest_list_->take_listed_packets();
+  if (digest_list_->take_pause_request()) send_frame_on_all_paths(encode_message(PauseListsFrame{}));
+  std::vector<const Packet*> packets(references.size());
+  std::ranges::transform(references, packets.begin(), &PacketRef::get);
+  if (!packets.empty()) handler_->on_media(now, path_index, packets);
 }
 
 // `route` carried the newest authentic datagram of the path.
@@ -208,7 +219,7 @@ size_t SecureConnection::find_media_path(const Route& route) const {
 void SecureConnection::receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   prefetch_object(*this);
   __builtin_prefetch(handler_);
-  const VerifiedPackets verified(receive_tag_cipher_, datagrams, table_.get_counters());
+  const VerifiedPackets verified(receive_tag_cipher_, digest_list_.get(), datagrams, table_.get_counters());
   if (verified.get_packets().empty()) return;
   record_authentic_input(now);
   handler_->on_media(now, find_media_path(route), verified.get_packets());

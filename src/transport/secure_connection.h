@@ -8,8 +8,10 @@
 #include <optional>
 #include <vector>
 
+#include "transport/connection_frames.h"
 #include "transport/connection_table.h"
 #include "transport/dial_handshake.h"
+#include "transport/digest_lists.h"
 #include "transport/handshake_acceptor.h"
 #include "transport/media_parts.h"
 #include "wire/block_cipher.h"
@@ -47,6 +49,9 @@ class SecureConnection final : public Connection {
   void send_messages(size_t path_index, std::span<const Bytes> messages) override;
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
   void set_bundling(bool is_enabled) override { is_bundling_ = is_enabled; }
+  void allow_digest_lists(Instant now) override {
+    may_list_packets_ = now >= list_pause_end_ && network_.has_zero_copy();
+  }
   void prefetch_send_state() const override;
   void enable_media_input() override;
   void start_handshake(Instant now) override;
@@ -55,8 +60,6 @@ class SecureConnection final : public Connection {
 
  private:
   enum class Phase : uint8_t { kDialling, kEstablished, kClosed };
-  // What the peer reads besides plain media datagrams, according to its MediaFormatsFrame.
-  enum class MediaFormats : uint8_t { kUnknown, kParts, kPartsAndBundles };
 
   struct AddressChallenge {
     Route route;
@@ -80,6 +83,7 @@ class SecureConnection final : public Connection {
   void complete_dialling(Instant now, HandshakeResult result);
   void record_authentic_input(Instant now);
   void receive_frame(Instant now, size_t path_index, Bytes frame);
+  void deliver_listed_packets(Instant now, size_t path_index);
   void observe_route(Instant now, size_t path_index, const Route& route);
   void set_route(size_t path_index, const Route& route);
   size_t find_media_path(const Route& route) const;
@@ -90,6 +94,9 @@ class SecureConnection final : public Connection {
   void fail(Instant now, CloseReason reason);
 
   Datagram seal_plaintext(size_t path_index, bool is_frame, Bytes plaintext, uint8_t* output);
+  // Writes the lists and the untagged datagrams of `packets` to `datagrams`, and returns their count.
+  size_t list_packets(size_t path_index, std::span<const Packet* const> packets, Datagram* datagrams);
+  Buffer announce_media_formats(bool is_answer);
   void send_frame(size_t path_index, const Route& route, Bytes frame);
   void send_frame_on_all_paths(Bytes frame);
 
@@ -99,11 +106,13 @@ class SecureConnection final : public Connection {
   ConnectionHandler* handler_ = nullptr;
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;
-  MediaFormats peer_formats_ = MediaFormats::kUnknown;
+  std::optional<MediaFormatsFrame> peer_formats_;
+  bool may_list_packets_ = false;
   bool is_bundling_ = false;
   uint8_t peer_worker_index_ = 0;
   ConnectionId local_id_;
   Instant last_input_time_;
+  Instant list_pause_end_ = kLongAgo;
   Duration message_wait_{};
   bool has_long_idle_timeout_ = false;
   std::unique_ptr<DialHandshake> handshake_;
@@ -111,6 +120,8 @@ class SecureConnection final : public Connection {
   BlockCipher receive_tag_cipher_;
   Identity peer_;
   std::unique_ptr<MediaPartJoiner> part_joiner_;
+  // Null until this end has told the peer that it reads digest lists.
+  std::unique_ptr<DigestList> digest_list_;
 };
 
 }  // namespace feedrelay

@@ -21,6 +21,8 @@ Element* get_scratch(size_t count) {
   return elements.data();
 }
 
+size_t count_sends(size_t packet_count) { return (packet_count + kPacketsPerSend - 1) / kPacketsPerSend; }
+
 }  // namespace
 
 Datagram SecureConnection::seal_plaintext(size_t path_index, bool is_frame, Bytes plaintext, uint8_t* output) {
@@ -49,11 +51,13 @@ void SecureConnection::send_messages(size_t path_index, std::span<const Bytes> m
 void SecureConnection::send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) {
   const Route* route = find_route(path_index);
   if (!is_established() || route == nullptr) return;
-  size_t datagram_count = packets.size();
-  auto* datagrams = get_scratch<Datagram>(datagram_count + 1);
-  tag_packets(send_tag_cipher_, packets, get_scratch<Block>(datagram_count), datagrams);
-  const bool needs_bundles = is_bundling_ && has_mixed_sizes({datagrams, datagram_count});
-  if (needs_bundles && peer_formats_ == MediaFormats::kPartsAndBundles)
+  const bool needs_lists = std::exchange(may_list_packets_, false) && can_list_packets(packets);
+  const bool sends_lists = needs_lists && peer_formats_ && peer_formats_->reads_digest_lists;
+  auto* datagrams = get_scratch<Datagram>(packets.size() + count_sends(packets.size()) + 1);
+  size_t datagram_count = sends_lists ? list_packets(path_index, packets, datagrams) : packets.size();
+  if (!sends_lists) tag_packets(send_tag_cipher_, packets, get_scratch<Block>(datagram_count), datagrams);
+  const bool needs_bundles = is_bundling_ && !sends_lists && has_mixed_sizes({datagrams, datagram_count});
+  if (needs_bundles && peer_formats_ && peer_formats_->reads_bundles)
     datagram_count = bundle_datagrams(*route, {datagrams, datagram_count});
   if (!trailing_message.empty()) {
     datagrams[datagram_count++] =
@@ -64,14 +68,35 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
       std::ranges::any_of(batch, [&](const Datagram& datagram) { return exceeds_mtu(*route, datagram); });
   if (!needs_parts) {
     if (!batch.empty()) network_.send(*route, batch);
-  } else if (peer_formats_ != MediaFormats::kUnknown) {
+  } else if (peer_formats_) {
     network_.send(*route, split_datagrams(*route, batch));
   } else {
     // Until the peer has answered, IP fragments these datagrams, which it cannot do with a GSO batch.
     for (const Datagram& datagram : batch) network_.send(*route, {&datagram, 1});
   }
-  if ((needs_parts || needs_bundles) && peer_formats_ == MediaFormats::kUnknown)
-    send_frame(path_index, *route, encode_message(MediaFormatsFrame{.reads_bundles = true}));
+  if ((needs_parts || needs_bundles || needs_lists) && !peer_formats_)
+    send_frame(path_index, *route, announce_media_formats(false));
+}
+
+size_t SecureConnection::list_packets(size_t path_index, std::span<const Packet* const> packets, Datagram* datagrams) {
+  auto* sealed_list = get_scratch<std::array<uint8_t, kMaxControlDatagramBytes>>(count_sends(packets.size()));
+  size_t datagram_count = 0;
+  for (size_t index = 0; index < packets.size(); ++index) {
+    if (index % kPacketsPerSend == 0) {
+      std::array<uint8_t, kMaxMessageBytes> frame;
+      write_digest_list(packets, index, frame);
+      datagrams[datagram_count++] = seal_plaintext(path_index, true, frame, (sealed_list++)->data());
+    }
+    datagrams[datagram_count++] = {packets[index]->get_body(), packets[index]->get_empty_tag(), packets[index]};
+  }
+  return datagram_count;
+}
+
+Buffer SecureConnection::announce_media_formats(bool is_answer) {
+  if (is_media_input_enabled_ && !digest_list_)
+    digest_list_ = std::make_unique<DigestList>(table_.get_counters().unlisted_datagrams);
+  return encode_message(
+      MediaFormatsFrame{.is_answer = is_answer, .reads_bundles = true, .reads_digest_lists = digest_list_ != nullptr});
 }
 
 void SecureConnection::prefetch_send_state() const { prefetch_object(*this); }

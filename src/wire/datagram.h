@@ -49,6 +49,8 @@ struct Datagram {
     // Testing `packet` first avoids a cache miss on the body.
     return type == (packet != nullptr ? DatagramType::kMedia : DatagramType{body[0]});
   }
+  // True for an untagged media datagram at its sender. All its bytes are then the same for every peer.
+  bool is_in_packet_memory() const { return packet != nullptr && tag == packet->get_empty_tag(); }
   // Needs a tag. Returns the end of what it has written.
   uint8_t* copy_bytes(uint8_t* output) const {
     return std::copy_n(tag, kTagBytes, std::copy(body.begin(), body.end(), output));
@@ -61,6 +63,8 @@ class Network {
   // Sends `datagrams` in order, or drops them; never blocks and never calls back. They are valid only during the call.
   // Consecutive calls with the same packets are a fan-out: only the tags differ.
   virtual void send(const Route& route, std::span<const Datagram> datagrams) = 0;
+  // True if datagrams that are in the packet memory cost less to send than tagged ones.
+  virtual bool has_zero_copy() const { return false; }
 };
 
 // A single-threaded state machine. `now` never decreases.

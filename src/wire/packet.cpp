@@ -51,11 +51,14 @@ Bytes Packet::decrypt(const MediaKey& key, MutableBytes output) const {
 
 // Returns the address of the body.
 uint8_t* PacketBuilder::add_packet(const PacketHeader& header, size_t body_size) {
-  auto* packet = new (allocate_packet_memory(sizeof(Packet) + body_size)) Packet;
+  const PacketMemory memory = allocate_packet_memory(sizeof(Packet), body_size + kTagBytes);
+  std::fill_n(memory.datagram + body_size, kTagBytes, 0);
+  auto* packet = new (memory.descriptor) Packet;
+  packet->body_distance_ = static_cast<uint32_t>(static_cast<uint8_t*>(memory.descriptor) - memory.datagram);
   packet->header_ = header;
   packet->body_size_ = static_cast<uint32_t>(body_size);
   packets_.emplace_back(packet);
-  return reinterpret_cast<uint8_t*>(packet + 1);
+  return memory.datagram;
 }
 
 const Packet* PacketBuilder::add_parsed(Bytes body) {

@@ -48,7 +48,10 @@ class Packet {
   const PacketHeader& get_header() const { return header_; }
   // SHA-256 of the body, truncated to one block.
   const Block& get_digest() const { return digest_; }
-  Bytes get_body() const { return {reinterpret_cast<const uint8_t*>(this + 1), body_size_}; }
+  Bytes get_body() const { return {reinterpret_cast<const uint8_t*>(this) - body_distance_, body_size_}; }
+  // kTagBytes of zeros that follow the body in memory. They stand for the tag where a digest list authenticates the
+  // packet.
+  const uint8_t* get_empty_tag() const { return get_body().data() + body_size_; }
   size_t get_payload_size() const { return body_size_ - kMediaHeaderBytes; }
   size_t get_wire_size() const { return get_payload_size() + kMediaOverheadBytes; }
   // Writes the plaintext to the start of `output` and returns that part.
@@ -62,6 +65,7 @@ class Packet {
 
   PacketHeader header_;
   Block digest_{};
+  uint32_t body_distance_ = 0;
   uint32_t body_size_ = 0;
 };
 

@@ -11,6 +11,7 @@
 #include <new>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "base/prefetch.h"
 
@@ -95,7 +96,7 @@ ChunkHeader* find_chunk(const void* memory) {
 // Holds one reference to the chunk that its thread allocates from.
 struct ThreadArena {
   ChunkHeader* chunk = nullptr;
-  size_t used_bytes = kChunkBytes;
+  MutableBytes free_bytes;
 
   ~ThreadArena() {
     if (chunk != nullptr) release_packet_memory(chunk);
@@ -112,18 +113,21 @@ void reserve_packet_memory(DataRate bitrate, Duration delay, const std::stop_tok
   while (get_pool().get_slab_count() < slab_count && !stop.stop_requested()) get_pool().add_touched_slab();
 }
 
-void* allocate_packet_memory(size_t size) {
+PacketMemory allocate_packet_memory(size_t descriptor_size, size_t datagram_size) {
   thread_local ThreadArena arena;
-  size = (size + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes;
-  if (arena.used_bytes + size > kChunkBytes) {
+  MutableBytes& free_bytes = arena.free_bytes;
+  if (descriptor_size + datagram_size > free_bytes.size()) {
     if (arena.chunk != nullptr) release_packet_memory(arena.chunk);
     arena.chunk = get_pool().take_chunk();
-    arena.used_bytes = sizeof(ChunkHeader);
+    free_bytes = {reinterpret_cast<uint8_t*>(arena.chunk + 1), kChunkBytes - sizeof(ChunkHeader)};
   }
-  void* memory = reinterpret_cast<uint8_t*>(arena.chunk) + arena.used_bytes;
-  arena.used_bytes += size;
+  const PacketMemory memory{free_bytes.last(descriptor_size).data(), free_bytes.data()};
+  free_bytes = free_bytes.subspan(datagram_size, free_bytes.size() - datagram_size - descriptor_size);
   // The next packet is probably as large.
-  prefetch_bytes(static_cast<uint8_t*>(memory) + size, std::min(size, kChunkBytes - arena.used_bytes));
+  if (free_bytes.size() >= datagram_size + 2 * descriptor_size) {
+    prefetch_bytes(free_bytes.data(), datagram_size);
+    __builtin_prefetch(free_bytes.last(2 * descriptor_size).data());
+  }
   return memory;
 }
 

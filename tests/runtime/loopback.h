@@ -11,6 +11,8 @@ namespace feedrelay {
 
 inline SocketAddress parse_address(std::string_view text) { return SocketAddress::parse(text).value(); }
 
+inline bool has_ipv6() { return UdpSocket::open(parse_address("[::1]:0")).has_value(); }
+
 inline UdpSocket open_socket(std::string_view address = "127.0.0.1:0") {
   return UdpSocket::open(parse_address(address)).value();
 }

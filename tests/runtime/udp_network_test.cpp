@@ -12,8 +12,6 @@
 namespace feedrelay {
 namespace {
 
-bool has_ipv6() { return UdpSocket::open(parse_address("[::1]:0")).has_value(); }
-
 std::unique_ptr<UdpNetwork> open_network(std::string_view address = "127.0.0.1:0") {
   return UdpNetwork::open({parse_address(address)}).value();
 }

@@ -44,6 +44,8 @@ class TestNetwork {
       }
     }
 
+    bool has_zero_copy() const override { return true; }
+
     std::vector<SocketAddress> addresses;  // The first is the default source address.
     Node* node = nullptr;                  // While it is null, the host is down.
 
