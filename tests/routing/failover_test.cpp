@@ -35,6 +35,23 @@ TEST(Failover, UsesTheStandbyAndReportsNoVerdict) {
   }
 }
 
+TEST(Failover, OpensEachFeedOfAFailedEdgeOnFewOthers) {
+  FakeRegion region({.edge_count = 6, .uplink_mbps = 10'000, .feed_count = 48});
+  region.add_subscribers(480, 4s, 48);
+  region.run_for(5s);
+  const auto count_feed_copies = [&] {
+    size_t copy_count = 0;
+    for (const EdgeLoadStatus& edge : region.get_gateway(0).get_status().edges) copy_count += edge.feed_count;
+    return copy_count;
+  };
+  const size_t previous_count = count_feed_copies();
+  const size_t moved_count = region.get_gateway(0).get_status().edges.at(0).feed_count;
+  region.kill_host(region.get_edge(0));
+  region.run_for(3s);
+  // Independent standbys would open each feed on about four of the five other edges.
+  EXPECT_LT(count_feed_copies(), previous_count + moved_count);
+}
+
 TEST(Failover, FindsAThirdEdgeWhenTheStandbyFailsToo) {
   for (const Duration delay : {1500ms, 2500ms}) {
     FakeRegion region({.edge_count = 40, .uplink_mbps = 300, .loss_fraction = 0.03, .delay = delay});
