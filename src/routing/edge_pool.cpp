@@ -89,6 +89,7 @@ void EdgePool::dial_candidate(Instant now, bool includes_failed, DialStage stage
   sessions_.push_back(
       {contact, is_probe ? host_.probe_edge(now, contact) : host_.connect(now, contact, Role::kEdge), now, stage});
   candidates_.erase(candidate);
+  ++dial_count_;
 }
 
 void EdgePool::start_handshake(Instant now, EdgeSession& session) {
@@ -197,7 +198,8 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   const bool is_unwelcome = reply.denial != Denial::kNone || (reply.prefers_move && !reply.edges.empty());
   if (is_unwelcome && session.kind != ClaimKind::kStandby) interval = kUnwelcomeRenewalInterval;
   session.send_time = now + random.draw_duration(interval * 3 / 4, interval);
-  add_candidates(std::move(reply.edges));
+  // The first standby is the directory's choice, which it shares with other subscribers of the feed.
+  if (dial_count_ > 1 || is_unwelcome || candidates_.empty()) add_candidates(std::move(reply.edges));
   if (!reply.ticket.empty() && reply.ticket != ticket_) {
     ticket_ = std::move(reply.ticket);
     ticket_expiry_ = reply.ticket_expiry;

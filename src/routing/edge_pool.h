@@ -134,6 +134,7 @@ class EdgePool {
   Duration min_round_trip_ = Duration::max();
   std::vector<EdgeSession> sessions_;
   std::vector<Candidate> candidates_;  // Best first.
+  uint64_t dial_count_ = 0;
 };
 
 }  // namespace feedrelay
