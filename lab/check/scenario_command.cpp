@@ -34,9 +34,7 @@ int execute_scenario(const Arguments& arguments, const std::function<Result<Repo
   // Opened first, so that a wrong path costs no run and an earlier report cannot pass for this run's.
   std::ofstream report_file;
   if (!arguments.report_path.empty()) report_file.open(arguments.report_path);
-  const auto describe_write_error = [&] {
-    return fmt::format("cannot write {}: {}", arguments.report_path, std::strerror(errno));
-  };
+  const auto describe_write_error = [&] { return make_file_error("write", arguments.report_path).value().message; };
   if (report_file.fail()) return print_error(kExitBadUsage, describe_write_error());
 
   const Result<Report> report = execute(make_plan(*scenario));

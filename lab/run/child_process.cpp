@@ -72,17 +72,17 @@ void ProcessUsage::merge(const ProcessUsage& other) {
 
 Result<std::unique_ptr<ChildProcess>> ChildProcess::start(const ProcessOptions& options) {
   const std::string& program = options.arguments.front();
-  if (access(program.c_str(), X_OK) != 0) return make_error("cannot execute {}: {}", program, describe_errno());
+  if (access(program.c_str(), X_OK) != 0) return make_file_error("execute", program);
   const FileDescriptor null_input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   const FileDescriptor log(open(options.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (!log.is_open()) return make_error("cannot open {}: {}", options.log_path.string(), describe_errno());
+  if (!log.is_open()) return make_file_error("open", options.log_path);
 
   const std::vector<std::string> environment = merge_environment(options.environment);
   const pid_t pid = spawn_process(
       list_pointers(options.arguments).data(), list_pointers(environment).data(),
       {options.standard_input.value_or(null_input.get()), options.standard_output.value_or(log.get()), log.get()},
       options);
-  if (pid < 0) return make_error("cannot start {}: {}", program, describe_errno());
+  if (pid < 0) return make_file_error("start", program);
   return std::unique_ptr<ChildProcess>(new ChildProcess(pid, options.log_path));
 }
 

@@ -116,7 +116,7 @@ class Run final : private EventHost {
     context_.clock.set_zero(read_monotonic_clock() + kSettlingTime);
     run_until(0s);
     if (std::rename(staged_path.c_str(), nodes_path.c_str()) != 0) {
-      return make_error("cannot write {}: {}", nodes_path.string(), describe_errno());
+      return make_file_error("write", nodes_path);
     }
     const auto gateway = std::find_if(plan_.nodes.begin(), plan_.nodes.end(),
                                       [](const PlannedNode& node) { return node.role == Role::kGateway; });

@@ -21,7 +21,7 @@ Result<fs::path> create_root(const fs::path& directory) {
   std::error_code error;
   std::string path = fs::temp_directory_path(error) / "feedrelay-lab-XXXXXX";
   if (error) return make_error("cannot use $TMPDIR: {}; correct it or use --work-dir", error.message());
-  if (mkdtemp(path.data()) == nullptr) return make_error("cannot create {}: {}", path, describe_errno());
+  if (mkdtemp(path.data()) == nullptr) return make_file_error("create", path);
   return fs::canonical(path);
 }
 
@@ -84,7 +84,7 @@ Result<> write_run_file(const fs::path& path, std::string_view text) {
   unlink(path.c_str());
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (file.is_open() && write(file.get(), text.data(), text.size()) == std::ssize(text)) return {};
-  return make_error("cannot write {}: {}", path.string(), describe_errno());
+  return make_file_error("write", path);
 }
 
 }  // namespace feedrelay::lab

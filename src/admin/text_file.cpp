@@ -14,10 +14,6 @@ namespace {
 
 using FilePointer = std::unique_ptr<std::FILE, decltype(&std::fclose)>;
 
-tl::unexpected<Error> make_file_error(std::string_view operation, const std::filesystem::path& path) {
-  return make_error("cannot {} {}: {}", operation, path.string(), std::generic_category().message(errno));
-}
-
 Result<> sync_parent_directory(const std::filesystem::path& path) {
   const FilePointer directory(std::fopen((path.parent_path() / ".").c_str(), "re"), std::fclose);
   if (!directory || fsync(fileno(directory.get())) != 0) return make_file_error("sync the directory of", path);

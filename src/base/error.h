@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <cerrno>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
@@ -25,6 +26,10 @@ tl::unexpected<Error> make_error(fmt::format_string<Arguments...> format, Argume
 // Untrusted text for a message: shortened, in quotation marks, with every byte but printable ASCII escaped. Use it
 // instead of {:?}, with which fmt 9 aborts on invalid UTF-8.
 std::string quote_text(std::string_view text);
+
+std::string describe_errno(int error = errno);
+// "cannot OPERATION PATH: ", followed by the description of errno.
+tl::unexpected<Error> make_file_error(std::string_view operation, const std::string& path);
 
 [[noreturn]] void abort_on_failed_check(const char* condition, const char* file, int line);
 

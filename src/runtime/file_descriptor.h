@@ -3,9 +3,6 @@
 
 #include <unistd.h>
 
-#include <cerrno>
-#include <string>
-#include <system_error>
 #include <utility>
 
 namespace feedrelay {
@@ -29,7 +26,5 @@ class FileDescriptor {
  private:
   int descriptor_ = -1;
 };
-
-inline std::string describe_errno(int error = errno) { return std::generic_category().message(error); }
 
 }  // namespace feedrelay

@@ -32,10 +32,6 @@ class Descriptor {
   int value_;
 };
 
-tl::unexpected<Error> describe_errno(const char* operation, const fs::path& path) {
-  return make_error("cannot {} {}: {}", operation, path.string(), std::generic_category().message(errno));
-}
-
 uint8_t* get_aligned_buffer() {
   thread_local const std::unique_ptr<void, decltype(&std::free)> buffer(
       std::aligned_alloc(kSectorBytes, kTransferBytes), std::free);
@@ -49,9 +45,9 @@ void bypass_page_cache(const Descriptor& file) { ::fcntl(file.get(), F_SETFL, O_
 Result<> create_directory_durably(const fs::path& directory) {
   if (::access(directory.c_str(), F_OK) == 0) return {};
   if (auto created = create_directory_durably(directory.parent_path()); !created) return created;
-  if (::mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) return describe_errno("create", directory);
+  if (::mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) return make_file_error("create", directory);
   const Descriptor parent(directory.parent_path(), O_RDONLY | O_DIRECTORY);
-  if (!parent || ::fsync(parent.get()) != 0) return describe_errno("sync", directory.parent_path());
+  if (!parent || ::fsync(parent.get()) != 0) return make_file_error("sync", directory.parent_path());
   return {};
 }
 
@@ -66,7 +62,7 @@ class PosixFileSystem final : public FileSystem {
     std::error_code error;
     for (fs::directory_iterator entry(path_, error); !error && entry != fs::end(entry); entry.increment(error)) {
       struct stat status {};
-      if (::stat(entry->path().c_str(), &status) != 0) return describe_errno("inspect", entry->path());
+      if (::stat(entry->path().c_str(), &status) != 0) return make_file_error("inspect", entry->path());
       if (S_ISREG(status.st_mode)) files.push_back({entry->path().filename(), static_cast<uint64_t>(status.st_size)});
     }
     if (error) return make_error("cannot list {}: {}", path_.string(), error.message());
@@ -76,7 +72,7 @@ class PosixFileSystem final : public FileSystem {
 
   Result<Buffer> read(const std::string& name, Extent extent) override {
     const Descriptor file(directory_, name, O_RDONLY);
-    if (!file) return describe_errno("open", path_ / name);
+    if (!file) return make_file_error("open", path_ / name);
     if (cache_ == PageCache::kBypass) bypass_page_cache(file);
     Buffer bytes;
     bytes.reserve(extent.size);
@@ -86,7 +82,7 @@ class PosixFileSystem final : public FileSystem {
       const size_t skipped = offset % kSectorBytes;
       const size_t end = std::min<size_t>(skipped + extent.size - bytes.size(), kTransferBytes);
       const ssize_t count = ::pread(file.get(), buffer, align_to_sector(end), static_cast<off_t>(offset - skipped));
-      if (count < 0) return describe_errno("read", path_ / name);
+      if (count < 0) return make_file_error("read", path_ / name);
       if (static_cast<size_t>(count) <= skipped) break;
       bytes.insert(bytes.end(), buffer + skipped, buffer + std::min(end, static_cast<size_t>(count)));
     }
@@ -95,7 +91,7 @@ class PosixFileSystem final : public FileSystem {
 
   Result<> write(const std::string& name, uint64_t offset, Bytes bytes, Durability durability) override {
     const Descriptor file(directory_, name, offset == 0 ? O_WRONLY | O_CREAT : O_WRONLY);
-    if (!file) return describe_errno("open", path_ / name);
+    if (!file) return make_file_error("open", path_ / name);
     const bool is_direct = cache_ == PageCache::kBypass && durability == Durability::kSynced &&
                            offset % kSectorBytes == 0 && bytes.size() % kSectorBytes == 0;
     if (is_direct) bypass_page_cache(file);
@@ -104,11 +100,11 @@ class PosixFileSystem final : public FileSystem {
       const bool needs_copy = is_direct && reinterpret_cast<uintptr_t>(bytes.data()) % kSectorBytes != 0;
       const void* source = needs_copy ? std::memcpy(get_aligned_buffer(), bytes.data(), size) : bytes.data();
       const ssize_t count = ::pwrite(file.get(), source, size, static_cast<off_t>(offset));
-      if (count <= 0) return describe_errno("write", path_ / name);
+      if (count <= 0) return make_file_error("write", path_ / name);
       offset += static_cast<size_t>(count);
       bytes = bytes.subspan(static_cast<size_t>(count));
     }
-    if (durability == Durability::kSynced && ::fdatasync(file.get()) != 0) return describe_errno("sync", path_ / name);
+    if (durability == Durability::kSynced && ::fdatasync(file.get()) != 0) return make_file_error("sync", path_ / name);
     return {};
   }
 
@@ -122,7 +118,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> sync_directory() override {
-    if (::fsync(directory_.get()) != 0) return describe_errno("sync", path_);
+    if (::fsync(directory_.get()) != 0) return make_file_error("sync", path_);
     return {};
   }
 
@@ -139,18 +135,18 @@ class PosixFileSystem final : public FileSystem {
 
   Result<> rename(const std::string& old_name, const std::string& new_name) override {
     if (::rename((path_ / old_name).c_str(), (path_ / new_name).c_str()) == 0) return {};
-    return describe_errno("rename", path_ / old_name);
+    return make_file_error("rename", path_ / old_name);
   }
 
   Result<> remove(const std::string& name) override {
-    if (::unlink((path_ / name).c_str()) != 0 && errno != ENOENT) return describe_errno("remove", path_ / name);
+    if (::unlink((path_ / name).c_str()) != 0 && errno != ENOENT) return make_file_error("remove", path_ / name);
     return {};
   }
 
  private:
   Result<> modify_file(const std::string& name, const char* operation, const std::function<int(int)>& system_call) {
     const Descriptor file(directory_, name, O_WRONLY);
-    if (!file || system_call(file.get()) != 0) return describe_errno(operation, path_ / name);
+    if (!file || system_call(file.get()) != 0) return make_file_error(operation, path_ / name);
     return {};
   }
 
@@ -167,11 +163,11 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const fs::path& direc
   if (error) return make_error("cannot resolve the directory \"{}\": {}", directory.string(), error.message());
   if (auto created = create_directory_durably(path); !created) return tl::unexpected(created.error());
   Descriptor descriptor(path, O_RDONLY | O_DIRECTORY);
-  if (!descriptor) return describe_errno("open the directory", path);
-  if (::access(path.c_str(), W_OK) != 0) return describe_errno("write to", path);
+  if (!descriptor) return make_file_error("open the directory", path);
+  if (::access(path.c_str(), W_OK) != 0) return make_file_error("write to", path);
   if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return nullptr;
-    return describe_errno("lock", path);
+    return make_file_error("lock", path);
   }
   return std::make_unique<PosixFileSystem>(path, std::move(descriptor), cache);
 }
