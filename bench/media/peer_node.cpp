@@ -40,7 +40,8 @@ PeerSender open_sender(const Options& options, StreamChecker& checker) {
   }
   if (!options.udp_url.empty()) {
     const std::shared_ptr<Output> output = Url::parse(options.udp_url).and_then(open_output).value();
-    return [output](std::span<const Bytes> payloads) { output->write(read_monotonic_clock(), payloads).value(); };
+    return
+        [output](std::span<const Bytes> payloads) { output->write(read_monotonic_clock(), kNever, payloads).value(); };
   }
   return [&checker](std::span<const Bytes> payloads) {
     const Instant now = read_monotonic_clock();

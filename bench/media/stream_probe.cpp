@@ -17,7 +17,7 @@ Result<> send_stream(const StreamSchedule& schedule, const std::string& url) {
   return Url::parse(url).and_then(open_output).and_then([&](const std::unique_ptr<Output>& output) {
     generate_stream(schedule, kBatchInterval, [&](std::span<const Bytes> payloads) {
       const Instant now = read_monotonic_clock();
-      if (output->is_connected(now)) output->write(now, payloads).value();
+      if (output->is_connected(now)) output->write(now, kNever, payloads).value();
     });
     return output->finish();
   });

@@ -196,7 +196,8 @@ void HostedSubscription::on_verdict(Instant /*now*/, const Verdict& verdict) {
   is_admitted_ = checker_.is_accepted();
 }
 
-void HostedSubscription::on_release(Instant /*now*/, std::span<const Packet* const> packets, const MediaKey& key) {
+void HostedSubscription::on_release(Instant /*now*/, Instant /*deadline*/, std::span<const Packet* const> packets,
+                                    const MediaKey& key) {
   checker_.on_release(context_.clock.read_time(), packets, key);
 }
 

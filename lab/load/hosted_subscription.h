@@ -76,7 +76,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
 
   void send(const Route& route, std::span<const Datagram> datagrams) override;
   void on_verdict(Instant now, const Verdict& verdict) override;
-  void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) override;
+  void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;

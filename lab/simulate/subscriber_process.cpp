@@ -45,7 +45,8 @@ void SubscriberProcess::on_verdict(Instant /*now*/, const Verdict& verdict) {
   checker_.on_verdict(machine_.get_now(), verdict);
 }
 
-void SubscriberProcess::on_release(Instant /*now*/, std::span<const Packet* const> packets, const MediaKey& key) {
+void SubscriberProcess::on_release(Instant /*now*/, Instant /*deadline*/, std::span<const Packet* const> packets,
+                                   const MediaKey& key) {
   checker_.on_release(machine_.get_now(), packets, key);
 }
 

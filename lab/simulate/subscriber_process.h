@@ -21,7 +21,7 @@ class SubscriberProcess final : private SubscriberListener {
 
  private:
   void on_verdict(Instant now, const Verdict& verdict) override;
-  void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) override;
+  void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;

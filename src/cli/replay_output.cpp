@@ -109,7 +109,7 @@ class PacedReplayOutput final : public BufferedOutput {
     if (error_) return tl::unexpected(*error_);
     if (!has_packet_) return true;
     const Bytes payload = buffer_;
-    return output_->write(now, {&payload, 1}).map([this](size_t count) {
+    return output_->write(now, kNever, {&payload, 1}).map([this](size_t count) {
       has_packet_ = count == 0;
       return !has_packet_;
     });

@@ -83,8 +83,8 @@ class SubscribeSession final : public SubscriberListener {
     setup_.events.write_verdict(setup_.feed, verdict);
     if (verdict.is_final_refusal()) loop_.stop();
   }
-  void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) override {
-    delivery_.on_release(now, packets, key);
+  void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override {
+    delivery_.on_release(now, deadline, packets, key);
   }
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override { delivery_.on_gap(now, epoch, range); }
   void on_late_packet(Duration lateness) override { delivery_.on_late_packet(lateness); }

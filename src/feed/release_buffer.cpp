@@ -110,7 +110,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     last_run_size_ = run_size;
     last_release_time_ = now;
     is_in_gap_ = false;
-    listener_.on_release(now, {run.data(), run_size}, *key);
+    listener_.on_release(now, slot + kMaxLateness, {run.data(), run_size}, *key);
     sequence = ring.find_held(current_->next);
   }
   return kNever;

@@ -14,7 +14,9 @@ class ReleaseListener {
  public:
   virtual ~ReleaseListener() = default;
   // `packets` have consecutive sequence numbers, and their slot is now. Packet::decrypt with `key` gives the payloads.
-  virtual void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) = 0;
+  // The first is late after `deadline`. The deadlines of the others follow from their timestamps.
+  virtual void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
+                          const MediaKey& key) = 0;
   virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;
   // A packet that had arrived is dropped, because this thread ran `lateness` after its slot. A gap follows.
   virtual void on_late_packet(Duration /*lateness*/) {}

@@ -5,8 +5,8 @@
 namespace feedrelay {
 namespace {
 
-// Most of the 20 ms by which a release may miss its slot.
-constexpr Duration kWriteTimeout = 15ms;
+// A gap includes the packets that would expire while it is reported. Otherwise each report could cause the next gap.
+constexpr Duration kGapReportTime = 1ms;
 constexpr Duration kRetryInterval = 1ms;
 // A gap must be reported before the next write, so an output that stays blocked is tried only this often.
 constexpr Duration kBlockedRetryInterval = 50ms;
@@ -16,7 +16,7 @@ constexpr Duration kWarningInterval = 1s;
 
 }  // namespace
 
-void Delivery::on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) {
+void Delivery::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) {
   update_connection(now);
   for (const Packet* packet : packets) {
     awaits_keyframe_ &= !is_connected_ || !packet->get_header().is_keyframe;
@@ -25,7 +25,8 @@ void Delivery::on_release(Instant now, std::span<const Packet* const> packets, c
       continue;
     }
     if (spare_buffers_.empty()) spare_buffers_.emplace_back();
-    queue_.push_back({packet->get_header(), now, std::move(spare_buffers_.back())});
+    const Duration offset = packet->get_header().timestamp - packets[0]->get_header().timestamp;
+    queue_.push_back({packet->get_header(), deadline + offset, std::move(spare_buffers_.back())});
     spare_buffers_.pop_back();
     queue_.back().payload.resize(packet->get_payload_size());
     packet->decrypt(key, queue_.back().payload);
@@ -35,19 +36,14 @@ void Delivery::on_release(Instant now, std::span<const Packet* const> packets, c
 void Delivery::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   flush_queue(now);
   counters_.gap_packets += range.get_size();
-  events_.write_event("gap", describe_range(epoch, range));
-  const Duration lateness = std::exchange(lateness_, {});
-  if (now < next_warning_time_) return;
-  next_warning_time_ = now + kWarningInterval;
-  const std::string cause = lateness > 0s
-                                ? fmt::format("the host ran this process {:.0f} ms late", to_milliseconds(lateness))
-                                : "they did not arrive";
-  spdlog::warn("packets {} to {} missed their slots, because {}; {} in total", range.begin, range.end - 1, cause,
-               counters_.gap_packets);
+  report_gap(now, {epoch, range, late_count_ >= range.get_size() ? GapCause::kHostLate : GapCause::kNotArrived});
+  late_count_ = 0;
+  lateness_ = {};
 }
 
 void Delivery::on_late_packet(Duration lateness) {
   ++counters_.late_packets;
+  ++late_count_;
   lateness_ = std::max(lateness_, lateness);
 }
 
@@ -65,14 +61,18 @@ void Delivery::on_signal_changed(Instant /*now*/, bool has_signal) {
 }
 
 Instant Delivery::poll(Instant now) {
-  drop_packets(now, now - kWriteTimeout);
-  if (now >= retry_time_) write_packets(now);
+  drop_expired_packets(now);
+  if (now >= retry_time_) {
+    write_packets(now);
+  } else {
+    mark_queue_blocked();
+  }
   if (record_time_ <= now) {
     write_record(false);
     record_time_ = now + kRecordInterval;
   }
   if (!queue_.empty()) return now + kRetryInterval;
-  return std::min(record_time_, blocked_range_ ? retry_time_ : kNever);
+  return std::min(record_time_, pending_gap_ ? retry_time_ : kNever);
 }
 
 void Delivery::finish(Instant now) {
@@ -92,15 +92,19 @@ void Delivery::update_connection(Instant now) {
 }
 
 void Delivery::write_packets(Instant now) {
-  const bool has_dropped_packets = blocked_range_.has_value();
-  report_blocked_range(now);
-  if (queue_.empty() || !result_) return;
+  const bool has_dropped_packets = pending_gap_.has_value();
+  report_pending_gap(now);
+  if (!result_) return mark_queue_blocked();
+  if (queue_.empty()) return;
   payloads_.clear();
   for (const QueuedPacket& packet : queue_) payloads_.emplace_back(packet.payload);
-  const Result<size_t> count = output_.write(now, payloads_);
+  const Instant deadline = queue_.front().deadline;
+  const Result<size_t> count = output_.write(now, deadline, payloads_);
   if (!count) result_ = tl::unexpected(count.error());
+  const bool is_blocked = count.value_or(0) < queue_.size() && read_clock_() < deadline;
+  if (is_blocked) mark_queue_blocked();
   if (count.value_or(0) == 0) {
-    if (has_dropped_packets) retry_time_ = now + kBlockedRetryInterval;
+    if (is_blocked && has_dropped_packets) retry_time_ = now + kBlockedRetryInterval;
     return;
   }
   if (!first_header_) {
@@ -116,13 +120,23 @@ void Delivery::write_packets(Instant now) {
   }
 }
 
-void Delivery::drop_packets(Instant now, Instant latest_release_time) {
-  for (; !queue_.empty() && queue_.front().release_time <= latest_release_time; remove_first_packet()) {
+void Delivery::mark_queue_blocked() {
+  for (QueuedPacket& packet : queue_) packet.cause = GapCause::kOutputBlocked;
+}
+
+void Delivery::drop_expired_packets(Instant now) {
+  if (!queue_.empty() && queue_.front().deadline <= now) drop_packets(now, now + kGapReportTime);
+}
+
+void Delivery::drop_packets(Instant now, Instant latest_deadline) {
+  for (; !queue_.empty() && queue_.front().deadline <= latest_deadline; remove_first_packet()) {
     const PacketHeader& header = queue_.front().header;
-    if (blocked_range_ && blocked_range_->range.end != header.sequence) report_blocked_range(now);
-    if (!blocked_range_) blocked_range_ = {header.epoch, {header.sequence, header.sequence}};
-    ++blocked_range_->range.end;
-    ++counters_.blocked_packets;
+    const GapCause cause = queue_.front().cause;
+    if (pending_gap_ && (pending_gap_->range.end != header.sequence || pending_gap_->cause != cause))
+      report_pending_gap(now);
+    if (!pending_gap_) pending_gap_ = {header.epoch, {header.sequence, header.sequence}, cause};
+    ++pending_gap_->range.end;
+    ++(cause == GapCause::kOutputBlocked ? counters_.blocked_packets : counters_.late_packets);
     ++counters_.gap_packets;
   }
 }
@@ -132,16 +146,27 @@ void Delivery::remove_first_packet() {
   queue_.pop_front();
 }
 
-void Delivery::report_blocked_range(Instant now) {
-  if (!blocked_range_) return;
-  EventFields fields = describe_range(blocked_range_->epoch, blocked_range_->range);
-  fields["reason"] = "output_blocked";
-  events_.write_event("gap", fields);
-  if (now >= next_warning_time_) {
-    next_warning_time_ = now + kWarningInterval;
-    spdlog::warn("the output is blocked or too slow; {} packets dropped in total", counters_.blocked_packets);
+void Delivery::report_pending_gap(Instant now) {
+  if (pending_gap_) report_gap(now, *pending_gap_);
+  pending_gap_.reset();
+}
+
+void Delivery::report_gap(Instant now, const Gap& gap) {
+  EventFields fields = describe_range(gap.epoch, gap.range);
+  std::string explanation = "they did not arrive";
+  if (gap.cause == GapCause::kOutputBlocked) {
+    fields["reason"] = "output_blocked";
+    explanation = "the output is blocked or too slow";
+  } else if (gap.cause == GapCause::kHostLate || lateness_ > 0s) {
+    if (gap.cause == GapCause::kHostLate) fields["reason"] = "host_late";
+    explanation = fmt::format("the host ran this process {} late",
+                              lateness_ > 0s ? fmt::format("{:.0f} ms", to_milliseconds(lateness_)) : "too");
   }
-  blocked_range_.reset();
+  events_.write_event("gap", fields);
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + kWarningInterval;
+  spdlog::warn("packets {} to {} missed their slots, because {}; {} in total", gap.range.begin, gap.range.end - 1,
+               explanation, counters_.gap_packets);
 }
 
 void Delivery::write_record(bool is_final) {
@@ -158,10 +183,10 @@ void Delivery::write_record(bool is_final) {
 
 // Settles every queued packet, so that the next event follows them in stream order.
 void Delivery::flush_queue(Instant now) {
-  drop_packets(now, now - kWriteTimeout);
+  drop_expired_packets(now);
   write_packets(now);
   drop_packets(now, kNever);
-  report_blocked_range(now);
+  report_pending_gap(now);
 }
 
 }  // namespace feedrelay

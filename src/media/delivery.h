@@ -2,12 +2,14 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "feed/release_listener.h"
 #include "media/event_writer.h"
 #include "media/output.h"
+#include "runtime/clock.h"
 
 namespace feedrelay {
 
@@ -24,9 +26,10 @@ struct DeliveryCounters {
 // A packet that the output does not take on time is never written later: it is reported as a gap.
 class Delivery final : public ReleaseListener {
  public:
-  Delivery(Output& output, EventWriter& events) : output_(output), events_(events) {}
+  Delivery(Output& output, EventWriter& events, std::function<Instant()> read_clock = read_monotonic_clock)
+      : output_(output), events_(events), read_clock_(std::move(read_clock)) {}
 
-  void on_release(Instant now, std::span<const Packet* const> packets, const MediaKey& key) override;
+  void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_late_packet(Duration lateness) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
@@ -42,31 +45,38 @@ class Delivery final : public ReleaseListener {
   const Result<>& get_result() const { return result_; }
 
  private:
+  enum class GapCause { kNotArrived, kHostLate, kOutputBlocked };
   struct QueuedPacket {
     PacketHeader header;
-    Instant release_time;
+    Instant deadline;
     Buffer payload;
+    GapCause cause = GapCause::kHostLate;  // If it is dropped.
   };
-  struct BlockedRange {
+  struct Gap {
     EpochId epoch{};
     SequenceRange range;
+    GapCause cause{};
   };
 
   void update_connection(Instant now);
   void write_packets(Instant now);
-  void drop_packets(Instant now, Instant latest_release_time);
+  void mark_queue_blocked();
+  void drop_expired_packets(Instant now);
+  void drop_packets(Instant now, Instant latest_deadline);
   void remove_first_packet();
-  void report_blocked_range(Instant now);
+  void report_pending_gap(Instant now);
+  void report_gap(Instant now, const Gap& gap);
   void write_record(bool is_final);
   void flush_queue(Instant now);
 
   Output& output_;
   EventWriter& events_;
+  std::function<Instant()> read_clock_;
   Result<> result_;
   std::deque<QueuedPacket> queue_;
   std::vector<Buffer> spare_buffers_;
   std::vector<Bytes> payloads_;
-  std::optional<BlockedRange> blocked_range_;
+  std::optional<Gap> pending_gap_;
   Instant retry_time_ = kLongAgo;
   bool is_connected_ = true;
   bool awaits_keyframe_ = false;
@@ -74,7 +84,8 @@ class Delivery final : public ReleaseListener {
   DeliveryCounters counters_;
   std::optional<PacketHeader> first_header_;
   PacketHeader last_header_;
-  Duration lateness_{};  // The largest since the last gap.
+  uint64_t late_count_ = 0;  // Calls of on_late_packet since the last on_gap.
+  Duration lateness_{};      // The largest in those calls.
   Instant record_time_ = kNever;
   Instant next_warning_time_ = kLongAgo;
 };

@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "media/background_writer.h"
+#include "media/write_deadline.h"
 
 namespace feedrelay {
 namespace {
@@ -23,7 +24,7 @@ class RecordingOutput final : public Output {
  public:
   explicit RecordingOutput(std::unique_ptr<BackgroundWriter> writer) : writer_(std::move(writer)) {}
 
-  Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
+  Result<size_t> write(Instant /*now*/, Instant /*deadline*/, std::span<const Bytes> payloads) override {
     return writer_->append(payloads).map([&](bool is_queued) { return is_queued ? payloads.size() : 0; });
   }
   Result<> finish() override { return writer_->flush(); }
@@ -56,7 +57,7 @@ class PipeOutput final : public Output {
 
   // pipe(7): a write of at most PIPE_BUF bytes is atomic, so no packet is ever written in part. A Unix socket takes
   // such a write as one buffer, or not at all.
-  Result<size_t> write(Instant now, std::span<const Bytes> payloads) override {
+  Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
     size_t count = 0;
     while (count < payloads.size() && is_connected(now)) {
       vectors_.clear();
@@ -66,16 +67,24 @@ class PipeOutput final : public Output {
         if (size > PIPE_BUF || vectors_.size() == IOV_MAX) break;
         vectors_.push_back({const_cast<uint8_t*>(payload.data()), payload.size()});
       }
-      if (writev(descriptor_.get(), vectors_.data(), static_cast<int>(vectors_.size())) < 0) return handle_error(count);
+      if (const int error = write_vectors(deadline); error != 0) return handle_error(error, count);
       count += vectors_.size();
     }
     return count;
   }
 
  private:
-  Result<size_t> handle_error(size_t written_count) {
-    if (errno == EAGAIN) return written_count;
-    if (errno != EPIPE || !is_named_) return make_error("cannot write to \"{}\": {}", path_, describe_errno());
+  // Returns 0 or an errno value, which is ETIME after `deadline`.
+  int write_vectors(Instant deadline) {
+    const WriteDeadline write_deadline(descriptor_.get(), deadline);
+    if (write_deadline.has_expired()) return ETIME;
+    if (writev(descriptor_.get(), vectors_.data(), static_cast<int>(vectors_.size())) >= 0) return 0;
+    return write_deadline.has_expired() ? ETIME : errno;
+  }
+
+  Result<size_t> handle_error(int error, size_t written_count) {
+    if (error == EAGAIN || error == ETIME) return written_count;
+    if (error != EPIPE || !is_named_) return make_error("cannot write to \"{}\": {}", path_, describe_errno(error));
     descriptor_ = {};
     return written_count;
   }

@@ -16,7 +16,8 @@ class Output {
   // Whether a receiver is attached, as far as the protocol can tell.
   virtual bool is_connected(Instant /*now*/) { return true; }
   // Returns how many of the first `payloads` were taken. The rest may be offered again. An error is permanent.
-  virtual Result<size_t> write(Instant now, std::span<const Bytes> payloads) = 0;
+  // An output with a live receiver takes none after `deadline`.
+  virtual Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) = 0;
   // Waits, for a bounded time, until what was taken has left this process.
   virtual Result<> finish() { return {}; }
 };

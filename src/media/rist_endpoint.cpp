@@ -172,9 +172,10 @@ class RistOutput final : public Output {
 
   bool is_connected(Instant /*now*/) override { return peer_count_ > 0; }
 
-  Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
+  Result<size_t> write(Instant /*now*/, Instant deadline, std::span<const Bytes> payloads) override {
     size_t count = 0;
     for (const Bytes payload : payloads) {
+      if (read_monotonic_clock() >= deadline) break;
       const rist_data_block block{.payload = payload.data(), .payload_len = payload.size()};
       if (!payload.empty() && rist_sender_data_write(context_.get(), &block) < 0) break;
       ++count;

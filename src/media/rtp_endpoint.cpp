@@ -78,7 +78,7 @@ class RtpOutput final : public Output {
  public:
   explicit RtpOutput(std::unique_ptr<Output> udp_output) : udp_output_(std::move(udp_output)) {}
 
-  Result<size_t> write(Instant now, std::span<const Bytes> payloads) override {
+  Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
     const auto microseconds = std::chrono::duration_cast<std::chrono::microseconds>(now.time_since_epoch());
     const auto timestamp = static_cast<uint32_t>(std::chrono::duration_cast<RtpTicks>(microseconds).count());
     buffers_.resize(std::max(buffers_.size(), payloads.size()));
@@ -94,7 +94,7 @@ class RtpOutput final : public Output {
       buffer.insert(buffer.end(), payloads[index].begin(), payloads[index].end());
       datagrams_.emplace_back(buffer);
     }
-    Result<size_t> count = udp_output_->write(now, datagrams_);
+    Result<size_t> count = udp_output_->write(now, deadline, datagrams_);
     next_sequence_ += count.value_or(0);
     return count;
   }

@@ -80,11 +80,12 @@ class SrtOutput final : public Output {
   bool is_connected(Instant /*now*/) override { return !connector_->get_peers().empty(); }
 
   // A packet counts as taken if any decoder takes it: one that is dead must not hold up the others.
-  Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
+  Result<size_t> write(Instant /*now*/, Instant deadline, std::span<const Bytes> payloads) override {
     size_t taken_count = 0;
     for (const SRTSOCKET peer : connector_->get_peers()) {
       size_t count = 0;
-      while (count < payloads.size() && send_payload(peer, payloads[count])) ++count;
+      while (count < payloads.size() && read_monotonic_clock() < deadline && send_payload(peer, payloads[count]))
+        ++count;
       taken_count = std::max(taken_count, count);
     }
     return taken_count;

@@ -2,6 +2,7 @@
 
 #include "media/multicast.h"
 #include "media/udp_options.h"
+#include "media/write_deadline.h"
 #include "runtime/native_address.h"
 #include "runtime/udp_sender.h"
 
@@ -19,9 +20,10 @@ class UdpOutput final : public Output {
       : socket_(std::move(socket)), route_{.remote = destination} {}
 
   // Each call of the sender is one batch, which the kernel takes or refuses whole.
-  Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
+  Result<size_t> write(Instant /*now*/, Instant deadline, std::span<const Bytes> payloads) override {
+    const WriteDeadline write_deadline(socket_.get_descriptor(), deadline);
     UdpSendCounters counters;
-    while (counters.datagrams < payloads.size() && counters.failed_datagrams == 0) {
+    while (counters.datagrams < payloads.size() && counters.failed_datagrams == 0 && !write_deadline.has_expired()) {
       batch_.clear();
       for (const Bytes payload : payloads.subspan(counters.datagrams)) {
         if (batch_.size() == kMaxBatchSize || (!batch_.empty() && payload.size() != batch_[0].get_size())) break;

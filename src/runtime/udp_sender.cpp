@@ -30,6 +30,7 @@ void warn_of_gso_refusal(const Route& route, int error) {
 }
 
 void warn_of_send_error(const Route& route, int error) {
+  if (error == ENOTSOCK) return;  // A WriteDeadline has expired, which its owner reports.
   thread_local Instant next_warning_time = kLongAgo;
   const Instant now = read_monotonic_clock();
   if (now < next_warning_time) return;

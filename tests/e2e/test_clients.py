@@ -14,6 +14,7 @@ from media_tools import (
     DATAGRAM_BYTES,
     FRAME_RATE,
     H264,
+    UdpPlayer,
     UdpRecorder,
     decode_frames,
     encode_clip,
@@ -152,6 +153,24 @@ def test_a_blocked_pipe_gets_gaps_instead_of_late_packets(clients, tmp_path):
     skipped = {sequence for gap in gaps for sequence in range(gap["first_sequence"], gap["last_sequence"] + 1)}
     assert split_bytes(stream) == [datagram for index, datagram in enumerate(datagrams) if index not in skipped]
     assert record["gap_packets"] == len(skipped) and record["last_packet"]["sequence"] > min(skipped)
+
+
+def test_a_suspended_subscriber_names_its_host_as_the_reason_for_gaps(clients):
+    port = find_free_port()
+    datagrams = [index.to_bytes(DATAGRAM_BYTES, "big") for index in range(4000)]
+    with UdpRecorder() as recorder:
+        subscriber = clients.start_client("subscribe", f"udp://127.0.0.1:{recorder.port}")
+        clients.start_client("publish", f"udp://127.0.0.1:{port}")
+        with UdpPlayer(datagrams, 4, port):
+            clients.wait_for_events("subscribe", "started")
+            for _ in range(20):
+                subscriber.send_signal(signal.SIGSTOP)
+                time.sleep(0.06)
+                subscriber.send_signal(signal.SIGCONT)
+                time.sleep(0.02)
+            record = clients.stop_subscriber()
+        wait_until(lambda: len(recorder.datagrams) == record["released_packets"], "the released packets arrive")
+    assert {gap.get("reason") for gap in clients.read_events("subscribe", "gap")} == {"host_late"}
 
 
 def test_a_publisher_that_returns_starts_a_new_epoch_and_a_rival_is_refused(clients):

@@ -32,7 +32,9 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
     now = Instant{end};
   }
 
-  void on_release(Instant time, std::span<const Packet* const> packets, const MediaKey& /*key*/) override {
+  void on_release(Instant time, Instant deadline, std::span<const Packet* const> packets,
+                  const MediaKey& /*key*/) override {
+    last_deadline = deadline;
     for (const Packet* packet : packets) record(time, fmt::format("packet {}", packet->get_header().sequence));
   }
   void on_gap(Instant time, EpochId /*epoch*/, SequenceRange range) override {
@@ -46,6 +48,7 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
   }
 
   Instant now;
+  Instant last_deadline;
   Feed feed{"feed", kTestFeedParameters};
   ReleaseBuffer buffer{feed, *this, 0s, 0s};
   Log log;
@@ -79,6 +82,13 @@ TEST_F(ReleaseBufferTest, ReportsPacketsThatAPauseHasMadeLateAsOneGap) {
   run_until(1300ms);
   EXPECT_EQ(log, (Log{"1000 packet 0", "1190 gap 1-3", "1200 packet 4"}));
   EXPECT_EQ(latenesses, (std::vector<Duration>{140ms, 90ms, 40ms}));
+}
+
+TEST_F(ReleaseBufferTest, CountsALateWakeUpAgainstTheDeadline) {
+  receive(0, 0ms, true);
+  now = Instant{1015ms};
+  run_until(1015ms);
+  EXPECT_EQ(last_deadline, Instant{1018500us});
 }
 
 TEST_F(ReleaseBufferTest, ReportsALostTailThatAHeartbeatAnnounced) {

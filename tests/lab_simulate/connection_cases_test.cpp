@@ -34,7 +34,7 @@ class RetryingClient final : private SubscriberListener {
     // The client's own round trip.
     machine_.get_shard().get_time().schedule_task(machine_.get_now() + 100ms, [this] { start_request(); });
   }
-  void on_release(Instant, std::span<const Packet* const>, const MediaKey&) override {}
+  void on_release(Instant, Instant, std::span<const Packet* const>, const MediaKey&) override {}
   void on_gap(Instant, EpochId, SequenceRange) override {}
   void on_epoch_changed(Instant, EpochId) override {}
   void on_signal_changed(Instant, bool) override {}

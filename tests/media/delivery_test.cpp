@@ -13,14 +13,16 @@ constexpr EpochId kEpoch{7};
 
 // Each payload is one byte: its sequence number.
 struct FakeOutput final : Output {
+  Instant time;
   bool has_receiver = true;
   size_t free_count = SIZE_MAX;
   std::vector<int> sequences;
   std::function<void()> on_write = [] {};
 
   bool is_connected(Instant /*now*/) override { return has_receiver; }
-  Result<size_t> write(Instant /*now*/, std::span<const Bytes> payloads) override {
+  Result<size_t> write(Instant /*now*/, Instant deadline, std::span<const Bytes> payloads) override {
     on_write();
+    if (time >= deadline) return 0;
     const size_t count = std::min(free_count, payloads.size());
     for (const Bytes payload : payloads.first(count)) sequences.push_back(payload[0]);
     free_count -= count;
@@ -30,10 +32,15 @@ struct FakeOutput final : Output {
 
 class DeliveryTest : public testing::Test {
  protected:
-  void release_packet(Duration time, uint8_t sequence, bool is_keyframe = false) {
+  void queue_packet(Duration time, uint8_t sequence, bool is_keyframe = false) {
     const PacketRef packet = Packet::seal({kEpoch, sequence, WallTime(1s), is_keyframe}, {&sequence, 1}, key_);
     const Packet* pointer = packet.get();
-    delivery_.on_release(Instant(time), {&pointer, 1}, key_);
+    delivery_.on_release(Instant(time), Instant(time + 15ms), {&pointer, 1}, key_);
+  }
+
+  void release_packet(Duration time, uint8_t sequence, bool is_keyframe = false) {
+    output_.time = Instant(time);
+    queue_packet(time, sequence, is_keyframe);
     delivery_.poll(Instant(time));
   }
 
@@ -57,7 +64,7 @@ class DeliveryTest : public testing::Test {
   EventWriter events_ = EventWriter::open(file_.path).value();
   MediaKey key_ = MediaKey::generate();
   FakeOutput output_;
-  Delivery delivery_{output_, events_};
+  Delivery delivery_{output_, events_, [this] { return output_.time; }};
   EventFields last_event_;
 };
 
@@ -96,6 +103,32 @@ TEST_F(DeliveryTest, ReportsDroppedPacketsBeforeItWritesLaterOnes) {
   };
   release_packet(20ms, 1);
   EXPECT_THAT(output_.sequences, ElementsAre(1));
+}
+
+TEST_F(DeliveryTest, ReportsASuspensionBeforeOrDuringTheWriteAsHostLate) {
+  queue_packet(0ms, 0);
+  release_packet(20ms, 1);
+  output_.on_write = [this] { output_.time = std::max(output_.time, Instant(50ms)); };
+  release_packet(21ms, 2);
+  release_packet(50ms, 3);
+  EXPECT_THAT(finish_delivery(), ElementsAre("gap 0-0", "started", "gap 2-2", "delivery_record"));
+  EXPECT_THAT(output_.sequences, ElementsAre(1, 3));
+  EXPECT_THAT(file_.read_text(), AllOf(testing::HasSubstr("host_late"), Not(testing::HasSubstr("output_blocked"))));
+  EXPECT_EQ(delivery_.get_counters().late_packets, 2);
+}
+
+TEST_F(DeliveryTest, ExtendsAGapToThePacketsThatWouldExpireDuringItsReport) {
+  queue_packet(0us, 0);
+  queue_packet(100us, 1);
+  release_packet(15ms, 2);
+  EXPECT_THAT(finish_delivery(), ElementsAre("gap 0-1", "started", "delivery_record"));
+}
+
+TEST_F(DeliveryTest, GivesNoReasonUnlessEveryPacketOfTheGapHadArrived) {
+  delivery_.on_late_packet(30ms);
+  delivery_.on_gap(Instant(30ms), kEpoch, {0, 2});
+  EXPECT_THAT(finish_delivery(), ElementsAre("gap 0-1", "delivery_record"));
+  EXPECT_THAT(file_.read_text(), Not(testing::HasSubstr("reason")));
 }
 
 TEST_F(DeliveryTest, StartsALateReceiverAtAKeyframe) {

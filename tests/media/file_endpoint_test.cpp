@@ -58,7 +58,7 @@ TEST(PipeOutput, TakesWholePacketsWithoutBlockingAndOutlivesItsReader) {
     EXPECT_EQ(read(reader.get(), bytes.data(), bytes.size()), count * 1316);
     reader = {};
     std::signal(SIGPIPE, SIG_IGN);
-    EXPECT_EQ(output->write(Instant(time + 1s), std::array{Bytes(payloads[0])}).value(), 0);
+    EXPECT_EQ(output->write(Instant(time + 1s), kNever, std::array{Bytes(payloads[0])}).value(), 0);
   }
 }
 

@@ -65,7 +65,7 @@ inline std::vector<Buffer> create_numbered_payloads(size_t count, size_t size = 
 }
 
 inline size_t write_payloads(Output& output, const std::vector<Buffer>& payloads) {
-  return output.write(read_monotonic_clock(), std::vector<Bytes>(payloads.begin(), payloads.end())).value();
+  return output.write(read_monotonic_clock(), kNever, std::vector<Bytes>(payloads.begin(), payloads.end())).value();
 }
 
 }  // namespace feedrelay

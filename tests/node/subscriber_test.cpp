@@ -12,7 +12,7 @@ namespace {
 
 struct SilentListener final : SubscriberListener {
   void on_verdict(Instant, const Verdict&) override {}
-  void on_release(Instant, std::span<const Packet* const>, const MediaKey&) override {}
+  void on_release(Instant, Instant, std::span<const Packet* const>, const MediaKey&) override {}
   void on_gap(Instant, EpochId, SequenceRange) override {}
   void on_epoch_changed(Instant, EpochId) override {}
   void on_signal_changed(Instant, bool) override {}
