@@ -18,12 +18,7 @@ struct Arguments {
   std::optional<uint64_t> seed;
 };
 
-int print_error(int exit_status, std::string_view message) {
-  fmt::print(stderr, "feedrelay-lab: {}\n", message);
-  return exit_status;
-}
-
-int execute_scenario(const Arguments& arguments, const std::function<Result<Report>(const Plan&)>& execute) {
+int execute_scenario(const Arguments& arguments, const std::function<CommandResult<Report>(const Plan&)>& execute) {
   Result<Scenario> scenario = load_scenario(arguments.scenario_path);
   if (!scenario) return print_error(kExitBadUsage, scenario.error().message);
   scenario->seed = arguments.seed.value_or(scenario->seed);
@@ -37,8 +32,8 @@ int execute_scenario(const Arguments& arguments, const std::function<Result<Repo
   const auto describe_write_error = [&] { return make_file_error("write", arguments.report_path).value().message; };
   if (report_file.fail()) return print_error(kExitBadUsage, describe_write_error());
 
-  const Result<Report> report = execute(make_plan(*scenario));
-  if (!report) return print_error(kExitFailure, report.error().message);
+  const CommandResult<Report> report = execute(make_plan(*scenario));
+  if (!report) return print_error(report.error().exit_status, report.error().message);
   fmt::print("{}", format_verdict(*report));
   if (report_file.is_open()) report_file << report->dump(2, ' ', false, Report::error_handler_t::replace) << std::endl;
   if (report_file.fail()) return print_error(kExitFailure, describe_write_error());
@@ -58,8 +53,13 @@ CLI::Validator make_seed_validator() {
   return {normalize_seed, ""};
 }
 
+int print_error(int exit_status, std::string_view message) {
+  fmt::print(stderr, "feedrelay-lab: {}\n", message);
+  return exit_status;
+}
+
 CLI::App* add_scenario_command(CLI::App& app, const std::string& name, const std::string& description, int& exit_status,
-                               std::function<Result<Report>(const Plan&)> execute) {
+                               std::function<CommandResult<Report>(const Plan&)> execute) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command = app.add_subcommand(name, description);
   command->add_option("SCENARIO", arguments->scenario_path, "The scenario's TOML file")->required();

@@ -12,12 +12,6 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 64;
 
-int report_result(const Result<>& result) {
-  if (result) return 0;
-  fmt::print(stderr, "feedrelay-lab: {}\n", result.error().message);
-  return kExitFailure;
-}
-
 void add_run_command(CLI::App& app, int& exit_status) {
   const auto options = std::make_shared<RunOptions>();
   CLI::App* command =
@@ -54,7 +48,8 @@ void add_emulate_command(CLI::App& app, int& exit_status) {
       ->allow_extra_args(false)
       ->required();
   command->callback([scenario_path, forwardings, &exit_status] {
-    exit_status = report_result(run_standalone_emulator(*scenario_path, *forwardings));
+    const CommandResult<> result = run_standalone_emulator(*scenario_path, *forwardings);
+    if (!result) exit_status = print_error(result.error().exit_status, result.error().message);
   });
 }
 
@@ -67,7 +62,10 @@ void add_publisher_command(CLI::App& app, int& exit_status) {
   command->add_option("PROFILE", options->profile_path)->required();
   command->add_option("SPOOL_DIRECTORY", options->spool_directory)->required();
   command->add_option("MEMORY_DESCRIPTOR", options->memory_descriptor)->required();
-  command->callback([options, &exit_status] { exit_status = report_result(run_synthetic_publisher(*options)); });
+  command->callback([options, &exit_status] {
+    const Result<> result = run_synthetic_publisher(*options);
+    if (!result) exit_status = print_error(kExitFailure, result.error().message);
+  });
 }
 
 }  // namespace

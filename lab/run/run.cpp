@@ -275,9 +275,9 @@ class Run final : private EventHost {
 
 }  // namespace
 
-Result<Report> run_plan(const Plan& plan, const RunOptions& options) {
+CommandResult<Report> run_plan(const Plan& plan, const RunOptions& options) {
   for (const PlannedEvent& event : plan.events) {
-    if (event.action == Action::kDamageDisk) return make_error("the action damage_disk works only in simulate");
+    if (event.action == Action::kDamageDisk) return make_usage_error({"the action damage_disk works only in simulate"});
   }
   // The progress output may be a pipe whose reader has left.
   std::signal(SIGPIPE, SIG_IGN);
@@ -286,7 +286,7 @@ Result<Report> run_plan(const Plan& plan, const RunOptions& options) {
   const Result<AddressBlock> addresses = AddressBlock::claim();
   if (!addresses) return tl::unexpected(addresses.error());
   const auto workspace = Workspace::create(options.work_directory);
-  if (!workspace) return tl::unexpected(workspace.error());
+  if (!workspace) return make_usage_error(workspace.error());
   return check_free_space(plan, (*workspace)->get_root()).and_then([&] {
     return Run(plan, options, **workspace, *addresses).execute();
   });

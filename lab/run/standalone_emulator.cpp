@@ -61,9 +61,9 @@ void add_subscription_faults(const Plan& plan, Emulator& emulator) {
 
 }  // namespace
 
-Result<> run_standalone_emulator(const std::string& scenario_path, const std::vector<std::string>& forwardings) {
+CommandResult<> run_standalone_emulator(const std::string& scenario_path, const std::vector<std::string>& forwardings) {
   const Result<Scenario> scenario = load_scenario(scenario_path);
-  if (!scenario) return tl::unexpected(scenario.error());
+  if (!scenario) return make_usage_error(scenario.error());
   const Plan plan = make_plan(*scenario);
   ScenarioClock clock;
   SharedLinks links(plan, clock);
@@ -73,7 +73,7 @@ Result<> run_standalone_emulator(const std::string& scenario_path, const std::ve
     const Result<SocketAddress> address = parse_forwarding(plan, text).and_then([&](Forwarding forwarding) {
       return emulator.add_forwarding(std::move(forwarding));
     });
-    if (!address) return tl::unexpected(address.error());
+    if (!address) return make_usage_error(address.error());
     listen_addresses.push_back(address->to_string());
   }
   add_subscription_faults(plan, emulator);
@@ -84,11 +84,11 @@ Result<> run_standalone_emulator(const std::string& scenario_path, const std::ve
   emulator.start();
   std::cout << nlohmann::json{{"event", "ready"}, {"listen_addresses", listen_addresses}} << std::endl;
   loop.run();
-  return emulator.stop().map([&](Duration) {
-    uint64_t bytes = 0;
-    for (const BackboneInterval& interval : links.meter) bytes += interval.live_bytes + interval.bulk_bytes;
-    std::cout << nlohmann::json{{"event", "totals"}, {"backbone_ip_bytes", bytes}} << std::endl;
-  });
+  if (const Result<Duration> stopped = emulator.stop(); !stopped) return tl::unexpected(stopped.error());
+  uint64_t bytes = 0;
+  for (const BackboneInterval& interval : links.meter) bytes += interval.live_bytes + interval.bulk_bytes;
+  std::cout << nlohmann::json{{"event", "totals"}, {"backbone_ip_bytes", bytes}} << std::endl;
+  return {};
 }
 
 }  // namespace feedrelay::lab

@@ -234,7 +234,7 @@ def test_the_work_directory_describes_the_cluster_and_is_locked(start_run):
     assert profiles == ["region-0.toml", "region-1.toml", "venue-0.toml", "venue-1.toml"]
 
     status, errors = start_run(format_scenario(1), "--work-dir", run.directory / "work").finish()
-    assert status == 1 and "is another run using it" in errors
+    assert status == 2 and "is another run using it" in errors
     assert (run.directory / "work/nodes.json").exists()
 
 
@@ -243,7 +243,7 @@ def test_refuses_a_work_directory_with_a_foreign_cluster_directory(start_run, tm
     foreign_path.parent.mkdir(parents=True)
     foreign_path.write_text("keep")
     status, errors = start_run(format_scenario(1), "--work-dir", tmp_path / "work").finish()
-    assert status == 1 and "was not created by feedrelay-lab" in errors
+    assert status == 2 and "was not created by feedrelay-lab" in errors
     assert foreign_path.read_text() == "keep"
 
 
@@ -267,6 +267,23 @@ def test_the_seed_option_is_a_decimal_integer(tmp_path, seed, expected_text):
     command = [BIN_DIRECTORY / "feedrelay-lab", "simulate", tmp_path / "scenario.toml", "--seed", seed]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert expected_text in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "run scenario.toml --work-dir scenario.toml/work",
+        "run simulate-only.toml",
+        "emulate missing.toml --forward 127.0.0.1:0,127.0.0.1:0,gateway:0:0,gateway:1:0",
+        "emulate scenario.toml --forward incomplete",
+    ],
+)
+def test_a_bad_argument_gives_exit_status_2(tmp_path, arguments):
+    (tmp_path / "scenario.toml").write_text(format_scenario(1))
+    events = [format_event(0, "damage_disk", "archive:0")]
+    (tmp_path / "simulate-only.toml").write_text(format_scenario(1, events, archives=2))
+    command = [BIN_DIRECTORY / "feedrelay-lab", *arguments.split()]
+    assert subprocess.run(command, cwd=tmp_path, timeout=60).returncode == 2
 
 
 def test_emulate_delays_any_udp_traffic_and_counts_its_bytes(tmp_path):
