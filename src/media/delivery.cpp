@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.h"
+
 namespace feedrelay {
 namespace {
 
 // A gap includes the packets that would expire while it is reported. Otherwise each report could cause the next gap.
 constexpr Duration kGapReportTime = 1ms;
+// A large frame is written in parts, so that its buffers are reused while they are in the CPU cache.
+constexpr size_t kPacketsPerWrite = 132;
 constexpr Duration kRetryInterval = 1ms;
 // A gap must be reported before the next write, so an output that stays blocked is tried only this often.
 constexpr Duration kBlockedRetryInterval = 50ms;
@@ -18,7 +22,11 @@ constexpr Duration kWarningInterval = 1s;
 
 void Delivery::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) {
   update_connection(now);
-  for (const Packet* packet : packets) {
+  for (size_t index = 0; index < packets.size(); ++index) {
+    // The packets have left the CPU cache during the delay.
+    if (index + 2 < packets.size())
+      prefetch_bytes(packets[index + 2]->get_body().data(), packets[index + 2]->get_body().size());
+    const Packet* packet = packets[index];
     awaits_keyframe_ &= !is_connected_ || !packet->get_header().is_keyframe;
     if (awaits_keyframe_) {
       ++counters_.unread_packets;
@@ -30,6 +38,7 @@ void Delivery::on_release(Instant now, Instant deadline, std::span<const Packet*
     spare_buffers_.pop_back();
     queue_.back().payload.resize(packet->get_payload_size());
     packet->decrypt(key, queue_.back().payload);
+    if (queue_.size() == kPacketsPerWrite) write_timely_packets(now);
   }
 }
 
@@ -61,12 +70,7 @@ void Delivery::on_signal_changed(Instant /*now*/, bool has_signal) {
 }
 
 Instant Delivery::poll(Instant now) {
-  drop_expired_packets(now);
-  if (now >= retry_time_) {
-    write_packets(now);
-  } else {
-    mark_queue_blocked();
-  }
+  write_timely_packets(now);
   if (record_time_ <= now) {
     write_record(false);
     record_time_ = now + kRecordInterval;
@@ -89,6 +93,12 @@ void Delivery::update_connection(Instant now) {
   awaits_keyframe_ = true;
   spdlog::info("the output has {} receiver", is_connected_ ? "a" : "no");
   events_.write_event(is_connected_ ? "output_connected" : "output_disconnected");
+}
+
+void Delivery::write_timely_packets(Instant now) {
+  drop_expired_packets(now);
+  if (now < retry_time_) return mark_queue_blocked();
+  write_packets(now);
 }
 
 void Delivery::write_packets(Instant now) {

@@ -59,6 +59,7 @@ class Delivery final : public ReleaseListener {
   };
 
   void update_connection(Instant now);
+  void write_timely_packets(Instant now);
   void write_packets(Instant now);
   void mark_queue_blocked();
   void drop_expired_packets(Instant now);

@@ -131,6 +131,13 @@ TEST_F(DeliveryTest, GivesNoReasonUnlessEveryPacketOfTheGapHadArrived) {
   EXPECT_THAT(file_.read_text(), Not(testing::HasSubstr("reason")));
 }
 
+TEST_F(DeliveryTest, StartsToWriteALargeFrameBeforeAllOfItIsDecrypted) {
+  for (uint8_t sequence = 0; sequence < 200; ++sequence) queue_packet(0ms, sequence);
+  EXPECT_GT(output_.sequences.size(), 0);
+  delivery_.poll(Instant(0ms));
+  EXPECT_EQ(output_.sequences.size(), 200);
+}
+
 TEST_F(DeliveryTest, StartsALateReceiverAtAKeyframe) {
   output_.has_receiver = false;
   release_packet(0ms, 0, true);
