@@ -8,6 +8,7 @@
 #include "admin/text_file.h"
 #include "lab/scenario/event_parser.h"
 #include "lab/scenario/value_parser.h"
+#include "node/publish_messages.h"
 #include "transport/connection.h"
 
 namespace feedrelay::lab {
@@ -50,6 +51,30 @@ FeedSettings parse_feeds(TomlValue table) {
     feeds.max_start_sequence = parse_count(maximum, static_cast<int64_t>(feeds.min_start_sequence), kMaxInteger);
   }
   return feeds;
+}
+
+// Rejects feeds that a publisher would not take, at the least favorable end of each range.
+void check_publisher_limits(TomlValue table, const Scenario& scenario) {
+  const FeedSettings& feeds = scenario.feeds;
+  if (feeds.count == 0) return;
+  const DataRate bitrate = DataRate::from_mbps(feeds.bitrate_mbps.maximum);
+  const double payload_bytes = (feeds.payload_bytes.minimum + feeds.payload_bytes.maximum) / 2;
+  const DataRate wire_rate = bitrate * (1 + kMediaOverheadBytes / payload_bytes);
+  const double keyframe_bytes =
+      wire_rate.get_bytes(kFrameInterval) *
+      std::min(feeds.keyframe_ratio.maximum, feeds.gop_ms.maximum / to_milliseconds(kFrameInterval));
+  const double excess_bytes = std::max(0.0, (wire_rate - bitrate * kMaxBitrateFactor).get_bytes(scenario.duration));
+  if (keyframe_bytes + excess_bytes > kMaxInputBurstBytes) {
+    table["bitrate_mbps"].reject(fmt::format(
+        "with {} bytes of headers per packet, a publisher takes {} times this rate after a burst of {:.1f} MB, but "
+        "this payload_bytes, keyframe_ratio and duration_s need {:.1f} MB",
+        kMediaOverheadBytes, kMaxBitrateFactor, kMaxInputBurstBytes / 1e6, (keyframe_bytes + excess_bytes) / 1e6));
+  }
+  if (const double packet_count = bitrate.get_bytes(scenario.delay) / payload_bytes;
+      packet_count > kMaxPacketsPerDelay) {
+    table["bitrate_mbps"].reject(fmt::format("a feed would have {:.0f} packets within delay_ms; the limit is {}",
+                                             packet_count, kMaxPacketsPerDelay));
+  }
 }
 
 void parse_external_feeds(TomlValue array, Scenario& scenario) {
@@ -114,6 +139,7 @@ Result<Scenario> parse_scenario(const std::string& text, const std::string& file
   parse_top_level(root, scenario);
   scenario.topology = parse_topology(root["topology"]);
   scenario.feeds = parse_feeds(root["feeds"]);
+  check_publisher_limits(root["feeds"], scenario);
   parse_external_feeds(root["external_feeds"], scenario);
   parse_links(root, scenario);
   if (const auto value = root["clocks"]["offset_ms"]) scenario.clock_offset_ms = parse_clock_offset(value);

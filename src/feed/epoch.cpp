@@ -14,6 +14,7 @@ constexpr uint64_t kBurstAllowanceBytes = 32 << 20;
 constexpr Duration kMaxClockError = 2s;
 constexpr double kMaxClockDrift = 0.005;
 constexpr Duration kRateWindow = 1s;
+constexpr Duration kMinRateWindow = 100ms;
 // Headers that are counted on top of a declared bitrate that is not being used. Enough for 188-byte payloads.
 constexpr double kMaxIdleHeaderFactor = 1.5;
 // A window with a keyframe in it overstates the mean rate by about this much.
@@ -156,7 +157,7 @@ void Epoch::measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t pay
     if (rate_window_payload_bytes_ > 0) {
       const auto window_bytes = static_cast<double>(rate_window_payload_bytes_);
       const DataRate measured{window_bytes / to_seconds(elapsed) / kKeyframeRateAllowance};
-      const double header_factor = 1 + static_cast<double>(rate_window_packets_ * kMediaOverheadBytes) / window_bytes;
+      const double header_factor = get_header_factor();
       wire_rate_ = std::max({kMinWireRate, parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor),
                              measured * header_factor});
     }
@@ -166,6 +167,17 @@ void Epoch::measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t pay
   }
   rate_window_packets_ += packet_count;
   rate_window_payload_bytes_ += payload_bytes;
+
+  // Small packets are mostly headers. Paced by the payload's rate, the end of the window would reach the next hop late.
+  if (2 * rate_window_packets_ * kMediaOverheadBytes <= rate_window_payload_bytes_) return;
+  const DataRate measured{static_cast<double>(rate_window_payload_bytes_) /
+                          to_seconds(std::max(kMinRateWindow, timestamp - rate_window_start_))};
+  wire_rate_ = std::max(wire_rate_, std::min(measured, parameters_.bitrate) * get_header_factor());
+}
+
+double Epoch::get_header_factor() const {
+  return 1 + static_cast<double>(rate_window_packets_ * kMediaOverheadBytes) /
+                 static_cast<double>(std::max<uint64_t>(rate_window_payload_bytes_, 1));
 }
 
 void Epoch::expire(Instant now) {

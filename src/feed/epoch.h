@@ -73,6 +73,8 @@ class Epoch {
  private:
   void discard_after_clock_setback(Instant now);
   void measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t payload_bytes);
+  // Wire bytes per payload byte in the current rate window.
+  double get_header_factor() const;
   bool is_insertable(Instant now, const Packet& packet) const;
 
   EpochInfo info_;

@@ -8,9 +8,12 @@
 
 namespace feedrelay {
 
-// A publisher rejects input beyond this multiple of the declared bitrate, after this burst.
+// A publisher rejects input beyond this multiple of the declared bitrate, after this burst. Packets count with their
+// headers.
 inline constexpr double kMaxBitrateFactor = 4;
 inline constexpr double kMaxInputBurstBytes = 16 << 20;
+// It also rejects more packets than this within one delay. The rest of a packet ring covers packets that expire late.
+inline constexpr uint64_t kMaxPacketsPerDelay = 1'500'000;
 
 struct PublishRequest {
   static constexpr uint8_t kType = kFirstPublishMessageType;

@@ -42,8 +42,12 @@ class Publisher::State final : public FeedProvider {
     const DataRate bitrate = feed_.get_parameters().bitrate;
     input_bucket_.refill(now, bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
     if (input_bucket_.get_balance() < 0) {
-      return make_error("the input exceeds {} times the declared bitrate of {:g} Mbit/s", kMaxBitrateFactor,
-                        bitrate.to_mbps());
+      return make_error(
+          "the input, with {} bytes of headers per packet, exceeds {} times the declared bitrate of {:g} Mbit/s",
+          kMediaOverheadBytes, kMaxBitrateFactor, bitrate.to_mbps());
+    }
+    if (get_epoch().get_ring().get_span().get_size() >= kMaxPacketsPerDelay) {
+      return make_error("the input exceeds {} packets within the delay", kMaxPacketsPerDelay);
     }
     input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
 

@@ -29,7 +29,7 @@ class Publisher final : public Node {
 
   // Publishes `payload` with the timestamp `arrival_time`, which is not after `now`. Timestamps never decrease.
   // Packets published before the feed is accepted are kept until their slots. Fails, without using a sequence number,
-  // if the payload exceeds kMaxPayloadBytes or the input exceeds four times the declared bitrate.
+  // if the payload exceeds kMaxPayloadBytes or the input exceeds a limit in publish_messages.h.
   Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe);
 
   EpochId get_epoch() const;

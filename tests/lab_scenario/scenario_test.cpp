@@ -69,6 +69,13 @@ TEST(ScenarioTest, RejectsImpossibleValues) {
   expect_error(kTestScenario + "[[external_feeds]]\nname = \"feed-1\"\nvenue = 0\nbitrate_mbps = 1\n", "another feed");
 }
 
+TEST(ScenarioTest, RejectsFeedsThatAPublisherWouldReject) {
+  const auto replace_bitrate = [](const char* keys) { return replace_text(kTestScenario, "bitrate_mbps = 2", keys); };
+  expect_error(replace_bitrate("bitrate_mbps = 0.2\npayload_bytes = 1"), "after a burst of 16.8 MB");
+  expect_error(replace_bitrate("bitrate_mbps = 1000"), "need 21.1 MB");
+  expect_error("delay_ms = 60000\n" + replace_bitrate("bitrate_mbps = 300"), "packets within delay_ms");
+}
+
 TEST(ScenarioTest, RejectsEventsThatCouldNotTakeEffect) {
   const std::pair<std::string, std::string> cases[] = {
       {R"(action = "explode", target = "path:0")", "action"},
