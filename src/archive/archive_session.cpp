@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxOfferedEpochs = 64;
 // Room for a fetch reply. Only a publisher sends many large messages at once.
 constexpr size_t kMaxMessageBytesFromClient = size_t{2} << 20;
+// Each report makes the publisher ask the other archives for confirmation. Below the interval of its offers.
+constexpr Duration kMinReportInterval = 160ms;
 
 }  // namespace
 
@@ -101,6 +103,7 @@ void ArchiveSession::send_report(Instant now) {
   const bool is_writable = store.is_writable(now);
   const bool is_due =
       report_.serial == 0 || report_.offer_time != offer_->send_time || report_.is_writable != is_writable;
+  if (!is_due && now - report_time_ < kMinReportInterval) return;
   if (std::exchange(reported_version_, store.get_version()) == store.get_version() && !is_due) return;
   std::vector<ReportedEpoch> epochs;
   for (const OfferedEpoch& offered : offer_->epochs) {
@@ -117,6 +120,7 @@ void ArchiveSession::send_report(Instant now) {
              is_writable,
              context_.replicas.is_replica(offer_->feed),
              std::move(epochs)};
+  report_time_ = now;
   channel_.send(report_);
 }
 

@@ -54,6 +54,7 @@ class ArchiveSession {
 
   std::optional<SaveOffer> offer_;
   SaveReport report_;  // The last one sent.
+  Instant report_time_ = kLongAgo;
   uint64_t reported_version_ = 0;
   std::shared_ptr<PendingListing> listing_;  // Shared with its reads.
   bool is_deleting_ = false;
