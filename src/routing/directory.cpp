@@ -29,6 +29,8 @@ constexpr Duration kPriorityHoldTime = 1s;
 constexpr Duration kSaturationMemory = 5s;
 constexpr Duration kUtilizationWindow = 2s;
 constexpr double kMinPlacementsPerSecond = 2;
+// Below this, the limit on growth may delay a request, but is no reason to refuse it.
+constexpr double kMinRefusalUtilization = 0.7;
 
 // As a fraction of the region's subscriptions: 1.5% at a utilization of 0.85, 4.5% at 0.8 and 36% at 0.6.
 double compute_growth_per_second(double utilization) {
@@ -165,9 +167,8 @@ class Directory final : public RelayAdmissionService {
     totals_.waiting_priority = std::max(totals_.waiting_priority, get_waiting_priority(now));
     const double weight =
         std::min(1.0, to_seconds(now - std::exchange(totals_time_, now)) / to_seconds(kUtilizationWindow));
-    const double utilization =
-        static_cast<double>(totals_.utilization_percent_sum) / 100 / std::max(totals_.live_edge_count, 1U);
-    mean_utilization_ += weight * (utilization - mean_utilization_);
+    utilization_ = static_cast<double>(totals_.utilization_percent_sum) / 100 / std::max(totals_.live_edge_count, 1U);
+    mean_utilization_ += weight * (utilization_ - mean_utilization_);
     if (2 * totals_.saturated_edge_count > totals_.live_edge_count) pacing_end_ = now + kSaturationMemory;
   }
 
@@ -231,7 +232,10 @@ class Directory final : public RelayAdmissionService {
       edge = select_primary_edge(region_, query);
     }
     if (edge == nullptr) return explain_missing_edge(region_, now);
-    if (!consume_placement_token(now)) return Denial::kCapacityUnconfirmed;
+    if (!consume_placement_token(now)) {
+      if (!has_timed_out(now, client)) return Denial::kCapacityUnconfirmed;
+      if (utilization_ >= kMinRefusalUtilization) return Denial::kCpuSaturated;
+    }
     // However often a connection asks, it counts once.
     if (now - client.placement_time >= kPlacementLifetime) {
       edge->placements.push_back({now + kPlacementLifetime, query.feed, client.bitrate});
@@ -246,6 +250,10 @@ class Directory final : public RelayAdmissionService {
     ++status_.accepted_requests;
     send_reply(client);
     return Denial::kNone;
+  }
+
+  static bool has_timed_out(Instant now, const Client& client) {
+    return client.queue_key && now - std::get<Instant>(*client.queue_key) >= kQueueTimeout;
   }
 
   bool consume_placement_token(Instant now) {
@@ -288,13 +296,12 @@ class Directory final : public RelayAdmissionService {
     schedule_.raise_alert(now);
     update_totals(now);
     for (auto entry = queue_.begin(); entry != queue_.end();) {
-      const Instant arrival_time = std::get<Instant>(entry->first);
       Client& client = *(entry++)->second;
       const Denial denial = place_request(now, client);
       if (denial == Denial::kNone) {
         hold_priority(now, client.identity.grant.priority);
         leave_queue(client);
-      } else if (denial == Denial::kSubscriptionLimit || now - arrival_time >= kQueueTimeout ||
+      } else if (denial == Denial::kSubscriptionLimit || has_timed_out(now, client) ||
                  now - client.request_time >= kQueuedSilenceTimeout) {
         refuse_request(client, denial);
       } else {
@@ -340,7 +347,8 @@ class Directory final : public RelayAdmissionService {
   std::map<PeerId, Client> clients_;
   std::map<QueueKey, Client*> queue_;
   Instant scan_time_ = kLongAgo;
-  double mean_utilization_ = 0;  // Of the live edges, over kUtilizationWindow.
+  double utilization_ = 0;       // The mean of the live edges.
+  double mean_utilization_ = 0;  // The same over kUtilizationWindow.
   Instant pacing_end_ = kLongAgo;
   Instant next_placement_time_ = kLongAgo;
   uint32_t held_priority_ = 0;

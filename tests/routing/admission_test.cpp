@@ -191,6 +191,17 @@ TEST(Admission, QueueIsReleasedGraduallyAfterSaturation) {
   EXPECT_EQ(region.count_accepted(), 100);
 }
 
+TEST(Admission, AQueueThatOutlastsTheSaturationIsNotRefused) {
+  FakeRegion region({});
+  set_edge_utilization(region, 1);
+  region.run_for(4s);
+  region.add_subscribers(100, 1s, 8);
+  region.run_for(18s);
+  set_edge_utilization(region, 0.3);
+  region.run_for(3s);
+  EXPECT_EQ(region.count_accepted(), 100);
+}
+
 TEST(Budget, SimultaneousRequestsFillItExactly) {
   FakeRegion region({.gateway_count = 3, .edge_count = 4});
   region.add_subscribers(600, 1ms, 8);
