@@ -120,7 +120,7 @@ Instant Epoch::find_first_missing_slot(Instant slot) const {
 
 bool Epoch::is_insertable(Instant now, const Packet& packet) const {
   const Duration time_left = get_slot(packet) - now;
-  return time_left >= 0s && time_left <= parameters_.delay + kMaxClockError &&
+  return time_left >= -kLateRepairTimeout && time_left <= parameters_.delay + kMaxClockError &&
          ring_.get_payload_bytes() <= max_payload_bytes_;
 }
 

@@ -15,6 +15,9 @@ inline constexpr Duration kKeyPeriod = 2s;
 
 // A missing packet may share its timestamp with the packet before it, and must stay covered while clock offsets vary.
 inline constexpr Duration kClockNoise = 6ms;
+// A repair that was sent in time may arrive this long after its slot, and is then still within the tolerance of a
+// release.
+inline constexpr Duration kLateRepairTimeout = 8ms;
 
 constexpr uint64_t get_key_generation(WallTime timestamp) {
   return static_cast<uint64_t>(timestamp.time_since_epoch() / kKeyPeriod);

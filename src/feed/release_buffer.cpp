@@ -11,6 +11,8 @@ constexpr Duration kMaxLateness = 18500us;
 // After a long stall, some packet is always close to the limit, and the gap before it is there anyway.
 constexpr Duration kLongStall = 40ms;
 constexpr Duration kMaxLatenessAfterStall = 10ms;
+// After a gap, further holes are likely to stay, and waiting for each would only make the releases late.
+constexpr Duration kGapMemory = 1s;
 constexpr Duration kCheckpointInterval = 200ms;
 // Longer than the time between heartbeats, so that a silent encoder is not taken for a lost signal.
 constexpr Duration kSignalTimeout = 400ms;
@@ -36,6 +38,8 @@ Instant ReleaseBuffer::poll(Instant now) {
 
 // Enters the epoch of the first packet that is due and may start it. Returns when to look again.
 Instant ReleaseBuffer::find_next_epoch(Instant now) {
+  // A keyframe just before the first slot is not repaired, so a correction of the clock must not make it the first one.
+  const Instant first_start_slot = feed_.demand.first_slot + (current_ ? 0ms : 2 * kClockNoise);
   Instant deadline = kNever;
   for (const auto& epoch : feed_.get_epochs()) {
     if (current_ && epoch->get_id() == current_->epoch) continue;
@@ -43,8 +47,7 @@ Instant ReleaseBuffer::find_next_epoch(Instant now) {
     const auto left = std::find_if(left_positions_.begin(), left_positions_.end(),
                                    [&](const Position& position) { return position.epoch == epoch->get_id(); });
     const Sequence resume_sequence = left != left_positions_.end() ? left->next : epoch->get_info().first_sequence;
-    const Packet* expired =
-        ring.find_last_before(epoch->get_timestamp(std::max(feed_.demand.first_slot, first_timely_slot_)));
+    const Packet* expired = ring.find_last_before(epoch->get_timestamp(std::max(first_start_slot, first_timely_slot_)));
     const Sequence first = std::max(resume_sequence, expired != nullptr ? expired->get_header().sequence + 1 : 0);
     for (Sequence sequence = ring.find_held(first); sequence < ring.get_span().end;
          sequence = ring.find_held(sequence + 1)) {
@@ -85,7 +88,9 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     const Packet& first = *ring.find(sequence);
     const Instant slot = epoch.get_slot(first);
     // Releasing early across a hole would give up a packet that can still arrive in time.
-    if (slot > now + (sequence == current_->next ? lookahead_ : lead_)) return slot - lead_;
+    const Instant hole_deadline = now - gap_time_ > kGapMemory ? slot + kLateRepairTimeout : slot - lead_;
+    if (sequence != current_->next && hole_deadline > now) return hole_deadline;
+    if (slot > now + lookahead_) return slot - lead_;
     const MediaKey* key = epoch.find_key(first.get_header().timestamp);
     if (slot < first_timely_slot_ || key == nullptr) {
       if (key != nullptr) listener_.on_late_packet(now - slot);
@@ -162,6 +167,7 @@ void ReleaseBuffer::report_gap(Instant now, Sequence end) {
   listener_.on_gap(now, current_->epoch, {current_->next, end});
   current_->next = end;
   is_in_gap_ = true;
+  gap_time_ = now;
 }
 
 void ReleaseBuffer::set_signal(Instant now, bool has_signal) {

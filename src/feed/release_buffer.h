@@ -53,6 +53,7 @@ class ReleaseBuffer {
   Instant last_release_time_;
   Instant deadline_ = kNever;  // What poll last returned.
   Instant first_timely_slot_ = kLongAgo;
+  Instant gap_time_ = kLongAgo;
   bool is_in_gap_ = false;
   bool has_signal_ = true;
 };

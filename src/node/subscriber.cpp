@@ -222,7 +222,7 @@ class Subscriber::State final : public SubscriberHost {
         if (peer->link) peer->link->excuse_silence(now, lateness);
       }
     }
-    feed_.expire(now);
+    feed_.expire(now - kLateRepairTimeout);
     bool has_health_changed = false;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;

@@ -68,11 +68,37 @@ TEST_F(ReleaseBufferTest, ReportsAGapBeforeTheNextPacketAndNeverFillsIt) {
   receive(0, 0ms, true);
   receive(3, 30ms);
   receive(4, 40ms);
-  run_until(1035ms);
+  run_until(1039ms);
   receive(2, 20ms);
   run_until(1100ms);
-  EXPECT_EQ(log, (Log{"1000 packet 0", "1030 gap 1-2", "1030 packet 3", "1040 packet 4"}));
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1038 gap 1-2", "1038 packet 3", "1040 packet 4"}));
   EXPECT_TRUE(latenesses.empty());
+}
+
+TEST_F(ReleaseBufferTest, ReleasesARepairThatArrivesJustAfterItsSlot) {
+  receive(0, 0ms, true);
+  receive(2, 0ms);
+  run_until(1005ms);
+  receive(1, 0ms);
+  run_until(1100ms);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1005 packet 1", "1005 packet 2"}));
+}
+
+TEST_F(ReleaseBufferTest, WaitsForNoHoleAfterAGap) {
+  receive(0, 0ms, true);
+  receive(2, 20ms);
+  receive(4, 40ms);
+  run_until(1100ms);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1028 gap 1-1", "1028 packet 2", "1040 gap 3-3", "1040 packet 4"}));
+}
+
+TEST_F(ReleaseBufferTest, DoesNotStartWithinTheClockNoiseOfTheFirstSlot) {
+  feed.demand.first_slot = Instant{999ms};
+  receive(0, 0ms, true);
+  receive(2, 0ms);
+  receive(3, 50ms, true);
+  run_until(1100ms);
+  EXPECT_EQ(log, (Log{"1050 packet 3"}));
 }
 
 TEST_F(ReleaseBufferTest, ReportsPacketsThatAPauseHasMadeLateAsOneGap) {
