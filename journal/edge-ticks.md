@@ -29,7 +29,7 @@ Zero-copy here is `sendto` with `MSG_MORE` for one segment that differs per peer
 `sendfile` for the other 45. That needs neither a socket per subscriber nor a second pass through the stack, which were
 the objections in [cpu-cost.md](cpu-cost.md). But splicing 15 pages costs what copying them does. With receivers that
 compare every byte, it saved 60 of 580 ns a packet for both ends together. It would also double the effect of loss, so it
-was not built.
+was not built. [zero-copy.md](zero-copy.md) has the design that avoids both.
 
 ## Design
 

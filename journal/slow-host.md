@@ -73,6 +73,21 @@ The kernel never shows more than 95 to 96% of the cores busy, so the limit of 97
 In `full-surge.toml`, lagging subscribers made the edges fetch 58% more packets, and 1,875 of 805,362,385 were missed. The host's
 load is now divided by 0.955, which also stops admission at 86% and not at 90%.
 
+## The transient of `final-match.toml`
+
+With [zero-copy sends](zero-copy.md), the load after the surge fits a host at half speed, but the edge crashes at its peak did not. The edges
+received 0.6 million packets a second before them and 1.0 to 1.2 million after, because standbys were drawn independently, and each
+feed of a failed edge opened on all four others. Groups of a feed's subscribers now share a standby. The first version changed nothing, because the
+primary edge's list of alternatives displaced the directory's choice before it was dialled; a unit test showed that.
+
+| Option, one run each | Result |
+|---|---|
+| Two workers per edge | One core more before the surge; still fails |
+| 14 or 10 load threads in place of 24 | No less CPU time after the surge; 2.6 and 2.0 million missed, against 0 |
+| Relays at real-time priority, below the load threads, in four arrangements | No idle cores remain, but the disk threads starve: saving lags by 12 to 15 s, and the backlog adds load |
+| Archives report to a publisher at most every 160 ms (chosen) | Publishers 2.2 to 2.0 cores; save lag 424 to 477 ms in the median, and 725 to 729 ms at 99% |
+| Load threads by feed and region (chosen) | 4.2 to 4.1 cores |
+
 ## Not solved
 
 On a nearly idle host, `d4763c9` passed `peak-load.toml` (0 of 661,805,145 missed), and admitted 8,479 subscriptions of `full-surge.toml`,
