@@ -29,7 +29,9 @@ The last two columns have 1,000 sockets. What remains is about 12 µs per send i
 - A send may have 17 fragments, and the copied start can take two. With 16 spliced pages the kernel returned `EMSGSIZE`. The sender splices
   the longest end of a batch that fits in 15 pages, and copies the three or four packets before it. The protocol counts packets and not
   pages, so that the simulator stays deterministic.
-- A digest list is an ordinary encrypted control frame. Encrypted tags in a plain datagram would save about 3%, but anyone could replace them.
+- A tag list is an ordinary encrypted control frame. A plain datagram would save an estimated 3%, but anyone could replace it.
+- The first lists held 14 bytes of each digest, which needs no AES. But a publisher could then find a colliding packet of another feed in 2^56
+  operations and not 2^64. They hold 14 bytes of each tag. The gains below were measured before that change.
 - Each list covers two sends. In the first version the first send of a batch had only one list, so it kept its tags on lossy links, and 62% of an
   edge's sends were spliced at 3% loss. Now the last list covers the first send too, the receiver keeps its packets until then, and 87% are.
 - A link whose packets overtake their lists would look lossy, and then clean again. So the receiver, which knows the cause, asks for a pause.
@@ -41,7 +43,7 @@ The host's speed changes more between two runs than these changes do. So each wa
 
 | Change | Scenario | Edges | Gateways | Load generator | Others |
 |---|---|---|---|---|---|
-| Digest lists and splicing | `edge-density` | 3.70 to 3.06 | | 4.89 to 4.34 | |
+| Tag lists and splicing | `edge-density` | 3.70 to 3.06 | | 4.89 to 4.34 | |
 | The same | Tournament | 4.97 to 4.26 | 3.41 to 2.90 | 4.54 to 4.41 | |
 | CRC-64 in place of the load generator's comparison | Tournament | | | 4.74 to 4.21 | |
 | Three GRO batches per read in place of 16 | Tournament | 4.14 to 4.13 | 2.82 to 2.75 | 4.08 to 4.00 | Archives 2.35 to 2.26 |

@@ -31,7 +31,7 @@ inline constexpr auto kEndpointCounterFields = std::to_array<CounterField<Endpoi
     {&EndpointCounters::malformed_datagrams, "malformed_datagrams", "Datagrams that could not be parsed."},
     {&EndpointCounters::unauthenticated_datagrams, "unauthenticated_datagrams", "Datagrams that no key verified."},
     {&EndpointCounters::unlisted_datagrams, "unlisted_datagrams",
-     "Untagged media datagrams that arrived without their digest list."},
+     "Untagged media datagrams that arrived without their tag list."},
     {&EndpointCounters::replayed_datagrams, "replayed_datagrams", "Control datagrams that had arrived before."},
     {&EndpointCounters::completed_handshakes, "completed_handshakes", "Handshakes that succeeded."},
     {&EndpointCounters::failed_handshakes, "failed_handshakes", "Handshakes that failed or timed out."},

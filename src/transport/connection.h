@@ -73,8 +73,8 @@ class Connection {
 
   // Whether send_media may put packets of mixed sizes into shared datagrams, which are lost together.
   virtual void set_bundling(bool /*is_enabled*/) {}
-  // Lets the next call of send_media authenticate its packets by digest lists, in place of their tags.
-  virtual void allow_digest_lists(Instant /*now*/) {}
+  // Lets the next call of send_media authenticate its packets by tag lists, in place of their tags.
+  virtual void allow_tag_lists(Instant /*now*/) {}
 
   // Starts to load what send_media reads into the CPU cache.
   virtual void prefetch_send_state() const {}

@@ -37,19 +37,19 @@ struct MediaFormatsFrame {
   static constexpr uint8_t kType = 4;
   bool is_answer = false;
   bool reads_bundles = false;
-  bool reads_digest_lists = false;
+  bool reads_tag_lists = false;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(is_answer);
     if (!has_ended(visit)) visit(reads_bundles);
-    if (!has_ended(visit)) visit(reads_digest_lists);
+    if (!has_ended(visit)) visit(reads_tag_lists);
   }
 };
 
-// See digest_lists.h.
-inline constexpr uint8_t kDigestListFrameType = 5;
+// See tag_lists.h.
+inline constexpr uint8_t kTagListFrameType = 5;
 
-// Too many packets have arrived without their digest list.
+// Too many packets have arrived without their tag list.
 struct PauseListsFrame {
   static constexpr uint8_t kType = 6;
   template <class Visitor>

@@ -302,7 +302,7 @@ bool LinkSender::send_batch(Instant now) {
   last_batch_time_ = now;
   // Appending the progress message to a batch saves a system call.
   const bool adds_progress = can_append_progress() && is_progress_due;
-  if (can_afford_digest_lists(paths_.get_path(*path_index), time_left)) connection_.allow_digest_lists(now);
+  if (can_afford_tag_lists(paths_.get_path(*path_index), time_left)) connection_.allow_tag_lists(now);
   send_packets(now, *path_index, batch.get_packets(), adds_progress);
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
@@ -320,9 +320,9 @@ bool LinkSender::send_batch(Instant now) {
   return true;
 }
 
-// Digest lists save CPU time, but add 2% of traffic and a little loss. So they need capacity and repair rounds to
+// Tag lists save CPU time, but add 2% of traffic and a little loss. So they need capacity and repair rounds to
 // spare.
-bool LinkSender::can_afford_digest_lists(const Path& path, Duration time_left) const {
+bool LinkSender::can_afford_tag_lists(const Path& path, Duration time_left) const {
   const bool has_capacity = (is_regional_ || path.burst_probe.has_ever_passed()) && paths_.get_count() == 1 &&
                             !path.has_overflowed() && scheduler_.has_spare_uplink();
   return has_capacity && load_.slack > kShortSlack && time_left > 3 * (path.get_round_trip() + load_.interval);

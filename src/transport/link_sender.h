@@ -72,7 +72,7 @@ class LinkSender {
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
   bool is_suspended(Instant now) const;
   bool is_rate_available(Instant now, const SendStream& stream, Instant slot);
-  bool can_afford_digest_lists(const Path& path, Duration time_left) const;
+  bool can_afford_tag_lists(const Path& path, Duration time_left) const;
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
   bool can_append_progress() const;
   bool may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const;

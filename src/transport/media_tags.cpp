@@ -13,10 +13,10 @@ void tag_packets(BlockCipher& cipher, std::span<const Packet* const> packets, Bl
     tags[index] = packet->get_digest();
     datagrams[index] = {packet->get_body(), tags[index].data(), packet};
   }
-  if (!packets.empty()) cipher.encrypt_blocks({tags, packets.size()});
+  cipher.encrypt_blocks({tags, packets.size()});
 }
 
-VerifiedPackets::VerifiedPackets(BlockCipher& cipher, DigestList* digest_list, std::span<const Datagram> datagrams,
+VerifiedPackets::VerifiedPackets(BlockCipher& cipher, TagList* tag_list, std::span<const Datagram> datagrams,
                                  EndpointCounters& counters)
     : packets_(datagrams.size()) {
   thread_local std::vector<Block> tag_storage;
@@ -30,19 +30,17 @@ VerifiedPackets::VerifiedPackets(BlockCipher& cipher, DigestList* digest_list, s
     packets[index] = datagram.packet != nullptr ? datagram.packet : parsed_packets_.add_parsed(datagram.body);
   }
   parsed_packets_.finish_packets();
-  if (digest_list == nullptr || !std::ranges::all_of(datagrams, is_untagged)) {
-    for (size_t index = 0; index < datagrams.size(); ++index) {
-      if (packets[index] != nullptr) expected_tags[index] = packets[index]->get_digest();
-    }
-    cipher.encrypt_blocks(expected_tags);
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    if (packets[index] != nullptr) expected_tags[index] = packets[index]->get_digest();
   }
+  cipher.encrypt_blocks(expected_tags);
 
   size_t authentic_count = 0;
   for (size_t index = 0; index < datagrams.size(); ++index) {
     if (packets[index] == nullptr) {
       ++counters.malformed_datagrams;
-    } else if (digest_list != nullptr && is_untagged(datagrams[index])) {
-      if (digest_list->verify_packet(*packets[index])) packets[authentic_count++] = packets[index];
+    } else if (tag_list != nullptr && is_untagged(datagrams[index])) {
+      if (tag_list->verify_packet(*packets[index], expected_tags[index])) packets[authentic_count++] = packets[index];
     } else if (is_equal_block(expected_tags[index], datagrams[index].tag)) {
       packets[authentic_count++] = packets[index];
     } else {

@@ -5,8 +5,8 @@
 
 #include <span>
 
-#include "transport/digest_lists.h"
 #include "transport/endpoint.h"
+#include "transport/tag_lists.h"
 #include "wire/block_cipher.h"
 
 namespace feedrelay {
@@ -17,9 +17,9 @@ void tag_packets(BlockCipher& cipher, std::span<const Packet* const> packets, Bl
 // The authentic packets of a run of media datagrams, valid while both this object and the datagrams are.
 class VerifiedPackets {
  public:
-  // There is at least one datagram, and each has a tag. Counts the rejected ones in `counters`. `digest_list` may be
+  // There is at least one datagram, and each has a tag. Counts the rejected ones in `counters`. `tag_list` may be
   // null.
-  VerifiedPackets(BlockCipher& cipher, DigestList* digest_list, std::span<const Datagram> datagrams,
+  VerifiedPackets(BlockCipher& cipher, TagList* tag_list, std::span<const Datagram> datagrams,
                   EndpointCounters& counters);
 
   std::span<const Packet* const> get_packets() const { return packets_; }

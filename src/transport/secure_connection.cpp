@@ -134,7 +134,7 @@ void SecureConnection::receive_control(Instant now, const Route& route, const Co
 }
 
 void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame) {
-  if (digest_list_ && digest_list_->read_frame(frame)) return deliver_listed_packets(now, path_index);
+  if (tag_list_ && tag_list_->read_frame(frame)) return deliver_listed_packets(now, path_index);
   PathState& path = paths_[path_index];
   if (const auto close_frame = decode_message<CloseFrame>(frame)) {
     discard();
@@ -156,8 +156,8 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
 }
 
 void SecureConnection::deliver_listed_packets(Instant now, size_t path_index) {
-  const std::vector<PacketRef> references = digest_list_->take_listed_packets();
-  if (digest_list_->take_pause_request()) send_frame_on_all_paths(encode_message(PauseListsFrame{}));
+  const std::vector<PacketRef> references = tag_list_->take_listed_packets();
+  if (tag_list_->take_pause_request()) send_frame_on_all_paths(encode_message(PauseListsFrame{}));
   std::vector<const Packet*> packets(references.size());
   std::ranges::transform(references, packets.begin(), &PacketRef::get);
   if (!packets.empty()) handler_->on_media(now, path_index, packets);
@@ -219,7 +219,7 @@ size_t SecureConnection::find_media_path(const Route& route) const {
 void SecureConnection::receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   prefetch_object(*this);
   __builtin_prefetch(handler_);
-  const VerifiedPackets verified(receive_tag_cipher_, digest_list_.get(), datagrams, table_.get_counters());
+  const VerifiedPackets verified(receive_tag_cipher_, tag_list_.get(), datagrams, table_.get_counters());
   if (verified.get_packets().empty()) return;
   record_authentic_input(now);
   handler_->on_media(now, find_media_path(route), verified.get_packets());

@@ -11,9 +11,9 @@
 #include "transport/connection_frames.h"
 #include "transport/connection_table.h"
 #include "transport/dial_handshake.h"
-#include "transport/digest_lists.h"
 #include "transport/handshake_acceptor.h"
 #include "transport/media_parts.h"
+#include "transport/tag_lists.h"
 #include "wire/block_cipher.h"
 #include "wire/control_datagram.h"
 #include "wire/replay_window.h"
@@ -49,9 +49,7 @@ class SecureConnection final : public Connection {
   void send_messages(size_t path_index, std::span<const Bytes> messages) override;
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
   void set_bundling(bool is_enabled) override { is_bundling_ = is_enabled; }
-  void allow_digest_lists(Instant now) override {
-    may_list_packets_ = now >= list_pause_end_ && network_.has_zero_copy();
-  }
+  void allow_tag_lists(Instant now) override { may_list_packets_ = now >= list_pause_end_ && network_.has_zero_copy(); }
   void prefetch_send_state() const override;
   void enable_media_input() override;
   void start_handshake(Instant now) override;
@@ -95,7 +93,8 @@ class SecureConnection final : public Connection {
 
   Datagram seal_plaintext(size_t path_index, bool is_frame, Bytes plaintext, uint8_t* output);
   // Writes the lists and the untagged datagrams of `packets` to `datagrams`, and returns their count.
-  size_t list_packets(size_t path_index, std::span<const Packet* const> packets, Datagram* datagrams);
+  size_t list_packets(size_t path_index, std::span<const Packet* const> packets, const Block* tags,
+                      Datagram* datagrams);
   Buffer announce_media_formats(bool is_answer);
   void send_frame(size_t path_index, const Route& route, Bytes frame);
   void send_frame_on_all_paths(Bytes frame);
@@ -120,8 +119,8 @@ class SecureConnection final : public Connection {
   BlockCipher receive_tag_cipher_;
   Identity peer_;
   std::unique_ptr<MediaPartJoiner> part_joiner_;
-  // Null until this end has told the peer that it reads digest lists.
-  std::unique_ptr<DigestList> digest_list_;
+  // Null until this end has told the peer that it reads tag lists.
+  std::unique_ptr<TagList> tag_list_;
 };
 
 }  // namespace feedrelay

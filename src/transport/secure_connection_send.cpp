@@ -52,10 +52,11 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
   const Route* route = find_route(path_index);
   if (!is_established() || route == nullptr) return;
   const bool needs_lists = std::exchange(may_list_packets_, false) && can_list_packets(packets);
-  const bool sends_lists = needs_lists && peer_formats_ && peer_formats_->reads_digest_lists;
+  const bool sends_lists = needs_lists && peer_formats_ && peer_formats_->reads_tag_lists;
   auto* datagrams = get_scratch<Datagram>(packets.size() + count_sends(packets.size()) + 1);
-  size_t datagram_count = sends_lists ? list_packets(path_index, packets, datagrams) : packets.size();
-  if (!sends_lists) tag_packets(send_tag_cipher_, packets, get_scratch<Block>(datagram_count), datagrams);
+  auto* tags = get_scratch<Block>(packets.size());
+  tag_packets(send_tag_cipher_, packets, tags, datagrams);
+  size_t datagram_count = sends_lists ? list_packets(path_index, packets, tags, datagrams) : packets.size();
   const bool needs_bundles = is_bundling_ && !sends_lists && has_mixed_sizes({datagrams, datagram_count});
   if (needs_bundles && peer_formats_ && peer_formats_->reads_bundles)
     datagram_count = bundle_datagrams(*route, {datagrams, datagram_count});
@@ -78,13 +79,14 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
     send_frame(path_index, *route, announce_media_formats(false));
 }
 
-size_t SecureConnection::list_packets(size_t path_index, std::span<const Packet* const> packets, Datagram* datagrams) {
+size_t SecureConnection::list_packets(size_t path_index, std::span<const Packet* const> packets, const Block* tags,
+                                      Datagram* datagrams) {
   auto* sealed_list = get_scratch<std::array<uint8_t, kMaxControlDatagramBytes>>(count_sends(packets.size()));
   size_t datagram_count = 0;
   for (size_t index = 0; index < packets.size(); ++index) {
     if (index % kPacketsPerSend == 0) {
       std::array<uint8_t, kMaxMessageBytes> frame;
-      write_digest_list(packets, index, frame);
+      write_tag_list({tags, packets.size()}, index, frame);
       datagrams[datagram_count++] = seal_plaintext(path_index, true, frame, (sealed_list++)->data());
     }
     datagrams[datagram_count++] = {packets[index]->get_body(), packets[index]->get_empty_tag(), packets[index]};
@@ -93,10 +95,10 @@ size_t SecureConnection::list_packets(size_t path_index, std::span<const Packet*
 }
 
 Buffer SecureConnection::announce_media_formats(bool is_answer) {
-  if (is_media_input_enabled_ && !digest_list_)
-    digest_list_ = std::make_unique<DigestList>(table_.get_counters().unlisted_datagrams);
+  if (is_media_input_enabled_ && !tag_list_)
+    tag_list_ = std::make_unique<TagList>(table_.get_counters().unlisted_datagrams);
   return encode_message(
-      MediaFormatsFrame{.is_answer = is_answer, .reads_bundles = true, .reads_digest_lists = digest_list_ != nullptr});
+      MediaFormatsFrame{.is_answer = is_answer, .reads_bundles = true, .reads_tag_lists = tag_list_ != nullptr});
 }
 
 void SecureConnection::prefetch_send_state() const { prefetch_object(*this); }

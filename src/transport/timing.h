@@ -10,7 +10,7 @@
 
 namespace feedrelay {
 
-// The most packets that one UDP GSO send can take at 1,316 bytes of payload, leaving room for a digest list and a
+// The most packets that one UDP GSO send can take at 1,316 bytes of payload, leaving room for a tag list and a
 // progress message.
 inline constexpr size_t kPacketsPerSend = 47;
 // A second send to the same peer finds its state in the CPU cache. journal/batch-size.md compares the sizes.

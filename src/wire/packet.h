@@ -49,7 +49,7 @@ class Packet {
   // SHA-256 of the body, truncated to one block.
   const Block& get_digest() const { return digest_; }
   Bytes get_body() const { return {reinterpret_cast<const uint8_t*>(this) - body_distance_, body_size_}; }
-  // kTagBytes of zeros that follow the body in memory. They stand for the tag where a digest list authenticates the
+  // kTagBytes of zeros that follow the body in memory. They stand for the tag where a tag list authenticates the
   // packet.
   const uint8_t* get_empty_tag() const { return get_body().data() + body_size_; }
   size_t get_payload_size() const { return body_size_ - kMediaHeaderBytes; }

@@ -1,4 +1,4 @@
-#include "transport/digest_lists.h"
+#include "transport/tag_lists.h"
 
 #include <gtest/gtest.h>
 
@@ -24,9 +24,9 @@ bool is_untagged(const SentDatagram& datagram) {
   return load_integer<Block>(Datagram::from_bytes(datagram.bytes).tag) == Block{};
 }
 
-class DigestListsTest : public testing::Test, protected EndpointPair {
+class TagListsTest : public testing::Test, protected EndpointPair {
  protected:
-  DigestListsTest() {
+  TagListsTest() {
     receiver_.connection->enable_media_input();
     EXPECT_EQ(send_batch(), kPacketCount);
     EXPECT_EQ(count_sent(is_untagged), 0U) << "the peer has not named its formats yet";
@@ -42,7 +42,7 @@ class DigestListsTest : public testing::Test, protected EndpointPair {
       references.push_back(make_test_packet(EpochId{1}, next_sequence_++, 1s, false, payload_bytes));
       packets.push_back(references.back().get());
     }
-    server.accepted.back().connection->allow_digest_lists(network.get_time());
+    server.accepted.back().connection->allow_tag_lists(network.get_time());
     server.accepted.back().connection->send_media(0, packets, {});
     network.run_for(100ms);
     return std::set(receiver_.sequences.begin(), receiver_.sequences.end()).size();
@@ -62,7 +62,7 @@ class DigestListsTest : public testing::Test, protected EndpointPair {
   Sequence next_sequence_ = 0;
 };
 
-TEST_F(DigestListsTest, EachSendHasOneListOfThePacketsSize) {
+TEST_F(TagListsTest, EachSendHasOneListOfThePacketsSize) {
   EXPECT_EQ(send_batch(), kPacketCount);
   EXPECT_TRUE(std::ranges::is_sorted(receiver_.sequences));
   EXPECT_EQ(count_sent(is_untagged), kPacketCount);
@@ -70,14 +70,14 @@ TEST_F(DigestListsTest, EachSendHasOneListOfThePacketsSize) {
   for (const SentDatagram& datagram : network.history) EXPECT_EQ(datagram.bytes.size(), 1359U);
 }
 
-TEST_F(DigestListsTest, ShortBatchesAndOtherSizesKeepTheirTags) {
+TEST_F(TagListsTest, ShortBatchesAndOtherSizesKeepTheirTags) {
   for (const auto& [count, size] : {std::pair<size_t, size_t>{5, 1316}, {100, 188}, {100, 1400}}) {
     EXPECT_EQ(send_batch(count, size), count);
     EXPECT_EQ(count_sent(is_untagged), 0U);
   }
 }
 
-TEST_F(DigestListsTest, TheLossOfAnyOneListCostsNoPackets) {
+TEST_F(TagListsTest, TheLossOfAnyOneListCostsNoPackets) {
   for (const size_t packet_count : {kPacketsPerSend + 1, kMaxBatchPackets, kPacketCount, kMaxBurstPackets}) {
     for (size_t index = 0; index * kPacketsPerSend < packet_count; ++index) {
       drop_lists({index});
@@ -87,7 +87,7 @@ TEST_F(DigestListsTest, TheLossOfAnyOneListCostsNoPackets) {
   }
 }
 
-TEST_F(DigestListsTest, PacketsWithoutAListAreNotDeliveredAndAreCounted) {
+TEST_F(TagListsTest, PacketsWithoutAListAreNotDeliveredAndAreCounted) {
   drop_lists({1, 2});
   EXPECT_EQ(send_batch(), kPacketCount - kPacketsPerSend);
   EXPECT_EQ(send_batch(), kPacketCount);
@@ -95,7 +95,7 @@ TEST_F(DigestListsTest, PacketsWithoutAListAreNotDeliveredAndAreCounted) {
   EXPECT_EQ(client.get_counters().unlisted_datagrams, kPacketsPerSend);
 }
 
-TEST_F(DigestListsTest, NoAlteredPacketIsDelivered) {
+TEST_F(TagListsTest, NoAlteredPacketIsDelivered) {
   size_t offset = 0;
   network.filter = [&](SentDatagram& datagram) {
     if (is_untagged(datagram)) datagram.bytes[offset++ * 7 % datagram.bytes.size()] ^= 0x40;
@@ -105,7 +105,7 @@ TEST_F(DigestListsTest, NoAlteredPacketIsDelivered) {
   EXPECT_EQ(offset, kPacketCount);
 }
 
-TEST_F(DigestListsTest, AnAlteredListAuthenticatesNothing) {
+TEST_F(TagListsTest, AnAlteredListAuthenticatesNothing) {
   network.filter = [](SentDatagram& datagram) {
     if (is_list(datagram)) datagram.bytes[1340] ^= 1;
     return true;
@@ -114,7 +114,7 @@ TEST_F(DigestListsTest, AnAlteredListAuthenticatesNothing) {
   EXPECT_EQ(client.get_counters().unauthenticated_datagrams, kListCount);
 }
 
-TEST_F(DigestListsTest, HeavyReorderingPausesTheLists) {
+TEST_F(TagListsTest, HeavyReorderingPausesTheLists) {
   Random random(1);
   network.filter = [&](SentDatagram& datagram) {
     datagram.delay += random.draw_duration(0ms, 5ms);
@@ -125,12 +125,12 @@ TEST_F(DigestListsTest, HeavyReorderingPausesTheLists) {
   EXPECT_EQ(count_sent(is_untagged), 0U);
 }
 
-TEST(DigestList, RejectsAFrameThatIsShorterThanItsCountOrTooLong) {
+TEST(TagList, RejectsAFrameThatIsShorterThanItsCountOrTooLong) {
   uint64_t unlisted_count = 0;
-  DigestList list(unlisted_count);
+  TagList list(unlisted_count);
   for (size_t count = 0; count < 256; ++count) {
-    Buffer frame(2 + count * kListedDigestBytes);
-    frame[0] = kDigestListFrameType;
+    Buffer frame(2 + count * kListedTagBytes);
+    frame[0] = kTagListFrameType;
     frame[1] = static_cast<uint8_t>(count);
     EXPECT_EQ(list.read_frame(frame), count <= kMaxListedPackets);
     EXPECT_FALSE(list.read_frame(Bytes(frame).first(frame.size() - 1)));
@@ -139,7 +139,7 @@ TEST(DigestList, RejectsAFrameThatIsShorterThanItsCountOrTooLong) {
 
 TEST(MediaFormatsFrame, AnEarlierVersionReadsNoLists) {
   const auto frame = decode_message<MediaFormatsFrame>(Buffer{MediaFormatsFrame::kType, 1, 1});
-  EXPECT_TRUE(frame && frame->reads_bundles && !frame->reads_digest_lists);
+  EXPECT_TRUE(frame && frame->reads_bundles && !frame->reads_tag_lists);
 }
 
 }  // namespace
