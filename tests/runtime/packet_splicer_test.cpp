@@ -32,7 +32,8 @@ class PacketSplicerTest : public testing::Test {
 
   bool transfer_batch(UdpNetwork& network, const UdpSocket& receiver) const {
     network.send({.remote = receiver.get_address()}, datagrams_);
-    return std::ranges::equal(receive_datagrams(receiver, datagrams_.size()).payloads, datagrams_, {}, {}, copy_datagram);
+    return std::ranges::equal(receive_datagrams(receiver, datagrams_.size()).payloads, datagrams_, {}, {},
+                              copy_datagram);
   }
 
   Random random_{1};
