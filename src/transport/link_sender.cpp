@@ -20,9 +20,6 @@ constexpr double kPacingHeadroom = 1.1;
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
 constexpr Duration kLongestBatch = 90ms;
-constexpr Duration kLongestCongestedBatch = 20ms;
-// A worker that is short of CPU time cannot afford smaller batches. Larger ones overflow common last miles.
-constexpr size_t kMinSaturatedBatchPackets = 16;
 constexpr Duration kMinProbeInterval = 6ms;
 // From this rate on, a link's media shows that it is alive between two progress messages.
 constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
@@ -249,14 +246,7 @@ size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index,
   const Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
   const auto feed_limit =
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
-  const size_t path_limit =
-      std::max(paths_.get_batch_limit(path_index), scheduler_.is_saturated() ? kMinSaturatedBatchPackets : 0);
-  // With a short slack, there is no time to find out whether the queue of a congested last mile holds a full batch.
-  if (load_.slack < kShortSlack && paths_.is_slow_to_catch_up() && scheduler_.get_policy().is_last_hop &&
-      !scheduler_.is_saturated()) {
-    const double packet_count = paths_.get_rate(path_index).get_bytes(kLongestCongestedBatch) / kFullPacketBytes;
-    return std::min({feed_limit, path_limit, static_cast<size_t>(packet_count) + 4});
-  }
+  const size_t path_limit = paths_.get_batch_limit(path_index, scheduler_.is_saturated());
   const BurstProbe& probe = paths_.get_path(path_index).burst_probe;
   const bool may_burst = path_limit == kMaxBatchPackets && scheduler_.has_fast_uplink() &&
                          (scheduler_.is_saturated() ? probe.has_ever_passed() : probe.has_passed());
@@ -276,11 +266,8 @@ bool LinkSender::send_batch(Instant now) {
       now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
   if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due) send_progress(now);
   if (stream == nullptr || is_suspended(now) || !is_rate_available(now, *stream, slot)) return false;
-  // A busy edge returns to a paced link milliseconds late, and would otherwise send only a fraction of its rate.
-  // Between relays, a rate limit means a full path, where the losses of such a burst would cost more.
-  const Duration max_lateness =
-      scheduler_.get_policy().is_last_hop && stream->has_backlog() ? get_batch_timeout(load_.slack) / 2 : 0ms;
-  const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_, max_lateness);
+  const bool has_backlog = stream->has_backlog();
+  const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_, has_backlog);
   if (!path_index) {
     scheduler_.extend_pacing(send_deadline_);
     return false;
@@ -308,8 +295,7 @@ bool LinkSender::send_batch(Instant now) {
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
   guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
-  is_paced_ = std::min(pacing_bucket_.get_balance(), paths_.get_path(*path_index).bucket.get_balance()) < 0 ||
-              (max_lateness > 0ms && paths_.get_path(*path_index).has_overflowed());
+  is_paced_ = pacing_bucket_.get_balance() < 0 || paths_.is_paced(*path_index, has_backlog);
   if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) {
     update_load(now);

@@ -18,6 +18,9 @@ constexpr Duration kBurstDuration = 6ms;
 // For a path that loses packets below its configured capacity. Its queue may be very short.
 constexpr Duration kMinBurstDuration = 1ms;
 constexpr size_t kMinBatchPackets = 3;
+// A worker that is short of CPU time cannot afford smaller batches. Larger ones overflow common last miles.
+constexpr size_t kMinSaturatedBatchPackets = 16;
+constexpr Duration kLongestCongestedBatch = 20ms;
 constexpr int kImpairedTier = 2;
 
 int get_tier(PathState state) {
@@ -50,6 +53,11 @@ void PathSet::update(Instant now, const LinkLoad& load, const LinkPolicy& policy
     path.update_state(now, load, damps ? std::optional(1 + random_.draw_fraction() / 4) : std::nullopt);
   rank_paths(load);
   assign_rates(load, policy.bonding);
+  // A busy edge returns to a paced link milliseconds late, and would otherwise send only a fraction of its rate.
+  // Between relays, a rate limit means a full path, where the losses of such a burst would cost more.
+  max_lateness_ = policy.is_last_hop ? get_batch_timeout(load.slack) / 2 : 0ms;
+  // With a short slack, there is no time to find out whether the queue of a congested last mile holds a full batch.
+  has_congested_last_mile_ = policy.is_last_hop && load.slack < kShortSlack && is_slow_to_catch_up_;
 }
 
 void PathSet::rank_paths(const LinkLoad& load) {
@@ -133,29 +141,38 @@ Duration PathSet::get_burst_duration(uint8_t index) const {
                          : kBurstDuration;
 }
 
-bool PathSet::has_capacity(Instant now, uint8_t index, Duration max_lateness) {
+bool PathSet::has_capacity(Instant now, uint8_t index, bool has_backlog) {
   TokenBucket& bucket = paths_[index].bucket;
   const double burst_bytes = rates_[index].get_bytes(get_burst_duration(index));
   const bool has_waited = bucket.get_balance() < 0 || bucket.get_balance() > burst_bytes;
-  bucket.refill(now, rates_[index], burst_bytes + (has_waited ? rates_[index].get_bytes(max_lateness) : 0));
+  bucket.refill(now, rates_[index],
+                burst_bytes + (has_waited && has_backlog ? rates_[index].get_bytes(max_lateness_) : 0));
   return bucket.get_balance() >= 0;
 }
 
-std::optional<uint8_t> PathSet::choose_path(Instant now, Instant& ready_time, Duration max_lateness) {
+std::optional<uint8_t> PathSet::choose_path(Instant now, Instant& ready_time, bool has_backlog) {
   ready_time = kNever;
   for (size_t rank = 0; rank < active_count_; ++rank) {
     const uint8_t index = ranking_[rank];
-    if (has_capacity(now, index, max_lateness)) return index;
+    if (has_capacity(now, index, has_backlog)) return index;
     ready_time = std::min(ready_time, paths_[index].bucket.get_ready_time());
   }
   return std::nullopt;
 }
 
-size_t PathSet::get_batch_limit(uint8_t index) const {
+bool PathSet::is_paced(uint8_t index, bool has_backlog) const {
+  return paths_[index].bucket.get_balance() < 0 ||
+         (has_backlog && max_lateness_ > 0ms && paths_[index].has_overflowed());
+}
+
+size_t PathSet::get_batch_limit(uint8_t index, bool is_saturated) const {
   // Delay without loss shows a queue that is long enough, or a peer that is short of CPU time.
   const DataRate rate = paths_[index].has_overflowed() ? rates_[index] : get_rate_limit(index);
-  const double packet_count = rate.get_bytes(get_burst_duration(index)) / kFullPacketBytes;
-  return static_cast<size_t>(std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
+  double packet_count = rate.get_bytes(get_burst_duration(index)) / kFullPacketBytes;
+  if (has_congested_last_mile_ && !is_saturated)
+    packet_count = std::min(packet_count, rates_[index].get_bytes(kLongestCongestedBatch) / kFullPacketBytes + 4);
+  return static_cast<size_t>(
+      std::clamp<double>(packet_count, is_saturated ? kMinSaturatedBatchPackets : kMinBatchPackets, kMaxBatchPackets));
 }
 
 Duration PathSet::get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const {

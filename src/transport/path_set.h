@@ -55,12 +55,16 @@ class PathSet {
   bool is_degraded() const { return is_degraded_; }
 
   // The best path that carries load and is within its rate. Otherwise nullopt, with `ready_time` set.
-  std::optional<uint8_t> choose_path(Instant now, Instant& ready_time, Duration max_lateness = {});
+  std::optional<uint8_t> choose_path(Instant now, Instant& ready_time, bool has_backlog);
   DataRate get_rate(uint8_t index) const { return rates_[index]; }
-  // A sender that has waited for the path's rate and comes up to `max_lateness` late may make up for that in one burst.
-  bool has_capacity(Instant now, uint8_t index, Duration max_lateness = {});
-  // How many packets one burst on the path may have without overflowing a short queue.
-  size_t get_batch_limit(uint8_t index) const;
+  // On the last hop, a sender with a backlog that has waited for the rate and returns late may make up for that at
+  // once.
+  bool has_capacity(Instant now, uint8_t index, bool has_backlog = false);
+  // True if the next batch on the path is limited by its rate or its short queue.
+  bool is_paced(uint8_t index, bool has_backlog) const;
+  // How many packets one burst on the path may have without overflowing a short queue. `is_saturated`: the worker is
+  // short of CPU time.
+  size_t get_batch_limit(uint8_t index, bool is_saturated) const;
   // How long before a message on path `index` a packet must have been sent, on any path, to arrive before it.
   Duration get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const;
 
@@ -78,6 +82,8 @@ class PathSet {
   double share_ = 1;
   PathList ranking_{0};
   size_t active_count_ = 1;  // The first paths of ranking_ carry the load.
+  Duration max_lateness_{};  // That a sender with a backlog may make up for.
+  bool has_congested_last_mile_ = false;
   bool is_constrained_ = false;
   bool is_slow_to_catch_up_ = false;
   bool can_carry_copies_ = true;
