@@ -162,12 +162,8 @@ Result<> ManagedProcess::prepare_disk() try {
 Result<ProcessOptions> ManagedProcess::make_options() {
   ProcessOptions options{.arguments = list_arguments(), .log_path = context_.workspace.get_log_path(name_)};
   options.priority = choose_priority(context_.plan, host_);
-  Result<> result;
-  if (host_.kind == Host::Kind::kNode) {
-    result = context_.preload.add_clock_variables(host_, options.environment);
-  } else {
-    options.standard_output = output_descriptor_;
-  }
+  if (host_.kind != Host::Kind::kNode) options.standard_output = output_descriptor_;
+  Result<> result = context_.preload.add_clock_variables(host_, options.environment);
   if (result && logs_changes_) {
     undo_logs_.push_back(disk_directory_ / fmt::format("undo-{}.log", start_count_));
     result = context_.preload.add_undo_log_variables(get_data_directory(), undo_logs_.back(),

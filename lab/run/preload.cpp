@@ -10,6 +10,8 @@
 namespace feedrelay::lab {
 namespace {
 
+size_t count_clocks(const Plan& plan) { return plan.nodes.size() + plan.subscriptions.size() + plan.feeds.size(); }
+
 void initialize_skew(ClockSkew& skew, const ClockError& error, Instant now) {
   skew.anchor_ns = now.time_since_epoch().count();
   skew.drift_fraction = error.drift;
@@ -24,8 +26,8 @@ Preload::Preload(const Plan& plan)
     : plan_(plan),
       library_path_(get_sibling_path("feedrelay-lab-preload.so")),
       library_(open(library_path_.c_str(), O_RDONLY)),
-      memory_((plan.nodes.size() + plan.subscriptions.size()) * sizeof(ClockSkew)),
-      skews_(static_cast<ClockSkew*>(memory_.get_data()), plan.nodes.size() + plan.subscriptions.size()) {
+      memory_(count_clocks(plan) * sizeof(ClockSkew)),
+      skews_(static_cast<ClockSkew*>(memory_.get_data()), count_clocks(plan)) {
   const Instant now = read_monotonic_clock();
   auto skew = skews_.begin();
   for (const PlannedNode& node : plan.nodes) initialize_skew(*skew++, node.clock, now);
@@ -54,7 +56,7 @@ Result<> Preload::add_undo_log_variables(const std::filesystem::path& data_direc
 void Preload::step_clock(Host host, Duration offset) { skews_[get_clock_index(host)].wall_offset_ns += offset.count(); }
 
 size_t Preload::get_clock_index(Host host) const {
-  FEEDRELAY_CHECK(host.kind == Host::Kind::kNode || host.kind == Host::Kind::kSubscriber);
+  if (host.kind == Host::Kind::kPublisher) return plan_.nodes.size() + plan_.subscriptions.size() + host.index;
   return host.kind == Host::Kind::kNode ? host.index : plan_.nodes.size() + host.index;
 }
 

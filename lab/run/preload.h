@@ -19,7 +19,7 @@ class Preload {
   // `plan` outlives this object.
   explicit Preload(const Plan& plan);
 
-  // Does nothing if the scenario never falsifies the clock of `host`, a node or a subscriber.
+  // Does nothing if the scenario never falsifies the clock of `host`.
   Result<> add_clock_variables(Host host, std::vector<std::string>& environment) const;
   Result<> add_undo_log_variables(const std::filesystem::path& data_directory, const std::filesystem::path& log_path,
                                   bool ignores_sync, std::vector<std::string>& environment) const;
@@ -33,7 +33,7 @@ class Preload {
   std::filesystem::path library_path_;
   FileDescriptor library_;
   SharedMemory memory_;
-  std::span<ClockSkew> skews_;  // The nodes', then the subscriptions'.
+  std::span<ClockSkew> skews_;  // The nodes', the subscriptions', and the publishers', which start at zero.
 };
 
 }  // namespace feedrelay::lab

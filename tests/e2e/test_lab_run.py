@@ -140,6 +140,7 @@ def test_passes_through_faults_of_every_kind_with_wrong_clocks(start_run):
         format_event(2, "join", count=4, over_s=1),
         format_event(2, "kill", "gateway:*:0", duration_s=1),
         format_event(3, "clock_step", "subscribers:100%", offset_ms=5000),
+        format_event(3, "clock_step", "publisher:*", offset_ms=-5000),
         format_event(3, "bitrate", "publisher:1", percent=50, duration_s=2),
         format_event(4, "pause", "ingest:*:0", duration_s=1),
         format_event(4, "change_port", "subscribers:50%"),
