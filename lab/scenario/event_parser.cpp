@@ -77,12 +77,18 @@ Result<Target> parse_positions(const TargetForm& form, const std::vector<std::st
   return target;
 }
 
+std::optional<size_t> find_feed_index(const std::string& name, size_t feed_count) {
+  for (size_t index = 0; index < feed_count; ++index) {
+    if (name == get_feed_name(index)) return index;
+  }
+  return std::nullopt;
+}
+
 Result<Target> parse_target(const std::string& text, const Scenario& scenario) {
   std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(text), ':');
   // A publisher's feed is given by its index or by its name.
-  for (size_t index = 0; parts[0] == "publisher" && index < scenario.feeds.count; ++index) {
-    if (parts.back() == get_feed_name(index)) parts.back() = std::to_string(index);
-  }
+  if (const auto index = find_feed_index(parts.back(), scenario.feeds.count); index && parts[0] == "publisher")
+    parts.back() = std::to_string(*index);
   std::vector<std::string_view> syntaxes;
   for (const TargetForm& form : list_target_forms(scenario)) {
     if (form.name == parts[0]) return parse_positions(form, parts);
@@ -116,9 +122,16 @@ bool is_applicable(Action action, TargetKind kind) {
   }
 }
 
-std::vector<size_t> parse_indexes(TomlValue array, size_t count) {
+size_t parse_feed(TomlValue value, size_t feed_count) {
+  if (!value.is_string()) return parse_index(value, feed_count);
+  const std::optional<size_t> index = find_feed_index(value.get_string(), feed_count);
+  if (!index) value.reject("no synthetic feed has this name");
+  return index.value_or(0);
+}
+
+std::vector<size_t> parse_indexes(TomlValue array, size_t count, decltype(parse_index) parse_element = parse_index) {
   std::vector<size_t> indexes;
-  for (const TomlValue element : array.get_elements()) indexes.push_back(parse_index(element, count));
+  for (const TomlValue element : array.get_elements()) indexes.push_back(parse_element(element, count));
   if (array && indexes.empty()) array.reject("must not be empty");
   return indexes;
 }
@@ -126,7 +139,7 @@ std::vector<size_t> parse_indexes(TomlValue array, size_t count) {
 void parse_untargeted_keys(TomlValue table, const Scenario& scenario, Event& event) {
   event.count = parse_count(table["count"], 1, kMaxSubscriptions);
   if (scenario.feeds.count == 0) table["action"].reject("there is no synthetic feed");
-  if (event.action != Action::kLeave) event.feeds = parse_indexes(table["feeds"], scenario.feeds.count);
+  if (event.action != Action::kLeave) event.feeds = parse_indexes(table["feeds"], scenario.feeds.count, parse_feed);
   if (event.action == Action::kJoin) event.regions = parse_indexes(table["regions"], scenario.topology.regions);
   if (event.action == Action::kReplay) {
     if (scenario.topology.archives == 0) table["action"].reject("the topology has no archives");

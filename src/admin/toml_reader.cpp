@@ -127,6 +127,7 @@ TomlValue TomlValue::operator[](std::string_view key) const {
 TomlValue::operator bool() const { return entry_->node != nullptr; }
 
 bool TomlValue::is_array() const { return *this && entry_->node->is_array(); }
+bool TomlValue::is_string() const { return *this && entry_->node->is_string(); }
 
 std::vector<TomlValue> TomlValue::get_elements() const {
   std::vector<TomlValue> elements;

@@ -26,6 +26,7 @@ class TomlValue {
   // Whether the key is present.
   explicit operator bool() const;
   bool is_array() const;
+  bool is_string() const;
   // Of an array, or of an array of tables. Empty if the key is absent.
   std::vector<TomlValue> get_elements() const;
 

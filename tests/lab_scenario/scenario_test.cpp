@@ -51,6 +51,12 @@ TEST(ScenarioTest, APublisherTargetTakesTheIndexOrTheNameOfItsFeed) {
   expect_error(add_events(R"({at_s = 1, action = "kill", target = "publisher:feed-99"})"), "feed-99");
 }
 
+TEST(ScenarioTest, AListOfFeedsTakesIndexesAndNames) {
+  const Plan plan = make_test_plan(add_events(R"({at_s = 1, action = "join", count = 1, feeds = [2, "feed-1"]})"));
+  EXPECT_EQ(plan.scenario.events.at(0).feeds, (std::vector<size_t>{2, 1}));
+  expect_error(add_events(R"({at_s = 1, action = "replay", count = 1, feeds = ["feed-9"]})"), "no synthetic feed");
+}
+
 TEST(ScenarioTest, RejectsADelayThatNodesWouldReject) { expect_error("delay_ms = 5\n" + kTestScenario, "10 to 60000"); }
 
 TEST(ScenarioTest, NamesTheFileAndLineOfAnUnknownKey) {
