@@ -58,3 +58,16 @@ backlog took over a minute. With batches of up to eight frames it takes 25 s.
 
 Starting slowly delays saving where the spool is the only path: at 300 ms, from at most 3.8 s to 4.3 s with a sixteenth of
 the feed's rate per path, and to 4.0 s with a fifth over all paths.
+
+## Recovery from the lowest rate
+
+`saving-beside-replay-and-rebuild.toml` failed again after the changes in [short-queues.md](short-queues.md). The trace showed saving
+channels at the lowest rate of 0.06 Mbit/s, from which 1.3 per round took over 3 s to reach the feed's rate.
+
+| Growth of 1.6 per round below | Seeds with a packet saved late, of 300 |
+|---|---|
+| Never, before those changes | 7 |
+| Never | 16 |
+| A third of the required rate | 5 |
+| **Half of it** | 2 |
+| All of it | 2. Not chosen, because it would overshoot further on a path that cannot carry the required rate |

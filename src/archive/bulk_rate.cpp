@@ -29,7 +29,8 @@ constexpr Duration kMinRouteChangeTime = 3s;
 constexpr double kMaxGrowth = 1.6;
 constexpr double kProbeGrowth = 1.02;
 constexpr double kProbeAcceleration = 0.001;
-// The least below the required rate. The queue of a replay or a rebuild can halve a saving channel several times.
+// The least below the required rate. The queue of a replay or a rebuild can halve a saving channel several times, so
+// below half of that rate the growth is kMaxGrowth.
 constexpr double kRecoveryGrowth = 1.3;
 // Bursts of a sender that is mostly idle must not raise the rate without bound.
 constexpr double kMaxRateLead = 4;
@@ -171,8 +172,11 @@ void BulkRateController::increase_rate(Instant now, Duration interval) {
     return;
   }
   const double calm_round_count = to_seconds(now - plateau_time_) / round_seconds;
-  const double growth = std::clamp(kProbeGrowth + kProbeAcceleration * calm_round_count * calm_round_count,
-                                   rate_ < required_rate_ ? kRecoveryGrowth : kProbeGrowth, kMaxGrowth);
+  const double min_growth = rate_ < required_rate_ * 0.5 ? kMaxGrowth
+                            : rate_ < required_rate_     ? kRecoveryGrowth
+                                                         : kProbeGrowth;
+  const double growth =
+      std::clamp(kProbeGrowth + kProbeAcceleration * calm_round_count * calm_round_count, min_growth, kMaxGrowth);
   rate_ = std::min(kMaxRate, rate_ * std::pow(growth, round_count) + kAdditiveGrowth * round_count);
 }
 
