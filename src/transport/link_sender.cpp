@@ -257,14 +257,14 @@ bool LinkSender::send_batch(Instant now) {
   send_deadline_ = kNever;
   Instant slot;
   SendStream* stream = find_most_urgent_stream(now, slot);
+  // The peer wakes up for the batch anyway. Behind the batch, a short queue would drop the message every time.
+  needs_progress_ |= stream != nullptr && paths_.get_count() == 1 && streams_.size() > 1 && is_progress_due(now);
   if (needs_progress_) {
     // This may remove streams.
     send_progress(now);
     stream = find_most_urgent_stream(now, slot);
   }
-  const bool is_progress_due =
-      now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
-  if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due) send_progress(now);
+  if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due(now)) send_progress(now);
   if (stream == nullptr || is_suspended(now) || !is_rate_available(now, *stream, slot)) return false;
   const bool has_backlog = stream->has_backlog();
   const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_, has_backlog);
@@ -288,7 +288,7 @@ bool LinkSender::send_batch(Instant now) {
   stream->take_batch(now, batch_limit, batch);
   last_batch_time_ = now;
   // Appending the progress message to a batch saves a system call.
-  const bool adds_progress = can_append_progress() && is_progress_due;
+  const bool adds_progress = can_append_progress() && is_progress_due(now);
   if (can_afford_tag_lists(paths_.get_path(*path_index), time_left)) connection_.allow_tag_lists(now);
   send_packets(now, *path_index, batch.get_packets(), adds_progress);
   const auto bytes = static_cast<double>(batch.wire_bytes);
@@ -297,12 +297,7 @@ bool LinkSender::send_batch(Instant now) {
   guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
   is_paced_ = pacing_bucket_.get_balance() < 0 || paths_.is_paced(*path_index, has_backlog);
   if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
-  if (adds_progress) {
-    update_load(now);
-  } else if (paths_.get_count() == 1 && streams_.size() > 1 && is_progress_due) {
-    // The peer wakes up for the batch anyway.
-    send_progress(now);
-  }
+  if (adds_progress) update_load(now);
   return true;
 }
 
@@ -368,6 +363,10 @@ bool LinkSender::can_append_progress() const {
   const Duration echo_timeout = path.get_round_trip() + load_.interval + get_relaxed_keepalive_interval(load_.slack);
   return is_single_stream() && last_progress_time_ - path.get_confirmed_time() < echo_timeout &&
          last_progress_time_ - progress_loss_time_ > kProgressLossMemory;
+}
+
+bool LinkSender::is_progress_due(Instant now) const {
+  return now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
 }
 
 Instant LinkSender::get_progress_time() const {

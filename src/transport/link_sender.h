@@ -67,6 +67,8 @@ class LinkSender {
   // Batches, repairs and progress leave together, at the ticks of the feed's output.
   bool follows_ticks() const { return has_time_for_ticks_ && can_append_progress(); }
   size_t get_batch_limit(const SendStream& stream, uint8_t path_index, Duration margin) const;
+  // True if a progress message should leave with a batch at `now`.
+  bool is_progress_due(Instant now) const;
   // When a progress message is sent by itself, unless a batch has carried one.
   Instant get_progress_time() const;
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);

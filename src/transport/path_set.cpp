@@ -15,7 +15,7 @@ constexpr double kComfortableRateFactor = 2.2;
 // Of a configured capacity. The rest is for control messages.
 constexpr double kMediaShare = 0.98;
 constexpr Duration kBurstDuration = 6ms;
-// For a path that loses packets below its configured capacity. Its queue may be very short.
+// For a path whose queue has overflowed, and may be very short.
 constexpr Duration kMinBurstDuration = 1ms;
 constexpr size_t kMinBatchPackets = 3;
 // A worker that is short of CPU time cannot afford smaller batches. Larger ones overflow common last miles.
@@ -136,9 +136,9 @@ void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
 }
 
 Duration PathSet::get_burst_duration(uint8_t index) const {
-  const bool has_short_queue = paths_[index].has_overflowed() && rates_[index] < get_rate_limit(index);
-  return has_short_queue ? std::clamp(paths_[index].get_safe_burst_duration(), kMinBurstDuration, kBurstDuration)
-                         : kBurstDuration;
+  const Path& path = paths_[index];
+  return path.has_overflowed() ? std::clamp(path.get_safe_burst_duration(), kMinBurstDuration, kBurstDuration)
+                               : kBurstDuration;
 }
 
 bool PathSet::has_capacity(Instant now, uint8_t index, bool has_backlog) {
