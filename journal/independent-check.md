@@ -32,8 +32,8 @@ transit times, which keeps 32 million releases to tens of megabytes.
 | After 3.65 s without any edge, 6 of about 70 subscribers resume only 2.3 to 2.55 s after one has returned | 323 packets in the fifth run | Fixed by `792c4dd`. Before, `only-edge-returns-from-cut.toml` missed 34 to 432 packets on 18 of seeds 1 to 30 |
 | For a feed that is off the air, a gateway keeps one standby, which rotates over all upstreams at 0.83 s each. A returning ingest waits for its turn if the live one still answers | 119 packets in the fifth run; the venue's three feeds resumed after 0.4, 1.3 and 2.7 s | Fixed by `1462b34`. Before, `ingest-returns-beside-one-without-media.toml` missed 1,588 to 14,349 packets on each of seeds 1 to 20, and none if the outage lasts 3 s |
 | With one path cut and the other dropping full-size packets, link state is sent on the cut path, and a region refuses a healthy detour | 43,032 packets and two starts in the seventh run | `small-mtu-beside-cut-path.toml` misses 1,430 to 5,043 packets on each of seeds 1 to 10 on `1d78515`. Fixed by `364b948`, and not seen in the eighth run under the same faults. See [the seventh run](#the-seventh-run) |
-| A subscriber that is frozen while it releases packets sends them when it resumes | 2 packets, 4.6 s late, in the eighth run | Open. See [the eighth run](#the-eighth-run) |
-| A gap during a stall of the subscriber's machine is reported as `output_blocked` | 5 packets in the eighth run | Open. The range is exact, but the reason misleads |
+| A subscriber that is frozen while it releases packets sends them when it resumes | 2 packets, 4.6 s late, in the eighth run | Fixed; see [write-deadline.md](write-deadline.md) |
+| A gap during a stall of the subscriber's machine is reported as `output_blocked` | 5 packets in the eighth run | Fixed. The reason is now `host_late` |
 | Bundles were parsed and sorted before the source address was looked up | 2.4 µs per full bundle in a batch of 44, and 102 µs for one of 64 KiB, against the documented 1 µs per forged datagram | Fixed by `0302fb6`. 1.5 million datagrams of random sizes came back unchanged from bundles under ASan |
 | Gateways keep pulling dead feeds from every upstream | 1,800 datagrams/s and 3.5 Mbit/s each, for 6 feeds | Breaks no promise |
 | A subscriber that is not scheduled for 20 ms loses its slots | 9 of 16.2 M packets on lightly loaded VMs; 9,763 of 32.5 M with 139 subscribers on 4 vCPUs; 361 with those at real-time priority | A limit of the host |
