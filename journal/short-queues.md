@@ -26,3 +26,4 @@ Thirty simulations of 73,272 packets each: queues of 1, 2, 3, 5 and 7 ms, 143 an
 | Both, and 1 ms bursts after a lasting loss of 8% instead of 16% | 0 | 1.07 to 1.22, and up to 0.10 less with jitter. Not worth another rule |
 
 With both, the three real runs missed no packet.
+`narrow-paths.toml` on real processes missed 0 of 157,351,339 packets in one run, with an overhead of 1.097.

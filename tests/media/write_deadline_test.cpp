@@ -28,7 +28,7 @@ void send_around_suspension(int descriptor) {
   send(descriptor, "b", 1, 0);
 }
 
-TEST(WriteDeadline, FailsAWriteAfterASuspensionAndRestoresTheDescriptor) {
+void check_suspended_child() {
   std::array<int, 2> sockets{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
   const FileDescriptor reader(sockets[0]);
@@ -36,8 +36,7 @@ TEST(WriteDeadline, FailsAWriteAfterASuspensionAndRestoresTheDescriptor) {
   const pid_t child = fork();
   ASSERT_GE(child, 0);
   if (child == 0) {
-    // A new thread, because the timer of this one does not survive fork.
-    std::thread(send_around_suspension, writer.get()).join();
+    send_around_suspension(writer.get());
     _exit(0);
   }
   ASSERT_EQ(waitpid(child, nullptr, WUNTRACED), child);
@@ -47,6 +46,12 @@ TEST(WriteDeadline, FailsAWriteAfterASuspensionAndRestoresTheDescriptor) {
   std::array<char, 2> received{};
   EXPECT_EQ(read(reader.get(), received.data(), received.size()), 1);
   EXPECT_EQ(received[0], 'b');
+}
+
+// In a new process, because an earlier test's timer would not survive fork, and TSan cannot fork beside its threads.
+TEST(WriteDeadline, FailsAWriteAfterASuspensionAndRestoresTheDescriptor) {
+  testing::GTEST_FLAG(death_test_style) = "threadsafe";
+  EXPECT_EXIT((check_suspended_child(), _exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
 }
 
 TEST(WriteDeadline, AppliesToUdpRtpAndPipeOutputs) {
