@@ -60,7 +60,8 @@ class Feed {
   void expire(Instant now);
 
   Demand demand;
-  std::vector<NodeKey> requesters;  // The union of the path vectors of the downstream pulls.
+  std::vector<NodeKey> requesters;       // The union of the path vectors of the downstream pulls.
+  std::vector<NodeKey> live_requesters;  // The gateways that have a live pull at this node.
   // While `logs_arrivals` is set, insert appends each new packet to `arrivals`, for the owner to take.
   bool logs_arrivals = false;
   std::vector<PacketRef> arrivals;

@@ -34,6 +34,11 @@ void FeedOutput::remove_reader(const SendStream& stream) {
 void FeedOutput::update_requesters() {
   std::vector<NodeKey>& requesters = feed_.requesters;
   requesters.clear();
+  feed_.live_requesters.clear();
+  for (const Reader& reader : readers_) {
+    const std::vector<NodeKey>& keys = reader.stream->get_path_vector();
+    if (reader.stream->is_live() && !keys.empty()) feed_.live_requesters.push_back(keys.front());
+  }
   for (size_t distance = 0; distance < kMaxPathVectorSize; ++distance) {
     for (const Reader& reader : readers_) {
       const std::vector<NodeKey>& keys = reader.stream->get_path_vector();

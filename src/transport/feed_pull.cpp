@@ -153,7 +153,8 @@ FeedRequest FeedPull::build_request(Instant now, const LinkContext& link) const 
   }
   if (!link.own_key) return request;
   request.path_vector.push_back(*link.own_key);
-  for (const NodeKey key : feed.requesters) {
+  // Standby pulls form cycles, in which a key would keep circulating after its gateway has stopped waiting.
+  for (const NodeKey key : is_live() ? feed.requesters : feed.live_requesters) {
     if (key != link.own_key && request.path_vector.size() < kMaxPathVectorSize) request.path_vector.push_back(key);
   }
   return request;

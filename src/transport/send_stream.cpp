@@ -74,7 +74,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
   if (changes_mode) states_.clear();
   mode_ = request.mode;
   request_time_ = now;
-  if (request.path_vector != path_vector_) {
+  if (request.path_vector != path_vector_ || (changes_mode && !path_vector_.empty())) {
     path_vector_ = request.path_vector;
     output_.update_requesters();
   }
