@@ -35,7 +35,7 @@ void FeedPuller::update(Instant now, std::span<const Candidate> candidates, bool
     keep_only(now, *preferred);
   }
 
-  if (sources_.get_policy().has_siblings && is_primary_blocked(now)) monitor_.set_falling();
+  if (sources_.get_policy().has_siblings && (is_primary_blocked(now) || is_primary_choked(now))) monitor_.set_falling();
   if (needs_failover(now, *preferred)) sources_.set_mode(now, choose_failover_link(now, *preferred), PullMode::kLive);
   if (is_worker_saturated) saturation_time_ = now;
   if (now - saturation_time_ < kSaturationMemory) {
@@ -75,6 +75,16 @@ bool FeedPuller::is_primary_blocked(Instant now) const {
   return now - std::max({primary.ahead_since, monitor_.get_progress_time(), monitor_.get_flow_time()}) >
              primary.link->get_round_trip() + sources_.get_failure_timeout() / 2 &&
          primary.link->is_responsive(now);
+}
+
+// The primary has the missing packets, and its link stays far below the feed's rate. Narrow paths do so to some feeds
+// whenever others catch up.
+bool FeedPuller::is_primary_choked(Instant now) const {
+  const Source& primary = sources_.get_all().front();
+  const Duration timeout = sources_.get_failure_timeout();
+  const Instant recovery_time = std::max(primary.link->get_recovery_time(), sources_.get_no_supply_time());
+  return std::min(monitor_.get_choked_time(), now - recovery_time) > timeout * 3 / 2 &&
+         now - primary.ahead_since > timeout && !primary.link->is_narrow();
 }
 
 // True if the live sources are known to have failed, and `preferred` is known not to share their fault.
@@ -128,7 +138,11 @@ void FeedPuller::move_to_preferred(Instant now, LinkReceiver& preferred) {
       primary.get_condition() == LinkCondition::kDegraded && preferred.get_condition() == LinkCondition::kGood;
   const bool is_due = primary.get_condition() == LinkCondition::kDraining ||
                       (is_lagging ? is_better : now - move_pending_since_ >= kMoveDelay);
-  const bool is_moving = is_possible && is_due;
+  // Narrow paths are degraded while they catch up. A detour would only overload the paths of another region.
+  const bool lacks_room = primary.is_narrow() && primary.get_condition() == LinkCondition::kDegraded &&
+                          preferred.is_narrow() && !ranking_.is_same_region(&primary, &preferred) &&
+                          !sources_.may_add_load(now, preferred);
+  const bool is_moving = is_possible && is_due && !lacks_room;
   if (!is_lagging) {
     search_.reset();
     sources_.drop_sources(now, [&](const Source& source) {

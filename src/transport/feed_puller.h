@@ -46,6 +46,7 @@ class FeedPuller {
   using Source = FeedSources::Source;
 
   bool is_primary_blocked(Instant now) const;
+  bool is_primary_choked(Instant now) const;
   bool needs_failover(Instant now, const LinkReceiver& preferred) const;
   LinkReceiver& choose_failover_link(Instant now, LinkReceiver& preferred) const;
   LinkReceiver* find_competing_sibling(Instant now) const;

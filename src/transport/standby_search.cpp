@@ -21,8 +21,9 @@ bool StandbySearch::needs_wide_search(Instant now) const {
                          now - std::max(primary.get_recovery_time(), sources_.get_no_supply_time()) > 2 * timeout;
   const bool is_urgent =
       monitor_.get_margin() > 0s && monitor_.get_margin() < 3 * timeout && feed_.get_parameters().delay > kShortSlack;
+  const bool has_failed_alone = !primary.is_healthy(now) && now - sources_.get_no_supply_time() > 2 * timeout;
   return monitor_.get_severity() >= kWideSearchSeverity || primary.get_condition() == LinkCondition::kDegraded ||
-         is_choked || is_urgent;
+         is_choked || is_urgent || has_failed_alone;
 }
 
 void StandbySearch::widen_standbys(Instant now) {
@@ -45,6 +46,8 @@ void StandbySearch::widen_standbys(Instant now) {
              now - source.since > 2 * (sources_.get_failure_timeout() + source.link->get_round_trip());
     });
   }
+  // The other standbys take turns, and would delay an upstream that link state has only now put first.
+  if (sources_.get_policy().has_siblings && !is_off_air) add_standby(now, *candidates.front().link);
   // The fault may be in the paths from one region, so a wide search first covers every region.
   for (const Candidate& candidate : candidates) {
     if (is_narrow_search || sources_.count_sources(PullMode::kStandby) >= target_count) break;
