@@ -45,6 +45,11 @@ Instant RelayCore::poll(Instant now) {
 }
 
 void RelayCore::review(Instant now) {
+  // A shortage of CPU time looks like an impairment, and would spread to the siblings together with the feeds.
+  if (get_utilization() <= Scheduler::kSaturatedFraction && router_.review_impairment(now)) {
+    const Buffer message = encode_message(Withdrawal{});
+    for (const auto& [name, peer] : node_peers_) peers_.send_on_all_paths(peer, message);
+  }
   bool has_health_changed = false;
   review_time_ = router_.review(now, has_health_changed);
   if (has_health_changed && admission_) admission_->review_gateways();
@@ -87,6 +92,10 @@ void RelayCore::on_connection_changed(Instant now, Upstream& upstream, const Con
 }
 
 void RelayCore::on_upstream_message(Instant now, Upstream& upstream, Bytes message) {
+  if (decode_message<Withdrawal>(message)) {
+    if (!upstream.is_withdrawn(now)) review_time_ = kLongAgo;
+    return router_.receive_withdrawal(now, upstream);
+  }
   bool has_changed = false;
   if (!router_.receive_link_state(now, upstream, message, has_changed))
     dispatch_message(now, upstream.peer_id, &upstream.get_options().peer_name, message);

@@ -61,7 +61,7 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   Relay::TelemetryHandler telemetry_handler_;
 
   absl::flat_hash_map<PeerId, std::string> node_names_;
-  absl::flat_hash_map<std::string, PeerId> node_peers_;
+  std::map<std::string, PeerId> node_peers_;
   uint64_t upstream_peer_count_ = 0;
   uint64_t invalid_message_count_ = 0;
   Instant poll_time_ = kLongAgo;

@@ -12,7 +12,7 @@ constexpr double kFlappingFailureCount = 2.5;
 
 bool Upstream::review_health(Instant now, bool damps) {
   const LinkCondition condition = link_.get_condition();
-  if (damps) damper_.update(now, link_.is_healthy(now) && condition == LinkCondition::kGood);
+  if (damps) damper_.update(now, link_.is_healthy(now) && condition == LinkCondition::kGood && !is_bypassed_);
   if (condition == LinkCondition::kDraining) {
     penalty_ = kDrainingPenalty;
   } else if (condition == LinkCondition::kDegraded) {

@@ -37,6 +37,12 @@ class Upstream final : public ConnectionHandler {
   // Dials again unless a message arrives by `deadline`, even if the link does not expect a probe yet.
   // Returns the earliest deadline since the last message.
   Instant expect_message(Instant deadline) { return message_deadline_ = std::min(message_deadline_, deadline); }
+  // The upstream has sent a Withdrawal, which holds until `end`.
+  void mark_withdrawn(Instant end) { withdrawal_end_ = end; }
+  bool is_withdrawn(Instant now) const { return now < withdrawal_end_; }
+  // As in UpstreamRanking::Candidate. Returns true if that is a change.
+  bool set_bypassed(bool is_bypassed) { return std::exchange(is_bypassed_, is_bypassed) != is_bypassed; }
+  bool is_bypassed() const { return is_bypassed_; }
   // Returns true if the link has failed or recovered since the last call.
   bool review_health(Instant now, bool damps);
   Instant poll(Instant now);
@@ -56,6 +62,8 @@ class Upstream final : public ConnectionHandler {
   FlapDamper damper_;
   uint32_t penalty_ = 0;
   bool was_healthy_ = false;
+  bool is_bypassed_ = false;
+  Instant withdrawal_end_ = kLongAgo;
   Instant message_deadline_ = kNever;
   Dialer dialer_;
 };

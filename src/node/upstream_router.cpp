@@ -1,5 +1,7 @@
 #include "node/upstream_router.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/random.h"
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration kLinkStateInterval = 500ms;
 // A changed link state is sent this many more times, at consecutive reviews, against loss.
 constexpr int kLinkStateRepeats = 2;
+// An impaired gateway may no longer learn the load of its paths.
+constexpr Duration kNarrowMemory = 30s;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
   return left.source == right.source && left.penalty == right.penalty && left.demand <= right.demand * 1.05 &&
@@ -110,7 +114,7 @@ void UpstreamRouter::publish_link_state(Instant now) {
   LinkState state{make_node_key(self_->name), environment_.get_wall_time(now)};
   for (const auto& [name, upstream] : upstreams_) {
     LinkReceiver& link = upstream->get_link();
-    if (link.is_healthy(now) && link.is_confirmed())
+    if (link.is_healthy(now) && link.is_confirmed() && !upstream->is_bypassed())
       state.links.push_back({make_node_key(name), upstream->get_penalty(), link.measure_load(now)});
   }
   state.version = std::max(state.version, own_state_.version + 1ns);
@@ -131,7 +135,59 @@ void UpstreamRouter::publish_link_state(Instant now) {
   forward_link_state(state, message, true);
 }
 
+// Short enough for a feed to survive it, should the substitute fail in a way that nobody detects.
+Duration UpstreamRouter::get_withdrawal_duration() const { return 4 * get_failure_timeout(config_->delay); }
+
+bool UpstreamRouter::review_impairment(Instant now) {
+  if (!link_states_ || config_->path_rates.empty()) return false;
+  std::vector<ImpairmentDetector::Sample> samples;
+  samples.reserve(upstreams_.size());
+  for (const auto& [name, upstream] : upstreams_) {
+    const LinkReceiver& link = upstream->get_link();
+    const bool is_ingest = std::ranges::count(gateways_, name, &NodeConfig::name) == 0;
+    samples.push_back({link.is_flawless(now), link.has_live_pulls(),
+                       is_ingest && now - link.get_last_heard_time() < get_withdrawal_duration()});
+    const LinkSender* sender = find_downstream_(name);
+    if ((link.is_healthy(now) && link.is_narrow()) || (sender != nullptr && sender->is_narrow())) narrow_time_ = now;
+  }
+  const Duration timeout = get_failure_timeout(config_->delay);
+  if (!impairment_.update(now, samples, timeout * 2 / 5) || now - narrow_time_ > kNarrowMemory ||
+      now - withdrawal_time_ < timeout / 6)
+    return false;
+  if (!is_withdrawn(now))
+    spdlog::warn("this gateway's inbound links are impaired; it leaves its feeds to its siblings");
+  withdrawal_time_ = now;
+  return true;
+}
+
+// True if another gateway of the region can take over the feeds of `gateway`, which has withdrawn.
+bool UpstreamRouter::has_substitute(Instant now, const NodeConfig& gateway) const {
+  if (link_states_ && gateway.region == self_->region && !is_withdrawn(now) && !self_->is_draining) return true;
+  return std::ranges::any_of(gateways_, [&](const NodeConfig* other) {
+    const Upstream& upstream = *find_upstream(other->name);
+    const LinkReceiver& link = upstream.get_link();
+    if (other->region != gateway.region || upstream.is_withdrawn(now) ||
+        link.get_condition() == LinkCondition::kDraining)
+      return false;
+    // An impaired gateway cannot judge its siblings' health.
+    if (&gateway == self_) return now - link.get_last_heard_time() < get_withdrawal_duration();
+    return link.is_healthy(now) &&
+           (link.get_condition() == LinkCondition::kGood || (link.is_narrow() && !link.has_small_mtu()));
+  });
+}
+
+void UpstreamRouter::review_bypasses(Instant now) {
+  const bool is_replaced = is_withdrawn(now) && has_substitute(now, *self_);
+  for (const NodeConfig* gateway : gateways_) {
+    Upstream& upstream = *find_upstream(gateway->name);
+    const bool is_bypassed = (is_replaced && gateway->region != self_->region) ||
+                             (upstream.is_withdrawn(now) && has_substitute(now, *gateway));
+    if (upstream.set_bypassed(is_bypassed)) ++penalty_version_;
+  }
+}
+
 Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
+  review_bypasses(now);
   for (const auto& [name, upstream] : upstreams_) {
     const uint32_t penalty = upstream->get_penalty();
     has_health_changed |= upstream->review_health(now, config_->damps_paths);
@@ -161,8 +217,8 @@ std::vector<FeedPuller::Candidate> UpstreamRouter::rank_upstreams(const FeedConf
     for (const LinkStateTable::Option& option : link_states_->rank_upstreams(feed)) {
       const bool is_near_venue = has_venue && option.node->region == self_->region;
       if (Upstream* upstream = find_upstream(option.node->name))
-        candidates.push_back(
-            {&upstream->get_link(), option.cost.has_value(), is_near_venue, hash_text(option.node->region)});
+        candidates.push_back({&upstream->get_link(), option.cost.has_value(), is_near_venue,
+                              hash_text(option.node->region), upstream->is_bypassed()});
     }
     return candidates;
   }
@@ -172,7 +228,8 @@ std::vector<FeedPuller::Candidate> UpstreamRouter::rank_upstreams(const FeedConf
     Upstream* upstream = find_upstream(gateways_[index]->name);
     by_cost.emplace(ranks[index] + upstream->get_penalty(), upstream);
   }
-  for (const auto& [cost, upstream] : by_cost) candidates.push_back({&upstream->get_link()});
+  for (const auto& [cost, upstream] : by_cost)
+    candidates.push_back({.link = &upstream->get_link(), .is_bypassed = upstream->is_bypassed()});
   return candidates;
 }
 

@@ -44,6 +44,14 @@ struct LinkState {
   }
 };
 
+// An impaired gateway asks its downstream nodes to use the other gateways of its region for a while.
+struct Withdrawal {
+  static constexpr uint8_t kType = kWithdrawalMessageType;
+
+  template <class Visitor>
+  void visit_fields(Visitor& /*visit*/) {}
+};
+
 // The position of each of `nodes` in the order of preference for `feed`, which every node computes alike. The first
 // gateway of a region fetches the feed for the whole region.
 std::vector<uint32_t> rank_nodes(const std::vector<const NodeConfig*>& nodes, std::string_view feed);

@@ -58,6 +58,8 @@ void FeedSources::review_sources(Instant now, const LinkReceiver* preferred) {
   drop_sources(now, [&](const Source& source) {
     return source.mode == PullMode::kStandby && now - source.link->get_failure_time() > get_review_interval();
   });
+  drop_sources(now, [&](const Source& source) { return ranking_.is_bypassed(source.link); });
+  restore_primary();
   for (Source& source : sources_) {
     const LinkReceiver& link = *source.link;
     const bool is_ahead = link.has_news(feed_) || has_more_margin(link);
@@ -138,9 +140,14 @@ void FeedSources::start_window(Instant now) {
 
 void FeedSources::forget_link(const LinkReceiver* link) {
   std::erase_if(sources_, [&](const Source& source) { return source.link == link; });
-  std::stable_partition(sources_.begin(), sources_.end(),
-                        [](const Source& source) { return source.mode == PullMode::kLive; });
+  restore_primary();
   ranking_.forget_link(link);
+}
+
+// After the primary has been removed, the first live source takes its position.
+void FeedSources::restore_primary() {
+  const auto source = std::ranges::find(sources_, PullMode::kLive, &Source::mode);
+  if (source != sources_.end()) std::rotate(sources_.begin(), source, source + 1);
 }
 
 }  // namespace feedrelay

@@ -40,7 +40,8 @@ class FeedSources {
   const Policy& get_policy() const { return policy_; }
   void log_state(Instant now) const;
 
-  // Drops failed standbys and routing loops, and updates Source::ahead_since. `preferred` is null if all are down.
+  // Drops failed standbys, bypassed sources and routing loops, and updates Source::ahead_since. `preferred` is null if
+  // all are down.
   void review_sources(Instant now, const LinkReceiver* preferred);
   // Returns since when `link` has had that mode.
   Instant set_mode(Instant now, LinkReceiver& link, PullMode mode);
@@ -78,6 +79,8 @@ class FeedSources {
  private:
   using Candidate = UpstreamRanking::Candidate;
   using Rank = UpstreamRanking::Rank;
+
+  void restore_primary();
 
   Feed& feed_;
   Policy policy_;

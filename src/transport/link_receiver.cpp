@@ -14,6 +14,9 @@ constexpr Duration kLoadWindow = 200ms;
 // Covers the variation of the rate between windows.
 constexpr double kLoadHeadroom = 1.4;
 constexpr double kChokedShare = 0.4;
+// At 25% loss, this many messages in a row arrive with a probability of 0.1%.
+constexpr uint64_t kFlawlessMessageCount = 24;
+constexpr Duration kFlawlessQueueDelay = 60ms;
 // No monotonic clock has run for 36 years. The limit keeps sums of several clock offsets from overflowing.
 constexpr Duration kMaxUptime = kNever.time_since_epoch() / 2;
 // Between a publisher's clock and the codec's limit, for the uptime of the nodes that forward its offset.
@@ -168,6 +171,11 @@ bool LinkReceiver::has_small_mtu() const {
   return small_count > 0 && small_count + count_paths(PathState::kDown) == std::ssize(paths_);
 }
 
+bool LinkReceiver::is_flawless(Instant now) const {
+  return is_healthy(now) && is_responsive(now) && lossless_message_count_ >= kFlawlessMessageCount &&
+         get_queue_delay() < kFlawlessQueueDelay && !has_small_mtu();
+}
+
 void LinkReceiver::mark_heard(Instant now) {
   if (!is_healthy(now)) recovery_time_ = now;
   last_heard_time_ = now;
@@ -228,9 +236,13 @@ size_t LinkReceiver::insert_packets(Instant now, Feed& feed, std::span<const Pac
 
 void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgress& progress) {
   InboundPath& path = paths_[path_index];
+  const uint64_t received_count = path.counts.received_count - path.echoed_counts.received_count;
+  const uint64_t sent_count = progress.sent_count - path.counts.sent_count;
+  const bool has_loss = received_count < sent_count - sent_count / 10;
+  lossless_message_count_ = has_loss ? 0 : lossless_message_count_ + 1;
   // Reported as loss, a single interruption would lower the sender's rate just when it has to catch up.
   if (path.last_progress && path.interruption_time > path.last_progress->receive_time)
-    path.counts.received_count = path.echoed_counts.received_count + (progress.sent_count - path.counts.sent_count);
+    path.counts.received_count = path.echoed_counts.received_count + sent_count;
   path.last_progress = Echo{progress.send_time, now};
   path.settle_time = progress.settle_time;
   path.counts.sent_count = progress.sent_count;

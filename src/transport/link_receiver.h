@@ -71,6 +71,9 @@ class LinkReceiver {
   // True if the upstream has found that no path passes full-size packets.
   bool has_small_mtu() const;
   bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_ / 2; }
+  // True while the link shows no heavy loss, queue, small MTU or interruption.
+  bool is_flawless(Instant now) const;
+  bool has_live_pulls() const { return std::ranges::any_of(pulls_, &FeedPull::is_live); }
   Duration get_delay() const { return delay_; }
   Duration get_round_trip() const { return round_trip_; }
   // The round trip less the shortest one on this connection.
@@ -127,6 +130,7 @@ class LinkReceiver {
   Duration progress_interval_{};
   LinkCondition condition_ = LinkCondition::kGood;
   Instant narrow_time_ = kLongAgo;
+  uint64_t lossless_message_count_ = 0;  // Progress messages since the last one that showed over 10% loss.
 
   Instant load_window_start_ = kLongAgo;
   uint64_t load_window_bytes_ = 0;

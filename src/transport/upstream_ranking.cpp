@@ -14,7 +14,7 @@ UpstreamRanking::Rank UpstreamRanking::get_rank(Instant now, const LinkReceiver*
   const auto candidate =
       std::find_if(candidates_.begin(), candidates_.end(), [&](const Candidate& held) { return held.link == link; });
   const std::vector<NodeKey>& requesters = feed_.requesters;
-  return {.is_down = !link->is_healthy(now),
+  return {.is_down = !link->is_healthy(now) || is_bypassed(link),
           .lacks_route = candidate == candidates_.end() || !candidate->has_route || is_draining_idle(now, link),
           .is_requester = !requesters.empty() &&
                           std::count(requesters.begin(), requesters.end(), make_node_key(link->get_peer_name())) > 0,
@@ -28,6 +28,11 @@ bool UpstreamRanking::is_draining_idle(Instant now, const LinkReceiver* link) co
   if (link->get_condition() != LinkCondition::kDraining) return false;
   const Epoch* epoch = feed_.find_newest_epoch();
   return std::max(feed_.demand.first_slot, epoch != nullptr ? epoch->get_last_slot() : kLongAgo) < now;
+}
+
+bool UpstreamRanking::is_bypassed(const LinkReceiver* link) const {
+  const auto candidate = std::ranges::find(candidates_, link, &Candidate::link);
+  return candidate != candidates_.end() && candidate->is_bypassed;
 }
 
 bool UpstreamRanking::is_same_region(const LinkReceiver* link, const LinkReceiver* other_link) const {

@@ -15,6 +15,7 @@ class UpstreamRanking {
     bool has_route = true;       // False if the upstream is known to be cut off from the feed's venue.
     bool is_near_venue = false;  // The upstream and this gateway are both in the region of the feed's venue.
     uint64_t region_key = 0;     // Equal for the upstreams of one region, whose links share their paths.
+    bool is_bypassed = false;    // One end of the link has withdrawn in favour of a sibling. It ranks as down.
   };
 
   // Lower is better.
@@ -39,6 +40,7 @@ class UpstreamRanking {
   Rank get_rank(Instant now, const LinkReceiver* link) const;
   // True if `link` drains while the feed is off the air.
   bool is_draining_idle(Instant now, const LinkReceiver* link) const;
+  bool is_bypassed(const LinkReceiver* link) const;
   bool is_same_region(const LinkReceiver* link, const LinkReceiver* other_link) const;
   // The candidate with the best rank, or null if all are down.
   LinkReceiver* find_preferred(Instant now) const;

@@ -204,6 +204,7 @@ struct LinkReport {
 // The other types of the link range belong to node/publish_messages.h and routing/link_state.h.
 inline constexpr uint8_t kFirstPublishMessageType = kFirstLinkMessageType + 2;
 inline constexpr uint8_t kLinkStateMessageType = kFirstLinkMessageType + 4;
+inline constexpr uint8_t kWithdrawalMessageType = kFirstLinkMessageType + 5;
 
 // Calls send(message) one or more times, dividing `entries` among the calls so that each message.entries encodes to
 // at most `max_entry_bytes`.
