@@ -123,3 +123,22 @@ candidates would wait behind it at the price of a gateway handshake each.
 
 With 60 ms of jitter on gateways and edges in place of busy cores, 1,506 joins dialled 2,260 gateways. Waiting 300 ms after
 a cookie made that 1,506, and the answer's p99 went from 754 to 741 ms. Dials of edges hardly changed (3,105 to 3,099).
+
+## Pacing at a small margin
+
+The search was paced whenever the delay held 16 round trips, even if a blackout or an earlier failover had used most of it. Every
+scenario of `failed-edges` has a healthy path: six round trips take at most 744 ms, of 800 at the shortest delay. Seeds 0 to 1,499:
+
+| With a margin below 16 round trips, and no saturated edge | Failed | Packets missed of 62,668,025 |
+|---|---|---|
+| No change | 58 | 13,424 |
+| Unpaced probes, as when starved | 50 | 6,552 |
+| The same, and the directory is asked at once | 43 | 4,608 |
+| Kept: no pacing, as with a short delay | 36 | 6,359 |
+| The same, and the next standby is dialled at once | 34 | 6,299 |
+| No pacing, and 16 remembered edges in place of 8 | 41 | 6,354 |
+
+At a round trip of 40 ms this applies below 640 ms of margin, and not in a gap. The handshakes of a storm were not counted again.
+
+In seed 131 of `impaired-edges`, both edges lose the feed to their own small MTU. They report no packets that the subscriber lacks, so it
+assumes a fault upstream until their probes show the MTU, 2 s later. An edge would have to report its impaired inbound links.

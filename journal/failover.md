@@ -125,7 +125,9 @@ One scenario, with 50% loss at 4,500 packets a second, kept failing in 10 of 16 
 report listed the same 80 oldest holes, so a round trip repaired no more than those. With consecutive parts in consecutive
 reports, 0 of 16 fail.
 
-## Impaired gateways on narrow paths: not solved
+## Impaired gateways on narrow paths: rules per feed
+
+[gateway-withdrawal.md](gateway-withdrawal.md) has the solution that followed these attempts.
 
 A killed or paused gateway is no problem on narrow paths, but one that trickles is. The traces show three causes:
 
@@ -151,3 +153,22 @@ commit. Which of its two rules causes that was not examined. Any change to these
 next gateway of the same region live and gave it a trial, although a standby in the third region had had the packets for 100 ms.
 Taking that standby leaves 27 failures, and none of 420 in the family `impaired-backbone`, where there were 2. Also promoting a
 standby while a trickle keeps the margin from falling changed nothing.
+
+## Stale requesters, and an earlier search
+
+A standby pull carried every key that its gateway had received. Standby pulls form cycles, so a key kept circulating after its
+gateway had found the feed, and the one gateway that had the packets ranked as a requester. A standby pull now carries only the
+gateways with a live pull at its sender. Seed 70971 had this cause.
+
+`choked-region-pair.toml` is at the limit of a healthy path. After the cut of 390 ms, 2,110 ms remain, and six round trips of the
+detour take 1,830 to 2,136 ms. The gateway lost a second before its first standby, and half a second more on the choked region's
+other gateways. Failures of seeds 1 to 200:
+
+| Change | Failed | Packets missed of 17,586,952 |
+|---|---|---|
+| Neither of the next two | 62 | 2,638 |
+| A search once the link has stayed below 60% of the feed's rate for 1.5 failure timeouts | 47 | 1,498 |
+| A wide search when the primary has failed and other upstreams have not | 38 | 1,250 |
+| Not kept: no new trial for a link that recovers later than the standby's | 63 | 2,694 |
+| All three | 30 | 699 |
+| The same, after one failure timeout | 31 | 885 |
