@@ -26,6 +26,7 @@ Each row adds to those above it. 55,470,235 packets were checked in each. Differ
 | No move from degraded narrow paths to a narrow detour | 6 | 2,154 | 1.324 |
 | A withdrawal holds for 1 s and leaves a damping penalty, in place of 4 s or more | 3 | 489 | 1.328 |
 | One of the flawed links must come from an ingest | 3 | 279 | 1.330 |
+| A withdrawn gateway no longer stops its own pulls from other regions | 8 | 28,925 | 1.375 |
 
 The rule on detours is within the noise. It stays because in seed 434 three feeds moved to paths that had room for one.
 
@@ -35,6 +36,11 @@ The rule on detours is within the noise. It stays because in seed 434 three feed
   healthy gateway withdraw. `dead-gateway-on-narrow-path.toml` failed with 55 of 100 seeds, against 0 before and 0 with the last row.
   The family did not show it, because all of its regions have venues. Of 133 variants, half with one venue and two thirds with a
   fault in one direction, 13 failed at first (63,423 packets of 21,639,624), 9 with this rule (51,099) and 4 without it (4,835).
+- **Stopping the withdrawn gateway's own pulls.** That frees the paths even if no `Withdrawal` arrives. But in random seed 1456 a
+  healthy gateway withdrew, probably because reordering on its only venue link looked like loss. It then starved the edges, which
+  had no other working gateway: 33 of 101 variants failed, against 0 without this rule. Now only the receivers act, each on its own view
+  of the substitute. False withdrawals remain, and raise that scenario's overhead from 3.9 to 4.5. The rule could return with a
+  stricter test of the ingest's link.
 - **Withdrawing after 50 ms in place of 100:** 5 failures against 3. **Holding it for 2 s:** 7.
 
 ## Not covered

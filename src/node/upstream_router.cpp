@@ -155,7 +155,7 @@ bool UpstreamRouter::review_impairment(Instant now) {
       now - withdrawal_time_ < timeout / 6)
     return false;
   if (!is_withdrawn(now))
-    spdlog::warn("this gateway's inbound links are impaired; it leaves its feeds to its siblings");
+    spdlog::warn("this gateway's inbound links are impaired; it asks its peers to prefer its siblings");
   withdrawal_time_ = now;
   return true;
 }
@@ -169,19 +169,15 @@ bool UpstreamRouter::has_substitute(Instant now, const NodeConfig& gateway) cons
     if (other->region != gateway.region || upstream.is_withdrawn(now) ||
         link.get_condition() == LinkCondition::kDraining)
       return false;
-    // An impaired gateway cannot judge its siblings' health.
-    if (&gateway == self_) return now - link.get_last_heard_time() < get_withdrawal_duration();
     return link.is_healthy(now) &&
            (link.get_condition() == LinkCondition::kGood || (link.is_narrow() && !link.has_small_mtu()));
   });
 }
 
 void UpstreamRouter::review_bypasses(Instant now) {
-  const bool is_replaced = is_withdrawn(now) && has_substitute(now, *self_);
   for (const NodeConfig* gateway : gateways_) {
     Upstream& upstream = *find_upstream(gateway->name);
-    const bool is_bypassed = (is_replaced && gateway->region != self_->region) ||
-                             (upstream.is_withdrawn(now) && has_substitute(now, *gateway));
+    const bool is_bypassed = upstream.is_withdrawn(now) && has_substitute(now, *gateway);
     if (upstream.set_bypassed(is_bypassed)) ++penalty_version_;
   }
 }

@@ -15,7 +15,7 @@ class UpstreamRanking {
     bool has_route = true;       // False if the upstream is known to be cut off from the feed's venue.
     bool is_near_venue = false;  // The upstream and this gateway are both in the region of the feed's venue.
     uint64_t region_key = 0;     // Equal for the upstreams of one region, whose links share their paths.
-    bool is_bypassed = false;    // One end of the link has withdrawn in favour of a sibling. It ranks as down.
+    bool is_bypassed = false;    // The upstream has withdrawn in favour of a sibling. It ranks as down.
   };
 
   // Lower is better.
