@@ -119,3 +119,17 @@ In `docs/simulator.md`, the two edge families ran on `3f7fc2b`, `impaired-backbo
 
 Seeds 0 to 4,999 and all four families of `docs/simulator.md` ran again on the code of `364b948`, and that page has those results. Seeds
 70,000 to 71,999 did not.
+
+## After the gateway withdrawal
+
+Failures and missed packets on seeds from 5,000 on, which guided no fix. Other changes lie between the commits too.
+
+| Family | Seeds | `693af95` | `5ab3122` | Packets checked |
+|---|---|---|---|---|
+| `narrow-paths` | 320 | 47 (234,797) | 7 (5,440) | 69.3 million |
+| `failed-edges` | 900 | 36 (11,903) | 28 (5,717) | 37.1 million |
+| `impaired-edges` | 210 | 1 (2,318) | 0 | 27.3 million |
+| `choked-region-pair.toml` | 200 | 67 (3,637) | 26 (958) | 17.6 million |
+
+The failure counts of the two edge families differ by no more than noise. On `5ab3122`, none of the random seeds 0 to 1,999 and
+90,000 to 91,999 fails.
