@@ -217,18 +217,14 @@ Duration EdgePool::get_round_trip() const {
 
 Duration EdgePool::get_response_timeout() const { return 2 * get_retransmit_delay(get_round_trip(), 1); }
 
-// Edges that are short of CPU time cost margin as well, and handshakes would make that worse.
-bool EdgePool::has_saturated_edge() const { return std::ranges::any_of(sessions_, &EdgeSession::is_saturated); }
-
 bool EdgePool::has_spare_time() const {
-  // In a gap there is no margin to save.
-  const Duration time_left = host_.get_margin() > 0s && !has_saturated_edge()
-                                 ? std::min(host_.get_margin(), host_.get_delay())
-                                 : host_.get_delay();
-  return host_.get_delay() >= kAmpleDelay && time_left >= kAmpleRoundTripCount * get_min_round_trip();
+  return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * get_min_round_trip());
 }
 
-bool EdgePool::is_starved() const { return host_.is_starved() && !has_saturated_edge(); }
+// Edges that are short of CPU time deliver too little as well, and handshakes would make that worse.
+bool EdgePool::is_starved() const {
+  return host_.is_starved() && std::ranges::none_of(sessions_, &EdgeSession::is_saturated);
+}
 
 void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {
   // The replies of the standby keep the candidates current, for when both edges fail.

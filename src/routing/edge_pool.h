@@ -120,7 +120,6 @@ class EdgePool {
   };
 
   bool has_session(const std::string& name) const;
-  bool has_saturated_edge() const;
   void add_failed_candidate(Instant now, NodeContact contact);
   std::vector<Candidate>::const_iterator find_candidate(Instant now, bool includes_failed) const;
   void send_claim(Instant now, EdgeSession& session, bool needs_alternatives);
