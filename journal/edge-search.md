@@ -126,7 +126,7 @@ a cookie made that 1,506, and the answer's p99 went from 754 to 741 ms. Dials of
 
 ## Pacing at a small margin
 
-The search was paced whenever the delay held 16 round trips, even if a blackout or an earlier failover had used most of it. Every
+The search is paced whenever the delay holds 16 round trips, even if a blackout or an earlier failover has used most of it. Every
 scenario of `failed-edges` has a healthy path: six round trips take at most 744 ms, of 800 at the shortest delay. Seeds 0 to 1,499:
 
 | With a margin below 16 round trips, and no saturated edge | Failed | Packets missed of 62,668,025 |
@@ -134,11 +134,13 @@ scenario of `failed-edges` has a healthy path: six round trips take at most 744 
 | No change | 58 | 13,424 |
 | Unpaced probes, as when starved | 50 | 6,552 |
 | The same, and the directory is asked at once | 43 | 4,608 |
-| Kept: no pacing, as with a short delay | 36 | 6,359 |
+| Committed and reverted: no pacing, as with a short delay | 36 | 6,359 |
 | The same, and the next standby is dialled at once | 34 | 6,299 |
 | No pacing, and 16 remembered edges in place of 8 | 41 | 6,354 |
 
-At a round trip of 40 ms this applies below 640 ms of margin, and not in a gap. The handshakes of a storm were not counted again.
+At a round trip of 40 ms this applied below 640 ms of margin, and not in a gap. With it (`9071a24`), the one real run of `thousand-nodes.toml`
+collapsed after its gateway crashes: it missed 16.8 of 23.0 million packets, and the subscribers took twice their usual CPU time. The runs just before
+the change and after its revert did not. A storm of searches is the inferred cause, which the simulator cannot show, because it charges no CPU time.
 
 In seed 131 of `impaired-edges`, both edges lose the feed to their own small MTU. They report no packets that the subscriber lacks, so it
 assumes a fault upstream until their probes show the MTU, 2 s later. An edge would have to report its impaired inbound links.
