@@ -14,7 +14,7 @@ bench/density.py --bin-directory CHECKOUT/build/release/bin --seconds 20 edge-de
 
 Each series ran its builds alternately for three rounds, without a warm-up, on an otherwise idle 32-vCPU guest (AMD EPYC).
 Each series had a new guest on a shared host, so compare rows only within a series. Every build ran with its own lab.
-Series 5 to 8 ran at full length. Handshakes weigh more in 20 s, so the shortened runs give lower densities.
+Series 5 to 9 ran at full length. Handshakes weigh more in 20 s, so the shortened runs give lower densities.
 
 A change is compared with the commit before it, or with a build in which it is disabled:
 
@@ -58,6 +58,32 @@ The figures are medians of subscriptions per edge core. The gains overlap, so th
   roofline moved further in the same direction, so neither difference is proven.
 - The 4 ms wake-up interval gains 5% per edge core, and saves 10% of the gateways' CPU time. The largest release error of a run
   rises from 3.9–4.1 ms to 4.2–5.7 ms.
+
+## Series 9: zero-copy sends and shared standbys
+
+The 20 commits from `693af95` to `0a28f13` add [zero-copy sends with tag lists](zero-copy.md), and the shared standbys and the changes to the
+load generator of [slow-host.md](slow-host.md). The series times them together.
+
+| Case | `693af95` | `0a28f13` | Gain in each round, % | Ranges overlap |
+|---|---|---|---|---|
+| `edge-density` | 662 | 795 | 183 / 19 / 20 | Only with the first round |
+| `lossy` | 521 | 738 | 0 / 23 / 42 | Only with the first round |
+| `hot-feed` | 647 | 858 | 170 / 25 / 31 | No |
+| `no-gro` | 201 | 200 | 39 / -9 / -1 | Yes |
+| `mixed-payloads` | 206 | 233 | 91 / -7 / 13 | Yes |
+| `peak-load` | 279 | 625 | 255 / 64 / 127 | No |
+| `final-match` | 170 | 403 | 100 / 27 / 147 | Only with the first round |
+
+- The host favoured `0a28f13`: its vCPUs waited 291 / 10 / 5 s, against 1,760 / 6 / 174 s for `693af95`. Only the second round was
+  quiet for both, so its gains are the best estimate, and most of the medians overstate them.
+- `no-gro` and `mixed-payloads` show no gain, and lost 9 and 7% in that round.
+- `0a28f13` missed no packet of `peak-load`, and admitted 6,362 to 7,019 requests, against 1,506 to 4,079.
+- The load generator is not cheaper everywhere. It used 10% less CPU time on `final-match` in the second round, but 13 and 11% more on
+  `edge-density` in the second and third, and 20 and 5% more on `no-gro`. The cause was not examined.
+- In total, `edge-density` went from 406 for the [baseline](baseline.md) in series 1 to 795, or 1.96 times as many, and from 16–18% of the
+  roofline to 32–38%. **The target of 70% is not met.** The two series had different guests and labs, and the 20 s runs of series 1
+  give lower densities, so this factor is no paired measurement and probably too high. The baseline's own 312 is for `tournament.toml`,
+  which series 9 did not run.
 
 ## All runs
 
@@ -109,6 +135,20 @@ Rounds are separated by `/`; a single value holds for all three. Packets checked
 | 7 | `final-match` | `364b948` | 199 / 226 / 181 | 121 / 135 / 105 | 2,668 / 2,036 / 2,263 | 2,500 / 2,499 / 2,472 | 58,255,522 / 29,385,964 / 64,863,250 | 594,989,987 | 0 |
 | 8 | `edge-density` | `364b948`, 1 ms interval | 608 / 629 / 632 | 537 / 559 / 562 | 2,418 / 2,324 / 2,395 | 3,000 | 0 | 611,845,426 | 3 |
 | 8 | `edge-density` | `364b948` | 669 / 642 / 659 | 597 / 571 / 588 | 2,381 / 1,953 / 2,626 | 3,000 | 0 | 616,703,809 | 3 |
+| 9 | `edge-density` | `693af95` | 204 / 700 / 662 | 134 / 622 / 589 | 1,177 / 2,206 / 2,562 | 1,146 / 3,000 / 3,000 | 21,904,045 / 0 / 0 | 489,997,236 | 2 |
+| 9 | `edge-density` | `0a28f13` | 577 / 833 / 795 | 493 / 731 / 695 | 1,802 / 2,168 / 2,221 | 3,000 | 20,355 / 0 / 0 | 607,707,401 | 2 |
+| 9 | `lossy` | `693af95` | 364 / 607 / 521 | 316 / 548 / 468 | 1,347 / 2,396 / 2,479 | 2,398 / 3,000 / 3,000 | 4,514,295 / 0 / 0 | 569,242,325 | 2 |
+| 9 | `lossy` | `0a28f13` | 363 / 749 / 738 | 276 / 664 / 656 | 1,100 / 2,518 / 2,171 | 1,760 / 3,000 / 3,000 | 33,700,658 / 0 / 0 | 574,290,224 | 2 |
+| 9 | `hot-feed` | `693af95` | 318 / 695 / 647 | 288 / 667 / 621 | 1,504 / 2,213 / 2,319 | 2,723 / 3,000 / 3,000 | 79,329,496 / 0 / 0 | 683,003,908 | 2 |
+| 9 | `hot-feed` | `0a28f13` | 858 / 871 / 847 | 810 / 831 / 808 | 1,852 / 2,516 / 2,191 | 3,000 | 0 | 707,434,725 | 3 |
+| 9 | `no-gro` | `693af95` | 145 / 201 / 202 | 132 / 185 / 187 | 206 / 401 / 345 | 1,000 | 144,790 / 0 / 0 | 206,639,881 | 2 |
+| 9 | `no-gro` | `0a28f13` | 202 / 183 / 200 | 186 / 170 / 186 | 364 / 371 / 319 | 1,000 | 0 | 206,644,353 | 3 |
+| 9 | `mixed-payloads` | `693af95` | 126 / 227 / 206 | 86 / 156 / 142 | 1,202 / 2,388 / 2,196 | 300 | 92,398 / 0 / 0 | 109,044,864 | 2 |
+| 9 | `mixed-payloads` | `0a28f13` | 241 / 211 / 233 | 164 / 144 / 159 | 2,535 / 2,207 / 2,365 | 300 | 0 | 109,044,864 | 3 |
+| 9 | `peak-load` | `693af95` | 176 / 372 / 279 | 95 / 260 / 179 | 1,033 / 2,395 / 2,044 | 1,506 / 4,079 / 2,703 | 46,595,858 / 4,120,072 / 18,459,202 | 1,048,956,193 | 0 |
+| 9 | `peak-load` | `0a28f13` | 625 / 610 / 634 | 438 / 432 / 457 | 2,286 / 1,793 / 2,016 | 7,019 / 6,362 / 6,872 | 0 | 1,891,165,212 | 0 |
+| 9 | `final-match` | `693af95` | 86 / 318 / 170 | 46 / 193 / 97 | 1,350 / 2,115 / 2,010 | 1,477 / 2,500 / 2,452 | 73,781,988 / 1,677 / 73,950,964 | 530,799,390 | 0 |
+| 9 | `final-match` | `0a28f13` | 172 / 403 / 420 | 95 / 243 / 256 | 2,249 / 2,396 / 2,337 | 1,492 / 2,500 / 2,500 | 22,832,963 / 0 / 0 | 533,862,287 | 1 |
 
 ## Failed runs
 
@@ -129,3 +169,11 @@ Rounds are separated by `/`; a single value holds for all three. Packets checked
   43%, and 1 to 28 of 2,500 requests were not admitted. In those rounds `c361d76` had release errors of up to 36 and 42 ms, and
   `364b948` of 12 and 21 ms. The backbone overhead, whose limit is 1.3, was 1.54 / 1.50 / 1.55 for `c361d76` and
   1.55 / 1.37 / 1.47 for `364b948`.
+- In the first round of series 9, `693af95` missed packets in all seven cases, with stalls of 33 to 226 ms. `0a28f13` did so in
+  `edge-density`, `lossy` and `final-match`, with stalls of 36, 197 and 61 ms. Its largest release error in `lossy` was 273 ms, which
+  exceeds the longest stall; that of `693af95` was 54 ms, in `no-gro`. The cause was not examined.
+- `peak-load` failed in every round of series 9, for `0a28f13` only because 481 to 1,138 of 7,500 requests were not admitted.
+- `final-match` passed once in series 9, in the third round of `0a28f13`. In the second, that build missed nothing, but reported `save_lag`:
+  packets of at least three feeds, stamped at about 24 s, took over 5 s to be saved. The longest stall was 7 ms, and the cause was not
+  examined. In the first, its backbone overhead was 1.94. `693af95` missed packets in every round, with overheads of 1.36 and 1.52 in
+  the first and third.
