@@ -92,6 +92,16 @@ TEST_F(ReleaseBufferTest, WaitsForNoHoleAfterAGap) {
   EXPECT_EQ(log, (Log{"1000 packet 0", "1028 gap 1-1", "1028 packet 2", "1040 gap 3-3", "1040 packet 4"}));
 }
 
+TEST_F(ReleaseBufferTest, NeverFillsAGapWithARepairThatArrivesWithinTheRepairTimeout) {
+  receive(0, 0ms, true);
+  receive(2, 20ms);
+  receive(4, 40ms);
+  run_until(1042ms);
+  receive(3, 40ms);
+  run_until(1100ms);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1028 gap 1-1", "1028 packet 2", "1040 gap 3-3", "1040 packet 4"}));
+}
+
 TEST_F(ReleaseBufferTest, DoesNotStartWithinTheClockNoiseOfTheFirstSlot) {
   feed.demand.first_slot = Instant{999ms};
   receive(0, 0ms, true);
