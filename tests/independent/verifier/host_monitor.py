@@ -8,6 +8,7 @@ from .context import HostContext
 
 SLEEP_INTERVAL = 0.003
 STALL_THRESHOLD = 0.005
+REAL_TIME_PRIORITY = 2  # Above subscribers that run under `chrt -r 1`.
 
 
 def monitor_stalls(context: HostContext, cpu: int, is_real_time: bool) -> None:
@@ -15,7 +16,7 @@ def monitor_stalls(context: HostContext, cpu: int, is_real_time: bool) -> None:
     write_entry = context.open_record(f"cpu{cpu}")
     os.sched_setaffinity(0, {cpu})
     if is_real_time:
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(REAL_TIME_PRIORITY))
     previous = time.monotonic()
     while True:
         time.sleep(SLEEP_INTERVAL)
