@@ -96,8 +96,12 @@ in one run each. On a busy host, `364b948` failed both.
 On a host at half speed, `final-match.toml` needs 22 cores before its surge and more than 32 after it. Three runs of `364b948` missed 45, 23
 and 65 million packets. In alternating runs it missed 29 to 65 million, against 82 to 91 million before these changes
 ([density-gains.md](density-gains.md)). The profile is then dominated by copies that miss the cache: 31% of the load generator, 27% of the edges and
-31% of the gateways. The ideas left would each save 1 to 4%: checksums in place of the load generator's comparison, two archive copies in
-place of three, and fewer edges per feed. Admission stops at 86% of the host, but a crash or a cut still needs more than the rest.
+31% of the gateways. Admission stops at 86% of the host, but a crash or a cut still needs more than the rest.
+
+With zero-copy sends and shared standbys, it needs 19 to 23 cores before the surge on such a host, and passes below about 21. It passed 2 of 6
+full runs from `278fde3` to `8524025`. The failing ones miss a few thousand packets in the 2 s after the edge crashes, with a tenth of the cores idle, and
+37 to 66 million in the end. Two runs each of an 18 s copy, in turn, missed 13.5 and 0 million unchanged, 6.7 and 1.1 million with two workers per edge,
+and 0 and 3.7 million with separate cores for the load threads and the relays. The host's speed explains those results better than the variants do.
 
 When the hypervisor takes 30 to 40% of the time, every full-size scenario fails: `relay-crash.toml` missed 34 and 62 million
 packets, and `repair-storm.toml` 65 million. An idle thread then wakes over 20 ms late about twice a second.

@@ -14,8 +14,8 @@
 namespace feedrelay {
 
 inline constexpr size_t kListedTagBytes = 14;
-// A list precedes each send, and covers the next send too; the last one covers the first. So the loss of one list costs
-// no packets.
+// A list precedes each send, and covers the next send too; the last one covers the first. So a batch of several sends
+// survives the loss of one list.
 inline constexpr size_t kMaxListedPackets = 2 * kPacketsPerSend;
 
 // True if `packets` are enough to pay for a list, and have the size of one, so that they share its UDP GSO send.
