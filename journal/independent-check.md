@@ -53,6 +53,7 @@ with the offset logged showed it moving at 4 to 8 ms/s on both siblings, with a 
 | Sixth | `0302fb6` | 37 | 15,596,782 | 15 | None |
 | Seventh | `1d78515` | 41 | 15,204,457 | 43,100 | 2 late starts |
 | Eighth | `364b948` | 41 | 15,275,596 | 155 | 87 packets late by 5.6 ms at most; 2 by 4.6 s |
+| Ninth, on 31 cores in place of 85 | `8524025` | 53 | 2,813,466 | 50 | None |
 
 Runs from the third on used the tightened checker below. Seed 2 has not been repeated on machines since the fixes.
 The fourth run repeated a known schedule and passed; the next new schedule found two defects.
@@ -129,6 +130,26 @@ client-us-1 had 93 CPU stalls of over 15 ms; the other five clients had 0 to 5. 
 36 packets. The other 119 were missed outside those episodes, beside shorter measured stalls. The seventh and eighth runs did not
 share machines, so 155 against 68 neither shows nor excludes a regression in the subscriber.
 
+### The ninth run
+
+It had a new schedule, one-core nodes, 8.5 Mbit/s of feeds in place of 20, and 9 permanent subscriptions in place of 24,
+under `chrt -r 1`. So its misses cannot be compared with earlier runs'. All were in region ap, and neither cause was reproduced.
+
+| Slot | Packets | Evidence |
+|---|---|---|
+| 340.45 s | 6 | Open. Region eu was cut off until 338.37 s and gateway-eu-2 until 340.70 s, and eu to ap dropped full-size packets from 337.59 to 340.66 s. Region us had no violation; ap resumed about 0.13 s of the feed too late. The info-level logs do not show when it took the detour |
+| 408.29 and 915.47 s | 18 and 26 | Subscribers ran 19 to 29 ms late, while the monitor at priority 2 saw no matching stall. Planned starts of other subscribers on that two-core machine, in ms before the slot: [16, 28] and [15, 10]. `SCHED_RR` does not preempt at equal priority |
+
+## Review of the changes from `693af95` to `8524025`
+
+No existing test is looser, except that a packet behind a hole is now expected 8 ms after its slot, by design. The load
+generator's CRC-64 misses a random change with a probability of 2^-64. A copy of the splicer's system calls delivered all 4,800
+full-size datagrams intact over a veth pair, with IPv4 and IPv6 and five offload settings. Reading the code and Linux 6.12 found:
+
+- Forged untagged media holds packet memory and can pause the tag lists. [security.md](../docs/security.md#known-limits) states it.
+- A copied prefix of over 32 KiB can take three fragments, and the splicer allows for two. The batch is then copied after an `EMSGSIZE`.
+- A batch of 24 to 47 packets has one list, whose loss costs a repair of the whole batch.
+
 ## Interoperability and fuzzing runs
 
 The 45 s check on loopback, with old and new programs together, found no violation:
@@ -137,16 +158,18 @@ The 45 s check on loopback, with old and new programs together, found no violati
 |---|---|---|---|---|
 | `939a1ac` | `6573dc6` | Old clients with new nodes and the reverse, each with 2 and with 18 edges; two with both versions in every tier | 61,077 | 25,304 |
 | `c361d76` | `364b948` | Old clients with new nodes and the reverse, with 2 edges; one with both versions in every tier | 30,502 | 12,641 |
+| `693af95` | `8524025` | The same, with a feed of 20 Mbit/s | 446,679 | 174,824 |
 
 Each fuzzer's newest run of at least 10 CPU minutes found no defect in the product:
 
 | Commit | Fuzzers, with executions for the newest commit |
 |---|---|
-| `364b948` | `admission` (451,891), `bulk` (1,027,539), `endpoint` (115,690), `link_receiver` (217,450), `link_sender` (107,118), `scenario` (3,495,346), `url` (12,985,174) |
+| `0a28f13` | `admission` (357,284), `bulk` (525,897), `codec` (12,427,862), `endpoint` (104,264), `link_receiver` (171,786), `link_sender` (79,678), `packet` (92,301,367), `scenario` (3,356,445), `tag_lists` (537,111) |
+| `364b948` | `url` |
 | `0302fb6` | `media_bundles` |
 | `6566eb4` | `connection_datagram` |
-| `3a0c338` | `media_parts`, `packet` |
-| `ff7cc5a` | `certificate`, `codec`, `config`, `parity`, `rtp`, `segment`, `telemetry`, `ts` |
+| `3a0c338` | `media_parts` |
+| `ff7cc5a` | `certificate`, `config`, `parity`, `rtp`, `segment`, `telemetry`, `ts` |
 
 ## The surges
 
