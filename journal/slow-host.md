@@ -102,6 +102,7 @@ With zero-copy sends and shared standbys, it needs 19 to 23 cores before the sur
 full runs from `278fde3` to `8524025`. The failing ones miss a few thousand packets in the 2 s after the edge crashes, with a tenth of the cores idle, and
 37 to 66 million in the end. Two runs each of an 18 s copy, in turn, missed 13.5 and 0 million unchanged, 6.7 and 1.1 million with two workers per edge,
 and 0 and 3.7 million with separate cores for the load threads and the relays. The host's speed explains those results better than the variants do.
+An hour later the host was quiet, and `8524025` passed three runs in three with 596 to 706 CPU seconds, against 1,054 in its earlier pass.
 
 When the hypervisor takes 30 to 40% of the time, every full-size scenario fails: `relay-crash.toml` missed 34 and 62 million
 packets, and `repair-storm.toml` 65 million. An idle thread then wakes over 20 ms late about twice a second.
