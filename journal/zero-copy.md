@@ -60,5 +60,5 @@ The lists add 2.1% of traffic, so the backbone, venue links, last miles below 13
 
 On a host at half speed, an edge of `edge-density.toml` takes 380 to 470 ns per packet in steady state. The kernel has 72% of that, and no function
 in it more than 3.3%. Copying the start of each send takes 6%, the relay's own code 19%, and cryptography 3%. The 6,000 handshakes at the start add
-about a tenth to a run. An edge would reach 70% of the roofline at 250 ns, which is less than the sender without a protocol needs above: the roofline
-has one thread and one buffer, and its receivers copy nothing.
+about a tenth to a run. On that host, 70% of a roofline of 1,507 is 363 ns for the whole run, of which the sender without a protocol
+already needs 263.
