@@ -32,7 +32,8 @@ include(cmake/modules.cmake)
 
 # Each module may depend only on the modules before it.
 foreach(directory
-    src/base src/wire src/security src/feed src/transport src/storage src/routing src/node src/archive
+    src/base src/wire src/security src/connection src/feed src/link src/storage src/routing src/admission
+    src/node src/archive
     src/runtime src/media src/admin src/monitoring src/daemon src/cli lab tests bench packaging)
   add_subdirectory(${directory})
 endforeach()

@@ -9,8 +9,8 @@
 
 #include "base/error.h"
 #include "lab/link/channel.h"
-#include "transport/parity.h"
-#include "transport/redundancy.h"
+#include "link/parity.h"
+#include "link/redundancy.h"
 #include "wire/media_key.h"
 
 namespace feedrelay::lab {

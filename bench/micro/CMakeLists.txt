@@ -1,4 +1,4 @@
 find_package(benchmark REQUIRED)
 
 add_executable(connection_benchmark connection_benchmark.cpp)
-target_link_libraries(connection_benchmark PRIVATE feedrelay_transport benchmark::benchmark_main)
+target_link_libraries(connection_benchmark PRIVATE feedrelay_connection benchmark::benchmark_main)

@@ -2,8 +2,8 @@
 #include <benchmark/benchmark.h>
 #include <malloc.h>
 
+#include "connection/handshake_acceptor.h"
 #include "tests/support/test_endpoint.h"
-#include "transport/handshake_acceptor.h"
 #include "wire/handshake_datagram.h"
 #include "wire/media_key.h"
 

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "admission/verdict.h"
 #include "lab/check/excuses.h"
 #include "lab/check/publication_record.h"
 #include "lab/check/totals.h"
-#include "routing/verdict.h"
 #include "wire/media_key.h"
 
 namespace feedrelay::lab {

@@ -12,9 +12,9 @@
 #include "lab/emulator/thread_setup.h"
 #include "lab/load/hosted_subscription.h"
 #include "lab/load/thread_assignment.h"
+#include "link/timing.h"
 #include "runtime/thread_watchdog.h"
 #include "runtime/time_slice.h"
-#include "transport/timing.h"
 #include "wire/packet_memory.h"
 
 namespace feedrelay::lab {

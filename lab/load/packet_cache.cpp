@@ -2,7 +2,7 @@
 
 #include <isa-l/crc64.h>
 
-#include "transport/media_bundles.h"
+#include "connection/media_bundles.h"
 
 namespace feedrelay::lab {
 

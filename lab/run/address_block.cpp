@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include "base/random.h"
+#include "connection/connection.h"
 #include "runtime/native_address.h"
-#include "transport/connection.h"
 
 namespace feedrelay::lab {
 namespace {

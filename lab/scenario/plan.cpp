@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "transport/connection.h"
+#include "connection/connection.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -6,10 +6,10 @@
 #include "admin/config_file.h"
 #include "admin/config_values.h"
 #include "admin/text_file.h"
+#include "connection/connection.h"
 #include "lab/scenario/event_parser.h"
 #include "lab/scenario/value_parser.h"
 #include "node/publish_messages.h"
-#include "transport/connection.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -11,7 +11,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/random.h"
-#include "transport/bonding_mode.h"
+#include "link/bonding_mode.h"
 
 namespace feedrelay::lab {
 

@@ -8,10 +8,10 @@
 #include <memory>
 #include <string>
 
+#include "connection/environment.h"
 #include "lab/link/link_table.h"
 #include "lab/simulate/simulated_batch.h"
 #include "lab/simulate/virtual_time.h"
-#include "transport/environment.h"
 
 namespace feedrelay::lab {
 

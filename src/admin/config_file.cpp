@@ -11,7 +11,7 @@
 
 #include "admin/config_values.h"
 #include "admin/text_file.h"
-#include "transport/connection.h"
+#include "connection/connection.h"
 
 namespace feedrelay {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "connection/connection.h"
 #include "security/identity.h"
-#include "transport/connection.h"
 
 namespace feedrelay {
 

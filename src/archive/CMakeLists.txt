@@ -1,1 +1,1 @@
-add_module(archive feedrelay_storage feedrelay_transport feedrelay_routing)
+add_module(archive feedrelay_storage feedrelay_admission)

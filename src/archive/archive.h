@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "archive/status.h"
+#include "connection/environment.h"
 #include "node/relay.h"
 #include "routing/network_config.h"
 #include "storage/disk.h"
-#include "transport/environment.h"
 
 namespace feedrelay {
 

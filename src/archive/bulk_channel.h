@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "archive/bulk_path.h"
-#include "transport/endpoint.h"
+#include "connection/endpoint.h"
 
 namespace feedrelay {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/range_set.h"
-#include "transport/connection.h"
+#include "connection/connection.h"
 #include "wire/codec.h"
 
 namespace feedrelay {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "archive/selection.h"
+#include "connection/environment.h"
 #include "routing/network_config.h"
-#include "transport/environment.h"
 
 namespace feedrelay {
 

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "archive/status.h"
+#include "connection/environment.h"
 #include "routing/network_config.h"
 #include "storage/disk.h"
-#include "transport/environment.h"
 
 namespace feedrelay {
 

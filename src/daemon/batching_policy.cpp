@@ -1,6 +1,6 @@
 #include "daemon/batching_policy.h"
 
-#include "transport/timing.h"
+#include "link/timing.h"
 
 namespace feedrelay {
 namespace {

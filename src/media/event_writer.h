@@ -6,9 +6,9 @@
 #include <string>
 #include <string_view>
 
+#include "admission/verdict.h"
 #include "base/ids.h"
 #include "media/background_writer.h"
-#include "routing/verdict.h"
 #include "wire/packet.h"
 
 namespace feedrelay {

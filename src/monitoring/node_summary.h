@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/units.h"
+#include "link/link_status.h"
 #include "monitoring/node_monitor.h"
 #include "routing/network_config.h"
-#include "transport/link_status.h"
 
 namespace feedrelay {
 

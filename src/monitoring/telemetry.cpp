@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "transport/connection.h"
+#include "connection/connection.h"
 #include "wire/codec.h"
 
 namespace feedrelay {

@@ -1,1 +1,1 @@
-add_module(node feedrelay_routing)
+add_module(node feedrelay_admission)

@@ -1,8 +1,8 @@
 // How a client dials a node of its profile.
 #pragma once
 
+#include "connection/endpoint.h"
 #include "routing/network_config.h"
-#include "transport/endpoint.h"
 
 namespace feedrelay {
 

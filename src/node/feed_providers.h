@@ -4,8 +4,8 @@
 #include <functional>
 #include <map>
 
+#include "link/scheduler.h"
 #include "node/feed_table.h"
-#include "transport/scheduler.h"
 
 namespace feedrelay {
 

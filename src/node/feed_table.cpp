@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "transport/timing.h"
+#include "link/timing.h"
 
 namespace feedrelay {
 namespace {

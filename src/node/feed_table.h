@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "node/relay.h"
-#include "transport/feed_puller.h"
+#include "routing/feed_puller.h"
 
 namespace feedrelay {
 

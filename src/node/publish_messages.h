@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "routing/verdict.h"
+#include "admission/verdict.h"
 #include "wire/link_messages.h"
 
 namespace feedrelay {

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "admission/verdict.h"
+#include "connection/environment.h"
 #include "node/status.h"
 #include "routing/network_config.h"
-#include "routing/verdict.h"
-#include "transport/environment.h"
 
 namespace feedrelay {
 

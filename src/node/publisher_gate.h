@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "base/token_bucket.h"
+#include "link/link_receiver.h"
 #include "node/publish_messages.h"
 #include "node/status.h"
 #include "routing/network_config.h"
-#include "transport/link_receiver.h"
 
 namespace feedrelay {
 

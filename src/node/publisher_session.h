@@ -3,10 +3,10 @@
 
 #include <optional>
 
+#include "connection/dialer.h"
+#include "link/scheduler.h"
 #include "node/publish_messages.h"
 #include "routing/network_config.h"
-#include "transport/dialer.h"
-#include "transport/scheduler.h"
 
 namespace feedrelay {
 

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "connection/environment.h"
 #include "node/status.h"
 #include "routing/network_config.h"
-#include "transport/environment.h"
 
 namespace feedrelay {
 

@@ -1,6 +1,6 @@
 #include "node/relay_core.h"
 
-#include "routing/admission_policy.h"
+#include "admission/admission_policy.h"
 
 namespace feedrelay {
 namespace {

@@ -6,11 +6,11 @@
 #include <memory>
 #include <optional>
 
+#include "admission/admission_service.h"
 #include "node/feed_table.h"
 #include "node/publisher_gate.h"
 #include "node/relay_worker.h"
 #include "node/upstream_router.h"
-#include "routing/admission_service.h"
 
 namespace feedrelay {
 

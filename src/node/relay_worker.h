@@ -8,9 +8,9 @@
 #include <memory>
 #include <optional>
 
+#include "link/scheduler.h"
 #include "node/status.h"
 #include "routing/network_config.h"
-#include "transport/scheduler.h"
 
 namespace feedrelay {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "transport/timing.h"
+#include "link/timing.h"
 
 namespace feedrelay {
 namespace {

@@ -1,6 +1,6 @@
 #include "node/status.h"
 
-#include "transport/feed_puller.h"
+#include "routing/feed_puller.h"
 
 namespace feedrelay {
 

@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "admission/admission_status.h"
 #include "base/ids.h"
 #include "base/units.h"
-#include "routing/admission_status.h"
-#include "transport/endpoint.h"
-#include "transport/link_status.h"
+#include "connection/endpoint.h"
+#include "link/link_status.h"
 
 namespace feedrelay {
 

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
+#include "admission/admission_service.h"
 #include "base/prefetch.h"
 #include "base/random.h"
 #include "feed/release_buffer.h"
+#include "link/timing.h"
 #include "node/dial_options.h"
 #include "node/starvation_detector.h"
-#include "routing/admission_service.h"
-#include "transport/feed_puller.h"
-#include "transport/timing.h"
+#include "routing/feed_puller.h"
 
 namespace feedrelay {
 namespace {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "base/ids.h"
-#include "transport/dialer.h"
-#include "transport/flap_damper.h"
-#include "transport/link_receiver.h"
+#include "connection/dialer.h"
+#include "link/flap_damper.h"
+#include "link/link_receiver.h"
 
 namespace feedrelay {
 

@@ -6,11 +6,11 @@
 #include <memory>
 #include <optional>
 
+#include "link/link_sender.h"
 #include "node/impairment_detector.h"
 #include "node/upstream.h"
+#include "routing/feed_puller.h"
 #include "routing/link_state.h"
-#include "transport/feed_puller.h"
-#include "transport/link_sender.h"
 
 namespace feedrelay {
 

@@ -1,1 +1,1 @@
-add_module(routing feedrelay_transport)
+add_module(routing feedrelay_link)

@@ -8,8 +8,8 @@
 
 #include "base/address.h"
 #include "base/units.h"
+#include "link/bonding_mode.h"
 #include "security/credentials.h"
-#include "transport/bonding_mode.h"
 
 namespace feedrelay {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/random.h"
+#include "connection/environment.h"
 #include "runtime/clock.h"
-#include "transport/environment.h"
 
 namespace feedrelay {
 

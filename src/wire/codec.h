@@ -181,7 +181,7 @@ class MessageReader {
 
 // Ranges of the first byte of a message.
 inline constexpr uint8_t kFirstLinkMessageType = 0x01;       // wire/link_messages.h
-inline constexpr uint8_t kFirstAdmissionMessageType = 0x20;  // routing/admission_messages.h
+inline constexpr uint8_t kFirstAdmissionMessageType = 0x20;  // admission/admission_messages.h
 inline constexpr uint8_t kFirstArchiveMessageType = 0x40;    // archive/
 inline constexpr uint8_t kFirstTelemetryMessageType = 0x60;
 

@@ -1,8 +1,8 @@
 // A publisher that sends any LinkProgress and any media header to a real LinkReceiver, whose feed is served to a node.
 // The relay does not crash or spin, and every message that it sends in either direction fits and can be decoded.
+#include "routing/margin_monitor.h"
 #include "tests/support/fuzzed_fields.h"
 #include "tests/support/test_link.h"
-#include "transport/margin_monitor.h"
 
 namespace feedrelay {
 namespace {

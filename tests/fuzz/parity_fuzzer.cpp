@@ -1,6 +1,6 @@
 // Parity rows: no mix of rows and packets crashes the decoder, or makes it return a row.
 #include "base/error.h"
-#include "transport/parity.h"
+#include "link/parity.h"
 #include "wire/codec.h"
 #include "wire/datagram.h"
 

@@ -6,8 +6,8 @@
 #include <map>
 
 #include "base/error.h"
-#include "transport/connection_frames.h"
-#include "transport/tag_lists.h"
+#include "connection/connection_frames.h"
+#include "connection/tag_lists.h"
 #include "wire/media_key.h"
 
 namespace feedrelay {

@@ -1,6 +1,6 @@
 // How an edge batches what it sends to a subscriber when the delay is long.
+#include "link/timing.h"
 #include "tests/lab_simulate/test_simulation.h"
-#include "transport/timing.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/random.h"
+#include "connection/connection.h"
 #include "monitoring/network_view.h"
 #include "monitoring/status_text.h"
-#include "transport/connection.h"
 
 namespace feedrelay {
 namespace {

@@ -1,9 +1,9 @@
 // A relay with a client that is authenticated, but does not follow the protocol.
 #include <gtest/gtest.h>
 
+#include "admission/admission_messages.h"
 #include "node/publish_messages.h"
 #include "node/relay.h"
-#include "routing/admission_messages.h"
 #include "tests/support/test_endpoint.h"
 
 namespace feedrelay {

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "base/random.h"
+#include "connection/environment.h"
 #include "security/authority.h"
-#include "transport/environment.h"
 
 namespace feedrelay {
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "link/link_receiver.h"
+#include "link/scheduler.h"
 #include "tests/support/test_feed.h"
-#include "transport/link_receiver.h"
-#include "transport/scheduler.h"
 
 namespace feedrelay {
 

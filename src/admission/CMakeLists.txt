@@ -1,0 +1,1 @@
+add_module(admission feedrelay_routing)

@@ -1,0 +1,433 @@
+// The admission control of an edge: grants subscribers' claims within its uplink, its CPU and the region's budget.
+#include <algorithm>
+#include <map>
+
+#include "admission/admission_service.h"
+#include "admission/admission_ticket.h"
+#include "admission/edge_reporter.h"
+
+namespace feedrelay {
+namespace {
+
+// A subscriber renews its claim every two seconds.
+constexpr Duration kClaimLease = 8s;
+constexpr Duration kLeaseScanInterval = 1s;
+// A request that no gateway decides within this time is denied.
+constexpr Duration kBudgetRequestTimeout = 1s;
+constexpr Duration kRequestBatchTime = 5ms;
+constexpr Duration kLoadChangeReportDelay = 50ms;
+// Long, so that edges with wrong clocks accept each other's tickets.
+constexpr Duration kTicketLifetime = 6h;
+constexpr Duration kTicketRenewalAge = 1h;
+constexpr Duration kInvalidTicketPause = 1s;
+constexpr double kRecoveredUtilization = 0.89;
+constexpr double kExhaustedUtilization = 0.97;
+constexpr Duration kSaturationTime = 600ms;
+
+template <class Key>
+void add_to_count(std::map<Key, uint32_t>& counts, const Key& key, int change) {
+  if ((counts[key] += static_cast<uint32_t>(change)) == 0) counts.erase(key);
+}
+
+class AdmissionControl final : public RelayAdmissionService {
+ public:
+  AdmissionControl(const Environment& environment, std::shared_ptr<const NetworkConfig> config,
+                   RelayAdmissionHost& host)
+      : environment_(environment),
+        host_(host),
+        random_(environment.seed ^ hash_text("admission control")),
+        tickets_(environment.credentials),
+        reporter_(host, environment.seed ^ hash_text("edge reporter")) {
+    node_.name = environment.credentials.get_identity().name;
+    AdmissionControl::set_config(environment.start_time, std::move(config));
+  }
+
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) override {
+    const bool was_draining = node_.is_draining;
+    config_ = std::move(config);
+    const NodeConfig* own = config_->find_node(node_.name);
+    if (own != nullptr) node_ = *own;
+    node_.is_draining |= own == nullptr;
+    for (const auto& [peer, identity] : nodes_) update_gateway(peer, identity);
+    for (auto& [peer, client] : clients_) {
+      if (!client.claim.feed.empty() && config_->find_feed(client.claim.feed) == nullptr) release_claim(client);
+    }
+    update_load();
+    if (!node_.is_draining || was_draining) return;
+    for (auto& [peer, client] : clients_) {
+      if (client.held_kind == ClaimKind::kPrimary) send_reply(now, client, Denial::kNone);
+    }
+  }
+
+  void add_peer(Instant /*now*/, PeerId peer, const Identity& identity) override {
+    if (identity.is_node) {
+      update_gateway(peer, nodes_[peer] = identity);
+    } else {
+      clients_[peer] = {peer, identity};
+    }
+  }
+
+  void remove_peer(Instant /*now*/, PeerId peer, CloseReason /*reason*/) override {
+    nodes_.erase(peer);
+    reporter_.remove_gateway(peer);
+    if (const auto client = clients_.find(peer); client != clients_.end()) {
+      release_claim(client->second);
+      clients_.erase(client);
+    }
+  }
+
+  void receive_message(Instant now, PeerId peer, Bytes message) override {
+    if (const auto client = clients_.find(peer); client != clients_.end()) {
+      std::optional<Claim> claim = decode_message<Claim>(message);
+      if (claim && is_valid_claim(client->second, *claim)) return handle_claim(now, client->second, std::move(*claim));
+    } else if (std::optional<EdgeReportReply> reply = decode_message<EdgeReportReply>(message);
+               reply && reporter_.is_gateway(peer)) {
+      const std::vector<BudgetDecision> decisions = std::move(reply->decisions);
+      reporter_.receive_reply(now, peer, std::move(*reply));
+      for (const BudgetDecision& decision : decisions) resolve_request(now, decision);
+      return;
+    } else if (const std::optional<ReportRequest> request = decode_message<ReportRequest>(message);
+               request && reporter_.is_gateway(peer)) {
+      return reporter_.receive_request(now, *request);
+    }
+    ++status_.invalid_messages;
+  }
+
+  void review_gateways() override { reporter_.schedule_report(kEdgeReportInterval); }
+
+  Instant poll(Instant now) override {
+    if (now >= get_deadline()) {
+      sample_time_ = now + kEdgeReportInterval;
+      sample_utilization(now);
+      expire_claims(now);
+    }
+    if (now >= reporter_.get_report_time()) {
+      reporter_.send_report(now, build_report(), holder_counts_);
+      for (auto& [id, request] : requests_) request.is_due = true;
+    }
+    return get_deadline();
+  }
+
+  AdmissionStatus get_status(Instant now) const override {
+    AdmissionStatus status = status_;
+    status.edges.push_back({node_.name, reporter_.has_gateway(now), node_.is_draining, is_saturated_, node_.uplink_rate,
+                            load_, subscription_count_, feed_counts_.size()});
+    status.queue_length = requests_.size();
+    return status;
+  }
+
+ private:
+  struct Client {
+    PeerId peer{};
+    Identity identity;
+    Claim claim;
+    Instant claim_time;
+    ClaimKind held_kind = ClaimKind::kStandby;  // Never kMove.
+    bool is_overflow = false;                   // It took the edge above kTargetFill.
+    uint64_t request_id = 0;                    // Nonzero while a gateway decides.
+    WallTime admitted_until;                    // The expiry of the newest ticket that was verified or issued.
+    Instant next_verification_time = kLongAgo;
+    Buffer issued_ticket;  // Until the subscriber has it.
+  };
+
+  struct OpenRequest {
+    Client* client = nullptr;
+    DataRate bitrate;
+    Instant deadline;
+    HolderKey holder = 0;
+    bool is_failover = false;  // The claim is held already, and may be a repair claim.
+    bool is_due = false;       // A failover is checked one report after the one that counts it.
+  };
+
+  using SubscriptionKey = std::pair<HolderKey, uint64_t>;
+  static SubscriptionKey get_subscription_key(const Client& client) {
+    return {get_holder_key(client.identity), client.claim.subscription_id};
+  }
+
+  // A holder's repair claims are counted like the subscriptions of a second holder, so that they have the same limit as
+  // its failovers and never cause the refusal of a new subscription.
+  static HolderKey get_count_key(const Client& client, ClaimKind kind) {
+    return kind == ClaimKind::kRepair ? ~get_holder_key(client.identity) : get_holder_key(client.identity);
+  }
+
+  // A connection serves one subscription.
+  static bool is_valid_claim(const Client& client, const Claim& claim) {
+    const bool is_same = claim.feed == client.claim.feed && claim.subscription_id == client.claim.subscription_id;
+    return claim.kind <= ClaimKind::kPrimary && !claim.feed.empty() && (is_same || client.claim.feed.empty());
+  }
+
+  void update_gateway(PeerId peer, const Identity& identity) {
+    if (find_regional_node(*config_, node_.name, identity, Role::kGateway) == nullptr) {
+      // An edge that has been removed from the configuration keeps its gateways until its subscribers have moved.
+      if (config_->find_node(node_.name) != nullptr) reporter_.remove_gateway(peer);
+    } else if (!reporter_.is_gateway(peer)) {
+      reporter_.add_gateway(peer, identity.name);
+    }
+  }
+
+  // An idle edge wakes up only for its reports.
+  Instant get_deadline() const {
+    return std::min(reporter_.get_report_time(), clients_.empty() && busy_since_ == kNever ? kNever : sample_time_);
+  }
+
+  DataRate get_bitrate(const Client& client) const { return config_->find_feed(client.claim.feed)->bitrate; }
+  bool is_admitted(Instant now, const Client& client) const {
+    return client.admitted_until > environment_.get_wall_time(now);
+  }
+  bool has_room(DataRate added_load, double fill) const { return load_ + added_load <= node_.uplink_rate * fill; }
+  // Saturation does not count: sending subscribers to look for other edges would add their handshakes to the load.
+  bool is_attractive(DataRate added_load) const { return !node_.is_draining && has_room(added_load, kTargetFill); }
+
+  void handle_claim(Instant now, Client& client, Claim claim) {
+    if (claim.sequence < client.claim.sequence) return;
+    const Buffer ticket = std::move(claim.ticket);
+    client.claim = std::move(claim);
+    client.claim_time = now;
+    if (const Denial denial = check_grant(*config_, client.identity, client.claim.feed); denial != Denial::kNone) {
+      return send_reply(now, client, denial);
+    }
+    verify_ticket(now, client, ticket);
+    if (client.held_kind == ClaimKind::kPrimary || is_admitted(now, client)) {
+      send_reply(now, client, apply_admitted_claim(now, client));
+    } else if (client.claim.kind >= ClaimKind::kMove) {
+      request_budget(now, client);
+    } else {
+      release_claim(client);
+      send_reply(now, client, client.claim.kind == ClaimKind::kStandby ? Denial::kNone : Denial::kCapacityUnconfirmed);
+    }
+  }
+
+  TicketTerms get_ticket_terms(const Client& client, WallTime expiry) const {
+    return {client.identity.serial, client.claim.feed, node_.region, client.claim.subscription_id, expiry};
+  }
+
+  void verify_ticket(Instant now, Client& client, const Buffer& ticket) {
+    const WallTime expiry = client.claim.ticket_expiry;
+    if (ticket.empty() || expiry <= client.admitted_until || now < client.next_verification_time) return;
+    if (tickets_.verify_ticket(ticket, get_ticket_terms(client, expiry), *config_)) {
+      client.admitted_until = expiry;
+    } else {
+      ++status_.invalid_tickets;
+      client.next_verification_time = now + kInvalidTicketPause;
+    }
+  }
+
+  // An admitted subscription is outside the region's budget and the queue: only this edge's uplink limits it.
+  Denial apply_admitted_claim(Instant now, Client& client) {
+    const ClaimKind kind = client.claim.kind;
+    const bool was_primary = client.held_kind == ClaimKind::kPrimary;
+    if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
+    // When CPU time has run out, every subscriber lags, and second copies of their feeds would only make that worse.
+    const bool is_postponed =
+        kind == ClaimKind::kRepair && is_saturated_ && host_.get_utilization() >= kExhaustedUtilization;
+    if (kind == ClaimKind::kStandby || is_postponed) release_claim(client);
+    if (is_postponed) return Denial::kNone;
+    if (blocked_holders_.contains(get_count_key(client, kind))) {
+      release_claim(client);
+      return Denial::kSubscriptionLimit;
+    }
+    // The subscriber may have reconnected, or copied its ticket.
+    const auto previous = subscriptions_.find(get_subscription_key(client));
+    if (kind != ClaimKind::kStandby && previous != subscriptions_.end() && previous->second != &client) {
+      release_claim(*previous->second);
+    }
+    const DataRate bitrate = get_bitrate(client);
+    if (client.held_kind != kind && !was_primary && !has_room(bitrate, kMaxFill)) return Denial::kEdgeFull;
+    if (kind == ClaimKind::kMove && !is_attractive(bitrate))
+      return node_.is_draining ? Denial::kEdgeDraining : Denial::kEdgeFull;
+    if (kind >= ClaimKind::kMove) {
+      client.is_overflow = !is_attractive(bitrate);
+      ++status_.failover_requests;
+    }
+    if (kind == client.held_kind) return Denial::kNone;
+    hold_claim(client, kind >= ClaimKind::kMove ? ClaimKind::kPrimary : kind);
+    // Tickets outlive their subscriptions, so a holder could collect more of them than its limit allows.
+    if (client.identity.grant.max_subscriptions > 0 && client.request_id == 0) open_request(now, client, true);
+    return Denial::kNone;
+  }
+
+  Denial get_local_denial(Denial otherwise) const {
+    if (node_.is_draining) return Denial::kEdgeDraining;
+    return is_saturated_ ? Denial::kCpuSaturated : otherwise;
+  }
+
+  void request_budget(Instant now, Client& client) {
+    if (client.held_kind != ClaimKind::kStandby) release_claim(client);
+    if (client.request_id != 0) return;
+    Denial denial = get_local_denial(has_room(get_bitrate(client), kMaxFill) ? Denial::kNone : Denial::kEdgeFull);
+    if (denial == Denial::kNone && !reporter_.has_gateway(now)) denial = Denial::kEdgeIsolated;
+    if (denial != Denial::kNone) return send_reply(now, client, denial);
+    open_request(now, client, false);
+  }
+
+  void open_request(Instant now, Client& client, bool is_failover) {
+    client.request_id = ++last_request_id_;
+    requests_[client.request_id] = {
+        &client,     get_bitrate(client), now + kBudgetRequestTimeout, get_count_key(client, client.held_kind),
+        is_failover, !is_failover};
+    reporter_.schedule_report(kRequestBatchTime);
+  }
+
+  void resolve_request(Instant now, BudgetDecision decision) {
+    const auto request = requests_.find(decision.id);
+    if (request == requests_.end()) return;
+    Client& client = *request->second.client;
+    if (request->second.is_failover) {
+      if (decision.denial != Denial::kSubscriptionLimit) return close_request(client);
+      blocked_holders_[request->second.holder] = now + kClaimLease;
+    }
+    release_claim(client);
+    // Failovers that arrived in the meantime go first.
+    if (decision.denial == Denial::kNone && !has_room(get_bitrate(client), kMaxFill)) {
+      decision.denial = Denial::kEdgeFull;
+    }
+    if (decision.denial == Denial::kNone) {
+      client.is_overflow = false;
+      hold_claim(client, ClaimKind::kPrimary);
+      ++status_.accepted_requests;
+    }
+    if (requests_.size() >= EdgeReport::kMaxRequests) reporter_.schedule_report(0s);
+    send_reply(now, client, decision.denial);
+  }
+
+  void close_request(Client& client) { requests_.erase(std::exchange(client.request_id, 0)); }
+  void release_claim(Client& client) { hold_claim(client, ClaimKind::kStandby); }
+
+  // The only function that changes what a client holds. A change between held claims cannot end their pending check.
+  void hold_claim(Client& client, ClaimKind kind) {
+    if (kind == ClaimKind::kStandby || client.held_kind == ClaimKind::kStandby) close_request(client);
+    const ClaimKind previous_kind = std::exchange(client.held_kind, kind);
+    if (kind == previous_kind) return;
+    if (kind == ClaimKind::kStandby) {
+      const auto entry = subscriptions_.find(get_subscription_key(client));
+      if (entry != subscriptions_.end() && entry->second == &client) subscriptions_.erase(entry);
+      host_.set_permitted_feed(client.peer, "");
+    } else if (previous_kind == ClaimKind::kStandby) {
+      subscriptions_[get_subscription_key(client)] = &client;
+      host_.set_permitted_feed(client.peer, client.claim.feed);
+    }
+    if (client.identity.grant.max_subscriptions > 0) {
+      if (previous_kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, previous_kind), -1);
+      if (kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, kind), 1);
+    }
+    if (kind != ClaimKind::kPrimary && previous_kind != ClaimKind::kPrimary) return;
+    add_to_count(feed_counts_, client.claim.feed, kind == ClaimKind::kPrimary ? 1 : -1);
+    update_load();
+  }
+
+  void update_load() {
+    load_ = feed_load_ = {};
+    subscription_count_ = 0;
+    for (const FeedConfig& feed : config_->feeds) {
+      const auto count = feed_counts_.find(feed.name);
+      if (count == feed_counts_.end()) continue;
+      load_ += feed.bitrate * count->second;
+      feed_load_ += feed.bitrate;
+      subscription_count_ += count->second;
+    }
+    reporter_.schedule_report(kLoadChangeReportDelay);
+  }
+
+  void send_reply(Instant now, Client& client, Denial denial) {
+    ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now), node_.is_draining};
+    reply.is_saturated = is_saturated_;
+    if (client.held_kind == ClaimKind::kPrimary) {
+      client.is_overflow &= !is_attractive({});
+      reply.prefers_move = node_.is_draining || client.is_overflow;
+      attach_ticket(now, client, reply);
+    } else if (denial == Denial::kNone) {
+      reply.prefers_move = !is_attractive(get_bitrate(client));
+    } else if (client.claim.kind != ClaimKind::kStandby) {
+      ++status_.refusals[std::string(get_reason_name(denial))];
+    }
+    if (!is_final(denial) && (reply.prefers_move || client.claim.needs_alternatives)) {
+      reply.edges = reporter_.draw_alternatives(now, random_);
+    }
+    host_.send_message(client.peer, encode_reply(std::move(reply)));
+  }
+
+  void attach_ticket(Instant now, Client& client, ClaimReply& reply) {
+    const WallTime expiry = environment_.get_wall_time(now) + kTicketLifetime;
+    if (client.admitted_until < expiry - kTicketRenewalAge) {
+      client.admitted_until = expiry;
+      client.issued_ticket = tickets_.issue_ticket(get_ticket_terms(client, expiry));
+    }
+    if (client.claim.ticket_expiry == client.admitted_until) client.issued_ticket = Buffer{};
+    reply.ticket = client.issued_ticket;
+    reply.ticket_expiry = client.admitted_until;
+  }
+
+  void sample_utilization(Instant now) {
+    if (host_.get_utilization() < (is_saturated_ ? kRecoveredUtilization : kSaturatedUtilization)) {
+      busy_since_ = kNever;
+    } else {
+      busy_since_ = std::min(busy_since_, now);
+    }
+    const bool was_saturated = std::exchange(is_saturated_, now - busy_since_ >= kSaturationTime);
+    if (is_saturated_ != was_saturated) reporter_.schedule_report(0s);
+  }
+
+  void expire_claims(Instant now) {
+    while (!requests_.empty() && requests_.begin()->second.deadline <= now) {
+      resolve_request(now, {requests_.begin()->first, Denial::kEdgeIsolated});
+    }
+    if (now < lease_scan_time_) return;
+    lease_scan_time_ = now + kLeaseScanInterval;
+    std::erase_if(blocked_holders_, [now](const auto& entry) { return entry.second <= now; });
+    for (auto& [peer, client] : clients_) {
+      if (now - client.claim_time >= kClaimLease) release_claim(client);
+    }
+  }
+
+  EdgeReport build_report() const {
+    EdgeReport report{0, node_.uplink_rate, load_, feed_load_, subscription_count_, node_.is_draining, is_saturated_};
+    report.utilization_percent = static_cast<uint8_t>(100 * std::clamp(host_.get_utilization(), 0.0, 1.0));
+    for (const auto& [feed, count] : feed_counts_) {
+      if (report.feeds.size() < EdgeReport::kMaxFeeds) report.feeds.push_back(get_feed_key(feed));
+    }
+    std::ranges::sort(report.feeds);
+    for (const auto& [id, request] : requests_) {
+      if (report.requests.size() == EdgeReport::kMaxRequests) break;
+      if (!request.is_due) continue;
+      const Identity& identity = request.client->identity;
+      report.requests.push_back({id, request.bitrate, request.holder, identity.grant.max_subscriptions,
+                                 identity.grant.priority, request.is_failover});
+    }
+    return report;
+  }
+
+  const Environment environment_;
+  RelayAdmissionHost& host_;
+  Random random_;
+  TicketAuthority tickets_;
+  EdgeReporter reporter_;
+  std::shared_ptr<const NetworkConfig> config_;
+  NodeConfig node_;
+  std::map<PeerId, Identity> nodes_;
+  std::map<PeerId, Client> clients_;
+  std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that may pull.
+  std::map<uint64_t, OpenRequest> requests_;
+  uint64_t last_request_id_ = 0;
+  std::map<HolderKey, Instant> blocked_holders_;  // Until when their tickets are not honoured.
+  std::map<HolderKey, uint32_t> holder_counts_;   // By get_count_key.
+  // These count primary claims.
+  std::map<std::string, uint32_t> feed_counts_;
+  uint32_t subscription_count_ = 0;
+  DataRate load_;
+  DataRate feed_load_;
+  Instant lease_scan_time_ = kLongAgo;
+  Instant sample_time_ = kLongAgo;
+  Instant busy_since_ = kNever;
+  bool is_saturated_ = false;
+  AdmissionStatus status_;
+};
+
+}  // namespace
+
+std::unique_ptr<RelayAdmissionService> create_admission_control(const Environment& environment,
+                                                                std::shared_ptr<const NetworkConfig> config,
+                                                                RelayAdmissionHost& host) {
+  return std::make_unique<AdmissionControl>(environment, std::move(config), host);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,64 @@
+#include "admission/admission_policy.h"
+
+namespace feedrelay {
+
+std::string_view get_reason_name(Denial denial) {
+  switch (denial) {
+    case Denial::kNone:
+      return "";
+    case Denial::kForbidden:
+      return "forbidden";
+    case Denial::kUnknownFeed:
+      return "unknown_feed";
+    case Denial::kSubscriptionLimit:
+      return "subscription_limit";
+    case Denial::kRegionFull:
+      return "region_full";
+    case Denial::kCapacityUnconfirmed:
+      return "capacity_unconfirmed";
+    case Denial::kHigherPriorityWaiting:
+      return "higher_priority_waiting";
+    case Denial::kNoEdgeAvailable:
+      return "no_edge_available";
+    case Denial::kEdgeFull:
+      return "edge_full";
+    case Denial::kCpuSaturated:
+      return "cpu_saturated";
+    case Denial::kEdgeDraining:
+      return "edge_draining";
+    case Denial::kEdgeIsolated:
+      return "edge_isolated";
+  }
+  return "unknown_reason";
+}
+
+bool is_final(Denial denial) { return denial == Denial::kForbidden || denial == Denial::kUnknownFeed; }
+
+bool is_regional(Denial denial) {
+  return denial == Denial::kSubscriptionLimit || denial == Denial::kRegionFull ||
+         denial == Denial::kCapacityUnconfirmed || denial == Denial::kHigherPriorityWaiting;
+}
+
+Verdict make_verdict(Decision decision, Denial denial) {
+  Verdict verdict{decision, std::string(get_reason_name(denial))};
+  if (is_final(denial)) return verdict;
+  // Twice the longer value is below the idle timeout of a connection, so a retry needs no new handshake.
+  const bool is_transient = denial == Denial::kCapacityUnconfirmed || denial == Denial::kNoEdgeAvailable;
+  verdict.retry_after = decision == Decision::kQueued || is_transient ? 1s : 4s;
+  return verdict;
+}
+
+Denial check_grant(const NetworkConfig& config, const Identity& client, std::string_view feed) {
+  if (client.is_node || !matches_feed(client.grant.subscribe_feeds, feed)) return Denial::kForbidden;
+  return config.find_feed(feed) != nullptr ? Denial::kNone : Denial::kUnknownFeed;
+}
+
+const NodeConfig* find_regional_node(const NetworkConfig& config, std::string_view own_name, const Identity& identity,
+                                     Role role) {
+  if (!identity.is_node) return nullptr;
+  const NodeConfig* own = config.find_node(own_name);
+  const NodeConfig* node = config.find_node(identity.name);
+  return own != nullptr && node != nullptr && node->role == role && node->region == own->region ? node : nullptr;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,59 @@
+// The limits and refusal reasons that directories, edges and subscribers share.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "admission/verdict.h"
+#include "routing/network_config.h"
+#include "security/identity.h"
+
+namespace feedrelay {
+
+// Declared payload bitrate as a fraction of uplink rate. Headers alone limit it to about 0.93, and repairs need more.
+inline constexpr double kBudgetFill = 0.8;   // Of a region, after the loss of its largest edge.
+inline constexpr double kTargetFill = 0.81;  // Of an edge; above kBudgetFill, since subscriptions are indivisible.
+inline constexpr double kMaxFill = 0.85;     // Of an edge, when no other has room below kTargetFill.
+
+// Of an edge's busiest worker or its host. Batches grow with the load, so the last tenth holds more than a tenth of the
+// subscriptions, and failovers need it.
+inline constexpr double kSaturatedUtilization = 0.9;
+
+// An edge reports to each gateway of its region this often, unless all of them permit a longer interval.
+inline constexpr Duration kEdgeReportInterval = 400ms;
+// In a calm region with more edges than this, the interval grows in proportion.
+inline constexpr int kFullReportRateEdgeCount = 16;
+inline constexpr Duration kMaxEdgeReportInterval = 8s;
+// An edge or a gateway is considered down once its report or its reply is overdue by this long.
+inline constexpr Duration kEdgeReportTimeout = 700ms;
+
+// Why a request cannot be admitted now. The values are on the wire.
+enum class Denial : uint8_t {
+  kNone,
+  kForbidden,
+  kUnknownFeed,
+  kSubscriptionLimit,
+  kRegionFull,
+  kCapacityUnconfirmed,  // It fits unless recent placements, or the subscribers of a failed edge, take the room.
+  kHigherPriorityWaiting,
+  kNoEdgeAvailable,
+  kEdgeFull,
+  kCpuSaturated,
+  kEdgeDraining,
+  kEdgeIsolated,  // The edge reaches no gateway.
+};
+
+std::string_view get_reason_name(Denial denial);
+bool is_final(Denial denial);
+// True if every edge of the region would give the same answer.
+bool is_regional(Denial denial);
+// `decision` is kQueued or kRefused.
+Verdict make_verdict(Decision decision, Denial denial);
+
+// Returns kForbidden, kUnknownFeed or kNone. A client cannot learn which feeds exist outside its grant.
+Denial check_grant(const NetworkConfig& config, const Identity& client, std::string_view feed);
+// The configuration of `identity` if it is a node with `role` in the region of the node `own_name`; otherwise null.
+const NodeConfig* find_regional_node(const NetworkConfig& config, std::string_view own_name, const Identity& identity,
+                                     Role role);
+
+}  // namespace feedrelay

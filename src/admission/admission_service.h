@@ -1,0 +1,109 @@
+// The interfaces between a node and its part of placement and admission: the directory of a gateway, the admission
+// control of an edge and the edge selector of a subscriber. They exchange unreliable messages of the admission range.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "admission/admission_status.h"
+#include "admission/verdict.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "connection/connection.h"
+#include "connection/environment.h"
+#include "routing/network_config.h"
+
+namespace feedrelay {
+
+// From this delay on, a failover has time for a handshake and for slow retransmissions.
+inline constexpr Duration kAmpleDelay = 2400ms;
+
+// No function of a host calls back into the service.
+class AdmissionHost {
+ public:
+  virtual ~AdmissionHost() = default;
+  // Sends `message` once on every path. Does nothing if `peer` is gone.
+  virtual void send_message(PeerId peer, Bytes message) = 0;
+};
+
+class AdmissionService {
+ public:
+  virtual ~AdmissionService() = default;
+  // Called for every connection once it is established. An edge dials every gateway of its region, and redials.
+  virtual void add_peer(Instant now, PeerId peer, const Identity& identity) = 0;
+  // The connection has closed or could not be established.
+  virtual void remove_peer(Instant now, PeerId peer, CloseReason reason) = 0;
+  virtual void receive_message(Instant now, PeerId peer, Bytes message) = 0;
+  // Constant time when nothing is due.
+  virtual Instant poll(Instant now) = 0;
+};
+
+class RelayAdmissionHost : public AdmissionHost {
+ public:
+  // Lets the subscriber `peer` pull `feed`. An empty `feed` withdraws the permission and ends delivery.
+  virtual void set_permitted_feed(PeerId peer, const std::string& feed) = 0;
+  // The fraction of time that the busiest worker, or a host that keeps the workers waiting, was busy recently.
+  virtual double get_utilization() const = 0;
+};
+
+class RelayAdmissionService : public AdmissionService {
+ public:
+  // An edge drains while its own entry has `is_draining`, or is missing.
+  virtual void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) = 0;
+  // The health of an edge's link to a gateway has changed.
+  virtual void review_gateways() {}
+  virtual AdmissionStatus get_status(Instant now) const = 0;
+};
+
+// Runs on worker 0 of a gateway and of an edge, respectively.
+std::unique_ptr<RelayAdmissionService> create_directory(const Environment& environment,
+                                                        std::shared_ptr<const NetworkConfig> config,
+                                                        RelayAdmissionHost& host);
+std::unique_ptr<RelayAdmissionService> create_admission_control(const Environment& environment,
+                                                                std::shared_ptr<const NetworkConfig> config,
+                                                                RelayAdmissionHost& host);
+
+class SubscriberHost : public AdmissionHost {
+ public:
+  // Dials `node`; add_peer or remove_peer follows. The host keeps connections to edges alive and probes them.
+  virtual PeerId connect(Instant now, const NodeContact& node, Role role) = 0;
+  // Dials `edge` only as far as its stateless answer; mark_reachable or remove_peer follows.
+  virtual PeerId probe_edge(Instant now, const NodeContact& edge) = 0;
+  // Continues after mark_reachable, as connect does.
+  virtual void start_handshake(Instant now, PeerId edge) = 0;
+  // No remove_peer follows.
+  virtual void disconnect(PeerId peer) = 0;
+  // False while the edge's probes are overdue, or after it has failed to deliver the feed.
+  virtual bool is_healthy(Instant now, PeerId edge) const = 0;
+  // When the edge becomes unhealthy if it stays silent. kNever while none of its messages is overdue.
+  virtual Instant get_failure_time(Instant now, PeerId edge) const = 0;
+  // The network's delay, or a default until an edge has told it.
+  virtual Duration get_delay() const = 0;
+  // The time until the slot of the oldest missing packet, or 0 in a gap.
+  virtual Duration get_margin() const = 0;
+  // True while the connected edges answer, but their links deliver too little.
+  virtual bool is_starved() const = 0;
+  virtual void report_verdict(Instant now, const Verdict& verdict) = 0;
+};
+
+// Obtains admission, keeps a standby edge connected, and replaces edges that fail, refuse or drain.
+class EdgeSelector : public AdmissionService {
+ public:
+  // Connected edges that have admitted the subscription or are expected to, best first. Empty until it is accepted.
+  // The subscriber pulls from the first healthy one, and from a second one while packets are overdue or during a move.
+  // Any call other than set_pulling may change the list and disconnect an edge, also one that is being pulled from.
+  virtual std::span<const PeerId> get_edges() const = 0;
+  // The subscriber has started or stopped pulling from `edge`; the selector claims or releases capacity there.
+  virtual void set_pulling(Instant now, PeerId edge, bool is_pulling) = 0;
+  // `peer` has answered a probe, or the first datagram of a dial.
+  virtual void mark_reachable(Instant now, PeerId peer) = 0;
+  // The health of an edge has changed, whether its messages are overdue, or whether the subscriber is starved.
+  virtual void review_edges(Instant now) = 0;
+};
+
+std::unique_ptr<EdgeSelector> create_edge_selector(const Environment& environment, std::vector<NodeContact> gateways,
+                                                   std::string feed, SubscriberHost& host);
+
+}  // namespace feedrelay

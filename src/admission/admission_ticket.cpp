@@ -1,0 +1,100 @@
+#include "admission/admission_ticket.h"
+
+#include <openssl/err.h>
+#include <openssl/evp.h>
+#include <openssl/ssl.h>
+#include <openssl/x509.h>
+
+#include <algorithm>
+
+#include "security/certificate.h"
+#include "security/tls_library.h"
+#include "wire/codec.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxCachedIssuers = 32;
+
+struct Ticket {
+  static constexpr uint8_t kType = 1;
+  Buffer certificate_der;
+  Buffer signature;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(certificate_der, signature);
+  }
+};
+
+using DigestContext = OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
+
+// The label separates these signatures from those that the same key makes in TLS, whose input starts with 64 spaces.
+Buffer encode_signed_bytes(const TicketTerms& terms) {
+  Buffer bytes;
+  MessageWriter{bytes}(std::string("feedrelay admission ticket"), terms);
+  return bytes;
+}
+
+}  // namespace
+
+TicketAuthority::TicketAuthority(Credentials credentials) : credentials_(std::move(credentials)) {
+  const X509* certificate = SSL_CTX_get0_certificate(credentials_.get_tls_context());
+  certificate_der_.resize(static_cast<size_t>(i2d_X509(certificate, nullptr)));
+  uint8_t* output = certificate_der_.data();
+  i2d_X509(certificate, &output);
+}
+
+Buffer TicketAuthority::issue_ticket(const TicketTerms& terms) const {
+  EVP_PKEY* key = SSL_CTX_get0_privatekey(credentials_.get_tls_context());
+  const Buffer bytes = encode_signed_bytes(terms);
+  const DigestContext context(EVP_MD_CTX_new());
+  size_t size = static_cast<size_t>(EVP_PKEY_get_size(key));
+  Ticket ticket{certificate_der_, Buffer(size)};
+  FEEDRELAY_CHECK(EVP_DigestSignInit_ex(context.get(), nullptr, nullptr, get_tls_library(), nullptr, key, nullptr) ==
+                  1);
+  FEEDRELAY_CHECK(EVP_DigestSign(context.get(), ticket.signature.data(), &size, bytes.data(), bytes.size()) == 1);
+  ticket.signature.resize(size);
+  return encode_message(ticket);
+}
+
+bool TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms, const NetworkConfig& config) {
+  const std::optional<Ticket> ticket = decode_message<Ticket>(encoded);
+  const Issuer* issuer = ticket ? find_issuer(ticket->certificate_der) : nullptr;
+  if (issuer == nullptr || std::ranges::count(config.revoked_serials, issuer->identity.serial) > 0) return false;
+  const NodeConfig* node = config.find_node(issuer->identity.name);
+  if (node != nullptr && (node->role != Role::kEdge || node->region != terms.region)) return false;
+
+  const Buffer bytes = encode_signed_bytes(terms);
+  const Buffer& signature = ticket->signature;
+  const DigestContext context(EVP_MD_CTX_new());
+  const bool is_valid =
+      EVP_DigestVerifyInit_ex(context.get(), nullptr, nullptr, get_tls_library(), nullptr, issuer->key.get(),
+                              nullptr) == 1 &&
+      EVP_DigestVerify(context.get(), signature.data(), signature.size(), bytes.data(), bytes.size()) == 1;
+  ERR_clear_error();  // SSL_get_error, on this thread's handshakes, would report the leftover errors.
+  return is_valid;
+}
+
+std::optional<TicketAuthority::Issuer> TicketAuthority::load_issuer(const Buffer& certificate_der) const {
+  const uint8_t* input = certificate_der.data();
+  const CertificatePointer certificate(reinterpret_cast<X509*>(ASN1_item_d2i_ex(
+      nullptr, &input, std::ssize(certificate_der), ASN1_ITEM_rptr(X509), get_tls_library(), nullptr)));
+  // Its expiry is not checked: a ticket must outlive its issuer's certificate, whose end causes a failover.
+  X509_STORE* store = SSL_CTX_get_cert_store(credentials_.get_tls_context());
+  if (!certificate || !is_issued_by_trust_anchor(*certificate, *store)) return std::nullopt;
+  Result<Identity> identity = read_identity(certificate.get());
+  if (!identity || !identity->is_node || X509_get0_pubkey(certificate.get()) == nullptr) return std::nullopt;
+  return Issuer{std::move(*identity), {X509_get_pubkey(certificate.get()), EVP_PKEY_free}};
+}
+
+const TicketAuthority::Issuer* TicketAuthority::find_issuer(const Buffer& certificate_der) {
+  if (const auto cached = issuers_.find(certificate_der); cached != issuers_.end()) return &cached->second;
+  std::optional<Issuer> issuer = load_issuer(certificate_der);
+  ERR_clear_error();
+  if (!issuer) return nullptr;
+  if (issuers_.size() >= kMaxCachedIssuers) issuers_.clear();
+  return &issuers_.emplace(certificate_der, std::move(*issuer)).first->second;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,367 @@
+// The directory of a gateway: directs subscribers to edges, queues those that do not fit, and answers the edges'
+// requests for a share of the region's budget.
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "admission/admission_service.h"
+#include "admission/placement.h"
+#include "admission/report_schedule.h"
+
+namespace feedrelay {
+namespace {
+
+// A request arrives once on each path, and the reply leaves on all of them. A retransmission comes later than this.
+constexpr Duration kCopyWindow = 10ms;
+constexpr size_t kPlacedEdgeCount = 5;
+constexpr size_t kAlternativeEdgeCount = 4;
+// A placed subscriber appears in its edge's report within this time: a handshake, a claim and the report.
+constexpr Duration kPlacementLifetime = 400ms;
+constexpr size_t kMaxQueueLength = 4096;
+constexpr Duration kQueueTimeout = 20s;
+constexpr Duration kQueueScanInterval = 100ms;
+// A queued subscriber repeats its request every second.
+constexpr Duration kQueuedSilenceTimeout = 3500ms;
+// After leaving the queue, a request keeps lower priorities waiting until it has reached its edge.
+constexpr Duration kPriorityHoldTime = 1s;
+// For this long after most edges have been saturated, and then until the queue is empty, the region's growth is
+// limited. The edges then measure each step before the next, where the whole queue at once would overload them.
+constexpr Duration kSaturationMemory = 5s;
+constexpr Duration kUtilizationWindow = 2s;
+constexpr double kMinPlacementsPerSecond = 2;
+// Below this, the limit on growth may delay a request, but is no reason to refuse it.
+constexpr double kMinRefusalUtilization = 0.7;
+
+// As a fraction of the region's subscriptions: 1.5% at a utilization of 0.85, 4.5% at 0.8 and 36% at 0.6.
+double compute_growth_per_second(double utilization) {
+  const double headroom = std::max(0.0, kSaturatedUtilization - utilization);
+  return 0.005 + 4 * headroom * headroom;
+}
+
+class Directory final : public RelayAdmissionService {
+ public:
+  Directory(const Environment& environment, std::shared_ptr<const NetworkConfig> config, RelayAdmissionHost& host)
+      : name_(environment.credentials.get_identity().name),
+        host_(host),
+        random_(environment.seed ^ hash_text("directory")) {
+    Directory::set_config(environment.start_time, std::move(config));
+  }
+
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) override {
+    config_ = std::move(config);
+    if (const NodeConfig* own = config_->find_node(name_)) region_.set_config(now, *config_, own->region);
+  }
+
+  void add_peer(Instant now, PeerId peer, const Identity& identity) override {
+    if (identity.is_node) {
+      // If a sibling has restarted, its edges notice that from their unanswered reports.
+      if (region_.find_edge(identity.name) == nullptr &&
+          find_regional_node(*config_, name_, identity, Role::kGateway) != nullptr)
+        schedule_.raise_alert(now);
+      node_names_[peer] = identity.name;
+    } else {
+      clients_[peer] = {peer, identity};
+    }
+  }
+
+  void remove_peer(Instant now, PeerId peer, CloseReason /*reason*/) override {
+    if (EdgeView* edge = find_edge(peer); edge != nullptr && edge->peer == peer)
+      RegionView::remove_connection(now, *edge);
+    node_names_.erase(peer);
+    if (const auto client = clients_.find(peer); client != clients_.end()) {
+      leave_queue(client->second);
+      clients_.erase(client);
+    }
+  }
+
+  void receive_message(Instant now, PeerId peer, Bytes message) override {
+    if (!dispatch_message(now, peer, message)) ++status_.invalid_messages;
+  }
+
+  Instant poll(Instant now) override {
+    if (!queue_.empty() && now >= scan_time_) {
+      scan_queue(now);
+      scan_time_ = now + kQueueScanInterval;
+    }
+    return std::min(queue_.empty() ? kNever : scan_time_, schedule_.poll(now));
+  }
+
+  AdmissionStatus get_status(Instant now) const override {
+    AdmissionStatus status = status_;
+    const RegionTotals totals = region_.compute_totals(now);
+    status.region_budget = totals.budget;
+    status.region_load = totals.load;
+    status.queue_length = queue_.size();
+    for (const EdgeView& edge : region_.get_edges()) {
+      const bool is_live = edge.is_live(now);
+      const EdgeReport report = is_live ? edge.report : EdgeReport{};
+      status.edges.push_back({edge.contact.name, is_live, edge.is_draining(), report.is_saturated,
+                              edge.report.uplink_rate, report.load, report.subscription_count, report.feeds.size()});
+    }
+    return status;
+  }
+
+ private:
+  // Negated priority, then arrival.
+  using QueueKey = std::tuple<int64_t, Instant, PeerId>;
+
+  struct Client {
+    PeerId peer{};
+    Identity identity;
+    PlacementRequest request;
+    Instant request_time;
+    Instant placement_time = kLongAgo;
+    DataRate bitrate;
+    PlacementReply reply;  // The answer to `request`, for retransmissions.
+    std::optional<QueueKey> queue_key;
+  };
+
+  EdgeView* find_edge(PeerId peer) {
+    const auto name = node_names_.find(peer);
+    return name != node_names_.end() ? region_.find_edge(name->second) : nullptr;
+  }
+
+  bool dispatch_message(Instant now, PeerId peer, Bytes message) {
+    if (const auto client = clients_.find(peer); client != clients_.end()) {
+      std::optional<PlacementRequest> request = decode_message<PlacementRequest>(message);
+      if (!request || request->sequence == 0) return false;
+      handle_request(now, client->second, std::move(*request));
+      return true;
+    }
+    EdgeView* edge = find_edge(peer);
+    if (edge == nullptr) return false;
+    if (const std::optional<EdgeReport> report = decode_message<EdgeReport>(message)) {
+      handle_report(now, *edge, peer, *report);
+      return true;
+    }
+    const std::optional<HolderReport> holders = decode_message<HolderReport>(message);
+    if (holders && edge->peer == peer) RegionView::apply_holder_report(*edge, *holders);
+    return holders.has_value();
+  }
+
+  void handle_report(Instant now, EdgeView& edge, PeerId peer, const EdgeReport& report) {
+    const bool was_live = edge.is_live(now);
+    if (!RegionView::apply_report(now, edge, peer, report)) return;
+    // A report without requests takes constant time, so that the gateway's work per edge does not grow with the region.
+    if (!report.requests.empty() || !was_live || now - totals_time_ >= kQueueScanInterval) update_totals(now);
+    EdgeReportReply reply{report.sequence, totals_.live_edge_count, get_waiting_priority(now)};
+    reply.report_interval = schedule_.get_report_interval(now);
+    schedule_.expect_report(edge, now + reply.report_interval);
+    for (const BudgetRequest& request : report.requests) {
+      const bool is_granted = std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0;
+      const Denial denial = is_granted ? Denial::kNone : region_.check_budget(now, totals_, request);
+      if (!is_granted && !request.is_failover && denial == Denial::kNone) {
+        edge.report.requests.push_back(request);
+        totals_.load += request.bitrate;
+      }
+      if (denial != Denial::kNone) schedule_.raise_alert(now);
+      reply.decisions.push_back({request.id, denial});
+    }
+    const PlacementQuery query{.now = now, .excluded_edges = {&edge.contact.name, 1}};
+    reply.edges = sample_roomy_edges(region_, query, kAlternativeEdgeCount, random_);
+    host_.send_message(peer, encode_reply(std::move(reply)));
+  }
+
+  void update_totals(Instant now) {
+    totals_ = region_.compute_totals(now);
+    totals_.waiting_priority = std::max(totals_.waiting_priority, get_waiting_priority(now));
+    const double weight =
+        std::min(1.0, to_seconds(now - std::exchange(totals_time_, now)) / to_seconds(kUtilizationWindow));
+    utilization_ = static_cast<double>(totals_.utilization_percent_sum) / 100 / std::max(totals_.live_edge_count, 1U);
+    mean_utilization_ += weight * (utilization_ - mean_utilization_);
+    if (2 * totals_.saturated_edge_count > totals_.live_edge_count) pacing_end_ = now + kSaturationMemory;
+  }
+
+  uint32_t get_waiting_priority(Instant now) const {
+    const uint32_t held = now < held_priority_expiry_ ? held_priority_ : 0;
+    return queue_.empty() ? held : std::max(held, queue_.begin()->second->identity.grant.priority);
+  }
+
+  void handle_request(Instant now, Client& client, PlacementRequest request) {
+    if (request.sequence < client.request.sequence) return;
+    const bool is_repeated = request.sequence == client.request.sequence;
+    if (is_repeated && now - client.request_time < kCopyWindow) return;
+    client.request_time = now;
+    if (is_repeated) return send_reply(client);
+    leave_queue(client);
+    client.request = std::move(request);
+    if (const Denial denial = check_grant(*config_, client.identity, client.request.feed); denial != Denial::kNone) {
+      return refuse_request(client, denial);
+    }
+    client.bitrate = config_->find_feed(client.request.feed)->bitrate;
+    if (client.request.is_failover) return direct_failover(now, client);
+
+    update_totals(now);
+    // Room that has just become free goes to the queue first.
+    if (!queue_.empty() && totals_.load + client.bitrate <= totals_.budget) scan_time_ = now;
+    const bool is_behind_queue = !queue_.empty() && scan_time_ <= now;
+    const Denial denial = is_behind_queue ? check_request(now, client) : place_request(now, client);
+    // The subscribers of an edge whose failure has gone unnoticed are counted twice.
+    if (denial != Denial::kNone) schedule_.raise_alert(now);
+    if (denial == Denial::kSubscriptionLimit) return refuse_request(client, denial);
+    if (is_behind_queue || denial != Denial::kNone) enqueue_request(now, client, denial);
+  }
+
+  void direct_failover(Instant now, Client& client) {
+    schedule_.raise_alert(now);
+    ++status_.failover_requests;
+    client.reply = {};
+    client.reply.edges = draw_failover_edges(region_, {now, 0, client.bitrate, client.request.excluded_edges},
+                                             kPlacedEdgeCount, random_);
+    if (client.reply.edges.empty()) return refuse_request(client, explain_missing_edge(region_, now));
+    send_reply(client);
+  }
+
+  Denial check_request(Instant now, const Client& client) const {
+    const Grant& grant = client.identity.grant;
+    const BudgetRequest request{0, client.bitrate, get_holder_key(client.identity), grant.max_subscriptions,
+                                grant.priority};
+    const Denial denial = region_.check_budget(now, totals_, request);
+    const DataRate possible_load = totals_.load + totals_.unaccounted_load + totals_.placed_load + client.bitrate;
+    const bool is_contested = totals_.placed_load > DataRate{} && possible_load > totals_.budget;
+    return denial == Denial::kNone && is_contested ? Denial::kCapacityUnconfirmed : denial;
+  }
+
+  // Sends the client its edges, or returns why there are none.
+  Denial place_request(Instant now, Client& client) {
+    if (const Denial denial = check_request(now, client); denial != Denial::kNone) return denial;
+    PlacementQuery query{now, get_feed_key(client.request.feed), client.bitrate, client.request.excluded_edges};
+    EdgeView* edge = select_primary_edge(region_, query);
+    if (edge == nullptr && !query.excluded_edges.empty()) {
+      query.excluded_edges = {};
+      edge = select_primary_edge(region_, query);
+    }
+    if (edge == nullptr) return explain_missing_edge(region_, now);
+    if (!consume_placement_token(now)) {
+      if (!has_timed_out(now, client)) return Denial::kCapacityUnconfirmed;
+      if (utilization_ >= kMinRefusalUtilization) return Denial::kCpuSaturated;
+    }
+    // However often a connection asks, it counts once.
+    if (now - client.placement_time >= kPlacementLifetime) {
+      edge->placements.push_back({now + kPlacementLifetime, query.feed, client.bitrate});
+      schedule_.expect_report(*edge, now + kPlacementLifetime);
+      totals_.placed_load += client.bitrate;
+      client.placement_time = now;
+    }
+    query.excluded_edges = {&edge->contact.name, 1};
+    client.reply = {};
+    client.reply.edges = draw_standby_edges(region_, query, kPlacedEdgeCount - 1, placement_counts_[query.feed]++);
+    client.reply.edges.insert(client.reply.edges.begin(), edge->contact);
+    ++status_.accepted_requests;
+    send_reply(client);
+    return Denial::kNone;
+  }
+
+  static bool has_timed_out(Instant now, const Client& client) {
+    return client.queue_key && now - std::get<Instant>(*client.queue_key) >= kQueueTimeout;
+  }
+
+  bool consume_placement_token(Instant now) {
+    if (now >= pacing_end_) return true;
+    if (now < next_placement_time_) {
+      pacing_end_ = std::max(pacing_end_, now + 2 * kQueueScanInterval);
+      return false;
+    }
+    const double region_rate =
+        compute_growth_per_second(mean_utilization_) * static_cast<double>(totals_.subscription_count);
+    const double rate = std::max(region_rate / region_.get_gateway_count(), kMinPlacementsPerSecond);
+    next_placement_time_ = std::max(next_placement_time_, now - kQueueScanInterval) + scale_duration(1s, 1 / rate);
+    return true;
+  }
+
+  // With kNone, the scan that is due answers the request.
+  void enqueue_request(Instant now, Client& client, Denial denial) {
+    client.queue_key = {-int64_t{client.identity.grant.priority}, now, client.peer};
+    queue_[*client.queue_key] = &client;
+    client.reply = {};
+    if (queue_.size() > kMaxQueueLength) {
+      Client& last = *queue_.rbegin()->second;
+      const Denial last_denial = check_request(now, last);
+      refuse_request(last, last_denial != Denial::kNone ? last_denial : Denial::kCapacityUnconfirmed);
+    }
+    if (client.queue_key && denial != Denial::kNone) report_queued(client, denial);
+  }
+
+  void report_queued(Client& client, Denial denial) {
+    const bool is_first_answer = client.reply.verdict.decision != Decision::kQueued;
+    if (!is_first_answer && client.reply.verdict.reason == get_reason_name(denial)) return;
+    client.reply = {.verdict = make_verdict(Decision::kQueued, denial)};
+    if (!is_first_answer) return;  // The client's next repetition fetches the new reason.
+    ++status_.queued_requests;
+    send_reply(client);
+  }
+
+  void scan_queue(Instant now) {
+    // The reports carry the waiting priority to the other gateways, and the edges' utilization.
+    schedule_.raise_alert(now);
+    update_totals(now);
+    for (auto entry = queue_.begin(); entry != queue_.end();) {
+      Client& client = *(entry++)->second;
+      const Denial denial = place_request(now, client);
+      if (denial == Denial::kNone) {
+        hold_priority(now, client.identity.grant.priority);
+        leave_queue(client);
+      } else if (denial == Denial::kSubscriptionLimit || has_timed_out(now, client) ||
+                 now - client.request_time >= kQueuedSilenceTimeout) {
+        refuse_request(client, denial);
+      } else {
+        report_queued(client, denial);
+      }
+    }
+  }
+
+  void hold_priority(Instant now, uint32_t priority) {
+    if (now < held_priority_expiry_ && priority < held_priority_) return;
+    held_priority_ = priority;
+    held_priority_expiry_ = now + kPriorityHoldTime;
+  }
+
+  void leave_queue(Client& client) {
+    if (client.queue_key) queue_.erase(*client.queue_key);
+    client.queue_key.reset();
+  }
+
+  void refuse_request(Client& client, Denial denial) {
+    leave_queue(client);
+    client.reply = {.verdict = make_verdict(Decision::kRefused, denial)};
+    ++status_.refusals[client.reply.verdict.reason];
+    send_reply(client);
+  }
+
+  void send_reply(Client& client) {
+    if (client.reply.verdict.decision == Decision::kAccepted && client.reply.edges.empty()) return;  // Undecided.
+    client.reply.sequence = client.request.sequence;
+    host_.send_message(client.peer, encode_reply(client.reply));
+  }
+
+  const std::string name_;
+  RelayAdmissionHost& host_;
+  Random random_;
+  std::map<FeedKey, uint64_t> placement_counts_;
+  std::shared_ptr<const NetworkConfig> config_;
+  RegionView region_;
+  ReportSchedule schedule_{region_, host_};
+  RegionTotals totals_;
+  Instant totals_time_ = kLongAgo;
+  std::map<PeerId, std::string> node_names_;
+  std::map<PeerId, Client> clients_;
+  std::map<QueueKey, Client*> queue_;
+  Instant scan_time_ = kLongAgo;
+  double utilization_ = 0;       // The mean of the live edges.
+  double mean_utilization_ = 0;  // The same over kUtilizationWindow.
+  Instant pacing_end_ = kLongAgo;
+  Instant next_placement_time_ = kLongAgo;
+  uint32_t held_priority_ = 0;
+  Instant held_priority_expiry_ = kLongAgo;
+  AdmissionStatus status_;
+};
+
+}  // namespace
+
+std::unique_ptr<RelayAdmissionService> create_directory(const Environment& environment,
+                                                        std::shared_ptr<const NetworkConfig> config,
+                                                        RelayAdmissionHost& host) {
+  return std::make_unique<Directory>(environment, std::move(config), host);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,192 @@
+#include "admission/directory_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kQueuedRepeatInterval = 1s;
+constexpr Duration kMinRedialInterval = 500ms;
+// After this many unanswered requests the gateway may have restarted, and needs a new connection.
+constexpr uint32_t kMaxUnansweredRequests = 8;
+constexpr Duration kMinGradualHedgeDelay = 500ms;
+constexpr uint32_t kMaxGradualDialCount = 2;
+constexpr Duration kMinPause = 400ms;
+constexpr Duration kMaxPause = 8s;
+constexpr Duration kLingerTime = 1500ms;
+constexpr uint32_t kHandshakeRoundTrips = 2;
+
+}  // namespace
+
+Duration get_retransmit_delay(Duration round_trip, uint32_t send_count) {
+  const Duration first_delay = scale_duration(round_trip, 1.25) + 15ms;
+  const uint32_t doublings = std::clamp(send_count, 3U, 8U) - 3;
+  return std::max(first_delay, std::min<Duration>(first_delay * (1 << doublings), 250ms));
+}
+
+Duration apply_backoff(Duration delay, uint32_t attempt_count, Duration maximum) {
+  return std::max(delay, std::min(delay * (1 << std::min(attempt_count, 10U)), maximum));
+}
+
+Duration get_hedge_delay(Duration round_trip) { return (kHandshakeRoundTrips + 1) * round_trip + 20ms; }
+
+DirectoryClient::DirectoryClient(std::vector<NodeContact> gateways, uint64_t seed, SubscriberHost& host)
+    : host_(host), random_(seed), next_index_(seed >> 32), pause_(kMinPause) {
+  gateways_.reserve(gateways.size());
+  for (NodeContact& contact : gateways) gateways_.push_back({std::move(contact)});
+}
+
+void DirectoryClient::start_request(Instant now, PlacementRequest request, bool is_gradual) {
+  is_gradual_ = is_gradual;
+  is_failover_ = request.is_failover;
+  close_time_ = kNever;
+  request.sequence = ++sequence_;
+  request_ = std::move(request);
+  dial_count_ = 0;
+  hedge_time_ = is_gradual ? std::max(now, pause_end_) : now;
+  for (Gateway& gateway : gateways_) {
+    if (!gateway.is_connected) continue;
+    gateway.send_time = now;
+    hedge_time_ = now + get_gateway_hedge_delay();
+  }
+}
+
+void DirectoryClient::end_request(Instant now) {
+  if (!is_failover_) return close();
+  request_.reset();
+  pause_end_ = kLongAgo;
+  close_time_ = std::min(close_time_, now + kLingerTime);
+  for (Gateway& gateway : gateways_) {
+    if (!gateway.is_connected) disconnect_gateway(gateway);
+  }
+}
+
+void DirectoryClient::close() {
+  request_.reset();
+  is_failover_ = false;
+  close_time_ = kNever;
+  for (Gateway& gateway : gateways_) disconnect_gateway(gateway);
+}
+
+DirectoryClient::Gateway* DirectoryClient::find_gateway(PeerId peer) {
+  const auto gateway = std::ranges::find_if(gateways_, [peer](const Gateway& entry) { return entry.peer == peer; });
+  return gateway != gateways_.end() ? &*gateway : nullptr;
+}
+
+void DirectoryClient::disconnect_gateway(Gateway& gateway) {
+  if (gateway.peer) host_.disconnect(*gateway.peer);
+  gateway.peer.reset();
+  gateway.is_connected = false;
+}
+
+void DirectoryClient::mark_reachable(Instant now, PeerId peer) {
+  if (!is_failover_ && find_gateway(peer) != nullptr) hedge_time_ = std::max(hedge_time_, now + kCookieHedgeDelay);
+}
+
+void DirectoryClient::add_peer(Instant now, PeerId peer) {
+  Gateway* gateway = find_gateway(peer);
+  if (gateway == nullptr) return;
+  // A handshake that waited for its gateway to come up says nothing about the round trip.
+  round_trip_ = std::min<Duration>((now - gateway->dial_time) / kHandshakeRoundTrips, 500ms);
+  gateway->is_connected = true;
+  gateway->send_time = now;
+  gateway->unanswered_count = 0;
+  hedge_time_ = std::max(hedge_time_, now + get_gateway_hedge_delay());
+}
+
+void DirectoryClient::remove_peer(Instant now, PeerId peer, CloseReason reason) {
+  Gateway* gateway = find_gateway(peer);
+  if (gateway == nullptr) return;
+  gateway->peer.reset();
+  gateway->is_connected = false;
+  gateway->rejection = is_rejection(reason) ? std::optional(reason) : std::nullopt;
+  hedge_time_ = now;
+}
+
+std::optional<CloseReason> DirectoryClient::find_rejection() const {
+  const auto has_rejected = [](const Gateway& gateway) { return gateway.rejection.has_value(); };
+  return !gateways_.empty() && std::ranges::all_of(gateways_, has_rejected) ? gateways_[0].rejection : std::nullopt;
+}
+
+std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId peer, Bytes message) {
+  Gateway* gateway = find_gateway(peer);
+  std::optional<PlacementReply> reply = decode_message<PlacementReply>(message);
+  if (gateway == nullptr || !request_ || !reply || reply->sequence != sequence_) return std::nullopt;
+  // A gateway that sees no edge may have just started, or be cut off, so that answer counts once all have had a turn.
+  const bool is_blind = reply->verdict.reason == get_reason_name(Denial::kNoEdgeAvailable) && gateways_.size() > 1;
+  dial_count_ = 0;
+  pause_ = kMinPause;
+  gateway->rejection.reset();
+  gateway->unanswered_count = 0;
+  if (is_blind && is_failover_) {
+    // When all edges stall, every subscriber gets here. It keeps asking on its connections, and adds one at a time.
+    request_->sequence = ++sequence_;
+    gateway->send_time = now + (is_gradual_ ? kQueuedRepeatInterval : kMinRedialInterval);
+    const bool has_other_gateway = std::ranges::count(gateways_, true, &Gateway::is_connected) > 1;
+    if (!is_gradual_) hedge_time_ = now;
+    if (is_gradual_ && has_other_gateway) hedge_time_ = std::max(hedge_time_, gateway->dial_time + kMaxPause / 2);
+    return std::nullopt;
+  }
+  for (Gateway& other : gateways_) {
+    if (&other != gateway) disconnect_gateway(other);
+  }
+  gateway->send_time = now + kQueuedRepeatInterval;
+  hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_hedge_delay(round_trip_);
+  if (is_blind) disconnect_gateway(*gateway);
+  blind_reply_count_ = is_blind ? blind_reply_count_ + 1 : 0;
+  if (is_blind && blind_reply_count_ < gateways_.size()) {
+    hedge_time_ = now;
+    return std::nullopt;
+  }
+  if (reply->verdict.decision != Decision::kQueued) request_.reset();
+  return reply;
+}
+
+Duration DirectoryClient::get_gateway_hedge_delay() const {
+  const Duration delay = get_hedge_delay(round_trip_);
+  return is_gradual_ ? std::max(delay, kMinGradualHedgeDelay) : delay;
+}
+
+void DirectoryClient::dial_next_gateway(Instant now) {
+  // Gateways that do not answer are overloaded or out of reach, and subscribers that keep dialling prolong the former.
+  if (is_gradual_ && dial_count_ >= kMaxGradualDialCount) {
+    for (Gateway& gateway : gateways_) disconnect_gateway(gateway);
+    dial_count_ = 0;
+    pause_ = std::min(2 * pause_, kMaxPause);
+    hedge_time_ = pause_end_ = now + random_.draw_duration(pause_ / 2, pause_);
+    return;
+  }
+  // Once every gateway has been dialled, the transport's retransmissions do the work.
+  hedge_time_ =
+      now + (++dial_count_ < gateways_.size() || is_gradual_ ? get_gateway_hedge_delay() : kMinRedialInterval);
+  for (size_t step = 0; step < gateways_.size(); ++step) {
+    Gateway& gateway = gateways_[next_index_++ % gateways_.size()];
+    if (gateway.peer || now - gateway.dial_time < kMinRedialInterval) continue;
+    spdlog::debug("dialling {}", gateway.contact.name);
+    gateway.dial_time = now;
+    gateway.peer = host_.connect(now, gateway.contact, Role::kGateway);
+    return;
+  }
+}
+
+void DirectoryClient::send_request(Instant now, Gateway& gateway) {
+  if (++gateway.unanswered_count > kMaxUnansweredRequests) return disconnect_gateway(gateway);
+  host_.send_message(*gateway.peer, encode_message(*request_));
+  gateway.send_time = now + get_retransmit_delay(round_trip_, gateway.unanswered_count) * (is_gradual_ ? 3 : 1);
+}
+
+Instant DirectoryClient::poll(Instant now) {
+  if (now >= close_time_) close();
+  if (!request_) return close_time_;
+  if (now >= hedge_time_) dial_next_gateway(now);
+  Instant deadline = hedge_time_;
+  for (Gateway& gateway : gateways_) {
+    if (gateway.is_connected && now >= gateway.send_time) send_request(now, gateway);
+    if (gateway.is_connected) deadline = std::min(deadline, gateway.send_time);
+  }
+  return deadline;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,258 @@
+#include "admission/edge_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "admission/directory_client.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxCandidates = 8;
+constexpr size_t kMaxExcludedNameBytes = 600;
+constexpr Duration kMinRedialInterval = 250ms;
+// Directories list a failed edge until its reports time out.
+constexpr Duration kFailureMemory = 2 * (kEdgeReportInterval + kEdgeReportTimeout);
+constexpr Duration kRenewalInterval = 2s;
+// With kSilenceTimeout, short enough to be connected again 2 s after a standby edge restarts.
+constexpr Duration kStandbyRenewalInterval = 1s;
+// With kAmpleDelay the link's probes show a restart soon enough, and a failover asks the standby first.
+constexpr Duration kAmpleStandbyRenewalInterval = 5s;
+constexpr Duration kSilenceTimeout = 600ms;
+constexpr Duration kMinAmpleRoundTrip = 70ms;
+constexpr int kAmpleRoundTripCount = 16;
+constexpr Duration kMaxAmpleRetransmitDelay = 500ms;
+constexpr uint32_t kMinUnansweredClaims = 4;
+// While the edge denies the claim or suggests others, each reply brings current alternatives.
+constexpr Duration kUnwelcomeRenewalInterval = 300ms;
+
+}  // namespace
+
+void EdgeSession::set_kind(Instant now, ClaimKind new_kind) {
+  if (kind == new_kind) return;
+  kind = new_kind;
+  ++sequence;
+  is_confirmed = false;
+  send_time = now;
+}
+
+EdgePool::EdgePool(std::string feed, uint64_t subscription_id, SubscriberHost& host)
+    : host_(host), feed_(std::move(feed)), subscription_id_(subscription_id) {}
+
+EdgeSession* EdgePool::find_session(PeerId peer) {
+  const auto session = std::ranges::find(sessions_, peer, &EdgeSession::peer);
+  return session != sessions_.end() ? &*session : nullptr;
+}
+
+bool EdgePool::has_session(const std::string& name) const {
+  return std::ranges::any_of(
+      sessions_, [&](const EdgeSession& session) { return session.contact.name == name && !session.is_silent; });
+}
+
+void EdgePool::move_to_front(EdgeSession& session) { std::rotate(sessions_.data(), &session, &session + 1); }
+
+void EdgePool::add_candidates(std::vector<NodeContact> edges) {
+  for (auto edge = edges.rbegin(); edge != edges.rend(); ++edge) {
+    for (EdgeSession& session : sessions_) session.is_recommended |= session.contact.name == edge->name;
+    if (edge->addresses.empty() || edge->addresses.size() > kMaxPaths || has_session(edge->name)) continue;
+    std::erase_if(candidates_, [&](const Candidate& candidate) { return candidate.contact.name == edge->name; });
+    candidates_.insert(candidates_.begin(), {std::move(*edge)});
+    if (candidates_.size() > kMaxCandidates) candidates_.pop_back();
+  }
+}
+
+void EdgePool::add_failed_candidate(Instant now, NodeContact contact) {
+  std::erase_if(candidates_, [&](const Candidate& candidate) { return candidate.contact.name == contact.name; });
+  if (candidates_.size() == kMaxCandidates) candidates_.pop_back();
+  candidates_.push_back({std::move(contact), now});
+}
+
+std::vector<EdgePool::Candidate>::const_iterator EdgePool::find_candidate(Instant now, bool includes_failed) const {
+  return std::ranges::find_if(candidates_, [&](const Candidate& entry) {
+    const bool is_due =
+        includes_failed ? now - entry.failure_time >= kMinRedialInterval : entry.failure_time == kLongAgo;
+    return is_due && !has_session(entry.contact.name);
+  });
+}
+
+bool EdgePool::has_candidate(Instant now, bool includes_failed) const {
+  return find_candidate(now, includes_failed) != candidates_.end();
+}
+
+void EdgePool::dial_candidate(Instant now, bool includes_failed, DialStage stage) {
+  const auto candidate = find_candidate(now, includes_failed);
+  if (candidate == candidates_.end()) return;
+  const NodeContact& contact = candidate->contact;
+  const bool is_probe = stage == DialStage::kProbing;
+  spdlog::debug("{} {}", is_probe ? "probing" : "dialling", contact.name);
+  sessions_.push_back(
+      {contact, is_probe ? host_.probe_edge(now, contact) : host_.connect(now, contact, Role::kEdge), now, stage});
+  candidates_.erase(candidate);
+  ++dial_count_;
+}
+
+void EdgePool::start_handshake(Instant now, EdgeSession& session) {
+  spdlog::debug("dialling {}", session.contact.name);
+  session.stage = DialStage::kHandshake;
+  session.dial_time = now;
+  host_.start_handshake(now, session.peer);
+}
+
+size_t EdgePool::count_dials() const {
+  return static_cast<size_t>(std::ranges::count(sessions_, false, &EdgeSession::is_connected));
+}
+
+void EdgePool::cancel_dials(Instant now) {
+  for (size_t index = sessions_.size(); index-- > 0;) {
+    EdgeSession& session = sessions_[index];
+    if (session.is_connected) continue;
+    std::vector<NodeContact> live_edges;
+    if (session.stage == DialStage::kReachable || session.is_recommended) live_edges.push_back(session.contact);
+    close_session(now, session);
+    add_candidates(std::move(live_edges));
+  }
+}
+
+void EdgePool::close_session(Instant now, EdgeSession& session, bool is_disconnected) {
+  spdlog::debug("closing the session with {}", session.contact.name);
+  if (!is_disconnected) host_.disconnect(session.peer);
+  // The interval counts from the dial, so that an edge is probed without a break while its dials time out.
+  add_failed_candidate(std::max(session.dial_time, now - kMinRedialInterval), std::move(session.contact));
+  sessions_.erase(sessions_.begin() + (&session - sessions_.data()));
+}
+
+void EdgePool::review_silence(Instant now) {
+  for (EdgeSession& session : sessions_) {
+    if (session.is_silent || session.unanswered_count < kMinUnansweredClaims) continue;
+    session.is_silent = now - session.unanswered_since >= kSilenceTimeout;
+    if (session.is_silent) add_failed_candidate(now - kMinRedialInterval, session.contact);
+  }
+  for (size_t index = sessions_.size(); index-- > 0;) {
+    const auto replaces_it = [&](const EdgeSession& other) {
+      return &other != &sessions_[index] && other.contact.name == sessions_[index].contact.name && other.is_confirmed &&
+             !other.is_silent;
+    };
+    const auto replacement = std::ranges::find_if(sessions_, replaces_it);
+    if (replacement == sessions_.end()) continue;
+    // A late claim on the closed connection may have displaced the one on this connection.
+    replacement->send_time = now;
+    ++replacement->sequence;
+    close_session(now, sessions_[index]);
+  }
+}
+
+void EdgePool::clear() {
+  for (const EdgeSession& session : sessions_) host_.disconnect(session.peer);
+  sessions_.clear();
+  candidates_.clear();
+}
+
+std::vector<std::string> EdgePool::list_tried_edges(Instant now) const {
+  std::vector<std::string> names;
+  size_t size = 0;
+  const auto add_name = [&](const std::string& name) {
+    size += name.size() + 1;
+    if (size <= kMaxExcludedNameBytes) names.push_back(name);
+  };
+  for (const EdgeSession& session : sessions_) add_name(session.contact.name);
+  for (const Candidate& candidate : candidates_) {
+    if (now - candidate.failure_time < kFailureMemory) add_name(candidate.contact.name);
+  }
+  return names;
+}
+
+void EdgePool::add_peer(Instant now, EdgeSession& session) {
+  spdlog::debug("connected to {}", session.contact.name);
+  session.is_connected = true;
+  session.send_time = now;
+}
+
+bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, Random& random) {
+  if (reply.sequence != session.sequence) return false;
+  // If this edge was silent too, the primary edge is probably about to return as well.
+  const bool is_late = now - std::min(now, session.unanswered_since) > get_retransmit_delay(get_min_round_trip(), 1);
+  session.probe_end_time = std::min(session.probe_end_time, now + (is_late ? kResumeSpread : 0ms));
+  // A sample that includes a retransmission is too long, and the next one corrects it. Without such samples the
+  // estimate could never exceed the retransmission delay, and the subscribers of a slow edge would all dial others.
+  // The length of an outage is no sample.
+  if (session.unanswered_count > 0 && !session.is_silent) {
+    const Duration sample = now - session.unanswered_since;
+    min_round_trip_ = std::min(min_round_trip_, sample);
+    round_trip_ = sample < round_trip_ ? sample : round_trip_ + (std::min<Duration>(sample, 1s) - round_trip_) / 4;
+  }
+  session.reply_time = now;
+  session.unanswered_since = kNever;
+  session.unanswered_count = 0;
+  session.is_confirmed = true;
+  session.is_silent = false;
+  session.has_seen_ticket = !ticket_.empty();
+  session.denial = reply.denial;
+  session.prefers_move = reply.prefers_move;
+  session.has_gateway = reply.has_gateway;
+  session.is_draining = reply.is_draining;
+  session.is_saturated = reply.is_saturated;
+  const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
+  const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;
+  Duration interval = session.kind == ClaimKind::kStandby ? standby_interval : kRenewalInterval;
+  const bool is_unwelcome = reply.denial != Denial::kNone || (reply.prefers_move && !reply.edges.empty());
+  if (is_unwelcome && session.kind != ClaimKind::kStandby) interval = kUnwelcomeRenewalInterval;
+  session.send_time = now + random.draw_duration(interval * 3 / 4, interval);
+  // The first standby is the directory's choice, which it shares with other subscribers of the feed.
+  if (dial_count_ > 1 || is_unwelcome || candidates_.empty()) add_candidates(std::move(reply.edges));
+  if (!reply.ticket.empty() && reply.ticket != ticket_) {
+    ticket_ = std::move(reply.ticket);
+    ticket_expiry_ = reply.ticket_expiry;
+    for (EdgeSession& other : sessions_) {
+      other.has_seen_ticket = &other == &session;
+      if (&other != &session) ++other.sequence;
+    }
+  }
+  return true;
+}
+
+Duration EdgePool::get_round_trip() const {
+  return !ticket_.empty() && host_.get_delay() >= kAmpleDelay ? std::max(round_trip_, kMinAmpleRoundTrip) : round_trip_;
+}
+
+Duration EdgePool::get_response_timeout() const { return 2 * get_retransmit_delay(get_round_trip(), 1); }
+
+bool EdgePool::has_spare_time() const {
+  return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * get_min_round_trip());
+}
+
+// Edges that are short of CPU time deliver too little as well, and handshakes would make that worse.
+bool EdgePool::is_starved() const {
+  return host_.is_starved() && std::ranges::none_of(sessions_, &EdgeSession::is_saturated);
+}
+
+void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {
+  // The replies of the standby keep the candidates current, for when both edges fail.
+  needs_alternatives |= session.kind == ClaimKind::kStandby;
+  Claim claim{session.sequence, session.kind, feed_, subscription_id_, {}, ticket_expiry_, needs_alternatives};
+  if (!session.has_seen_ticket) claim.ticket = ticket_;
+  const Buffer message = encode_message(claim);
+  // A start or a failover waits for this message, so one lost datagram must not cost a retransmission delay.
+  const bool is_urgent = (session.is_probed || (!session.is_confirmed && session.kind == ClaimKind::kPrimary)) &&
+                         session.unanswered_count < 2;
+  for (int copy = 0; copy < (is_urgent ? 2 : 1); ++copy) host_.send_message(session.peer, message);
+  session.unanswered_since = std::min(session.unanswered_since, now);
+  const uint32_t send_count = ++session.unanswered_count;
+  // A stalled edge has to answer every repetition when it resumes.
+  const bool can_wait = !ticket_.empty() && host_.get_delay() >= kAmpleDelay && send_count > 2;
+  session.send_time = now + (can_wait ? apply_backoff(get_retransmit_delay(get_round_trip(), 1), send_count - 1,
+                                                      kMaxAmpleRetransmitDelay)
+                                      : get_retransmit_delay(get_round_trip(), send_count));
+}
+
+Instant EdgePool::send_claims(Instant now, bool needs_alternatives) {
+  Instant deadline = kNever;
+  for (EdgeSession& session : sessions_) {
+    if (!session.is_connected) continue;
+    if (now >= session.send_time) send_claim(now, session, needs_alternatives);
+    deadline = std::min(deadline, session.send_time);
+  }
+  return deadline;
+}
+
+}  // namespace feedrelay

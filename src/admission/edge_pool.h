@@ -1,0 +1,140 @@
+// A subscriber's connections to edges, the claim on each, and the edges that it may dial next.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "admission/admission_messages.h"
+#include "admission/admission_service.h"
+
+namespace feedrelay {
+
+// After a common stall or cut, edges are heard again within about this time of each other.
+inline constexpr Duration kResumeSpread = 60ms;
+
+enum class DialStage : uint8_t { kProbing, kReachable, kHandshake };
+
+struct EdgeSession {
+  NodeContact contact;
+  PeerId peer{};
+  Instant dial_time;  // When `stage` began.
+  DialStage stage = DialStage::kHandshake;
+  bool is_recommended = false;  // Since the dial, another node has named this edge as one with room.
+  bool is_connected = false;
+  bool is_healthy = false;  // As the host said at the last review.
+  bool is_pulled = false;
+  bool is_probed = false;           // The primary edge has failed, and this one has not answered since.
+  bool is_silent = false;           // Its claims time out. The edge may have restarted, so it may be dialled again.
+  Instant probe_end_time = kNever;  // When its answer counts.
+
+  ClaimKind kind = ClaimKind::kStandby;
+  uint32_t sequence = 0;  // Changes with the contents of the claim.
+  bool is_confirmed = false;
+  bool has_seen_ticket = false;
+  Instant send_time = kNever;
+  Instant reply_time = kLongAgo;
+  Instant unanswered_since = kNever;
+  uint32_t unanswered_count = 0;
+
+  // From the last reply.
+  Denial denial = Denial::kNone;
+  bool prefers_move = false;
+  bool has_gateway = true;
+  bool is_draining = false;
+  bool is_saturated = false;
+
+  bool is_reachable() const { return stage == DialStage::kReachable; }
+  bool is_usable() const { return is_connected && is_healthy && !is_silent && !is_probed && denial == Denial::kNone; }
+  bool is_preferred() const { return is_usable() && !prefers_move && unanswered_count <= 3; }
+  // Makes the claim due at `now` if `new_kind` differs.
+  void set_kind(Instant now, ClaimKind new_kind);
+};
+
+class EdgePool {
+ public:
+  EdgePool(std::string feed, uint64_t subscription_id, SubscriberHost& host);
+
+  const std::string& get_feed() const { return feed_; }
+  // True once an edge has accepted the subscription.
+  bool is_accepted() const { return is_accepted_; }
+  void mark_accepted() { is_accepted_ = true; }
+  // The first one has the primary claim.
+  std::vector<EdgeSession>& get_sessions() { return sessions_; }
+  EdgeSession* find_session(PeerId peer);
+  // Returns the first session from `first_index` on that satisfies `predicate`, or null.
+  template <class Predicate>
+  EdgeSession* find_session(size_t first_index, Predicate predicate) {
+    for (size_t index = first_index; index < sessions_.size(); ++index) {
+      if (std::invoke(predicate, sessions_[index])) return &sessions_[index];
+    }
+    return nullptr;
+  }
+  void move_to_front(EdgeSession& session);
+
+  // Puts `edges` before the remembered candidates.
+  void add_candidates(std::vector<NodeContact> edges);
+  // With `includes_failed`, an edge whose last session failed counts too.
+  bool has_candidate(Instant now, bool includes_failed) const;
+  // Dials the best candidate, if there is one.
+  void dial_candidate(Instant now, bool includes_failed, DialStage stage = DialStage::kHandshake);
+  // `session` is kReachable.
+  void start_handshake(Instant now, EdgeSession& session);
+  // The sessions that are not connected yet.
+  size_t count_dials() const;
+  // Ends them. Their edges count as failed, unless they are known to be up.
+  void cancel_dials(Instant now);
+  // Disconnects the session, unless the host has done so, and remembers its edge as a failed candidate.
+  void close_session(Instant now, EdgeSession& session, bool is_disconnected = false);
+  // Marks the sessions whose claims have timed out. They stay open, since their edges may only be slow, until a newer
+  // connection to the same edge answers.
+  void review_silence(Instant now);
+  // Disconnects everything and forgets the candidates.
+  void clear();
+  // The edges that have a session or have just failed, as many as fit in a request.
+  std::vector<std::string> list_tried_edges(Instant now) const;
+
+  void add_peer(Instant now, EdgeSession& session);
+  // Returns false if `reply` answers an outdated claim.
+  bool apply_reply(Instant now, EdgeSession& session, ClaimReply reply, Random& random);
+  // Sends the claims that are due, and returns when the next one is.
+  Instant send_claims(Instant now, bool needs_alternatives);
+
+  // What timeouts are based on. With time to spare it is not short, so that a stall causes few retransmissions.
+  Duration get_round_trip() const;
+  // Of the access link itself: a slow edge does not raise it.
+  Duration get_min_round_trip() const { return std::min(min_round_trip_, round_trip_); }
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+  // After which an unanswered claim counts against its edge.
+  Duration get_response_timeout() const;
+  // True if a failover may spend delay to save the edges' CPU time.
+  bool has_spare_time() const;
+  // True if the connected edges deliver too little, and another one may do better.
+  bool is_starved() const;
+
+ private:
+  struct Candidate {
+    NodeContact contact;
+    Instant failure_time = kLongAgo;
+  };
+
+  bool has_session(const std::string& name) const;
+  void add_failed_candidate(Instant now, NodeContact contact);
+  std::vector<Candidate>::const_iterator find_candidate(Instant now, bool includes_failed) const;
+  void send_claim(Instant now, EdgeSession& session, bool needs_alternatives);
+
+  SubscriberHost& host_;
+  const std::string feed_;
+  const uint64_t subscription_id_;
+  bool is_accepted_ = false;
+  Buffer ticket_;
+  WallTime ticket_expiry_;
+  Duration round_trip_{};
+  Duration min_round_trip_ = Duration::max();
+  std::vector<EdgeSession> sessions_;
+  std::vector<Candidate> candidates_;  // Best first.
+  uint64_t dial_count_ = 0;
+};
+
+}  // namespace feedrelay

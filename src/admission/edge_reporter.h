@@ -1,0 +1,58 @@
+// An edge's exchange with the directories of its region.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "admission/admission_messages.h"
+#include "admission/admission_service.h"
+
+namespace feedrelay {
+
+class EdgeReporter {
+ public:
+  EdgeReporter(AdmissionHost& host, uint64_t seed) : host_(host), random_(seed) {}
+
+  void add_gateway(PeerId peer, const std::string& name);
+  void remove_gateway(PeerId peer);
+  bool is_gateway(PeerId peer) const;
+  // True if a gateway answers the reports.
+  bool has_gateway(Instant now) const;
+
+  // Brings the next report forward to `delay` after the previous one.
+  void schedule_report(Duration delay);
+  Instant get_report_time() const { return std::min(next_report_time_, repeat_time_); }
+  // Completes `report` and sends it to every gateway; its requests go to the coordinator only.
+  void send_report(Instant now, EdgeReport report, const std::map<HolderKey, uint32_t>& holder_counts);
+  void receive_reply(Instant now, PeerId peer, EdgeReportReply reply);
+  void receive_request(Instant now, const ReportRequest& request);
+
+  // Other edges that had room in a recent reply, in random order.
+  std::vector<NodeContact> draw_alternatives(Instant now, Random& random) const;
+
+ private:
+  struct Gateway {
+    PeerId peer{};
+    std::string name;
+    EdgeReportReply reply;
+    Instant unanswered_since = kNever;
+
+    bool is_live(Instant now) const { return reply.sequence != 0 && now - unanswered_since < kEdgeReportTimeout; }
+  };
+
+  Duration draw_interval(Instant now);
+  const Gateway* select_coordinator(Instant now) const;
+
+  AdmissionHost& host_;
+  Random random_;
+  std::vector<Gateway> gateways_;  // Ascending by name.
+  uint64_t sequence_ = 0;
+  Instant last_report_time_ = kLongAgo;
+  Instant next_report_time_ = kLongAgo;
+  Instant repeat_time_ = kNever;  // Set while a live gateway has not answered the last report.
+  bool has_reported_holders_ = false;
+};
+
+}  // namespace feedrelay

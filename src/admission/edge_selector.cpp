@@ -1,0 +1,235 @@
+// The edge selector of a subscriber. Every event updates the state and then runs reconcile(), which compares the state
+// with the goal: before acceptance one claim at a time, afterwards a usable primary edge and a standby with room.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "admission/directory_client.h"
+#include "admission/edge_failover.h"
+#include "admission/edge_search.h"
+
+namespace feedrelay {
+namespace {
+
+// The subscriber reports a verdict of its own rather than break these limits (2 s and 30 s) when nodes are silent.
+constexpr Duration kAnswerTimeout = 1500ms;
+constexpr Duration kQueueTimeout = 25s;
+
+std::string get_rejection_reason(CloseReason reason) {
+  if (reason == CloseReason::kExpired) return "certificate_expired";
+  return reason == CloseReason::kRevoked ? "certificate_revoked" : "untrusted";
+}
+
+class Selector final : public EdgeSelector {
+ public:
+  Selector(const Environment& environment, std::vector<NodeContact> gateways, std::string feed, SubscriberHost& host)
+      : host_(host),
+        random_(environment.seed ^ hash_text("edge selector")),
+        directory_(std::move(gateways), random_.draw_bits(), host),
+        pool_(std::move(feed), random_.draw_bits(), host) {}
+
+  void add_peer(Instant now, PeerId peer, const Identity& /*identity*/) override {
+    if (EdgeSession* session = pool_.find_session(peer)) pool_.add_peer(now, *session);
+    directory_.add_peer(now, peer);
+    reconcile(now);
+  }
+
+  void remove_peer(Instant now, PeerId peer, CloseReason reason) override {
+    if (EdgeSession* session = pool_.find_session(peer)) {
+      pool_.close_session(now, *session, true);
+      // Only the gateways' refusal is final, and a search whose edges answer its probes does not ask them.
+      if (is_rejection(reason) && pool_.is_accepted()) search_.ask_directory(now);
+    }
+    directory_.remove_peer(now, peer, reason);
+    if (const std::optional<CloseReason> rejection = directory_.find_rejection(); rejection && !is_finished_) {
+      report_verdict(now, {Decision::kRefused, get_rejection_reason(*rejection)});
+    }
+    reconcile(now);
+  }
+
+  void receive_message(Instant now, PeerId peer, Bytes message) override {
+    if (EdgeSession* session = pool_.find_session(peer)) {
+      std::optional<ClaimReply> reply = decode_message<ClaimReply>(message);
+      if (!reply || !pool_.apply_reply(now, *session, std::move(*reply), random_)) return;
+      handle_claim_reply(now, *session);
+    } else if (std::optional<PlacementReply> reply = directory_.receive_reply(now, peer, message)) {
+      handle_placement(now, std::move(*reply));
+    }
+    reconcile(now);
+  }
+
+  Instant poll(Instant now) override {
+    if (now >= wakeup_.deadline) reconcile(now);
+    return wakeup_.deadline;
+  }
+
+  std::span<const PeerId> get_edges() const override { return edges_; }
+
+  void set_pulling(Instant now, PeerId edge, bool is_pulling) override {
+    EdgeSession* session = pool_.find_session(edge);
+    if (session == nullptr || session->is_pulled == is_pulling) return;
+    session->is_pulled = is_pulling;
+    // The claim must precede the pull. The rest waits for poll, since the caller may be iterating over get_edges().
+    if (pool_.is_accepted()) failover_.assign_claims(now);
+    // The reason may be that the primary edge drains, and that its notice was lost.
+    EdgeSession& primary = pool_.get_sessions()[0];
+    if (is_pulling && session != &primary && primary.unanswered_count == 0) primary.send_time = now;
+    pool_.send_claims(now, needs_alternatives_);
+    wakeup_.deadline = now;
+  }
+
+  void mark_reachable(Instant now, PeerId peer) override {
+    if (EdgeSession* session = pool_.find_session(peer)) search_.mark_reachable(now, *session);
+    directory_.mark_reachable(now, peer);
+    reconcile(now);
+  }
+
+  void review_edges(Instant now) override { reconcile(now); }
+
+ private:
+  void report_verdict(Instant now, const Verdict& verdict) {
+    if (verdict_ && verdict_->decision == verdict.decision && verdict_->reason == verdict.reason) return;
+    const bool was_queued = verdict_ && verdict_->decision == Decision::kQueued;
+    if (!was_queued || verdict.decision != Decision::kQueued) {
+      verdict_deadline_ = verdict.decision == Decision::kQueued ? now + kQueueTimeout : kNever;
+    }
+    verdict_ = verdict;
+    is_finished_ = verdict.is_final_refusal();
+    host_.report_verdict(now, verdict);
+  }
+
+  void handle_placement(Instant now, PlacementReply reply) {
+    const Verdict& verdict = reply.verdict;
+    spdlog::debug("the directory names {} edges", reply.edges.size());
+    if (verdict.decision == Decision::kAccepted) {
+      if (!pool_.is_accepted()) pool_.set_round_trip(directory_.get_round_trip());
+      search_.add_candidates(now, std::move(reply.edges));
+    } else if (verdict.decision <= Decision::kRefused && (!pool_.is_accepted() || verdict.is_final_refusal())) {
+      report_verdict(now, verdict);
+    }
+    search_.postpone_request(now, verdict);
+  }
+
+  void handle_claim_reply(Instant now, EdgeSession& session) {
+    const Denial denial = session.denial;
+    if (pool_.is_accepted()) {
+      if (session.kind != ClaimKind::kMove) return;
+      if (denial == Denial::kNone) return pool_.move_to_front(session);
+      session.set_kind(now, ClaimKind::kStandby);
+    } else if (session.kind == ClaimKind::kPrimary && denial == Denial::kNone) {
+      pool_.move_to_front(session);
+      pool_.mark_accepted();
+      report_verdict(now, {});
+      search_.end_first_search();
+    } else if (is_regional(denial) || denial == Denial::kCpuSaturated) {
+      // The room has gone since the directory answered, and handshakes with its other edges would only add to the load.
+      // The directory queues or refuses this request.
+      edge_denial_ = denial;
+      pool_.clear();
+    } else if (denial != Denial::kNone) {
+      // The reason holds for this edge only.
+      edge_denial_ = Denial::kCapacityUnconfirmed;
+      pool_.close_session(now, session);
+      search_.hasten_dial(now);
+    }
+  }
+
+  void reconcile(Instant now) {
+    wakeup_.deadline = kNever;
+    edges_.clear();
+    if (is_finished_) {
+      directory_.close();
+      return pool_.clear();
+    }
+    failover_.review_sessions(now);
+    if (pool_.is_accepted()) {
+      maintain_subscription(now);
+    } else {
+      pursue_admission(now);
+    }
+    wakeup_.schedule(pool_.send_claims(now, needs_alternatives_));
+    wakeup_.schedule(directory_.poll(now));
+  }
+
+  void pursue_admission(Instant now) {
+    enforce_answer_limits(now);
+    const auto is_claimed = [](const EdgeSession& session) { return session.kind == ClaimKind::kPrimary; };
+    const auto is_spare = [&](const EdgeSession& session) { return session.is_connected && !is_claimed(session); };
+    EdgeSession* claimed = pool_.find_session(0, is_claimed);
+    // An edge may take a gateway timeout longer to answer than a round trip.
+    const Instant overdue_time =
+        claimed != nullptr ? claimed->unanswered_since + pool_.get_response_timeout() + 100ms : now;
+    if (now < overdue_time) return wakeup_.schedule(overdue_time);
+    if (const EdgeSession* spare = pool_.find_session(0, is_spare)) {
+      const PeerId peer = spare->peer;
+      if (claimed != nullptr) pool_.close_session(now, *claimed);
+      EdgeSession& session = *pool_.find_session(peer);
+      session.set_kind(now, ClaimKind::kPrimary);
+      session.unanswered_since = kNever;
+      session.unanswered_count = 0;
+      return;
+    }
+    search_.search_first_edge(now);
+  }
+
+  void enforce_answer_limits(Instant now) {
+    if (!verdict_ && verdict_deadline_ == kNever) verdict_deadline_ = now + kAnswerTimeout;
+    if (now >= verdict_deadline_) {
+      const char* silence = pool_.get_sessions().empty() ? "gateway_unreachable" : "edge_unreachable";
+      const std::string reason(edge_denial_ != Denial::kNone ? get_reason_name(edge_denial_) : silence);
+      report_verdict(
+          now, verdict_ ? Verdict{Decision::kRefused, verdict_->reason, 1s} : Verdict{Decision::kQueued, reason, 1s});
+    }
+    wakeup_.schedule(verdict_deadline_);
+  }
+
+  void maintain_subscription(Instant now) {
+    failover_.choose_primary(now);
+    failover_.assign_claims(now);
+    std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    const bool has_primary = failover_.has_primary(now);
+    const bool is_starved = pool_.is_starved();
+    if (has_primary && sessions[0].is_confirmed && !is_starved) search_.end_primary_search(now);
+    const EdgeSession* standby = has_primary ? pool_.find_session(1, &EdgeSession::is_preferred) : nullptr;
+    const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
+    const bool lacks_candidates = has_primary && has_lost_standby && !pool_.has_candidate(now, false);
+    if (lacks_candidates && sessions[0].unanswered_count == 0) sessions[0].send_time = now;
+    if (is_starved || (!has_primary && !failover_.is_blackout_possible(now))) {
+      search_.search_primary(now);
+    } else if (standby != nullptr) {
+      search_.end_standby_search();
+      if (sessions[0].is_confirmed && standby->is_confirmed) failover_.close_surplus_sessions(now, standby->peer);
+    } else if (has_primary) {
+      search_.search_standby(now);
+    } else {
+      search_.search_in_blackout(now);
+    }
+    for (const EdgeSession& session : sessions) {
+      const bool is_listed = (session.denial == Denial::kNone && !session.is_probed) || &session == sessions.data();
+      if (session.is_connected && is_listed) edges_.push_back(session.peer);
+    }
+  }
+
+  SubscriberHost& host_;
+  Random random_;
+  DirectoryClient directory_;
+  EdgePool pool_;
+  Wakeup wakeup_;
+  EdgeSearch search_{pool_, directory_, host_, wakeup_, random_};
+  EdgeFailover failover_{pool_, host_, wakeup_};
+  std::vector<PeerId> edges_;
+  std::optional<Verdict> verdict_;
+  Denial edge_denial_ = Denial::kNone;  // The last one before acceptance.
+  bool is_finished_ = false;
+  bool needs_alternatives_ = false;
+  Instant verdict_deadline_ = kNever;
+};
+
+}  // namespace
+
+std::unique_ptr<EdgeSelector> create_edge_selector(const Environment& environment, std::vector<NodeContact> gateways,
+                                                   std::string feed, SubscriberHost& host) {
+  return std::make_unique<Selector>(environment, std::move(gateways), std::move(feed), host);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,157 @@
+#include "admission/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+#include <tuple>
+
+namespace feedrelay {
+namespace {
+
+// Receiving a feed costs an edge about as much CPU time as sending it to this many subscribers.
+constexpr double kFeedCost = 7;
+// An edge keeps attracting a feed that it carries until its cost exceeds its share by this factor plus
+// kToleratedSubscriptions, so that a small imbalance does not open the feed on another edge.
+constexpr double kToleratedImbalance = 1.1;
+constexpr double kToleratedSubscriptions = 2 * kFeedCost;
+// The subscribers that share a standby take at most this fraction of any edge's uplink.
+constexpr double kMaxStandbyGroupFill = 0.05;
+constexpr size_t kSampledEdgeCount = 16;
+constexpr double kMinRelativeRoom = 0.25;
+
+struct Option {
+  EdgeView* edge = nullptr;
+  DataRate load;  // Including the new subscription.
+  DataRate cost;
+  bool carries_feed = false;
+};
+
+bool can_serve(const EdgeView& edge, const PlacementQuery& query) {
+  return edge.is_live(query.now) && !edge.is_draining() &&
+         edge.get_load() + query.bitrate <= edge.report.uplink_rate * kMaxFill &&
+         std::ranges::count(query.excluded_edges, edge.contact.name) == 0;
+}
+
+Option evaluate_edge(EdgeView& edge, const PlacementQuery& query, uint32_t gateway_count) {
+  const bool has_placed_feed = std::ranges::any_of(edge.placements, [&](const RecentPlacement& placement) {
+    return placement.feed == query.feed && placement.expiry > query.now;
+  });
+  // The other gateways see the same reports and make the same choices, which no report shows yet.
+  const DataRate load = edge.get_load() + edge.get_placed_load(query.now) * gateway_count;
+  return {&edge, load + query.bitrate, load + edge.report.feed_load * kFeedCost,
+          has_placed_feed || std::ranges::binary_search(edge.report.feeds, query.feed)};
+}
+
+// Lower is better. `mean_cost` is the region's cost per unit of uplink rate.
+std::tuple<int, double> rank_option(const Option& option, const PlacementQuery& query, double mean_cost) {
+  const DataRate uplink_rate = option.edge->report.uplink_rate;
+  const DataRate share = uplink_rate * mean_cost;
+  if (option.load > uplink_rate * kBudgetFill) return {3, option.load / uplink_rate};
+  if (option.carries_feed && option.cost <= share * kToleratedImbalance + query.bitrate * kToleratedSubscriptions) {
+    return {0, option.cost / uplink_rate};
+  }
+  // Rendezvous hashing: all gateways open a feed on the same edge.
+  if (option.cost <= share + query.bitrate * kFeedCost) {
+    return {1, static_cast<double>(hash_text(option.edge->contact.name, query.feed))};
+  }
+  return {2, option.cost / uplink_rate};
+}
+
+// In bytes per second, and positive. A saturated edge is the last resort of an admitted subscription.
+double get_room(const EdgeView& edge, const PlacementQuery& query) {
+  if (edge.report.is_saturated) return 1;
+  return std::max(1.0, (edge.report.uplink_rate * kTargetFill - edge.get_load() - query.bitrate).bytes_per_second);
+}
+
+// Weighted sampling without replacement: the smallest draws from exponential distributions whose rates are the weights.
+std::vector<NodeContact> draw_by_room(const std::vector<const EdgeView*>& edges, const PlacementQuery& query,
+                                      size_t count, uint64_t seed) {
+  std::vector<std::pair<double, const EdgeView*>> draws;
+  draws.reserve(edges.size());
+  for (const EdgeView* edge : edges) {
+    Random random(hash_text(edge->contact.name, seed));
+    draws.emplace_back(-std::log1p(-random.draw_fraction()) / get_room(*edge, query), edge);
+  }
+  const auto end = draws.begin() + static_cast<ptrdiff_t>(std::min(count, draws.size()));
+  std::partial_sort(draws.begin(), end, draws.end());
+  std::vector<NodeContact> contacts;
+  for (auto draw = draws.begin(); draw != end; ++draw) contacts.push_back(draw->second->contact);
+  return contacts;
+}
+
+}  // namespace
+
+EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
+  std::vector<Option> options;
+  DataRate total_cost;
+  DataRate total_rate;
+  for (EdgeView& edge : region.get_edges()) {
+    if (!can_serve(edge, query) || edge.report.is_saturated) continue;
+    total_cost += options.emplace_back(evaluate_edge(edge, query, region.get_gateway_count())).cost;
+    total_rate += edge.report.uplink_rate;
+  }
+  if (options.empty()) return nullptr;
+  const auto get_rank = [&](const Option& option) { return rank_option(option, query, total_cost / total_rate); };
+  return std::ranges::min(options, {}, get_rank).edge;
+}
+
+Denial explain_missing_edge(const RegionView& region, Instant now) {
+  Denial denial = Denial::kNoEdgeAvailable;
+  for (const EdgeView& edge : region.get_edges()) {
+    if (!edge.is_live(now) || edge.is_overdue(now) || edge.is_draining()) continue;
+    if (edge.report.is_saturated) return Denial::kCpuSaturated;
+    denial = Denial::kEdgeFull;
+  }
+  return denial;
+}
+
+std::vector<NodeContact> draw_standby_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                            uint64_t placement_index) {
+  std::vector<const EdgeView*> edges;
+  DataRate group_load = query.bitrate * (4 * kFeedCost);
+  for (const EdgeView& edge : region.get_edges()) {
+    if (!can_serve(edge, query)) continue;
+    edges.push_back(&edge);
+    group_load = std::min(group_load, edge.report.uplink_rate * kMaxStandbyGroupFill);
+  }
+  const auto group_size = static_cast<uint64_t>(group_load / query.bitrate) / region.get_gateway_count();
+  return draw_by_room(edges, query, count, mix_bits(query.feed) + placement_index / std::max<uint64_t>(group_size, 1));
+}
+
+std::vector<NodeContact> draw_failover_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                             Random& random) {
+  PlacementQuery unrestricted_query = query;
+  unrestricted_query.excluded_edges = {};
+  std::vector<const EdgeView*> recent_edges;
+  std::vector<const EdgeView*> other_edges;
+  std::vector<const EdgeView*> tried_edges;
+  for (const EdgeView& edge : region.get_edges()) {
+    if (edge.is_overdue(query.now) || !can_serve(edge, unrestricted_query)) continue;
+    const bool is_recent = query.now - edge.report_time <= kEdgeReportInterval;
+    (!can_serve(edge, query) ? tried_edges : is_recent ? recent_edges : other_edges).push_back(&edge);
+  }
+  std::vector<NodeContact> contacts;
+  for (const auto* edges : {&recent_edges, &other_edges, &tried_edges}) {
+    std::ranges::move(draw_by_room(*edges, query, count - contacts.size(), random.draw_bits()),
+                      std::back_inserter(contacts));
+  }
+  return contacts;
+}
+
+std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                            Random& random) {
+  const std::vector<EdgeView>& all_edges = region.get_edges();
+  std::vector<const EdgeView*> edges;
+  double most_room = 0;
+  for (size_t step = 0; step < std::min(kSampledEdgeCount, all_edges.size()); ++step) {
+    const EdgeView& edge =
+        all_edges[all_edges.size() <= kSampledEdgeCount ? step : random.draw_index(all_edges.size())];
+    if (!can_serve(edge, query) || std::ranges::count(edges, &edge) > 0) continue;
+    edges.push_back(&edge);
+    most_room = std::max(most_room, get_room(edge, query));
+  }
+  std::erase_if(edges, [&](const EdgeView* edge) { return get_room(*edge, query) < most_room * kMinRelativeRoom; });
+  return draw_by_room(edges, query, count, random.draw_bits());
+}
+
+}  // namespace feedrelay

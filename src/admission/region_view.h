@@ -1,0 +1,83 @@
+// A gateway's soft state about the edges of its region, and the regional budget that follows from it.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "admission/admission_messages.h"
+#include "base/ids.h"
+
+namespace feedrelay {
+
+// For the transit of a report, and for a busy edge.
+inline constexpr Duration kEdgeReportGrace = 100ms;
+
+// A subscriber that this gateway has directed to an edge, and that may be missing from the edge's report.
+struct RecentPlacement {
+  Instant expiry;
+  FeedKey feed = 0;
+  DataRate bitrate;
+};
+
+struct EdgeView {
+  NodeContact contact;
+  bool is_configured_draining = false;
+  std::optional<PeerId> peer;       // The connection that carried `report`.
+  EdgeReport report;                // Its `requests` are those that this gateway has granted.
+  Instant report_time;              // Before the first report, when the edge was added.
+  Instant due_time;                 // Of the next report.
+  Instant request_time = kLongAgo;  // Of the last ReportRequest.
+  // Load that this edge had before it restarted, or may have before its first report.
+  DataRate unaccounted_load;
+  Instant unaccounted_until = kLongAgo;
+  std::map<HolderKey, uint32_t> holder_counts;
+  std::vector<RecentPlacement> placements;  // Oldest first.
+
+  bool is_live(Instant now) const { return peer && now - due_time < kEdgeReportTimeout; }
+  bool is_overdue(Instant now) const { return now - due_time >= kEdgeReportGrace; }
+  bool is_draining() const { return is_configured_draining || report.is_draining; }
+  // Reported load and granted requests.
+  DataRate get_load() const;
+  DataRate get_placed_load(Instant now) const;
+};
+
+struct RegionTotals {
+  DataRate budget;
+  DataRate load;              // Of live edges.
+  DataRate unaccounted_load;  // Of edges that have just failed: their subscribers are moving.
+  DataRate placed_load;
+  uint32_t live_edge_count = 0;
+  uint32_t saturated_edge_count = 0;
+  uint64_t subscription_count = 0;
+  uint64_t utilization_percent_sum = 0;
+  uint32_t waiting_priority = 0;  // The highest in the queues of the region's gateways.
+};
+
+class RegionView {
+ public:
+  void set_config(Instant now, const NetworkConfig& config, const std::string& region);
+
+  std::vector<EdgeView>& get_edges() { return edges_; }
+  const std::vector<EdgeView>& get_edges() const { return edges_; }
+  EdgeView* find_edge(std::string_view name);
+  uint32_t get_gateway_count() const { return gateway_count_; }
+
+  // Stores `report`, keeping those of its requests that were granted before. Returns false if it is outdated.
+  static bool apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeReport report);
+  static void apply_holder_report(EdgeView& edge, const HolderReport& report);
+  static void remove_connection(Instant now, EdgeView& edge);
+
+  // Linear in the number of edges.
+  RegionTotals compute_totals(Instant now) const;
+  // Whether the region, whose current totals are `totals`, can take `request`.
+  Denial check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request) const;
+
+ private:
+  uint64_t count_subscriptions(Instant oldest_due_time, HolderKey holder) const;
+
+  std::vector<EdgeView> edges_;  // Ascending by name.
+  uint32_t gateway_count_ = 1;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,96 @@
+// An authenticated, encrypted and unreliable channel to one peer, over one to four paths.
+#pragma once
+
+#include <span>
+
+#include "base/address.h"
+#include "connection/environment.h"
+#include "security/identity.h"
+#include "wire/packet.h"
+
+namespace feedrelay {
+
+inline constexpr size_t kMaxPaths = 4;
+// What sealing adds to a message. A datagram of kMaxMessageBytes is as large as one with 1,316 bytes of media.
+inline constexpr size_t kControlOverheadBytes = 35;
+inline constexpr size_t kMaxMessageBytes = 1316 + kMediaHeaderBytes + kTagBytes - kControlOverheadBytes;
+
+enum class CloseReason : uint8_t {
+  kClosedByPeer,
+  kIdleTimeout,       // Nothing authentic arrived for the idle timeout.
+  kHandshakeTimeout,  // The peer did not answer.
+  kUntrusted,         // One side did not accept the other's certificate or name.
+  kExpired,           // A certificate has expired.
+  kRevoked,
+};
+
+// Callbacks run inside Endpoint::receive and Endpoint::poll. They may send, dial and close.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+  // The peer has answered a dial with a cookie, where one with `is_probe` stops. The answer is not authenticated.
+  virtual void on_reachable(Instant /*now*/) {}
+  // This end has answered a challenge of its new address. The peer's datagrams arrive again a round trip later.
+  virtual void on_address_changed(Instant /*now*/) {}
+  // The dialled connection is established. Not called for accepted connections. The acceptor is authenticated, but it
+  // may still refuse this end's certificate: on_closed then follows one round trip later.
+  virtual void on_connected(Instant /*now*/) {}
+  // `message` is not empty and is no replay.
+  virtual void on_message(Instant now, size_t path_index, Bytes message) = 0;
+  // `packets` are authentic; they may be duplicates. Retain them with PacketRef.
+  virtual void on_media(Instant /*now*/, size_t /*path_index*/, std::span<const Packet* const> /*packets*/) {}
+  // The last callback. The Connection must not be used afterwards.
+  virtual void on_closed(Instant now, CloseReason reason) = 0;
+};
+
+// Owned by its Endpoint. It sends no keepalives: its user does.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  virtual const Environment& get_environment() const = 0;
+  virtual bool is_established() const = 0;
+  // Valid once established.
+  virtual const Identity& get_peer() const = 0;
+  // Null if the path has no validated address. The acceptor learns each path from the dialler's messages on it.
+  virtual const Route* find_route(size_t path_index) const = 0;
+  // During on_message: how long the message has waited for the end of the handshake.
+  virtual Duration get_message_wait() const { return 0s; }
+  // True while the peer sends from an address that is not validated yet. What is sent still goes to the previous one.
+  virtual bool is_address_pending(size_t /*path_index*/) const { return false; }
+
+  // Sends each of `messages`, of 1 to kMaxMessageBytes, as a datagram. The send functions do nothing on a path
+  // without a route, or before the connection is established.
+  virtual void send_messages(size_t path_index, std::span<const Bytes> messages) = 0;
+  void send_message(size_t path_index, Bytes message) { send_messages(path_index, {&message, 1}); }
+  void send_on_all_paths(Bytes message) {
+    for (size_t path_index = 0; path_index < kMaxPaths; ++path_index) {
+      if (find_route(path_index) != nullptr) send_message(path_index, message);
+    }
+  }
+  // Sends `packets`, followed by `trailing_message` unless it is empty, in one call of Network::send.
+  virtual void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) = 0;
+
+  // Whether send_media may put packets of mixed sizes into shared datagrams, which are lost together.
+  virtual void set_bundling(bool /*is_enabled*/) {}
+  // Lets the next call of send_media authenticate its packets by tag lists, in place of their tags.
+  virtual void allow_tag_lists(Instant /*now*/) {}
+
+  // Starts to load what send_media reads into the CPU cache.
+  virtual void prefetch_send_state() const {}
+
+  // Media datagrams carry no connection ID. After this call, those from this connection's remote addresses are
+  // verified with its key and passed to on_media.
+  virtual void enable_media_input() = 0;
+
+  // Continues a probe after on_reachable. Does nothing at any other time.
+  virtual void start_handshake(Instant /*now*/) {}
+
+  // Keeps the connection through a long outage, after which it works again without a handshake.
+  virtual void extend_idle_timeout() {}
+
+  // Tells the peer, and ends all callbacks. The Connection must not be used afterwards.
+  virtual void close(CloseReason reason = CloseReason::kClosedByPeer) = 0;
+};
+
+}  // namespace feedrelay

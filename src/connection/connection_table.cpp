@@ -1,0 +1,81 @@
+#include "connection/connection_table.h"
+
+#include <algorithm>
+
+#include "connection/secure_connection.h"
+
+namespace feedrelay {
+
+ConnectionTable::ConnectionTable(Environment environment, Duration idle_timeout)
+    : environment_(std::move(environment)), idle_timeout_(idle_timeout) {}
+
+ConnectionTable::~ConnectionTable() = default;
+
+SecureConnection& ConnectionTable::add_connection(ConnectionId local_id, size_t path_count) {
+  Entry& entry = entries_[local_id];
+  FEEDRELAY_CHECK(entry.connection == nullptr);
+  entry.connection = std::make_unique<SecureConnection>(*this, local_id, path_count);
+  return *entry.connection;
+}
+
+SecureConnection* ConnectionTable::find_connection(ConnectionId local_id) const {
+  const auto entry = entries_.find(local_id);
+  return entry == entries_.end() ? nullptr : entry->second.connection.get();
+}
+
+void ConnectionTable::remove_connection(ConnectionId local_id) {
+  Entry& entry = entries_.at(local_id);
+  deadlines_.erase({entry.deadline, local_id});
+  removed_connections_.push_back(std::move(entry.connection));
+  entries_.erase(local_id);
+}
+
+void ConnectionTable::set_deadline(ConnectionId local_id, Instant deadline) {
+  Entry& entry = entries_.at(local_id);
+  deadlines_.erase({entry.deadline, local_id});
+  entry.deadline = deadline;
+  deadlines_.emplace(deadline, local_id);
+}
+
+void ConnectionTable::poll(Instant now) {
+  // Each connection either closes or moves its deadline past `now`.
+  while (get_deadline() <= now) find_connection(deadlines_.begin()->second)->poll(now);
+  removed_connections_.clear();
+}
+
+void ConnectionTable::add_media_source(const SocketAddress& remote, SecureConnection& connection) {
+  media_receivers_[remote].push_back(&connection);
+}
+
+void ConnectionTable::remove_media_source(const SocketAddress& remote, SecureConnection& connection) {
+  auto& receivers = media_receivers_.at(remote);
+  receivers.erase(std::find(receivers.begin(), receivers.end(), &connection));
+  if (receivers.empty()) media_receivers_.erase(remote);
+}
+
+SecureConnection* ConnectionTable::find_media_receiver(const SocketAddress& remote) const {
+  const auto entry = media_receivers_.find(remote);
+  return entry == media_receivers_.end() ? nullptr : entry->second.back();
+}
+
+void ConnectionTable::set_revoked_serials(Instant now, std::vector<std::string> serials) {
+  revoked_serials_ = std::move(serials);
+  std::sort(revoked_serials_.begin(), revoked_serials_.end());
+  for (const auto& [local_id, entry] : entries_) {
+    if (entry.connection->is_established() && is_revoked(entry.connection->get_peer())) set_deadline(local_id, now);
+  }
+}
+
+bool ConnectionTable::is_revoked(const Identity& peer) const {
+  return std::binary_search(revoked_serials_.begin(), revoked_serials_.end(), peer.serial);
+}
+
+tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant now, const Identity& peer) const {
+  if (is_revoked(peer)) return tl::unexpected(CloseReason::kRevoked);
+  const WallTime expiry = std::min(peer.expiry, environment_.credentials.get_identity().expiry);
+  const WallTime wall_time = environment_.get_wall_time(now);
+  if (expiry <= wall_time) return tl::unexpected(CloseReason::kExpired);
+  return expiry - wall_time;
+}
+
+}  // namespace feedrelay

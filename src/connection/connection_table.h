@@ -1,0 +1,68 @@
+// The connections of one endpoint, indexed by ID, by deadline and by media source, and the state that they share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "connection/endpoint.h"
+#include "wire/connection_id.h"
+
+namespace feedrelay {
+
+class SecureConnection;
+
+class ConnectionTable {
+ public:
+  ConnectionTable(Environment environment, Duration idle_timeout);
+  ~ConnectionTable();
+
+  const Environment& get_environment() const { return environment_; }
+  Duration get_idle_timeout() const { return idle_timeout_; }
+  EndpointCounters& get_counters() { return counters_; }
+
+  SecureConnection& add_connection(ConnectionId local_id, size_t path_count);
+  SecureConnection* find_connection(ConnectionId local_id) const;
+  // The object stays valid until the end of the next poll, because its member functions may be on the call stack.
+  void remove_connection(ConnectionId local_id);
+
+  // Replaces the time at which SecureConnection::poll is called.
+  void set_deadline(ConnectionId local_id, Instant deadline);
+  // Polls the connections that are due.
+  void poll(Instant now);
+  Instant get_deadline() const { return deadlines_.empty() ? kNever : deadlines_.begin()->first; }
+
+  // Of the connections that are registered for one address, the last receives its media.
+  void add_media_source(const SocketAddress& remote, SecureConnection& connection);
+  void remove_media_source(const SocketAddress& remote, SecureConnection& connection);
+  SecureConnection* find_media_receiver(const SocketAddress& remote) const;
+
+  // The next poll closes the connections that are affected.
+  void set_revoked_serials(Instant now, std::vector<std::string> serials);
+  // How long both this endpoint's certificate and `peer`'s remain valid, or why they are not valid.
+  tl::expected<Duration, CloseReason> check_certificates(Instant now, const Identity& peer) const;
+
+ private:
+  struct Entry {
+    std::unique_ptr<SecureConnection> connection;
+    Instant deadline = kNever;
+  };
+
+  bool is_revoked(const Identity& peer) const;
+
+  Environment environment_;
+  Duration idle_timeout_;
+  EndpointCounters counters_;
+  absl::flat_hash_map<ConnectionId, Entry> entries_;
+  std::set<std::pair<Instant, ConnectionId>> deadlines_;
+  absl::flat_hash_map<SocketAddress, absl::InlinedVector<SecureConnection*, 1>> media_receivers_;
+  std::vector<std::unique_ptr<SecureConnection>> removed_connections_;
+  std::vector<std::string> revoked_serials_;  // Sorted.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,72 @@
+// The dialler's side of a handshake. Only this side has a retransmission timer: the acceptor answers what it receives.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "connection/endpoint.h"
+#include "connection/tls_session.h"
+#include "wire/handshake_datagram.h"
+
+namespace feedrelay {
+
+// Lives until the acceptor's first authentic datagram confirms that the last flight has arrived.
+class DialHandshake {
+ public:
+  // Nothing yet, the acceptor's identity with the keys, or a failure.
+  using Outcome = std::variant<std::monostate, HandshakeResult, CloseReason>;
+
+  // Asks for a cookie. `environment` must outlive the handshake.
+  DialHandshake(Instant now, const Environment& environment, ConnectionId local_id, const DialOptions& options);
+
+  Outcome receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  bool has_cookie() const { return round_trip_time_.has_value(); }
+  // True from the first cookie of a probe until resume.
+  bool is_suspended() const { return is_probe_ && has_cookie(); }
+  // Sends the ClientHello, and restarts the handshake timeout.
+  void resume(Instant now);
+  // Sends the last flight, which discloses this end's certificate. Call it once the HandshakeResult has been accepted.
+  void send_last_flight(Instant now) { start_flight(now, Flight::kClientFinished); }
+
+  // Retransmits if that is due.
+  void poll(Instant now);
+  Instant get_deadline() const { return std::min(retransmission_time_, expiry_time_); }
+  bool has_timed_out(Instant now) const { return now >= expiry_time_; }
+
+ private:
+  struct PathState {
+    Route route;
+    Block cookie{};
+    // Allows one answer to a cookie per retransmission interval. Otherwise a NAT that changes the port of every
+    // datagram would cause an exchange that doubles with each round trip.
+    bool has_answered_cookie = false;
+  };
+
+  void receive_cookie(Instant now, const HandshakeHeader& header);
+  void create_client_hello();
+  Outcome process_server_hello(Bytes flight, uint32_t session_id);
+  void start_flight(Instant now, Flight flight);
+  Duration compute_interval() const;
+  void restart_timer(Instant now);
+  void send_on_path(size_t path_index);
+
+  const Environment& environment_;
+  std::optional<TlsSession> tls_;  // Unset until the first cookie, so that dialling a dead node costs no cryptography.
+  std::string peer_name_;
+  std::vector<PathState> paths_;
+  HandshakeHeader header_;
+  Buffer flight_{0};  // The acceptor ignores the contents of a flight without a cookie.
+  FlightAssembler assembler_;
+  Instant start_time_;
+  Instant expiry_time_;
+  Instant retransmission_time_;
+  std::optional<Duration> round_trip_time_;
+  int retransmission_count_ = 0;
+  Duration max_interval_;
+  bool retransmits_slowly_;
+  bool is_probe_;
+};
+
+}  // namespace feedrelay

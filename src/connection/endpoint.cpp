@@ -1,0 +1,154 @@
+#include "connection/endpoint.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "connection/connection_table.h"
+#include "connection/handshake_acceptor.h"
+#include "connection/media_bundles.h"
+#include "connection/secure_connection.h"
+
+namespace feedrelay {
+namespace {
+
+// So many control datagrams between two polls mean that more are waiting in the socket.
+constexpr size_t kBacklogDatagramCount = 48;
+
+}  // namespace
+
+class Endpoint::State {
+ public:
+  State(const Environment& environment, AcceptCallback accept, Duration idle_timeout)
+      : table_(environment, idle_timeout),
+        accept_(std::move(accept)),
+        random_(hash_text("connection ID", environment.seed)) {
+    if (accept_) acceptor_ = std::make_unique<HandshakeAcceptor>(table_.get_environment(), table_.get_counters());
+  }
+
+  ConnectionTable& get_table() { return table_; }
+
+  void set_utilization(double busy_fraction) {
+    if (acceptor_) acceptor_->set_utilization(busy_fraction);
+  }
+
+  Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler) {
+    FEEDRELAY_CHECK(!options.routes.empty() && options.routes.size() <= kMaxPaths);
+    // Two draws, because one output of the generator would disclose its state and with it all later IDs.
+    const uint64_t first_bits = random_.draw_bits();
+    const ConnectionId local_id{(first_bits + random_.draw_bits()) | 1};
+    SecureConnection& connection = table_.add_connection(local_id, options.routes.size());
+    connection.start_dialling(now, options, handler);
+    return connection;
+  }
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+    if (table_.find_media_receiver(route.remote) != nullptr)
+      datagrams = unbundle_datagrams(datagrams, unbundled_datagrams_);
+    const auto is_media = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMedia); };
+    const auto is_part = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMediaPart); };
+    for (auto next = datagrams.begin(); next != datagrams.end();) {
+      if (is_media(*next)) {
+        const auto run_end = std::find_if_not(next, datagrams.end(), is_media);
+        receive_media(now, route, {std::exchange(next, run_end), run_end}, &SecureConnection::receive_media);
+      } else if (is_part(*next)) {
+        const auto run_end = std::find_if_not(next, datagrams.end(), is_part);
+        receive_media(now, route, {std::exchange(next, run_end), run_end}, &SecureConnection::receive_media_parts);
+      } else if (next->has_type(DatagramType::kControl)) {
+        ++unpolled_count_;
+        receive_control(now, route, *next++);
+      } else {
+        receive_handshake(now, route, *next++);
+      }
+    }
+  }
+
+  Instant poll(Instant now) {
+    if (acceptor_) {
+      if (std::exchange(unpolled_count_, 0) >= kBacklogDatagramCount) acceptor_->yield_to_input(now);
+      if (std::optional<AcceptedHandshake> handshake = acceptor_->poll(now)) accept(now, std::move(*handshake));
+    }
+    table_.poll(now);
+    return std::max(now, std::min(table_.get_deadline(), acceptor_ ? acceptor_->get_deadline() : kNever));
+  }
+
+ private:
+  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams,
+                     decltype(&SecureConnection::receive_media) receive) {
+    if (SecureConnection* connection = table_.find_media_receiver(route.remote)) {
+      (connection->*receive)(now, route, datagrams);
+    } else {
+      table_.get_counters().unauthenticated_datagrams += datagrams.size();
+    }
+  }
+
+  void receive_control(Instant now, const Route& route, const Datagram& datagram) {
+    const std::optional<ControlHeader> header = ControlHeader::parse(datagram);
+    if (!header || datagram.get_size() > kMaxMessageBytes + kControlOverheadBytes) {
+      ++table_.get_counters().malformed_datagrams;
+    } else if (SecureConnection* connection = table_.find_connection(header->connection_id)) {
+      connection->receive_control(now, route, *header, datagram);
+    } else if (!acceptor_ || !acceptor_->keep_early_datagram(now, header->connection_id, route, datagram)) {
+      ++table_.get_counters().unauthenticated_datagrams;
+    }
+  }
+
+  void receive_handshake(Instant now, const Route& route, const Datagram& datagram) {
+    const std::optional<HandshakeDatagram> parsed = HandshakeDatagram::parse(datagram);
+    if (!parsed || parsed->header.path_count > kMaxPaths) {
+      ++table_.get_counters().malformed_datagrams;
+      return;
+    }
+    const bool is_for_acceptor = !is_dialler_id(parsed->header.connection_id);
+    if (is_for_acceptor && acceptor_ && !acceptor_->validate_address(now, route, parsed->header)) return;
+    if (SecureConnection* connection = table_.find_connection(parsed->header.connection_id)) {
+      connection->receive_handshake(now, route, *parsed);
+    } else if (is_for_acceptor && acceptor_) {
+      acceptor_->receive(now, route, *parsed);
+    } else {
+      ++table_.get_counters().unauthenticated_datagrams;
+    }
+  }
+
+  void accept(Instant now, AcceptedHandshake handshake) {
+    const std::vector<EarlyDatagram> early_datagrams = std::move(handshake.early_datagrams);
+    SecureConnection& connection = table_.add_connection(handshake.local_id, handshake.routes.size());
+    connection.start_accepted(now, std::move(handshake), accept_);
+    for (const EarlyDatagram& early : early_datagrams) {
+      connection.set_message_wait(now - early.arrival_time);
+      receive_control(now, early.route, Datagram::from_bytes(early.bytes));
+    }
+    connection.set_message_wait(0s);
+  }
+
+  ConnectionTable table_;
+  AcceptCallback accept_;
+  Random random_;
+  size_t unpolled_count_ = 0;  // Control datagrams since the last poll.
+  std::unique_ptr<HandshakeAcceptor> acceptor_;
+  std::vector<Datagram> unbundled_datagrams_;
+};
+
+Endpoint::Endpoint(const Environment& environment, AcceptCallback accept, Duration idle_timeout)
+    : state_(std::make_unique<State>(environment, std::move(accept), idle_timeout)) {}
+
+Endpoint::~Endpoint() = default;
+
+Connection& Endpoint::dial(Instant now, const DialOptions& options, ConnectionHandler& handler) {
+  return state_->dial(now, options, handler);
+}
+
+void Endpoint::set_revoked_serials(Instant now, std::vector<std::string> serials) {
+  state_->get_table().set_revoked_serials(now, std::move(serials));
+}
+
+void Endpoint::set_utilization(double busy_fraction) { state_->set_utilization(busy_fraction); }
+
+void Endpoint::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  state_->receive(now, route, datagrams);
+}
+
+Instant Endpoint::poll(Instant now) { return state_->poll(now); }
+
+const EndpointCounters& Endpoint::get_counters() const { return state_->get_table().get_counters(); }
+
+}  // namespace feedrelay

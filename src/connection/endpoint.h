@@ -1,0 +1,66 @@
+// All connections of one worker: dials, accepts and demultiplexes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "connection/connection.h"
+#include "connection/environment.h"
+
+namespace feedrelay {
+
+struct DialOptions {
+  std::string peer_name;      // The peer must hold a node certificate with this name.
+  std::vector<Route> routes;  // One per path, at most kMaxPaths.
+  uint8_t worker_index = 0;   // The argument of select_worker. Datagrams to a dialler go to its worker 0.
+  Duration handshake_timeout = 5s;
+  // Bounds the time to reach a node that has just restarted, or has become reachable again.
+  Duration max_retransmission_interval = 400ms;
+  // For a dial that can wait. Thousands may be pending at once when a node stalls.
+  bool retransmits_slowly = false;
+  // Stops at the peer's cookie, which costs neither end any cryptography: ConnectionHandler::on_reachable is called,
+  // and the dial waits for Connection::start_handshake.
+  bool is_probe = false;
+};
+
+struct EndpointCounters {
+  uint64_t malformed_datagrams = 0;
+  uint64_t unauthenticated_datagrams = 0;
+  uint64_t unlisted_datagrams = 0;
+  uint64_t replayed_datagrams = 0;
+  uint64_t completed_handshakes = 0;
+  uint64_t failed_handshakes = 0;
+  uint64_t dropped_handshakes = 0;  // Over the queue or rate limit.
+  uint64_t cookie_replies = 0;      // Two per path of a handshake; far more means a flood from forged addresses.
+};
+
+class Endpoint final : public Node {
+ public:
+  // Called with each established incoming connection. Returns its handler, or null to close it.
+  using AcceptCallback = std::function<ConnectionHandler*(Instant now, Connection& connection)>;
+
+  // Without `accept`, the endpoint only dials. Destruction sends nothing and calls no handler.
+  explicit Endpoint(const Environment& environment, AcceptCallback accept = {}, Duration idle_timeout = 15s);
+  ~Endpoint() override;
+
+  // `handler` must stay valid until on_closed or Connection::close. No callback runs during this call.
+  Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler);
+  // Closes, and from now on refuses, connections whose peer certificate has one of `serials`.
+  void set_revoked_serials(Instant now, std::vector<std::string> serials);
+  // The share of recent time that the worker was busy. While it stays near 1, fewer handshakes are accepted.
+  void set_utilization(double busy_fraction);
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  // Constant time when nothing is due.
+  Instant poll(Instant now) override;
+
+  const EndpointCounters& get_counters() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,107 @@
+// The acceptor's side of all handshakes of one endpoint: cookies, half-open state and the queue of TLS work.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "base/random.h"
+#include "connection/address_cookie.h"
+#include "connection/endpoint.h"
+#include "connection/tls_session.h"
+#include "wire/handshake_datagram.h"
+
+namespace feedrelay {
+
+// A control datagram that arrived before its connection was established.
+struct EarlyDatagram {
+  Instant arrival_time;
+  Route route;
+  Buffer bytes;
+};
+
+struct AcceptedHandshake {
+  ConnectionId local_id{};
+  std::vector<std::optional<Route>> routes;  // One per path. Set where a cookie has validated the remote address.
+  std::vector<EarlyDatagram> early_datagrams;
+  HandshakeResult result;
+};
+
+class HandshakeAcceptor {
+ public:
+  // A handshake takes less than 1 ms, so a sustained flood takes less than half of the worker.
+  static constexpr int kHandshakesPerSecond = 500;
+  static constexpr int kHandshakeBurst = 1000;
+  // While the worker is saturated.
+  static constexpr int kMinHandshakesPerSecond = 50;
+  // Two seconds of work. Once the queue is half full, one source network may hold only kQueueShare entries.
+  static constexpr size_t kMaxQueuedHandshakes = 1024;
+  static constexpr size_t kQueueShare = 32;
+  // Queued handshakes included. The oldest is evicted.
+  static constexpr size_t kMaxHalfOpenHandshakes = 2048;
+  static constexpr Duration kHalfOpenTimeout = 5s;
+  static constexpr size_t kMaxEarlyBytes = size_t{32} << 10;
+
+  HandshakeAcceptor(const Environment& environment, EndpointCounters& counters);
+
+  // Returns false, and replies with a cookie, unless `header` has a valid one. Changes nothing but a counter.
+  bool validate_address(Instant now, const Route& route, const HandshakeHeader& header);
+  // `datagram` has passed validate_address. Does no TLS work.
+  void receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  // Keeps a control datagram until the handshake with `local_id` completes. False if there is none, or no room.
+  bool keep_early_datagram(Instant now, ConnectionId local_id, const Route& route, const Datagram& datagram);
+
+  // Lowers the rate of handshakes while the worker stays saturated, and raises it again afterwards.
+  void set_utilization(double busy_fraction);
+
+  // While input is waiting, handshakes start at the lowest rate only.
+  void yield_to_input(Instant now);
+
+  // Runs at most one TLS step, and returns the handshake if that completes it.
+  std::optional<AcceptedHandshake> poll(Instant now);
+  Instant get_deadline() const;
+
+ private:
+  struct HalfOpen {
+    AcceptedHandshake accepted;
+    Instant expiry_time;
+    uint64_t source_network = 0;
+    uint32_t session_id = 0;
+    std::optional<TlsSession> tls;  // Unset while the handshake waits in start_queue_.
+    Buffer input_flight;            // Not empty while the handshake waits in either queue.
+    Buffer server_hello;
+    FlightAssembler assembler;
+    size_t early_bytes = 0;
+    size_t retransmission_count = 0;
+  };
+  using Iterator = std::list<HalfOpen>::iterator;
+
+  Instant get_start_time() const { return std::max(next_start_time_, yield_end_); }
+  void enqueue_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  void start_handshake(Iterator handshake);
+  std::optional<AcceptedHandshake> finish_handshake(Iterator handshake);
+  void send_on_path(const HalfOpen& handshake, size_t path_index, Flight flight, Bytes bytes, size_t copy_count);
+  void send_on_all_paths(const HalfOpen& handshake, Flight flight, Bytes bytes);
+  void dequeue_handshake(Iterator handshake);
+  void erase_handshake(Iterator handshake);
+
+  const Environment& environment_;
+  EndpointCounters& counters_;
+  Random random_;
+  CookieIssuer cookies_;
+  std::list<HalfOpen> handshakes_;  // Oldest first.
+  absl::flat_hash_map<ConnectionId, Iterator> handshakes_by_id_;
+  std::deque<Iterator> start_queue_;
+  std::deque<Iterator> finish_queue_;
+  absl::flat_hash_map<uint64_t, size_t> queued_counts_;  // Entries of start_queue_ per source network.
+  Instant next_start_time_ = kLongAgo;
+  Instant last_start_time_ = kLongAgo;
+  Instant yield_end_ = kLongAgo;
+  int handshakes_per_second_ = kHandshakesPerSecond;
+  bool was_saturated_ = false;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,277 @@
+#include "connection/secure_connection.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "connection/connection_frames.h"
+#include "connection/media_tags.h"
+#include "wire/codec.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kChallengeInterval = 10ms;
+constexpr Duration kLongIdleTimeout = 2min;
+constexpr Duration kListPause = 2min;
+
+// Only the reasons that concern certificates mean the same at both ends.
+CloseReason translate_peer_reason(CloseReason reason) {
+  const bool is_shared =
+      reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked;
+  return is_shared ? reason : CloseReason::kClosedByPeer;
+}
+
+}  // namespace
+
+void SecureConnection::start_dialling(Instant now, const DialOptions& options, ConnectionHandler& handler) {
+  handler_ = &handler;
+  peer_worker_index_ = options.worker_index;
+  for (size_t path_index = 0; path_index < paths_.size(); ++path_index)
+    set_route(path_index, options.routes[path_index]);
+  handshake_ = std::make_unique<DialHandshake>(now, table_.get_environment(), local_id_, options);
+  table_.set_deadline(local_id_, handshake_->get_deadline());
+}
+
+void SecureConnection::start_accepted(Instant now, AcceptedHandshake handshake,
+                                      const Endpoint::AcceptCallback& accept) {
+  for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
+    if (const std::optional<Route>& route = handshake.routes[path_index]) set_route(path_index, *route);
+  }
+  install_keys(now, std::move(handshake.result));
+  poll(now);  // Checks the certificates and sets the deadline.
+  if (phase_ == Phase::kClosed) {
+    ++table_.get_counters().failed_handshakes;
+    return;
+  }
+  ++table_.get_counters().completed_handshakes;
+  handler_ = accept(now, *this);
+  if (handler_ == nullptr) close(CloseReason::kClosedByPeer);
+  send_frame_on_all_paths(encode_message(ConfirmFrame{}));
+}
+
+void SecureConnection::install_keys(Instant now, HandshakeResult result) {
+  peer_ = std::move(result.peer);
+  send_tag_cipher_ = BlockCipher(result.send_keys.media_tag_key);
+  receive_tag_cipher_ = BlockCipher(result.receive_keys.media_tag_key);
+  for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
+    paths_[path_index].send_cipher = ControlCipher(result.send_keys.control_secrets[path_index]);
+    paths_[path_index].receive_cipher = ControlCipher(result.receive_keys.control_secrets[path_index]);
+  }
+  phase_ = Phase::kEstablished;
+  last_input_time_ = now;
+  if (is_media_input_enabled_) add_media_sources();
+}
+
+void SecureConnection::receive_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram) {
+  const HandshakeHeader& header = datagram.header;
+  if (header.flight == Flight::kClientFinished && header.fragment_index == 0 && header.path_index < paths_.size()) {
+    // The dialler has not seen a confirmation yet.
+    send_frame(header.path_index, route, encode_message(ConfirmFrame{}));
+  }
+  if (!handshake_) return;
+  const bool had_cookie = handshake_->has_cookie();
+  DialHandshake::Outcome outcome = handshake_->receive(now, route, datagram);
+  if (const auto* reason = std::get_if<CloseReason>(&outcome)) {
+    fail(now, *reason);
+  } else if (auto* result = std::get_if<HandshakeResult>(&outcome)) {
+    complete_dialling(now, std::move(*result));
+  } else {
+    poll(now);  // A cookie moves the deadline.
+    if (phase_ == Phase::kDialling && !had_cookie && handshake_->has_cookie()) handler_->on_reachable(now);
+  }
+}
+
+void SecureConnection::start_handshake(Instant now) {
+  if (phase_ != Phase::kDialling || !handshake_->is_suspended()) return;
+  handshake_->resume(now);
+  table_.set_deadline(local_id_, handshake_->get_deadline());
+}
+
+// The connection is usable one round trip before the acceptor confirms it. That is safe, because the acceptor is
+// already authenticated, and it keeps the messages that overtake the last flight.
+void SecureConnection::complete_dialling(Instant now, HandshakeResult result) {
+  if (const auto validity = table_.check_certificates(now, result.peer); !validity) {
+    fail(now, validity.error());
+    return;
+  }
+  handshake_->send_last_flight(now);
+  install_keys(now, std::move(result));
+  poll(now);
+  if (is_established()) handler_->on_connected(now);
+}
+
+void SecureConnection::record_authentic_input(Instant now) {
+  last_input_time_ = now;
+  if (!handshake_) return;
+  handshake_.reset();
+  ++table_.get_counters().completed_handshakes;
+}
+
+void SecureConnection::receive_control(Instant now, const Route& route, const ControlHeader& header,
+                                       const Datagram& datagram) {
+  EndpointCounters& counters = table_.get_counters();
+  if (!is_established() || header.path_index >= paths_.size()) {
+    ++counters.unauthenticated_datagrams;
+    return;
+  }
+  PathState& path = paths_[header.path_index];
+  if (!path.replay_window.is_fresh(header.counter)) {
+    ++counters.replayed_datagrams;
+    return;
+  }
+  std::array<uint8_t, kMaxMessageBytes> storage;
+  const Bytes plaintext = path.receive_cipher.open(header, datagram, storage.data());
+  if (plaintext.empty()) {
+    ++counters.unauthenticated_datagrams;
+    return;
+  }
+  path.replay_window.insert(header.counter);
+  record_authentic_input(now);
+  if (header.is_frame) receive_frame(now, header.path_index, plaintext);
+  if (!is_established()) return;
+  if (header.counter == path.replay_window.get_highest()) observe_route(now, header.path_index, route);
+  if (!header.is_frame) handler_->on_message(now, header.path_index, plaintext);
+}
+
+void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame) {
+  if (tag_list_ && tag_list_->read_frame(frame)) return deliver_listed_packets(now, path_index);
+  PathState& path = paths_[path_index];
+  if (const auto close_frame = decode_message<CloseFrame>(frame)) {
+    discard();
+    handler_->on_closed(now, translate_peer_reason(close_frame->reason));
+  } else if (const auto formats_frame = decode_message<MediaFormatsFrame>(frame)) {
+    peer_formats_ = formats_frame;
+    if (!formats_frame->is_answer) send_frame_on_all_paths(announce_media_formats(true));
+  } else if (decode_message<PauseListsFrame>(frame)) {
+    list_pause_end_ = now + kListPause;
+  } else if (const auto token_frame = decode_message<AddressTokenFrame>(frame)) {
+    if (is_dialler()) {
+      send_frame(path_index, *path.route, frame);
+      handler_->on_address_changed(now);
+    } else if (path.challenge && is_equal_block(path.challenge->token, token_frame->token.data())) {
+      set_route(path_index, path.challenge->route);
+      path.challenge.reset();
+    }
+  }
+}
+
+void SecureConnection::deliver_listed_packets(Instant now, size_t path_index) {
+  const std::vector<PacketRef> references = tag_list_->take_listed_packets();
+  if (tag_list_->take_pause_request()) send_frame_on_all_paths(encode_message(PauseListsFrame{}));
+  std::vector<const Packet*> packets(references.size());
+  std::ranges::transform(references, packets.begin(), &PacketRef::get);
+  if (!packets.empty()) handler_->on_media(now, path_index, packets);
+}
+
+// `route` carried the newest authentic datagram of the path.
+void SecureConnection::observe_route(Instant now, size_t path_index, const Route& route) {
+  PathState& path = paths_[path_index];
+  path.arrival_address = route.local;
+  if (is_dialler()) return;
+  if (path.route && path.route->remote == route.remote) {
+    path.route->local = route.local;
+    path.challenge.reset();
+    return;
+  }
+  if (!path.challenge || path.challenge->route != route) {
+    path.challenge = std::make_unique<AddressChallenge>(AddressChallenge{route, generate_secret_block()});
+  }
+  if (now < path.challenge->next_send_time) return;
+  path.challenge->next_send_time = now + kChallengeInterval;
+  send_frame(path_index, route, encode_message(AddressTokenFrame{path.challenge->token}));
+}
+
+void SecureConnection::set_route(size_t path_index, const Route& route) {
+  PathState& path = paths_[path_index];
+  if (is_media_input_enabled_) {
+    if (path.route) table_.remove_media_source(path.route->remote, *this);
+    table_.add_media_source(route.remote, *this);
+  }
+  path.route = route;
+  path.arrival_address = route.local;
+}
+
+const Route* SecureConnection::find_route(size_t path_index) const {
+  return path_index < paths_.size() && paths_[path_index].route ? &*paths_[path_index].route : nullptr;
+}
+
+void SecureConnection::enable_media_input() {
+  if (!std::exchange(is_media_input_enabled_, true) && is_established()) add_media_sources();
+}
+
+void SecureConnection::add_media_sources() {
+  for (const PathState& path : paths_) {
+    if (path.route) table_.add_media_source(path.route->remote, *this);
+  }
+}
+
+size_t SecureConnection::find_media_path(const Route& route) const {
+  size_t first_match = kMaxPaths;
+  for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
+    const PathState& path = paths_[path_index];
+    if (!path.route || path.route->remote != route.remote) continue;
+    if (path.arrival_address == route.local) return path_index;
+    first_match = std::min(first_match, path_index);
+  }
+  return first_match;
+}
+
+void SecureConnection::receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  prefetch_object(*this);
+  __builtin_prefetch(handler_);
+  const VerifiedPackets verified(receive_tag_cipher_, tag_list_.get(), datagrams, table_.get_counters());
+  if (verified.get_packets().empty()) return;
+  record_authentic_input(now);
+  handler_->on_media(now, find_media_path(route), verified.get_packets());
+}
+
+void SecureConnection::receive_media_parts(Instant now, const Route& route, std::span<const Datagram> parts) {
+  if (part_joiner_ == nullptr) part_joiner_ = std::make_unique<MediaPartJoiner>();
+  const std::vector<Buffer> wholes = part_joiner_->add_parts(parts, table_.get_counters().malformed_datagrams);
+  std::vector<Datagram> datagrams(wholes.size());
+  std::ranges::transform(wholes, datagrams.begin(), Datagram::from_bytes);
+  if (!datagrams.empty()) receive_media(now, route, datagrams);
+}
+
+// Input does not move the deadline: it is recomputed here when it is reached.
+void SecureConnection::poll(Instant now) {
+  Instant deadline = kNever;
+  if (handshake_) {
+    if (handshake_->has_timed_out(now)) return fail(now, CloseReason::kHandshakeTimeout);
+    handshake_->poll(now);
+    deadline = handshake_->get_deadline();
+  }
+  if (is_established()) {
+    const auto validity = table_.check_certificates(now, peer_);
+    if (!validity) return fail(now, validity.error());
+    const Duration time_to_idle =
+        last_input_time_ + (has_long_idle_timeout_ ? kLongIdleTimeout : table_.get_idle_timeout()) - now;
+    if (time_to_idle <= 0s) return fail(now, CloseReason::kIdleTimeout);
+    deadline = std::min(deadline, now + std::min(time_to_idle, *validity));
+  }
+  table_.set_deadline(local_id_, deadline);
+}
+
+void SecureConnection::close(CloseReason reason) {
+  if (phase_ == Phase::kClosed) return;
+  send_frame_on_all_paths(encode_message(CloseFrame{reason}));
+  discard();
+}
+
+void SecureConnection::fail(Instant now, CloseReason reason) {
+  if (handshake_) ++table_.get_counters().failed_handshakes;
+  close(reason);
+  if (handler_ != nullptr) handler_->on_closed(now, reason);
+}
+
+void SecureConnection::discard() {
+  if (is_media_input_enabled_ && is_established()) {
+    for (const PathState& path : paths_) {
+      if (path.route) table_.remove_media_source(path.route->remote, *this);
+    }
+  }
+  phase_ = Phase::kClosed;
+  table_.remove_connection(local_id_);
+}
+
+}  // namespace feedrelay

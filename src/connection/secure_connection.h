@@ -1,0 +1,126 @@
+// The implementation of Connection. secure_connection.cpp has its life cycle and receive side, and
+// secure_connection_send.cpp its send side.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "connection/connection_frames.h"
+#include "connection/connection_table.h"
+#include "connection/dial_handshake.h"
+#include "connection/handshake_acceptor.h"
+#include "connection/media_parts.h"
+#include "connection/tag_lists.h"
+#include "wire/block_cipher.h"
+#include "wire/control_datagram.h"
+#include "wire/replay_window.h"
+
+namespace feedrelay {
+
+static_assert(kControlOverheadBytes == kControlHeaderBytes + kTagBytes);
+
+class SecureConnection final : public Connection {
+ public:
+  SecureConnection(ConnectionTable& table, ConnectionId local_id, size_t path_count)
+      : table_(table), network_(*table.get_environment().network), paths_(path_count), local_id_(local_id) {}
+
+  // Exactly one of these two is called first.
+  void start_dialling(Instant now, const DialOptions& options, ConnectionHandler& handler);
+  void start_accepted(Instant now, AcceptedHandshake handshake, const Endpoint::AcceptCallback& accept);
+
+  // At the acceptor, `datagram` has a valid cookie.
+  void receive_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  // The body of `datagram` has at most kControlHeaderBytes + kMaxMessageBytes.
+  void receive_control(Instant now, const Route& route, const ControlHeader& header, const Datagram& datagram);
+  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams);
+  void receive_media_parts(Instant now, const Route& route, std::span<const Datagram> parts);
+  void poll(Instant now);
+
+  const Environment& get_environment() const override { return table_.get_environment(); }
+  bool is_established() const override { return phase_ == Phase::kEstablished; }
+  const Identity& get_peer() const override { return peer_; }
+  const Route* find_route(size_t path_index) const override;
+  Duration get_message_wait() const override { return message_wait_; }
+  bool is_address_pending(size_t path_index) const override { return paths_[path_index].challenge != nullptr; }
+  void set_message_wait(Duration wait) { message_wait_ = wait; }
+  void send_messages(size_t path_index, std::span<const Bytes> messages) override;
+  void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
+  void set_bundling(bool is_enabled) override { is_bundling_ = is_enabled; }
+  void allow_tag_lists(Instant now) override { may_list_packets_ = now >= list_pause_end_ && network_.has_zero_copy(); }
+  void prefetch_send_state() const override;
+  void enable_media_input() override;
+  void start_handshake(Instant now) override;
+  void extend_idle_timeout() override { has_long_idle_timeout_ = true; }
+  void close(CloseReason reason) override;
+
+ private:
+  enum class Phase : uint8_t { kDialling, kEstablished, kClosed };
+
+  struct AddressChallenge {
+    Route route;
+    Block token;
+    Instant next_send_time = kLongAgo;
+  };
+
+  struct PathState {
+    std::optional<Route> route;
+    // Where this path's datagrams arrive. It tells apart the media of two paths with one remote address.
+    SocketAddress arrival_address;
+    uint64_t next_counter = 0;
+    std::unique_ptr<AddressChallenge> challenge;
+    ControlCipher send_cipher;
+    ControlCipher receive_cipher;
+    ReplayWindow replay_window;
+  };
+
+  bool is_dialler() const { return is_dialler_id(local_id_); }
+  void install_keys(Instant now, HandshakeResult result);
+  void complete_dialling(Instant now, HandshakeResult result);
+  void record_authentic_input(Instant now);
+  void receive_frame(Instant now, size_t path_index, Bytes frame);
+  void deliver_listed_packets(Instant now, size_t path_index);
+  void observe_route(Instant now, size_t path_index, const Route& route);
+  void set_route(size_t path_index, const Route& route);
+  size_t find_media_path(const Route& route) const;
+  void add_media_sources();
+  // Closes without telling the peer or the handler.
+  void discard();
+  // Closes, and tells both the peer and the handler.
+  void fail(Instant now, CloseReason reason);
+
+  Datagram seal_plaintext(size_t path_index, bool is_frame, Bytes plaintext, uint8_t* output);
+  // Writes the lists and the untagged datagrams of `packets` to `datagrams`, and returns their count.
+  size_t list_packets(size_t path_index, std::span<const Packet* const> packets, const Block* tags,
+                      Datagram* datagrams);
+  Buffer announce_media_formats(bool is_answer);
+  void send_frame(size_t path_index, const Route& route, Bytes frame);
+  void send_frame_on_all_paths(Bytes frame);
+
+  ConnectionTable& table_;
+  Network& network_;
+  absl::InlinedVector<PathState, 1> paths_;
+  ConnectionHandler* handler_ = nullptr;
+  Phase phase_ = Phase::kDialling;
+  bool is_media_input_enabled_ = false;
+  std::optional<MediaFormatsFrame> peer_formats_;
+  bool may_list_packets_ = false;
+  bool is_bundling_ = false;
+  uint8_t peer_worker_index_ = 0;
+  ConnectionId local_id_;
+  Instant last_input_time_;
+  Instant list_pause_end_ = kLongAgo;
+  Duration message_wait_{};
+  bool has_long_idle_timeout_ = false;
+  std::unique_ptr<DialHandshake> handshake_;
+  BlockCipher send_tag_cipher_;
+  BlockCipher receive_tag_cipher_;
+  Identity peer_;
+  std::unique_ptr<MediaPartJoiner> part_joiner_;
+  // Null until this end has told the peer that it reads tag lists.
+  std::unique_ptr<TagList> tag_list_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,56 @@
+// One TLS 1.3 handshake through memory buffers. TLS only authenticates and yields keys; it carries no data.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <array>
+#include <memory>
+
+#include "connection/connection.h"
+#include "security/credentials.h"
+#include "wire/connection_id.h"
+
+namespace feedrelay {
+
+struct DirectionKeys {
+  Block media_tag_key;
+  std::array<Block, kMaxPaths> control_secrets;
+};
+
+struct HandshakeResult {
+  Identity peer;
+  DirectionKeys send_keys;
+  DirectionKeys receive_keys;
+};
+
+class TlsSession {
+ public:
+  enum class Status : uint8_t {
+    kInProgress,
+    kComplete,
+    kUntrusted,  // The peer's certificate was not accepted.
+    kFailed,     // The input was corrupt, or the output exceeds kMaxFlightBytes.
+  };
+  struct Step {
+    Status status;
+    Buffer output;  // The next flight, or an alert.
+  };
+
+  // `local_id` tells which end this is.
+  TlsSession(const Credentials& credentials, ConnectionId local_id);
+
+  // `flight` is the peer's whole flight; it is empty in the dialler's first step.
+  Step process_flight(Bytes flight);
+  // The following two require a complete handshake. The keys depend on the connection ID and on `path_count`.
+  Result<HandshakeResult> export_result(size_t path_count) const;
+  // True if `record` is an authentic alert: the acceptor has refused this dialler's certificate.
+  bool verify_alert(Bytes record);
+
+ private:
+  void write_input(Bytes input);
+
+  ConnectionId local_id_;
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,64 @@
+#include "link/clock_estimator.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// Long enough for an undelayed sample in each direction, and short enough that drift within it is under a millisecond.
+constexpr Duration kWindow = 3s;
+// A larger change of the round trip between windows is a route change or a queue.
+constexpr Duration kRouteChangeThreshold = 2ms;
+// 1,500 ppm. A larger shift is delay that has moved from one direction to the other.
+constexpr Duration kMaxWindowDrift = 4500us;
+constexpr Duration kNoSample = kNever.time_since_epoch();
+
+}  // namespace
+
+void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound) {
+  if (now >= window_end_) {
+    close_window();
+    window_end_ = now + kWindow;
+  }
+  PathWindows& path = paths_[path_index];
+  path.current.inbound = std::min(path.current.inbound, inbound);
+  path.current.outbound = std::min(path.current.outbound, outbound);
+  path.best_round_trip = std::min(path.best_round_trip, path.current.get_round_trip());
+
+  // Paths differ in asymmetry, so only the one with the shortest round trip is followed.
+  const bool is_best = std::none_of(paths_.begin(), paths_.end(), [&](const PathWindows& other) {
+    return std::min(other.current.get_round_trip(), other.previous.get_round_trip()) < path.current.get_round_trip() &&
+           &other != &path;
+  });
+  if (offset_ && !is_best) return;
+  const Duration one_way = path.best_round_trip / 2;
+  offset_ = std::min(std::max(offset_.value_or(0s), one_way - path.current.outbound), path.current.inbound - one_way);
+}
+
+Duration ClockEstimator::get_round_trip() const {
+  Duration round_trip = kNoSample;
+  for (const PathWindows& path : paths_) round_trip = std::min(round_trip, path.best_round_trip);
+  return std::clamp<Duration>(round_trip, 0s, 1h);
+}
+
+void ClockEstimator::close_window() {
+  const PathWindows& best =
+      *std::min_element(paths_.begin(), paths_.end(), [](const PathWindows& left, const PathWindows& right) {
+        return left.current.get_round_trip() < right.current.get_round_trip();
+      });
+  const bool has_both_windows = best.current.inbound != kNoSample && best.previous.inbound != kNoSample;
+  if (has_both_windows && best.current.get_round_trip() > best.best_round_trip + kRouteChangeThreshold &&
+      std::chrono::abs(best.current.get_round_trip() - best.previous.get_round_trip()) < kRouteChangeThreshold) {
+    const Duration drift =
+        ((best.current.inbound - best.previous.inbound) - (best.current.outbound - best.previous.outbound)) / 2;
+    const Duration one_way = best.best_round_trip / 2;
+    // Where a bound holds the estimate, add_sample has already followed the drift.
+    const Duration lower = one_way - best.current.outbound;
+    const Duration upper = best.current.inbound - one_way;
+    if (*offset_ > lower && *offset_ < upper && std::chrono::abs(drift) < kMaxWindowDrift)
+      offset_ = std::clamp(*offset_ + drift, lower, upper);
+  }
+  for (PathWindows& path : paths_) path.previous = std::exchange(path.current, {});
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,48 @@
+// Estimates the offset between a peer's clock and the local one from timestamps in both directions.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/units.h"
+#include "connection/connection.h"
+
+namespace feedrelay {
+
+// The shortest round trip that a path has ever had is taken to be symmetric. Every later sample then bounds the offset
+// from one side, and the estimate moves only as far as a bound pushes it. Queueing and route changes loosen the bounds
+// and so move nothing. While the bounds are loose, drift is followed through the changes that leave the round trip
+// equal.
+class ClockEstimator {
+ public:
+  // `inbound` is the local arrival time of a message minus the peer's send time; `outbound` is the same for a message
+  // to the peer.
+  void add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound);
+
+  // The local clock minus the peer's.
+  std::optional<Duration> get_offset() const { return offset_; }
+
+  // The shortest round trip so far. The offset is wrong by at most half of what a later one is shorter.
+  Duration get_round_trip() const;
+
+ private:
+  struct Minima {
+    Duration inbound = kNever.time_since_epoch();
+    Duration outbound = kNever.time_since_epoch();
+
+    Duration get_round_trip() const { return inbound + outbound; }
+  };
+  struct PathWindows {
+    Minima current;
+    Minima previous;
+    Duration best_round_trip = kNever.time_since_epoch();
+  };
+
+  void close_window();
+
+  std::array<PathWindows, kMaxPaths> paths_;
+  Instant window_end_ = kLongAgo;
+  std::optional<Duration> offset_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,430 @@
+#include "link/link_receiver.h"
+
+#include <algorithm>
+
+#include "base/range_set.h"
+#include "link/timing.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kReportHeaderBytes = 96;
+constexpr size_t kMaxKnownEpochs = 4096;
+constexpr Duration kLoadWindow = 200ms;
+// Covers the variation of the rate between windows.
+constexpr double kLoadHeadroom = 1.4;
+constexpr double kChokedShare = 0.4;
+// At 25% loss, this many messages in a row arrive with a probability of 0.1%.
+constexpr uint64_t kFlawlessMessageCount = 24;
+constexpr Duration kFlawlessQueueDelay = 60ms;
+// No monotonic clock has run for 36 years. The limit keeps sums of several clock offsets from overflowing.
+constexpr Duration kMaxUptime = kNever.time_since_epoch() / 2;
+// Between a publisher's clock and the codec's limit, for the uptime of the nodes that forward its offset.
+constexpr Duration kClockHeadroom = 365 * 24h;
+
+bool is_possible_instant(Instant time) { return std::chrono::abs(time.time_since_epoch()) < kMaxUptime; }
+
+// Checks the fields that the peer itself has produced. Feed names are echoed, so a long one would overflow a report.
+bool is_possible_progress(Instant now, const LinkProgress& progress) {
+  const std::optional<Echo>& echo = progress.echo;
+  return is_possible_instant(progress.send_time) && progress.loss_permille <= 1000 &&
+         (!echo || (echo->send_time <= now && is_possible_instant(echo->receive_time))) &&
+         std::all_of(progress.entries.begin(), progress.entries.end(),
+                     [](const FeedProgress& entry) { return entry.feed.size() <= kMaxNameBytes; });
+}
+
+}  // namespace
+
+LinkReceiver::LinkReceiver(std::string peer_name, size_t path_count, Duration delay, Duration idle_interval)
+    : peer_name_(std::move(peer_name)), delay_(delay), idle_interval_(idle_interval), paths_(path_count) {}
+
+void LinkReceiver::attach(Instant now, Connection* connection) {
+  connection_ = connection;
+  paths_.assign(paths_.size(), {});
+  clock_ = {};
+  condition_ = LinkCondition::kGood;
+  progress_interval_ = idle_interval_;
+  for (FeedPull& pull : pulls_) pull.forget_upstream();
+  last_heard_time_ = kLongAgo;
+  if (connection_ == nullptr) return;
+  connection_->enable_media_input();
+  restart_timeouts(now);
+}
+
+void LinkReceiver::restart_timeouts(Instant now) {
+  first_unechoed_time_ = kNever;
+  mark_heard(now);
+  first_pull_time_ = pull_change_time_ = now;
+  renew_pulls();
+}
+
+void LinkReceiver::set_timing(Duration delay, Duration idle_interval) {
+  delay_ = delay;
+  idle_interval_ = idle_interval;
+}
+
+FeedPull* LinkReceiver::find_pull(const std::string& feed) {
+  const auto pull = std::find_if(pulls_.begin(), pulls_.end(),
+                                 [&](const FeedPull& held) { return held.get_feed().get_name() == feed; });
+  return pull != pulls_.end() ? &*pull : nullptr;
+}
+
+void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
+  FeedPull* pull = find_pull(feed.get_name());
+  if (mode == (pull != nullptr ? pull->get_mode() : PullMode::kNone)) return;
+  if (!is_healthy(now)) known_failure_time_ = get_failure_time();
+  renew_pulls();
+  std::erase(cancelled_feeds_, feed.get_name());
+  if (mode == PullMode::kNone) {
+    cancelled_feeds_.push_back(feed.get_name());
+    pulls_.erase(pulls_.begin() + (pull - pulls_.data()));
+    // The upstream is about to slow down to the idle interval. One that is silent must not seem healthy for that.
+    if (pulls_.empty() && is_responsive(now)) progress_interval_ = idle_interval_;
+    return;
+  }
+  if (pulls_.empty() && is_healthy(now)) {
+    // A link that is probed often keeps its timeout.
+    if (progress_interval_ > get_failure_timeout(delay_) / 3) first_pull_time_ = now;
+    first_unechoed_time_ = kNever;
+  }
+  if (pull == nullptr) pull = &pulls_.emplace_back(feed);
+  pull->set_mode(mode);
+  // The pull is repeated quickly until it is answered.
+  pull_change_time_ = now;
+}
+
+size_t LinkReceiver::find_pull_index(const Feed& feed) const {
+  return static_cast<size_t>(
+      std::find_if(pulls_.begin(), pulls_.end(), [&](const FeedPull& pull) { return &pull.get_feed() == &feed; }) -
+      pulls_.begin());
+}
+
+std::optional<Instant> LinkReceiver::find_upstream_missing_slot(const Feed& feed) const {
+  const size_t index = find_pull_index(feed);
+  return index < pulls_.size() ? pulls_[index].find_upstream_missing_slot() : std::nullopt;
+}
+
+bool LinkReceiver::has_news(const Feed& feed) const {
+  const size_t index = find_pull_index(feed);
+  return index < pulls_.size() && pulls_[index].has_news();
+}
+
+uint64_t LinkReceiver::count_new_packets(const Feed& feed) const {
+  const size_t index = find_pull_index(feed);
+  return index < pulls_.size() ? pulls_[index].get_new_packet_count() : 0;
+}
+
+Duration LinkReceiver::get_keepalive_period() const {
+  const Duration period = get_keepalive_interval(delay_);
+  if (pulls_.empty()) return std::max(period, idle_interval_);
+  // A pull that the upstream has not answered was lost or is not permitted yet, or else the upstream is overloaded.
+  const bool has_unanswered_pull =
+      std::any_of(pulls_.begin(), pulls_.end(), [](const FeedPull& pull) { return !pull.is_answered(); });
+  // Edges and subscribers are many, and fail over together.
+  const bool can_wait = paths_.size() == 1 && idle_interval_ > period && delay_ > kLongDelay;
+  if (has_unanswered_pull)
+    return std::clamp((keepalive_time_ - pull_change_time_) / 2, period / (can_wait ? 2 : 6), period);
+  // The first reports are also the first samples of the clock.
+  const bool is_established = paths_.size() == 1 && keepalive_time_ - first_pull_time_ > 4 * period;
+  return is_established && idle_interval_ > period ? get_relaxed_keepalive_interval(delay_) : period;
+}
+
+Instant LinkReceiver::get_overdue_time() const {
+  // Media does not count: a queue that drops the ends of batches lets it pass, and drops every appended progress
+  // message.
+  const std::optional<Echo>& progress = paths_.front().last_progress;
+  const Instant heard_time = paths_.size() == 1 && progress ? progress->receive_time : last_heard_time_;
+  return heard_time + progress_interval_ * (pulls_.empty() ? 6 : 11) / 4;
+}
+
+void LinkReceiver::excuse_silence(Instant now, Duration lateness) {
+  if (!is_healthy(now - lateness)) return;
+  last_heard_time_ = std::min(now, last_heard_time_ + lateness);
+  if (first_unechoed_time_ != kNever) first_unechoed_time_ += lateness;
+}
+
+Instant LinkReceiver::get_failure_time() const {
+  if (connection_ == nullptr) return kLongAgo;
+  const Duration timeout = get_failure_timeout(delay_);
+  // The first answer may wait for the end of the handshake.
+  const Duration round_trip = round_trip_ > 0s ? round_trip_ : pulls_.empty() ? 1s : timeout;
+  Instant silence_time = last_heard_time_ + std::clamp(progress_interval_ * 7 / 2, timeout, timeout * 5 / 4);
+  if (pulls_.empty() && progress_interval_ > timeout / 3) {
+    // A rarely probed link asks for frequent probes as soon as one is overdue.
+    silence_time = last_heard_time_ + progress_interval_ * 3 / 2 + round_trip + timeout;
+  } else if (last_heard_time_ <= first_pull_time_) {
+    silence_time = first_pull_time_ + round_trip + timeout;
+  }
+  // An edge that is short of CPU time reads reports late. Failing over from it would add to everybody's load.
+  const Duration read_timeout = timeout * (adopts_feed_parameters_ && delay_ > kLongDelay ? 3 : 1);
+  const Duration echo_timeout =
+      round_trip + read_timeout + (pulls_.empty() ? 3 * get_keepalive_period() : progress_interval_);
+  return std::min({silence_time, first_unechoed_time_ + echo_timeout, known_failure_time_});
+}
+
+bool LinkReceiver::has_small_mtu() const {
+  const auto count_paths = [&](PathState state) {
+    return std::count_if(paths_.begin(), paths_.end(),
+                         [&](const InboundPath& path) { return path.status.state == state; });
+  };
+  const auto small_count = count_paths(PathState::kSmallMtu);
+  return small_count > 0 && small_count + count_paths(PathState::kDown) == std::ssize(paths_);
+}
+
+bool LinkReceiver::is_flawless(Instant now) const {
+  return is_healthy(now) && is_responsive(now) && lossless_message_count_ >= kFlawlessMessageCount &&
+         get_queue_delay() < kFlawlessQueueDelay && !has_small_mtu();
+}
+
+void LinkReceiver::mark_heard(Instant now) {
+  if (!is_healthy(now)) recovery_time_ = now;
+  last_heard_time_ = now;
+  // An upstream that may not hear this end stays failed until it echoes a report.
+  if (first_unechoed_time_ >= known_failure_time_) known_failure_time_ = kNever;
+}
+
+LinkReceiver::InboundPath& LinkReceiver::record_arrival(Instant now, size_t path_index) {
+  mark_heard(now);
+  if (path_index >= paths_.size()) paths_.resize(path_index + 1);
+  InboundPath& path = paths_[path_index];
+  if (now - std::exchange(path.arrival_time, now) > progress_interval_ * 2 && now - path.interruption_time > delay_)
+    path.interruption_time = now;
+  return path;
+}
+
+size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {
+  InboundPath& path = record_arrival(now, path_index);
+  path.counts.received_count += packets.size();
+  size_t total_new_count = 0;
+  while (!packets.empty()) {
+    const EpochId epoch = packets.front()->get_header().epoch;
+    size_t run_size = 0;
+    size_t wire_bytes = 0;
+    for (; run_size < packets.size() && packets[run_size]->get_header().epoch == epoch; ++run_size)
+      wire_bytes += packets[run_size]->get_wire_size();
+    path.counts.received_bytes += wire_bytes;
+    load_window_bytes_ += wire_bytes;
+    if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
+      const size_t new_count = insert_packets(now, *feed->second, packets.first(run_size));
+      total_new_count += new_count;
+      if (const size_t index = find_pull_index(*feed->second); index < pulls_.size())
+        pulls_[index].add_new_packets(new_count);
+    }
+    packets = packets.subspan(run_size);
+  }
+  return total_new_count;
+}
+
+// Returns how many packets were new to `feed`. `packets` are of one epoch, and may be parity rows.
+size_t LinkReceiver::insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets) {
+  const Epoch* epoch = feed.find_epoch(packets.front()->get_header().epoch);
+  if (epoch == nullptr) return 0;
+  size_t new_count = 0;
+  for (auto begin = packets.begin(); begin != packets.end();) {
+    const auto row = std::find_if(begin, packets.end(), [](const Packet* packet) { return is_parity(*packet); });
+    if (row != begin) new_count += feed.insert(now, {begin, row});
+    if (row == packets.end()) break;
+    parity_decoder_.add_row(**row, epoch->get_ring());
+    begin = row + 1;
+  }
+  for (const PacketRef& packet :
+       parity_decoder_.restore_packets(epoch->get_id(), epoch->get_ring(), epoch->get_timestamp(now))) {
+    new_count += feed.insert(now, std::array{packet.get()});
+  }
+  return new_count;
+}
+
+void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgress& progress) {
+  InboundPath& path = paths_[path_index];
+  const uint64_t received_count = path.counts.received_count - path.echoed_counts.received_count;
+  const uint64_t sent_count = progress.sent_count - path.counts.sent_count;
+  const bool has_loss = received_count < sent_count - sent_count / 10;
+  lossless_message_count_ = has_loss ? 0 : lossless_message_count_ + 1;
+  // Reported as loss, a single interruption would lower the sender's rate just when it has to catch up.
+  if (path.last_progress && path.interruption_time > path.last_progress->receive_time)
+    path.counts.received_count = path.echoed_counts.received_count + sent_count;
+  path.last_progress = Echo{progress.send_time, now};
+  path.settle_time = progress.settle_time;
+  path.counts.sent_count = progress.sent_count;
+  path.echoed_counts = path.counts;
+  path.status.state = static_cast<PathState>(progress.path_state);
+  path.status.loss_fraction = progress.loss_permille / 1000.0;
+  if (!progress.echo) return;
+  if (progress.echo->send_time > path.last_echoed_time) {
+    path.last_echoed_time = progress.echo->send_time;
+    path.outbound_transit = progress.echo->receive_time - progress.echo->send_time;
+    if (path.last_echoed_time >= first_unechoed_time_) first_unechoed_time_ = known_failure_time_ = kNever;
+  }
+  // An old echo would mix samples from before and after some drift.
+  if (now - path.last_echoed_time > 5s) return;
+  const Duration inbound_transit = now - progress.send_time;
+  clock_.add_sample(now, path_index, inbound_transit, path.outbound_transit);
+  const Duration sample = std::clamp<Duration>(inbound_transit + path.outbound_transit, 1us, 10s);
+  Duration& round_trip = path.status.round_trip;
+  round_trip = round_trip == 0s ? sample : round_trip + std::min<Duration>(sample - round_trip, 50ms) / 4;
+  round_trip_ = round_trip;
+  for (const InboundPath& other : paths_) {
+    if (now - other.last_echoed_time < 1s) round_trip_ = std::min(round_trip_, other.status.round_trip);
+  }
+}
+
+bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message) {
+  auto progress = decode_message<LinkProgress>(message);
+  if (!progress || !is_possible_progress(now, *progress)) return false;
+  const bool was_healthy = is_healthy(now);
+  InboundPath& path = record_arrival(now, path_index);
+  ++path.counts.received_count;
+  path.counts.padded_count += progress->is_padded ? 1 : 0;
+  if (path.last_progress && progress->send_time < path.last_progress->send_time) return true;
+  const bool is_first_part = !path.last_progress || progress->send_time > path.last_progress->send_time;
+  measure_path(now, path_index, *progress);
+  progress_interval_ = std::clamp<Duration>(progress->interval, 0s, 2s);
+  condition_ = progress->condition;
+  // After an outage, the upstream takes a while to learn the load of the other links again.
+  if (progress->is_narrow) narrow_time_ = now;
+  if (!was_healthy) recovery_time_ = now;
+
+  // Renewing in answer to a progress message gives the sender a fresh sample, and saves a timer.
+  // An upstream that answers late is often short of CPU time, so with a long delay it is not reminded at every message.
+  const bool may_remind =
+      paths_.size() > 1 || delay_ <= kLongDelay || now - report_time_ >= get_failure_timeout(delay_) / 2;
+  const bool is_unechoed = may_remind && now - first_unechoed_time_ > round_trip_ + progress_interval_;
+  const bool has_wrong_interval =
+      may_remind && pulls_.empty() && progress->entries.empty() && progress->interval < idle_interval_;
+  const bool is_renewal_due = has_wrong_interval || now - keepalive_time_ >= get_keepalive_period() * 3 / 4;
+  const bool is_renewing = is_renewal_due && progress->entries.size() == pulls_.size() && cancelled_feeds_.empty() &&
+                           (pulls_.empty() || pulls_.front().is_answered());
+  if (is_renewing) keepalive_time_ = now;
+  std::vector<FeedRequest> requests;
+  size_t impossible_epoch_count = 0;
+  if (const std::optional<Duration> offset = clock_.get_offset()) {
+    for (FeedProgress& entry : progress->entries) {
+      impossible_epoch_count += remove_impossible_epochs(now, entry);
+      if (auto request = apply_progress(now, entry, progress->send_time + *offset, is_renewing))
+        requests.push_back(std::move(*request));
+    }
+  }
+  // A report of loss renews the only pull as well.
+  if (pulls_.size() == 1 && paths_.size() == 1 && requests.size() == 1 && requests.front().mode != PullMode::kNone &&
+      pulls_.front().is_answered() && keepalive_time_ != kLongAgo)
+    keepalive_time_ = now;
+  const bool needs_echo = (progress->requests_report || is_unechoed) && is_first_part;
+  if (!requests.empty() || is_renewing || needs_echo) send_report(now, path_index, std::move(requests));
+  return impossible_epoch_count == 0;
+}
+
+// These values come from a publisher, through any number of nodes. They must not cost other feeds their progress.
+size_t LinkReceiver::remove_impossible_epochs(Instant now, FeedProgress& progress) const {
+  return std::erase_if(progress.epochs, [&](const EpochProgress& entry) {
+    const EpochInfo& info = entry.info;
+    const Instant source_time = now - *clock_.get_offset() + info.clock_offset;
+    return info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(info.id)) ||
+           info.id != permitted_epoch_.value_or(info.id) || info.published_end > kEndOfSequences ||
+           info.first_sequence > info.published_end || source_time < Instant{-24h} ||
+           source_time > kNever - kClockHeadroom;
+  });
+}
+
+std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
+                                                        bool is_renewing) {
+  FeedPull* pull = find_pull(progress.feed);
+  if (pull == nullptr) return FeedRequest{.feed = progress.feed};
+  if (adopts_feed_parameters_ && progress.parameters.delay > 0s && progress.parameters.delay < 1h) {
+    pull->get_feed().set_parameters(progress.parameters);
+    delay_ = progress.parameters.delay;
+  }
+  if (pull->is_live()) {
+    if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();
+    for (const EpochProgress& entry : progress.epochs) feeds_by_epoch_[entry.info.id] = &pull->get_feed();
+  }
+  return pull->apply_progress(now, progress, send_time, is_renewing, get_pull_context());
+}
+
+FeedPull::LinkContext LinkReceiver::get_pull_context() const {
+  return {connection_->get_environment(), clock_, round_trip_, own_key_};
+}
+
+void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries) {
+  const InboundPath& path = paths_[path_index];
+  LinkReport report{.send_time = now,
+                    .echo = path.last_progress,
+                    .counts = path.echoed_counts,
+                    .settle_time = path.settle_time,
+                    .idle_interval = now < get_overdue_time() && is_healthy(now)
+                                         ? idle_interval_
+                                         : std::min(idle_interval_, get_failure_timeout(delay_) / 4)};
+  send_in_parts(report, std::move(entries), kMaxMessageBytes - kReportHeaderBytes,
+                [&](const LinkReport& part) { connection_->send_message(path_index, encode_message(part)); });
+  first_unechoed_time_ = std::min(first_unechoed_time_, now);
+  report_time_ = now;
+}
+
+void LinkReceiver::send_keepalive(Instant now) {
+  keepalive_time_ = now;
+  std::vector<FeedRequest> requests;
+  for (FeedPull& pull : pulls_) requests.push_back(pull.build_keepalive(now, get_pull_context()));
+  for (std::string& feed : cancelled_feeds_) requests.push_back({.feed = std::move(feed)});
+  cancelled_feeds_.clear();
+  for (size_t index = 0; index < paths_.size(); ++index) send_report(now, index, requests);
+}
+
+Instant LinkReceiver::poll(Instant now) {
+  if (connection_ == nullptr) return kNever;
+  const Duration period = get_keepalive_period();
+  // An idle link renews in answer to its probes, so the timer waits a little longer than they do.
+  const auto get_due_time = [&] {
+    // Silence may mean that this end's address has changed, which only a message from here can tell the upstream.
+    const Instant check_time = std::max(get_overdue_time(), keepalive_time_ + get_failure_timeout(delay_) / 4);
+    const bool needs_check = paths_.size() == 1 && check_time < get_failure_time();
+    return std::min(keepalive_time_ + (pulls_.empty() ? period * 5 / 4 : period), needs_check ? check_time : kNever);
+  };
+  if (now >= get_due_time()) send_keepalive(now);
+  return align_deadline(get_due_time(), get_failure_timeout(delay_) / 2);
+}
+
+void LinkReceiver::send_message(Bytes message) {
+  const auto newest = std::max_element(
+      paths_.begin(), paths_.end(),
+      [](const InboundPath& left, const InboundPath& right) { return left.last_echoed_time < right.last_echoed_time; });
+  if (connection_ != nullptr) connection_->send_message(static_cast<size_t>(newest - paths_.begin()), message);
+}
+
+DataRate LinkReceiver::measure_load(Instant now) {
+  DataRate demand;
+  for (const FeedPull& pull : pulls_) {
+    if (pull.is_live()) demand += pull.get_feed().get_wire_rate();
+  }
+  if (recovery_time_ != kNever && recovery_time_ > load_window_start_) {
+    // What an outage left unused is needed all the more afterwards.
+    load_window_start_ = now;
+    load_window_bytes_ = 0;
+    load_window_demand_ = unused_demand_ = {};
+  }
+  if (now - load_window_start_ >= kLoadWindow + round_trip_) {
+    const DataRate usage =
+        DataRate{static_cast<double>(load_window_bytes_) / to_seconds(now - load_window_start_)} * kLoadHeadroom;
+    // A link that gets a fair part of its demand is merely short of capacity, and keeps its claim.
+    const DataRate steady_demand = std::min(demand, load_window_demand_);
+    unused_demand_ = usage < steady_demand * kChokedShare ? steady_demand - usage : DataRate{};
+    load_window_start_ = now;
+    load_window_bytes_ = 0;
+    load_window_demand_ = demand;
+  }
+  return std::max(demand - unused_demand_, demand * 0.1);
+}
+
+LinkStatus LinkReceiver::get_status(Instant now) const {
+  LinkStatus status{
+      .peer = peer_name_, .is_upstream = true, .is_healthy = is_healthy(now) && condition_ != LinkCondition::kDegraded};
+  for (const FeedPull& pull : pulls_) status.feed_count += pull.is_live() ? 1 : 0;
+  if (connection_ == nullptr) return status;
+  for (const InboundPath& path : paths_) {
+    PathStatus& entry = status.paths.emplace_back(path.status);
+    entry.media_bytes = path.counts.received_bytes;
+    const Duration timeout = std::max(get_failure_timeout(delay_), progress_interval_ * 7 / 2);
+    if (!path.last_progress || now - path.last_progress->receive_time > timeout) entry.state = PathState::kDown;
+  }
+  return status;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,150 @@
+// The receiving end of a link: measures its paths, sends its pulls' reports, and judges the upstream's health.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "connection/connection.h"
+#include "feed/feed.h"
+#include "link/clock_estimator.h"
+#include "link/feed_pull.h"
+#include "link/link_status.h"
+#include "link/parity.h"
+
+namespace feedrelay {
+
+class LinkReceiver {
+ public:
+  // While the link pulls nothing, it is probed every `idle_interval`.
+  LinkReceiver(std::string peer_name, size_t path_count, Duration delay, Duration idle_interval);
+
+  // Starts over on `connection`, which is established, or on none. The pulls stay.
+  void attach(Instant now, Connection* connection);
+  void set_timing(Duration delay, Duration idle_interval);
+  // A subscriber learns the delay and the bitrate from its edge; a relay has its own configuration.
+  void adopt_feed_parameters() { adopts_feed_parameters_ = true; }
+  // A publisher has one epoch. Each further one would cost every node and subscriber of the feed an extra message.
+  void set_permitted_epoch(EpochId epoch) { permitted_epoch_ = epoch; }
+  // Pulls between gateways carry a path vector, which starts with `own_key`.
+  void enable_path_vector(NodeKey own_key) { own_key_ = own_key; }
+
+  // `feed` must outlive the link.
+  void set_pull(Instant now, Feed& feed, PullMode mode);
+  // Sends every pull at the next poll, and not only at the next keepalive.
+  void renew_pulls() { keepalive_time_ = kLongAgo; }
+  // The slot of the oldest packet of `feed` that the upstream lacks. nullopt until it has answered the pull.
+  std::optional<Instant> find_upstream_missing_slot(const Feed& feed) const;
+  // True if the upstream, while on standby for `feed`, has reported overdue packets or heartbeats that `feed` lacks.
+  bool has_news(const Feed& feed) const;
+  // How many packets of `feed` this link was the first to deliver, during the current pull.
+  uint64_t count_new_packets(const Feed& feed) const;
+
+  // Sends a message of another protocol, on the path that was heard last.
+  void send_message(Bytes message);
+
+  // Returns false if `message` is no valid LinkProgress, or if an impossible epoch in it had to be ignored.
+  bool receive_message(Instant now, size_t path_index, Bytes message);
+  // Returns how many packets were new to their feeds.
+  size_t receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets);
+  Instant poll(Instant now);
+
+  // The upstream is healthy until this time: it is heard, and it hears this end.
+  Instant get_failure_time() const;
+  bool is_healthy(Instant now) const { return now < get_failure_time(); }
+  // True once a progress message on the current connection has echoed a report.
+  bool is_confirmed() const { return clock_.get_offset().has_value(); }
+  // False once a progress message is overdue, which is well before the link counts as failed.
+  bool is_responsive(Instant now) const { return now - last_heard_time_ < progress_interval_ * 5 / 2 + 10ms; }
+  // This end was not running for `lateness`, so what the upstream sent meanwhile may still wait in the socket.
+  void excuse_silence(Instant now, Duration lateness);
+  // The upstream is known to be up, but could not reach this end until now. Renews the pulls.
+  void restart_timeouts(Instant now);
+  Instant get_last_heard_time() const { return last_heard_time_; }
+  // When the link last became healthy.
+  Instant get_recovery_time() const { return recovery_time_; }
+  LinkCondition get_condition() const { return condition_; }
+  // True if the upstream has found that no path passes full-size packets.
+  bool has_small_mtu() const;
+  bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_ / 2; }
+  // True while the link shows no heavy loss, queue, small MTU or interruption.
+  bool is_flawless(Instant now) const;
+  bool has_live_pulls() const { return std::ranges::any_of(pulls_, &FeedPull::is_live); }
+  Duration get_delay() const { return delay_; }
+  Duration get_round_trip() const { return round_trip_; }
+  // The round trip less the shortest one on this connection.
+  Duration get_queue_delay() const { return std::max<Duration>(round_trip_ - clock_.get_round_trip(), 0s); }
+  const std::string& get_peer_name() const { return peer_name_; }
+  // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.
+  DataRate measure_load(Instant now);
+  LinkStatus get_status(Instant now) const;
+
+ private:
+  struct InboundPath {
+    std::optional<Echo> last_progress;
+    Duration settle_time{};
+    PathCounts counts;         // Running.
+    PathCounts echoed_counts;  // At last_progress.
+    Instant last_echoed_time = kLongAgo;
+    Instant arrival_time = kNever;
+    Instant interruption_time = kLongAgo;  // When the last interruption ended that does not count as loss.
+    Duration outbound_transit{};
+    PathStatus status;
+  };
+
+  FeedPull* find_pull(const std::string& feed);
+  size_t find_pull_index(const Feed& feed) const;
+  void mark_heard(Instant now);
+  InboundPath& record_arrival(Instant now, size_t path_index);
+  size_t insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets);
+  void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
+  size_t remove_impossible_epochs(Instant now, FeedProgress& progress) const;
+  std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
+                                            bool is_renewing);
+  FeedPull::LinkContext get_pull_context() const;
+  void send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries);
+  void send_keepalive(Instant now);
+  Duration get_keepalive_period() const;
+  Instant get_overdue_time() const;
+
+  std::string peer_name_;
+  Connection* connection_ = nullptr;
+  Duration delay_;
+  Duration idle_interval_;
+  bool adopts_feed_parameters_ = false;
+  std::optional<EpochId> permitted_epoch_;
+  std::optional<NodeKey> own_key_;
+
+  absl::InlinedVector<FeedPull, 1> pulls_;
+  std::vector<std::string> cancelled_feeds_;
+  absl::flat_hash_map<EpochId, Feed*> feeds_by_epoch_;
+
+  absl::InlinedVector<InboundPath, 1> paths_;
+  ClockEstimator clock_;
+  ParityDecoder parity_decoder_;
+  Duration round_trip_{};
+  Duration progress_interval_{};
+  LinkCondition condition_ = LinkCondition::kGood;
+  Instant narrow_time_ = kLongAgo;
+  uint64_t lossless_message_count_ = 0;  // Progress messages since the last one that showed over 10% loss.
+
+  Instant load_window_start_ = kLongAgo;
+  uint64_t load_window_bytes_ = 0;
+  DataRate load_window_demand_;
+  DataRate unused_demand_;
+
+  Instant last_heard_time_ = kLongAgo;
+  Instant first_pull_time_ = kLongAgo;    // When the link last went from idle to pulling.
+  Instant first_unechoed_time_ = kNever;  // Of the oldest report that no later progress message has echoed.
+  Instant known_failure_time_ = kNever;   // A change of the pulls changes the timeouts, but does not undo a failure.
+  Instant pull_change_time_;
+  Instant recovery_time_ = kNever;
+  Instant report_time_ = kLongAgo;
+  Instant keepalive_time_ = kLongAgo;  // When the pulls were last renewed.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,464 @@
+#include "link/link_sender.h"
+
+#include <algorithm>
+
+#include "base/containers.h"
+#include "base/prefetch.h"
+#include "link/scheduler.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr double kBatchBytes = kPacketsPerSend * kFullPacketBytes;
+// Rates as multiples of the link's demand. The guarantee is served before any other link's excess. The cap bounds what
+// a peer can obtain with loss reports.
+constexpr double kGuaranteeFactor = 1.1;
+constexpr double kCapFactor = 2.5;
+// Above the feed's own pacing, so that a stream that keeps up is not paced twice.
+constexpr double kPacingHeadroom = 1.1;
+// Ten times what a receiver with 64 feeds on four paths sends at the shortest progress interval.
+constexpr DataRate kMaxNodeReportRate{200'000};
+constexpr DataRate kMaxClientReportRate{2'000};
+constexpr Duration kLongestBatch = 90ms;
+constexpr Duration kMinProbeInterval = 6ms;
+// From this rate on, a link's media shows that it is alive between two progress messages.
+constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
+// In case a link that follows the ticks waits in the queue of a full uplink.
+constexpr Duration kTickTimeout = 1s;
+constexpr Duration kProgressLossMemory = 3s;
+constexpr Duration kMediaSilence = 300ms;
+constexpr Duration kRareProbeInterval = 600ms;
+constexpr int kProbesPerRarePadding = 8;
+// The longest interval between a gateway's reports on one path. With several paths, it answers every progress message.
+constexpr Duration kGatewaySilence = 300ms;
+constexpr Duration kDegradedAfter = 300ms;
+// What the fields of a LinkProgress before its entries can take.
+constexpr size_t kProgressHeaderBytes = 80;
+// Feeds are described on this many paths. The other paths are only probed.
+constexpr size_t kDescribingPathCount = 2;
+// A feed is scheduled for its most distant subscriber, so one that overstates its distance would cost the others their
+// batching, and the links upstream their spare capacity.
+constexpr Duration kMaxClientReserve = 500ms;
+
+// The rate limit counts reports, so the work per report must be bounded too. A client pulls one feed.
+bool is_possible_report(const LinkReport& report, const Identity& peer) {
+  return (peer.is_node || report.entries.size() <= 1) &&
+         std::all_of(report.entries.begin(), report.entries.end(), [&](const FeedRequest& request) {
+           return request.epochs.size() <= Feed::kMaxEpochCount &&
+                  request.path_vector.size() <= (peer.is_node ? kMaxPathVectorSize : 0);
+         });
+}
+
+}  // namespace
+
+LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection)
+    : scheduler_(scheduler),
+      connection_(connection),
+      paths_(scheduler.draw_seed()),
+      redundancy_(paths_, load_, scheduler.get_policy(),
+                  [this](Instant time, uint8_t path_index, std::span<const Packet* const> packets) {
+                    scheduler_.get_counters().redundant_packets += packets.size();
+                    send_packets(time, path_index, packets, false);
+                  }),
+      last_report_time_(now),
+      id_(scheduler.add_link(*this)) {}
+
+LinkSender::~LinkSender() { scheduler_.remove_link(*this); }
+
+void LinkSender::set_permitted_feed(const std::string& feed) {
+  permitted_feed_ = feed;
+  erase_if(streams_, [&](const auto& stream) { return stream->get_feed().get_name() != feed; });
+  scheduler_.schedule_timer(*this);
+}
+
+void LinkSender::remove_streams_of(const FeedOutput& output) {
+  erase_if(streams_, [&](const auto& stream) { return &stream->get_output() == &output; });
+  scheduler_.schedule_timer(*this);
+}
+
+void LinkSender::prefetch_members() const {
+  __builtin_prefetch(&connection_);
+  if (!streams_.empty()) prefetch_object(*streams_.front());
+}
+
+void LinkSender::prefetch_buffers() const {
+  connection_.prefetch_send_state();
+  if (!streams_.empty()) streams_.front()->prefetch_buffers();
+}
+
+bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) {
+  const DataRate report_rate = connection_.get_peer().is_node ? kMaxNodeReportRate : kMaxClientReportRate;
+  report_bucket_.refill(now, report_rate, report_rate.get_bytes(200ms));
+  if (report_bucket_.get_balance() < 0) return false;
+  report_bucket_.consume(1);
+  const auto report = decode_message<LinkReport>(message);
+  if (!report || !is_possible_report(*report, connection_.get_peer())) return false;
+
+  last_report_time_ = now;
+  const Duration idle_interval = std::clamp<Duration>(report->idle_interval, 5ms, 2s);
+  // Until the peer has echoed a progress message it has no clock offset, and this end no round trip.
+  needs_progress_ |= !has_report_ || idle_interval < idle_interval_;
+  has_report_ = true;
+  idle_interval_ = idle_interval;
+  const bool had_round_trip = paths_.get_best_path().has_round_trip();
+  // The echo of the arrival time is the peer's sample of this clock.
+  paths_.receive_report(now - connection_.get_message_wait(), path_index, *report, load_);
+  if (!had_round_trip) update_load(now);
+  const Path& path = paths_.get_path(path_index);
+  if (had_round_trip && has_live_streams() &&
+      now - path.get_confirmed_time() > path.get_round_trip() + load_.interval * 5 / 2)
+    progress_loss_time_ = now;
+
+  // A report that was overtaken may still list holes, but must not undo a newer change of mode.
+  const bool is_newest = report->send_time >= newest_report_send_time_;
+  newest_report_send_time_ = std::max(newest_report_send_time_, report->send_time);
+  const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
+  for (const FeedRequest& request : report->entries) {
+    // A stream that started now would send its oldest packets to the peer's previous address.
+    const bool must_wait = request.mode == PullMode::kLive && connection_.is_address_pending(path_index);
+    apply_request(now, request, horizon, is_newest && !must_wait);
+  }
+  if (needs_progress_) send_progress(now);
+  if (!report->entries.empty()) scheduler_.wake_link(now, *this);
+  scheduler_.schedule_timer(*this);
+  return true;
+}
+
+void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest) {
+  auto stream = std::find_if(streams_.begin(), streams_.end(),
+                             [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
+  const bool is_same_mode =
+      stream != streams_.end() && request.mode == ((*stream)->is_live() ? PullMode::kLive : PullMode::kStandby);
+  if (!is_newest && !is_same_mode) return;
+  if (request.mode != PullMode::kLive && request.mode != PullMode::kStandby) {
+    if (stream != streams_.end()) streams_.erase(stream);
+    return;
+  }
+  if (stream == streams_.end()) {
+    if (!connection_.get_peer().is_node && request.feed != permitted_feed_) return;
+    FeedOutput* output = scheduler_.open_output(now, request.feed);
+    if (output == nullptr) return;
+    stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
+  }
+  needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay());
+  if (!connection_.get_peer().is_node) (*stream)->limit_reserve(std::min(get_one_way_delay(), kMaxClientReserve));
+  scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
+}
+
+void LinkSender::update_load(Instant now) {
+  erase_if(streams_, [&](const auto& stream) {
+    return now - stream->get_request_time() >
+           get_pull_timeout(stream->get_feed().get_parameters().delay, scheduler_.get_policy().is_last_hop);
+  });
+  load_ = {.slack = 1h, .interval = idle_interval_, .margin = 1h};
+  for (const auto& stream : streams_) {
+    const Feed& feed = stream->get_feed();
+    // A feed that is catching up has little margin, but must not make the link frantic.
+    const Duration delay = feed.get_parameters().delay;
+    const Duration slack = std::max(feed.get_arrival_margin() - stream->get_demand().reserve,
+                                    delay > kLongDelay ? delay * 2 / 3 : delay / 4);
+    load_.slack = std::min(load_.slack, slack);
+    load_.margin = std::min(load_.margin, std::max(slack, feed.get_arrival_margin()));
+    if (stream->is_live()) load_.demand += feed.get_wire_rate();
+    stream->defer_backlog(now);
+  }
+  update_interval();
+  // Parity is sized for packets that are lost independently.
+  connection_.set_bundling(load_.slack > kShortSlack);
+  // With one path, the peer answers only when it has something to say.
+  LinkLoad probed_load = load_;
+  if (paths_.get_count() == 1) probed_load.interval += get_relaxed_keepalive_interval(load_.slack);
+  const uint8_t previous_best = paths_.get_ranking().front();
+  paths_.update(now, probed_load, scheduler_.get_policy());
+  if (has_live_streams() && paths_.get_ranking().front() != previous_best) ++scheduler_.get_counters().path_changes;
+  degraded_since_ = paths_.is_degraded() ? std::min(degraded_since_, now) : kNever;
+}
+
+void LinkSender::update_interval() {
+  has_time_for_ticks_ = false;
+  if (streams_.empty()) return;
+  load_.is_progress_in_batches = load_.slack < kShortSlack && is_single_stream() && load_.demand > kMinBatchedRate;
+  // More messages must not follow from a lag, which they would prolong if CPU time is short.
+  const Duration usual_slack = std::max(load_.slack, streams_.front()->get_feed().get_parameters().delay * 2 / 3);
+  Duration interval =
+      get_progress_interval(usual_slack, paths_.get_best_path().get_round_trip(), load_.is_progress_in_batches);
+  // A failing path wastes what is sent until it is noticed, so a busy link with a choice of paths probes more often.
+  if (paths_.get_count() > 1 && has_live_streams())
+    interval =
+        std::min(std::max({load_.demand.get_duration(3 * kBatchBytes), interval / 3, kMinProbeInterval}), interval);
+  load_.interval = std::min(load_.interval, interval);
+
+  const SendStream& stream = *streams_.front();
+  const Duration tick_period = stream.get_output().get_tick_period();
+  const Duration peer_margin = stream.get_demand().first_slot - stream.get_request_time();
+  // Timers cost CPU time, and give a peer that lags more repair rounds.
+  const Duration min_margin =
+      scheduler_.is_saturated() ? kShortSlack : std::min(stream.get_feed().get_parameters().delay / 2, kLongDelay);
+  has_time_for_ticks_ = stream.get_output().has_regular_ticks() && stream.is_live() &&
+                        load_.interval > tick_period / 2 &&
+                        std::min(peer_margin, stream.get_feed().get_arrival_margin()) > min_margin;
+  if (follows_ticks()) load_.interval = tick_period;
+}
+
+bool LinkSender::is_within_guarantee(Instant now) {
+  guarantee_bucket_.refill(now, load_.demand * kGuaranteeFactor, load_.demand.get_bytes(250ms) + kBatchBytes);
+  return guarantee_bucket_.get_balance() >= 0;
+}
+
+SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
+  SendStream* most_urgent = nullptr;
+  const Duration one_way_delay = get_one_way_delay();
+  for (const auto& stream : streams_) {
+    needs_progress_ |= stream->open_new_epochs(now, one_way_delay);
+    const std::optional<Instant> next_slot = stream->find_next_slot(now + one_way_delay);
+    if (next_slot && (most_urgent == nullptr || *next_slot < slot)) {
+      most_urgent = stream.get();
+      slot = *next_slot;
+    }
+  }
+  return most_urgent;
+}
+
+// Once a gateway is silent, its siblings divide the capacity of the shared paths among themselves.
+bool LinkSender::is_suspended(Instant now) const {
+  return paths_.has_shared_rates() && now - last_report_time_ > kGatewaySilence * (paths_.get_count() > 1 ? 1 : 2);
+}
+
+bool LinkSender::is_rate_available(Instant now, const SendStream& stream, Instant slot) {
+  const Duration margin = slot - now - stream.get_demand().reserve;
+  const Duration delay = stream.get_feed().get_parameters().delay;
+  const DataRate rate = load_.demand * (get_pacing_factor(margin, delay) * kPacingHeadroom);
+  pacing_bucket_.refill(now, rate, std::max(std::min(rate.get_bytes(40ms), kBatchBytes), rate.get_bytes(5ms)));
+  // A backlog sent at once would overflow a narrow last mile. Only a short delay justifies that, for keyframes.
+  // After a blackout all feeds have a backlog, which would overflow any link.
+  const bool may_burst =
+      (load_.slack < kShortSlack || !scheduler_.get_policy().is_last_hop) && !stream.has_deferred_packets();
+  const double burst_bytes = may_burst ? load_.demand.get_bytes(1s) + 32 * kBatchBytes : load_.demand.get_bytes(100ms);
+  cap_bucket_.refill(now, load_.demand * kCapFactor, burst_bytes);
+  send_deadline_ = std::max(pacing_bucket_.get_ready_time(), cap_bucket_.get_ready_time());
+  return send_deadline_ <= now;
+}
+
+size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index, Duration margin) const {
+  // A backlog leaves in batches little larger than the fresh ones, unless its packets are nearly due.
+  const DataRate rate = stream.get_feed().get_wire_rate() *
+                        std::max(1.0, get_pacing_factor(margin, stream.get_feed().get_parameters().delay) / 8);
+  const Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
+  const auto feed_limit =
+      static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
+  const size_t path_limit = paths_.get_batch_limit(path_index, scheduler_.is_saturated());
+  const BurstProbe& probe = paths_.get_path(path_index).burst_probe;
+  const bool may_burst = path_limit == kMaxBatchPackets && scheduler_.has_fast_uplink() &&
+                         (scheduler_.is_saturated() ? probe.has_ever_passed() : probe.has_passed());
+  return std::min(feed_limit, may_burst ? kMaxBurstPackets : path_limit);
+}
+
+bool LinkSender::send_batch(Instant now) {
+  send_deadline_ = kNever;
+  Instant slot;
+  SendStream* stream = find_most_urgent_stream(now, slot);
+  // The peer wakes up for the batch anyway. Behind the batch, a short queue would drop the message every time.
+  needs_progress_ |= stream != nullptr && paths_.get_count() == 1 && streams_.size() > 1 && is_progress_due(now);
+  if (needs_progress_) {
+    // This may remove streams.
+    send_progress(now);
+    stream = find_most_urgent_stream(now, slot);
+  }
+  if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due(now)) send_progress(now);
+  if (stream == nullptr || is_suspended(now) || !is_rate_available(now, *stream, slot)) return false;
+  const bool has_backlog = stream->has_backlog();
+  const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_, has_backlog);
+  if (!path_index) {
+    scheduler_.extend_pacing(send_deadline_);
+    return false;
+  }
+  send_deadline_ = kNever;
+
+  const size_t batch_limit = get_batch_limit(*stream, *path_index, slot - now);
+  // A send costs as much as 20 packets do, so repairs and the packets that they displace wait for the next batch.
+  const Duration time_left = slot - now - stream->get_demand().reserve;
+  const Instant hold_end =
+      follows_ticks() && time_left > kShortSlack ? kNever : last_batch_time_ + get_hold_timeout(time_left);
+  if (is_single_stream() && now < hold_end && !stream->is_batch_due(batch_limit)) {
+    send_deadline_ = hold_end;
+    return false;
+  }
+
+  Batch batch;
+  stream->take_batch(now, batch_limit, batch);
+  last_batch_time_ = now;
+  // Appending the progress message to a batch saves a system call.
+  const bool adds_progress = can_append_progress() && is_progress_due(now);
+  if (can_afford_tag_lists(paths_.get_path(*path_index), time_left)) connection_.allow_tag_lists(now);
+  send_packets(now, *path_index, batch.get_packets(), adds_progress);
+  const auto bytes = static_cast<double>(batch.wire_bytes);
+  pacing_bucket_.consume(bytes);
+  cap_bucket_.consume(bytes);
+  guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
+  is_paced_ = pacing_bucket_.get_balance() < 0 || paths_.is_paced(*path_index, has_backlog);
+  if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
+  if (adds_progress) update_load(now);
+  return true;
+}
+
+// Tag lists save CPU time, but add 2% of traffic and a little loss. So they need capacity and repair rounds to
+// spare.
+bool LinkSender::can_afford_tag_lists(const Path& path, Duration time_left) const {
+  const bool has_capacity = (is_regional_ || path.burst_probe.has_ever_passed()) && paths_.get_count() == 1 &&
+                            !path.has_overflowed() && scheduler_.has_spare_uplink();
+  return has_capacity && load_.slack > kShortSlack && time_left > 3 * (path.get_round_trip() + load_.interval);
+}
+
+void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets,
+                              bool adds_progress) {
+  const size_t wire_bytes = sum_wire_sizes(packets);
+  Path& path = paths_.get_path(path_index);
+  path.record_media(now, packets.size(), wire_bytes);
+  scheduler_.charge_uplink(wire_bytes);
+  Buffer message;
+  if (adds_progress) {
+    last_progress_time_ = now;
+    LinkProgress progress = prepare_progress(now, path_index);
+    progress.requests_report |=
+        follows_ticks() && packets.size() >= kMaxBatchPackets && path.burst_probe.start_probe(now);
+    progress.entries = describe_streams(now, progress);
+    path.stamp_progress(now, progress);
+    message = encode_message(progress);
+  }
+  connection_.send_media(path_index, packets, message);
+}
+
+// Where capacity is short, copies cause the loss and the lag that call for more copies.
+bool LinkSender::may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const {
+  const Path& path = paths_.get_path(path_index);
+  const bool is_limited = paths_.is_slow_to_catch_up() || path.get_capacity() < kUnlimitedRate;
+  return !batch.is_deferred && !(is_limited && (!path.is_usable() || path.is_overflowing() || stream.has_backlog()));
+}
+
+void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) {
+  const auto packets = batch.get_packets();
+  for (const bool is_repair : {true, false}) {
+    const auto part = is_repair ? packets.first(batch.repair_count) : packets.subspan(batch.repair_count);
+    if (part.empty()) continue;
+    const auto is_older = [](const Packet* left, const Packet* right) {
+      return left->get_header().sequence < right->get_header().sequence;
+    };
+    const Packet* oldest = is_repair ? *std::min_element(part.begin(), part.end(), is_older) : part.front();
+    redundancy_.protect_packets(now, {.packets = part,
+                                      .path_index = path_index,
+                                      .is_repair = is_repair,
+                                      .time_left = batch.epoch->get_slot(*oldest) - now - stream.get_demand().reserve,
+                                      .is_behind = pacing_bucket_.get_balance() < 0});
+  }
+}
+
+void LinkSender::handle_timers(Instant now) {
+  redundancy_.handle_timers(now);
+  if (has_report_ && now >= get_progress_time()) send_progress(now);
+}
+
+// The end of a batch is what a full queue drops, so progress goes there only while it is seen to arrive.
+bool LinkSender::can_append_progress() const {
+  const Path& path = paths_.get_best_path();
+  const Duration echo_timeout = path.get_round_trip() + load_.interval + get_relaxed_keepalive_interval(load_.slack);
+  return is_single_stream() && last_progress_time_ - path.get_confirmed_time() < echo_timeout &&
+         last_progress_time_ - progress_loss_time_ > kProgressLossMemory;
+}
+
+bool LinkSender::is_progress_due(Instant now) const {
+  return now - last_progress_time_ >= load_.interval * (follows_ticks() || load_.is_progress_in_batches ? 1 : 6) / 8;
+}
+
+Instant LinkSender::get_progress_time() const {
+  if (follows_ticks() && send_deadline_ == kNever) return last_progress_time_ + kTickTimeout;
+  const bool expects_batch = can_append_progress() && last_batch_time_ >= last_progress_time_;
+  const Duration batch_wait = load_.is_progress_in_batches ? load_.interval : get_hold_timeout(load_.slack);
+  return last_progress_time_ + load_.interval + (expects_batch ? batch_wait / 4 : 0ms);
+}
+
+Instant LinkSender::get_deadline() const {
+  // A peer that has gone silent is not probed until it speaks again.
+  const bool is_probing =
+      has_report_ && (!streams_.empty() || last_progress_time_ < last_report_time_ + 3s + 4 * idle_interval_);
+  const Instant progress_time = is_probing ? align_deadline(get_progress_time(), load_.interval) : kNever;
+  const Instant send_time =
+      send_deadline_ == kNever ? kNever : align_deadline(send_deadline_, std::min<Duration>(load_.interval / 8, 4ms));
+  return std::min({progress_time, send_time, redundancy_.get_deadline()});
+}
+
+LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
+  // Narrow paths look congested whenever they catch up.
+  const Duration degraded_after = paths_.is_narrow() && paths_.has_configured_capacity()
+                                      ? load_.slack / 2
+                                      : std::min<Duration>(kDegradedAfter, load_.slack / 8);
+  const bool is_degraded =
+      now - degraded_since_ > degraded_after || paths_.get_best_path().get_state() == PathState::kSmallMtu;
+  return {.settle_time = paths_.get_settle_time(now, path_index, load_),
+          .interval = load_.interval,
+          .condition = scheduler_.is_draining() ? LinkCondition::kDraining
+                       : is_degraded            ? LinkCondition::kDegraded
+                                                : LinkCondition::kGood,
+          .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
+          .is_narrow = paths_.is_narrow()};
+}
+
+std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkProgress& progress) {
+  std::vector<FeedProgress> entries;
+  entries.reserve(streams_.size());
+  const Instant reachable_slot = now + 3 * get_one_way_delay() + 3ms;
+  for (const auto& stream : streams_) {
+    entries.push_back(stream->describe_progress(now, now - progress.settle_time, reachable_slot,
+                                                scheduler_.get_policy().suppresses_reports));
+  }
+  return entries;
+}
+
+void LinkSender::send_progress(Instant now) {
+  for (const auto& stream : streams_) stream->open_new_epochs(now, get_one_way_delay());
+  update_load(now);
+  needs_progress_ = false;
+  last_progress_time_ = now;
+  const PathList& ranking = paths_.get_ranking();
+  for (uint8_t index = 0; index < static_cast<uint8_t>(paths_.get_count()); ++index) {
+    Path& path = paths_.get_path(index);
+    LinkProgress progress = prepare_progress(now, index);
+    const auto rank = static_cast<size_t>(std::find(ranking.begin(), ranking.end(), index) - ranking.begin());
+    // With no usable path, the first one to return must carry the feeds' progress at once.
+    const bool describes_feeds =
+        rank < std::min(kDescribingPathCount, ranking.size()) || !paths_.get_best_path().is_usable();
+    const auto send = [&](LinkProgress& message) {
+      path.stamp_progress(now, message);
+      Buffer encoded = encode_message(message);
+      if (message.is_padded) encoded.resize(kMaxMessageBytes);
+      connection_.send_message(index, encoded);
+    };
+    // On a single busy path the media itself shows that full-size packets pass.
+    const bool checks_mtu = paths_.get_count() > 1 || now - path.get_last_media_time() > kMediaSilence ||
+                            path.get_state() != PathState::kHealthy;
+    // Only the edges of a large region are probed this rarely, and their padding would be most of a gateway's idle
+    // traffic.
+    const bool pads_rarely = load_.interval > kRareProbeInterval && connection_.get_peer().is_node &&
+                             path.get_state() != PathState::kSmallMtu;
+    if (checks_mtu && path.is_padding_due(now, pads_rarely ? kProbesPerRarePadding * load_.interval : 0s)) {
+      progress.is_padded = true;
+      send(progress);
+      progress.is_padded = false;
+      // On an idle link the small message only tells a small MTU from a cut, once that is in question.
+      if (streams_.empty() && paths_.get_count() == 1 && path.get_state() == PathState::kHealthy &&
+          load_.interval > 200ms)
+        continue;
+    }
+    send_in_parts(progress, describes_feeds ? describe_streams(now, progress) : std::vector<FeedProgress>{},
+                  kMaxMessageBytes - kProgressHeaderBytes, send);
+  }
+}
+
+LinkStatus LinkSender::get_status() const {
+  LinkStatus status{.peer = connection_.get_peer().name, .is_healthy = !paths_.is_degraded()};
+  for (const auto& stream : streams_) status.feed_count += stream->is_live() ? 1 : 0;
+  for (size_t index = 0; index < paths_.get_count(); ++index)
+    status.paths.push_back(paths_.get_path(index).get_status());
+  return status;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,120 @@
+// The sending end of a link: serves the peer's pulls, earliest slot first, within the rates of its paths.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "connection/connection.h"
+#include "link/path_set.h"
+#include "link/redundancy.h"
+#include "link/send_stream.h"
+
+namespace feedrelay {
+
+class Scheduler;
+
+class LinkSender {
+ public:
+  // A peer that is a node may pull any feed. A client may pull only the feed given to set_permitted_feed.
+  LinkSender(Instant now, Scheduler& scheduler, Connection& connection);
+  ~LinkSender();
+  LinkSender(const LinkSender&) = delete;
+  LinkSender& operator=(const LinkSender&) = delete;
+
+  // Returns false if `message` is no valid LinkReport.
+  bool receive_message(Instant now, size_t path_index, Bytes message);
+  void set_permitted_feed(const std::string& feed);
+  void set_shared_rates(const std::vector<DataRate>& path_rates, DataRate other_demand) {
+    paths_.set_shared_rates(path_rates, other_demand);
+  }
+  bool has_shared_rates() const { return paths_.has_shared_rates(); }
+  bool is_narrow() const { return paths_.is_narrow(); }
+  // The peer is a relay in the region of this gateway, so bandwidth is cheaper than CPU time.
+  void set_regional() { is_regional_ = true; }
+  // Sends a message of another protocol on the best path.
+  void send_message(Bytes message) { connection_.send_message(paths_.get_ranking().front(), message); }
+
+  DataRate get_demand() const { return load_.demand; }
+  bool has_live_streams() const { return load_.demand.bytes_per_second > 0; }
+  LinkStatus get_status() const;
+
+ private:
+  friend class Scheduler;
+
+  // For the scheduler.
+  // Sends one batch, or returns false and sets send_deadline_.
+  bool send_batch(Instant now);
+  // Two stages of loading what send_batch reads into the CPU cache, after the link itself.
+  void prefetch_members() const;
+  void prefetch_buffers() const;
+  bool has_work(Instant now) {
+    Instant slot;
+    return find_most_urgent_stream(now, slot) != nullptr;
+  }
+  // Sends due progress messages and copies.
+  void handle_timers(Instant now);
+  Instant get_deadline() const;
+  // True while the link has used no more than its feeds' rate and a small share for repairs.
+  bool is_within_guarantee(Instant now);
+  void remove_streams_of(const FeedOutput& output);
+
+  void apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest);
+  void update_load(Instant now);
+  void update_interval();
+  Duration get_one_way_delay() const { return paths_.get_best_path().get_round_trip() / 2; }
+  // One feed on one path, as towards a subscriber.
+  bool is_single_stream() const { return streams_.size() == 1 && paths_.get_count() == 1; }
+  // Batches, repairs and progress leave together, at the ticks of the feed's output.
+  bool follows_ticks() const { return has_time_for_ticks_ && can_append_progress(); }
+  size_t get_batch_limit(const SendStream& stream, uint8_t path_index, Duration margin) const;
+  // True if a progress message should leave with a batch at `now`.
+  bool is_progress_due(Instant now) const;
+  // When a progress message is sent by itself, unless a batch has carried one.
+  Instant get_progress_time() const;
+  SendStream* find_most_urgent_stream(Instant now, Instant& slot);
+  bool is_suspended(Instant now) const;
+  bool is_rate_available(Instant now, const SendStream& stream, Instant slot);
+  bool can_afford_tag_lists(const Path& path, Duration time_left) const;
+  void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
+  bool can_append_progress() const;
+  bool may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const;
+  void protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
+  void send_progress(Instant now);
+  LinkProgress prepare_progress(Instant now, uint8_t path_index);
+  std::vector<FeedProgress> describe_streams(Instant now, const LinkProgress& progress);
+
+  Scheduler& scheduler_;
+  Connection& connection_;
+  PathSet paths_;
+  LinkLoad load_;
+  absl::InlinedVector<std::unique_ptr<SendStream>, 1> streams_;
+  std::string permitted_feed_;
+  RedundancySender redundancy_;
+
+  TokenBucket pacing_bucket_;
+  TokenBucket guarantee_bucket_;
+  TokenBucket cap_bucket_;
+  TokenBucket report_bucket_;
+
+  Duration idle_interval_ = 1s;
+  Instant last_report_time_;
+  Instant newest_report_send_time_ = kLongAgo;
+  Instant last_progress_time_ = kLongAgo;
+  Instant last_batch_time_ = kLongAgo;
+  Instant progress_loss_time_ = kLongAgo;  // When a report last showed that several progress messages were lost.
+  Instant send_deadline_ = kNever;
+  Instant degraded_since_ = kNever;
+  bool is_regional_ = false;
+  bool has_report_ = false;
+  bool needs_progress_ = false;
+  bool has_time_for_ticks_ = false;
+
+  // The scheduler's bookkeeping.
+  uint64_t id_;
+  bool is_queued_ = false;
+  bool is_paced_ = false;  // The last batch was cut short by a rate limit, and more packets wait.
+  Instant timer_deadline_ = kNever;
+};
+
+}  // namespace feedrelay

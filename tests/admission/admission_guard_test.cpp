@@ -1,0 +1,242 @@
+// Clients that do not follow the protocol, and the tickets that prove admission.
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <algorithm>
+
+#include "admission/admission_ticket.h"
+#include "tests/admission/edge_fixture.h"
+
+namespace feedrelay {
+namespace {
+
+Identity make_holder(const std::string& name, uint32_t max_subscriptions = 0) {
+  return {name, false, {.subscribe_feeds = {"*"}, .max_subscriptions = max_subscriptions}, "serial-" + name};
+}
+
+ClaimReply send_claim(EdgeFixture& fixture, PeerId peer, const Claim& claim) {
+  fixture.edge->receive_message(fixture.now, peer, encode_message(claim));
+  fixture.advance_time(10ms);
+  return decode_message<ClaimReply>(fixture.edge_host.last_messages.at(peer)).value();
+}
+
+Claim make_claim(uint64_t subscription_id, const ClaimReply& admission = {}) {
+  return {1, ClaimKind::kPrimary, "a", subscription_id, admission.ticket, admission.ticket_expiry};
+}
+
+size_t count_subscriptions(const EdgeFixture& fixture) {
+  return fixture.edge->get_status(fixture.now).edges[0].subscription_count;
+}
+
+// The budget of 9.6 Mbit/s admits no newcomer, and the edge has room for one failover.
+constexpr double kFailoverOnlyMbps = 12;
+
+ClaimReply obtain_ticket() {
+  EdgeFixture issuer(100);
+  return send_claim(issuer, issuer.connect_peer(make_holder("alice")), make_claim(7));
+}
+
+TEST(AdmissionGuard, ClientThatSkipsTheDirectoryStillMeetsTheBudgetAndItsGrant) {
+  EdgeFixture fixture(kFailoverOnlyMbps);
+  EXPECT_EQ(send_claim(fixture, fixture.connect_peer(make_holder("alice")), make_claim(1)).denial, Denial::kRegionFull);
+  const PeerId outsider = fixture.connect_peer({.name = "bob", .grant = {.subscribe_feeds = {"b"}}});
+  EXPECT_EQ(send_claim(fixture, outsider, make_claim(2)).denial, Denial::kForbidden);
+  EXPECT_TRUE(fixture.edge_host.permitted_feeds.empty());
+}
+
+TEST(AdmissionGuard, RepairClaimNeedsATicket) {
+  EdgeFixture fixture(100);
+  const PeerId peer = fixture.connect_peer(make_holder("alice"));
+  EXPECT_NE(send_claim(fixture, peer, {1, ClaimKind::kRepair, "a"}).denial, Denial::kNone);
+  EXPECT_TRUE(fixture.edge_host.permitted_feeds.empty());
+}
+
+TEST(AdmissionGuard, EdgeWithoutCpuTimeServesFailoversButNoRepairs) {
+  Claim claim = make_claim(7, obtain_ticket());
+  EdgeFixture fixture(100);
+  fixture.edge_host.utilization = 1;
+  for (int step = 0; step < 20; ++step) fixture.advance_time(100ms);
+  const PeerId peer = fixture.connect_peer(make_holder("alice"));
+  for (const ClaimKind kind : {ClaimKind::kRepair, ClaimKind::kPrimary}) {
+    claim.kind = kind;
+    EXPECT_EQ(send_claim(fixture, peer, claim).denial, Denial::kNone);
+    EXPECT_EQ(fixture.edge_host.permitted_feeds[peer], kind == ClaimKind::kPrimary ? "a" : "");
+  }
+}
+
+TEST(AdmissionGuard, TicketIsBoundToCertificateFeedSubscriptionAndExpiry) {
+  const Claim claim = make_claim(7, obtain_ticket());
+  const auto get_denial = [](const std::string& holder, const Claim& sent, Duration age = 0s) {
+    EdgeFixture fixture(kFailoverOnlyMbps);
+    fixture.advance_time(age);
+    return send_claim(fixture, fixture.connect_peer(make_holder(holder)), sent).denial;
+  };
+  EXPECT_EQ(get_denial("alice", claim), Denial::kNone);
+  EXPECT_EQ(get_denial("bob", claim), Denial::kRegionFull);
+  EXPECT_EQ(get_denial("alice", claim, 7h), Denial::kRegionFull);
+  std::vector<Claim> altered(3, claim);
+  altered[0].feed = "b";
+  altered[1].subscription_id = 8;
+  altered[2].ticket_expiry += 1h;
+  for (const Claim& sent : altered) EXPECT_EQ(get_denial("alice", sent), Denial::kRegionFull);
+}
+
+TEST(AdmissionGuard, TicketIsRenewedWhileTheSubscriptionRuns) {
+  EdgeFixture fixture(100);
+  const PeerId peer = fixture.connect_peer(make_holder("alice"));
+  const ClaimReply admission = send_claim(fixture, peer, make_claim(7));
+  EXPECT_TRUE(send_claim(fixture, peer, make_claim(7, admission)).ticket.empty());
+  fixture.now += 2h;
+  const ClaimReply renewal = send_claim(fixture, peer, make_claim(7, admission));
+  EXPECT_FALSE(renewal.ticket.empty());
+  EXPECT_GT(renewal.ticket_expiry, admission.ticket_expiry + 1h);
+}
+
+TEST(AdmissionGuard, CopiedTicketReplacesTheEarlierClaim) {
+  EdgeFixture fixture(100);
+  const PeerId first = fixture.connect_peer(make_holder("alice"));
+  const ClaimReply admission = send_claim(fixture, first, make_claim(7));
+  send_claim(fixture, fixture.connect_peer(make_holder("alice")), make_claim(7, admission));
+  EXPECT_EQ(count_subscriptions(fixture), 1);
+  EXPECT_EQ(fixture.edge_host.permitted_feeds[first], "");
+}
+
+TEST(AdmissionGuard, CollectedTicketsDoNotLiftTheSubscriptionLimit) {
+  EdgeFixture fixture(1000);
+  std::vector<Claim> claims;
+  for (uint64_t id = 0; id < 30; ++id) {
+    const PeerId peer = fixture.connect_peer(make_holder("alice", 1));
+    claims.push_back(make_claim(id, send_claim(fixture, peer, make_claim(id))));
+    ASSERT_FALSE(claims.back().ticket.empty());
+    fixture.edge->remove_peer(fixture.now, peer, CloseReason::kClosedByPeer);
+    fixture.advance_time(100ms);
+  }
+  for (const Claim& claim : claims) send_claim(fixture, fixture.connect_peer(make_holder("alice", 1)), claim);
+  for (int step = 0; step < 10; ++step) fixture.advance_time(100ms);
+  EXPECT_LE(count_subscriptions(fixture), 4);
+}
+
+TEST(AdmissionGuard, BurstOfCollectedTicketsDoesNotLiftTheSubscriptionLimit) {
+  EdgeFixture fixture(1000);
+  for (uint64_t id = 0; id < 30; ++id) {
+    EdgeFixture issuer(100);
+    const ClaimReply admission = send_claim(issuer, issuer.connect_peer(make_holder("alice", 1)), make_claim(id));
+    const PeerId peer = fixture.connect_peer(make_holder("alice", 1));
+    fixture.edge->receive_message(fixture.now, peer, encode_message(make_claim(id, admission)));
+  }
+  for (int step = 0; step < 10; ++step) fixture.advance_time(100ms);
+  EXPECT_LE(count_subscriptions(fixture), 4);
+}
+
+TEST(AdmissionGuard, RepairClaimsMeetTheSubscriptionLimitWithoutUsingItUp) {
+  EdgeFixture fixture(1000);
+  const auto count_permissions = [&] {
+    return std::ranges::count_if(fixture.edge_host.permitted_feeds,
+                                 [](const auto& entry) { return !entry.second.empty(); });
+  };
+  std::map<PeerId, Claim> claims;
+  const auto add_repair_claims = [&](size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      EdgeFixture issuer(100);
+      const uint64_t id = claims.size();
+      Claim claim = make_claim(id, send_claim(issuer, issuer.connect_peer(make_holder("alice", 1)), make_claim(id)));
+      claim.kind = ClaimKind::kRepair;
+      claims[fixture.connect_peer(make_holder("alice", 1))] = claim;
+    }
+    // Repetitions must not postpone the check.
+    for (int step = 0; step < 100; ++step) {
+      for (const auto& [peer, claim] : claims) fixture.edge->receive_message(fixture.now, peer, encode_message(claim));
+      fixture.advance_time(10ms);
+    }
+  };
+  add_repair_claims(4);
+  EXPECT_EQ(count_permissions(), 4);
+  EXPECT_EQ(send_claim(fixture, fixture.connect_peer(make_holder("alice", 1)), make_claim(99)).denial, Denial::kNone);
+  add_repair_claims(26);
+  EXPECT_LE(count_permissions(), 4 + 1);
+}
+
+TEST(AdmissionGuard, OnlyEdgesReportAndOnlyGatewaysDecide) {
+  EdgeFixture fixture(kFailoverOnlyMbps);
+  const PeerId claimant = fixture.connect_peer(make_holder("alice"));
+  fixture.edge->receive_message(fixture.now, claimant, encode_message(make_claim(1)));
+  for (const Identity& identity : {make_holder("edge"), make_holder("gateway"), make_node_identity("ingest")}) {
+    const PeerId peer = fixture.connect_peer(identity);
+    fixture.edge->receive_message(fixture.now, peer,
+                                  encode_message(EdgeReportReply{.sequence = 9, .decisions = {{1}}}));
+    fixture.directory->receive_message(fixture.now, peer, encode_message(EdgeReport{99, kUnlimitedRate}));
+  }
+  EXPECT_EQ(count_subscriptions(fixture), 0);
+  EXPECT_EQ(fixture.edge->get_status(fixture.now).invalid_messages, 3);
+  EXPECT_EQ(fixture.directory->get_status(fixture.now).edges[0].uplink_rate, DataRate::from_mbps(kFailoverOnlyMbps));
+}
+
+TEST(Ticket, OnlyAnEdgeOfTheRegionWithAValidCertificateCanIssueOne) {
+  NetworkConfig config;
+  config.nodes = {{.name = "near", .region = "eu"}, {.name = "far", .region = "us"}, {"ingest", Role::kIngest, "eu"}};
+  const TicketTerms terms{"serial", "a", "eu"};
+  TicketAuthority verifier(issue_credentials(make_node_identity("verifier")));
+  const auto is_accepted = [&](const Credentials& issuer) {
+    return verifier.verify_ticket(TicketAuthority(issuer).issue_ticket(terms), terms, config);
+  };
+  const Credentials near = issue_credentials(make_node_identity("near"));
+  EXPECT_TRUE(is_accepted(near));
+  EXPECT_TRUE(is_accepted(issue_credentials(make_node_identity("removed"))));
+  EXPECT_FALSE(is_accepted(issue_credentials(make_node_identity("far"))));
+  EXPECT_FALSE(is_accepted(issue_credentials(make_node_identity("ingest"))));
+  EXPECT_FALSE(is_accepted(issue_credentials(make_client_identity("near"))));
+  EXPECT_FALSE(is_accepted(issue_credentials(make_node_identity("near"), Authority::generate())));
+  config.revoked_serials = {near.get_identity().serial};
+  EXPECT_FALSE(is_accepted(near));
+}
+
+// Claims of any kind, in any order and from any number of connections.
+RC_GTEST_PROP(AdmissionGuard, LoadStaysWithinTheUplinkAndMatchesThePermissions,
+              (const std::vector<std::array<uint8_t, 3>>& steps)) {
+  EdgeFixture fixture(50);
+  std::map<uint8_t, Claim> claims;
+  std::map<uint8_t, PeerId> peers;
+  for (const auto& [client, kind, sequence] : steps) {
+    const uint8_t index = client % 8;
+    if (!peers.contains(index)) peers[index] = fixture.connect_peer(make_holder("alice"));
+    Claim& claim = claims.try_emplace(index, make_claim(index % 6)).first->second;
+    claim.kind = static_cast<ClaimKind>(kind % 4);
+    claim.sequence = sequence;
+    send_claim(fixture, peers[index], claim);
+    const auto permitted_count = std::ranges::count_if(fixture.edge_host.permitted_feeds,
+                                                       [](const auto& entry) { return !entry.second.empty(); });
+    RC_ASSERT(count_subscriptions(fixture) <= std::min<size_t>(4, permitted_count));
+  }
+  for (const auto& [index, peer] : peers) fixture.edge->remove_peer(fixture.now, peer, CloseReason::kClosedByPeer);
+  RC_ASSERT(count_subscriptions(fixture) == 0U);
+}
+
+TEST(AdmissionMessages, EdgeReportMayEndBeforeItsUtilization) {
+  Buffer message = encode_message(EdgeReport{.sequence = 5, .utilization_percent = 80});
+  EXPECT_EQ(decode_message<EdgeReport>(message).value().utilization_percent, 80);
+  message.pop_back();
+  EXPECT_EQ(decode_message<EdgeReport>(message).value().sequence, 5);
+}
+
+TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
+  const BudgetRequest request{1ULL << 40, DataRate::from_mbps(1e5), UINT64_MAX, UINT32_MAX, UINT32_MAX, true};
+  const EdgeReport report{1ULL << 40,
+                          kUnlimitedRate,
+                          kUnlimitedRate,
+                          kUnlimitedRate,
+                          UINT32_MAX,
+                          true,
+                          true,
+                          UINT32_MAX,
+                          std::vector<FeedKey>(EdgeReport::kMaxFeeds, UINT32_MAX),
+                          std::vector(EdgeReport::kMaxRequests, request),
+                          100,
+                          kMaxEdgeReportInterval};
+  EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
+  const HolderReport holders{UINT64_MAX, UINT64_MAX, UINT64_MAX,
+                             std::vector(HolderReport::kMaxCounts, HolderCount{UINT64_MAX, UINT32_MAX})};
+  EXPECT_LE(encode_message(holders).size(), kMaxMessageBytes);
+}
+
+}  // namespace
+}  // namespace feedrelay

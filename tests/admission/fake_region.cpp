@@ -1,0 +1,325 @@
+#include "tests/admission/fake_region.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "tests/support/test_credentials.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kProbeInterval = 20ms;
+constexpr Duration kProbeTimeout = 150ms;
+constexpr Duration kHandshakeRetransmitDelay = 100ms;
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kIdleTimeout = 15s;
+constexpr Duration kNodeRedialTimeout = 1s;
+
+}  // namespace
+
+void FakeHost::send_message(PeerId peer, Bytes message) {
+  EXPECT_LE(message.size(), kMaxMessageBytes);
+  sent_bytes += message.size();
+  const auto link = links.find(peer);
+  if (link == links.end() || !link->second.is_established) return;
+  FakeHost& remote = *link->second.remote;
+  if (!region_.can_deliver(*this, remote) || region_.random_.draw_fraction() < region_.options_.loss_fraction) return;
+  region_.schedule(region_.now_ + region_.draw_latency(*this, remote), remote,
+                   [&remote, peer = link->second.remote_peer, bytes = Buffer(message.begin(), message.end())] {
+                     if (remote.links.contains(peer)) remote.service->receive_message(remote.region_.now_, peer, bytes);
+                   });
+}
+
+PeerId FakeHost::connect(Instant /*now*/, const NodeContact& node, Role /*role*/) {
+  ++dial_count;
+  return region_.dial_node(*this, *region_.nodes_.at(node.name));
+}
+
+PeerId FakeHost::probe_edge(Instant /*now*/, const NodeContact& edge) {
+  ++dial_count;
+  return region_.dial_node(*this, *region_.nodes_.at(edge.name), FakeRegion::DialPart::kProbe);
+}
+
+void FakeHost::start_handshake(Instant /*now*/, PeerId edge) {
+  region_.start_dial_part(*this, edge, FakeRegion::DialPart::kRest);
+}
+
+void FakeHost::disconnect(PeerId peer) {
+  const Link link = links.at(peer);
+  links.erase(peer);
+  if (!region_.can_deliver(*this, *link.remote)) return;
+  region_.schedule(region_.now_ + region_.draw_latency(*this, *link.remote), *link.remote,
+                   [this, link] { region_.close_link(*link.remote, link.remote_peer, CloseReason::kClosedByPeer); });
+}
+
+bool FakeHost::is_healthy(Instant now, PeerId edge) const {
+  return !region_.is_blackout && now - links.at(edge).probe_time < kProbeTimeout;
+}
+
+// As on a real link, a message is overdue after three quarters of the timeout.
+Instant FakeHost::get_failure_time(Instant now, PeerId edge) const {
+  const Instant probe_time = links.at(edge).probe_time;
+  return now - probe_time < kProbeTimeout * 3 / 4 ? kNever : probe_time + kProbeTimeout;
+}
+
+Duration FakeHost::get_delay() const { return region_.options_.delay; }
+
+FakeHost* FakeHost::find_pulled_edge() const {
+  return pulled_peer && links.contains(*pulled_peer) ? links.at(*pulled_peer).remote : nullptr;
+}
+
+size_t FakeHost::count_links(Role remote_role) const {
+  return static_cast<size_t>(
+      std::ranges::count_if(links, [&](const auto& entry) { return entry.second.remote->role == remote_role; }));
+}
+
+AdmissionStatus FakeHost::get_status() const {
+  return static_cast<const RelayAdmissionService&>(*service).get_status(region_.now_);
+}
+
+FakeRegion::FakeRegion(const RegionOptions& options)
+    : options_(options), random_(options.seed), config_(std::make_shared<NetworkConfig>()) {
+  for (size_t index = 0; index < options.gateway_count; ++index) {
+    add_node("gateway-" + std::to_string(index), Role::kGateway);
+  }
+  for (size_t index = 0; index < options.edge_count; ++index) add_node("edge-" + std::to_string(index), Role::kEdge);
+  change_config([&](NetworkConfig& config) {
+    for (size_t index = 0; index < options.feed_count; ++index) {
+      config.feeds.push_back({"feed-" + std::to_string(index), "venue", DataRate::from_mbps(options.bitrate_mbps)});
+    }
+  });
+  for (const auto& [name, node] : nodes_) start_node(*node);
+  run_for(500ms);
+}
+
+FakeHost& FakeRegion::add_node(const std::string& name, Role role) {
+  FakeHost& node = *hosts_.emplace_back(std::make_unique<FakeHost>(*this));
+  node.name = name;
+  node.role = role;
+  node.credentials = issue_credentials(make_node_identity(name));
+  node.identity = node.credentials->get_identity();
+  nodes_[name] = &node;
+  change_config([&](NetworkConfig& config) {
+    config.nodes.push_back({.name = name,
+                            .role = role,
+                            .region = "region",
+                            .addresses = {SocketAddress::from_ipv4(0x7f000001, 1)},
+                            .uplink_rate = DataRate::from_mbps(options_.uplink_mbps)});
+  });
+  return node;
+}
+
+void FakeRegion::add_edge() { start_node(add_node("edge-" + std::to_string(options_.edge_count++), Role::kEdge)); }
+
+Environment FakeRegion::make_environment(const Credentials& credentials) {
+  return {nullptr, credentials, random_.draw_bits(), now_, kTestStartWallTime + now_.time_since_epoch()};
+}
+
+void FakeRegion::start_node(FakeHost& node) {
+  const auto create_service = node.role == Role::kEdge ? create_admission_control : create_directory;
+  node.service = create_service(make_environment(*node.credentials), config_, node);
+  poll_host(node);
+}
+
+FakeHost& FakeRegion::add_subscriber(const std::string& feed, const Grant& grant, const std::string& holder) {
+  FakeHost& subscriber = *hosts_.emplace_back(std::make_unique<FakeHost>(*this));
+  subscriber.identity = {holder, false, grant, "serial-" + holder};
+  subscriber.start_time = now_;
+  std::vector<NodeContact> gateways;
+  for (const NodeConfig& node : config_->nodes) {
+    if (node.role == Role::kGateway) gateways.push_back({node.name, node.addresses});
+  }
+  // The selector does not use its credentials.
+  subscriber.service = create_edge_selector(make_environment(*get_gateway(0).credentials), gateways, feed, subscriber);
+  subscribers_.push_back(&subscriber);
+  poll_host(subscriber);
+  return subscriber;
+}
+
+void FakeRegion::add_subscribers(size_t count, Duration duration, size_t feed_count) {
+  for (size_t index = 0; index < count; ++index) {
+    add_subscriber("feed-" + std::to_string(random_.draw_index(feed_count)));
+    run_for(duration / count);
+  }
+}
+
+void FakeRegion::remove_subscriber(FakeHost& subscriber) {
+  while (!subscriber.links.empty()) subscriber.disconnect(subscriber.links.begin()->first);
+  kill_host(subscriber);
+}
+
+void FakeRegion::kill_host(FakeHost& host) {
+  host.service.reset();
+  host.links.clear();
+  host.deadline = kNever;
+  std::erase(subscribers_, &host);
+}
+
+void FakeRegion::change_config(const std::function<void(NetworkConfig&)>& change) {
+  auto config = std::make_shared<NetworkConfig>(*config_);
+  change(*config);
+  config_ = config;
+  for (const auto& [name, node] : nodes_) {
+    if (!node->service) continue;
+    static_cast<RelayAdmissionService&>(*node->service).set_config(now_, config_);
+    poll_host(*node);
+  }
+}
+
+Duration FakeRegion::draw_latency(const FakeHost& from, const FakeHost& to) {
+  return (from.role && to.role ? 1ms : options_.round_trip / 2) + random_.draw_duration(0ms, 1ms);
+}
+
+bool FakeRegion::can_deliver(const FakeHost& from, const FakeHost& to) const {
+  return !from.is_cut && !to.is_cut && to.service;
+}
+
+void FakeRegion::schedule(Instant time, FakeHost& host, std::function<void()> action) {
+  events_.emplace(time, std::pair(&host, std::move(action)));
+}
+
+void FakeRegion::poll_host(FakeHost& host) {
+  Instant deadline = host.service->poll(now_);
+  if (!host.role) {
+    update_pull(host);
+    deadline = host.service->poll(now_);
+  }
+  ASSERT_GT(deadline, now_);
+  if (deadline != host.deadline && deadline != kNever) schedule(deadline, host, {});
+  host.deadline = deadline;
+}
+
+void FakeRegion::run_for(Duration duration) {
+  const Instant end_time = now_ + duration;
+  while (now_ < end_time) {
+    const Instant probe_time{(now_.time_since_epoch() / kProbeInterval + 1) * kProbeInterval};
+    const Instant step_end = std::min(probe_time, end_time);
+    while (!events_.empty() && events_.begin()->first <= step_end) {
+      now_ = events_.begin()->first;
+      auto [host, action] = std::move(events_.extract(events_.begin()).mapped());
+      if (!host->service || (!action && now_ < host->deadline)) continue;
+      if (host->is_paused) {
+        schedule(now_ + 5 * kProbeInterval, *host, std::move(action));
+        continue;
+      }
+      if (action) action();
+      poll_host(*host);
+    }
+    now_ = step_end;
+    if (now_ != probe_time) break;
+    for (const std::unique_ptr<FakeHost>& host : hosts_) {
+      if (host->service && !host->is_paused) probe_links(*host);
+    }
+  }
+}
+
+PeerId FakeRegion::dial_node(FakeHost& from, FakeHost& to, DialPart part) {
+  const PeerId peer{++last_peer_};
+  from.links[peer] = {.remote = &to, .probe_time = now_};
+  start_dial_part(from, peer, part);
+  return peer;
+}
+
+void FakeRegion::start_dial_part(FakeHost& from, PeerId peer, DialPart part) {
+  const FakeHost& to = *from.links.at(peer).remote;
+  const Duration duration = (part == DialPart::kWhole ? 2 : 1) * (draw_latency(from, to) + draw_latency(to, from));
+  schedule(now_ + duration, from,
+           [this, &from, peer, part, dial_time = now_] { attempt_handshake(from, peer, dial_time, part); });
+}
+
+void FakeRegion::attempt_handshake(FakeHost& from, PeerId peer, Instant dial_time, DialPart part) {
+  if (!from.links.contains(peer)) return;
+  FakeHost::Link& link = from.links.at(peer);
+  FakeHost& to = *link.remote;
+  // Any of a handshake's four datagrams may be lost.
+  const int datagram_count = part == DialPart::kWhole ? 4 : 2;
+  if (!can_deliver(from, to) || to.is_paused || random_.draw_fraction() < datagram_count * options_.loss_fraction) {
+    if (now_ - dial_time >= kHandshakeTimeout) return close_link(from, peer, CloseReason::kHandshakeTimeout);
+    return schedule(now_ + kHandshakeRetransmitDelay, from,
+                    [this, &from, peer, dial_time, part] { attempt_handshake(from, peer, dial_time, part); });
+  }
+  if (part == DialPart::kProbe) return static_cast<EdgeSelector&>(*from.service).mark_reachable(now_, peer);
+  ++from.handshake_count;
+  link = {&to, PeerId{++last_peer_}, true, now_};
+  to.links[link.remote_peer] = {&from, peer, true, now_};
+  to.service->add_peer(now_, link.remote_peer, from.identity);
+  poll_host(to);
+  from.service->add_peer(now_, peer, to.identity);
+}
+
+void FakeRegion::close_link(FakeHost& host, PeerId peer, CloseReason reason) {
+  if (!host.links.contains(peer)) return;
+  host.service->remove_peer(now_, peer, reason);
+  host.links.erase(peer);
+}
+
+void FakeRegion::probe_links(FakeHost& host) {
+  std::vector<PeerId> silent_peers;
+  bool has_changed = false;
+  for (auto& [peer, link] : host.links) {
+    if (!link.is_established) continue;
+    const FakeHost& remote = *link.remote;
+    if (can_deliver(host, remote) && !remote.is_paused && remote.links.contains(link.remote_peer))
+      link.probe_time = now_;
+    const bool is_uplink = host.role == Role::kEdge && remote.role == Role::kGateway;
+    if (now_ - link.probe_time >= (is_uplink ? kNodeRedialTimeout : kIdleTimeout)) silent_peers.push_back(peer);
+    const bool is_healthy = host.is_healthy(now_, peer);
+    has_changed |= std::exchange(link.was_healthy, is_healthy) != is_healthy;
+    const bool is_responsive = host.get_failure_time(now_, peer) == kNever;
+    has_changed |= std::exchange(link.was_responsive, is_responsive) != is_responsive;
+  }
+  for (const PeerId peer : silent_peers) close_link(host, peer, CloseReason::kIdleTimeout);
+  if (host.role == Role::kEdge) {
+    const EdgeLoadStatus status = host.get_status().edges[0];
+    peak_fill_ = std::max(peak_fill_, status.load / status.uplink_rate);
+    for (size_t index = 0; index < options_.gateway_count; ++index) {
+      const auto leads_to_gateway = [&](const auto& entry) { return entry.second.remote == &get_gateway(index); };
+      if (std::ranges::none_of(host.links, leads_to_gateway)) dial_node(host, get_gateway(index));
+    }
+  }
+  if (!host.role && has_changed) static_cast<EdgeSelector&>(*host.service).review_edges(now_);
+  poll_host(host);
+}
+
+void FakeRegion::update_pull(FakeHost& subscriber) {
+  auto& selector = static_cast<EdgeSelector&>(*subscriber.service);
+  const std::span<const PeerId> edges = selector.get_edges();
+  const auto edge = std::ranges::find_if(edges, [&](PeerId peer) { return subscriber.is_healthy(now_, peer); });
+  if (edge != edges.end() && *edge != subscriber.pulled_peer) {
+    selector.set_pulling(now_, *edge, true);
+    if (subscriber.pulled_peer) selector.set_pulling(now_, *subscriber.pulled_peer, false);
+    subscriber.pulled_peer = *edge;
+  }
+  if (!subscriber.is_accepted()) return;
+  subscriber.delivery_time = std::min(subscriber.delivery_time, now_);
+  subscriber.longest_outage = std::max(subscriber.longest_outage, now_ - subscriber.delivery_time);
+  const FakeHost* remote = subscriber.find_pulled_edge();
+  if (remote == nullptr || !can_deliver(subscriber, *remote) || remote->is_paused) return;
+  const auto link = remote->links.find(subscriber.links.at(*subscriber.pulled_peer).remote_peer);
+  if (link != remote->links.end() && !link->second.permitted_feed.empty()) subscriber.delivery_time = now_;
+}
+
+size_t FakeRegion::count_accepted() const {
+  return static_cast<size_t>(std::ranges::count_if(subscribers_, &FakeHost::is_accepted));
+}
+
+size_t FakeRegion::count_dials() const {
+  size_t count = 0;
+  for (const FakeHost* subscriber : subscribers_) count += subscriber->dial_count;
+  return count;
+}
+
+size_t FakeRegion::count_handshakes() const {
+  size_t count = 0;
+  for (const FakeHost* subscriber : subscribers_) count += subscriber->handshake_count;
+  return count;
+}
+
+Duration FakeRegion::get_longest_outage() const {
+  Duration longest{};
+  for (const FakeHost* subscriber : subscribers_) longest = std::max(longest, subscriber->longest_outage);
+  return longest;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,146 @@
+#include "connection/tag_lists.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/random.h"
+#include "connection/connection_frames.h"
+#include "tests/support/test_endpoint.h"
+#include "tests/support/test_feed.h"
+#include "wire/codec.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kPacketCount = 220;
+constexpr size_t kListCount = 5;
+
+bool is_list(const SentDatagram& datagram) {
+  return datagram.get_type() == DatagramType::kControl && datagram.bytes.size() > kMaxMessageBytes;
+}
+
+bool is_untagged(const SentDatagram& datagram) {
+  return load_integer<Block>(Datagram::from_bytes(datagram.bytes).tag) == Block{};
+}
+
+class TagListsTest : public testing::Test, protected EndpointPair {
+ protected:
+  TagListsTest() {
+    receiver_.connection->enable_media_input();
+    EXPECT_EQ(send_batch(), kPacketCount);
+    EXPECT_EQ(count_sent(is_untagged), 0U) << "the peer has not named its formats yet";
+  }
+
+  // Returns the number of its packets that were delivered.
+  size_t send_batch(size_t packet_count = kPacketCount, size_t payload_bytes = 1316) {
+    receiver_.sequences.clear();
+    network.history.clear();
+    std::vector<PacketRef> references;
+    std::vector<const Packet*> packets;
+    while (packets.size() < packet_count) {
+      references.push_back(make_test_packet(EpochId{1}, next_sequence_++, 1s, false, payload_bytes));
+      packets.push_back(references.back().get());
+    }
+    server.accepted.back().connection->allow_tag_lists(network.get_time());
+    server.accepted.back().connection->send_media(0, packets, {});
+    network.run_for(100ms);
+    return std::set(receiver_.sequences.begin(), receiver_.sequences.end()).size();
+  }
+
+  size_t count_sent(bool (*is_match)(const SentDatagram&)) const {
+    return static_cast<size_t>(std::ranges::count_if(network.history, is_match));
+  }
+
+  void drop_lists(const std::set<size_t>& indexes) {
+    network.filter = [indexes, index = size_t{0}](SentDatagram& datagram) mutable {
+      return !is_list(datagram) || !indexes.contains(index++);
+    };
+  }
+
+  RecordingHandler& receiver_ = connect();
+  Sequence next_sequence_ = 0;
+};
+
+TEST_F(TagListsTest, EachSendHasOneListOfThePacketsSize) {
+  EXPECT_EQ(send_batch(), kPacketCount);
+  EXPECT_TRUE(std::ranges::is_sorted(receiver_.sequences));
+  EXPECT_EQ(count_sent(is_untagged), kPacketCount);
+  EXPECT_EQ(count_sent(is_list), kListCount);
+  for (const SentDatagram& datagram : network.history) EXPECT_EQ(datagram.bytes.size(), 1359U);
+}
+
+TEST_F(TagListsTest, ShortBatchesAndOtherSizesKeepTheirTags) {
+  for (const auto& [count, size] : {std::pair<size_t, size_t>{5, 1316}, {100, 188}, {100, 1400}}) {
+    EXPECT_EQ(send_batch(count, size), count);
+    EXPECT_EQ(count_sent(is_untagged), 0U);
+  }
+}
+
+TEST_F(TagListsTest, TheLossOfAnyOneListCostsNoPackets) {
+  for (const size_t packet_count : {kPacketsPerSend + 1, kMaxBatchPackets, kPacketCount, kMaxBurstPackets}) {
+    for (size_t index = 0; index * kPacketsPerSend < packet_count; ++index) {
+      drop_lists({index});
+      EXPECT_EQ(send_batch(packet_count), packet_count) << "list " << index;
+      EXPECT_EQ(count_sent(is_untagged), packet_count);
+    }
+  }
+}
+
+TEST_F(TagListsTest, PacketsWithoutAListAreNotDeliveredAndAreCounted) {
+  drop_lists({1, 2});
+  EXPECT_EQ(send_batch(), kPacketCount - kPacketsPerSend);
+  EXPECT_EQ(send_batch(), kPacketCount);
+  EXPECT_EQ(send_batch(), kPacketCount);
+  EXPECT_EQ(client.get_counters().unlisted_datagrams, kPacketsPerSend);
+}
+
+TEST_F(TagListsTest, NoAlteredPacketIsDelivered) {
+  size_t offset = 0;
+  network.filter = [&](SentDatagram& datagram) {
+    if (is_untagged(datagram)) datagram.bytes[offset++ * 7 % datagram.bytes.size()] ^= 0x40;
+    return true;
+  };
+  EXPECT_EQ(send_batch(), 0U);
+  EXPECT_EQ(offset, kPacketCount);
+}
+
+TEST_F(TagListsTest, AnAlteredListAuthenticatesNothing) {
+  network.filter = [](SentDatagram& datagram) {
+    if (is_list(datagram)) datagram.bytes[1340] ^= 1;
+    return true;
+  };
+  EXPECT_EQ(send_batch(), 0U);
+  EXPECT_EQ(client.get_counters().unauthenticated_datagrams, kListCount);
+}
+
+TEST_F(TagListsTest, HeavyReorderingPausesTheLists) {
+  Random random(1);
+  network.filter = [&](SentDatagram& datagram) {
+    datagram.delay += random.draw_duration(0ms, 5ms);
+    return true;
+  };
+  for (int batch = 0; batch < 5; ++batch) send_batch();
+  EXPECT_EQ(send_batch(), kPacketCount);
+  EXPECT_EQ(count_sent(is_untagged), 0U);
+}
+
+TEST(TagList, RejectsAFrameThatIsShorterThanItsCountOrTooLong) {
+  uint64_t unlisted_count = 0;
+  TagList list(unlisted_count);
+  for (size_t count = 0; count < 256; ++count) {
+    Buffer frame(2 + count * kListedTagBytes);
+    frame[0] = kTagListFrameType;
+    frame[1] = static_cast<uint8_t>(count);
+    EXPECT_EQ(list.read_frame(frame), count <= kMaxListedPackets);
+    EXPECT_FALSE(list.read_frame(Bytes(frame).first(frame.size() - 1)));
+  }
+}
+
+TEST(MediaFormatsFrame, AnEarlierVersionReadsNoLists) {
+  const auto frame = decode_message<MediaFormatsFrame>(Buffer{MediaFormatsFrame::kType, 1, 1});
+  EXPECT_TRUE(frame && frame->reads_bundles && !frame->reads_tag_lists);
+}
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,55 @@
+#include "link/clock_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace feedrelay {
+namespace {
+
+struct ClockCase {
+  double drift_ppm = 0;
+  Duration extra_inbound_delay{};
+  Duration extra_outbound_delay{};
+  Duration jitter{};
+};
+
+class ClockEstimatorTest : public testing::TestWithParam<ClockCase> {};
+
+// The extra delays begin after 10 s, and last for the rest of an hour.
+TEST_P(ClockEstimatorTest, StaysWithinFiveMillisecondsOfTheTrueOffset) {
+  const ClockCase& parameters = GetParam();
+  ClockEstimator estimator;
+  Random random(1);
+  Duration max_error{};
+  for (Duration time{}; time < 1h; time += 70ms) {
+    const Duration offset = 1234ms + scale_duration(time, parameters.drift_ppm * 1e-6);
+    const int extra_factor = time > 10s ? 1 : 0;
+    const Duration inbound =
+        75ms + extra_factor * parameters.extra_inbound_delay + random.draw_duration(0s, parameters.jitter);
+    const Duration outbound =
+        75ms + extra_factor * parameters.extra_outbound_delay + random.draw_duration(0s, parameters.jitter);
+    estimator.add_sample(Instant{time}, 0, inbound + offset, outbound - offset);
+    if (time > 2s) max_error = std::max(max_error, std::chrono::abs(estimator.get_offset().value_or(0s) - offset));
+  }
+  EXPECT_LT(to_milliseconds(max_error), 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(DriftAndRouteChanges, ClockEstimatorTest,
+                         testing::Values(ClockCase{200, 0ms, 0ms, 8ms}, ClockCase{-200, 0ms, 0ms, 8ms},
+                                         ClockCase{0, 100ms, 0ms, 3ms}, ClockCase{100, 100ms, 0ms, 3ms},
+                                         ClockCase{-100, 100ms, 0ms, 3ms}, ClockCase{100, 0ms, 100ms, 3ms},
+                                         ClockCase{-100, 0ms, 100ms, 3ms}, ClockCase{100, 30ms, 60ms, 3ms}));
+
+TEST(ClockEstimatorQueueTest, IgnoresAQueueThatMovesToTheOtherDirection) {
+  ClockEstimator estimator;
+  for (Duration time{}; time < 15s; time += 100ms) {
+    const Duration inbound_queue = time >= 3s && time < 9s ? 130ms : 0ms;
+    const Duration outbound_queue = time >= 9s ? 130ms : 0ms;
+    estimator.add_sample(Instant{time}, 0, 75ms + inbound_queue + 1234ms, 75ms + outbound_queue - 1234ms);
+    ASSERT_EQ(estimator.get_offset(), 1234ms) << to_seconds(time);
+  }
+}
+
+}  // namespace
+}  // namespace feedrelay

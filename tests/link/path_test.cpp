@@ -1,0 +1,42 @@
+#include "link/path.h"
+
+#include <gtest/gtest.h>
+
+namespace feedrelay {
+namespace {
+
+class PathTest : public testing::Test {
+ protected:
+  // One progress interval, whose report arrives at once.
+  void exchange_messages(DataRate demand, size_t packet_count, size_t lost_count) {
+    now_ += 100ms;
+    path.record_media(now_, packet_count, packet_count * 1000);
+    LinkProgress progress;
+    path.stamp_progress(now_, progress);
+    report_.send_time = now_;
+    report_.echo = Echo{now_, now_};
+    report_.counts.sent_count = progress.sent_count;
+    report_.counts.received_count += packet_count - lost_count + 1;
+    report_.counts.received_bytes += (packet_count - lost_count) * 1000;
+    const LinkLoad load{.demand = demand, .slack = 2s, .interval = 100ms, .margin = 2s};
+    path.receive_report(now_, report_, load);
+    path.update_state(now_, load, std::nullopt);
+  }
+
+  Path path;
+
+ private:
+  Instant now_{1h};
+  LinkReport report_;
+};
+
+TEST_F(PathTest, AStandbyLinkHasCapacityAfterHeavyLoss) {
+  constexpr DataRate kDemand = DataRate::from_mbps(20);
+  for (int index = 0; index < 20; ++index) exchange_messages(kDemand, 250, 125);
+  ASSERT_LT(path.get_capacity(), kDemand);
+  for (int index = 0; index < 20; ++index) exchange_messages({}, 0, 0);
+  EXPECT_GT(path.get_capacity(), kDemand * 2);
+}
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,127 @@
+// The sends and pulls that a feed with a short delay costs.
+#include <gtest/gtest.h>
+
+#include "routing/feed_puller.h"
+#include "tests/support/test_link.h"
+
+namespace feedrelay {
+namespace {
+
+class ShortSlackTest : public testing::Test, protected TestRelay {
+ protected:
+  ShortSlackTest() {
+    feed.set_parameters({300ms, DataRate::from_mbps(30)});
+    publish_frame(1);
+    receive_report(subscriber, make_report());
+    run_for(20ms);
+    subscriber.connection.packets.clear();
+    subscriber.connection.batch_count = 0;
+  }
+
+  void publish_frame(size_t packet_count) {
+    publish_packets(packet_count);
+    run_for(1us);
+  }
+
+  Downstream& subscriber = add_downstream(false);
+};
+
+TEST_F(ShortSlackTest, AFrameLeavesAtOnceInOneBatch) {
+  publish_frame(60);
+  EXPECT_EQ(subscriber.connection.packets.size(), 60);
+  EXPECT_EQ(subscriber.connection.batch_count, 1);
+}
+
+TEST_F(ShortSlackTest, ASmoothStreamLeavesInBatches) {
+  constexpr size_t kPacketCount = 200;
+  for (size_t index = 0; index < kPacketCount; ++index) {
+    publish_frame(1);
+    run_for(400us);
+  }
+  run_for(6ms);
+  EXPECT_EQ(subscriber.connection.packets.size(), kPacketCount);
+  EXPECT_LT(subscriber.connection.batch_count, kPacketCount / 10);
+}
+
+TEST_F(ShortSlackTest, ALateArrivalWaitsForTheNextFrameWhileItHasTime) {
+  const Sequence first_hole = std::exchange(published_end, published_end + 2);
+  const WallTime timestamp = get_wall_time();
+  publish_frame(10);
+  receive_packet(first_hole, timestamp);
+  run_for(20ms);
+  publish_frame(10);
+  EXPECT_EQ(subscriber.connection.packets.size(), 21);
+  EXPECT_EQ(subscriber.connection.batch_count, 2);
+
+  run_for(260ms);
+  receive_packet(first_hole + 1, timestamp);
+  run_for(6ms);
+  EXPECT_EQ(subscriber.connection.packets.back()->get_header().sequence, first_hole + 1);
+}
+
+TEST_F(ShortSlackTest, PacketsWithoutARepairRoundGetParityOnABusyHost) {
+  scheduler.set_utilization(1);
+  for (int index = 0; index < 20; ++index) receive_packet(published_end++, get_wall_time());
+  now += 280ms;
+  receive_report(subscriber, make_report());
+  run_for(15ms);
+  EXPECT_GT(scheduler.get_counters().redundant_packets, 0);
+}
+
+TEST_F(ShortSlackTest, FreshPacketsNearTheirSlotsAreNoBacklog) {
+  constexpr Duration kTransit = 230ms;
+  run_for(kTransit + 10ms);
+  LinkProgress progress = make_progress();
+  progress.entries[0].epochs[0].info.heartbeat -= kTransit;
+  receive_progress(progress);
+  for (int index = 0; index < 50; ++index) receive_packet(published_end++, get_wall_time() - kTransit, 1316);
+  now += 20ms;  // A progress message is due before the batch.
+  receive_report(subscriber, make_report());
+  run_for(10ms);
+  EXPECT_EQ(scheduler.get_counters().repair_packets, 0);
+  EXPECT_EQ(subscriber.connection.packets.size(), 50);
+}
+
+TEST_F(ShortSlackTest, ALagAddsNoStandbyWhileTheWorkerIsSaturated) {
+  RecordingConnection other_connection(true);
+  LinkReceiver other_link("other", 1, feed.get_parameters().delay, 50ms);
+  other_link.attach(now, &other_connection);
+  const std::array<FeedPuller::Candidate, 2> candidates{{{&upstream}, {&other_link}}};
+  FeedPuller puller(feed, {.lag_fraction = 0.2});
+  // Both upstreams announce packets that never arrive. Returns whether the second one was pulled from.
+  const auto lag_for = [&](Duration duration, bool is_saturated) {
+    bool has_pulled = false;
+    for (const Instant end_time = now + duration; now < end_time; run_for(10ms)) {
+      ++published_end;
+      receive_progress(make_progress());
+      other_link.receive_message(now, 0, encode_message(make_progress()));
+      puller.update(now, candidates, is_saturated);
+      has_pulled |= puller.is_pulling_from(&other_link);
+    }
+    return has_pulled;
+  };
+  EXPECT_FALSE(lag_for(500ms, true));
+  EXPECT_TRUE(lag_for(2s, false));
+  EXPECT_FALSE(lag_for(100ms, true));
+}
+
+TEST_F(ShortSlackTest, ALagDoesNotMultiplyProgressMessages) {
+  const auto count_messages = [&](Duration lag) {
+    subscriber.connection.messages.clear();
+    for (const Instant end_time = now + 1s; now < end_time; run_for(20ms)) {
+      LinkProgress progress = make_progress();
+      progress.entries[0].epochs[0].info.heartbeat -= lag;
+      receive_progress(progress);
+      LinkReport report = make_report();
+      report.idle_interval = 1s;
+      receive_report(subscriber, report);
+    }
+    return subscriber.connection.messages.size();
+  };
+  const size_t usual_count = count_messages(0ms);
+  EXPECT_LT(usual_count, 70);
+  EXPECT_LT(count_messages(250ms), usual_count * 5 / 4);
+}
+
+}  // namespace
+}  // namespace feedrelay
