@@ -16,9 +16,6 @@ constexpr double kGuaranteeFactor = 1.1;
 constexpr double kCapFactor = 2.5;
 // Above the feed's own pacing, so that a stream that keeps up is not paced twice.
 constexpr double kPacingHeadroom = 1.1;
-// Ten times what a receiver with 64 feeds on four paths sends at the shortest progress interval.
-constexpr DataRate kMaxNodeReportRate{200'000};
-constexpr DataRate kMaxClientReportRate{2'000};
 constexpr Duration kLongestBatch = 90ms;
 constexpr Duration kMinProbeInterval = 6ms;
 // From this rate on, a link's media shows that it is alive between two progress messages.
@@ -36,19 +33,6 @@ constexpr Duration kDegradedAfter = 300ms;
 constexpr size_t kProgressHeaderBytes = 80;
 // Feeds are described on this many paths. The other paths are only probed.
 constexpr size_t kDescribingPathCount = 2;
-// A feed is scheduled for its most distant subscriber, so one that overstates its distance would cost the others their
-// batching, and the links upstream their spare capacity.
-constexpr Duration kMaxClientReserve = 500ms;
-
-// The rate limit counts reports, so the work per report must be bounded too. A client pulls one feed.
-bool is_possible_report(const LinkReport& report, const Identity& peer) {
-  return (peer.is_node || report.entries.size() <= 1) &&
-         std::all_of(report.entries.begin(), report.entries.end(), [&](const FeedRequest& request) {
-           return request.epochs.size() <= Feed::kMaxEpochCount &&
-                  request.path_vector.size() <= (peer.is_node ? kMaxPathVectorSize : 0);
-         });
-}
-
 }  // namespace
 
 LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection)
@@ -65,17 +49,6 @@ LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection
 
 LinkSender::~LinkSender() { scheduler_.remove_link(*this); }
 
-void LinkSender::set_permitted_feed(const std::string& feed) {
-  permitted_feed_ = feed;
-  erase_if(streams_, [&](const auto& stream) { return stream->get_feed().get_name() != feed; });
-  scheduler_.schedule_timer(*this);
-}
-
-void LinkSender::remove_streams_of(const FeedOutput& output) {
-  erase_if(streams_, [&](const auto& stream) { return &stream->get_output() == &output; });
-  scheduler_.schedule_timer(*this);
-}
-
 void LinkSender::prefetch_members() const {
   __builtin_prefetch(&connection_);
   if (!streams_.empty()) prefetch_object(*streams_.front());
@@ -84,65 +57,6 @@ void LinkSender::prefetch_members() const {
 void LinkSender::prefetch_buffers() const {
   connection_.prefetch_send_state();
   if (!streams_.empty()) streams_.front()->prefetch_buffers();
-}
-
-bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) {
-  const DataRate report_rate = connection_.get_peer().is_node ? kMaxNodeReportRate : kMaxClientReportRate;
-  report_bucket_.refill(now, report_rate, report_rate.get_bytes(200ms));
-  if (report_bucket_.get_balance() < 0) return false;
-  report_bucket_.consume(1);
-  const auto report = decode_message<LinkReport>(message);
-  if (!report || !is_possible_report(*report, connection_.get_peer())) return false;
-
-  last_report_time_ = now;
-  const Duration idle_interval = std::clamp<Duration>(report->idle_interval, 5ms, 2s);
-  // Until the peer has echoed a progress message it has no clock offset, and this end no round trip.
-  needs_progress_ |= !has_report_ || idle_interval < idle_interval_;
-  has_report_ = true;
-  idle_interval_ = idle_interval;
-  const bool had_round_trip = paths_.get_best_path().has_round_trip();
-  // The echo of the arrival time is the peer's sample of this clock.
-  paths_.receive_report(now - connection_.get_message_wait(), path_index, *report, load_);
-  if (!had_round_trip) update_load(now);
-  const Path& path = paths_.get_path(path_index);
-  if (had_round_trip && has_live_streams() &&
-      now - path.get_confirmed_time() > path.get_round_trip() + load_.interval * 5 / 2)
-    progress_loss_time_ = now;
-
-  // A report that was overtaken may still list holes, but must not undo a newer change of mode.
-  const bool is_newest = report->send_time >= newest_report_send_time_;
-  newest_report_send_time_ = std::max(newest_report_send_time_, report->send_time);
-  const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
-  for (const FeedRequest& request : report->entries) {
-    // A stream that started now would send its oldest packets to the peer's previous address.
-    const bool must_wait = request.mode == PullMode::kLive && connection_.is_address_pending(path_index);
-    apply_request(now, request, horizon, is_newest && !must_wait);
-  }
-  if (needs_progress_) send_progress(now);
-  if (!report->entries.empty()) scheduler_.wake_link(now, *this);
-  scheduler_.schedule_timer(*this);
-  return true;
-}
-
-void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest) {
-  auto stream = std::find_if(streams_.begin(), streams_.end(),
-                             [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
-  const bool is_same_mode =
-      stream != streams_.end() && request.mode == ((*stream)->is_live() ? PullMode::kLive : PullMode::kStandby);
-  if (!is_newest && !is_same_mode) return;
-  if (request.mode != PullMode::kLive && request.mode != PullMode::kStandby) {
-    if (stream != streams_.end()) streams_.erase(stream);
-    return;
-  }
-  if (stream == streams_.end()) {
-    if (!connection_.get_peer().is_node && request.feed != permitted_feed_) return;
-    FeedOutput* output = scheduler_.open_output(now, request.feed);
-    if (output == nullptr) return;
-    stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
-  }
-  needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay());
-  if (!connection_.get_peer().is_node) (*stream)->limit_reserve(std::min(get_one_way_delay(), kMaxClientReserve));
-  scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
 }
 
 void LinkSender::update_load(Instant now) {
@@ -400,17 +314,6 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
                                                 : LinkCondition::kGood,
           .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
           .is_narrow = paths_.is_narrow()};
-}
-
-std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkProgress& progress) {
-  std::vector<FeedProgress> entries;
-  entries.reserve(streams_.size());
-  const Instant reachable_slot = now + 3 * get_one_way_delay() + 3ms;
-  for (const auto& stream : streams_) {
-    entries.push_back(stream->describe_progress(now, now - progress.settle_time, reachable_slot,
-                                                scheduler_.get_policy().suppresses_reports));
-  }
-  return entries;
 }
 
 void LinkSender::send_progress(Instant now) {
