@@ -12,13 +12,19 @@ std::string describe_feeds(std::string_view key, const std::vector<std::string>&
   return patterns.empty() ? "" : fmt::format("{}: {}\n", key, fmt::join(patterns, ","));
 }
 
+std::string format_time(WallTime time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
 }  // namespace
 
 std::string describe_identity(const Identity& identity) {
   const Grant& grant = identity.grant;
-  std::string text =
-      fmt::format("{}: {}\nserial: {}\nexpires: {:%FT%TZ}\n", identity.is_node ? "node" : "client", identity.name,
-                  identity.serial, fmt::gmtime(std::chrono::system_clock::to_time_t(identity.expiry)));
+  std::string text = fmt::format("{}: {}\nserial: {}\nexpires: {}\n", identity.is_node ? "node" : "client",
+                                 identity.name, identity.serial, format_time(identity.expiry));
+  if (grant.not_before != WallTime{}) text += fmt::format("not_before: {}\n", format_time(grant.not_before));
+  if (!grant.region.empty()) text += fmt::format("region: {}\n", grant.region);
+  if (!grant.venue.empty()) text += fmt::format("venue: {}\n", grant.venue);
   text += describe_feeds("publish", grant.publish_feeds);
   text += describe_feeds("subscribe", grant.subscribe_feeds);
   text += describe_feeds("replay", grant.replay_feeds);

@@ -83,7 +83,10 @@ void ArchiveSession::send_refusal(std::string reason) {
 
 void ArchiveSession::process_offer(SaveOffer offer) {
   if (offer.epochs.size() > kMaxOfferedEpochs) return channel_.close();
-  if (context_.config->find_feed(offer.feed) == nullptr) return send_refusal("network.toml does not declare this feed");
+  const FeedConfig* const feed = context_.config->find_feed(offer.feed);
+  if (feed == nullptr) return send_refusal("network.toml does not declare this feed");
+  if (!peer_.grant.covers_venue(feed->venue))
+    return send_refusal(fmt::format("the grant of {} is for another venue than this feed's", peer_.name));
   if (offer_ && offer_->send_time > offer.send_time) return;
   channel_.set_receive_limits({kMaxMessageBytesFromClient});
   source_.clear_available();

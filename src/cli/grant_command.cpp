@@ -9,6 +9,7 @@
 #include "admin/credential_files.h"
 #include "admin/grant_record.h"
 #include "cli/command.h"
+#include "cli/selection_options.h"
 
 namespace feedrelay {
 namespace {
@@ -24,6 +25,7 @@ struct GrantOptions {
   std::string region;
   std::vector<std::string> feeds;
   std::optional<std::string> expiry;
+  std::optional<std::string> not_before;
   bool excludes_replay = false;
   uint32_t priority = 0;
   uint32_t max_subscriptions = 0;
@@ -40,6 +42,15 @@ Result<WallTime> get_expiry(const GrantOptions& options) {
     return make_error("--expires {} is not within the next {} years", *options.expiry, kMaxLifetime.count());
   }
   return absl::ToChronoTime(expiry);
+}
+
+Result<WallTime> get_start_time(const GrantOptions& options, WallTime expiry) {
+  std::optional<WallTime> start_time;
+  const Result<> parsed = parse_time("--not-before", options.not_before, std::chrono::system_clock::now(), start_time);
+  if (!parsed) return tl::unexpected(parsed.error());
+  if (start_time >= expiry)
+    return make_error("--not-before {} is not before the grant's expiry; pass a later --expires", *options.not_before);
+  return start_time.value_or(WallTime{});
 }
 
 // Returns a profile without credentials.
@@ -81,9 +92,10 @@ Result<Grant> build_grant(const NetworkConfig& config, const GrantOptions& optio
     return Grant{.subscribe_feeds = options.feeds,
                  .replay_feeds = options.excludes_replay ? std::vector<std::string>{} : options.feeds,
                  .priority = options.priority,
-                 .max_subscriptions = options.max_subscriptions};
+                 .max_subscriptions = options.max_subscriptions,
+                 .region = options.region};
   }
-  Grant grant{.publish_feeds = options.feeds};
+  Grant grant{.publish_feeds = options.feeds, .venue = *options.venue};
   for (const FeedConfig& feed : config.feeds) {
     if (feed.venue == options.venue) {
       if (options.feeds.empty()) grant.publish_feeds.push_back(feed.name);
@@ -100,10 +112,13 @@ Result<Profile> issue_profile(const GrantOptions& options) {
   if (!config) return tl::unexpected(config.error());
   Result<Profile> profile = collect_contacts(*config, options);
   if (!profile) return profile;
-  const Result<Grant> grant = build_grant(*config, options);
+  Result<Grant> grant = build_grant(*config, options);
   if (!grant) return tl::unexpected(grant.error());
   const Result<WallTime> expiry = get_expiry(options);
   if (!expiry) return tl::unexpected(expiry.error());
+  const Result<WallTime> start_time = get_start_time(options, *expiry);
+  if (!start_time) return tl::unexpected(start_time.error());
+  grant->not_before = *start_time;
   const Identity identity{.name = options.name, .grant = *grant, .expiry = *expiry};
   return load_authority(options.config_path)
       .and_then([&](const Authority& authority) { return authority.issue(identity); })
@@ -145,6 +160,9 @@ CommandAction define_command(CLI::App& command) {
   CLI::Option* feeds =
       command.add_option("--feeds", options->feeds, "Comma-separated feed names; * matches any text")->delimiter(',');
   command.add_option("--expires", options->expiry, "Such as 2030-07-20T18:00:00Z (default: in 365 days)");
+  command.add_option("--not-before", options->not_before,
+                     "The start of the rights, live and recorded: such as 2030-06-11T18:00:00Z, or now "
+                     "(default: none, so earlier recordings are included)");
 
   CLI::App* kind = command.add_option_group("Kind of client")->require_option(1);
   kind->set_help_all_flag();

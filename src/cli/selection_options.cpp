@@ -34,6 +34,19 @@ std::optional<absl::Time> parse_any_time(const std::string& text, WallTime now) 
   return std::nullopt;
 }
 
+template <class Number>
+Result<> parse_number(const char* option, const std::optional<std::string>& text, uint64_t maximum,
+                      std::optional<Number>& number) {
+  if (!text) return {};
+  uint64_t value = 0;
+  if (!absl::SimpleAtoi(*text, &value) || value > maximum)
+    return make_error("{} {} is invalid; expected a number from 0 to {}", option, quote_text(*text), maximum);
+  number = Number{value};
+  return {};
+}
+
+}  // namespace
+
 Result<> parse_time(const char* option, const std::optional<std::string>& text, WallTime now,
                     std::optional<WallTime>& time) {
   if (!text) return {};
@@ -47,19 +60,6 @@ Result<> parse_time(const char* option, const std::optional<std::string>& text, 
       std::clamp(absl::ToChronoNanoseconds(*parsed - absl::UnixEpoch()), Duration{}, kNever.time_since_epoch())};
   return {};
 }
-
-template <class Number>
-Result<> parse_number(const char* option, const std::optional<std::string>& text, uint64_t maximum,
-                      std::optional<Number>& number) {
-  if (!text) return {};
-  uint64_t value = 0;
-  if (!absl::SimpleAtoi(*text, &value) || value > maximum)
-    return make_error("{} {} is invalid; expected a number from 0 to {}", option, quote_text(*text), maximum);
-  number = Number{value};
-  return {};
-}
-
-}  // namespace
 
 void add_selection_options(CLI::App& command, SelectionArguments& arguments) {
   command

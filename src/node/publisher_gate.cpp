@@ -96,7 +96,9 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   if (!matches_feed(identity.grant.publish_feeds, request.feed)) return {Decision::kRefused, "forbidden"};
   const FeedConfig* feed = config_->find_feed(request.feed);
   if (feed == nullptr) return {Decision::kRefused, "unknown_feed"};
-  if (feed->venue != venue_) return {Decision::kRefused, "wrong_venue"};
+  if (feed->venue != venue_ || !identity.grant.covers_venue(feed->venue)) return {Decision::kRefused, "wrong_venue"};
+  const Duration time_to_start = identity.grant.not_before - session.connection->get_environment().get_wall_time(now);
+  if (time_to_start > 0s) return {Decision::kRefused, "grant_not_started", time_to_start};
 
   session.first_request_time = std::min(session.first_request_time, now);
   if (Session* incumbent = find_publisher(request.feed)) {

@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "link/bonding_mode.h"
 #include "security/credentials.h"
+#include "security/revocation.h"
 
 namespace feedrelay {
 
@@ -59,7 +60,8 @@ struct NetworkConfig {
   std::vector<NodeConfig> nodes;
   std::vector<FeedConfig> feeds;
   std::vector<RouteOverride> route_overrides;
-  std::vector<std::string> revoked_serials;
+  std::vector<Revocation> revocations;       // Signed: nodes pass them on.
+  std::vector<std::string> revoked_serials;  // Unsigned: they apply only at the nodes that have this file.
   // Both are on in production. Off, they show the failure that they prevent: journal/bonding-and-damping.md.
   bool damps_paths = true;
   bool suppresses_reports = true;

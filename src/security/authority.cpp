@@ -92,4 +92,6 @@ Result<CredentialsPem> Authority::issue(const Identity& identity) const {
                         .private_key = encode_private_key(*key)};
 }
 
+Signature Authority::sign_bytes(Bytes bytes) const { return create_signature(*state_->key, bytes); }
+
 }  // namespace feedrelay

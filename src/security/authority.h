@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "security/credentials.h"
+#include "security/signature.h"
 
 namespace feedrelay {
 
@@ -18,6 +19,7 @@ class Authority {
   std::string get_private_key_pem() const;
   // Generates a key and a certificate for `identity`. The serial is random; identity.serial is ignored.
   Result<CredentialsPem> issue(const Identity& identity) const;
+  Signature sign_bytes(Bytes bytes) const;
 
  private:
   struct State;

@@ -23,8 +23,9 @@ constexpr const char* kGrantOid = "2.25.99823214500107632117577364764034761708";
 constexpr std::chrono::seconds kLatestExpiry{7'258'118'400};
 
 // The value of the extension, inside a DER OCTET STRING.
-struct GrantMessage {
-  static constexpr uint8_t kType = 1;  // The format version.
+template <uint8_t FormatVersion>
+struct VersionedGrantMessage {
+  static constexpr uint8_t kType = FormatVersion;
   bool is_node = false;
   Grant grant;
 
@@ -32,8 +33,10 @@ struct GrantMessage {
   void visit_fields(Visitor& visit) {
     visit(is_node, grant.publish_feeds, grant.subscribe_feeds, grant.replay_feeds, grant.priority,
           grant.max_subscriptions);
+    if constexpr (FormatVersion >= 2) visit(grant.region, grant.venue, grant.not_before);
   }
 };
+using GrantMessage = VersionedGrantMessage<2>;
 
 const ASN1_OBJECT* get_grant_oid() {
   static const OpenSslPointer<ASN1_OBJECT, ASN1_OBJECT_free> oid(OBJ_txt2obj(kGrantOid, 1));
@@ -63,6 +66,9 @@ Result<> validate_grant(const Grant& grant) {
       if (Result<> valid = validate_feed_pattern(pattern); !valid) return valid;
     }
   }
+  for (const std::string& name : {grant.region, grant.venue}) {
+    if (Result<> valid = validate_name(name); !valid && !name.empty()) return valid;
+  }
   return {};
 }
 
@@ -72,7 +78,10 @@ std::optional<GrantMessage> read_grant_extension(const X509* certificate) {
   const Bytes der = get_bytes(X509_EXTENSION_get_data(X509_get_ext(certificate, index)));
   const uint8_t* cursor = der.data();
   const OctetStringPointer value(d2i_ASN1_OCTET_STRING(nullptr, &cursor, std::ssize(der)));
-  return value ? decode_message<GrantMessage>(get_bytes(value.get())) : std::nullopt;
+  if (!value) return std::nullopt;
+  if (auto message = decode_message<VersionedGrantMessage<1>>(get_bytes(value.get())))
+    return GrantMessage{message->is_node, std::move(message->grant)};
+  return decode_message<GrantMessage>(get_bytes(value.get()));
 }
 
 std::string read_common_name(const X509* certificate) {

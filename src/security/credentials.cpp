@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "security/certificate.h"
+#include "security/revocation_list.h"
 #include "security/tls_library.h"
 
 namespace feedrelay {
@@ -51,6 +52,8 @@ TlsContextPointer create_tls_context(X509& trust_anchor, X509& certificate, EVP_
 struct Credentials::State {
   Identity identity;
   TlsContextPointer tls_context;
+  std::shared_ptr<EVP_PKEY> authority_key;
+  std::unique_ptr<RevocationList> revocations;
 };
 
 Result<Credentials> Credentials::load(const CredentialsPem& pem) {
@@ -69,12 +72,20 @@ Result<Credentials> Credentials::load(const CredentialsPem& pem) {
   if (!is_signed) return make_error("certificate of \"{}\" was not issued by the trust anchor", identity->name);
   if (!tls_context) return make_error("certificate of \"{}\" is not usable for TLS 1.3", identity->name);
   Credentials credentials;
-  credentials.state_ = std::make_shared<const State>(State{std::move(*identity), std::move(tls_context)});
+  const std::shared_ptr<EVP_PKEY> authority_key = KeyPointer(X509_get_pubkey(trust_anchor->get()));
+  credentials.state_ = std::make_shared<const State>(State{std::move(*identity), std::move(tls_context), authority_key,
+                                                           std::make_unique<RevocationList>(authority_key)});
   return credentials;
 }
 
 const Identity& Credentials::get_identity() const { return state_->identity; }
 
 SSL_CTX* Credentials::get_tls_context() const { return state_->tls_context.get(); }
+
+bool Credentials::verify_authority_signature(Bytes bytes, const Signature& signature) const {
+  return verify_signature(*state_->authority_key, bytes, signature);
+}
+
+RevocationList& Credentials::get_revocations() const { return *state_->revocations; }
 
 }  // namespace feedrelay

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "security/identity.h"
+#include "security/signature.h"
 
 namespace feedrelay {
 
@@ -17,7 +18,9 @@ struct CredentialsPem {
   std::string private_key;
 };
 
-// Immutable and cheap to copy; threads may share it.
+class RevocationList;
+
+// Cheap to copy; threads may share it.
 class Credentials {
  public:
   // Fails unless the trust anchor signed the certificate and the private key belongs to it.
@@ -27,6 +30,9 @@ class Credentials {
   // TLS 1.3 only, for both ends: requires a peer certificate that the trust anchor signed; no tickets, no early data.
   // It does not check validity periods: the caller compares Identity::expiry with its own time.
   SSL_CTX* get_tls_context() const;
+  bool verify_authority_signature(Bytes bytes, const Signature& signature) const;
+  // Empty after load. All copies share it, so what one endpoint learns applies to the others.
+  RevocationList& get_revocations() const;
 
  private:
   struct State;

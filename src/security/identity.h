@@ -26,6 +26,14 @@ struct Grant {
   std::vector<std::string> replay_feeds;
   uint32_t priority = 0;           // Higher goes first when capacity is short.
   uint32_t max_subscriptions = 0;  // 0: unlimited.
+  // Where the client may subscribe, and whose feeds it may publish and save. Empty: any, as in a version 1 grant.
+  std::string region;
+  std::string venue;
+  // The client gets no packet, live or recorded, with an earlier timestamp, and may not publish earlier.
+  WallTime not_before;
+
+  bool covers_region(std::string_view name) const { return region.empty() || region == name; }
+  bool covers_venue(std::string_view name) const { return venue.empty() || venue == name; }
 };
 
 bool matches_feed(const std::vector<std::string>& patterns, std::string_view feed);

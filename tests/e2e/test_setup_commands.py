@@ -63,7 +63,7 @@ def test_a_node_accepts_only_its_own_key(network):
 
 def test_venue_profile_publishes_the_venues_feeds_only(network):
     path = network.grant_profile("venue", "--venue", "stadium")
-    assert describe_profile(path).keys() == {"client", "serial", "expires", "publish"}
+    assert describe_profile(path).keys() == {"client", "serial", "expires", "venue", "publish"}
     assert describe_profile(path)["publish"] == "feed-0"
     profile = tomllib.loads(path.read_text())
     assert [contact["name"] for contact in profile["ingests"]] == ["ingest-1", "ingest-2"]
@@ -80,6 +80,7 @@ def test_rights_holder_profile_carries_its_limits_through_a_windows_editor(netwo
     assert description == {
         "client": "holder",
         "expires": "2090-01-01T00:00:00Z",
+        "region": "west",
         "subscribe": "feed-0,final-*",
         "priority": "3",
         "max_subscriptions": "9",
@@ -97,6 +98,8 @@ def test_rights_holder_profile_carries_its_limits_through_a_windows_editor(netwo
         ("--region west --feeds * --priority -1", "--priority"),
         ("--venue stadium --expires 01/02/2090", "expected a time such as"),
         ("--venue stadium --expires 2001-01-01T00:00:00Z", "not within the next 100 years"),
+        ("--venue stadium --not-before 01/02/2090", "is not a time"),
+        ("--venue stadium --not-before 2090-01-01T00:00:00Z", "not before the grant's expiry"),
     ],
 )
 def test_grant_refuses_bad_options_and_writes_nothing(network, options, expected_message):
