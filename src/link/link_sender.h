@@ -8,6 +8,7 @@
 #include "connection/connection.h"
 #include "link/path_set.h"
 #include "link/redundancy.h"
+#include "link/request_state.h"
 #include "link/send_stream.h"
 
 namespace feedrelay {
@@ -58,6 +59,8 @@ class LinkSender {
   // True while the link has used no more than its feeds' rate and a small share for repairs.
   bool is_within_guarantee(Instant now);
   void remove_streams_of(const FeedOutput& output);
+  // The supply of the feed of `stream` has changed.
+  void announce_offer(Instant now, const SendStream& stream);
 
   void apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest);
   void update_load(Instant now);
@@ -82,24 +85,22 @@ class LinkSender {
   void protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
   void send_progress(Instant now);
   LinkProgress prepare_progress(Instant now, uint8_t path_index);
-  std::vector<FeedProgress> describe_streams(Instant now, const LinkProgress& progress);
+  std::vector<FeedProgress> describe_streams(Instant now, LinkProgress& progress);
 
   Scheduler& scheduler_;
   Connection& connection_;
   PathSet paths_;
   LinkLoad load_;
   absl::InlinedVector<std::unique_ptr<SendStream>, 1> streams_;
-  std::string permitted_feed_;
+  RequestState requests_;
   RedundancySender redundancy_;
 
   TokenBucket pacing_bucket_;
   TokenBucket guarantee_bucket_;
   TokenBucket cap_bucket_;
-  TokenBucket report_bucket_;
 
   Duration idle_interval_ = 1s;
   Instant last_report_time_;
-  Instant newest_report_send_time_ = kLongAgo;
   Instant last_progress_time_ = kLongAgo;
   Instant last_batch_time_ = kLongAgo;
   Instant progress_loss_time_ = kLongAgo;  // When a report last showed that several progress messages were lost.

@@ -27,7 +27,7 @@ bool is_possible_report(const LinkReport& report, const Identity& peer) {
 }  // namespace
 
 void LinkSender::set_permitted_feed(const std::string& feed) {
-  permitted_feed_ = feed;
+  requests_.permitted_feed = feed;
   erase_if(streams_, [&](const auto& stream) { return stream->get_feed().get_name() != feed; });
   scheduler_.schedule_timer(*this);
 }
@@ -37,11 +37,17 @@ void LinkSender::remove_streams_of(const FeedOutput& output) {
   scheduler_.schedule_timer(*this);
 }
 
+void LinkSender::announce_offer(Instant now, const SendStream& stream) {
+  if (stream.is_live()) return;
+  needs_progress_ = true;
+  scheduler_.wake_link(now, *this);
+}
+
 bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) {
   const DataRate report_rate = connection_.get_peer().is_node ? kMaxNodeReportRate : kMaxClientReportRate;
-  report_bucket_.refill(now, report_rate, report_rate.get_bytes(200ms));
-  if (report_bucket_.get_balance() < 0) return false;
-  report_bucket_.consume(1);
+  requests_.report_bucket.refill(now, report_rate, report_rate.get_bytes(200ms));
+  if (requests_.report_bucket.get_balance() < 0) return false;
+  requests_.report_bucket.consume(1);
   const auto report = decode_message<LinkReport>(message);
   if (!report || !is_possible_report(*report, connection_.get_peer())) return false;
 
@@ -61,8 +67,8 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
     progress_loss_time_ = now;
 
   // A report that was overtaken may still list holes, but must not undo a newer change of mode.
-  const bool is_newest = report->send_time >= newest_report_send_time_;
-  newest_report_send_time_ = std::max(newest_report_send_time_, report->send_time);
+  const bool is_newest = report->send_time >= requests_.newest_report_send_time;
+  requests_.newest_report_send_time = std::max(requests_.newest_report_send_time, report->send_time);
   const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
   for (const FeedRequest& request : report->entries) {
     // A stream that started now would send its oldest packets to the peer's previous address.
@@ -86,7 +92,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant 
     return;
   }
   if (stream == streams_.end()) {
-    if (!connection_.get_peer().is_node && request.feed != permitted_feed_) return;
+    if (!connection_.get_peer().is_node && request.feed != requests_.permitted_feed) return;
     FeedOutput* output = scheduler_.open_output(now, request.feed);
     if (output == nullptr) return;
     stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
@@ -96,7 +102,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant 
   scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
 }
 
-std::vector<FeedProgress> LinkSender::describe_streams(Instant now, const LinkProgress& progress) {
+std::vector<FeedProgress> LinkSender::describe_streams(Instant now, LinkProgress& progress) {
   std::vector<FeedProgress> entries;
   entries.reserve(streams_.size());
   const Instant reachable_slot = now + 3 * get_one_way_delay() + 3ms;

@@ -15,9 +15,6 @@ constexpr double kSlowUplinkBurstBytes = 48e3;
 constexpr Duration kReviewInterval = 100ms;
 // A peer that fails over, or a subscriber that is about to join, often requests a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
-constexpr Duration kDemandResolution = 2ms;
-// Above the noise of the clock offset, and below the interval between frames.
-constexpr Duration kSlotResolution = 500us;
 
 }  // namespace
 
@@ -81,14 +78,6 @@ void Scheduler::close_output(Instant now, const std::string& name) {
   provider_.close_feed(now, feed);
 }
 
-void Scheduler::extend_demand(Instant now, FeedOutput& output, const Demand& demand) {
-  const Demand& held = output.get_feed().demand;
-  const bool is_earlier = held.first_slot > now && demand.first_slot < held.first_slot - kSlotResolution;
-  if (!is_earlier && demand.reserve < held.reserve + kDemandResolution) return;
-  provider_.set_demand(now, output.get_feed(),
-                       {std::min(held.first_slot, demand.first_slot), std::max(held.reserve, demand.reserve)});
-}
-
 Instant Scheduler::poll(Instant now) {
   if (now >= pacing_end_) pacing_end_ = kLongAgo;
   if (now >= review_time_) review_outputs(now);
@@ -111,7 +100,8 @@ LinkSender* Scheduler::find_timer_link(const Timer& timer) const {
 
 Instant Scheduler::advance_outputs(Instant now) {
   Instant deadline = kNever;
-  for (const Output& entry : outputs_) {
+  for (Output& entry : outputs_) {
+    announce_offer(now, entry);
     if (entry.output->advance(now)) {
       for (const FeedOutput::Reader& reader : entry.output->get_readers()) wake_link(now, *reader.link);
     }
@@ -180,15 +170,12 @@ void Scheduler::review_outputs(Instant now) {
   std::vector<std::string> unused_feeds;
   for (Output& entry : outputs_) {
     Feed& feed = entry.output->get_feed();
-    Duration reserve{};
     for (const auto& [stream, link] : entry.output->get_readers()) {
       entry.last_stream_time = now;
-      reserve = std::max(reserve, stream->get_demand().reserve);
       if (stream->is_live()) demand_ += feed.get_wire_rate();
     }
     if (now - entry.last_stream_time > kOutputLinger) unused_feeds.push_back(feed.get_name());
-    if (reserve < feed.demand.reserve - 4 * kDemandResolution)
-      provider_.set_demand(now, feed, {feed.demand.first_slot, reserve});
+    review_demand(now, entry);
     feed.expire(now);
   }
   for (const std::string& name : unused_feeds) close_output(now, name);

@@ -59,6 +59,7 @@ class Scheduler {
   struct Output {
     std::unique_ptr<FeedOutput> output;
     Instant last_stream_time;
+    uint64_t announced_version = 0;
   };
   using Timer = std::pair<Instant, uint64_t>;
   using LinkQueue = std::deque<LinkSender*>;
@@ -92,6 +93,10 @@ class Scheduler {
   void run_timers(Instant now);
   Instant serve_links(Instant now);
   void review_outputs(Instant now);
+  // Lowers the demand for the feed of `entry` to what its streams still need.
+  void review_demand(Instant now, Output& entry);
+  // Tells the peers that wait for it when the supply of the feed of `entry` has changed.
+  void announce_offer(Instant now, Output& entry);
 
   FeedProvider& provider_;
   Random random_;
