@@ -183,7 +183,9 @@ class AdmissionControl final : public RelayAdmissionService {
     const Buffer ticket = std::move(claim.ticket);
     client.claim = std::move(claim);
     client.claim_time = now;
-    if (const Denial denial = check_grant(*config_, client.identity, client.claim.feed); denial != Denial::kNone) {
+    if (const Denial denial =
+            check_grant(*config_, client.identity, client.claim.feed, node_.region, environment_.get_wall_time(now));
+        denial != Denial::kNone) {
       return send_reply(now, client, denial);
     }
     verify_ticket(now, client, ticket);
@@ -219,7 +221,7 @@ class AdmissionControl final : public RelayAdmissionService {
     if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
     // When CPU time has run out, every subscriber lags, and second copies of their feeds would only make that worse.
     const bool is_postponed =
-        kind == ClaimKind::kRepair && is_saturated_ && host_.get_utilization() >= kExhaustedUtilization;
+        kind == ClaimKind::kRepair && is_saturated_ && host_.get_load().cpu_utilization >= kExhaustedUtilization;
     if (kind == ClaimKind::kStandby || is_postponed) release_claim(client);
     if (is_postponed) return Denial::kNone;
     if (blocked_holders_.contains(get_count_key(client, kind))) {
@@ -301,10 +303,10 @@ class AdmissionControl final : public RelayAdmissionService {
     if (kind == ClaimKind::kStandby) {
       const auto entry = subscriptions_.find(get_subscription_key(client));
       if (entry != subscriptions_.end() && entry->second == &client) subscriptions_.erase(entry);
-      host_.set_permitted_feed(client.peer, "");
+      host_.set_service_terms(client.peer, {});
     } else if (previous_kind == ClaimKind::kStandby) {
       subscriptions_[get_subscription_key(client)] = &client;
-      host_.set_permitted_feed(client.peer, client.claim.feed);
+      host_.set_service_terms(client.peer, {client.claim.feed});
     }
     if (client.identity.grant.max_subscriptions > 0) {
       if (previous_kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, previous_kind), -1);
@@ -358,7 +360,7 @@ class AdmissionControl final : public RelayAdmissionService {
   }
 
   void sample_utilization(Instant now) {
-    if (host_.get_utilization() < (is_saturated_ ? kRecoveredUtilization : kSaturatedUtilization)) {
+    if (host_.get_load().cpu_utilization < (is_saturated_ ? kRecoveredUtilization : kSaturatedUtilization)) {
       busy_since_ = kNever;
     } else {
       busy_since_ = std::min(busy_since_, now);
@@ -381,7 +383,7 @@ class AdmissionControl final : public RelayAdmissionService {
 
   EdgeReport build_report() const {
     EdgeReport report{0, node_.uplink_rate, load_, feed_load_, subscription_count_, node_.is_draining, is_saturated_};
-    report.utilization_percent = static_cast<uint8_t>(100 * std::clamp(host_.get_utilization(), 0.0, 1.0));
+    report.utilization_percent = static_cast<uint8_t>(100 * std::clamp(host_.get_load().cpu_utilization, 0.0, 1.0));
     for (const auto& [feed, count] : feed_counts_) {
       if (report.feeds.size() < EdgeReport::kMaxFeeds) report.feeds.push_back(get_feed_key(feed));
     }

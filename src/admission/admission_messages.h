@@ -63,13 +63,15 @@ struct Claim {
   Buffer ticket;           // Empty before admission, and once this edge has seen it.
   WallTime ticket_expiry;  // Of the ticket that the subscriber holds.
   bool needs_alternatives = false;
+  bool is_suspended = false;  // By its primary edge. The subscription may then displace a newer one.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sequence, kind, feed, subscription_id, ticket, ticket_expiry, needs_alternatives);
+    visit(sequence, kind, feed, subscription_id, ticket, ticket_expiry, needs_alternatives, is_suspended);
   }
 };
 
+// Edge to subscriber. Also sent unasked, when `prefers_move` or `suspension` changes.
 struct ClaimReply {
   static constexpr uint8_t kType = kFirstAdmissionMessageType + 3;
   uint32_t sequence = 0;
@@ -81,11 +83,12 @@ struct ClaimReply {
   WallTime ticket_expiry;
   std::vector<NodeContact> edges;  // Alternatives with room.
   bool is_saturated = false;
+  Denial suspension = Denial::kNone;  // Why the edge keeps a primary claim, and sends it no media.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sequence, denial, prefers_move, has_gateway, is_draining, ticket, ticket_expiry, edges);
-    if (!has_ended(visit)) visit(is_saturated);
+    visit(sequence, denial, prefers_move, has_gateway, is_draining, ticket, ticket_expiry, edges, is_saturated,
+          suspension);
   }
 };
 

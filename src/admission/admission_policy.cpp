@@ -10,6 +10,10 @@ std::string_view get_reason_name(Denial denial) {
       return "forbidden";
     case Denial::kUnknownFeed:
       return "unknown_feed";
+    case Denial::kWrongRegion:
+      return "wrong_region";
+    case Denial::kGrantNotStarted:
+      return "grant_not_started";
     case Denial::kSubscriptionLimit:
       return "subscription_limit";
     case Denial::kRegionFull:
@@ -28,29 +32,40 @@ std::string_view get_reason_name(Denial denial) {
       return "edge_draining";
     case Denial::kEdgeIsolated:
       return "edge_isolated";
+    case Denial::kUplinkSaturated:
+      return "uplink_saturated";
   }
   return "unknown_reason";
 }
 
-bool is_final(Denial denial) { return denial == Denial::kForbidden || denial == Denial::kUnknownFeed; }
+bool is_final(Denial denial) {
+  return denial == Denial::kForbidden || denial == Denial::kUnknownFeed || denial == Denial::kWrongRegion;
+}
 
 bool is_regional(Denial denial) {
   return denial == Denial::kSubscriptionLimit || denial == Denial::kRegionFull ||
-         denial == Denial::kCapacityUnconfirmed || denial == Denial::kHigherPriorityWaiting;
+         denial == Denial::kCapacityUnconfirmed || denial == Denial::kHigherPriorityWaiting ||
+         denial == Denial::kGrantNotStarted;
 }
 
 Verdict make_verdict(Decision decision, Denial denial) {
   Verdict verdict{decision, std::string(get_reason_name(denial))};
   if (is_final(denial)) return verdict;
   // Twice the longer value is below the idle timeout of a connection, so a retry needs no new handshake.
-  const bool is_transient = denial == Denial::kCapacityUnconfirmed || denial == Denial::kNoEdgeAvailable;
+  const bool is_transient = denial == Denial::kCapacityUnconfirmed || denial == Denial::kNoEdgeAvailable ||
+                            denial == Denial::kGrantNotStarted;
   verdict.retry_after = decision == Decision::kQueued || is_transient ? 1s : 4s;
   return verdict;
 }
 
-Denial check_grant(const NetworkConfig& config, const Identity& client, std::string_view feed) {
+Denial check_grant(const NetworkConfig& config, const Identity& client, std::string_view feed, std::string_view region,
+                   WallTime time) {
   if (client.is_node || !matches_feed(client.grant.subscribe_feeds, feed)) return Denial::kForbidden;
-  return config.find_feed(feed) != nullptr ? Denial::kNone : Denial::kUnknownFeed;
+  if (!client.grant.covers_region(region)) return Denial::kWrongRegion;
+  if (config.find_feed(feed) == nullptr) return Denial::kUnknownFeed;
+  // An edge holds packets for one delay, so until then it could send some that were stamped before the start.
+  const bool has_start = client.grant.not_before != WallTime{};
+  return has_start && time < client.grant.not_before + config.delay ? Denial::kGrantNotStarted : Denial::kNone;
 }
 
 const NodeConfig* find_regional_node(const NetworkConfig& config, std::string_view own_name, const Identity& identity,

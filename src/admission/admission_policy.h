@@ -32,6 +32,8 @@ enum class Denial : uint8_t {
   kNone,
   kForbidden,
   kUnknownFeed,
+  kWrongRegion,
+  kGrantNotStarted,
   kSubscriptionLimit,
   kRegionFull,
   kCapacityUnconfirmed,  // It fits unless recent placements, or the subscribers of a failed edge, take the room.
@@ -40,18 +42,24 @@ enum class Denial : uint8_t {
   kEdgeFull,
   kCpuSaturated,
   kEdgeDraining,
-  kEdgeIsolated,  // The edge reaches no gateway.
+  kEdgeIsolated,     // The edge reaches no gateway.
+  kUplinkSaturated,  // The edge's uplink carries less than its configured rate.
 };
 
 std::string_view get_reason_name(Denial denial);
 bool is_final(Denial denial);
 // True if every edge of the region would give the same answer.
 bool is_regional(Denial denial);
+// True for the reasons for which an edge may also suspend a subscription.
+constexpr bool is_overload(Denial denial) {
+  return denial == Denial::kCpuSaturated || denial == Denial::kUplinkSaturated;
+}
 // `decision` is kQueued or kRefused.
 Verdict make_verdict(Decision decision, Denial denial);
 
-// Returns kForbidden, kUnknownFeed or kNone. A client cannot learn which feeds exist outside its grant.
-Denial check_grant(const NetworkConfig& config, const Identity& client, std::string_view feed);
+// Whether `client` may subscribe to `feed` in `region` at `time`. It cannot learn which feeds exist outside its grant.
+Denial check_grant(const NetworkConfig& config, const Identity& client, std::string_view feed, std::string_view region,
+                   WallTime time);
 // The configuration of `identity` if it is a node with `role` in the region of the node `own_name`; otherwise null.
 const NodeConfig* find_regional_node(const NetworkConfig& config, std::string_view own_name, const Identity& identity,
                                      Role role);

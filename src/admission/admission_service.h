@@ -13,6 +13,8 @@
 #include "base/ids.h"
 #include "connection/connection.h"
 #include "connection/environment.h"
+#include "link/service_terms.h"
+#include "link/worker_load.h"
 #include "routing/network_config.h"
 
 namespace feedrelay {
@@ -42,10 +44,10 @@ class AdmissionService {
 
 class RelayAdmissionHost : public AdmissionHost {
  public:
-  // Lets the subscriber `peer` pull `feed`. An empty `feed` withdraws the permission and ends delivery.
-  virtual void set_permitted_feed(PeerId peer, const std::string& feed) = 0;
-  // The fraction of time that the busiest worker, or a host that keeps the workers waiting, was busy recently.
-  virtual double get_utilization() const = 0;
+  // Lets the subscriber `peer` pull terms.feed. An empty feed withdraws the permission and ends delivery.
+  virtual void set_service_terms(PeerId peer, const ServiceTerms& terms) = 0;
+  // Of all workers, merged.
+  virtual WorkerLoad get_load() const = 0;
 };
 
 class RelayAdmissionService : public AdmissionService {
@@ -95,6 +97,9 @@ class EdgeSelector : public AdmissionService {
   // The subscriber pulls from the first healthy one, and from a second one while packets are overdue or during a move.
   // Any call other than set_pulling may change the list and disconnect an edge, also one that is being pulled from.
   virtual std::span<const PeerId> get_edges() const = 0;
+  // Empty unless the primary edge has suspended the subscription. The selector keeps the claim, and moves it to an edge
+  // with room if there is one.
+  virtual std::string_view get_suspension_reason() const = 0;
   // The subscriber has started or stopped pulling from `edge`; the selector claims or releases capacity there.
   virtual void set_pulling(Instant now, PeerId edge, bool is_pulling) = 0;
   // `peer` has answered a probe, or the first datagram of a dial.

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "security/certificate.h"
+#include "security/revocation_list.h"
 #include "security/tls_library.h"
 #include "wire/codec.h"
 
@@ -62,6 +63,7 @@ bool TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms, con
   const std::optional<Ticket> ticket = decode_message<Ticket>(encoded);
   const Issuer* issuer = ticket ? find_issuer(ticket->certificate_der) : nullptr;
   if (issuer == nullptr || std::ranges::count(config.revoked_serials, issuer->identity.serial) > 0) return false;
+  if (credentials_.get_revocations().is_denied(issuer->identity.serial)) return false;
   const NodeConfig* node = config.find_node(issuer->identity.name);
   if (node != nullptr && (node->role != Role::kEdge || node->region != terms.region)) return false;
 

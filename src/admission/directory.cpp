@@ -41,7 +41,8 @@ double compute_growth_per_second(double utilization) {
 class Directory final : public RelayAdmissionService {
  public:
   Directory(const Environment& environment, std::shared_ptr<const NetworkConfig> config, RelayAdmissionHost& host)
-      : name_(environment.credentials.get_identity().name),
+      : environment_(environment),
+        name_(environment.credentials.get_identity().name),
         host_(host),
         random_(environment.seed ^ hash_text("directory")) {
     Directory::set_config(environment.start_time, std::move(config));
@@ -185,7 +186,9 @@ class Directory final : public RelayAdmissionService {
     if (is_repeated) return send_reply(client);
     leave_queue(client);
     client.request = std::move(request);
-    if (const Denial denial = check_grant(*config_, client.identity, client.request.feed); denial != Denial::kNone) {
+    if (const Denial denial = check_grant(*config_, client.identity, client.request.feed,
+                                          config_->find_node(name_)->region, environment_.get_wall_time(now));
+        denial != Denial::kNone) {
       return refuse_request(client, denial);
     }
     client.bitrate = config_->find_feed(client.request.feed)->bitrate;
@@ -334,6 +337,7 @@ class Directory final : public RelayAdmissionService {
     host_.send_message(client.peer, encode_reply(client.reply));
   }
 
+  const Environment environment_;
   const std::string name_;
   RelayAdmissionHost& host_;
   Random random_;

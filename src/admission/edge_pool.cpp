@@ -50,6 +50,11 @@ bool EdgePool::has_session(const std::string& name) const {
       sessions_, [&](const EdgeSession& session) { return session.contact.name == name && !session.is_silent; });
 }
 
+RetryBudget& EdgePool::get_retry_budget(Instant now, const std::string& edge) {
+  std::erase_if(retry_budgets_, [&](const auto& entry) { return entry.second.is_full(now) && entry.first != edge; });
+  return retry_budgets_[edge];
+}
+
 void EdgePool::move_to_front(EdgeSession& session) { std::rotate(sessions_.data(), &session, &session + 1); }
 
 void EdgePool::add_candidates(std::vector<NodeContact> edges) {
@@ -72,7 +77,9 @@ std::vector<EdgePool::Candidate>::const_iterator EdgePool::find_candidate(Instan
   return std::ranges::find_if(candidates_, [&](const Candidate& entry) {
     const bool is_due =
         includes_failed ? now - entry.failure_time >= kMinRedialInterval : entry.failure_time == kLongAgo;
-    return is_due && !has_session(entry.contact.name);
+    const auto budget = retry_budgets_.find(entry.contact.name);
+    return is_due && !has_session(entry.contact.name) &&
+           (budget == retry_budgets_.end() || now >= budget->second.get_ready_time());
   });
 }
 
@@ -86,6 +93,7 @@ void EdgePool::dial_candidate(Instant now, bool includes_failed, DialStage stage
   const NodeContact& contact = candidate->contact;
   const bool is_probe = stage == DialStage::kProbing;
   spdlog::debug("{} {}", is_probe ? "probing" : "dialling", contact.name);
+  get_retry_budget(now, contact.name).spend(now, host_.get_delay(), is_probe ? 1 : RetryBudget::kHandshakeCost);
   sessions_.push_back(
       {contact, is_probe ? host_.probe_edge(now, contact) : host_.connect(now, contact, Role::kEdge), now, stage});
   candidates_.erase(candidate);
@@ -96,6 +104,7 @@ void EdgePool::start_handshake(Instant now, EdgeSession& session) {
   spdlog::debug("dialling {}", session.contact.name);
   session.stage = DialStage::kHandshake;
   session.dial_time = now;
+  get_retry_budget(now, session.contact.name).spend(now, host_.get_delay(), RetryBudget::kHandshakeCost);
   host_.start_handshake(now, session.peer);
 }
 
@@ -192,6 +201,7 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.has_gateway = reply.has_gateway;
   session.is_draining = reply.is_draining;
   session.is_saturated = reply.is_saturated;
+  if (session.kind >= ClaimKind::kMove && reply.denial == Denial::kNone) suspension_ = reply.suspension;
   const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
   const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;
   Duration interval = session.kind == ClaimKind::kStandby ? standby_interval : kRenewalInterval;
@@ -227,9 +237,18 @@ bool EdgePool::is_starved() const {
 }
 
 void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {
+  RetryBudget& budget = get_retry_budget(now, session.contact.name);
+  // A failover must not wait for the budget that the repetitions of an earlier claim have used.
+  const bool is_repetition = std::exchange(session.sent_sequence, session.sequence) == session.sequence;
+  if (is_repetition && now < budget.get_ready_time()) {
+    session.send_time = budget.get_ready_time();
+    return;
+  }
+  if (is_repetition) budget.spend(now, host_.get_delay());
   // The replies of the standby keep the candidates current, for when both edges fail.
   needs_alternatives |= session.kind == ClaimKind::kStandby;
   Claim claim{session.sequence, session.kind, feed_, subscription_id_, {}, ticket_expiry_, needs_alternatives};
+  claim.is_suspended = suspension_ != Denial::kNone;
   if (!session.has_seen_ticket) claim.ticket = ticket_;
   const Buffer message = encode_message(claim);
   // A start or a failover waits for this message, so one lost datagram must not cost a retransmission delay.

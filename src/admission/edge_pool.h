@@ -3,11 +3,13 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "admission/admission_messages.h"
 #include "admission/admission_service.h"
+#include "connection/retry_budget.h"
 
 namespace feedrelay {
 
@@ -30,7 +32,8 @@ struct EdgeSession {
   Instant probe_end_time = kNever;  // When its answer counts.
 
   ClaimKind kind = ClaimKind::kStandby;
-  uint32_t sequence = 0;  // Changes with the contents of the claim.
+  uint32_t sequence = 0;       // Changes with the contents of the claim.
+  uint32_t sent_sequence = 0;  // Of the last claim that was sent.
   bool is_confirmed = false;
   bool has_seen_ticket = false;
   Instant send_time = kNever;
@@ -60,6 +63,10 @@ class EdgePool {
   // True once an edge has accepted the subscription.
   bool is_accepted() const { return is_accepted_; }
   void mark_accepted() { is_accepted_ = true; }
+  // As the edge that last confirmed a primary claim said.
+  Denial get_suspension() const { return suspension_; }
+  // Covers the claims and dials to `edge`, across its sessions. Valid until the next call.
+  RetryBudget& get_retry_budget(Instant now, const std::string& edge);
   // The first one has the primary claim.
   std::vector<EdgeSession>& get_sessions() { return sessions_; }
   EdgeSession* find_session(PeerId peer);
@@ -128,6 +135,8 @@ class EdgePool {
   const std::string feed_;
   const uint64_t subscription_id_;
   bool is_accepted_ = false;
+  Denial suspension_ = Denial::kNone;
+  std::map<std::string, RetryBudget> retry_budgets_;  // By edge. A missing one is full.
   Buffer ticket_;
   WallTime ticket_expiry_;
   Duration round_trip_{};

@@ -65,6 +65,8 @@ class Selector final : public EdgeSelector {
 
   std::span<const PeerId> get_edges() const override { return edges_; }
 
+  std::string_view get_suspension_reason() const override { return get_reason_name(pool_.get_suspension()); }
+
   void set_pulling(Instant now, PeerId edge, bool is_pulling) override {
     EdgeSession* session = pool_.find_session(edge);
     if (session == nullptr || session->is_pulled == is_pulling) return;
@@ -121,7 +123,7 @@ class Selector final : public EdgeSelector {
       pool_.mark_accepted();
       report_verdict(now, {});
       search_.end_first_search();
-    } else if (is_regional(denial) || denial == Denial::kCpuSaturated) {
+    } else if (is_regional(denial) || is_overload(denial)) {
       // The room has gone since the directory answered, and handshakes with its other edges would only add to the load.
       // The directory queues or refuses this request.
       edge_denial_ = denial;

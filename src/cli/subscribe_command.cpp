@@ -26,6 +26,7 @@ struct SubscribeArguments : ClientArguments {
 struct SubscriptionSample {
   DeliveryCounters counters;
   Verdict verdict;
+  std::string suspension_reason;
 };
 
 void write_subscription_status(const SubscriptionSample& sample, StatusReport& report) {
@@ -41,6 +42,9 @@ void write_subscription_status(const SubscriptionSample& sample, StatusReport& r
   section.add_counter("signal_losses", "Times that the signal was lost.", counters.signal_loss_count);
   if (sample.verdict.decision != Decision::kAccepted) {
     report.add_problem(fmt::format("the subscription is not accepted: {}", sample.verdict.reason));
+  }
+  if (!sample.suspension_reason.empty()) {
+    report.add_problem(fmt::format("the subscription is suspended: {}", sample.suspension_reason));
   }
 }
 
@@ -62,7 +66,7 @@ class SubscribeSession final : public SubscriberListener {
     NodeMonitor monitor;
     monitor.add_worker(loop_, network_, [this](Instant now) { return subscriber_.get_status(now); });
     const Sampler<SubscriptionSample> sampler(loop_, [this](Instant) {
-      return SubscriptionSample{delivery_.get_counters(), verdict_};
+      return SubscriptionSample{delivery_.get_counters(), verdict_, suspension_reason_};
     });
     const auto admin_server =
         AdminServer::start({setup_.admin_address, setup_.feed, "subscriber", [&](StatusReport& report) {
@@ -90,6 +94,14 @@ class SubscribeSession final : public SubscriberListener {
   void on_late_packet(Duration lateness) override { delivery_.on_late_packet(lateness); }
   void on_epoch_changed(Instant now, EpochId epoch) override { delivery_.on_epoch_changed(now, epoch); }
   void on_signal_changed(Instant now, bool has_signal) override { delivery_.on_signal_changed(now, has_signal); }
+  void on_suspended(Instant now, const std::string& reason) override {
+    suspension_reason_ = reason;
+    delivery_.report_suspension(now, reason);
+  }
+  void on_resumed(Instant /*now*/) override {
+    suspension_reason_.clear();
+    delivery_.report_resumption();
+  }
 
  private:
   Instant poll_delivery(Instant now) {
@@ -112,6 +124,7 @@ class SubscribeSession final : public SubscriberListener {
   Output& output_;
   EventLoop loop_;
   Verdict verdict_{Decision::kQueued, "no answer yet"};
+  std::string suspension_reason_;
   Delivery delivery_;
   Subscriber subscriber_;
 };

@@ -69,6 +69,17 @@ void Delivery::on_signal_changed(Instant /*now*/, bool has_signal) {
   events_.write_event(has_signal ? "signal_restored" : "signal_lost");
 }
 
+void Delivery::report_suspension(Instant now, const std::string& reason) {
+  flush_queue(now);
+  spdlog::warn("the subscription is suspended: {}", reason);
+  events_.write_event("suspended", {{"reason", reason}});
+}
+
+void Delivery::report_resumption() {
+  spdlog::info("the subscription has resumed");
+  events_.write_event("resumed");
+}
+
 Instant Delivery::poll(Instant now) {
   write_timely_packets(now);
   if (record_time_ <= now) {

@@ -34,6 +34,9 @@ class Delivery final : public ReleaseListener {
   void on_late_packet(Duration lateness) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
+  // The edge has suspended the subscription, and has resumed it.
+  void report_suspension(Instant now, const std::string& reason);
+  void report_resumption();
 
   // Writes the released packets. Call it after any of the callbacks and at the deadline that it returns.
   Instant poll(Instant now);

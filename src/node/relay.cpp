@@ -144,14 +144,14 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
       worker.send_on_best_path(peer, copy);
     });
   }
-  void set_permitted_feed(PeerId peer, const std::string& feed) override {
-    run_on_worker(peer, [peer, feed](RelayWorker& worker) { worker.set_permitted_feed(peer, feed); });
+  void set_service_terms(PeerId peer, const ServiceTerms& terms) override {
+    run_on_worker(peer, [peer, terms](RelayWorker& worker) { worker.set_permitted_feed(peer, terms.feed); });
   }
-  double get_utilization() const override {
+  WorkerLoad get_load() const override {
     double utilization = 0;
     for (const auto& shard : shards)
       utilization = std::max(utilization, shard->utilization.load(std::memory_order_relaxed));
-    return utilization;
+    return {utilization};
   }
 
   std::string name_;

@@ -46,7 +46,7 @@ Instant RelayCore::poll(Instant now) {
 
 void RelayCore::review(Instant now) {
   // A shortage of CPU time looks like an impairment, and would spread to the siblings together with the feeds.
-  if (get_utilization() <= Scheduler::kSaturatedFraction && router_.review_impairment(now)) {
+  if (get_load().cpu_utilization <= Scheduler::kSaturatedFraction && router_.review_impairment(now)) {
     const Buffer message = encode_message(Withdrawal{});
     for (const auto& [name, peer] : node_peers_) peers_.send_on_all_paths(peer, message);
   }

@@ -20,8 +20,8 @@ class DownstreamPeers {
   virtual ~DownstreamPeers() = default;
   virtual void send_on_all_paths(PeerId peer, Bytes message) = 0;
   virtual void send_on_best_path(PeerId peer, Bytes message) = 0;
-  virtual void set_permitted_feed(PeerId peer, const std::string& feed) = 0;
-  virtual double get_utilization() const = 0;
+  virtual void set_service_terms(PeerId peer, const ServiceTerms& terms) = 0;
+  virtual WorkerLoad get_load() const = 0;
 };
 
 class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
@@ -46,8 +46,8 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   void on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) override;
   void on_upstream_message(Instant now, Upstream& upstream, Bytes message) override;
   void send_message(PeerId peer, Bytes message) override;
-  void set_permitted_feed(PeerId peer, const std::string& feed) override { peers_.set_permitted_feed(peer, feed); }
-  double get_utilization() const override { return peers_.get_utilization(); }
+  void set_service_terms(PeerId peer, const ServiceTerms& terms) override { peers_.set_service_terms(peer, terms); }
+  WorkerLoad get_load() const override { return peers_.get_load(); }
 
   void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
   void review(Instant now);

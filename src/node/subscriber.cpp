@@ -39,7 +39,8 @@ class Subscriber::State final : public SubscriberHost {
       : listener_(listener),
         random_(environment.seed),
         feed_(options.feed, kDefaultParameters),
-        release_buffer_(feed_, listener, kReleaseLead, options.release_granularity),
+        suspension_(listener),
+        release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity),
         puller_(feed_, {.lag_fraction = kLagFraction, .has_access_link = true}),
         endpoint_(environment),
         selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
@@ -234,6 +235,7 @@ class Subscriber::State final : public SubscriberHost {
     }
     if (has_health_changed) review_edges(now);
     selector_->poll(now);
+    const Instant suspension_deadline = update_suspension(now);
     update_pulls(now);
     detect_starvation(now, lateness > kMaxReviewLateness);
 
@@ -241,6 +243,7 @@ class Subscriber::State final : public SubscriberHost {
     std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
     const Duration interval = puller_.get_update_interval();
     review_time_ = std::min(selector_deadline, acceptance_time_ ? align_deadline(now + interval, interval) : kNever);
+    review_time_ = std::min(review_time_, suspension_deadline);
     for (const auto& peer : peers_) {
       if (!peer->link) continue;
       review_time_ = std::min(review_time_, peer->link->poll(now));
@@ -288,6 +291,19 @@ class Subscriber::State final : public SubscriberHost {
     if (!primary->is_healthy(now) && first_edge.is_healthy(now)) puller_.replace_failed_primary(now, first_edge);
   }
 
+  Duration get_join_margin() const { return std::min(kJoinMargin, get_delay() + kRouteSetupTime); }
+
+  // Returns the next deadline.
+  Instant update_suspension(Instant now) {
+    const std::string_view reason = selector_->get_suspension_reason();
+    if (reason.empty()) {
+      suspension_.end(now + get_join_margin());
+      return kNever;
+    }
+    suspension_.begin(reason);
+    return suspension_.poll(now, feed_.get_first_missing_slot(now));
+  }
+
   void update_pulls(Instant now) {
     candidates_.clear();
     const std::span<const PeerId> edges = selector_->get_edges();
@@ -304,8 +320,12 @@ class Subscriber::State final : public SubscriberHost {
     const Duration delay = feed_.get_parameters().delay;
     if (!edges.empty()) leave_failed_edge(now, *candidates_.front().link);
     feed_.demand.first_slot =
-        std::max(*acceptance_time_ + std::min(kJoinMargin, delay + kRouteSetupTime), resume_slot_);
-    puller_.update(now, candidates_);
+        std::max({*acceptance_time_ + get_join_margin(), resume_slot_, suspension_.get_first_slot()});
+    if (suspension_.is_active()) {
+      puller_.stop(now);
+    } else {
+      puller_.update(now, candidates_);
+    }
     if (std::exchange(primary_link_, puller_.get_primary_link()) != puller_.get_primary_link()) primary_time_ = now;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
@@ -318,6 +338,7 @@ class Subscriber::State final : public SubscriberHost {
   SubscriberListener& listener_;
   Random random_;
   Feed feed_;
+  Suspension suspension_;
   ReleaseBuffer release_buffer_;
   FeedPuller puller_;
   StarvationDetector starvation_;

@@ -7,13 +7,13 @@
 
 #include "admission/verdict.h"
 #include "connection/environment.h"
-#include "feed/release_listener.h"
 #include "node/status.h"
+#include "node/suspension.h"
 #include "routing/network_config.h"
 
 namespace feedrelay {
 
-class SubscriberListener : public ReleaseListener {
+class SubscriberListener : public SuspensionListener {
  public:
   // The subscriber retries by itself, unless the refusal is final. Failover reports nothing.
   virtual void on_verdict(Instant now, const Verdict& verdict) = 0;

@@ -115,6 +115,7 @@ enum class LinkCondition : uint8_t {
   kGood,
   kDegraded,  // No path is healthy, or the paths together cannot carry the load.
   kDraining,
+  kOverloaded,  // The sending worker lacks CPU time or uplink capacity for this link's load.
 };
 
 struct LinkProgress {

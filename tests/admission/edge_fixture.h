@@ -21,8 +21,8 @@ class EdgeFixture {
       Buffer& copy = peer == kNodePeer ? node_messages.emplace_back() : last_messages[peer];
       copy.assign(message.begin(), message.end());
     }
-    void set_permitted_feed(PeerId peer, const std::string& feed) override { permitted_feeds[peer] = feed; }
-    double get_utilization() const override { return utilization; }
+    void set_service_terms(PeerId peer, const ServiceTerms& terms) override { permitted_feeds[peer] = terms.feed; }
+    WorkerLoad get_load() const override { return {utilization}; }
 
     double utilization = 0;
     std::deque<Buffer> node_messages;

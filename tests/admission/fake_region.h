@@ -31,8 +31,10 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   explicit FakeHost(FakeRegion& region) : region_(region) {}
 
   void send_message(PeerId peer, Bytes message) override;
-  void set_permitted_feed(PeerId peer, const std::string& feed) override { links.at(peer).permitted_feed = feed; }
-  double get_utilization() const override { return utilization; }
+  void set_service_terms(PeerId peer, const ServiceTerms& terms) override {
+    links.at(peer).permitted_feed = terms.feed;
+  }
+  WorkerLoad get_load() const override { return {utilization}; }
   PeerId connect(Instant now, const NodeContact& node, Role role) override;
   PeerId probe_edge(Instant now, const NodeContact& edge) override;
   void start_handshake(Instant now, PeerId edge) override;

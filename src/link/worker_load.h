@@ -1,0 +1,26 @@
+// What a worker measures about its own CPU time and uplink.
+#pragma once
+
+#include <algorithm>
+
+namespace feedrelay {
+
+struct WorkerLoad {
+  double cpu_utilization = 0;     // The fraction of the time in which it ran or waited for a core.
+  double uplink_utilization = 0;  // Its demand as a fraction of the uplink's measured rate, or 0 without one.
+  // Below 1 while it is overloaded: the fraction of its guaranteed load that it can serve.
+  double served_fraction = 1;
+  bool is_uplink_limited = false;  // The cause of the overload is not CPU time.
+
+  bool is_overloaded() const { return served_fraction < 1; }
+  // Keeps the worse of each value.
+  void merge(const WorkerLoad& other) {
+    cpu_utilization = std::max(cpu_utilization, other.cpu_utilization);
+    uplink_utilization = std::max(uplink_utilization, other.uplink_utilization);
+    if (other.served_fraction >= served_fraction) return;
+    served_fraction = other.served_fraction;
+    is_uplink_limited = other.is_uplink_limited;
+  }
+};
+
+}  // namespace feedrelay

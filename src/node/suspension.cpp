@@ -1,0 +1,86 @@
+#include "node/suspension.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "feed/feed.h"
+
+namespace feedrelay {
+
+void Suspension::begin(std::string_view reason) {
+  reason_ = reason;
+  resume_slot_ = kNever;
+}
+
+void Suspension::end(Instant first_slot) {
+  if (is_active()) resume_slot_ = first_slot;
+}
+
+Instant Suspension::poll(Instant now, Instant first_missing_slot) {
+  if (!is_active() || is_stopped_) return kNever;
+  if (first_missing_slot > now) return first_missing_slot;
+  stop_delivery(now);
+  return kNever;
+}
+
+void Suspension::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
+                            const MediaKey& key) {
+  if (is_stopped_) {
+    // A keyframe just before resume_slot_ is not repaired.
+    const bool may_resume = now - 2 * kClockNoise >= resume_slot_;
+    const auto is_start = [&](const Packet* packet) { return may_resume && packet->get_header().is_keyframe; };
+    const auto skipped_count = static_cast<size_t>(std::ranges::find_if(packets, is_start) - packets.begin());
+    const PacketHeader& first = packets.front()->get_header();
+    extend_gap(first.epoch, {first.sequence, first.sequence + skipped_count});
+    packets = packets.subspan(skipped_count);
+    if (packets.empty()) return;
+    deadline += packets.front()->get_header().timestamp - first.timestamp;
+    report_gap(now);
+    is_stopped_ = false;
+    listener_.on_resumed(now);
+    report_signal(now, true);
+  }
+  has_released_ = true;
+  listener_.on_release(now, deadline, packets, key);
+}
+
+void Suspension::on_gap(Instant now, EpochId epoch, SequenceRange range) {
+  if (now < resume_slot_) stop_delivery(now);
+  if (is_stopped_) return extend_gap(epoch, range);
+  listener_.on_gap(now, epoch, range);
+}
+
+void Suspension::on_late_packet(Duration lateness) {
+  if (!is_stopped_) listener_.on_late_packet(lateness);
+}
+
+void Suspension::on_epoch_changed(Instant now, EpochId epoch) {
+  report_gap(now);
+  if (has_released_) listener_.on_epoch_changed(now, epoch);
+}
+
+void Suspension::on_signal_changed(Instant now, bool has_signal) {
+  if (!has_signal && now < resume_slot_) stop_delivery(now);
+  if (!is_stopped_) report_signal(now, has_signal);
+}
+
+void Suspension::stop_delivery(Instant now) {
+  if (std::exchange(is_stopped_, true)) return;
+  listener_.on_suspended(now, reason_);
+  if (has_released_) report_signal(now, false);
+}
+
+// Nothing is owed before the first release.
+void Suspension::extend_gap(EpochId epoch, SequenceRange range) {
+  if (has_released_ && range.get_size() > 0) gap_ = {epoch, {gap_ ? gap_->range.begin : range.begin, range.end}};
+}
+
+void Suspension::report_gap(Instant now) {
+  if (const std::optional<Gap> gap = std::exchange(gap_, std::nullopt)) listener_.on_gap(now, gap->epoch, gap->range);
+}
+
+void Suspension::report_signal(Instant now, bool has_signal) {
+  if (std::exchange(has_signal_, has_signal) != has_signal) listener_.on_signal_changed(now, has_signal);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,63 @@
+// What a subscription's listener sees while an overloaded edge does not serve it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "feed/release_listener.h"
+
+namespace feedrelay {
+
+class SuspensionListener : public ReleaseListener {
+ public:
+  // Delivery stops here, because the region has no capacity. `reason` is machine-readable, in snake_case.
+  virtual void on_suspended(Instant /*now*/, const std::string& /*reason*/) {}
+  // Follows the gap that covers the suspension, and precedes the release of a keyframe.
+  virtual void on_resumed(Instant /*now*/) {}
+};
+
+// A filter between a release buffer and the listener. The packets that the subscriber holds are still released, so a
+// suspension that ends before they run out has no effect. Otherwise delivery stops at the first missing packet, and
+// resumes at a keyframe, with one gap per epoch in between.
+class Suspension final : public ReleaseListener {
+ public:
+  explicit Suspension(SuspensionListener& listener) : listener_(listener) {}
+
+  // The edge has stopped serving the subscription.
+  void begin(std::string_view reason);
+  // An edge serves it again, and owes it the packets from `first_slot` on.
+  void end(Instant first_slot);
+  // True from begin to end. The subscriber then requests no packets.
+  bool is_active() const { return resume_slot_ == kNever; }
+  // Packets with earlier slots would not be released.
+  Instant get_first_slot() const { return is_stopped_ && !is_active() ? resume_slot_ : kLongAgo; }
+  // Stops delivery at `first_missing_slot` while the suspension is active. Returns the next deadline.
+  Instant poll(Instant now, Instant first_missing_slot);
+
+  void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
+  void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
+  void on_late_packet(Duration lateness) override;
+  void on_epoch_changed(Instant now, EpochId epoch) override;
+  void on_signal_changed(Instant now, bool has_signal) override;
+
+ private:
+  struct Gap {
+    EpochId epoch{};
+    SequenceRange range;
+  };
+
+  void stop_delivery(Instant now);
+  void extend_gap(EpochId epoch, SequenceRange range);
+  void report_gap(Instant now);
+  void report_signal(Instant now, bool has_signal);
+
+  SuspensionListener& listener_;
+  Instant resume_slot_ = kLongAgo;
+  bool is_stopped_ = false;  // From on_suspended to on_resumed.
+  bool has_released_ = false;
+  bool has_signal_ = true;  // As last reported.
+  std::optional<Gap> gap_;
+  std::string reason_;
+};
+
+}  // namespace feedrelay
