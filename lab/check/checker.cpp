@@ -173,7 +173,7 @@ void SubscriptionChecker::count_released(Duration now, Duration publish_time, ui
     counts.on_time += count;
     return;
   }
-  counts.missed += count;
+  checker_.totals_.add_missed_packets(publish_time + delay_, count);
   (error > 0s ? counts.late : counts.early) += count;
   add_failure(error > 0s ? "late" : "early", now, {next_index_ - count, next_index_},
               fmt::format("released {:+.1f} ms from the slot", to_milliseconds(error)));
@@ -182,7 +182,7 @@ void SubscriptionChecker::count_released(Duration now, Duration publish_time, ui
 void SubscriptionChecker::count_corrupt(Duration now) {
   PacketCounts& counts = checker_.totals_.packets;
   ++counts.owed;
-  ++counts.missed;
+  checker_.totals_.add_missed_packets(record_.get_packets()[next_index_].time + delay_, 1);
   ++counts.corrupt;
   add_failure("corrupt", now, {next_index_, next_index_ + 1}, "the payload, timestamp or keyframe marker differs");
   ++next_index_;
@@ -289,11 +289,11 @@ void SubscriptionChecker::count_absent(Duration now, PacketIndex end, Absence ab
     if (absence != Absence::kUnreported && is_excused(packets[index].time, packets[index].time)) continue;
     missed = {std::min(missed.begin, index), index + 1};
     ++missed_count;
+    checker_.totals_.add_missed_packets(packets[index].time + delay_, 1);
   }
   PacketCounts& counts = checker_.totals_.packets;
   counts.owed += end - next_index_;
   counts.excused += end - next_index_ - missed_count;
-  counts.missed += missed_count;
   if (!absence_begin_) absence_begin_ = next_index_;
   next_index_ = end;
   if (missed_count == 0) return;

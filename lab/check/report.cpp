@@ -29,6 +29,16 @@ void add_release_errors(const std::vector<Histogram>& seconds, Report& report) {
   report["release_error_ms_by_second"] = by_second;
 }
 
+// Returns [first, last] for each run of consecutive `values`.
+Report format_ranges(const std::set<int64_t>& values) {
+  Report ranges = Report::array();
+  for (const int64_t value : values) {
+    if (!values.contains(value - 1)) ranges.push_back(Report::array({value, value}));
+    ranges.back()[1] = value;
+  }
+  return ranges;
+}
+
 // `refused` counts the requests that were never accepted, by their last reason.
 Report format_subscriptions(const std::vector<SubscriptionOutcome>& outcomes) {
   std::map<std::string, uint64_t> refused;
@@ -120,6 +130,7 @@ Report make_report(const Plan& plan, const PublicationRecord& record, BackboneMe
   report["delivered_gbps"] =
       static_cast<double>(totals.delivered_payload_bytes) * 8e-9 / to_seconds(plan.scenario.duration);
   for (const auto& [name, counter] : kPacketCounters) report["packets"][name] = totals.packets.*counter;
+  report["missed_slots_ms"] = format_ranges(totals.missed_slots_ms);
   add_release_errors(totals.release_errors, report);
   report["subscriptions"] = format_subscriptions(totals.outcomes);
   report["release_error_interval_s"] = to_seconds(get_error_interval(plan));

@@ -73,6 +73,11 @@ void FailureLog::merge(const FailureLog& other) {
   }
 }
 
+void CheckTotals::add_missed_packets(Duration slot, uint64_t count) {
+  packets.missed += count;
+  missed_slots_ms.insert(missed_slots_ms.end(), slot / 1ms);
+}
+
 void CheckTotals::merge(const CheckTotals& other) {
   for (const auto& [name, counter] : kPacketCounters) packets.*counter += other.packets.*counter;
   delivered_payload_bytes += other.delivered_payload_bytes;
@@ -83,6 +88,7 @@ void CheckTotals::merge(const CheckTotals& other) {
   answer_time.merge(other.answer_time);
   first_keyframe.merge(other.first_keyframe);
   outcomes.insert(outcomes.end(), other.outcomes.begin(), other.outcomes.end());
+  missed_slots_ms.insert(other.missed_slots_ms.begin(), other.missed_slots_ms.end());
   failures.merge(other.failures);
 }
 

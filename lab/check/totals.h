@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -77,9 +78,11 @@ struct CheckTotals {
   std::vector<Histogram> release_errors;  // By the time of release, in steps of get_error_interval.
   Histogram answer_time;                  // From a request to its first verdict.
   Histogram first_keyframe;
+  std::set<int64_t> missed_slots_ms;  // The slots of the missed packets in scenario time, rounded down.
   std::vector<SubscriptionOutcome> outcomes;
   FailureLog failures;
 
+  void add_missed_packets(Duration slot, uint64_t count);
   void merge(const CheckTotals& other);
 };
 

@@ -211,6 +211,9 @@ class Run final : private EventHost {
                      {"load_sent_datagrams", load_result_.counters.sent_datagrams},
                      {"load_polls", load_result_.counters.polls},
                      {"host_stall_at_s", to_seconds(longest_stall_.time)}};
+    const ClockPair now = read_clock_pair();
+    report["lab"]["start_unix_time_s"] =
+        to_seconds(now.wall_time.time_since_epoch() - context_.clock.to_scenario_time(now.monotonic_time));
     return report;
   }
 

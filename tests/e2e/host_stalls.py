@@ -48,15 +48,17 @@ def read_stalls():
     return [tuple(map(float, line.split())) for line in Path(os.environ[LOG_VARIABLE]).read_text().splitlines()]
 
 
+def are_all_during_stalls(failure_times, stalls):
+    """A stall begins up to SLEEP_INTERVAL_S before its recorded start, while the monitor still sleeps."""
+    return all(
+        any(start - SLEEP_INTERVAL_S <= failure_time <= end + MAX_REPORT_DELAY_S for start, end in stalls)
+        for failure_time in failure_times
+    )
+
+
 def skip_if_host_stalled_at(failure_times):
     """Skips the test if there are `failure_times` (Unix seconds), and the host stalled at every one of them."""
-    if not failure_times:
-        return
-    stalls = read_stalls()
-    if all(
-        any(start_time <= failure_time <= end_time + MAX_REPORT_DELAY_S for start_time, end_time in stalls)
-        for failure_time in failure_times
-    ):
+    if failure_times and are_all_during_stalls(failure_times, read_stalls()):
         pytest.skip(f"the host stalled at each of {len(failure_times)} missed slots")
 
 

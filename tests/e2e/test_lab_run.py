@@ -13,7 +13,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from host_stalls import MAX_HOST_STALL_S, read_stalls
+from host_stalls import are_all_during_stalls, skip_if_host_stalled_at
 from local_network import BIN_DIRECTORY, wait_until
 
 NETWORK = """
@@ -63,13 +63,21 @@ def format_event(at_s, action, target=None, **keys):
     return "{" + ", ".join(f"{key} = {json.dumps(value)}" for key, value in keys.items()) + "}"
 
 
+def list_missed_slot_times(report):
+    """Returns the end, in Unix seconds, of each millisecond that holds the slot of a missed packet."""
+    return [
+        report["lab"]["start_unix_time_s"] + (slot_ms + 1) / 1000
+        for first_ms, last_ms in report["missed_slots_ms"]
+        for slot_ms in range(first_ms, last_ms + 1)
+    ]
+
+
 class LabRun:
     """A run whose files, temporary ones included, are all in `directory`."""
 
     def __init__(self, directory, scenario, *options, bin_directory=BIN_DIRECTORY, **popen_options):
         directory.mkdir(exist_ok=True)
         self.directory = directory
-        self.start_time = time.time()
         (directory / "scenario.toml").write_text(scenario)
         command = [bin_directory / "feedrelay-lab", "run", "scenario.toml", "--report", "report.json", *options]
         self.process = subprocess.Popen(
@@ -98,13 +106,9 @@ class LabRun:
 
     def read_passed_report(self):
         report = self.read_report()
-        # The lab's own monitors are on few CPUs, so they miss most stalls of a subscriber process.
-        cpu_stalls_ms = [1000 * (end - start) for start, end in read_stalls() if start > self.start_time]
-        stall_ms = max(report["host_stall_max_ms"], report["lab"]["load_thread_lag_max_ms"], *cpu_stalls_ms)
         # A stalled subscriber releases a packet late, or reports it as a gap. Any other failure still fails the test.
-        is_timing_failure = [re.match(r"late|missed|\d+ packets were missed", text) for text in report["failures"]]
-        if report["failures"] and all(is_timing_failure) and stall_ms > 1000 * MAX_HOST_STALL_S:
-            pytest.skip(f"packets were missed while the host stalled for up to {stall_ms:.0f} ms")
+        if all(re.match(r"late|missed|\d+ packets were missed", text) for text in report["failures"]):
+            skip_if_host_stalled_at(list_missed_slot_times(report))
         assert report["failures"] == []
         return report
 
@@ -167,6 +171,19 @@ def test_a_blackout_fails_the_run_unless_gaps_are_allowed(start_run, process_cou
     assert packets["excused" if gaps_allowed else "missed"] > 8 * 50
     assert packets["unreported"] == 0
     assert run.process.returncode == (0 if gaps_allowed else 1)
+
+
+def test_only_a_stall_at_every_missed_slot_excuses_a_run(start_run):
+    run = start_run(format_scenario(6, [format_event(2, "cut", "access:100%", duration_s=2.5)]), "--work-dir", "work")
+    report = run.read_report()
+    start_time = report["lab"]["start_unix_time_s"]
+    # The lab renames nodes.json at scenario time zero.
+    assert start_time == pytest.approx((run.directory / "work/nodes.json").stat().st_ctime, abs=0.5)
+    slot_times = list_missed_slot_times(report)
+    # Packets stamped from 2 s to 3 s have their slots, 1.5 s later, within the cut.
+    assert any(3.6 < slot_time - start_time < 4.4 for slot_time in slot_times)
+    assert are_all_during_stalls(slot_times, [(start_time, start_time + 8)])
+    assert not are_all_during_stalls(slot_times, [(start_time, start_time + 3), (start_time + 4, start_time + 4.1)])
 
 
 def test_stalled_subscribers_and_a_restarted_publisher_are_excused(start_run):
