@@ -4,6 +4,8 @@
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
+#include "lab/scenario/reported_clock_error.h"
+
 namespace feedrelay::lab {
 namespace {
 
@@ -92,11 +94,14 @@ void HostedSubscription::start_subscriber(Instant now) {
   if (!watcher_) return;
   const ClockPair start = read_clock_pair();
   const Instant local_time = to_local(start.monotonic_time);
+  const HostClock host_clock{start.wall_time.time_since_epoch() - start.monotonic_time.time_since_epoch(),
+                             get_reported_error(planned_.clock)};
   const Environment environment{.network = this,
                                 .credentials = context_.setup.credentials[planned_.rights_holder],
                                 .seed = context_.plan.make_random("subscriber", index_).draw_bits(),
                                 .start_time = local_time,
-                                .start_wall_time = start.wall_time + (local_time - start.monotonic_time)};
+                                .start_wall_time = start.wall_time + (local_time - start.monotonic_time),
+                                .read_host_clock = [host_clock] { return host_clock; }};
   SubscriberOptions options{.feed = context_.plan.feeds[planned_.feed].name,
                             .gateways = context_.setup.gateways[planned_.region],
                             .release_granularity = kReleaseGranularity};

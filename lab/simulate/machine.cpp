@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/scenario/reported_clock_error.h"
 #include "lab/simulate/log_context.h"
 #include "lab/simulate/shard.h"
 
@@ -125,7 +126,11 @@ Environment Machine::make_environment(Socket& socket, const Credentials& credent
           .credentials = credentials,
           .seed = shard_.draw_seed(),
           .start_time = now,
-          .start_wall_time = kScenarioWallTime + (now - kUptime) + wall_step_};
+          .start_wall_time = kScenarioWallTime + (now - kUptime) + wall_step_,
+          .read_host_clock = [this] {
+            return HostClock{kScenarioWallTime.time_since_epoch() - kUptime.time_since_epoch() + wall_step_,
+                             wall_step_ == 0s ? get_reported_error(clock_) : kUnsynchronizedClockError};
+          }};
 }
 
 void Machine::close_sockets() {

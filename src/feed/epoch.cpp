@@ -52,8 +52,10 @@ void Epoch::set_parameters(const FeedParameters& parameters) {
                        static_cast<uint64_t>((parameters.bitrate * kMaxBitrateFactor).get_bytes(parameters.delay));
 }
 
-void Epoch::update_clock(Instant now, const EpochInfo& info) {
-  clock_.update(now, info.clock_offset, info.clock_round_trip);
+void Epoch::update_clock(Instant now, const EpochInfo& info, const HostClock& host_clock) {
+  const Duration publisher_error = std::clamp<Duration>(info.clock_error, 0s, 24h);
+  clock_.update(now, info.clock_offset, info.clock_round_trip,
+                {host_clock.offset, host_clock.max_error + publisher_error});
   info_.clock_offset = clock_.get_offset();
   info_.clock_round_trip = clock_.get_round_trip();
   slot_offset_ = parameters_.delay - info_.clock_offset;
@@ -76,6 +78,7 @@ void Epoch::merge_info(Instant now, const EpochInfo& info) {
   if (info.heartbeat > info_.heartbeat && get_slot(info.heartbeat) <= now + parameters_.delay + kMaxClockError) {
     info_.heartbeat = info.heartbeat;
     info_.published_end = info.published_end;
+    info_.clock_error = info.clock_error;
     arrival_margin_ = get_last_slot() - now;
   }
   for (const KeyGeneration& key : info.keys) {

@@ -59,7 +59,7 @@ class Epoch {
 
   // Takes the newer heartbeat and the unknown keys of `info`.
   void merge_info(Instant now, const EpochInfo& info);
-  void update_clock(Instant now, const EpochInfo& info);
+  void update_clock(Instant now, const EpochInfo& info, const HostClock& host_clock);
   void set_parameters(const FeedParameters& parameters);
   void start_slewing() { clock_.start_slewing(); }
   // False for a duplicate, an expired packet, or one over the memory limit.

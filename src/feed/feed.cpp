@@ -5,6 +5,12 @@
 #include "base/containers.h"
 
 namespace feedrelay {
+namespace {
+
+// Releases run this much faster or slower while the delay changes.
+constexpr double kDelaySlewRate = 0.2;
+
+}  // namespace
 
 Epoch* Feed::find_epoch(EpochId id) const {
   for (const auto& epoch : epochs_) {
@@ -46,10 +52,25 @@ DataRate Feed::get_wire_rate() const {
 
 void Feed::set_parameters(const FeedParameters& parameters) {
   parameters_ = parameters;
+  target_delay_ = parameters.delay;
   for (const auto& epoch : epochs_) epoch->set_parameters(parameters);
 }
 
-void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock) {
+void Feed::change_parameters(const FeedParameters& parameters) {
+  set_parameters({epochs_.empty() ? parameters.delay : parameters_.delay, parameters.bitrate});
+  target_delay_ = parameters.delay;
+}
+
+void Feed::slew_delay(Instant now, Duration max_step) {
+  if (now <= slew_time_) return;
+  const Duration elapsed = now - std::exchange(slew_time_, now);
+  if (parameters_.delay == target_delay_) return;
+  const Duration limit = std::min(scale_duration(elapsed, kDelaySlewRate), max_step);
+  parameters_.delay += std::clamp(target_delay_ - parameters_.delay, -limit, limit);
+  for (const auto& epoch : epochs_) epoch->set_parameters(parameters_);
+}
+
+void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock, const HostClock& host_clock) {
   Epoch* epoch = find_epoch(info.id);
   if (epoch == nullptr) {
     if (epochs_.size() == kMaxEpochCount) {
@@ -59,7 +80,7 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock) {
     }
     epoch = epochs_.emplace_back(std::make_unique<Epoch>(info, parameters_)).get();
   }
-  if (updates_clock) epoch->update_clock(now, info);
+  if (updates_clock) epoch->update_clock(now, info, host_clock);
   epoch->merge_info(now, info);
 }
 
@@ -87,6 +108,7 @@ size_t Feed::insert(Instant now, std::span<const Packet* const> packets) {
 }
 
 void Feed::expire(Instant now) {
+  slew_delay(now);
   for (const auto& epoch : epochs_) epoch->expire(now);
   if (epochs_.size() < 2) return;
   // The last packets of an epoch can be newer than its last heartbeat, by at most a few progress intervals.

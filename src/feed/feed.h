@@ -49,8 +49,13 @@ class Feed {
   DataRate get_wire_rate() const;
 
   void set_parameters(const FeedParameters& parameters);
+  // As set_parameters, but a feed that has epochs approaches the new delay through slew_delay. A step would expire
+  // packets before their release, or make expired ones seem missing.
+  void change_parameters(const FeedParameters& parameters);
+  // Also called by expire, without a `max_step`.
+  void slew_delay(Instant now, Duration max_step = Duration::max());
   // Adds or updates an epoch. An existing epoch keeps its clock offset unless `updates_clock`.
-  void merge_epoch(Instant now, const EpochInfo& info, bool updates_clock);
+  void merge_epoch(Instant now, const EpochInfo& info, bool updates_clock, const HostClock& host_clock = {});
   // `packets` are of one epoch; they are dropped if it is unknown. Returns how many were new.
   size_t insert(Instant now, std::span<const Packet* const> packets);
   void insert(Instant now, const Packet& packet) {
@@ -69,6 +74,8 @@ class Feed {
  private:
   std::string name_;
   FeedParameters parameters_;
+  Duration target_delay_ = parameters_.delay;
+  Instant slew_time_ = kLongAgo;  // Of the last call of slew_delay.
   EpochList epochs_;
   FeedCounters counters_;
 };

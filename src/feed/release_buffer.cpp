@@ -16,11 +16,14 @@ constexpr Duration kGapMemory = 1s;
 constexpr Duration kCheckpointInterval = 200ms;
 // Longer than the time between heartbeats, so that a silent encoder is not taken for a lost signal.
 constexpr Duration kSignalTimeout = 400ms;
+// Well below kMaxLateness, so that a shrinking delay makes no packet late.
+constexpr Duration kMaxDelayStep = 8ms;
 constexpr size_t kMaxRunPackets = 256;
 
 }  // namespace
 
 Instant ReleaseBuffer::poll(Instant now) {
+  feed_.slew_delay(now, kMaxDelayStep);
   first_timely_slot_ =
       std::max(first_timely_slot_, now - (now - deadline_ > kLongStall ? kMaxLatenessAfterStall : kMaxLateness));
   const auto find_current = [&]() { return current_ ? feed_.find_epoch(current_->epoch) : nullptr; };

@@ -15,21 +15,33 @@ constexpr double kFastSlewRate = 0.2;
 constexpr Duration kMaxDriftStep = 3500us;
 // After this long without a measurement, drift makes the old offset no better than a new one.
 constexpr Duration kMaxHoldover = 60s;
+// A wrong clock is unlikely to be this close to the estimate, and harmless if it is.
+constexpr Duration kAgreementThreshold = 3ms;
+
+// The true offset is within half a round trip of the measured one, however the delay is divided among the directions.
+Duration apply_host_bound(Duration estimate, Duration measured_offset, Duration round_trip, const HostClock& hosts) {
+  if (hosts.max_error >= kUnsynchronizedClockError) return estimate;
+  const bool is_refuted = std::chrono::abs(hosts.offset - measured_offset) > round_trip / 2 + hosts.max_error;
+  return is_refuted ? estimate : std::clamp(estimate, hosts.offset - hosts.max_error, hosts.offset + hosts.max_error);
+}
 
 }  // namespace
 
-void SourceClock::update(Instant now, Duration measured_offset, Duration round_trip) {
+void SourceClock::update(Instant now, Duration measured_offset, Duration round_trip, const HostClock& hosts) {
   const Duration elapsed = now - std::exchange(update_time_, now);
   best_round_trip_ = elapsed > kMaxHoldover ? round_trip : std::min(best_round_trip_, round_trip);
-  const bool has_jumped = std::chrono::abs(measured_offset + bias_ - target_) > kMaxDriftStep;
+  const bool has_jumped = std::chrono::abs(measured_offset + bias_ - estimate_) > kMaxDriftStep;
   if (std::exchange(last_round_trip_, round_trip) != round_trip || has_jumped || elapsed > kMaxHoldover) {
-    const Duration error_bound = (round_trip - best_round_trip_) / 2;
-    bias_ = std::clamp(target_ - measured_offset, -error_bound, error_bound);
+    const bool is_confirmed = std::chrono::abs(estimate_ - hosts.offset) < kAgreementThreshold &&
+                              std::chrono::abs(measured_offset - hosts.offset) >= kAgreementThreshold;
+    const Duration error_bound = (is_confirmed ? round_trip : round_trip - best_round_trip_) / 2;
+    bias_ = std::clamp(estimate_ - measured_offset, -error_bound, error_bound);
   }
-  target_ = measured_offset + bias_;
+  estimate_ = measured_offset + bias_;
+  const Duration target = apply_host_bound(estimate_, measured_offset, round_trip, hosts);
   const Duration limit =
-      scale_duration(elapsed, std::chrono::abs(target_ - offset_) > kLargeError ? kFastSlewRate : kMaxSlewRate);
-  offset_ = is_slewing_ ? std::clamp(target_, offset_ - limit, offset_ + limit) : target_;
+      scale_duration(elapsed, std::chrono::abs(target - offset_) > kLargeError ? kFastSlewRate : kMaxSlewRate);
+  offset_ = is_slewing_ ? std::clamp(target, offset_ - limit, offset_ + limit) : target;
 }
 
 }  // namespace feedrelay

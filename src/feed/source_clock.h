@@ -1,6 +1,7 @@
 // Follows the offset of a publisher's clock across changes of upstream.
 #pragma once
 
+#include "base/host_clock.h"
 #include "base/units.h"
 
 namespace feedrelay {
@@ -8,13 +9,18 @@ namespace feedrelay {
 // The first samples of a new connection may have waited in a queue, and a detour may be asymmetric. Either makes the
 // round trip longer than the best one so far, by at least twice the error. Within that bound the offset stays
 // continuous, and only the later changes of the measurement, which are drift, are followed.
+//
+// No measurement can tell a queue that existed from the start from a direction that became shorter. The clocks of the
+// publisher's host and of this one can: they confirm an estimate that agrees with them, and they bound it if both are
+// synchronized and the measurement does not refute them.
 class SourceClock {
  public:
   SourceClock(Duration offset, Duration round_trip)
-      : offset_(offset), target_(offset), best_round_trip_(round_trip), last_round_trip_(round_trip) {}
+      : offset_(offset), estimate_(offset), best_round_trip_(round_trip), last_round_trip_(round_trip) {}
 
-  // `measured_offset` is the publisher's clock minus the local one, measured over `round_trip`.
-  void update(Instant now, Duration measured_offset, Duration round_trip);
+  // `measured_offset` is the publisher's clock minus the local one, measured over `round_trip`. `hosts` is the same
+  // offset by the wall clocks, with the sum of both hosts' error bounds.
+  void update(Instant now, Duration measured_offset, Duration round_trip, const HostClock& hosts = {});
   // From now on the offset changes gradually, so that releases keep their spacing.
   void start_slewing() { is_slewing_ = true; }
 
@@ -23,7 +29,7 @@ class SourceClock {
 
  private:
   Duration offset_;
-  Duration target_;
+  Duration estimate_;  // Before the bound of the wall clocks.
   Duration bias_{};
   Duration best_round_trip_;
   Duration last_round_trip_;

@@ -23,6 +23,9 @@ void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound
   PathWindows& path = paths_[path_index];
   path.current.inbound = std::min(path.current.inbound, inbound);
   path.current.outbound = std::min(path.current.outbound, outbound);
+  if (offset_ && path.best_round_trip != kNoSample &&
+      path.current.get_round_trip() < path.best_round_trip - kRouteChangeThreshold)
+    update_asymmetry(path);
   path.best_round_trip = std::min(path.best_round_trip, path.current.get_round_trip());
 
   // Paths differ in asymmetry, so only the one with the shortest round trip is followed.
@@ -31,8 +34,24 @@ void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound
            &other != &path;
   });
   if (offset_ && !is_best) return;
-  const Duration one_way = path.best_round_trip / 2;
-  offset_ = std::min(std::max(offset_.value_or(0s), one_way - path.current.outbound), path.current.inbound - one_way);
+  offset_ = std::min(std::max(offset_.value_or(0s), path.get_lower_bound()), path.get_upper_bound());
+}
+
+// The round trip of `path` has just become shorter than ever.
+void ClockEstimator::update_asymmetry(PathWindows& path) {
+  const auto confirms_offset = [&](const Minima& minima) {
+    return minima.inbound != kNoSample && std::chrono::abs(minima.get_midpoint() - *offset_) < kRouteChangeThreshold;
+  };
+  // Only a whole window shows that the other path's samples are not from a queue that is about to drain.
+  const bool is_confirmed = std::any_of(paths_.begin(), paths_.end(), [&](const PathWindows& other) {
+    return &other != &path && other.asymmetry == 0s && confirms_offset(other.previous) &&
+           (other.current.inbound == kNoSample || confirms_offset(other.current));
+  });
+  if (is_confirmed) {
+    path.asymmetry = path.current.get_midpoint() - *offset_;
+  } else {
+    for (PathWindows& other : paths_) other.asymmetry = 0s;
+  }
 }
 
 Duration ClockEstimator::get_round_trip() const {
@@ -51,10 +70,9 @@ void ClockEstimator::close_window() {
       std::chrono::abs(best.current.get_round_trip() - best.previous.get_round_trip()) < kRouteChangeThreshold) {
     const Duration drift =
         ((best.current.inbound - best.previous.inbound) - (best.current.outbound - best.previous.outbound)) / 2;
-    const Duration one_way = best.best_round_trip / 2;
     // Where a bound holds the estimate, add_sample has already followed the drift.
-    const Duration lower = one_way - best.current.outbound;
-    const Duration upper = best.current.inbound - one_way;
+    const Duration lower = best.get_lower_bound();
+    const Duration upper = best.get_upper_bound();
     if (*offset_ > lower && *offset_ < upper && std::chrono::abs(drift) < kMaxWindowDrift)
       offset_ = std::clamp(*offset_ + drift, lower, upper);
   }

@@ -13,6 +13,9 @@ namespace feedrelay {
 // from one side, and the estimate moves only as far as a bound pushes it. Queueing and route changes loosen the bounds
 // and so move nothing. While the bounds are loose, drift is followed through the changes that leave the round trip
 // equal.
+//
+// If a path's round trip gets shorter while another path still confirms the estimate, no queue that they share has
+// drained: one direction has a new route. That path then keeps its asymmetry.
 class ClockEstimator {
  public:
   // `inbound` is the local arrival time of a message minus the peer's send time; `outbound` is the same for a message
@@ -31,13 +34,19 @@ class ClockEstimator {
     Duration outbound = kNever.time_since_epoch();
 
     Duration get_round_trip() const { return inbound + outbound; }
+    Duration get_midpoint() const { return (inbound - outbound) / 2; }
   };
   struct PathWindows {
     Minima current;
     Minima previous;
     Duration best_round_trip = kNever.time_since_epoch();
+    Duration asymmetry{};  // The midpoint at best_round_trip minus the offset.
+
+    Duration get_lower_bound() const { return best_round_trip / 2 - current.outbound - asymmetry; }
+    Duration get_upper_bound() const { return current.inbound - best_round_trip / 2 - asymmetry; }
   };
 
+  void update_asymmetry(PathWindows& path);
   void close_window();
 
   std::array<PathWindows, kMaxPaths> paths_;

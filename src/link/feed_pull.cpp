@@ -79,7 +79,7 @@ std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgr
 
   bool needs_request = is_first_answer || is_renewing;
   for (const EpochProgress& entry : progress.epochs) {
-    merge_epoch(now, entry.info, link.clock);
+    merge_epoch(now, entry.info, link);
     needs_request |= !entry.info.keys.empty();
   }
   std::optional<FeedRequest> request = needs_request ? std::optional(build_request(now, link)) : std::nullopt;
@@ -113,13 +113,14 @@ void FeedPull::limit_ranges(Instant now, std::vector<SequenceRange>& missing, si
   missing.erase(missing.begin() + quarter_count, missing.begin() + first_index);
 }
 
-void FeedPull::merge_epoch(Instant now, EpochInfo info, const ClockEstimator& clock) {
-  info.clock_offset -= clock.get_offset().value_or(0s);
-  info.clock_round_trip = std::clamp<Duration>(info.clock_round_trip, 0s, 1h) + clock.get_round_trip();
+void FeedPull::merge_epoch(Instant now, EpochInfo info, const LinkContext& link) {
+  info.clock_offset -= link.clock.get_offset().value_or(0s);
+  info.clock_round_trip = std::clamp<Duration>(info.clock_round_trip, 0s, 1h) + link.clock.get_round_trip();
   // In a blackout two gateways can pull from each other, and would pass the offset back and forth, adding their
   // link's error each time. Only a message with news from the publisher says anything about its clock.
   const Epoch* known_epoch = feed_->find_epoch(info.id);
-  feed_->merge_epoch(now, info, known_epoch == nullptr || info.heartbeat > known_epoch->get_info().heartbeat);
+  feed_->merge_epoch(now, info, known_epoch == nullptr || info.heartbeat > known_epoch->get_info().heartbeat,
+                     link.environment.get_host_clock(now));
 }
 
 FeedRequest FeedPull::build_keepalive(Instant now, const LinkContext& link) {

@@ -43,7 +43,7 @@ class FeedPull {
 
  private:
   void limit_ranges(Instant now, std::vector<SequenceRange>& missing, size_t max_count, Duration round_trip);
-  void merge_epoch(Instant now, EpochInfo info, const ClockEstimator& clock);
+  void merge_epoch(Instant now, EpochInfo info, const LinkContext& link);
   FeedRequest build_request(Instant now, const LinkContext& link) const;
 
   Feed* feed_;

@@ -330,7 +330,7 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   FeedPull* pull = find_pull(progress.feed);
   if (pull == nullptr) return FeedRequest{.feed = progress.feed};
   if (adopts_feed_parameters_ && progress.parameters.delay > 0s && progress.parameters.delay < 1h) {
-    pull->get_feed().set_parameters(progress.parameters);
+    pull->get_feed().change_parameters(progress.parameters);
     delay_ = progress.parameters.delay;
   }
   if (pull->is_live()) {

@@ -318,6 +318,7 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     EpochProgress& entry = progress.epochs.emplace_back();
     entry.info = {info.id,        info.first_sequence, info.published_end,
                   info.heartbeat, info.clock_offset,   info.clock_round_trip};
+    entry.info.clock_error = info.clock_error;
     for (const KeyGeneration& key : info.keys) {
       if (is_live() && key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
         entry.info.keys.push_back(key);

@@ -21,7 +21,8 @@ bool FeedTable::Entry::is_requested() const {
 void FeedTable::set_config(std::shared_ptr<const NetworkConfig> config) {
   config_ = std::move(config);
   for (auto& [name, entry] : entries_) {
-    if (const FeedConfig* feed = config_->find_feed(name)) entry.feed.set_parameters({config_->delay, feed->bitrate});
+    if (const FeedConfig* feed = config_->find_feed(name))
+      entry.feed.change_parameters({config_->delay, feed->bitrate});
   }
 }
 

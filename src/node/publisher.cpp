@@ -124,6 +124,8 @@ class Publisher::State final : public FeedProvider {
     key_end_ = std::max(key_end_, get_key_generation(wall_time - feed_.get_parameters().delay));
     for (; key_end_ <= get_key_generation(wall_time) + 1; ++key_end_)
       info_.keys.push_back({key_end_, MediaKey::generate()});
+    const HostClock host_clock = environment_.get_host_clock(now);
+    info_.clock_error = host_clock.max_error + std::chrono::abs(host_clock.offset - info_.clock_offset);
     feed_.merge_epoch(now, info_, false);
     info_.keys.clear();
   }
@@ -151,8 +153,8 @@ class Publisher::State final : public FeedProvider {
     } else if (acceptance) {
       first_acceptance_time_ = std::min(first_acceptance_time_, now);
       if (!is_accepted_ && is_awaiting_reply && now - first_acceptance_time_ < kSecondOpinionTimeout) return;
-      is_accepted_ = true;
-      feed_.set_parameters(acceptance->parameters);
+      if (!std::exchange(is_accepted_, true)) feed_.set_parameters(acceptance->parameters);
+      feed_.change_parameters(acceptance->parameters);
       report_verdict(now, acceptance->verdict);
     } else if (!verdict_ && now - environment_.start_time > kUnreachableTimeout) {
       report_verdict(now, {Decision::kQueued, "ingest_unreachable", kUnreachableTimeout});

@@ -1,5 +1,7 @@
 #include "runtime/clock.h"
 
+#include <sys/timex.h>
+
 #include <ctime>
 
 namespace feedrelay {
@@ -32,6 +34,23 @@ ClockPair read_clock_pair() {
     best = {before + interval / 2, wall_time};
   }
   return best;
+}
+
+HostClock read_host_clock() {
+  thread_local HostClock clock;
+  thread_local Instant expiry = kLongAgo;
+  const Instant before = read_monotonic_clock();
+  if (before < expiry) return clock;
+  expiry = before + 1s;
+  timex state{};
+  const int status = ntp_adjtime(&state);
+  const Instant after = read_monotonic_clock();
+  if (status < 0) return clock = {read_wall_clock().time_since_epoch() - after.time_since_epoch()};
+  const Duration time =
+      std::chrono::seconds{state.time.tv_sec} + state.time.tv_usec * ((state.status & STA_NANO) != 0 ? 1ns : 1000ns);
+  clock = {time - after.time_since_epoch()};
+  if (status != TIME_ERROR) clock.max_error = state.maxerror * 1us + (after - before);
+  return clock;
 }
 
 }  // namespace feedrelay

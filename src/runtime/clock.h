@@ -1,6 +1,7 @@
 // The host's clocks.
 #pragma once
 
+#include "base/host_clock.h"
 #include "base/units.h"
 
 namespace feedrelay {
@@ -17,5 +18,8 @@ struct ClockPair {
 
 // The same moment on both clocks, even if the thread is preempted between two readings.
 ClockPair read_clock_pair();
+
+// The kernel's time and the error bound that its time service maintains. Each thread reads them once per second.
+HostClock read_host_clock();
 
 }  // namespace feedrelay

@@ -9,7 +9,12 @@ namespace feedrelay {
 
 inline Environment create_host_environment(Network& network, Credentials credentials) {
   const ClockPair start = read_clock_pair();
-  return {&network, std::move(credentials), Random::draw_system_seed(), start.monotonic_time, start.wall_time};
+  return {.network = &network,
+          .credentials = std::move(credentials),
+          .seed = Random::draw_system_seed(),
+          .start_time = start.monotonic_time,
+          .start_wall_time = start.wall_time,
+          .read_host_clock = read_host_clock};
 }
 
 }  // namespace feedrelay

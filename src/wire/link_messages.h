@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/host_clock.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "wire/codec.h"
@@ -62,10 +63,11 @@ struct EpochInfo {
   Duration clock_offset{};      // The publisher's clock minus the local clock.
   Duration clock_round_trip{};  // The sum of the round trips over which the offset was measured.
   std::vector<KeyGeneration> keys;
+  Duration clock_error = kUnsynchronizedClockError;  // How far the publisher's clock may be from true time.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys);
+    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys, clock_error);
   }
 };
 

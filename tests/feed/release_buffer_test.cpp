@@ -157,5 +157,23 @@ TEST_F(ReleaseBufferTest, DrainsAnEpochAndThenSignalsItsSuccessor) {
   EXPECT_EQ(log, (Log{"1000 packet 0", "1050 packet 1", "1460 lost", "1900 epoch", "1900 restored", "1900 packet 0"}));
 }
 
+TEST_F(ReleaseBufferTest, ReleasesEveryPacketWhileTheDelayChanges) {
+  Sequence sequence = 0;
+  for (const Duration delay : {1000ms, 300ms, 1500ms}) {
+    feed.change_parameters({delay, kTestFeedParameters.bitrate});
+    for (int frame = 0; frame < 400; ++frame, ++sequence) {
+      merge_test_heartbeat(feed, kFirstEpoch, now.time_since_epoch() + 1ns, sequence + 1);
+      receive(sequence, now.time_since_epoch(), sequence == 0);
+      run_until(now.time_since_epoch() + 20ms);
+      feed.expire(now - kLateRepairTimeout);
+    }
+    EXPECT_EQ(feed.get_parameters().delay, delay);
+  }
+  ASSERT_EQ(log.size(), sequence - 1500ms / 20ms + 1);
+  for (size_t index = 0; index < log.size(); ++index)
+    EXPECT_TRUE(log[index].ends_with(fmt::format(" packet {}", index)));
+  EXPECT_TRUE(latenesses.empty());
+}
+
 }  // namespace
 }  // namespace feedrelay

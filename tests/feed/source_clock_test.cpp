@@ -46,5 +46,23 @@ TEST_F(SourceClockTest, RemovesALargeErrorWithinASecond) {
   EXPECT_GE(clock.get_offset(), 1090ms);
 }
 
+TEST_F(SourceClockTest, KeepsAnOffsetThatTheWallClocksConfirmWhenOneDirectionGetsShorter) {
+  clock.update(Instant{1s}, 975ms, 100ms, {1001ms});
+  clock.update(Instant{2s}, 975ms, 99ms, {1001ms});
+  EXPECT_EQ(clock.get_offset(), 1000ms);
+}
+
+TEST_F(SourceClockTest, BoundsABiasedFirstEstimateBySynchronizedWallClocks) {
+  clock.update(Instant{1s}, 1000ms, 150ms, {1052ms, 4ms});
+  EXPECT_EQ(clock.get_offset(), 1048ms);
+}
+
+TEST_F(SourceClockTest, IgnoresWallClocksThatAreUnsynchronizedOrRefuted) {
+  for (const HostClock& hosts : {HostClock{1052ms}, HostClock{1080ms, 4ms}, HostClock{17'050ms}}) {
+    clock.update(Instant{1s}, 1000ms, 150ms, hosts);
+    EXPECT_EQ(clock.get_offset(), 1000ms);
+  }
+}
+
 }  // namespace
 }  // namespace feedrelay
