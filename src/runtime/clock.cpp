@@ -2,6 +2,7 @@
 
 #include <sys/timex.h>
 
+#include <algorithm>
 #include <ctime>
 
 namespace feedrelay {
@@ -11,6 +12,15 @@ Duration read_clock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
   return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+HostClock read_kernel_clock() {
+  timex state{};
+  const int status = ntp_adjtime(&state);
+  if (status < 0 || status == TIME_ERROR) return {};
+  const Duration time =
+      std::chrono::seconds{state.time.tv_sec} + state.time.tv_usec * ((state.status & STA_NANO) != 0 ? 1ns : 1000ns);
+  return {time - read_clock(CLOCK_MONOTONIC), state.maxerror * 1us};
 }
 
 }  // namespace
@@ -37,20 +47,17 @@ ClockPair read_clock_pair() {
 }
 
 HostClock read_host_clock() {
-  thread_local HostClock clock;
+  thread_local HostClock kernel_clock;
   thread_local Instant expiry = kLongAgo;
-  const Instant before = read_monotonic_clock();
-  if (before < expiry) return clock;
-  expiry = before + 1s;
-  timex state{};
-  const int status = ntp_adjtime(&state);
-  const Instant after = read_monotonic_clock();
-  if (status < 0) return clock = {read_wall_clock().time_since_epoch() - after.time_since_epoch()};
-  const Duration time =
-      std::chrono::seconds{state.time.tv_sec} + state.time.tv_usec * ((state.status & STA_NANO) != 0 ? 1ns : 1000ns);
-  clock = {time - after.time_since_epoch()};
-  if (status != TIME_ERROR) clock.max_error = state.maxerror * 1us + (after - before);
-  return clock;
+  const ClockPair now = read_clock_pair();
+  if (now.monotonic_time >= expiry) {
+    expiry = now.monotonic_time + 1s;
+    kernel_clock = read_kernel_clock();
+  }
+  // The bound does not cover a step since it was read, or a clock that differs from the kernel's in this process.
+  const Duration offset = now.wall_time.time_since_epoch() - now.monotonic_time.time_since_epoch();
+  return {offset,
+          std::min(kernel_clock.max_error + std::chrono::abs(offset - kernel_clock.offset), kUnsynchronizedClockError)};
 }
 
 }  // namespace feedrelay

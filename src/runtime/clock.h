@@ -19,7 +19,8 @@ struct ClockPair {
 // The same moment on both clocks, even if the thread is preempted between two readings.
 ClockPair read_clock_pair();
 
-// The kernel's time and the error bound that its time service maintains. Each thread reads them once per second.
+// The wall clock, with the error bound that the host's time service maintains. Each thread reads that bound once per
+// second.
 HostClock read_host_clock();
 
 }  // namespace feedrelay
