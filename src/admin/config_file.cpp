@@ -2,16 +2,18 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 #include <limits>
 
 #include "admin/config_values.h"
+#include "admin/revocation_file.h"
 #include "admin/text_file.h"
 #include "connection/connection.h"
+#include "security/revocation_list.h"
 
 namespace feedrelay {
 namespace {
@@ -26,7 +28,6 @@ constexpr double kMaxDelayMilliseconds = 60'000;
 constexpr double kMinRateMbps = 0.001;
 constexpr double kMaxFeedMbps = 10'000;
 constexpr int64_t kMaxWorkerCount = 256;  // A datagram selects its worker with one byte.
-constexpr size_t kSerialDigitCount = 16;
 
 // `inf` stands for no limit.
 DataRate read_capacity(const TomlValue& value) {
@@ -70,10 +71,7 @@ class NetworkReader {
     read_nodes(root["nodes"]);
     for (const TomlValue& table : root["feeds"].get_elements()) read_feed(table);
     for (const TomlValue& table : root["route_overrides"].get_elements()) read_route_override(table);
-    for (const TomlValue& table : root["revocations"].get_elements()) {
-      const TomlValue serial = table["serial"];
-      config_.revoked_serials.push_back(serial.check(parse_serial(serial.get_string())));
-    }
+    for (const TomlValue& table : root["revocations"].get_elements()) read_revocation(table);
     return std::move(config_);
   }
 
@@ -145,6 +143,12 @@ class NetworkReader {
     config_.route_overrides.push_back(std::move(route));
   }
 
+  void read_revocation(const TomlValue& table) {
+    if (table["signature"]) return config_.revocations.push_back(read_signed_revocation(table));
+    const TomlValue serial = table["serial"];
+    config_.revoked_serials.push_back(serial.check(parse_serial(serial.get_string())));
+  }
+
   NetworkConfig config_;
   absl::flat_hash_set<std::string> node_names_;
   absl::flat_hash_set<std::string> feed_names_;
@@ -205,7 +209,9 @@ std::string format_network_config(const NetworkConfig& config) {
                         quote_toml_string(route.to), format_addresses("addresses", route.addresses),
                         format_addresses("bulk_addresses", route.bulk_addresses));
   }
-  for (const std::string& serial : config.revoked_serials) text += format_revocation(serial);
+  for (const std::string& serial : config.revoked_serials)
+    text += fmt::format("\n[[revocations]]\nserial = {}\n", quote_toml_string(serial));
+  for (const Revocation& revocation : config.revocations) text += format_signed_revocation(revocation);
   return text;
 }
 
@@ -217,16 +223,16 @@ BondingMode read_bonding_mode(const TomlValue& value) {
   return static_cast<BondingMode>(value.get_choice(kBondingNames));
 }
 
-Result<std::string> parse_serial(std::string_view text) {
-  if (text.size() != kSerialDigitCount || !std::all_of(text.begin(), text.end(), absl::ascii_isxdigit)) {
-    return make_error("serial {} is invalid; expected the {} hexadecimal digits that `feedrelay grant` printed",
-                      quote_text(text), kSerialDigitCount);
+Result<> add_configured_revocations(const Credentials& credentials, const NetworkConfig& config,
+                                    const std::filesystem::path& config_path) {
+  RevocationList& list = credentials.get_revocations();
+  if (const Result<> added = list.add_entries(config.revocations); !added)
+    return make_error("{}: {}", config_path.string(), added.error().message);
+  for (const std::string& serial : config.revoked_serials) {
+    if (!list.is_denied(serial))
+      spdlog::warn("clients are not told of the unsigned revocation of {0}; run `feedrelay revoke {0}`", serial);
   }
-  return absl::AsciiStrToLower(std::string(text));
-}
-
-std::string format_revocation(std::string_view serial) {
-  return fmt::format("\n[[revocations]]\nserial = {}\n", quote_toml_string(serial));
+  return {};
 }
 
 Result<> validate_reload(const NetworkConfig& running, const NetworkConfig& reloaded, std::string_view node_name) {

@@ -21,10 +21,9 @@ std::string format_network_config(const NetworkConfig& config);
 Duration read_delay(const TomlValue& value);
 BondingMode read_bonding_mode(const TomlValue& value);
 
-// Returns the certificate serial in `text`, in the form of Identity::serial.
-Result<std::string> parse_serial(std::string_view text);
-// The table to append to network.toml to revoke `serial`.
-std::string format_revocation(std::string_view serial);
+// Adds the signed revocations of `config` to the list of `credentials`. Fails at one with an invalid signature.
+Result<> add_configured_revocations(const Credentials& credentials, const NetworkConfig& config,
+                                    const std::filesystem::path& config_path);
 
 // Fails if node `node_name` would have to restart to go from `running` to `reloaded`.
 Result<> validate_reload(const NetworkConfig& running, const NetworkConfig& reloaded, std::string_view node_name);

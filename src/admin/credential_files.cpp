@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/config_values.h"
+#include "admin/revocation_file.h"
 #include "admin/text_file.h"
 
 namespace feedrelay {
@@ -57,6 +58,12 @@ Result<Profile> parse_profile(std::string_view text, std::string file_name) {
 
 Result<Profile> load_profile(const std::filesystem::path& path) {
   return read_text_file(path).and_then([&](const std::string& text) { return parse_profile(text, path); });
+}
+
+Credentials open_client_credentials(const Profile& profile, const std::filesystem::path& path) {
+  Credentials credentials = Credentials::load(profile.credentials).value();
+  open_revocation_cache(credentials, path);
+  return credentials;
 }
 
 std::string format_profile(const Profile& profile) {

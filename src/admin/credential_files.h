@@ -14,6 +14,8 @@ namespace feedrelay {
 // Also checks the credentials, so that Credentials::load(profile.credentials) succeeds.
 Result<Profile> parse_profile(std::string_view text, std::string file_name);
 Result<Profile> load_profile(const std::filesystem::path& path);
+// The credentials of `profile`, which was loaded from `path`, with their revocation cache open.
+Credentials open_client_credentials(const Profile& profile, const std::filesystem::path& path);
 std::string format_profile(const Profile& profile);
 // Fails if the file exists.
 Result<> save_profile(const std::filesystem::path& path, const Profile& profile);

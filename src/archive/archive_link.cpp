@@ -18,6 +18,8 @@ std::string_view describe_certificate_problem(CloseReason reason) {
       return "a certificate has expired";
     case CloseReason::kRevoked:
       return "a certificate is revoked";
+    case CloseReason::kPeerRevoked:
+      return "its certificate is revoked";
     default:
       return {};
   }

@@ -31,7 +31,11 @@ Result<std::string> describe_file(const CheckOptions& options) {
   if (config->find_node(*options.node_name) == nullptr) {
     return make_error("{} has no node named \"{}\"", options.config_path, *options.node_name);
   }
-  return load_node_credentials(options.config_path, *options.node_name).map(describe_credentials);
+  return load_node_credentials(options.config_path, *options.node_name).and_then([&](const Credentials& credentials) {
+    return add_configured_revocations(credentials, *config, options.config_path).map([&] {
+      return describe_credentials(credentials);
+    });
+  });
 }
 
 ExitStatus run_check(const CheckOptions& options) {

@@ -33,7 +33,7 @@ Result<ClientSetup> ClientSetup::load(const ClientArguments& arguments) {
   if (!profile) return tl::unexpected(profile.error());
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
   if (!events) return make_error("--events: {}", events.error().message);
-  return ClientSetup{arguments.feed,  *profile,           Credentials::load(profile->credentials).value(),
+  return ClientSetup{arguments.feed,  *profile,           open_client_credentials(*profile, arguments.profile_path),
                      std::move(*url), std::move(*events), *admin_address};
 }
 

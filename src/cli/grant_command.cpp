@@ -178,7 +178,7 @@ CommandAction define_command(CLI::App& command) {
       ->check(CLI::Range(1, 1'000'000))
       ->needs(region);
   command.footer(
-      "Prints the grant with its serial, which `feedrelay revoke` takes, and records it in grants/SERIAL.txt.");
+      "Prints the grant, and records it in grants/SERIAL.txt for `feedrelay grants`, `suspend` and `revoke`.");
   return [options] { return run_grant(*options); };
 }
 

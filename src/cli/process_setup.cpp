@@ -1,6 +1,7 @@
 #include "cli/process_setup.h"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 #include <cstdio>
@@ -11,6 +12,9 @@
 namespace feedrelay {
 
 void prepare_process() {
+  // Private, connection and payload keys are all over the heap and the stacks. RLIMIT_CORE would not stop a dump to a
+  // pipe, such as systemd-coredump's.
+  FEEDRELAY_CHECK(prctl(PR_SET_DUMPABLE, 0) == 0);
   // The write that finds a closed pipe, or the file size limit, fails with EPIPE or EFBIG instead.
   for (const int number : {SIGPIPE, SIGXFSZ}) FEEDRELAY_CHECK(std::signal(number, SIG_IGN) != SIG_ERR);
   // The next file would take the descriptor of a closed standard stream, and receive the logs or the media. The

@@ -21,7 +21,8 @@ enum class CloseReason : uint8_t {
   kHandshakeTimeout,  // The peer did not answer.
   kUntrusted,         // One side did not accept the other's certificate or name.
   kExpired,           // A certificate has expired.
-  kRevoked,
+  kRevoked,      // The peer says that this end's certificate is revoked, or the acceptor knows that the dialler's is.
+  kPeerRevoked,  // The dialler knows that the acceptor's certificate is revoked. Never on the wire.
 };
 
 // Callbacks run inside Endpoint::receive and Endpoint::poll. They may send, dial and close.
@@ -88,6 +89,9 @@ class Connection {
 
   // Keeps the connection through a long outage, after which it works again without a handshake.
   virtual void extend_idle_timeout() {}
+
+  // True once the peer has acknowledged all entries of Credentials::get_revocations that it is to be sent.
+  virtual bool has_delivered_revocations() const { return false; }
 
   // Tells the peer, and ends all callbacks. The Connection must not be used afterwards.
   virtual void close(CloseReason reason = CloseReason::kClosedByPeer) = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "connection/connection.h"
+#include "security/revocation.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -54,6 +55,27 @@ struct PauseListsFrame {
   static constexpr uint8_t kType = 6;
   template <class Visitor>
   void visit_fields(Visitor& /*visit*/) {}
+};
+
+// The sender's revocations that follow those which the peer has acknowledged.
+struct RevocationFrame {
+  static constexpr uint8_t kType = 16;
+  size_t end_index = 0;  // In the sender's list.
+  bool is_last = false;
+  std::vector<Revocation> entries;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(end_index, is_last, entries);
+  }
+};
+
+struct RevocationAcknowledgementFrame {
+  static constexpr uint8_t kType = 17;
+  size_t end_index = 0;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(end_index);
+  }
 };
 
 }  // namespace feedrelay

@@ -38,6 +38,8 @@ void ConnectionTable::set_deadline(ConnectionId local_id, Instant deadline) {
 }
 
 void ConnectionTable::poll(Instant now) {
+  const size_t revocation_count = environment_.credentials.get_revocations().get_size();
+  if (std::exchange(revocation_count_, revocation_count) != revocation_count) wake_established_connections(now);
   // Each connection either closes or moves its deadline past `now`.
   while (get_deadline() <= now) find_connection(deadlines_.begin()->second)->poll(now);
   removed_connections_.clear();
@@ -59,15 +61,19 @@ SecureConnection* ConnectionTable::find_media_receiver(const SocketAddress& remo
 }
 
 void ConnectionTable::set_revoked_serials(Instant now, std::vector<std::string> serials) {
-  revoked_serials_ = std::move(serials);
-  std::sort(revoked_serials_.begin(), revoked_serials_.end());
+  std::sort(serials.begin(), serials.end());
+  if (std::exchange(revoked_serials_, serials) != serials) wake_established_connections(now);
+}
+
+void ConnectionTable::wake_established_connections(Instant now) {
   for (const auto& [local_id, entry] : entries_) {
-    if (entry.connection->is_established() && is_revoked(entry.connection->get_peer())) set_deadline(local_id, now);
+    if (entry.connection->is_established()) set_deadline(local_id, now);
   }
 }
 
 bool ConnectionTable::is_revoked(const Identity& peer) const {
-  return std::binary_search(revoked_serials_.begin(), revoked_serials_.end(), peer.serial);
+  return std::binary_search(revoked_serials_.begin(), revoked_serials_.end(), peer.serial) ||
+         environment_.credentials.get_revocations().is_denied(peer.serial);
 }
 
 tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant now, const Identity& peer) const {

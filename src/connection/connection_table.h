@@ -54,6 +54,7 @@ class ConnectionTable {
   };
 
   bool is_revoked(const Identity& peer) const;
+  void wake_established_connections(Instant now);
 
   Environment environment_;
   Duration idle_timeout_;
@@ -63,6 +64,7 @@ class ConnectionTable {
   absl::flat_hash_map<SocketAddress, absl::InlinedVector<SecureConnection*, 1>> media_receivers_;
   std::vector<std::unique_ptr<SecureConnection>> removed_connections_;
   std::vector<std::string> revoked_serials_;  // Sorted.
+  size_t revocation_count_ = 0;               // Of the credentials' list, at the last poll.
 };
 
 }  // namespace feedrelay

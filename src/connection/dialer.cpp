@@ -57,8 +57,8 @@ void Dialer::Slot::on_media(Instant now, size_t path_index, std::span<const Pack
 
 void Dialer::Slot::on_closed(Instant now, CloseReason reason) {
   connection = nullptr;
-  const bool is_rejection =
-      reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked;
+  const bool is_rejection = reason == CloseReason::kUntrusted || reason == CloseReason::kExpired ||
+                            reason == CloseReason::kRevoked || reason == CloseReason::kPeerRevoked;
   if (is_rejection) {
     dialer->next_dial_time_ = now + kRejectionBackoff;
     if (dialer->dial_error_ != reason)

@@ -144,6 +144,11 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
     if (!formats_frame->is_answer) send_frame_on_all_paths(announce_media_formats(true));
   } else if (decode_message<PauseListsFrame>(frame)) {
     list_pause_end_ = now + kListPause;
+  } else if (const auto revocation_frame = decode_message<RevocationFrame>(frame)) {
+    receive_revocations(now, *revocation_frame);
+  } else if (const auto acknowledgement = decode_message<RevocationAcknowledgementFrame>(frame)) {
+    revocation_sender_.receive_acknowledgement(acknowledgement->end_index);
+    table_.set_deadline(local_id_, now);
   } else if (const auto token_frame = decode_message<AddressTokenFrame>(frame)) {
     if (is_dialler()) {
       send_frame(path_index, *path.route, frame);
@@ -153,6 +158,12 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
       path.challenge.reset();
     }
   }
+}
+
+void SecureConnection::receive_revocations(Instant now, const RevocationFrame& frame) {
+  if (!get_revocations().add_entries(frame.entries)) return fail(now, CloseReason::kUntrusted);
+  if (frame.is_last && !get_environment().credentials.get_identity().is_node) get_revocations().add_source(peer_.name);
+  send_frame_on_all_paths(encode_message(RevocationAcknowledgementFrame{frame.end_index}));
 }
 
 void SecureConnection::deliver_listed_packets(Instant now, size_t path_index) {
@@ -248,6 +259,9 @@ void SecureConnection::poll(Instant now) {
         last_input_time_ + (has_long_idle_timeout_ ? kLongIdleTimeout : table_.get_idle_timeout()) - now;
     if (time_to_idle <= 0s) return fail(now, CloseReason::kIdleTimeout);
     deadline = std::min(deadline, now + std::min(time_to_idle, *validity));
+    if (const std::optional<Buffer> frame = revocation_sender_.poll(now, get_revocations(), peer_))
+      send_frame_on_all_paths(*frame);
+    deadline = std::min(deadline, revocation_sender_.get_deadline());
   }
   table_.set_deadline(local_id_, deadline);
 }
@@ -261,6 +275,8 @@ void SecureConnection::close(CloseReason reason) {
 void SecureConnection::fail(Instant now, CloseReason reason) {
   if (handshake_) ++table_.get_counters().failed_handshakes;
   close(reason);
+  // A client gives up when its own certificate is revoked, and must not when a node's is.
+  if (is_dialler() && reason == CloseReason::kRevoked) reason = CloseReason::kPeerRevoked;
   if (handler_ != nullptr) handler_->on_closed(now, reason);
 }
 

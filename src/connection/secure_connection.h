@@ -13,6 +13,7 @@
 #include "connection/dial_handshake.h"
 #include "connection/handshake_acceptor.h"
 #include "connection/media_parts.h"
+#include "connection/revocation_sender.h"
 #include "connection/tag_lists.h"
 #include "wire/block_cipher.h"
 #include "wire/control_datagram.h"
@@ -54,6 +55,9 @@ class SecureConnection final : public Connection {
   void enable_media_input() override;
   void start_handshake(Instant now) override;
   void extend_idle_timeout() override { has_long_idle_timeout_ = true; }
+  bool has_delivered_revocations() const override {
+    return is_established() && revocation_sender_.is_up_to_date(get_revocations());
+  }
   void close(CloseReason reason) override;
 
  private:
@@ -77,10 +81,12 @@ class SecureConnection final : public Connection {
   };
 
   bool is_dialler() const { return is_dialler_id(local_id_); }
+  RevocationList& get_revocations() const { return get_environment().credentials.get_revocations(); }
   void install_keys(Instant now, HandshakeResult result);
   void complete_dialling(Instant now, HandshakeResult result);
   void record_authentic_input(Instant now);
   void receive_frame(Instant now, size_t path_index, Bytes frame);
+  void receive_revocations(Instant now, const RevocationFrame& frame);
   void deliver_listed_packets(Instant now, size_t path_index);
   void observe_route(Instant now, size_t path_index, const Route& route);
   void set_route(size_t path_index, const Route& route);
@@ -118,6 +124,7 @@ class SecureConnection final : public Connection {
   BlockCipher send_tag_cipher_;
   BlockCipher receive_tag_cipher_;
   Identity peer_;
+  RevocationSender revocation_sender_;
   std::unique_ptr<MediaPartJoiner> part_joiner_;
   // Null until this end has told the peer that it reads tag lists.
   std::unique_ptr<TagList> tag_list_;

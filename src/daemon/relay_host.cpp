@@ -7,7 +7,9 @@
 
 #include "admin/config_file.h"
 #include "admin/credential_files.h"
+#include "admin/revocation_file.h"
 #include "runtime/host_environment.h"
+#include "runtime/packet_splicer.h"
 #include "runtime/signal_watcher.h"
 #include "wire/packet_memory.h"
 
@@ -61,13 +63,17 @@ Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, cons
   malloc_trim(0);
   const NodeConfig* node = config->find_node(node_name);
   if (node == nullptr) return make_error("{} has no node named \"{}\"", config_path.string(), node_name);
-  return load_node_credentials(config_path, node_name).map([&](const Credentials& credentials) {
-    return NodeSetup{config_path, config, *node, credentials};
+  const Result<Credentials> credentials = load_node_credentials(config_path, node_name);
+  if (!credentials) return tl::unexpected(credentials.error());
+  return add_configured_revocations(*credentials, *config, config_path).map([&] {
+    open_revocation_cache(*credentials, get_node_key_path(config_path, node_name));
+    return NodeSetup{config_path, config, *node, *credentials};
   });
 }
 
 Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
   const NodeConfig& node = setup.node;
+  if (node.role == Role::kEdge && can_splice_packets()) prevent_packet_page_reuse();
   const size_t worker_count =
       node.worker_count > 0 ? node.worker_count : choose_worker_count(node.role, count_available_cores());
   Result<std::unique_ptr<WorkerPool>> workers = WorkerPool::open(node.get_listen_addresses(), worker_count);
@@ -155,8 +161,11 @@ NodeSummary RelayHost::create_summary() const {
 
 void RelayHost::reload_config() {
   Result<NetworkConfig> loaded = load_network_config(setup_.config_path);
-  const Result<> validity = loaded.and_then(
-      [&](const NetworkConfig& config) { return validate_reload(*setup_.config, config, setup_.node.name); });
+  const Result<> validity =
+      loaded
+          .and_then(
+              [&](const NetworkConfig& config) { return validate_reload(*setup_.config, config, setup_.node.name); })
+          .and_then([&] { return add_configured_revocations(setup_.credentials, *loaded, setup_.config_path); });
   is_config_current_ = validity.has_value();
   if (!validity) {
     spdlog::error("the new configuration is rejected and the old one stays: {}", validity.error().message);

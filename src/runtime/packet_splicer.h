@@ -19,7 +19,8 @@ bool can_splice_packets();
 // of them can be spliced, or the kernel refuses them.
 //
 // The kernel reads the pages until a network card has sent them, or a receiver on this host has read them. If the
-// packets have expired and their memory was reused by then, the receiver rejects the datagrams.
+// packets have expired and their memory was reused by then, the receiver gets other packets' bytes and rejects them.
+// A process with untrusted receivers therefore calls prevent_packet_page_reuse first.
 bool splice_segments(int socket_descriptor, msghdr header, std::span<const Datagram> segments);
 
 }  // namespace feedrelay

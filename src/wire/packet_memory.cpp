@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <cstdlib>
+#include <map>
 #include <mutex>
 #include <new>
 #include <vector>
@@ -40,7 +41,8 @@ class ChunkPool {
  public:
   ChunkHeader* take_chunk() {
     const std::lock_guard lock(mutex_);
-    if (free_chunks_.empty()) add_chunks(allocate_slab(kOnDemandSmallPageSlabCount));
+    if (free_chunks_.empty())
+      add_chunks(released_slabs_.empty() ? allocate_slab(kOnDemandSmallPageSlabCount) : renew_released_slab());
     void* chunk = free_chunks_.back();
     free_chunks_.pop_back();
     return new (chunk) ChunkHeader;
@@ -48,7 +50,14 @@ class ChunkPool {
 
   void return_chunk(ChunkHeader* chunk) {
     const std::lock_guard lock(mutex_);
-    free_chunks_.push_back(chunk);
+    if (reuses_pages_) return free_chunks_.push_back(chunk);
+    uint8_t* slab = reinterpret_cast<uint8_t*>(chunk) - reinterpret_cast<uintptr_t>(chunk) % kSlabBytes;
+    if (++released_chunk_counts_.at(slab) == kSlabBytes / kChunkBytes) released_slabs_.push_back(slab);
+  }
+
+  void prevent_page_reuse() {
+    const std::lock_guard lock(mutex_);
+    reuses_pages_ = false;
   }
 
   size_t get_slab_count() const { return slab_count_; }
@@ -69,15 +78,26 @@ class ChunkPool {
     return slab;
   }
 
+  // Sockets keep the old pages, and the next access maps new ones. Whole slabs keep their huge pages, and the kernel
+  // normally hands back the one that was just freed.
+  uint8_t* renew_released_slab() {
+    uint8_t* slab = released_slabs_.back();
+    released_slabs_.pop_back();
+    FEEDRELAY_CHECK(madvise(slab, kSlabBytes, MADV_DONTNEED) == 0);
+    return slab;
+  }
+
   void add_chunks(uint8_t* slab) {
-    slabs_.push_back(slab);
+    released_chunk_counts_[slab] = 0;
     for (size_t offset = kSlabBytes; offset > 0; offset -= kChunkBytes)
       free_chunks_.push_back(slab + offset - kChunkBytes);
   }
 
   std::atomic<size_t> slab_count_ = 0;
   std::mutex mutex_;
-  std::vector<void*> slabs_;
+  bool reuses_pages_ = true;
+  std::map<uint8_t*, size_t> released_chunk_counts_;  // Of every slab. Zero while pages are reused.
+  std::vector<uint8_t*> released_slabs_;
   std::vector<void*> free_chunks_;
 };
 
@@ -112,6 +132,8 @@ void reserve_packet_memory(DataRate bitrate, Duration delay, const std::stop_tok
   const size_t slab_count = static_cast<size_t>(std::min(bytes, max_bytes)) / kSlabBytes;
   while (get_pool().get_slab_count() < slab_count && !stop.stop_requested()) get_pool().add_touched_slab();
 }
+
+void prevent_packet_page_reuse() { get_pool().prevent_page_reuse(); }
 
 PacketMemory allocate_packet_memory(size_t descriptor_size, size_t datagram_size) {
   thread_local ThreadArena arena;

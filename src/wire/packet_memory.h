@@ -27,6 +27,9 @@ inline bool is_in_same_chunk(const void* first, const void* second) {
 // Grows the pool to the memory that holds `bitrate` of full-size packets for `delay`, and touches it, so that no page
 // fault interrupts forwarding later. On a virtual machine, the first touch of a huge page can take 10 ms.
 void reserve_packet_memory(DataRate bitrate, Duration delay, const std::stop_token& stop = {});
+// From now on, no page of a released packet is written again. A zero-copy send leaves references to the pages in the
+// socket of a receiver on this host, which could otherwise read the packets that replace its own.
+void prevent_packet_page_reuse();
 // The memory stays valid until this thread's next allocation, or for as long as it is retained.
 PacketMemory allocate_packet_memory(size_t descriptor_size, size_t datagram_size);
 // Callable from any thread.

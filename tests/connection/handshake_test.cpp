@@ -264,7 +264,7 @@ TEST_F(HandshakeTest, RevokedDiallerIsRefused) {
 
 TEST_F(HandshakeTest, RevokedAcceptorIsRefused) {
   client.endpoint->set_revoked_serials(network.get_time(), {server.credentials.get_identity().serial});
-  EXPECT_EQ(dial_until_closed(options), CloseReason::kRevoked);
+  EXPECT_EQ(dial_until_closed(options), CloseReason::kPeerRevoked);
 }
 
 TEST_F(HandshakeTest, NullHandlerClosesTheConnection) {

@@ -77,7 +77,9 @@ def test_revocation_ends_delivery_to_that_grant_only(network, subscription):
 
 
 def test_revocation_is_reported_if_the_edges_reload_first(network, subscription):
-    run_feedrelay("revoke", "--config", network.config_path, describe_profile(subscription.profile_path)["serial"])
+    # Without a signature, the entry applies only at the nodes that have loaded it.
+    with open(network.config_path, "a") as config:
+        config.write(f'[[revocations]]\nserial = "{describe_profile(subscription.profile_path)["serial"]}"\n')
     reload_nodes(network, names=("edge-1", "edge-2"))
     time.sleep(RECOVERY_TIME_S)
     reload_nodes(network)

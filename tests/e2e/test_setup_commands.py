@@ -129,7 +129,10 @@ def test_revoke_appends_a_recorded_serial_once(network):
     assert "--force" in run_feedrelay("revoke", "--config", network.config_path, "0" * 16, expected_status=2).stderr
     for spelling in (serial.upper(), serial):
         run_feedrelay("revoke", "--config", network.config_path, spelling)
-    assert network.config_path.read_text() == f'{old_text}\n[[revocations]]\nserial = "{serial}"\n'
+    new_text = network.config_path.read_text()
+    assert new_text.startswith(old_text)
+    (entry,) = tomllib.loads(new_text.removeprefix(old_text))["revocations"]
+    assert (entry["serial"], entry["state"], entry["node"]) == (serial, "revoked", False)
 
 
 def test_concurrent_revocations_are_all_kept(network):

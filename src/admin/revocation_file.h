@@ -1,0 +1,28 @@
+// The [[revocations]] tables of network.toml, and the file in which a process keeps those that its peers have sent.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "admin/toml_reader.h"
+#include "security/credentials.h"
+#include "security/revocation.h"
+
+namespace feedrelay {
+
+// Returns the certificate serial in `text`, in the form of Identity::serial.
+Result<std::string> parse_serial(std::string_view text);
+// "resumed", "suspended" or "revoked".
+std::string_view get_state_name(CertificateState state);
+
+// Does not verify the signature.
+Revocation read_signed_revocation(const TomlValue& table);
+std::string format_signed_revocation(const Revocation& revocation);
+
+// Adds the entries of the cache file to the list of `credentials`, and from then on rewrites the file in the background
+// when the list changes. The file is KEY_FILE.revocations, in $STATE_DIRECTORY if that is set and otherwise beside
+// `key_path`. A failure is only logged, because peers send their entries again on each connection.
+void open_revocation_cache(const Credentials& credentials, const std::filesystem::path& key_path);
+
+}  // namespace feedrelay

@@ -1,0 +1,122 @@
+#include <gtest/gtest.h>
+
+#include "security/revocation_list.h"
+#include "tests/support/test_endpoint.h"
+
+namespace feedrelay {
+namespace {
+
+Revocation sign_revocation(Revocation entry, const Authority& authority = get_test_authority()) {
+  entry.signature = authority.sign_bytes(entry.encode_signed_bytes());
+  return entry;
+}
+
+Revocation sign_state(const TestEndpoint& target, CertificateState state, uint64_t version = 0) {
+  const Identity& identity = target.credentials.get_identity();
+  return sign_revocation({identity.serial, state, identity.is_node, version});
+}
+
+RevocationList& get_list(const TestEndpoint& endpoint) { return endpoint.credentials.get_revocations(); }
+
+void add_entry(const TestEndpoint& endpoint, const Revocation& entry) {
+  ASSERT_TRUE(get_list(endpoint).add_entries({&entry, 1}));
+}
+
+class RevocationTest : public testing::Test, public EndpointPair {
+ protected:
+  TestEndpoint second_node{network, {make_test_address(4)}, issue_credentials(make_node_identity("second"))};
+  TestEndpoint third_node{network, {make_test_address(5)}, issue_credentials(make_node_identity("third"))};
+};
+
+TEST_F(RevocationTest, ClientLeavesARevokedNodeThatAnotherNodeReports) {
+  const RecordingHandler& to_server = connect();
+  const RecordingHandler& to_revoked = client.dial(second_node);
+  third_node.dial(server);
+  network.run_for(1s);
+  add_entry(third_node, sign_state(second_node, CertificateState::kRevoked));
+  network.run_for(3 * network.one_way_delay);
+  EXPECT_EQ(to_revoked.close_reason, CloseReason::kPeerRevoked);
+  EXPECT_FALSE(to_server.close_reason);
+
+  const RecordingHandler& retry = client.dial(second_node);
+  network.run_for(1s);
+  EXPECT_FALSE(retry.connect_time);
+  EXPECT_EQ(second_node.accepted.size(), 1U);
+}
+
+TEST_F(RevocationTest, LongListReachesNodesThroughLossAndClientsGetOnlyTheNodesEntries) {
+  for (uint64_t index = 0; index < 200; ++index)
+    add_entry(server, sign_revocation({.serial = fmt::format("{:016x}", index), .concerns_node = index % 8 == 0}));
+  connect();
+  second_node.dial(server);
+  Random random(1);
+  network.filter = [&](const SentDatagram& datagram) {
+    EXPECT_LE(datagram.bytes.size(), datagram.get_type() == DatagramType::kControl ? 528U : SIZE_MAX);
+    return datagram.get_type() != DatagramType::kControl || random.draw_bits() % 2 == 0;
+  };
+  EXPECT_TRUE(network.run_until([&] { return get_list(second_node).get_size() == 200; }));
+  EXPECT_EQ(get_list(client).get_size(), 25U);
+}
+
+TEST_F(RevocationTest, NothingIsSentOnceBothEndsAreUpToDate) {
+  add_entry(server, sign_state(second_node, CertificateState::kRevoked));
+  const RecordingHandler& dialler = connect();
+  network.run_for(1s);
+  EXPECT_TRUE(dialler.connection->has_delivered_revocations());
+  EXPECT_TRUE(server.accepted.back().connection->has_delivered_revocations());
+  const size_t datagram_count = network.history.size();
+  network.run_for(10s);
+  EXPECT_EQ(network.history.size(), datagram_count);
+}
+
+TEST_F(RevocationTest, SuspensionEndsWithAResumptionAndCannotBeReplayed) {
+  const RecordingHandler& first = connect();
+  const Revocation suspension = sign_state(client, CertificateState::kSuspended, 1);
+  add_entry(server, suspension);
+  network.run_for(1s);
+  EXPECT_EQ(first.close_reason, CloseReason::kRevoked);
+
+  add_entry(server, sign_state(client, CertificateState::kResumed, 2));
+  add_entry(second_node, suspension);
+  second_node.dial(server);
+  network.run_for(1s);
+  const RecordingHandler& to_server = client.dial(server);
+  const RecordingHandler& to_second_node = client.dial(second_node);
+  network.run_for(1s);
+  EXPECT_TRUE(to_server.connect_time && !to_server.close_reason);
+  EXPECT_TRUE(to_second_node.connect_time && !to_second_node.close_reason);
+}
+
+TEST_F(RevocationTest, ResumptionDoesNotUndoARevocationInEitherOrder) {
+  const std::array entries{sign_state(client, CertificateState::kRevoked, 1),
+                           sign_state(client, CertificateState::kResumed, 2)};
+  for (size_t index = 0; index < entries.size(); ++index) {
+    add_entry(server, entries[index]);
+    add_entry(second_node, entries[1 - index]);
+  }
+  EXPECT_TRUE(get_list(server).is_denied(entries[0].serial));
+  EXPECT_TRUE(get_list(second_node).is_denied(entries[0].serial));
+}
+
+TEST_F(RevocationTest, AlteredOrForeignEntryIsRejected) {
+  const Revocation valid = sign_state(client, CertificateState::kSuspended);
+  std::vector<Revocation> entries(5, valid);
+  entries[0].serial = server.credentials.get_identity().serial;
+  entries[1].state = CertificateState::kRevoked;
+  entries[2].concerns_node = true;
+  entries[3].version = 1;
+  entries[4] = sign_revocation(valid, Authority::generate());
+  for (const Revocation& entry : entries) EXPECT_FALSE(get_list(server).add_entries({&entry, 1}));
+  EXPECT_EQ(get_list(server).get_size(), 0U);
+}
+
+TEST_F(RevocationTest, NodeCountsAsCheckedOnlyOnceAnotherHasSentItsList) {
+  connect();
+  EXPECT_FALSE(get_list(client).has_source_other_than("server"));
+  client.dial(second_node);
+  network.run_for(1s);
+  EXPECT_TRUE(get_list(client).has_source_other_than("server"));
+}
+
+}  // namespace
+}  // namespace feedrelay
