@@ -8,10 +8,6 @@
 namespace feedrelay::lab {
 namespace {
 
-constexpr double kHeadroomFactor = 1.25;
-// The lab sees verdicts and departures at the subscribers, and the edges see them up to this much earlier or later.
-constexpr Duration kObservationSkew = 2s;
-
 // The sum of the bitrates of the subscriptions that have passed some point, over time.
 class CumulativeRate {
  public:
@@ -56,10 +52,13 @@ std::vector<RegionLoad> list_region_loads(const Plan& plan, const std::vector<Su
 }
 
 // The capacity of the region's working edges, less one edge.
-double get_usable_mbps(const Topology& topology, const RegionLoad& region, Duration time) {
+double get_usable_mbps(const Scenario& scenario, const RegionLoad& region, Duration time) {
+  const Topology& topology = scenario.topology;
   std::set<size_t> failed_edges;
   for (const auto& [event, node] : region.edge_faults) {
-    if (event->time <= time && time <= get_recovery_time(*event) + kObservationSkew) failed_edges.insert(node);
+    const bool limits_capacity = event->action == Action::kThrottleCpu || event->host_rate_mbps;
+    const Duration grace = limits_capacity ? std::max(kObservationSkew, 2 * scenario.delay) : kObservationSkew;
+    if (event->time <= time && time <= get_recovery_time(*event) + grace) failed_edges.insert(node);
   }
   const size_t working_count = topology.edges_per_region - failed_edges.size();
   if (!topology.edge_uplink_mbps) return working_count > 0 ? kUnlimitedRate.to_mbps() : 0;
@@ -77,7 +76,7 @@ void check_capacity_refusals(const Plan& plan, Measurements& measurements) {
       const double load_mbps = region.accepted.get_mbps(time + kObservationSkew) -
                                region.departed.get_mbps(time - kObservationSkew) +
                                plan.feeds[subscription.feed].bitrate.to_mbps();
-      const double usable_mbps = get_usable_mbps(plan.scenario.topology, region, time);
+      const double usable_mbps = get_usable_mbps(plan.scenario, region, time);
       if (kHeadroomFactor * load_mbps > usable_mbps) continue;
       if (measurements.are_edges_saturated && measurements.are_edges_saturated(subscription.region, time)) continue;
       measurements.totals.failures.add_failure(

@@ -151,6 +151,10 @@ bool SubscriptionChecker::begin_release(Duration now, PacketIndex index) {
   }
   skip_to(now, index);
   if (absence_begin_) end_absence(now);
+  if (is_suspended()) {
+    add_failure("suspension", now, {index, index + 1}, "released without a resumed event");
+    on_resumed(now);
+  }
   if (has_signal_) {
     signal_lost_time_ = kForever;
   } else if (resume_time_ = std::min(resume_time_, now); now > resume_time_ + delay_ + kSignalLimit) {
@@ -222,10 +226,24 @@ void SubscriptionChecker::on_signal_changed(Duration now, bool has_signal) {
   if (!has_signal) signal_lost_time_ = std::min(signal_lost_time_, now);
 }
 
+void SubscriptionChecker::on_suspended(Duration now, const std::string& reason) {
+  if (!is_accepted()) return add_failure("suspension", now, {}, "suspended before acceptance");
+  if (!is_machine_readable(reason)) {
+    add_failure("wrong_reason", now, {}, fmt::format("the suspension's reason \"{}\" is malformed", reason));
+  }
+  if (!is_suspended()) outcome_.suspensions.push_back({.begin = now});
+}
+
+void SubscriptionChecker::on_resumed(Duration now) {
+  if (!is_suspended()) return add_failure("suspension", now, {}, "resumed without a suspension");
+  outcome_.suspensions.back().end = now;
+}
+
 void SubscriptionChecker::add_event(const PlannedEvent& event) {
   if (event.pauses_process()) freezes_.push_back({event.time, event.get_end_time()});
   if (event.gaps_allowed && (event.pauses_process() || event.is_link_fault())) {
-    excuses_.push_back(get_excuse_window(checker_.plan_, event));
+    const size_t region = checker_.plan_.subscriptions[outcome_.index].region;
+    excuses_.push_back(find_subscriber_excuse(checker_.plan_, event, feed_index_, region));
   }
 }
 
@@ -285,15 +303,21 @@ void SubscriptionChecker::count_absent(Duration now, PacketIndex end, Absence ab
   const std::span packets = record_.get_packets();
   SequenceRange missed{end, next_index_};
   uint64_t missed_count = 0;
-  for (PacketIndex index = next_index_; index < end; ++index) {
-    if (absence != Absence::kUnreported && is_excused(packets[index].time, packets[index].time)) continue;
-    missed = {std::min(missed.begin, index), index + 1};
-    ++missed_count;
-    checker_.totals_.add_missed_packets(packets[index].time + delay_, 1);
-  }
   PacketCounts& counts = checker_.totals_.packets;
+  for (PacketIndex index = next_index_; index < end; ++index) {
+    if (absence != Absence::kUnreported && is_packet_excused(excuses_, packets[index].time)) {
+      ++counts.excused;
+    } else if (absence != Absence::kUnreported && add_to_suspension(index)) {
+      ++counts.suspended;
+      continue;
+    } else {
+      missed = {std::min(missed.begin, index), index + 1};
+      ++missed_count;
+      checker_.totals_.add_missed_packets(packets[index].time + delay_, 1);
+    }
+    checker_.totals_.undelivered_payload_bytes += packets[index].payload_bytes;
+  }
   counts.owed += end - next_index_;
-  counts.excused += end - next_index_ - missed_count;
   if (!absence_begin_) absence_begin_ = next_index_;
   next_index_ = end;
   if (missed_count == 0) return;
@@ -304,6 +328,17 @@ void SubscriptionChecker::count_absent(Duration now, PacketIndex end, Absence ab
     counts.unreported += missed_count;
     add_failure("unreported", now, missed, "neither released nor reported");
   }
+}
+
+// Like a signal loss, a suspension is announced within kSignalLimit of its first empty slot.
+bool SubscriptionChecker::add_to_suspension(PacketIndex index) {
+  if (!is_suspended()) return false;
+  Suspension& suspension = outcome_.suspensions.back();
+  if (record_.get_packets()[index].time + delay_ + kSignalLimit < suspension.begin) return false;
+  if (suspension.packets.empty() || suspension.packets.back().end != index)
+    suspension.packets.push_back({index, index});
+  ++suspension.packets.back().end;
+  return true;
 }
 
 void SubscriptionChecker::end_absence(Duration now) {
@@ -333,6 +368,7 @@ void SubscriptionChecker::finish(Duration now) {
     count_absent(now, end, Absence::kImplied);
     if (absence_begin_) end_absence(now);
   }
+  if (is_suspended()) on_resumed(now);
   checker_.totals_.outcomes.push_back(outcome_);
 }
 

@@ -66,6 +66,9 @@ class SubscriptionChecker {
   void on_gap(Duration now, EpochId epoch, SequenceRange range);
   void on_epoch_changed(Duration now);
   void on_signal_changed(Duration now, bool has_signal);
+  // Both come in stream order: the gap of a suspension is reported between them.
+  void on_suspended(Duration now, const std::string& reason);
+  void on_resumed(Duration now);
   // The subscription is a member of `event`, by Plan::select_subscriptions.
   void add_event(const PlannedEvent& event);
   // The last call: the subscription leaves, or the run has reached Plan::get_end_time.
@@ -89,6 +92,9 @@ class SubscriptionChecker {
   void start_stream(Duration now, PacketIndex index, bool is_released);
   void skip_to(Duration now, PacketIndex index);
   void count_absent(Duration now, PacketIndex end, Absence absence);
+  // Adds packet `index` to the current suspension. False if there is none, or if it began too late.
+  bool add_to_suspension(PacketIndex index);
+  bool is_suspended() const { return !outcome_.suspensions.empty() && outcome_.suspensions.back().end == kForever; }
   void end_absence(Duration now);
   void finish_without_start(Duration now);
   Duration get_start_deadline() const;

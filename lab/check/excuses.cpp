@@ -48,6 +48,11 @@ class ChainFinder {
                                           : kUnusable;
   }
 
+  bool is_access_link_usable() const {
+    return get_round_trip(evaluate_settings(plan_.scenario.access_links), kCapacityFactor * feed_.bitrate.to_mbps()) !=
+           kUnusable;
+  }
+
  private:
   template <class Predicate>
   Condition get_condition(const LinkSettings& base, const Predicate& is_targeted) const {
@@ -60,6 +65,7 @@ class ChainFinder {
       }
       const Condition condition = event->action == Action::kImpair ? evaluate_settings(settings) : Condition{kUnusable};
       worst = {std::max(worst.round_trip_ms, condition.round_trip_ms), std::min(worst.rate_mbps, condition.rate_mbps)};
+      if (event->host_rate_mbps) worst.rate_mbps = std::min(worst.rate_mbps, event->host_rate_mbps->minimum);
     }
     return worst;
   }
@@ -160,7 +166,7 @@ class ChainFinder {
 // An interruption of up to a fifth of the delay leaves a path healthy, unless the scenario says otherwise.
 bool is_network_fault(const Plan& plan, const PlannedEvent& event) {
   if (event.targets_subscriptions()) return false;
-  if (event.stops_process()) return true;
+  if (event.stops_process() || event.action == Action::kThrottleCpu) return true;
   const bool is_brief = event.get_end_time() - event.time <= plan.scenario.delay / 5;
   return (event.is_link_fault() || event.pauses_process()) && (event.gaps_allowed || !is_brief);
 }
@@ -185,11 +191,38 @@ bool removes_last_path(const Plan& plan, const EventList& faults, const PlannedE
          !has_path([&](const PlannedEvent* fault) { return fault == &event || !fault->gaps_allowed; });
 }
 
+// A packet that is stamped shortly before the end of a cut has a healthy path if that interruption is at most a fifth
+// of the delay, the rest of the delay covers six round trips, and no other fault, however brief, affects the chain.
+Duration find_healthy_tail(const Plan& plan, const PlannedEvent& event, size_t feed_index, size_t region) {
+  if (event.action != Action::kCut || !event.duration) return {};
+  const Duration delay = plan.scenario.delay;
+  EventList faults;
+  for (const PlannedEvent& other : plan.events) {
+    const bool is_fault = other.is_link_fault() || other.pauses_process() || is_network_fault(plan, other);
+    const ExcuseWindow window = get_excuse_window(plan, other);
+    if (&other == &event || !is_fault ||
+        !overlaps_window({window}, event.get_end_time() - delay / 5, event.get_end_time()))
+      continue;
+    if (other.targets_subscriptions()) return {};
+    faults.push_back(&other);
+  }
+  const ChainFinder finder(plan, feed_index, faults);
+  const double round_trip_ms = finder.find_round_trip_ms(region);
+  if (round_trip_ms == kUnusable || !finder.is_access_link_usable()) return {};
+  return std::clamp(delay - from_milliseconds(kRequiredRoundTrips * round_trip_ms), Duration{}, delay / 5);
+}
+
 }  // namespace
 
 bool overlaps_window(const std::vector<ExcuseWindow>& windows, Duration begin, Duration end) {
   return std::any_of(windows.begin(), windows.end(),
                      [&](const auto& window) { return window.begin <= end && begin <= window.end; });
+}
+
+bool is_packet_excused(const std::vector<ExcuseWindow>& windows, Duration publish_time) {
+  return std::any_of(windows.begin(), windows.end(), [&](const auto& window) {
+    return window.begin <= publish_time && publish_time <= window.end - window.healthy_tail;
+  });
 }
 
 Duration get_recovery_time(const Event& event) {
@@ -198,6 +231,12 @@ Duration get_recovery_time(const Event& event) {
 
 ExcuseWindow get_excuse_window(const Plan& plan, const PlannedEvent& event) {
   return {event.time - plan.scenario.delay, get_recovery_time(event)};
+}
+
+ExcuseWindow find_subscriber_excuse(const Plan& plan, const PlannedEvent& event, size_t feed_index, size_t region) {
+  ExcuseWindow window = get_excuse_window(plan, event);
+  window.healthy_tail = find_healthy_tail(plan, event, feed_index, region);
+  return window;
 }
 
 std::vector<ExcuseWindow> find_network_excuses(const Plan& plan, size_t feed_index, size_t region) {
@@ -215,7 +254,7 @@ std::vector<ExcuseWindow> find_network_excuses(const Plan& plan, size_t feed_ind
       return window.begin <= time && time < window.end &&
              removes_last_path(plan, faults, *event, time, feed_index, region);
     });
-    if (is_excused) windows.push_back(window);
+    if (is_excused) windows.push_back({window.begin, window.end, find_healthy_tail(plan, *event, feed_index, region)});
   }
   return windows;
 }

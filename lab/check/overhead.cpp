@@ -63,12 +63,12 @@ std::vector<double> count_required_bytes(const Plan& plan, const PublicationReco
 
 }  // namespace
 
-Overhead compute_overhead(const Plan& plan, const PublicationRecord& record, BackboneMeter meter,
+Overhead compute_overhead(const Plan& plan, const PublicationRecord& record, TrafficMeter meter,
                           const std::vector<SubscriptionOutcome>& outcomes) {
   const std::vector<double> required_bytes = count_required_bytes(plan, record, meter.size(), outcomes);
   Overhead overhead;
   std::vector<double> sent_bytes;
-  for (const BackboneInterval& interval : meter) {
+  for (const MeterInterval& interval : meter) {
     sent_bytes.push_back(static_cast<double>(interval.live_bytes));
     overhead.bulk_bytes += interval.bulk_bytes;
   }
@@ -88,6 +88,34 @@ Overhead compute_overhead(const Plan& plan, const PublicationRecord& record, Bac
     }
   }
   return overhead;
+}
+
+double compute_access_overhead(TrafficMeter meter, const CheckTotals& totals) {
+  double sent_bytes = 0;
+  for (const MeterInterval& interval : meter) sent_bytes += static_cast<double>(interval.access_bytes);
+  const uint64_t stream_bytes = totals.delivered_payload_bytes + totals.undelivered_payload_bytes;
+  return stream_bytes > 0 ? sent_bytes / static_cast<double>(stream_bytes) : 0;
+}
+
+std::optional<double> compute_relay_amplification(const Plan& plan, TrafficMeter meter) {
+  const auto get_mean_bytes = [&](size_t end) {
+    const size_t count = std::min(end, kWindowIntervals);
+    double bytes = 0;
+    for (const MeterInterval& interval : meter.subspan(end - count, count))
+      bytes += static_cast<double>(interval.relay_bytes);
+    return count > 0 ? bytes / static_cast<double>(count) : 0;
+  };
+  Duration fault_time = plan.scenario.duration;
+  for (const PlannedEvent& event : plan.events) {
+    if (event.action != Action::kLeave) fault_time = std::min(fault_time, event.time);
+  }
+  const double reference_bytes = get_mean_bytes(fault_time / kMeterInterval);
+  if (reference_bytes == 0) return std::nullopt;
+  double worst_bytes = reference_bytes;
+  // The last interval has no fixed length.
+  for (size_t end = kWindowIntervals; end < meter.size(); ++end)
+    worst_bytes = std::max(worst_bytes, get_mean_bytes(end));
+  return worst_bytes / reference_bytes;
 }
 
 }  // namespace feedrelay::lab

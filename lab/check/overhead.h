@@ -1,15 +1,15 @@
-// Backbone overhead: intercontinental IP bytes per payload byte that had to cross.
+// The ratios that are computed from the traffic meter.
 #pragma once
 
 #include <vector>
 
 #include "lab/check/publication_record.h"
 #include "lab/check/totals.h"
-#include "lab/link/backbone_meter.h"
+#include "lab/link/traffic_meter.h"
 
 namespace feedrelay::lab {
 
-// The ratios are 0 if nothing had to cross.
+// Intercontinental IP bytes per payload byte that had to cross. The ratios are 0 if nothing had to cross.
 struct Overhead {
   double total = 0;
   double worst_window = 0;  // Of 2 s.
@@ -17,7 +17,14 @@ struct Overhead {
   uint64_t bulk_bytes = 0;
 };
 
-Overhead compute_overhead(const Plan& plan, const PublicationRecord& record, BackboneMeter meter,
+Overhead compute_overhead(const Plan& plan, const PublicationRecord& record, TrafficMeter meter,
                           const std::vector<SubscriptionOutcome>& outcomes);
+
+// IP bytes sent to subscribers per payload byte of their streams; 0 without any.
+double compute_access_overhead(TrafficMeter meter, const CheckTotals& totals);
+
+// The bytes of ingests and gateways in the worst 2 s, divided by those in the 2 s before the first fault, or without a
+// fault in the publishers' last 2 s. Empty if they sent nothing then.
+std::optional<double> compute_relay_amplification(const Plan& plan, TrafficMeter meter);
 
 }  // namespace feedrelay::lab

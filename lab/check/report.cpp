@@ -5,11 +5,20 @@
 #include "lab/check/capacity_check.h"
 #include "lab/check/checker.h"
 #include "lab/check/overhead.h"
+#include "lab/check/suspension_check.h"
 
 namespace feedrelay::lab {
 namespace {
 
 constexpr double kReferenceSubscriptionMbps = 27.5;
+
+// What [expect] limits, apart from the counts in CheckTotals.
+struct Ratios {
+  Overhead backbone;
+  double access_overhead = 0;
+  std::optional<double> relay_amplification;
+  double suspended_percent = 0;
+};
 
 Report format_quantiles(const Histogram& histogram, bool includes_p9999) {
   Report quantiles{{"p50", histogram.get_quantile_ms(0.5)}, {"p99", histogram.get_quantile_ms(0.99)}};
@@ -66,7 +75,8 @@ double get_subscriptions_per_core(const Measurements& measurements, std::initial
   return cpu_seconds > 0 ? subscription_seconds / cpu_seconds : 0;
 }
 
-std::vector<std::string> check_expectations(const Plan& plan, const CheckTotals& totals, const Overhead& overhead) {
+std::vector<std::string> check_expectations(const Plan& plan, const CheckTotals& totals, const Ratios& ratios) {
+  const Overhead& overhead = ratios.backbone;
   const Expectations& expect = plan.scenario.expect;
   std::vector<std::string> failures;
   if (totals.outcomes.size() != plan.subscriptions.size()) {
@@ -87,10 +97,21 @@ std::vector<std::string> check_expectations(const Plan& plan, const CheckTotals&
         admitted_percent, std::find_if_not(totals.outcomes.begin(), totals.outcomes.end(), is_admitted)->index,
         *expect.min_admitted_percent));
   }
-  if (expect.max_backbone_overhead && overhead.total > *expect.max_backbone_overhead) {
-    failures.push_back(fmt::format("the backbone overhead is {:.3f}; max_backbone_overhead is {}", overhead.total,
-                                   *expect.max_backbone_overhead));
+  const auto check_limit = [&](std::string_view description, double value, std::string_view key,
+                               std::optional<double> limit) {
+    if (limit && value > *limit)
+      failures.push_back(fmt::format("{} is {:.3f}; {} is {}", description, value, key, *limit));
+  };
+  check_limit("the percentage of suspended subscriptions", ratios.suspended_percent, "max_suspended_percent",
+              expect.max_suspended_percent);
+  check_limit("the access overhead", ratios.access_overhead, "max_access_overhead", expect.max_access_overhead);
+  check_limit("the relay amplification", ratios.relay_amplification.value_or(0), "max_relay_amplification",
+              expect.max_relay_amplification);
+  if (expect.max_relay_amplification && !ratios.relay_amplification) {
+    failures.emplace_back(
+        "max_relay_amplification is set, but ingests and gateways sent nothing before the first fault");
   }
+  check_limit("the backbone overhead", overhead.total, "max_backbone_overhead", expect.max_backbone_overhead);
   if (expect.max_backbone_overhead_2s && overhead.worst_window > *expect.max_backbone_overhead_2s) {
     failures.push_back(
         fmt::format("the backbone overhead is {:.3f} in the 2 s from {:.1f} s; max_backbone_overhead_2s is {}",
@@ -99,13 +120,13 @@ std::vector<std::string> check_expectations(const Plan& plan, const CheckTotals&
   return failures;
 }
 
-std::vector<std::string> list_failures(const Plan& plan, Measurements& measurements, const Overhead& overhead) {
+std::vector<std::string> list_failures(const Plan& plan, Measurements& measurements, const Ratios& ratios) {
   check_capacity_refusals(plan, measurements);
   FailureLog& log = measurements.totals.failures;
   log.merge(measurements.archive.failures);
   if (measurements.totals.packets.missed <= plan.scenario.expect.max_missed_packets) log.kinds.erase(kMissedFailure);
 
-  std::vector<std::string> failures = check_expectations(plan, measurements.totals, overhead);
+  std::vector<std::string> failures = check_expectations(plan, measurements.totals, ratios);
   for (const auto& [name, kind] : log.kinds) {
     for (const auto& [time_ns, message] : kind.examples) {
       failures.push_back(fmt::format("{} at {:.3f} s: {}", name, to_seconds(Duration{time_ns}), message));
@@ -118,10 +139,13 @@ std::vector<std::string> list_failures(const Plan& plan, Measurements& measureme
 
 }  // namespace
 
-Report make_report(const Plan& plan, const PublicationRecord& record, BackboneMeter meter, Measurements measurements) {
+Report make_report(const Plan& plan, const PublicationRecord& record, TrafficMeter meter, Measurements measurements) {
   const CheckTotals& totals = measurements.totals;
   const Overhead overhead = compute_overhead(plan, record, meter, totals.outcomes);
-  const std::vector<std::string> failures = list_failures(plan, measurements, overhead);
+  check_suspensions(plan, record, measurements);
+  const Ratios ratios{overhead, compute_access_overhead(meter, totals), compute_relay_amplification(plan, meter),
+                      find_max_suspended_percent(totals.outcomes)};
+  const std::vector<std::string> failures = list_failures(plan, measurements, ratios);
 
   Report report{
       {"name", plan.scenario.name}, {"seed", plan.scenario.seed}, {"passed", failures.empty()}, {"failures", failures}};
@@ -133,12 +157,15 @@ Report make_report(const Plan& plan, const PublicationRecord& record, BackboneMe
   report["missed_slots_ms"] = format_ranges(totals.missed_slots_ms);
   add_release_errors(totals.release_errors, report);
   report["subscriptions"] = format_subscriptions(totals.outcomes);
+  report["subscriptions"]["max_suspended_percent"] = ratios.suspended_percent;
   report["release_error_interval_s"] = to_seconds(get_error_interval(plan));
   report["answer_ms"] = format_quantiles(totals.answer_time, false);
   report["first_keyframe_ms"] = format_quantiles(totals.first_keyframe, false);
   report["backbone_overhead"] = overhead.total;
   report["backbone_overhead_2s"] = overhead.worst_window;
   report["backbone_bulk_bytes"] = overhead.bulk_bytes;
+  report["relay_amplification"] = ratios.relay_amplification.value_or(0);
+  report["access_overhead"] = ratios.access_overhead;
   report["subscriptions_per_edge_core"] = get_subscriptions_per_core(measurements, {"edge"});
   report["subscriptions_per_relay_core"] = get_subscriptions_per_core(measurements, {"ingest", "gateway", "edge"});
   report["cpu_seconds"] = measurements.cpu_seconds;
@@ -167,6 +194,12 @@ std::string format_verdict(const Report& report) {
                       get_number("/first_keyframe_ms/max"));
   text += fmt::format("  backbone:      overhead {:.3f}, worst 2 s {:.3f}\n", get_number("/backbone_overhead"),
                       get_number("/backbone_overhead_2s"));
+  text += fmt::format("  traffic:       relay amplification {:.3f}, access overhead {:.3f}\n",
+                      get_number("/relay_amplification"), get_number("/access_overhead"));
+  if (get_number("/subscriptions/max_suspended_percent") > 0) {
+    text += fmt::format("  suspended:     {:.0f} packets; up to {:.1f}% of the subscriptions\n",
+                        get_number("/packets/suspended"), get_number("/subscriptions/max_suspended_percent"));
+  }
   if (get_number("/archive/saved_packets") + get_number("/archive/unsaved_packets") > 0) {
     text += fmt::format("  archive:       {:.0f} saved, {:.0f} unsaved, {:.0f} lost; save lag up to {:.0f} ms\n",
                         get_number("/archive/saved_packets"), get_number("/archive/unsaved_packets"),

@@ -9,7 +9,7 @@
 #include "lab/check/archive_checker.h"
 #include "lab/check/publication_record.h"
 #include "lab/check/totals.h"
-#include "lab/link/backbone_meter.h"
+#include "lab/link/traffic_meter.h"
 
 namespace feedrelay::lab {
 
@@ -28,7 +28,7 @@ struct Measurements {
 using Report = nlohmann::ordered_json;
 
 // Applies the checks that need all subscriptions, and the scenario's [expect] table.
-Report make_report(const Plan& plan, const PublicationRecord& record, BackboneMeter meter, Measurements measurements);
+Report make_report(const Plan& plan, const PublicationRecord& record, TrafficMeter meter, Measurements measurements);
 
 // A few lines for a terminal.
 std::string format_verdict(const Report& report);

@@ -18,9 +18,20 @@ struct Arguments {
   std::optional<uint64_t> seed;
 };
 
+Result<> check_supported(const Scenario& scenario) {
+  if (scenario.shared_sites) return make_error("shared_sites = true is not implemented");
+  if (scenario.feeds.publishers_per_feed > 1) return make_error("publishers_per_feed = 2 is not implemented");
+  for (const Event& event : scenario.events) {
+    if (event.action == Action::kThrottleCpu) return make_error("the action throttle_cpu is not implemented");
+  }
+  return {};
+}
+
 int execute_scenario(const Arguments& arguments, const std::function<CommandResult<Report>(const Plan&)>& execute) {
   Result<Scenario> scenario = load_scenario(arguments.scenario_path);
   if (!scenario) return print_error(kExitBadUsage, scenario.error().message);
+  if (const Result<> result = check_supported(*scenario); !result)
+    return print_error(kExitBadUsage, result.error().message);
   scenario->seed = arguments.seed.value_or(scenario->seed);
   std::error_code ignored;
   if (std::filesystem::equivalent(arguments.report_path, arguments.scenario_path, ignored)) {

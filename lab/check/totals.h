@@ -38,12 +38,14 @@ struct FailureLog {
   void merge(const FailureLog& other);
 };
 
-// owed = on_time + missed + excused. Owed packets that are late, early, corrupt or unreported are also missed.
+// owed = on_time + missed + excused + suspended. Owed packets that are late, early, corrupt or unreported are also
+// missed.
 struct PacketCounts {
   uint64_t owed = 0;
   uint64_t on_time = 0;
   uint64_t missed = 0;
   uint64_t excused = 0;
+  uint64_t suspended = 0;
   uint64_t late = 0;
   uint64_t early = 0;
   uint64_t duplicate = 0;
@@ -53,11 +55,24 @@ struct PacketCounts {
 };
 
 inline constexpr std::pair<const char*, uint64_t PacketCounts::*> kPacketCounters[] = {
-    {"owed", &PacketCounts::owed},           {"on_time", &PacketCounts::on_time},
-    {"missed", &PacketCounts::missed},       {"excused", &PacketCounts::excused},
-    {"late", &PacketCounts::late},           {"early", &PacketCounts::early},
-    {"duplicate", &PacketCounts::duplicate}, {"out_of_order", &PacketCounts::out_of_order},
-    {"corrupt", &PacketCounts::corrupt},     {"unreported", &PacketCounts::unreported},
+    {"owed", &PacketCounts::owed},
+    {"on_time", &PacketCounts::on_time},
+    {"missed", &PacketCounts::missed},
+    {"excused", &PacketCounts::excused},
+    {"suspended", &PacketCounts::suspended},
+    {"late", &PacketCounts::late},
+    {"early", &PacketCounts::early},
+    {"duplicate", &PacketCounts::duplicate},
+    {"out_of_order", &PacketCounts::out_of_order},
+    {"corrupt", &PacketCounts::corrupt},
+    {"unreported", &PacketCounts::unreported},
+};
+
+// From a `suspended` event to its `resumed` event, or to the end of the subscription.
+struct Suspension {
+  Duration begin{};
+  Duration end = kForever;
+  std::vector<SequenceRange> packets;  // The indexes of the packets that were counted as suspended.
 };
 
 // kForever means never.
@@ -70,13 +85,15 @@ struct SubscriptionOutcome {
   bool was_queued = false;
   std::string refusal_reason;  // The last one.
   std::vector<Duration> capacity_refusal_times;
+  std::vector<Suspension> suspensions;
 };
 
 struct CheckTotals {
   PacketCounts packets;
   uint64_t delivered_payload_bytes = 0;
-  std::vector<Histogram> release_errors;  // By the time of release, in steps of get_error_interval.
-  Histogram answer_time;                  // From a request to its first verdict.
+  uint64_t undelivered_payload_bytes = 0;  // Owed and absent, outside a suspension.
+  std::vector<Histogram> release_errors;   // By the time of release, in steps of get_error_interval.
+  Histogram answer_time;                   // From a request to its first verdict.
   Histogram first_keyframe;
   std::set<int64_t> missed_slots_ms;  // The slots of the missed packets in scenario time, rounded down.
   std::vector<SubscriptionOutcome> outcomes;

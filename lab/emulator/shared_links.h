@@ -21,7 +21,7 @@ struct SharedLinks {
   const Plan& plan;
   const ScenarioClock& clock;
   std::vector<RateQueue> queues;
-  std::vector<BackboneInterval> meter;
+  std::vector<MeterInterval> meter;
 };
 
 }  // namespace feedrelay::lab

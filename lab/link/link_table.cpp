@@ -7,12 +7,14 @@
 namespace feedrelay::lab {
 namespace {
 
-// Queues come in pairs, one per direction: the LAN's, then those of paths, venue links, uplinks and access links.
+// Queues come in pairs, one per direction: the LAN's, then those of paths, venue links, uplinks, access links and host
+// interfaces.
 struct LinkLayout {
   size_t first_path = 1;
   size_t first_venue_link;
   size_t first_uplink;
   size_t first_access_link;
+  size_t first_host_interface;
   size_t link_count;
 
   explicit LinkLayout(const Plan& plan) {
@@ -20,7 +22,8 @@ struct LinkLayout {
     first_venue_link = first_path + topology.regions * topology.regions * plan.get_path_count();
     first_uplink = first_venue_link + topology.venues * topology.ingests_per_venue;
     first_access_link = first_uplink + plan.nodes.size();
-    link_count = first_access_link + plan.subscriptions.size();
+    first_host_interface = first_access_link + plan.subscriptions.size();
+    link_count = first_host_interface + plan.nodes.size();
   }
 };
 
@@ -42,12 +45,13 @@ uint64_t hash_host(std::optional<Host> host) {
   return host ? mix_bits(1 + static_cast<uint64_t>(host->kind) + (host->index << 8)) : 0;
 }
 
-void count_bytes(BackboneMeter meter, bool is_bulk, Duration now, const std::vector<Transit>& packets) {
+void count_bytes(TrafficMeter meter, std::atomic<uint64_t> MeterInterval::*counter, Duration now,
+                 const std::vector<Transit>& packets) {
   if (now < 0s) return;
   uint64_t bytes = 0;
   for (const Transit& packet : packets) bytes += packet.ip_bytes;
-  BackboneInterval& interval = meter[std::min<size_t>(now / kMeterInterval, meter.size() - 1)];
-  (is_bulk ? interval.bulk_bytes : interval.live_bytes).fetch_add(bytes, std::memory_order_relaxed);
+  MeterInterval& interval = meter[std::min<size_t>(now / kMeterInterval, meter.size() - 1)];
+  (interval.*counter).fetch_add(bytes, std::memory_order_relaxed);
 }
 
 }  // namespace
@@ -62,8 +66,12 @@ void EmulatedRoute::transmit(Duration now, std::vector<Transit>& packets) {
     packet.is_reordered = false;
     packet.arrival_time = now;
   }
+  if (is_from_relay_) count_bytes(meter_, &MeterInterval::relay_bytes, now, packets);
+  if (is_to_subscriber_) count_bytes(meter_, &MeterInterval::access_bytes, now, packets);
   for (Channel* channel : channels_) {
-    if (channel == backbone_channel_) count_bytes(meter_, is_bulk_, now, packets);
+    if (channel == backbone_channel_) {
+      count_bytes(meter_, is_bulk_ ? &MeterInterval::bulk_bytes : &MeterInterval::live_bytes, now, packets);
+    }
     channel->transmit(now, packets);
     if (channel->get_change_time() > last_send_time_) last_arrival_time_ = now;
   }
@@ -85,7 +93,7 @@ void EmulatedRoute::transmit(Duration now, std::vector<Transit>& packets) {
 
 size_t LinkTable::count_queues(const Plan& plan) { return 2 * LinkLayout(plan).link_count; }
 
-LinkTable::LinkTable(const Plan& plan, std::span<RateQueue> queues, BackboneMeter meter)
+LinkTable::LinkTable(const Plan& plan, std::span<RateQueue> queues, TrafficMeter meter)
     : plan_(plan), queues_(queues), meter_(meter) {
   FEEDRELAY_CHECK(queues.size() == count_queues(plan) && meter.size() == count_meter_intervals(plan));
   for (const PlannedEvent& event : plan.events) {
@@ -98,6 +106,8 @@ EmulatedRoute LinkTable::make_route(Host from, Host to, size_t path_index) {
   route.meter_ = meter_;
   route.is_bulk_ = (has_role(from, Role::kArchive) || from.kind == Host::Kind::kViewer) &&
                    (has_role(to, Role::kArchive) || to.kind == Host::Kind::kViewer);
+  route.is_from_relay_ = is_ingest_or_gateway(from);
+  route.is_to_subscriber_ = to.kind == Host::Kind::kSubscriber;
   for (const Hop& hop : list_hops(from, to, path_index)) {
     route.channels_.push_back(&get_channel(hop));
     if (hop.kind == TargetKind::kPath) route.backbone_channel_ = route.channels_.back();
@@ -105,7 +115,11 @@ EmulatedRoute LinkTable::make_route(Host from, Host to, size_t path_index) {
   return route;
 }
 
-bool LinkTable::is_direct(Host from, Host to) const { return list_hops(from, to, 0).empty(); }
+bool LinkTable::is_direct(Host from, Host to) const {
+  if (plan_.scenario.expect.max_relay_amplification && (is_ingest_or_gateway(from) || is_ingest_or_gateway(to)))
+    return false;
+  return list_hops(from, to, 0).empty();
+}
 
 void LinkTable::add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
   subscription_faults_.emplace(subscription_index, &event);
@@ -133,6 +147,8 @@ std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path
   if (has_role(from, Role::kEdge) && to.kind != Host::Kind::kNode && plan_.scenario.topology.edge_uplink_mbps) {
     hops.insert(hops.begin(), {.kind = TargetKind::kEdge, .index = from.index});
   }
+  if (has_host_rate(from)) hops.insert(hops.begin(), {.index = from.index, .is_host_interface = true});
+  if (has_host_rate(to)) hops.push_back({.index = to.index, .is_forward = false, .is_host_interface = true});
   return hops;
 }
 
@@ -161,11 +177,17 @@ bool LinkTable::has_role(Host host, Role role) const {
   return host.kind == Host::Kind::kNode && plan_.nodes[host.index].role == role;
 }
 
+bool LinkTable::is_ingest_or_gateway(Host host) const {
+  return has_role(host, Role::kIngest) || has_role(host, Role::kGateway);
+}
+
 size_t LinkTable::get_queue_index(const Hop& hop) const {
   const Topology& topology = plan_.scenario.topology;
   const LinkLayout layout(plan_);
   size_t link_index = 0;
-  if (hop.kind == TargetKind::kPath) {
+  if (hop.is_host_interface) {
+    link_index = layout.first_host_interface + hop.index;
+  } else if (hop.kind == TargetKind::kPath) {
     link_index =
         layout.first_path + (hop.group * topology.regions + hop.far_region) * plan_.get_path_count() + hop.index;
   } else if (hop.kind == TargetKind::kVenueLink) {
@@ -200,6 +222,11 @@ bool LinkTable::has_faults(Host host) const {
                      [&](const auto* event) { return targets_host(*event, host); });
 }
 
+bool LinkTable::has_host_rate(Host host) const {
+  return std::any_of(link_faults_.begin(), link_faults_.end(),
+                     [&](const auto* event) { return event->host_rate_mbps && targets_host(*event, host); });
+}
+
 Channel& LinkTable::get_channel(const Hop& hop) {
   const size_t queue_index = get_queue_index(hop);
   std::unique_ptr<Channel>& channel = channels_[{queue_index, hop.faulty_sender, hop.faulty_receiver}];
@@ -223,6 +250,7 @@ Channel& LinkTable::get_channel(const Hop& hop) {
       if (covers_access_direction(event, hop.is_forward)) channel->add_fault(make_fault(event, hop.index));
     }
   }
+  if (hop.is_host_interface) add_host_rates(*channel, hop.index, hop.is_forward);
   if (hop.faulty_sender) add_host_faults(*channel, *hop.faulty_sender, true);
   if (hop.faulty_receiver) add_host_faults(*channel, *hop.faulty_receiver, false);
   return *channel;
@@ -233,6 +261,17 @@ void LinkTable::add_host_faults(Channel& channel, Host host, bool is_sending) co
     if (!targets_host(*event, host) || !covers_direction(*event, is_sending)) continue;
     LinkFault fault = make_fault(*event, host.index);
     fault.has_own_queue = true;
+    channel.add_fault(fault);
+  }
+}
+
+void LinkTable::add_host_rates(Channel& channel, size_t node_index, bool is_sending) const {
+  for (const PlannedEvent* event : link_faults_) {
+    if (!event->host_rate_mbps || !event->targets_node(node_index) || !covers_direction(*event, is_sending)) continue;
+    LinkFault fault{.begin = event->time, .end = event->get_end_time(), .action = Action::kImpair};
+    Random random = plan_.make_random("host rate", (event->id << 32) + node_index);
+    fault.values[kRateMbps] = event->host_rate_mbps->draw_value(random);
+    fault.values[kQueueMs] = make_fault(*event, node_index).values[kQueueMs];
     channel.add_fault(fault);
   }
 }

@@ -7,8 +7,8 @@
 #include <memory>
 #include <tuple>
 
-#include "lab/link/backbone_meter.h"
 #include "lab/link/channel.h"
+#include "lab/link/traffic_meter.h"
 #include "lab/scenario/event_driver.h"
 
 namespace feedrelay::lab {
@@ -27,8 +27,10 @@ class EmulatedRoute {
   friend class LinkTable;
   absl::InlinedVector<Channel*, 4> channels_;
   const Channel* backbone_channel_ = nullptr;
-  BackboneMeter meter_;
+  TrafficMeter meter_;
   bool is_bulk_ = false;
+  bool is_from_relay_ = false;
+  bool is_to_subscriber_ = false;
   Duration last_send_time_ = -kForever;
   Duration last_arrival_time_ = -kForever;
 };
@@ -38,12 +40,13 @@ class LinkTable {
  public:
   static size_t count_queues(const Plan& plan);
   // All arguments outlive the table. `queues` has count_queues entries and `meter` count_meter_intervals.
-  LinkTable(const Plan& plan, std::span<RateQueue> queues, BackboneMeter meter);
+  LinkTable(const Plan& plan, std::span<RateQueue> queues, TrafficMeter meter);
 
   // `path_index` selects the backbone path between regions, and the venue link between a publisher and an archive.
   // A route from an edge to a subscriber includes the edge's uplink. The route is valid for as long as the table.
   EmulatedRoute make_route(Host from, Host to, size_t path_index);
-  // True if the route has no link at all, so that a real host needs no emulator on it.
+  // True if the route has no link at all and no expectation depends on its bytes, so that a real host needs no emulator
+  // on it.
   bool is_direct(Host from, Host to) const;
   // Applies a cut, impair or flap event to one of the members that Plan::select_subscriptions chose.
   void add_subscription_fault(const PlannedEvent& event, size_t subscription_index);
@@ -56,6 +59,7 @@ class LinkTable {
     size_t far_region = 0;
     size_t index = 0;
     bool is_forward = true;
+    bool is_host_interface = false;  // All that node `index` sends (forward) or receives, in place of `kind`.
     std::optional<Host> faulty_sender;
     std::optional<Host> faulty_receiver;
   };
@@ -68,13 +72,16 @@ class LinkTable {
   size_t get_queue_index(const Hop& hop) const;
   LinkValues draw_values(const Hop& hop, size_t link_index) const;
   bool has_faults(Host host) const;
+  bool has_host_rate(Host host) const;
+  bool is_ingest_or_gateway(Host host) const;
   Channel& get_channel(const Hop& hop);
   void add_host_faults(Channel& channel, Host host, bool is_sending) const;
+  void add_host_rates(Channel& channel, size_t node_index, bool is_sending) const;
   LinkFault make_fault(const PlannedEvent& event, uint64_t item) const;
 
   const Plan& plan_;
   std::span<RateQueue> queues_;
-  BackboneMeter meter_;
+  TrafficMeter meter_;
   std::vector<const PlannedEvent*> link_faults_;
   std::map<ChannelKey, std::unique_ptr<Channel>> channels_;
   std::multimap<size_t, const PlannedEvent*> subscription_faults_;

@@ -113,6 +113,8 @@ void ProcessSubscription::judge_event(Duration time, Bytes line) try {
   if (name == "accepted") checker_.on_verdict(time, {});
   if (name == "queued") checker_.on_verdict(time, read_refusal(event, Decision::kQueued));
   if (name == "refused") checker_.on_verdict(time, read_refusal(event, Decision::kRefused));
+  if (name == "suspended") checker_.on_suspended(time, event.at("reason"));
+  if (name == "resumed") checker_.on_resumed(time);
   if (name == "epoch_changed") checker_.on_epoch_changed(time);
   if (name == "signal_lost" || name == "signal_restored") checker_.on_signal_changed(time, name == "signal_restored");
   if (name == "gap") {

@@ -86,7 +86,7 @@ CommandResult<> run_standalone_emulator(const std::string& scenario_path, const 
   loop.run();
   if (const Result<Duration> stopped = emulator.stop(); !stopped) return tl::unexpected(stopped.error());
   uint64_t bytes = 0;
-  for (const BackboneInterval& interval : links.meter) bytes += interval.live_bytes + interval.bulk_bytes;
+  for (const MeterInterval& interval : links.meter) bytes += interval.live_bytes + interval.bulk_bytes;
   std::cout << nlohmann::json{{"event", "totals"}, {"backbone_ip_bytes", bytes}} << std::endl;
   return {};
 }

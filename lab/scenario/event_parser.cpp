@@ -5,17 +5,15 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "lab/scenario/value_parser.h"
 
 namespace feedrelay::lab {
 namespace {
 
 // In the order of the enumerations.
-constexpr std::string_view kActionNames[] = {"cut",        "impair",      "flap",  "kill",       "pause", "wipe_disk",
-                                             "clock_step", "bitrate",     "stall", "join",       "leave", "replay",
-                                             "drain",      "change_port", "mute",  "damage_disk"};
+constexpr std::string_view kActionNames[] = {
+    "cut",  "impair", "flap",   "kill",  "pause",       "wipe_disk", "clock_step",  "bitrate",     "stall",
+    "join", "leave",  "replay", "drain", "change_port", "mute",      "damage_disk", "throttle_cpu"};
 constexpr std::string_view kDirectionNames[] = {"both", "forward", "reverse"};
 
 struct TargetForm {
@@ -36,7 +34,7 @@ std::vector<TargetForm> list_target_forms(const Scenario& scenario) {
       {"gateway", TargetKind::kGateway, "gateway:REGION:N", topology.regions, topology.gateways_per_region},
       {"edge", TargetKind::kEdge, "edge:REGION:N or edge:REGION:P%", topology.regions, topology.edges_per_region, true},
       {"archive", TargetKind::kArchive, "archive:N", {}, topology.archives},
-      {"publisher", TargetKind::kPublisher, "publisher:FEED", {}, scenario.feeds.count},
+      {"publisher", TargetKind::kPublisher, "publisher:FEED or publisher:FEED:N", {}, scenario.feeds.count},
       {"access", TargetKind::kAccess, "access:P%", {}, {}, true},
       {"subscribers", TargetKind::kSubscribers, "subscribers:P%", {}, {}, true},
   };
@@ -84,22 +82,41 @@ std::optional<size_t> find_feed_index(const std::string& name, size_t feed_count
   return std::nullopt;
 }
 
+// A publisher's feed is given by its index or by its name.
+Result<Target> parse_publisher_target(const TargetForm& form, std::vector<std::string> parts,
+                                      const Scenario& scenario) {
+  Result<std::optional<size_t>> publisher_index;
+  if (parts.size() == 3) {
+    publisher_index = parse_position(parts.back(), scenario.feeds.publishers_per_feed);
+    if (!publisher_index) return tl::unexpected(publisher_index.error());
+    parts.pop_back();
+  }
+  if (const auto index = find_feed_index(parts.back(), scenario.feeds.count)) parts.back() = std::to_string(*index);
+  Result<Target> target = parse_positions(form, parts);
+  if (target) target->publisher_index = *publisher_index;
+  return target;
+}
+
 Result<Target> parse_target(const std::string& text, const Scenario& scenario) {
-  std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(text), ':');
-  // A publisher's feed is given by its index or by its name.
-  if (const auto index = find_feed_index(parts.back(), scenario.feeds.count); index && parts[0] == "publisher")
-    parts.back() = std::to_string(*index);
+  const std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(text), ':');
   std::vector<std::string_view> syntaxes;
   for (const TargetForm& form : list_target_forms(scenario)) {
-    if (form.name == parts[0]) return parse_positions(form, parts);
+    if (form.name == parts[0]) {
+      return form.kind == TargetKind::kPublisher ? parse_publisher_target(form, parts, scenario)
+                                                 : parse_positions(form, parts);
+    }
     syntaxes.push_back(form.syntax);
   }
   return make_error("unknown target {}; expected one of: {}", quote_text(text), fmt::join(syntaxes, ", "));
 }
 
+bool is_node(TargetKind kind) {
+  return kind == TargetKind::kIngest || kind == TargetKind::kGateway || kind == TargetKind::kEdge ||
+         kind == TargetKind::kArchive;
+}
+
 bool is_applicable(Action action, TargetKind kind) {
-  const bool is_relay = kind == TargetKind::kIngest || kind == TargetKind::kGateway || kind == TargetKind::kEdge;
-  const bool is_process = is_relay || kind == TargetKind::kArchive || kind == TargetKind::kPublisher;
+  const bool is_process = is_node(kind) || kind == TargetKind::kPublisher;
   switch (action) {
     case Action::kKill:
     case Action::kWipeDisk:
@@ -116,7 +133,9 @@ bool is_applicable(Action action, TargetKind kind) {
     case Action::kDamageDisk:
       return kind == TargetKind::kArchive;
     case Action::kDrain:
-      return is_relay;
+      return is_node(kind) && kind != TargetKind::kArchive;
+    case Action::kThrottleCpu:
+      return is_node(kind);
     default:
       return true;
   }
@@ -156,8 +175,12 @@ void parse_action_keys(TomlValue table, Event& event) {
   }
   if (event.action == Action::kImpair) {
     event.link = parse_link_settings(table);
-    const auto is_set = [](const auto& value) { return value.has_value(); };
-    if (std::none_of(event.link.begin(), event.link.end(), is_set)) table["action"].reject("impair needs a link key");
+    if (const auto value = table["host_rate_mbps"]) {
+      event.host_rate_mbps = parse_range(value, 0.001, kMaxRateMbps);
+      if (!is_node(event.target.kind)) value.reject("the target must be an ingest, gateway, edge or archive");
+    }
+    if (!event.has_link_keys() && !event.host_rate_mbps)
+      table["action"].reject("impair needs a link key or host_rate_mbps");
   } else if (event.action == Action::kFlap) {
     event.period = from_milliseconds(table["period_ms"].get_number(1, 3'600'000));
   } else if (event.action == Action::kKill) {
@@ -166,6 +189,8 @@ void parse_action_keys(TomlValue table, Event& event) {
     event.offset_ms = parse_clock_offset(table["offset_ms"]);
   } else if (event.action == Action::kBitrate) {
     event.percent = table["percent"].get_number(1, 100);
+  } else if (event.action == Action::kThrottleCpu) {
+    event.percent = table["percent"].get_number(1, 1000);
   }
 }
 

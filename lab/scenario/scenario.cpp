@@ -45,6 +45,7 @@ FeedSettings parse_feeds(TomlValue table) {
   if (const auto value = table["keyframe_ratio"]) feeds.keyframe_ratio = parse_range(value, 1, 1000);
   if (const auto value = table["payload_bytes"]) feeds.payload_bytes = parse_range(value, 1, kMaxPayloadBytes);
   if (const auto value = table["keyframes_aligned"]) feeds.keyframes_aligned = value.get_bool();
+  if (const auto value = table["publishers_per_feed"]) feeds.publishers_per_feed = parse_count(value, 1, 2);
   if (const auto value = table["start_sequence"]) {
     const auto [minimum, maximum] = split_pair(value);
     feeds.min_start_sequence = parse_count(minimum, 0, kMaxInteger);
@@ -101,6 +102,7 @@ void parse_subscribers(TomlValue table, Scenario& scenario) {
   scenario.rights_holders = scenario.topology.regions;
   if (const auto value = table["rights_holders"]) scenario.rights_holders = parse_count(value, 1, kMaxSubscriptions);
   if (const auto value = table["zipf_exponent"]) scenario.zipf_exponent = value.get_number(0, 100);
+  if (const auto value = table["shared_sites"]) scenario.shared_sites = value.get_bool();
   if (const auto value = table["subscriptions"]) {
     scenario.subscriptions = parse_count(value, 0, kMaxSubscriptions);
     if (scenario.subscriptions > 0 && scenario.feeds.count == 0) value.reject("there is no synthetic feed");
@@ -113,6 +115,9 @@ Expectations parse_expectations(TomlValue table) {
   if (const auto value = table["min_admitted_percent"]) expect.min_admitted_percent = value.get_number(0, 100);
   if (const auto value = table["max_backbone_overhead"]) expect.max_backbone_overhead = value.get_number(0, 1e6);
   if (const auto value = table["max_backbone_overhead_2s"]) expect.max_backbone_overhead_2s = value.get_number(0, 1e6);
+  if (const auto value = table["max_access_overhead"]) expect.max_access_overhead = value.get_number(0, 1e6);
+  if (const auto value = table["max_relay_amplification"]) expect.max_relay_amplification = value.get_number(0, 1e6);
+  if (const auto value = table["max_suspended_percent"]) expect.max_suspended_percent = value.get_number(0, 100);
   return expect;
 }
 

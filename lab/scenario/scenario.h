@@ -2,6 +2,7 @@
 // Throughout the lab, a Duration called a time is true time since scenario time zero.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -68,6 +69,7 @@ struct FeedSettings {
   bool keyframes_aligned = false;
   Sequence min_start_sequence = 0;
   Sequence max_start_sequence = 0;
+  size_t publishers_per_feed = 1;
 };
 
 struct ExternalFeed {
@@ -93,6 +95,7 @@ enum class Action : uint8_t {
   kChangePort,  // A subscriber's source port changes, as after a NAT rebinding.
   kMute,        // A publisher's encoder sends nothing.
   kDamageDisk,  // Bytes of an archive's files are inverted, and until it is undone some syncs and reads fail.
+  kThrottleCpu,
 };
 
 enum class Direction : uint8_t { kBoth, kForward, kReverse };
@@ -115,7 +118,8 @@ struct Target {
   TargetKind kind = TargetKind::kNone;
   std::optional<size_t> group;  // The venue or region, in targets with two positions.
   std::optional<size_t> index;
-  std::optional<double> percent;  // In place of `index`.
+  std::optional<double> percent;          // In place of `index`.
+  std::optional<size_t> publisher_index;  // Among the publishers of feed `index`.
 
   bool matches(TargetKind item_kind, size_t item_group, size_t item_index) const {
     return kind == item_kind && group.value_or(item_group) == item_group && index.value_or(item_index) == item_index;
@@ -128,21 +132,25 @@ struct Event {
   Action action = Action::kCut;
   Target target;
   bool gaps_allowed = false;
-  Direction direction = Direction::kBoth;  // cut, impair, flap.
-  LinkSettings link;                       // impair.
-  Duration period{};                       // flap.
-  bool power_loss = false;                 // kill.
-  NumberRange offset_ms;                   // clock_step.
-  double percent = 100;                    // bitrate.
-  size_t count = 0;                        // join, leave, replay.
-  Duration over{};                         // join, leave.
-  std::vector<size_t> feeds;               // join, replay. Empty: all.
-  std::vector<size_t> regions;             // join, and path targets. Empty: all.
+  Direction direction = Direction::kBoth;     // cut, impair, flap.
+  LinkSettings link;                          // impair.
+  std::optional<NumberRange> host_rate_mbps;  // impair.
+  Duration period{};                          // flap.
+  bool power_loss = false;                    // kill.
+  NumberRange offset_ms;                      // clock_step.
+  double percent = 100;                       // bitrate, throttle_cpu.
+  size_t count = 0;                           // join, leave, replay.
+  Duration over{};                            // join, leave.
+  std::vector<size_t> feeds;                  // join, replay. Empty: all.
+  std::vector<size_t> regions;                // join, and path targets. Empty: all.
 
   Duration get_end_time() const { return duration ? time + *duration : kForever; }
   bool is_link_fault() const { return action == Action::kCut || action == Action::kImpair || action == Action::kFlap; }
   bool stops_process() const {
     return action == Action::kKill || action == Action::kWipeDisk || action == Action::kDrain;
+  }
+  bool has_link_keys() const {
+    return std::any_of(link.begin(), link.end(), [](const auto& value) { return value.has_value(); });
   }
   bool pauses_process() const { return action == Action::kPause || action == Action::kStall; }
   // Whether a path target covers the paths between two regions.
@@ -157,6 +165,9 @@ struct Expectations {
   std::optional<double> min_admitted_percent;
   std::optional<double> max_backbone_overhead;
   std::optional<double> max_backbone_overhead_2s;
+  std::optional<double> max_access_overhead;
+  std::optional<double> max_relay_amplification;
+  double max_suspended_percent = 0;
 };
 
 struct Scenario {
@@ -179,6 +190,7 @@ struct Scenario {
   size_t rights_holders = 1;
   size_t subscriptions = 0;
   double zipf_exponent = 0;
+  bool shared_sites = false;
   std::vector<Event> events;
   Expectations expect;
 };

@@ -10,11 +10,11 @@ constexpr size_t kEdgeShardCount = 30;
 constexpr size_t kSubscriberShardCount = 30;
 
 bool is_sharded(const Plan& plan, const SimulationOptions& options) {
-  // Edges in different shards would share the rate queue of an access link.
-  const auto limits_access_rate = [](const PlannedEvent& event) {
-    return event.targets_subscriptions() && event.link[kRateMbps];
+  // Senders in different shards would share the rate queue of an access link, or that of a host's input.
+  const auto limits_input_rate = [](const PlannedEvent& event) {
+    return (event.targets_subscriptions() && event.link[kRateMbps]) || event.host_rate_mbps;
   };
-  if (plan.scenario.access_links[kRateMbps] || std::any_of(plan.events.begin(), plan.events.end(), limits_access_rate))
+  if (plan.scenario.access_links[kRateMbps] || std::any_of(plan.events.begin(), plan.events.end(), limits_input_rate))
     return false;
   double bytes = 0;
   for (const PlannedSubscription& subscription : plan.subscriptions) {

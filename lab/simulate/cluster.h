@@ -31,7 +31,7 @@ class SimulatedCluster {
 
   Duration get_now() const { return control_.get_now(); }
   DeadlineMonitor& get_deadline_monitor() { return context_.deadline_monitor; }
-  BackboneMeter get_meter() { return context_.meter; }
+  TrafficMeter get_meter() { return context_.meter; }
   CheckTotals merge_totals();
   uint64_t get_trace_digest() const;
 

@@ -20,7 +20,7 @@ struct ShardContext {
   const PublicationRecord& record;
   DeadlineMonitor deadline_monitor{plan, record};
   std::vector<RateQueue> queues = std::vector<RateQueue>(LinkTable::count_queues(plan));
-  std::vector<BackboneInterval> meter = std::vector<BackboneInterval>(count_meter_intervals(plan));
+  std::vector<MeterInterval> meter = std::vector<MeterInterval>(count_meter_intervals(plan));
   std::deque<Machine> machines;
 };
 

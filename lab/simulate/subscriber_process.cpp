@@ -65,4 +65,14 @@ void SubscriberProcess::on_signal_changed(Instant /*now*/, bool has_signal) {
   checker_.on_signal_changed(machine_.get_now(), has_signal);
 }
 
+void SubscriberProcess::on_suspended(Instant /*now*/, const std::string& reason) {
+  spdlog::debug("lab: suspended ({})", reason);
+  checker_.on_suspended(machine_.get_now(), reason);
+}
+
+void SubscriberProcess::on_resumed(Instant /*now*/) {
+  spdlog::debug("lab: resumed");
+  checker_.on_resumed(machine_.get_now());
+}
+
 }  // namespace feedrelay::lab

@@ -25,6 +25,8 @@ class SubscriberProcess final : private SubscriberListener {
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
+  void on_suspended(Instant now, const std::string& reason) override;
+  void on_resumed(Instant now) override;
 
   World& world_;
   Machine& machine_;

@@ -1,57 +1,9 @@
 #include "lab/check/checker.h"
 
-#include "tests/lab_check/test_feed.h"
+#include "tests/lab_check/test_subscription.h"
 
 namespace feedrelay::lab {
 namespace {
-
-class TestSubscription : public TestFeed {
- public:
-  explicit TestSubscription(const std::string& events = "", const std::string& text = kCheckerScenario)
-      : TestFeed(add_events(kJoinEvent + "," + events, text)), checker(plan, record), subscription(checker, 0, 0s) {}
-
-  void accept(Duration now = 100ms) { subscription.on_verdict(now, {}); }
-
-  // Releases each frame in one call, `error` after its slot.
-  void release_packets(size_t begin, size_t end, Duration error = {}) {
-    while (begin < end) {
-      std::vector<const Packet*> run;
-      const Duration slot = get_slot(begin);
-      while (begin < end && get_slot(begin) == slot) run.push_back(packets[begin++].get());
-      subscription.on_release(slot + error, run, key);
-    }
-  }
-  void release_rest(size_t begin) { release_packets(begin, packets.size()); }
-  void report_gap(size_t begin, size_t end) {
-    subscription.on_gap(get_slot(end - 1), get_header(begin).epoch, get_sequences(begin, end));
-  }
-
-  // Releases everything but the packets stamped from `begin` to `end`, which it reports.
-  void skip_interval(Duration begin, Duration end, Duration signal_delay = 500ms) {
-    accept();
-    release_packets(0, find_index(begin));
-    subscription.on_signal_changed(begin + plan.scenario.delay + signal_delay, false);
-    subscription.on_signal_changed(end + plan.scenario.delay, true);
-    report_gap(find_index(begin), find_index(end));
-    release_rest(find_index(end));
-  }
-
-  // Another subscription of the thread has just verified the genuine packets.
-  void fill_cache(size_t end) {
-    SubscriptionChecker other(checker, 0, 0s);
-    other.on_verdict(0s, {});
-    for (size_t index = 0; index < end; ++index)
-      other.on_release(get_slot(index), std::array{packets[index].get()}, key);
-  }
-
-  Report finish() {
-    subscription.finish(plan.get_end_time());
-    return make_report(plan, record, meter, {.totals = checker.get_totals()});
-  }
-
-  Checker checker;
-  SubscriptionChecker subscription;
-};
 
 TEST(CheckerTest, PassesACompleteStreamAtTheLimitsOfTheTolerance) {
   TestSubscription test;
@@ -210,13 +162,13 @@ const std::string kBlackout =
 
 TEST(CheckerTest, ExcusesOnlyReportedPacketsInTheWindow) {
   TestSubscription exact(kBlackout);
-  exact.skip_interval(7500ms, 13s);
+  exact.skip_interval(7500ms, 12500ms);
   const Report report = exact.finish();
   expect_pass(report);
-  EXPECT_EQ(report["packets"]["excused"], exact.find_index(13s) - exact.find_index(7500ms));
+  EXPECT_EQ(report["packets"]["excused"], exact.find_index(12500ms) - exact.find_index(7500ms));
 
   TestSubscription longer(kBlackout);
-  longer.skip_interval(10s, 13100ms);
+  longer.skip_interval(10s, 12600ms);
   expect_failure(longer.finish(), "reported as a gap");
 
   TestSubscription silent(kBlackout);
@@ -287,6 +239,20 @@ TEST(CheckerTest, DividesBackboneBytesByThePayloadThatHadToCross) {
   EXPECT_NEAR(report["backbone_overhead_2s"].get<double>(), 3, 0.01);
   expect_failure(report, "in the 2 s from 4.0 s");
   EXPECT_EQ(report["failures"].size(), 1);
+}
+
+TEST(CheckerTest, ComparesRelayAndAccessBytesWithTheirLimits) {
+  TestSubscription test(R"({at_s = 5, action = "cut", target = "path:0"})",
+                        kCheckerScenario + "[expect]\nmax_relay_amplification = 1.4\nmax_access_overhead = 1.1\n");
+  test.accept();
+  test.release_rest(0);
+  for (const Buffer& payload : test.payloads) test.meter[0].access_bytes += payload.size() * 5 / 4;
+  for (size_t index = 30; index < 200; ++index) test.meter[index].relay_bytes = index / 10 == 8 ? 200 : 100;
+  const Report report = test.finish();
+  EXPECT_EQ(report["relay_amplification"], 1.5);
+  EXPECT_EQ(report["access_overhead"], 1.25);
+  expect_failure(report, "max_relay_amplification");
+  expect_failure(report, "max_access_overhead");
 }
 
 }  // namespace

@@ -54,5 +54,18 @@ TEST(ExcusesTest, ExtendsTheWindowByTheDelayAndAfterARestart) {
   EXPECT_EQ(window.end, 15s);
 }
 
+TEST(ExcusesTest, EndsEarlierAfterACutAsFarAsThePathIsHealthy) {
+  const auto get_tail = [](const std::string& top_level, const std::string& other_events) {
+    const std::string cut = R"({at_s = 10, duration_s = 3, gaps_allowed = true, action = "cut", target = "path:*"},)";
+    return find_network_excuses(make_test_plan(top_level + add_events(cut + other_events)), 0, 1).at(0).healthy_tail;
+  };
+  EXPECT_EQ(get_tail("", ""), 500ms);
+  EXPECT_EQ(get_tail("delay_ms = 500\n", ""), 0ms);
+  EXPECT_EQ(get_tail("", R"({at_s = 14, duration_s = 0.2, action = "pause", target = "gateway:1:*"})"), 0ms);
+  EXPECT_EQ(get_tail("", R"({at_s = 14, duration_s = 0.2, action = "pause", target = "gateway:1:0"})"), 500ms);
+  EXPECT_TRUE(is_packet_excused({{1s, 3s, 500ms}}, 2500ms));
+  EXPECT_FALSE(is_packet_excused({{1s, 3s, 500ms}}, 2501ms));
+}
+
 }  // namespace
 }  // namespace feedrelay::lab

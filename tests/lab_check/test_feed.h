@@ -62,7 +62,7 @@ class TestFeed {
 
  public:
   PublicationRecord record;
-  std::vector<BackboneInterval> meter;
+  std::vector<MeterInterval> meter;
   MediaKey key = MediaKey::generate();
   std::vector<PacketRef> packets;
   std::vector<Buffer> payloads;

@@ -55,7 +55,7 @@ class EmulatedPath {
 
   uint64_t count_backbone_bytes() const {
     return std::accumulate(links_.meter.begin(), links_.meter.end(), uint64_t{0},
-                           [](uint64_t sum, const BackboneInterval& interval) { return sum + interval.live_bytes; });
+                           [](uint64_t sum, const MeterInterval& interval) { return sum + interval.live_bytes; });
   }
   void change_ports() { emulator_.change_ports(get_client_host()); }
 

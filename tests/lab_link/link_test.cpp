@@ -35,7 +35,7 @@ class TestLinks {
 
   Plan plan;
   std::vector<RateQueue> queues;
-  std::vector<BackboneInterval> meter;
+  std::vector<MeterInterval> meter;
   LinkTable table;
 };
 
@@ -210,6 +210,30 @@ TEST(LinkTest, SharesAnEdgesUplinkAmongItsSubscribers) {
   EmulatedRoute second = links.table.make_route(links.get_node("edge:0:0"), {Host::Kind::kSubscriber, 3}, 0);
   EXPECT_EQ(send_packets(first, 0s, 40).size(), 40);
   EXPECT_EQ(send_packets(second, 0s, 40).size(), 11);
+}
+
+TEST(LinkTest, SharesAHostsRateAmongAllItsLinksInEachDirection) {
+  TestLinks links(
+      add_events(R"({at_s = 1, action = "impair", target = "gateway:0:0", duration_s = 1, host_rate_mbps = 10})"));
+  const auto count_delivered = [&](std::string_view from, std::string_view to, Duration now) {
+    EmulatedRoute route = links.make_route(from, to);
+    return send_packets(route, now, 40).size();
+  };
+  EXPECT_EQ(count_delivered("gateway:0:0", "edge:0:0", 1s), 40);
+  EXPECT_EQ(count_delivered("gateway:0:0", "gateway:1:0", 1s), 11);
+  EXPECT_EQ(count_delivered("ingest:0:0", "gateway:0:0", 1s), 40);
+  EXPECT_EQ(count_delivered("gateway:0:1", "gateway:0:0", 1s), 11);
+  EXPECT_EQ(count_delivered("gateway:0:1", "edge:0:0", 1s), 40);
+  for (int batch = 0; batch < 3; ++batch) EXPECT_EQ(count_delivered("gateway:0:0", "edge:0:0", 2s), 40);
+  EXPECT_EQ(links.meter[10].relay_bytes, 5 * 40 * 1250);
+}
+
+TEST(LinkTest, MetersBytesToSubscribersBeforeTheUplinkDropsThem) {
+  TestLinks links(replace_text(kTestScenario, "archives = 3", "edge_uplink_mbps = 10"));
+  EmulatedRoute route = links.table.make_route(links.get_node("edge:0:0"), {Host::Kind::kSubscriber, 0}, 0);
+  EXPECT_EQ(send_packets(route, 0s, 100).size(), 51);
+  EXPECT_EQ(links.meter[0].access_bytes, 100 * 1250);
+  EXPECT_EQ(links.meter[0].relay_bytes, 0);
 }
 
 }  // namespace

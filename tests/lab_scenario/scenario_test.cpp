@@ -15,7 +15,7 @@ void expect_error(const std::string& text, const std::string& expected_part) {
 
 TEST(ScenarioTest, LoadsEveryShippedScenario) {
   size_t file_count = 0;
-  for (const auto& file : std::filesystem::directory_iterator("scenarios")) {
+  for (const auto& file : std::filesystem::recursive_directory_iterator("scenarios")) {
     if (file.path().extension() != ".toml") continue;
     const Result<Scenario> scenario = load_scenario(file.path());
     ASSERT_TRUE(scenario) << scenario.error().message;
@@ -44,7 +44,8 @@ TEST(ScenarioTest, ReadsFractionalTimesAndPairs) {
 }
 
 TEST(ScenarioTest, APublisherTargetTakesTheIndexOrTheNameOfItsFeed) {
-  for (const std::string target : {"publisher:1", "publisher:feed-1", "Publisher:1"}) {
+  for (const std::string target :
+       {"publisher:1", "publisher:feed-1", "Publisher:1", "publisher:feed-1:0", "publisher:1:*"}) {
     const Plan plan = make_test_plan(add_events(R"({at_s = 1, action = "kill", target = ")" + target + "\"}"));
     EXPECT_EQ(plan.events.at(0).publishers, std::vector<size_t>{1}) << target;
   }
@@ -96,6 +97,10 @@ TEST(ScenarioTest, RejectsEventsThatCouldNotTakeEffect) {
       {R"(action = "cut", target = "path:0", regions = [1, 1])", "different regions"},
       {R"(action = "cut", target = "edge:0:0", regions = [0, 1])", "regions"},
       {R"(action = "impair", target = "path:0")", "needs a link key"},
+      {R"(action = "impair", target = "path:0", host_rate_mbps = 5)", "must be an ingest"},
+      {R"(action = "throttle_cpu", target = "path:0", percent = 50)", "does not apply"},
+      {R"(action = "throttle_cpu", target = "edge:0:0")", "percent"},
+      {R"(action = "kill", target = "publisher:0:1")", "from 0 to 0"},
       {R"(action = "flap", target = "path:0")", "period_ms"},
       {R"(action = "bitrate", target = "publisher:0", percent = 0)", "percent"},
       {R"(action = "join", count = 1, feeds = [3])", "feeds"},

@@ -1,4 +1,4 @@
-// Counts the IP bytes that enter intercontinental paths, dropped ones included.
+// Counts the IP bytes that hosts send, dropped ones included.
 #pragma once
 
 #include <atomic>
@@ -11,14 +11,16 @@ namespace feedrelay::lab {
 inline constexpr Duration kMeterInterval = 100ms;
 
 // Valid when zero-filled; threads and processes may share it.
-struct BackboneInterval {
-  std::atomic<uint64_t> live_bytes{0};  // Live delivery and saving.
-  std::atomic<uint64_t> bulk_bytes{0};  // Replay and archive rebuild.
+struct MeterInterval {
+  std::atomic<uint64_t> live_bytes{0};    // Into intercontinental paths: live delivery and saving.
+  std::atomic<uint64_t> bulk_bytes{0};    // Into intercontinental paths: replay and archive rebuild.
+  std::atomic<uint64_t> relay_bytes{0};   // From ingests and gateways.
+  std::atomic<uint64_t> access_bytes{0};  // To subscribers.
 };
 
 // Interval i starts at i * kMeterInterval. The last one also takes everything later; bytes before time zero don't
 // count.
-using BackboneMeter = std::span<BackboneInterval>;
+using TrafficMeter = std::span<MeterInterval>;
 
 inline size_t count_meter_intervals(const Plan& plan) {
   return static_cast<size_t>(plan.get_end_time() / kMeterInterval) + 2;

@@ -1,0 +1,14 @@
+// Checks that subscriptions were suspended only while their region had no room, and the newest first.
+#pragma once
+
+#include "lab/check/report.h"
+
+namespace feedrelay::lab {
+
+// In measurements.totals, moves every suspended packet that no shortage justifies to the missed ones.
+void check_suspensions(const Plan& plan, const PublicationRecord& record, Measurements& measurements);
+
+// The share of the accepted subscriptions that were suspended, at the worst moment.
+double find_max_suspended_percent(const std::vector<SubscriptionOutcome>& outcomes);
+
+}  // namespace feedrelay::lab
