@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <thread>
 
@@ -17,6 +19,8 @@ namespace {
 constexpr Duration kReadAhead = 250ms;
 // A pipe that is silent for this long has its partial chunk published.
 constexpr int kIdleTimeoutMs = 100;
+// The default of /proc/sys/fs/pipe-max-size.
+constexpr int kPipeBytes = 1 << 20;
 constexpr size_t kReadBytes = 48 * kTsDatagramBytes;
 // Saves wake-ups: a pipe is read, and due packets are passed on, at most this often. Scheduled times stay exact.
 constexpr Duration kDeliveryInterval = 1ms;
@@ -63,9 +67,16 @@ class FileInput final : public Input {
         loop_(loop),
         queue_(std::make_shared<DueQueue>(loop, listener)) {}
 
+  void start_before_acceptance(DataRate assumed_rate) override {
+    struct stat status {};
+    if (fstat(descriptor_.get(), &status) == 0 && !S_ISREG(status.st_mode)) start(assumed_rate);
+  }
+
   void start(DataRate declared_rate) override {
-    thread_ = std::jthread([this, declared_rate](const std::stop_token& stop) {
-      StreamPacer pacer(declared_rate);
+    declared_rate_ = declared_rate;
+    if (thread_.joinable()) return;
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      StreamPacer pacer(declared_rate_);
       const Result<> result = read_stream(stop, pacer);
       post_to_queue([result](DueQueue& queue) { queue.set_end(result); });
     });
@@ -92,6 +103,7 @@ class FileInput final : public Input {
       const ssize_t size = ready_count > 0 ? read(descriptor_.get(), block.data(), block.size()) : ready_count;
       if (size < 0 && (errno == EINTR || errno == EAGAIN)) continue;
       if (size < 0) return make_error("cannot read \"{}\": {}", path_, describe_errno());
+      pacer.set_declared_rate(declared_rate_);
       schedule_bytes(pacer, Bytes(block).first(static_cast<size_t>(size)));
       if (size == 0 && ready_count > 0) break;
       if (size < static_cast<ssize_t>(block.size())) std::this_thread::sleep_for(kDeliveryInterval);
@@ -99,7 +111,7 @@ class FileInput final : public Input {
     return {};
   }
 
-  // Chunks end at multiples of 1,316 bytes from the start of the stream. Empty `bytes` flushes.
+  // Chunks have at most 1,316 bytes, and those of MPEG-TS end between its packets. Empty `bytes` flushes.
   void schedule_bytes(StreamPacer& pacer, Bytes bytes) {
     const Instant now = read_monotonic_clock();
     InputPackets packets;
@@ -108,24 +120,31 @@ class FileInput final : public Input {
       pacer.flush(now, packets);
     }
     while (!bytes.empty()) {
-      const Bytes part = bytes.first(std::min(bytes.size(), kTsDatagramBytes - stream_offset_ % kTsDatagramBytes));
+      const Bytes part = bytes.first(std::min(bytes.size(), kTsDatagramBytes - chunk_.size()));
       chunk_.insert(chunk_.end(), part.begin(), part.end());
       bytes = bytes.subspan(part.size());
-      stream_offset_ += part.size();
-      if (stream_offset_ % kTsDatagramBytes == 0) pacer.add_chunk(now, std::exchange(chunk_, {}), packets);
+      if (chunk_.size() == kTsDatagramBytes) pacer.add_chunk(now, take_chunk(), packets);
     }
     if (packets.empty()) return;
     scheduled_time_ = packets.back().arrival_time;
     post_to_queue([batch = std::move(packets)](DueQueue& queue) mutable { queue.add_packets(std::move(batch)); });
   }
 
+  Buffer take_chunk() {
+    const std::optional<TsLayout> layout = TsLayout::find(chunk_);
+    const size_t size = layout ? layout->get_last_boundary(chunk_.size()) : chunk_.size();
+    Buffer chunk = std::exchange(chunk_, Buffer(chunk_.begin() + static_cast<ptrdiff_t>(size), chunk_.end()));
+    chunk.resize(size);
+    return chunk;
+  }
+
   std::string path_;
   FileDescriptor descriptor_;
   EventLoop& loop_;
   std::shared_ptr<DueQueue> queue_;
-  // These three belong to the thread.
+  std::atomic<DataRate> declared_rate_;
+  // These two belong to the thread.
   Buffer chunk_;
-  uint64_t stream_offset_ = 0;
   Instant scheduled_time_ = kLongAgo;
   std::jthread thread_;
 };
@@ -138,6 +157,7 @@ Result<std::unique_ptr<Input>> open_file_input(const std::string& path, EventLoo
   if (!descriptor.is_open()) return make_error("cannot open \"{}\": {}", path, describe_errno());
   if (std::error_code error; std::filesystem::is_directory(path, error))
     return make_error("\"{}\" is a directory", path);
+  fcntl(descriptor.get(), F_SETPIPE_SZ, kPipeBytes);  // Fails on anything but a pipe.
   return std::make_unique<FileInput>(path, std::move(descriptor), loop, listener);
 }
 

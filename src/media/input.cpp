@@ -3,6 +3,7 @@
 #include "media/file_input.h"
 #include "media/rist_endpoint.h"
 #include "media/rtp_endpoint.h"
+#include "media/single_source_input.h"
 #include "media/srt_endpoint.h"
 #include "media/udp_input.h"
 
@@ -11,23 +12,26 @@ namespace feedrelay {
 Result<std::unique_ptr<Input>> open_input(Url url, EventLoop& loop, InputListener& listener) {
   switch (url.scheme) {
     case Scheme::kUdp:
-      return open_udp_input(url, loop, listener);
+      return SingleSourceInput::open(loop, listener,
+                                     [&](InputListener& selector) { return open_udp_input(url, loop, selector); });
     case Scheme::kRtp:
       return open_rtp_input(url, loop, listener);
     case Scheme::kSrt:
       return open_srt_input(url, loop, listener);
     case Scheme::kRist:
-      return open_rist_input(url, loop, listener);
+      return SingleSourceInput::open(loop, listener,
+                                     [&](InputListener& selector) { return open_rist_input(url, loop, selector); });
     case Scheme::kFile:
       break;
   }
   return open_file_input(url.path, loop, listener);
 }
 
-void post_packets(EventLoop& loop, InputListener& listener, InputPackets packets) {
+void PacketPoster::post_packets(InputPackets packets) const {
   if (packets.empty()) return;
-  loop.post(
-      [&listener, batch = std::move(packets)](Instant now) mutable { listener.on_packets(now, std::move(batch)); });
+  loop_.post([weak_listener = std::weak_ptr(listener_), batch = std::move(packets)](Instant now) mutable {
+    if (const auto listener = weak_listener.lock()) (*listener)->on_packets(now, std::move(batch));
+  });
 }
 
 }  // namespace feedrelay

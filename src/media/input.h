@@ -9,12 +9,14 @@
 
 namespace feedrelay {
 
-// Called on the loop's thread. It must outlive every later iteration of the loop, and must not destroy the input.
+// Called on the loop's thread. It must outlive the input, and must not destroy the input.
 class InputListener {
  public:
   virtual ~InputListener() = default;
   // Arrival times are not after `now`, and never decrease. A payload may exceed kMaxPayloadBytes.
   virtual void on_packets(Instant now, InputPackets packets) = 0;
+  // `count` packets reached this host and are not passed on. `reason` is a clause, for the log.
+  virtual void on_discard(Instant /*now*/, uint64_t /*count*/, const std::string& /*reason*/) {}
   // The end of a file, or an error. A network peer that disconnects is neither: it may return.
   virtual void on_end(Instant now, const Result<>& result) = 0;
 };
@@ -22,13 +24,25 @@ class InputListener {
 class Input {
  public:
   virtual ~Input() = default;
+  // Starts a pipe, whose writer may be a live encoder that cannot wait for the feed's acceptance.
+  virtual void start_before_acceptance(DataRate /*assumed_rate*/) {}
   // Called once, when the feed is accepted. A file is read only from then on; a network input is live from the start.
   virtual void start(DataRate /*declared_rate*/) {}
 };
 
 Result<std::unique_ptr<Input>> open_input(Url url, EventLoop& loop, InputListener& listener);
 
-// For an input that has a thread of its own.
-void post_packets(EventLoop& loop, InputListener& listener, InputPackets packets);
+// For an input that has a thread of its own. Packets that the loop has not taken when it is destroyed are dropped.
+class PacketPoster {
+ public:
+  PacketPoster(EventLoop& loop, InputListener& listener)
+      : loop_(loop), listener_(std::make_shared<InputListener*>(&listener)) {}
+
+  void post_packets(InputPackets packets) const;
+
+ private:
+  EventLoop& loop_;
+  std::shared_ptr<InputListener*> listener_;
+};
 
 }  // namespace feedrelay

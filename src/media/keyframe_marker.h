@@ -1,8 +1,8 @@
 // Sets the keyframe flag on the packets at which a subscription may start.
 //
-// In MPEG-TS that is the datagram that holds the last PAT before a video keyframe. Whether a PAT is the last one shows
-// only later, so it and the packets behind it are held, for a bounded time. journal/keyframe-marking.md has the
-// reasons.
+// In MPEG-TS that is the datagram that holds the last PAT that is followed by its PMT and then a video keyframe.
+// Whether a PAT is the last one shows only later, so it and the packets behind it are held, for a bounded time.
+// journal/keyframe-marking.md has the reasons.
 #pragma once
 
 #include <deque>
@@ -30,7 +30,8 @@ class KeyframeMarker {
     uint64_t datagram_index = 0;
     Instant arrival_time;
     bool has_pat = true;
-    size_t picture_count = 0;  // Pictures that started after it.
+    size_t picture_count = 0;   // Pictures that started after it.
+    Instant pmt_time = kNever;  // Of the first PMT after it.
   };
   // A picture that has started and is not classified yet.
   struct Picture {
@@ -41,11 +42,14 @@ class KeyframeMarker {
 
   void read_packet(Instant arrival_time, const FramedPacket& framed);
   void read_pat(Instant arrival_time, uint64_t datagram_index);
+  void read_pmt(Instant arrival_time);
   void read_video(Instant arrival_time, const TsPacket& packet, VideoCodec codec);
   void finish_picture(Instant arrival_time, bool is_keyframe);
   void apply_timed_fallback(Instant arrival_time, uint64_t datagram_index);
+  Instant predict_pmt_time(Instant pat_time) const;
   bool is_keyframe_expected(const Candidate& candidate) const;
   bool is_undecided(uint64_t datagram_index) const;
+  const Candidate* find_candidate(uint64_t datagram_index) const;
   void expire_candidate(Instant now);
   void mark(uint64_t datagram_index);
 
@@ -53,13 +57,17 @@ class KeyframeMarker {
   ProgramTracker programs_;
   std::deque<InputPacket> held_packets_;
   uint64_t first_held_index_ = 0;
-  std::optional<Candidate> candidate_;
+  std::optional<Candidate> last_candidate_;
+  std::optional<Candidate> complete_candidate_;  // The last that has its PMT. It may be last_candidate_ too.
   std::optional<Picture> picture_;
 
   Instant start_time_ = kNever;  // Of the stream, or of its last return from a pause.
   Instant previous_arrival_time_ = kLongAgo;
   Instant pat_time_ = kLongAgo;
   Duration pat_interval_{};
+  Instant pmt_time_ = kLongAgo;
+  Duration pmt_interval_{};
+  bool has_pes_packets_ = false;
   Instant keyframe_time_ = kLongAgo;
   Duration keyframe_interval_{};
   Instant mark_time_ = kLongAgo;

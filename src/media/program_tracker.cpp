@@ -71,13 +71,29 @@ bool starts_pat(const TsPacket& packet) {
   return psi_get_tableid(&packet.payload[offset]) == PAT_TABLE_ID && psi_get_syntax(&packet.payload[offset]);
 }
 
-void ProgramTracker::add_packet(const TsPacket& packet) {
+bool ProgramTracker::add_packet(const TsPacket& packet) {
   if (packet.pid == kPatPid) {
     assemble_section(pat_section_, packet, [this](Buffer& section) { read_pat(section); });
-  } else if (const auto pmt = pmts_.find(packet.pid); pmt != pmts_.end()) {
-    assemble_section(pmt->second.section, packet,
-                     [&](Buffer& section) { pmt->second.has_arrived |= read_pmt(section); });
+    for (auto& [pid, pmt] : pmts_) pmt.follows_pat = false;
+    return false;
   }
+  const auto entry = pmts_.find(packet.pid);
+  return entry != pmts_.end() && add_pmt_packet(entry->second, packet);
+}
+
+bool ProgramTracker::add_pmt_packet(PmtState& pmt, const TsPacket& packet) {
+  bool is_complete = false;
+  const bool starts_after_pat = packet.is_unit_start && pat_section_.empty();
+  // Otherwise the packet may first end a section that started earlier.
+  if (pmt.section.empty()) pmt.follows_pat = starts_after_pat;
+  assemble_section(pmt.section, packet, [&](Buffer& section) {
+    if (!read_pmt(section)) return;
+    pmt.has_arrived = true;
+    const bool is_relevant = !video_stream_ || video_stream_->program_number == pmt_get_program(section.data());
+    is_complete |= pmt.follows_pat && is_relevant;
+  });
+  if (packet.is_unit_start) pmt.follows_pat = starts_after_pat;
+  return is_complete;
 }
 
 bool ProgramTracker::is_without_video() const {

@@ -21,7 +21,8 @@ struct VideoStream {
 
 class ProgramTracker {
  public:
-  void add_packet(const TsPacket& packet);
+  // Returns whether `packet` completes a PMT that started after the last PAT, and that is the video's if there is any.
+  bool add_packet(const TsPacket& packet);
 
   // Of several programs with video, the one whose PMT arrived first.
   const std::optional<VideoStream>& get_video_stream() const { return video_stream_; }
@@ -32,9 +33,11 @@ class ProgramTracker {
   struct PmtState {
     Buffer section;
     bool has_arrived = false;
+    bool follows_pat = false;  // The section started after the last PAT had ended.
   };
 
   void read_pat(Buffer& section);
+  bool add_pmt_packet(PmtState& pmt, const TsPacket& packet);
   bool read_pmt(Buffer& section);
 
   Buffer pat_section_;

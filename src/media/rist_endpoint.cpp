@@ -130,11 +130,11 @@ Result<> start_context(rist_ctx* context, const RistOptions& options) {
 class RistInput final : public Input {
  public:
   RistInput(RistContext context, EventLoop& loop, InputListener& listener)
-      : context_(std::move(context)), thread_([this, &loop, &listener](const std::stop_token& stop) {
+      : poster_(loop, listener), context_(std::move(context)), thread_([this](const std::stop_token& stop) {
           while (!stop.stop_requested()) {
             InputPackets packets = read_blocks();
             const bool is_drained = packets.size() < kMaxBlocksPerRead;
-            post_packets(loop, listener, std::move(packets));
+            poster_.post_packets(std::move(packets));
             if (is_drained) std::this_thread::sleep_for(kReadInterval);
           }
         }) {}
@@ -148,12 +148,15 @@ class RistInput final : public Input {
           block == nullptr)
         break;
       const auto* payload = static_cast<const uint8_t*>(block->payload);
-      packets.push_back({read_monotonic_clock(), Buffer(payload, payload + block->payload_len)});
+      packets.push_back({.arrival_time = read_monotonic_clock(),
+                         .payload = Buffer(payload, payload + block->payload_len),
+                         .source = {.stream_id = block->flow_id}});
       rist_receiver_data_block_free2(&block);
     }
     return packets;
   }
 
+  PacketPoster poster_;
   RistContext context_;
   std::jthread thread_;
 };

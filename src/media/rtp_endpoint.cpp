@@ -2,10 +2,11 @@
 
 #include <bitstream/ietf/rtp.h>
 #include <bitstream/ietf/rtp3551.h>
-#include <spdlog/spdlog.h>
 
 #include "base/random.h"
 #include "media/rtp_reorder_buffer.h"
+#include "media/rtp_source_tracker.h"
+#include "media/single_source_input.h"
 #include "media/udp_input.h"
 #include "media/udp_output.h"
 
@@ -29,46 +30,48 @@ class RtpInput final : public Input, public InputListener {
         }) {}
 
   Result<> open_socket(Url& url, EventLoop& loop) {
-    return open_udp_input(url, loop, *this).map([this](std::unique_ptr<Input> input) {
-      udp_input_ = std::move(input);
-    });
+    return SingleSourceInput::open(
+               loop, *this, [&](InputListener& selector) { return open_udp_input(url, loop, selector); },
+               [this](Instant now, InputPacket& datagram) { return identify_source(now, datagram); })
+        .map([this](std::unique_ptr<Input> input) { udp_input_ = std::move(input); });
   }
 
   void on_packets(Instant now, InputPackets datagrams) override {
     InputPackets packets;
     for (const InputPacket& datagram : datagrams) {
-      if (const std::optional<RtpPacket> packet = RtpPacket::parse(datagram.payload)) {
+      if (const std::optional<RtpPacket> packet = RtpPacket::parse(datagram.payload))
         buffer_.add_packet(datagram.arrival_time, *packet, packets);
-      } else {
-        ++invalid_count_;
-      }
     }
     reorder_timer_.set_deadline(deliver_packets(now, std::move(packets)));
   }
 
+  void on_discard(Instant now, uint64_t count, const std::string& reason) override {
+    listener_.on_discard(now, count, reason);
+  }
   void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }
 
  private:
+  bool identify_source(Instant now, InputPacket& datagram) {
+    const std::optional<RtpPacket> packet = RtpPacket::parse(datagram.payload);
+    if (packet) {
+      datagram.source = sources_.identify_source(datagram.source.address, *packet);
+    } else if (!is_rtcp_packet(datagram.payload)) {
+      on_discard(now, 1, "the RTP input received datagrams that are not RTP; raw MPEG-TS needs udp://");
+    }
+    return packet.has_value();
+  }
+
   // Returns the deadline of the next hole.
   Instant deliver_packets(Instant now, InputPackets packets) {
-    const uint64_t fault_count = buffer_.get_lost_count() + invalid_count_;
-    if (fault_count != reported_fault_count_ && now >= next_report_time_) {
-      spdlog::warn(
-          "RTP input: {} packets lost before the publisher, and {} datagrams ignored as not RTP (raw MPEG-TS needs "
-          "udp://)",
-          buffer_.get_lost_count(), invalid_count_);
-      reported_fault_count_ = fault_count;
-      next_report_time_ = now + 10s;
-    }
+    if (const uint64_t count = buffer_.take_stray_count(); count > 0)
+      on_discard(now, count, "the RTP input received sequence numbers that do not fit the stream");
     if (!packets.empty()) listener_.on_packets(now, std::move(packets));
     return buffer_.get_deadline();
   }
 
   InputListener& listener_;
+  RtpSourceTracker sources_;
   RtpReorderBuffer buffer_;
-  uint64_t invalid_count_ = 0;
-  uint64_t reported_fault_count_ = 0;
-  Instant next_report_time_ = kLongAgo;
   Timer reorder_timer_;
   std::unique_ptr<Input> udp_input_;
 };

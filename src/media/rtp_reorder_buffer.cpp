@@ -1,8 +1,11 @@
 #include "media/rtp_reorder_buffer.h"
 
+#include <absl/hash/hash.h>
+#include <absl/types/span.h>
 #include <bitstream/ietf/rtp.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace feedrelay {
 namespace {
@@ -10,15 +13,28 @@ namespace {
 // RFC 5761, section 4: on a port that is shared with RTCP, these payload types are RTCP.
 constexpr uint8_t kFirstRtcpType = 64;
 constexpr uint8_t kLastRtcpType = 95;
-// A sender counts as restarted, with another source ID or sequence number, once the previous one is silent this long.
-constexpr Duration kRestartTimeout = 500ms;
+// A longer step is a restart and no loss: MAX_DROPOUT of RFC 3550, A.1.
+constexpr int64_t kMaxDropout = 3000;
+// How long a packet that is out of sequence waits for a second one.
+constexpr Duration kConfirmationTimeout = 500ms;
+// How long duplicates and stragglers are recognized.
+constexpr Duration kHistoryTime = 500ms;
+
+size_t compute_fingerprint(const RtpPacket& packet) {
+  return absl::HashOf(packet.source_id, packet.timestamp, absl::MakeConstSpan(packet.payload));
+}
 
 }  // namespace
 
+bool is_rtcp_packet(Bytes datagram) {
+  const uint8_t* data = datagram.data();
+  return datagram.size() >= 2 && rtp_check_hdr(data) && rtp_get_type(data) >= kFirstRtcpType &&
+         rtp_get_type(data) <= kLastRtcpType;
+}
+
 std::optional<RtpPacket> RtpPacket::parse(Bytes datagram) {
   const uint8_t* data = datagram.data();
-  if (datagram.size() < RTP_HEADER_SIZE || !rtp_check_hdr(data)) return std::nullopt;
-  if (rtp_get_type(data) >= kFirstRtcpType && rtp_get_type(data) <= kLastRtcpType) return std::nullopt;
+  if (datagram.size() < RTP_HEADER_SIZE || !rtp_check_hdr(data) || is_rtcp_packet(datagram)) return std::nullopt;
   size_t header_size = RTP_HEADER_SIZE + 4 * size_t{rtp_get_cc(data)};
   if (rtp_check_extension(data)) {
     if (header_size + RTP_EXTENSION_SIZE > datagram.size()) return std::nullopt;
@@ -27,41 +43,115 @@ std::optional<RtpPacket> RtpPacket::parse(Bytes datagram) {
   const size_t padding_size = rtp_check_padding(data) ? datagram.back() : 0;
   if (header_size + padding_size > datagram.size()) return std::nullopt;
   return RtpPacket{load_integer<uint32_t>(data + 8), rtp_get_seqnum(data),
-                   datagram.subspan(header_size, datagram.size() - header_size - padding_size)};
+                   datagram.subspan(header_size, datagram.size() - header_size - padding_size),
+                   rtp_get_timestamp(data)};
 }
 
+RtpReorderBuffer::RtpReorderBuffer(Duration timeout) : timeout_(timeout), history_(size_t{UINT16_MAX} + 1) {}
+
 void RtpReorderBuffer::add_packet(Instant arrival_time, const RtpPacket& packet, InputPackets& output) {
-  const auto distance = static_cast<int16_t>(packet.sequence - static_cast<uint16_t>(next_sequence_));
-  int64_t sequence = next_sequence_ + distance;
-  if (packet.source_id != source_id_ || distance < 0) {
-    // A new source takes over at once. A lower sequence number may be a straggler, so it does only after a silence.
-    if (packet.source_id == source_id_ && arrival_time - accept_time_ < kRestartTimeout) return;
+  expire_holes(arrival_time, output);
+  Entry entry{packet.sequence,
+              compute_fingerprint(packet),
+              {arrival_time, Buffer(packet.payload.begin(), packet.payload.end())}};
+  if (packet.source_id != source_id_) {
     expire_holes(kNever, output);
     source_id_ = packet.source_id;
-    sequence = next_sequence_ = packet.sequence;
+    next_sequence_ = packet.sequence;
+  } else if (is_repeated(entry)) {
+    return;
   }
-  accept_time_ = arrival_time;
-  waiting_packets_.try_emplace(sequence,
-                               InputPacket{arrival_time, Buffer(packet.payload.begin(), packet.payload.end())});
-  expire_holes(kLongAgo, output);
+  const int64_t distance = get_distance(entry.sequence);
+  // A sender that has restarted a little lower soon reaches the expected number.
+  const bool continues_next_run =
+      !next_run_.empty() && static_cast<uint16_t>(next_run_.back().sequence + 1) == entry.sequence;
+  if (distance < 0 || distance > kMaxDropout || continues_next_run) return add_to_next_run(std::move(entry));
+  discard_next_run();
+  add_to_current_run(std::move(entry), output);
 }
 
 void RtpReorderBuffer::expire_holes(Instant now, InputPackets& output) {
-  while (!waiting_packets_.empty() && (waiting_packets_.begin()->first == next_sequence_ || get_deadline() <= now)) {
-    release_first_packet(output);
+  while (true) {
+    while (!waiting_packets_.empty() &&
+           (waiting_packets_.begin()->first == next_sequence_ || get_hole_deadline() <= now))
+      release_first_packet(output);
+    if (next_run_.empty() || get_run_deadline(next_run_.front(), next_run_.size()) > now) return;
+    start_next_run(output);
   }
 }
 
 Instant RtpReorderBuffer::get_deadline() const {
-  return waiting_packets_.empty() ? kNever : waiting_packets_.begin()->second.arrival_time + timeout_;
+  return std::min(get_hole_deadline(),
+                  next_run_.empty() ? kNever : get_run_deadline(next_run_.front(), next_run_.size()));
+}
+
+uint64_t RtpReorderBuffer::take_stray_count() { return std::exchange(stray_count_, 0); }
+
+int64_t RtpReorderBuffer::get_distance(uint16_t sequence) const {
+  return static_cast<int16_t>(sequence - static_cast<uint16_t>(next_sequence_));
+}
+
+// A duplicate of a packet that was released, or a straggler whose hole was skipped.
+bool RtpReorderBuffer::is_repeated(const Entry& entry) const {
+  const HistoryEntry& previous = history_[entry.sequence];
+  return get_distance(entry.sequence) < 0 && previous.time + kHistoryTime > entry.packet.arrival_time &&
+         previous.fingerprint.value_or(entry.fingerprint) == entry.fingerprint;
+}
+
+void RtpReorderBuffer::add_to_current_run(Entry entry, InputPackets& output) {
+  const int64_t sequence = next_sequence_ + get_distance(entry.sequence);
+  // A packet that is further ahead of its predecessors than reordering explains has a wrong number.
+  for (auto other = waiting_packets_.upper_bound(sequence + 1); other != waiting_packets_.end();) {
+    const bool is_stray = other->second.packet.arrival_time + timeout_ < entry.packet.arrival_time;
+    stray_count_ += is_stray ? 1 : 0;
+    other = is_stray ? waiting_packets_.erase(other) : std::next(other);
+  }
+  waiting_packets_.try_emplace(sequence, std::move(entry));
+  while (!waiting_packets_.empty() && waiting_packets_.begin()->first == next_sequence_) release_first_packet(output);
+}
+
+void RtpReorderBuffer::add_to_next_run(Entry entry) {
+  if (!next_run_.empty()) {
+    const auto step = static_cast<int16_t>(entry.sequence - next_run_.back().sequence);
+    if (step == 0) return;
+    if (std::abs(step) > kMaxRtpMisorder) discard_next_run();
+  }
+  next_run_.push_back(std::move(entry));
+}
+
+void RtpReorderBuffer::start_next_run(InputPackets& output) {
+  while (!waiting_packets_.empty()) release_first_packet(output);
+  next_sequence_ = next_run_.front().sequence;
+  for (const Entry& entry : next_run_) next_sequence_ += std::min<int64_t>(get_distance(entry.sequence), 0);
+  for (Entry& entry : std::exchange(next_run_, {})) {
+    if (get_distance(entry.sequence) >= 0) add_to_current_run(std::move(entry), output);
+  }
+}
+
+void RtpReorderBuffer::discard_next_run() {
+  stray_count_ += next_run_.size();
+  next_run_.clear();
+}
+
+Instant RtpReorderBuffer::get_run_deadline(const Entry& first, size_t packet_count) const {
+  return first.packet.arrival_time + (packet_count > 1 ? timeout_ : std::max(timeout_, kConfirmationTimeout));
+}
+
+Instant RtpReorderBuffer::get_hole_deadline() const {
+  return waiting_packets_.empty() ? kNever
+                                  : get_run_deadline(waiting_packets_.begin()->second, waiting_packets_.size());
 }
 
 void RtpReorderBuffer::release_first_packet(InputPackets& output) {
   auto node = waiting_packets_.extract(waiting_packets_.begin());
-  lost_count_ += static_cast<uint64_t>(node.key() - next_sequence_);
-  next_sequence_ = node.key() + 1;
-  release_time_ = node.mapped().arrival_time = std::max(release_time_, node.mapped().arrival_time);
-  output.push_back(std::move(node.mapped()));
+  InputPacket& packet = node.mapped().packet;
+  release_time_ = packet.arrival_time = std::max(release_time_, packet.arrival_time);
+  packet.lost_count = static_cast<uint32_t>(node.key() - next_sequence_);
+  lost_count_ += packet.lost_count;
+  for (; next_sequence_ < node.key(); ++next_sequence_)
+    history_[static_cast<uint16_t>(next_sequence_)] = {release_time_};
+  history_[static_cast<uint16_t>(next_sequence_++)] = {release_time_, node.mapped().fingerprint};
+  output.push_back(std::move(packet));
 }
 
 }  // namespace feedrelay

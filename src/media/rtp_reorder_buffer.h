@@ -3,24 +3,34 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "media/input_packet.h"
 
 namespace feedrelay {
 
+// How far apart two sequence numbers may be and still count as neighbours: MAX_MISORDER of RFC 3550, A.1.
+inline constexpr int kMaxRtpMisorder = 100;
+
 struct RtpPacket {
   uint32_t source_id = 0;
   uint16_t sequence = 0;
   Bytes payload;
+  uint32_t timestamp = 0;
 
   // Returns nothing for RTCP, and for what is not RTP.
   static std::optional<RtpPacket> parse(Bytes datagram);
 };
 
+bool is_rtcp_packet(Bytes datagram);
+
+// Takes the packets of one sender at a time. No single packet moves the expected sequence number while the stream goes
+// on without it: a hole is skipped, and a restart is followed, only once a second packet confirms it or the sender
+// pauses. The packets wait meanwhile, so a restart loses none.
 class RtpReorderBuffer {
  public:
-  // A packet behind a hole waits at most `timeout` for it.
-  explicit RtpReorderBuffer(Duration timeout) : timeout_(timeout) {}
+  // Packets behind a hole wait `timeout` for it.
+  explicit RtpReorderBuffer(Duration timeout);
 
   // Both append the packets that are now in order to `output`. Duplicates and stragglers are dropped.
   void add_packet(Instant arrival_time, const RtpPacket& packet, InputPackets& output);
@@ -28,17 +38,39 @@ class RtpReorderBuffer {
 
   Instant get_deadline() const;
   uint64_t get_lost_count() const { return lost_count_; }
+  // Returns how many packets were dropped since the last call for a sequence number that the stream did not follow.
+  uint64_t take_stray_count();
 
  private:
+  struct Entry {
+    uint16_t sequence = 0;
+    size_t fingerprint = 0;
+    InputPacket packet;
+  };
+  struct HistoryEntry {
+    Instant time = kLongAgo;
+    std::optional<size_t> fingerprint;  // Nothing for a sequence number that was skipped.
+  };
+
+  int64_t get_distance(uint16_t sequence) const;
+  bool is_repeated(const Entry& entry) const;
+  void add_to_current_run(Entry entry, InputPackets& output);
+  void add_to_next_run(Entry entry);
+  void start_next_run(InputPackets& output);
+  void discard_next_run();
+  Instant get_run_deadline(const Entry& first, size_t packet_count) const;
+  Instant get_hole_deadline() const;
   void release_first_packet(InputPackets& output);
 
   Duration timeout_;
   std::optional<uint32_t> source_id_;
   int64_t next_sequence_ = 0;  // Extended to 64 bits, like the keys.
-  std::map<int64_t, InputPacket> waiting_packets_;
-  Instant accept_time_ = kLongAgo;
+  std::map<int64_t, Entry> waiting_packets_;
+  std::vector<Entry> next_run_;        // Packets that do not continue the sequence, in the order of arrival.
+  std::vector<HistoryEntry> history_;  // By sequence number.
   Instant release_time_ = kLongAgo;
   uint64_t lost_count_ = 0;
+  uint64_t stray_count_ = 0;
 };
 
 }  // namespace feedrelay

@@ -30,18 +30,18 @@ int32_t get_socket_value(SRTSOCKET socket, SRT_SOCKOPT id) {
 class SrtInput final : public Input {
  public:
   SrtInput(std::unique_ptr<SrtConnector> connector, EventLoop& loop, InputListener& listener)
-      : connector_(std::move(connector)), thread_([this, &loop, &listener](const std::stop_token& stop) {
+      : poster_(loop, listener), connector_(std::move(connector)), thread_([this](const std::stop_token& stop) {
           while (!stop.stop_requested()) {
             connector_->wait_for_events();
             for (const SRTSOCKET peer : connector_->get_peers()) {
-              while (forward_messages(peer, loop, listener) == kMaxMessagesPerRead) continue;
+              while (forward_messages(peer) == kMaxMessagesPerRead) continue;
             }
             connector_->update_connections(read_monotonic_clock());
           }
         }) {}
 
  private:
-  size_t forward_messages(SRTSOCKET peer, EventLoop& loop, InputListener& listener) {
+  size_t forward_messages(SRTSOCKET peer) {
     InputPackets packets;
     std::array<char, SRT_LIVE_MAX_PLSIZE> message{};
     while (packets.size() < kMaxMessagesPerRead) {
@@ -55,10 +55,11 @@ class SrtInput final : public Input {
     }
     const size_t count = packets.size();
     if (count > 0) connector_->reject_callers_until(packets.back().arrival_time + kTakeoverTimeout);
-    post_packets(loop, listener, std::move(packets));
+    poster_.post_packets(std::move(packets));
     return count;
   }
 
+  PacketPoster poster_;
   Instant arrival_time_ = kLongAgo;
   std::unique_ptr<SrtConnector> connector_;
   std::jthread thread_;

@@ -13,19 +13,27 @@ class StreamPacer {
  public:
   explicit StreamPacer(DataRate declared_rate) : declared_rate_(declared_rate), rate_(declared_rate) {}
 
+  void set_declared_rate(DataRate rate) {
+    declared_rate_ = rate;
+    if (!has_measured_rate_) rate_ = rate;
+  }
+
   // Both append the chunks whose times are known to `output`. The times never decrease and are not before `now`, so a
   // source that is no faster than real time is not held back. A chunk of MPEG-TS waits for the next PCR, or for flush.
   void add_chunk(Instant now, Buffer chunk, InputPackets& output);
   void flush(Instant now, InputPackets& output);
 
  private:
+  bool is_continuous(Duration pcr_interval) const;
   std::optional<uint64_t> find_pcr(Bytes chunk);
   void schedule_chunks(Instant now, Duration duration, InputPackets& output);
 
   TsFramer framer_;
   DataRate declared_rate_;
   DataRate rate_;  // For chunks that are not between two PCRs: the rate between the last two, if there were any.
+  bool has_measured_rate_ = false;
   std::deque<Buffer> chunks_;
+  Instant queue_time_;  // Of the first chunk.
   size_t queued_bytes_ = 0;
   std::optional<uint16_t> pcr_pid_;
   std::optional<uint64_t> previous_pcr_;

@@ -17,7 +17,10 @@ std::optional<TsPacket> TsPacket::parse(Bytes bytes) {
     header_size += 1 + ts_get_adaptation(data);
     if (header_size > kTsPacketBytes) return std::nullopt;
   }
-  if (header_size >= TS_HEADER_SIZE_AF) packet.is_random_access = tsaf_has_randomaccess(data);
+  if (header_size >= TS_HEADER_SIZE_AF) {
+    packet.is_random_access = tsaf_has_randomaccess(data);
+    packet.is_discontinuity = tsaf_has_discontinuity(data);
+  }
   if (header_size >= TS_HEADER_SIZE_PCR && tsaf_has_pcr(data)) {
     packet.pcr = tsaf_get_pcr(data) * 300 + tsaf_get_pcrext(data);
   }

@@ -18,6 +18,7 @@ struct TsPacket {
   bool is_unit_start = false;
   bool is_scrambled = false;
   bool is_random_access = false;
+  bool is_discontinuity = false;
   std::optional<uint64_t> pcr;  // In ticks of 27 MHz.
   Bytes payload;
 

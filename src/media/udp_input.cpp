@@ -3,7 +3,6 @@
 #include <linux/filter.h>
 #include <netinet/udp.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <list>
@@ -30,6 +29,7 @@ constexpr Duration kReadInterval = 1ms;
 struct StampedDatagram {
   WallTime timestamp;
   Buffer payload;
+  SocketAddress source;
 };
 
 // Returns how many sockets together queue kMinQueueBytes, under the host's limit for one.
@@ -169,11 +169,12 @@ class UdpInput final : public Input {
     const auto count = static_cast<size_t>(std::max(0, recvmmsg(descriptor, headers.data(), kBatchSize, 0, nullptr)));
     for (size_t index = 0; index < count; ++index) {
       const Slot& slot = slots_[index];
-      if (!is_allowed(slot.source.to_address())) continue;
+      const SocketAddress source = slot.source.to_address();
+      if (!is_allowed(source)) continue;
       const cmsghdr* control = CMSG_FIRSTHDR(&headers[index].msg_hdr);
       const timespec time = control != nullptr ? load_integer<timespec>(CMSG_DATA(control)) : timespec{};
       datagrams_.push_back({WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)),
-                            Buffer(slot.payload.begin(), slot.payload.begin() + headers[index].msg_len)});
+                            Buffer(slot.payload.begin(), slot.payload.begin() + headers[index].msg_len), source});
     }
     read_count_ += count;
     return count;
@@ -191,7 +192,9 @@ class UdpInput final : public Input {
     const ClockPair now = read_clock_pair();
     InputPackets packets;
     for (StampedDatagram& datagram : std::span(datagrams_).first(count)) {
-      packets.push_back({clock_.convert(datagram.timestamp, now), std::move(datagram.payload)});
+      packets.push_back({.arrival_time = clock_.convert(datagram.timestamp, now),
+                         .payload = std::move(datagram.payload),
+                         .source = {datagram.source}});
     }
     datagrams_.erase(datagrams_.begin(), datagrams_.begin() + static_cast<ptrdiff_t>(count));
     listener_.on_packets(now.monotonic_time, std::move(packets));
@@ -201,8 +204,10 @@ class UdpInput final : public Input {
     uint64_t drop_count = 0;
     for (const UdpSocket& socket : sockets_) drop_count += socket.read_drop_count();
     if (drop_count != drop_count_) {
-      spdlog::error("the kernel dropped {} input datagrams on {}, before they were published; raise net.core.rmem_max",
-                    drop_count - std::exchange(drop_count_, drop_count), options_.address.to_string());
+      const uint64_t previous_count = std::exchange(drop_count_, drop_count);
+      listener_.on_discard(
+          now, drop_count - previous_count,
+          fmt::format("the kernel's queue for {} was full; raise net.core.rmem_max", options_.address.to_string()));
     }
     return now + 1s;
   }

@@ -6,6 +6,7 @@
 
 #include "tests/media/input_recorder.h"
 #include "tests/media/scratch_file.h"
+#include "tests/media/ts_builder.h"
 
 namespace feedrelay {
 namespace {
@@ -24,6 +25,28 @@ TEST(FileEndpoints, CarryEveryByteNoFasterThanTheDeclaredRate) {
   EXPECT_TRUE(*recorder.end_result);
   EXPECT_EQ(recorder.payloads, payloads);
   EXPECT_GE(recorder.arrival_times.back() - recorder.arrival_times.front(), 90ms);
+}
+
+TEST(FileInput, PacesWholePacketsOfAnySizeByPcrThoughTheFileStartsInsideOne) {
+  for (const size_t packet_size : {188, 192, 204, 208}) {
+    Buffer stream(100);
+    for (uint64_t index = 0; index < 200; ++index) {
+      const Buffer packet = build_ts_packet({.pid = kVideoPid, .pcr = index * 27'000});
+      stream = concatenate({stream, extend_ts_packets(packet, packet_size)});
+    }
+    const ScratchFile file;
+    std::ofstream(file.path).write(reinterpret_cast<const char*>(stream.data()), std::ssize(stream));
+    InputRecorder recorder(file.path);
+    recorder.get_input().start(DataRate::from_mbps(100));
+    ASSERT_TRUE(recorder.run_until([&] { return recorder.end_result.has_value(); }));
+    Buffer received;
+    for (const Buffer& payload : recorder.payloads) {
+      received = concatenate({received, payload});
+      EXPECT_EQ(received.size() % packet_size, 100) << packet_size;
+    }
+    EXPECT_EQ(received, stream);
+    EXPECT_GE(recorder.arrival_times.back() - recorder.arrival_times.front(), 190ms) << packet_size;
+  }
 }
 
 TEST(FileOutput, ReplacesAFileOnlyOnceItHasData) {

@@ -19,12 +19,15 @@ struct StreamShape {
   int first_keyframe = 23;
   Indicator indicator = Indicator::kNever;
   uint8_t stream_type = PMT_STREAMTYPE_VIDEO_AVC;
+  int pmt_period = pat_period;
+  int pmt_offset = 0;
 };
 
 Buffer build_frame(const StreamShape& shape, int frame) {
   const bool is_keyframe = frame >= shape.first_keyframe && (frame - shape.first_keyframe) % shape.keyframe_period == 0;
   const Buffer tables =
-      frame % shape.pat_period == 0 ? concatenate({build_pat(), build_pmt(shape.stream_type, 20)}) : Buffer();
+      concatenate({frame % shape.pat_period == 0 ? build_pat() : Buffer(),
+                   frame % shape.pmt_period == shape.pmt_offset ? build_pmt(shape.stream_type, 20) : Buffer()});
   const Buffer picture = build_pes({kH264Sps, is_keyframe ? kH264IdrSlice : kH264PredictedSlice});
   return concatenate({tables, build_ts_unit(kVideoPid, picture, shape.indicator == Indicator::kAlways, 12),
                       build_ts_unit(kAudioPid, build_pes({kH264IdrSlice}), shape.indicator != Indicator::kNever)});
@@ -92,20 +95,57 @@ TEST(KeyframeMarker, StopsHoldingOnceEveryKeyframeHasItsOwnPat) {
   EXPECT_EQ(*std::max_element(result.hold_times.begin() + 121, result.hold_times.end()), Duration{});
 }
 
-TEST(KeyframeMarker, MarksWhereThePatStartsWhenPacketsSpanDatagrams) {
-  for (const size_t datagram_size : {size_t{1472}, size_t{1000}, size_t{751}}) {
-    Buffer stream;
-    std::vector<int> expected_indexes;
-    for (int frame = 0; frame < 250; ++frame) {
-      if (frame % 50 == 20) expected_indexes.push_back(static_cast<int>(stream.size() / datagram_size));
-      stream = concatenate({stream, build_frame({}, frame)});
+TEST(KeyframeMarker, MarksTheLastPatWhosePmtPrecedesTheKeyframe) {
+  EXPECT_THAT(mark_frames({.pmt_offset = 3}).marked_indexes, ElementsAre(20, 70, 120, 170, 220));
+  EXPECT_THAT(mark_frames({.pmt_offset = 4}).marked_indexes, ElementsAre(15, 65, 115, 165, 215));
+  EXPECT_THAT(mark_frames({.pmt_period = 25, .pmt_offset = 11}).marked_indexes, ElementsAre(10, 60, 110, 160, 210));
+}
+
+TEST(KeyframeMarker, IgnoresAPmtThatStartedBeforeThePat) {
+  const Buffer pmt = build_pmt(PMT_STREAMTYPE_VIDEO_AVC, 20);
+  const std::vector<Buffer> payloads{concatenate({build_pat(), pmt}), Buffer(pmt.begin(), pmt.begin() + kTsPacketBytes),
+                                     build_pat(), Buffer(pmt.begin() + kTsPacketBytes, pmt.end()), build_frame({}, 23)};
+  EXPECT_THAT(run_marker(payloads, 20ms, 500ms).marked_indexes, ElementsAre(0));
+}
+
+TEST(KeyframeMarker, PredictsStartPointsWhenTheTablesAreFurtherApartThanTheHoldLimit) {
+  StreamShape shape{
+      .frame_count = 600, .pat_period = 50, .keyframe_period = 100, .first_keyframe = 60, .pmt_offset = 20};
+  EXPECT_THAT(mark_frames(shape).marked_indexes, ElementsAre(200, 300, 400, 500));
+  shape = {.frame_count = 600, .pat_period = 50, .keyframe_period = 100, .first_keyframe = 0};
+  EXPECT_THAT(mark_frames(shape).marked_indexes, ElementsAre(0, 100, 200, 300, 400, 500));
+}
+
+TEST(KeyframeMarker, WaitsForTheFirstTablesOfAStreamThatIsJoinedBetweenThem) {
+  std::vector<Buffer> payloads;
+  payloads.reserve(150);
+  for (int frame = 1; frame <= 150; ++frame)
+    payloads.push_back(build_frame({.pat_period = 100, .first_keyframe = 0}, frame));
+  EXPECT_THAT(run_marker(payloads, 20ms, 500ms).marked_indexes, ElementsAre(99));
+}
+
+TEST(KeyframeMarker, MarksWhereThePatStartsWhateverTheSizesOfPacketsAndDatagrams) {
+  for (const size_t packet_size : {188, 192, 204, 208}) {
+    for (const size_t datagram_size :
+         {size_t{1472}, size_t{1000}, size_t{751}, size_t{300}, packet_size, 7 * packet_size}) {
+      Buffer stream;
+      std::vector<int> expected_indexes;
+      for (int frame = 0; frame < 250; ++frame) {
+        const size_t sync_offset = stream.size() + (packet_size == 192 ? 4 : 0);
+        if (frame % 50 == 20) expected_indexes.push_back(static_cast<int>(sync_offset / datagram_size));
+        const Buffer bytes = extend_ts_packets(build_frame({}, frame), packet_size);
+        stream.insert(stream.end(), bytes.begin(), bytes.end());
+      }
+      std::vector<Buffer> payloads;
+      for (Bytes rest = stream; !rest.empty(); rest = rest.subspan(payloads.back().size())) {
+        const Bytes part = rest.first(std::min(datagram_size, rest.size()));
+        payloads.emplace_back(part.begin(), part.end());
+      }
+      std::vector<int> marked_indexes = run_marker(payloads, 10ms, 500ms).marked_indexes;
+      // A first datagram that is too short to be recognized as MPEG-TS is a start point, like other data.
+      if (datagram_size != packet_size && datagram_size < 4 * packet_size) std::erase(marked_indexes, 0);
+      EXPECT_EQ(marked_indexes, expected_indexes) << packet_size << " in " << datagram_size;
     }
-    std::vector<Buffer> payloads;
-    for (Bytes rest = stream; !rest.empty(); rest = rest.subspan(payloads.back().size())) {
-      const Bytes part = rest.first(std::min(datagram_size, rest.size()));
-      payloads.emplace_back(part.begin(), part.end());
-    }
-    EXPECT_EQ(run_marker(payloads, 10ms, 500ms).marked_indexes, expected_indexes) << datagram_size;
   }
 }
 

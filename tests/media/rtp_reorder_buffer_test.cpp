@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
+#include "media/rtp_source_tracker.h"
+
 namespace feedrelay {
 namespace {
 
@@ -34,11 +38,12 @@ TEST_F(RtpReorderBufferTest, ReordersAndDropsDuplicatesAcrossTheWrap) {
 }
 
 TEST_F(RtpReorderBufferTest, SkipsAHoleAtItsDeadlineAndDropsTheStraggler) {
-  add_packets(0ms, {10, 13});
+  add_packets(0ms, {10, 13, 14});
   EXPECT_EQ(buffer_.get_deadline(), Instant(30ms));
   buffer_.expire_holes(Instant(30ms), output_);
-  add_packets(31ms, {11, 14});
-  EXPECT_THAT(get_sequences(), ElementsAre(10, 13, 14));
+  add_packets(31ms, {11, 15});
+  EXPECT_THAT(get_sequences(), ElementsAre(10, 13, 14, 15));
+  EXPECT_EQ(output_[1].lost_count, 2);
   EXPECT_EQ(buffer_.get_lost_count(), 2);
 }
 
@@ -46,7 +51,69 @@ TEST_F(RtpReorderBufferTest, FollowsARestartedSender) {
   add_packets(0ms, {500, 502});
   add_packets(1ms, {100, 101}, 2);
   add_packets(1s, {0, 1}, 2);
+  buffer_.expire_holes(Instant(1030ms), output_);
   EXPECT_THAT(get_sequences(), ElementsAre(500, 502, 100, 101, 0, 1));
+}
+
+// Sends one packet per `interval`, each with its index as the payload. Returns the indexes that come out.
+std::vector<int> reorder_sequences(const std::vector<int>& sequences, Duration interval) {
+  RtpReorderBuffer buffer(30ms);
+  InputPackets output;
+  for (int index = 0; index < std::ssize(sequences); ++index) {
+    const Bytes payload{reinterpret_cast<const uint8_t*>(&index), sizeof index};
+    buffer.add_packet(Instant(index * interval), {1, static_cast<uint16_t>(sequences[index]), payload}, output);
+  }
+  buffer.expire_holes(kNever, output);
+  std::vector<int> indexes;
+  for (const InputPacket& packet : output) indexes.push_back(load_integer<int>(packet.payload.data()));
+  return indexes;
+}
+
+std::vector<int> create_range(int first, size_t count) {
+  std::vector<int> values(count);
+  std::iota(values.begin(), values.end(), first);
+  return values;
+}
+
+TEST(RtpReorderBuffer, LosesNothingWhenTheSequenceRestartsWithoutAPause) {
+  for (const Duration interval : {1ms, 40ms}) {
+    for (const int step : {-30'000, -20'000, -1000, -50, -3, 5, 50, 1000, 20'000}) {
+      std::vector<int> sequences = create_range(20'000, 400);
+      for (size_t index = 200; index < sequences.size(); ++index) sequences[index] += step;
+      EXPECT_EQ(reorder_sequences(sequences, interval), create_range(0, 400)) << step;
+    }
+  }
+}
+
+TEST(RtpReorderBuffer, DropsOnlyThePacketWithAStraySequenceNumber) {
+  for (const Duration interval : {1ms, 40ms}) {
+    for (const int step : {-30'000, -1000, -50, 50, 1000, 20'000}) {
+      std::vector<int> sequences = create_range(20'000, 400);
+      sequences.insert(sequences.begin() + 200, sequences[200] + step);
+      std::vector<int> expected_indexes = create_range(0, 401);
+      std::erase(expected_indexes, 200);
+      EXPECT_EQ(reorder_sequences(sequences, interval), expected_indexes) << step;
+    }
+  }
+}
+
+TEST_F(RtpReorderBufferTest, DoesNotMistakeARunOfDuplicatesForARestart) {
+  add_packets(0ms, {1, 2, 3, 4});
+  add_packets(100ms, {1, 2, 3, 4});
+  buffer_.expire_holes(kNever, output_);
+  EXPECT_THAT(get_sequences(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST(RtpSourceTracker, SeparatesEncodersWithOneSsrcAndFollowsAStreamToAnotherPort) {
+  RtpSourceTracker tracker;
+  const auto identify = [&](uint16_t port, uint32_t source_id, uint16_t sequence) {
+    return tracker.identify_source(SocketAddress::from_ipv4(1, port), {source_id, sequence});
+  };
+  const SourceId first = identify(1, 7, 1000);
+  EXPECT_NE(identify(2, 7, 0), first);
+  EXPECT_NE(identify(1, 8, 1001), first);
+  EXPECT_EQ(identify(3, 7, 1001), first);
+  EXPECT_EQ(identify(1, 7, 0), first);
 }
 
 TEST(RtpPacket, RemovesSourcesExtensionAndPadding) {

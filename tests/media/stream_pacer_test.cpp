@@ -41,6 +41,29 @@ TEST_F(StreamPacerTest, KeepsThePreviousRateAcrossASplice) {
   EXPECT_NEAR(add_interval(0ms, 3'600'000 * kTicksPerMillisecond), start + 80, 0.01);
 }
 
+TEST_F(StreamPacerTest, FollowsPcrsThatAreSecondsApart) {
+  const double start = add_interval(0ms, 0);
+  EXPECT_NEAR(add_interval(0ms, 4000 * kTicksPerMillisecond), start + 4000, 0.01);
+  EXPECT_NEAR(add_interval(0ms, 9000 * kTicksPerMillisecond), start + 9000, 0.01);
+}
+
+TEST_F(StreamPacerTest, FollowsPcrsThatAreMegabytesApart) {
+  const double start = add_interval(0ms, 0);
+  const Buffer null_packet = build_ts_packet({});
+  for (int index = 0; index < 30'000; ++index) pacer_.add_chunk(Instant(), null_packet, packets_);
+  EXPECT_NEAR(add_interval(0ms, 1000 * kTicksPerMillisecond), start + 1000, 0.1);
+}
+
+TEST_F(StreamPacerTest, KeepsThePreviousRateAcrossAShortForwardSplice) {
+  add_interval(0ms, 0);
+  const double start = add_interval(0ms, 40 * kTicksPerMillisecond);
+  EXPECT_NEAR(add_interval(0ms, 5000 * kTicksPerMillisecond), start + 40, 0.01);
+  Buffer packet = build_ts_packet({.pid = kVideoPid, .pcr = 6000 * kTicksPerMillisecond});
+  tsaf_set_discontinuity(packet.data());
+  pacer_.add_chunk(Instant(), packet, packets_);
+  EXPECT_NEAR(get_time(0), start + 50, 0.01);
+}
+
 TEST_F(StreamPacerTest, CatchesUpGraduallyAfterAStall) {
   const double start = add_interval(0ms, 0);
   EXPECT_NEAR(add_interval(500ms, 44 * kTicksPerMillisecond), 540, 0.01);

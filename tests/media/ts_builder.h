@@ -86,6 +86,16 @@ inline Buffer build_pmt(uint8_t stream_type, size_t part_size = 176) {
   return finish_section(kPmtPid, section, part_size);
 }
 
+// Surrounds each packet of `stream` with the extra bytes of `packet_size`.
+inline Buffer extend_ts_packets(Bytes stream, size_t packet_size) {
+  Buffer result(stream.size() / kTsPacketBytes * packet_size);
+  for (size_t index = 0; index < stream.size() / kTsPacketBytes; ++index) {
+    std::copy_n(&stream[index * kTsPacketBytes], kTsPacketBytes,
+                &result[index * packet_size + (packet_size == 192 ? 4 : 0)]);
+  }
+  return result;
+}
+
 // A PES packet of `units`, each of which gets a start code.
 inline Buffer build_pes(std::initializer_list<Buffer> units) {
   Buffer pes{0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0};

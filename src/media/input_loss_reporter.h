@@ -1,0 +1,38 @@
+// Counts the encoder's packets that never reach the publisher, and reports them in the log and the events file.
+#pragma once
+
+#include <string>
+
+#include "media/event_writer.h"
+#include "media/input_packet.h"
+
+namespace feedrelay {
+
+struct InputLossCounters {
+  uint64_t lost_packets = 0;       // Never arrived, by the sequence numbers of RTP, SRT or RIST.
+  uint64_t discarded_packets = 0;  // Arrived at the host, and were not passed on by the input.
+
+  bool operator==(const InputLossCounters&) const = default;
+};
+
+class InputLossReporter {
+ public:
+  explicit InputLossReporter(EventWriter& events) : events_(events) {}
+
+  void add_packets(const InputPackets& packets);
+  void add_discard(uint64_t count, const std::string& reason);
+  // Reports what is new, at most every 5 s. Returns the deadline of the next call.
+  Instant poll(Instant now);
+  void flush();
+
+  const InputLossCounters& get_counters() const { return counters_; }
+
+ private:
+  EventWriter& events_;
+  InputLossCounters counters_;
+  InputLossCounters reported_counters_;
+  std::string discard_reason_;
+  Instant next_report_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay
