@@ -25,6 +25,15 @@ enum class CloseReason : uint8_t {
   kPeerRevoked,  // The dialler knows that the acceptor's certificate is revoked. Never on the wire.
 };
 
+// Chooses the media datagrams that are worth hashing.
+class MediaFilter {
+ public:
+  virtual ~MediaFilter() = default;
+  // `datagrams` are not authenticated. Returns at least one of them, valid until this thread's next call.
+  virtual std::span<const Datagram> filter_media(Instant now, size_t path_index,
+                                                 std::span<const Datagram> datagrams) = 0;
+};
+
 // Callbacks run inside Endpoint::receive and Endpoint::poll. They may send, dial and close.
 class ConnectionHandler {
  public:
@@ -40,6 +49,8 @@ class ConnectionHandler {
   virtual void on_message(Instant now, size_t path_index, Bytes message) = 0;
   // `packets` are authentic; they may be duplicates. Retain them with PacketRef.
   virtual void on_media(Instant /*now*/, size_t /*path_index*/, std::span<const Packet* const> /*packets*/) {}
+  // Null if every media datagram is to be verified.
+  virtual MediaFilter* find_media_filter() { return nullptr; }
   // The last callback. The Connection must not be used afterwards.
   virtual void on_closed(Instant now, CloseReason reason) = 0;
 };
@@ -64,6 +75,10 @@ class Connection {
   // without a route, or before the connection is established.
   virtual void send_messages(size_t path_index, std::span<const Bytes> messages) = 0;
   void send_message(size_t path_index, Bytes message) { send_messages(path_index, {&message, 1}); }
+  // Sends `message` as one datagram even on a path with a small MTU, where send_messages would split it.
+  virtual void send_unsplit_message(size_t path_index, Bytes message) { send_message(path_index, message); }
+  // Full-size media seems not to pass the path. The connection measures its MTU, and then splits what exceeds it.
+  virtual void probe_mtu(size_t /*path_index*/) {}
   void send_on_all_paths(Bytes message) {
     for (size_t path_index = 0; path_index < kMaxPaths; ++path_index) {
       if (find_route(path_index) != nullptr) send_message(path_index, message);

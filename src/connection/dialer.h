@@ -33,6 +33,7 @@ class Dialer {
     void on_connected(Instant now) override;
     void on_message(Instant now, size_t path_index, Bytes message) override;
     void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override;
+    MediaFilter* find_media_filter() override { return dialer->handler_.find_media_filter(); }
     void on_closed(Instant now, CloseReason reason) override;
     void close();
 

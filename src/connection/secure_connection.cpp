@@ -230,10 +230,12 @@ size_t SecureConnection::find_media_path(const Route& route) const {
 void SecureConnection::receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   prefetch_object(*this);
   __builtin_prefetch(handler_);
+  const size_t path_index = find_media_path(route);
+  if (MediaFilter* filter = handler_->find_media_filter()) datagrams = filter->filter_media(now, path_index, datagrams);
   const VerifiedPackets verified(receive_tag_cipher_, tag_list_.get(), datagrams, table_.get_counters());
   if (verified.get_packets().empty()) return;
   record_authentic_input(now);
-  handler_->on_media(now, find_media_path(route), verified.get_packets());
+  handler_->on_media(now, path_index, verified.get_packets());
 }
 
 void SecureConnection::receive_media_parts(Instant now, const Route& route, std::span<const Datagram> parts) {

@@ -62,6 +62,8 @@ class Feed {
     const Packet* pointer = &packet;
     insert(now, {&pointer, 1});
   }
+  // A packet was dropped before insert, which would have refused it.
+  void count_duplicate() { ++counters_.duplicate_packets; }
   void expire(Instant now);
 
   Demand demand;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/range_set.h"
+#include "link/redundant_media.h"
 #include "link/timing.h"
 
 namespace feedrelay {
@@ -190,6 +191,16 @@ LinkReceiver::InboundPath& LinkReceiver::record_arrival(Instant now, size_t path
   if (now - std::exchange(path.arrival_time, now) > progress_interval_ * 2 && now - path.interruption_time > delay_)
     path.interruption_time = now;
   return path;
+}
+
+std::span<const Datagram> LinkReceiver::filter_media(Instant now, size_t path_index,
+                                                     std::span<const Datagram> datagrams) {
+  if (path_index >= paths_.size()) return datagrams;
+  const FilteredMedia media = drop_redundant_media(now, datagrams, feeds_by_epoch_);
+  paths_[path_index].counts.received_count += datagrams.size() - media.kept.size();
+  paths_[path_index].counts.received_bytes += media.dropped_wire_bytes;
+  load_window_bytes_ += media.dropped_wire_bytes;
+  return media.kept;
 }
 
 size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {

@@ -18,7 +18,7 @@
 
 namespace feedrelay {
 
-class LinkReceiver {
+class LinkReceiver final : public MediaFilter {
  public:
   // While the link pulls nothing, it is probed every `idle_interval`.
   LinkReceiver(std::string peer_name, size_t path_count, Duration delay, Duration idle_interval);
@@ -49,6 +49,8 @@ class LinkReceiver {
 
   // Returns false if `message` is no valid LinkProgress, or if an impossible epoch in it had to be ignored.
   bool receive_message(Instant now, size_t path_index, Bytes message);
+  // Drops duplicate and expired packets, which still count as received on the path.
+  std::span<const Datagram> filter_media(Instant now, size_t path_index, std::span<const Datagram> datagrams) override;
   // Returns how many packets were new to their feeds.
   size_t receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets);
   Instant poll(Instant now);

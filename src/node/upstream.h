@@ -55,6 +55,7 @@ class Upstream final : public ConnectionHandler {
   void on_connected(Instant now) override;
   void on_message(Instant now, size_t path_index, Bytes message) override;
   void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override;
+  MediaFilter* find_media_filter() override { return &link_; }
   void on_closed(Instant now, CloseReason reason) override;
 
   UpstreamListener& listener_;

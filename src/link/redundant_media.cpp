@@ -1,0 +1,39 @@
+#include "link/redundant_media.h"
+
+#include <vector>
+
+#include "wire/media_header.h"
+
+namespace feedrelay {
+
+FilteredMedia drop_redundant_media(Instant now, std::span<const Datagram> datagrams,
+                                   const absl::flat_hash_map<EpochId, Feed*>& feeds_by_epoch) {
+  thread_local std::vector<Datagram> kept;
+  uint64_t dropped_wire_bytes = 0;
+  Feed* feed = nullptr;
+  const Epoch* epoch = nullptr;
+  const auto is_redundant = [&](Bytes body) {
+    if (body.size() < kMediaHeaderBytes || (body[kMediaFlagsOffset] & kParityFlag) != 0) return false;
+    const PacketHeader header = Packet::read_header(body);
+    if (epoch == nullptr || epoch->get_id() != header.epoch) {
+      const auto entry = feeds_by_epoch.find(header.epoch);
+      feed = entry != feeds_by_epoch.end() ? entry->second : nullptr;
+      epoch = feed != nullptr ? feed->find_epoch(header.epoch) : nullptr;
+    }
+    return epoch != nullptr && (header.timestamp < epoch->get_timestamp(now - kLateRepairTimeout) ||
+                                epoch->get_ring().find(header.sequence) != nullptr);
+  };
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    const Datagram& datagram = datagrams[index];
+    if (index + 1 < datagrams.size() && is_redundant(datagram.body)) {
+      if (dropped_wire_bytes == 0) kept.assign(datagrams.begin(), datagrams.begin() + static_cast<ptrdiff_t>(index));
+      dropped_wire_bytes += datagram.body.size() - kMediaHeaderBytes + kMediaOverheadBytes;
+      feed->count_duplicate();
+    } else if (dropped_wire_bytes != 0) {
+      kept.push_back(datagram);
+    }
+  }
+  return {dropped_wire_bytes != 0 ? kept : datagrams, dropped_wire_bytes};
+}
+
+}  // namespace feedrelay
