@@ -23,6 +23,8 @@ struct DialOptions {
   // Stops at the peer's cookie, which costs neither end any cryptography: ConnectionHandler::on_reachable is called,
   // and the dial waits for Connection::start_handshake.
   bool is_probe = false;
+  // The peer's resumption tickets for other nodes are trusted, and not only those for itself.
+  bool accepts_delegated_tickets = false;
 };
 
 struct EndpointCounters {

@@ -111,6 +111,7 @@ class Subscriber::State final : public SubscriberHost {
       prefetch_object(*this);
       link->receive_media(now, path_index, packets);
     }
+    MediaFilter* find_media_filter() override { return link ? &*link : nullptr; }
     void on_closed(Instant now, CloseReason reason) override {
       state.detach(*this);
       state.selector_->remove_peer(now, id, reason);
@@ -162,6 +163,7 @@ class Subscriber::State final : public SubscriberHost {
     if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
     options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
     options.is_probe = is_probe;
+    options.accepts_delegated_tickets = role == Role::kGateway;
     if (role == Role::kEdge) {
       peer.link.emplace(node.name, options.routes.size(), feed_.get_parameters().delay, kStandbyProbeInterval);
       peer.link->adopt_feed_parameters();
