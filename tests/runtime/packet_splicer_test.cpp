@@ -6,6 +6,7 @@
 #include "runtime/udp_network.h"
 #include "tests/runtime/loopback.h"
 #include "wire/media_key.h"
+#include "wire/packet_memory.h"
 
 namespace feedrelay {
 namespace {
@@ -66,6 +67,26 @@ TEST_F(PacketSplicerTest, AnyLayoutInMemoryArrivesUnchangedAndInOrder) {
     create_batch(1 + random_.draw_index(376), call % 3 * 0.15, call % 2 == 0);
     ASSERT_TRUE(transfer_batch(*network_, receiver)) << "call " << call;
   }
+}
+
+TEST_F(PacketSplicerTest, AnUnreadSocketDoesNotSeeThePacketsThatReplaceItsOwn) {
+  prevent_packet_page_reuse();
+  const UdpSocket receiver = open_socket();
+  create_batch(47, 0, false);
+  std::vector<Buffer> expected_payloads(datagrams_.size());
+  std::ranges::transform(datagrams_, expected_payloads.begin(), copy_datagram);
+  const uint8_t* const first_address = packets_.front()->get_body().data();
+  network_->send({.remote = receiver.get_address()}, datagrams_);
+  ASSERT_EQ(network_->read_counters().sent.zero_copy_messages, 1);
+
+  // The addresses are reused, so the pool does not grow, but the pages behind them are new.
+  size_t reuse_count = 0;
+  for (int call = 0; call < 500; ++call) {
+    create_batch(94, 0, false);
+    reuse_count += is_in_same_chunk(packets_.front()->get_body().data(), first_address) ? 1 : 0;
+  }
+  EXPECT_GT(reuse_count, 4U);
+  EXPECT_TRUE(receive_datagrams(receiver, expected_payloads.size()).payloads == expected_payloads);
 }
 
 TEST_F(PacketSplicerTest, AFailedBatchDoesNotReachTheNextPeer) {
