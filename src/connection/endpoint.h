@@ -25,6 +25,8 @@ struct DialOptions {
   bool is_probe = false;
   // The peer's resumption tickets for other nodes are trusted, and not only those for itself.
   bool accepts_delegated_tickets = false;
+  // The dial restores a service that was admitted. With a ticket, it then does not queue with newcomers.
+  bool is_failover = false;
 };
 
 struct EndpointCounters {

@@ -163,6 +163,7 @@ class Subscriber::State final : public SubscriberHost {
     if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
     options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
     options.is_probe = is_probe;
+    options.is_failover = acceptance_time_.has_value();
     options.accepts_delegated_tickets = role == Role::kGateway;
     if (role == Role::kEdge) {
       peer.link.emplace(node.name, options.routes.size(), feed_.get_parameters().delay, kStandbyProbeInterval);
