@@ -218,4 +218,10 @@ void HostedSubscription::on_signal_changed(Instant /*now*/, bool has_signal) {
   checker_.on_signal_changed(context_.clock.read_time(), has_signal);
 }
 
+void HostedSubscription::on_suspended(Instant /*now*/, const std::string& reason) {
+  checker_.on_suspended(context_.clock.read_time(), reason);
+}
+
+void HostedSubscription::on_resumed(Instant /*now*/) { checker_.on_resumed(context_.clock.read_time()); }
+
 }  // namespace feedrelay::lab

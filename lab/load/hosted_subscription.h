@@ -80,6 +80,8 @@ class HostedSubscription final : private Network, private SubscriberListener {
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
+  void on_suspended(Instant now, const std::string& reason) override;
+  void on_resumed(Instant now) override;
 
   LoadContext& context_;
   size_t index_;

@@ -83,6 +83,8 @@ Result<> ManagedProcess::start() {
       .map([&](std::unique_ptr<ChildProcess> process) {
         process_ = std::move(process);
         is_stopped_ = false;
+        is_paused_ = false;
+        if (cpu_limit_cores_) update_throttle();
       });
 }
 
@@ -110,6 +112,7 @@ void ManagedProcess::kill() {
   context_.record_result("crash", check_running());
   if (process_) process_->send_signal(SIGKILL);
   is_stopped_ = true;
+  throttle_.reset();
 }
 
 void ManagedProcess::destroy() {
@@ -119,7 +122,21 @@ void ManagedProcess::destroy() {
 }
 
 void ManagedProcess::set_paused(bool is_paused) {
-  if (process_) process_->send_signal(is_paused ? SIGSTOP : SIGCONT);
+  is_paused_ = is_paused;
+  update_throttle();
+}
+
+void ManagedProcess::set_cpu_limit(std::optional<double> cores) {
+  cpu_limit_cores_ = cores;
+  update_throttle();
+}
+
+// A throttle's signals would end a pause.
+void ManagedProcess::update_throttle() {
+  throttle_.reset();
+  if (!process_) return;
+  process_->send_signal(is_paused_ ? SIGSTOP : SIGCONT);
+  if (cpu_limit_cores_ && !is_paused_) throttle_.emplace(*process_, *cpu_limit_cores_);
 }
 
 Result<> ManagedProcess::check_running() {

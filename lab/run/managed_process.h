@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "lab/run/cpu_throttle.h"
 #include "lab/run/run_context.h"
 
 namespace feedrelay::lab {
@@ -21,6 +22,8 @@ class ManagedProcess {
   // Kills the process, and deletes its data.
   void destroy();
   void set_paused(bool is_paused);
+  // In cores, for this process and its successors. Empty: no limit.
+  void set_cpu_limit(std::optional<double> cores);
   // Fails, once, if the process has exited although the lab did not stop it.
   Result<> check_running();
 
@@ -33,6 +36,7 @@ class ManagedProcess {
   ProcessUsage read_usage();
 
  private:
+  void update_throttle();
   Result<> prepare_disk();
   Result<ProcessOptions> make_options();
   std::vector<std::string> list_arguments() const;
@@ -48,11 +52,14 @@ class ManagedProcess {
   std::vector<std::filesystem::path> undo_logs_;
   size_t start_count_ = 0;
   bool is_stopped_ = false;
+  bool is_paused_ = false;
+  std::optional<double> cpu_limit_cores_;
   bool has_lost_power_ = false;
   bool is_wiped_ = false;
   std::future<void> removal_;
   ProcessUsage earlier_usage_;
   std::unique_ptr<ChildProcess> process_;
+  std::optional<CpuThrottle> throttle_;
   // The pages of a killed process, kept for its successor, which on a real host would find its memory in place.
   std::jthread page_holder_;
 };

@@ -1,12 +1,14 @@
 #include "lab/run/run.h"
 
+#include "lab/check/saturation_monitor.h"
 #include "lab/emulator/prefault.h"
 #include "lab/run/archive_verifier.h"
 #include "lab/run/audience.h"
+#include "lab/run/cluster.h"
 #include "lab/run/deployment.h"
 #include "lab/run/proc_file.h"
-#include "lab/run/saturation_monitor.h"
 #include "lab/run/stall_monitor.h"
+#include "runtime/host_load.h"
 #include "runtime/signal_watcher.h"
 #include "runtime/worker_pool.h"
 
@@ -147,7 +149,12 @@ class Run final : private EventHost {
   Instant take_sample(Instant now) {
     const Duration time = context_.clock.to_scenario_time(now);
     context_.record_result("crash", cluster_.check_running());
-    saturation_monitor_.sample_edges(time, cluster_);
+    const CpuTicks ticks = read_cpu_ticks();
+    saturation_monitor_.sample_edges(
+        time, compute_busy_fraction(std::exchange(host_ticks_, ticks), ticks), [&](size_t index) {
+          const ManagedProcess& process = cluster_.get_process({Host::Kind::kNode, index});
+          return SaturationMonitor::NodeUsage{process.read_cpu_time(), process.is_running()};
+        });
     if (sample_count_++ % kSamplesPerProgressLine == 0 && time > kSampleInterval) {
       const LoadProgress progress = audience_->get_progress();
       const auto bytes = static_cast<double>(progress.delivered_payload_bytes -
@@ -245,6 +252,12 @@ class Run final : private EventHost {
   }
   // A subscriber in the load generator has no way to read its wall clock after its start.
   void step_clock(Host host, Duration offset) override { context_.preload.step_clock(host, offset); }
+  Duration read_cpu_time(size_t node_index) override {
+    return cluster_.get_process({Host::Kind::kNode, node_index}).read_cpu_time();
+  }
+  void set_cpu_limit(size_t node_index, std::optional<double> cores) override {
+    cluster_.get_process({Host::Kind::kNode, node_index}).set_cpu_limit(cores);
+  }
   void request_subscription(size_t subscription_index) override { audience_->request_subscription(subscription_index); }
   bool is_admitted(size_t subscription_index) const override { return audience_->is_admitted(subscription_index); }
   void add_subscription_event(size_t subscription_index, const PlannedEvent& event) override {
@@ -266,6 +279,7 @@ class Run final : private EventHost {
   ArchiveVerifier archive_verifier_;
   Cluster cluster_;
   SaturationMonitor saturation_monitor_;
+  CpuTicks host_ticks_ = read_cpu_ticks();
   std::optional<Audience> audience_;
   std::optional<EventDriver> driver_;
   std::optional<Timer> event_timer_;  // It runs on after the scenario's end, to undo events.
@@ -282,6 +296,8 @@ CommandResult<Report> run_plan(const Plan& plan, const RunOptions& options) {
   for (const PlannedEvent& event : plan.events) {
     if (event.action == Action::kDamageDisk) return make_usage_error({"the action damage_disk works only in simulate"});
   }
+  if (plan.scenario.topology.media_cost_factor != 1)
+    return make_usage_error({"media_cost_factor works only in simulate"});
   // The progress output may be a pipe whose reader has left.
   std::signal(SIGPIPE, SIG_IGN);
   keep_heap_memory();

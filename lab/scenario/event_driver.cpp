@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace feedrelay::lab {
+namespace {
+
+// throttle_cpu refers to the CPU time used in this long before it.
+constexpr Duration kCpuReferenceTime = 2s;
+// A node that did not run in that time still gets this much.
+constexpr double kMinCpuLimitCores = 1e-4;
+
+}  // namespace
 
 size_t get_region(const Plan& plan, Host host) {
   switch (host.kind) {
@@ -28,6 +36,8 @@ EventDriver::EventDriver(const Plan& plan, EventHost& host)
   }
   for (const PlannedEvent& event : plan.events) {
     steps_.push_back({event.time, StepKind::kEvent, event.id});
+    if (event.action == Action::kThrottleCpu)
+      steps_.push_back({event.time - kCpuReferenceTime, StepKind::kCpuSample, event.id});
     if (event.duration) steps_.push_back({std::max(event.get_end_time(), event.time + 1ns), StepKind::kUndo, event.id});
   }
   std::sort(steps_.begin(), steps_.end());
@@ -44,9 +54,13 @@ Duration EventDriver::run_due_steps(Duration now) {
       case StepKind::kReplay:
         host_.start_replay(plan_.replays[step.index]);
         break;
+      case StepKind::kCpuSample:
+        for (const size_t node : plan_.events[step.index].nodes)
+          cpu_samples_[{node, step.index}] = {now, host_.read_cpu_time(node)};
+        break;
       case StepKind::kEvent:
         members_[step.index] = select_members(plan_.events[step.index]);
-        for (const Host host : members_[step.index]) begin_event(plan_.events[step.index], host);
+        for (const Host host : members_[step.index]) begin_event(now, plan_.events[step.index], host);
         break;
       case StepKind::kUndo:
         for (const Host host : members_[step.index]) undo_event(plan_.events[step.index], host);
@@ -74,12 +88,18 @@ std::vector<Host> EventDriver::select_members(const PlannedEvent& event) {
   return members;
 }
 
-void EventDriver::begin_event(const PlannedEvent& event, Host host) {
+void EventDriver::begin_event(Duration now, const PlannedEvent& event, Host host) {
   if (host.kind == Host::Kind::kSubscriber) host_.add_subscription_event(host.index, event);
   if (event.action == Action::kLeave) {
     has_left_[host.index] = true;
   } else if (event.action == Action::kClockStep) {
     host_.step_clock(host, plan_.draw_clock_step(event, host.index));
+  } else if (event.action == Action::kThrottleCpu) {
+    const CpuSample& sample = cpu_samples_.at({host.index, event.id});
+    const double used_cores = to_seconds(host_.read_cpu_time(host.index) - sample.cpu_time) /
+                              to_seconds(std::max(now - sample.time, kThrottlePeriod));
+    cpu_limits_[host.index][event.id] = std::max(kMinCpuLimitCores, used_cores * event.percent / 100);
+    apply_cpu_limits(host.index);
   } else if (event.stops_process()) {
     ++depths_[host].stop;
     host_.stop_process(host, event);
@@ -93,6 +113,9 @@ void EventDriver::undo_event(const PlannedEvent& event, Host host) {
   if (host.kind == Host::Kind::kSubscriber && has_left_[host.index]) return;
   if (event.action == Action::kClockStep) {
     host_.step_clock(host, -plan_.draw_clock_step(event, host.index));
+  } else if (event.action == Action::kThrottleCpu) {
+    cpu_limits_[host.index].erase(event.id);
+    apply_cpu_limits(host.index);
   } else if (event.stops_process()) {
     Depths& depths = depths_[host];
     if (--depths.stop > 0) return;
@@ -102,6 +125,12 @@ void EventDriver::undo_event(const PlannedEvent& event, Host host) {
     Depths& depths = depths_[host];
     if (--depths.pause == 0 && depths.stop == 0) host_.set_paused(host, false);
   }
+}
+
+void EventDriver::apply_cpu_limits(size_t node_index) {
+  std::optional<double> limit;
+  for (const auto& [event_id, cores] : cpu_limits_[node_index]) limit = std::min(limit.value_or(cores), cores);
+  host_.set_cpu_limit(node_index, limit);
 }
 
 }  // namespace feedrelay::lab

@@ -36,6 +36,10 @@ class EventHost {
   virtual void set_paused(Host host, bool is_paused) = 0;
   // Adds `offset` to the wall clock, for this process and its successors.
   virtual void step_clock(Host host, Duration offset) = 0;
+  // Of all of a node's processes so far.
+  virtual Duration read_cpu_time(size_t node_index) = 0;
+  // Limits the node's process and its successors to this many cores in each kThrottlePeriod. Empty: no limit.
+  virtual void set_cpu_limit(size_t node_index, std::optional<double> cores) = 0;
 
   virtual void request_subscription(size_t subscription_index) = 0;
   // True if the subscription is accepted and has not left.
@@ -55,7 +59,7 @@ class EventDriver {
 
  private:
   // In the order in which simultaneous steps run.
-  enum class StepKind : uint8_t { kUndo, kRequest, kEvent, kReplay };
+  enum class StepKind : uint8_t { kUndo, kCpuSample, kRequest, kEvent, kReplay };
   struct Step {
     Duration time;
     StepKind kind;
@@ -68,9 +72,15 @@ class EventDriver {
     int pause = 0;
   };
 
+  struct CpuSample {
+    Duration time;
+    Duration cpu_time;
+  };
+
   std::vector<Host> select_members(const PlannedEvent& event);
-  void begin_event(const PlannedEvent& event, Host host);
+  void begin_event(Duration now, const PlannedEvent& event, Host host);
   void undo_event(const PlannedEvent& event, Host host);
+  void apply_cpu_limits(size_t node_index);
 
   const Plan& plan_;
   EventHost& host_;
@@ -78,6 +88,8 @@ class EventDriver {
   size_t next_step_ = 0;
   std::map<size_t, std::vector<Host>> members_;
   std::map<Host, Depths> depths_;
+  std::map<std::pair<size_t, size_t>, CpuSample> cpu_samples_;  // By node and event, from before the event.
+  std::map<size_t, std::map<size_t, double>> cpu_limits_;       // By node and event, in cores.
   std::vector<bool> has_left_;
 };
 

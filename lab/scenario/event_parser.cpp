@@ -191,6 +191,8 @@ void parse_action_keys(TomlValue table, Event& event) {
     event.percent = table["percent"].get_number(1, 100);
   } else if (event.action == Action::kThrottleCpu) {
     event.percent = table["percent"].get_number(1, 1000);
+    if (event.time < 10 * kThrottlePeriod)
+      table["at_s"].reject("must be at least 0.1: percent refers to the CPU time used before");
   }
 }
 

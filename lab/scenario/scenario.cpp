@@ -31,6 +31,7 @@ Topology parse_topology(TomlValue table) {
   if (const auto value = table["edge_uplink_mbps"]) topology.edge_uplink_mbps = value.get_number(0.001, kMaxRateMbps);
   if (const auto value = table["edge_queue_ms"]) topology.edge_queue_ms = value.get_number(0, kMaxMilliseconds);
   if (const auto value = table["relay_workers"]) topology.relay_workers = parse_count(value, 1, 64);
+  if (const auto value = table["media_cost_factor"]) topology.media_cost_factor = value.get_number(1, 10'000);
   return topology;
 }
 

@@ -20,6 +20,7 @@ namespace feedrelay::lab {
 inline constexpr Duration kForever = kNever.time_since_epoch();
 
 inline constexpr Duration kFrameInterval = 20ms;
+inline constexpr Duration kThrottlePeriod = 10ms;
 
 // A number, or a [min, max] pair from which each item draws its own value.
 struct NumberRange {
@@ -57,7 +58,8 @@ struct Topology {
   size_t archives = 0;
   std::optional<double> edge_uplink_mbps;
   double edge_queue_ms = 50;
-  size_t relay_workers = 0;  // 0: the host chooses.
+  size_t relay_workers = 0;      // 0: the host chooses.
+  double media_cost_factor = 1;  // Multiplies the simulated CPU time of each media datagram.
 };
 
 struct FeedSettings {

@@ -13,12 +13,17 @@ namespace {
 constexpr Instant kUptime{400 * 24h};
 constexpr uint16_t kFirstEphemeralPort = 32'768;
 constexpr size_t kSocketBufferBytes = size_t{4} << 20;
+// As in HostedNode: a worker with a backlog is polled after this many datagrams.
+constexpr size_t kDatagramsPerIteration = 2048;
 // The least time between two turns of an event loop.
 constexpr Duration kWakeLatency = 20us;
 // A node that is overdue for this many turns, one second, would keep a real core busy.
 constexpr size_t kMaxOverduePolls = 1s / kWakeLatency;
 
 }  // namespace
+
+Socket::Socket(Machine& machine, uint16_t port)
+    : machine_(machine), local_port_(port), public_port_(port), cpu_(machine.get_cpu(), machine.get_now()) {}
 
 void Socket::attach_node(Node& node) {
   node_ = &node;
@@ -32,6 +37,7 @@ void Socket::post_task(std::function<void(Instant now)> task) {
 
 void Socket::poll_node() {
   const Instant now = machine_.enter();
+  unpolled_datagram_count_ = 0;
   const Instant deadline = node_->poll(now);
   overdue_poll_count_ = deadline <= now ? overdue_poll_count_ + 1 : 0;
   if (overdue_poll_count_ == kMaxOverduePolls) machine_.add_failure("busy_loop", "poll keeps returning past deadlines");
@@ -39,36 +45,54 @@ void Socket::poll_node() {
   wake_at(deadline_);
 }
 
+double Socket::measure_busy_fraction() { return cpu_.measure_busy_fraction(machine_.get_now()); }
+
 void Socket::send(const Route& route, std::span<const Datagram> datagrams) {
+  cpu_.charge_send(machine_.get_now(), datagrams);
   machine_.shard_.send_datagrams(*this, route, datagrams);
 }
 
 void Socket::deliver_batch(SimulatedBatch& batch) {
   batch.route.local.port = local_port_;
-  if (!machine_.is_paused_) {
+  if (!machine_.is_paused_ && backlog_.empty() && is_ready()) {
+    cpu_.charge_wake_up(machine_.get_now());
     receive_batch(batch);
     poll_node();
   } else if (backlog_bytes_ < kSocketBufferBytes) {
     backlog_bytes_ += batch.get_size_bytes();
     backlog_.push_back(std::move(batch));
+    if (!machine_.is_paused_) wake_at(cpu_.get_ready_time());
   }
 }
 
 void Socket::receive_batch(const SimulatedBatch& batch) {
   thread_local std::vector<Datagram> datagrams;
   batch.list_datagrams(datagrams);
+  unpolled_datagram_count_ += datagrams.size();
+  cpu_.charge_receive(machine_.get_now(), datagrams);
   node_->receive(machine_.enter(), batch.route, datagrams);
 }
 
+// One iteration of the event loop, or as much of it as the worker has the CPU time for.
 void Socket::run_pending_work() {
+  if (!is_ready()) return wake_at(cpu_.get_ready_time());
+  cpu_.charge_wake_up(machine_.get_now());
   for (const auto& task : std::exchange(tasks_, {})) task(machine_.enter());
-  for (const SimulatedBatch& batch : std::exchange(backlog_, {})) receive_batch(batch);
-  backlog_bytes_ = 0;
-  poll_node();
+  while (!backlog_.empty() && unpolled_datagram_count_ < kDatagramsPerIteration) {
+    backlog_bytes_ -= backlog_.front().get_size_bytes();
+    receive_batch(backlog_.front());
+    backlog_.pop_front();
+    if (!backlog_.empty() && !is_ready()) break;
+  }
+  if (backlog_.empty() || unpolled_datagram_count_ >= kDatagramsPerIteration) poll_node();
+  if (!backlog_.empty()) wake_at(cpu_.get_ready_time());
 }
+
+bool Socket::is_ready() const { return cpu_.get_ready_time() <= machine_.get_now(); }
 
 // A deadline that moves later keeps its earlier event, which then schedules the next.
 void Socket::wake_at(Duration time) {
+  time = std::max(time, machine_.get_now());
   if (time >= wake_time_) return;
   wake_time_ = time;
   machine_.shard_.get_time().schedule(time, *this);
@@ -79,7 +103,7 @@ void Socket::on_time() {
   if (now < wake_time_) return;
   wake_time_ = kForever;
   if (node_ == nullptr || machine_.is_paused_) return;
-  if (now >= deadline_ || !tasks_.empty()) {
+  if (now >= deadline_ || !tasks_.empty() || !backlog_.empty()) {
     run_pending_work();
   } else {
     wake_at(deadline_);

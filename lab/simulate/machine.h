@@ -10,6 +10,7 @@
 
 #include "connection/environment.h"
 #include "lab/link/link_table.h"
+#include "lab/simulate/cpu_model.h"
 #include "lab/simulate/simulated_batch.h"
 #include "lab/simulate/virtual_time.h"
 
@@ -24,7 +25,7 @@ class Shard;
 // One UDP socket, bound on all of its machine's addresses, and the event loop of the node behind it.
 class Socket final : public Network, private VirtualTime::Handler {
  public:
-  Socket(Machine& machine, uint16_t port) : machine_(machine), local_port_(port), public_port_(port) {}
+  Socket(Machine& machine, uint16_t port);
 
   // `node` is polled at once. It must stay valid until the machine closes its sockets.
   void attach_node(Node& node);
@@ -32,6 +33,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   void post_task(std::function<void(Instant now)> task);
   // Call it after any direct call on the node.
   void poll_node();
+  double measure_busy_fraction();
 
   void send(const Route& route, std::span<const Datagram> datagrams) override;
   bool has_zero_copy() const override { return true; }
@@ -43,6 +45,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   void deliver_batch(SimulatedBatch& batch);
   void receive_batch(const SimulatedBatch& batch);
   void run_pending_work();
+  bool is_ready() const;
   void wake_at(Duration time);
   void on_time() override;
 
@@ -54,8 +57,10 @@ class Socket final : public Network, private VirtualTime::Handler {
   Duration wake_time_ = kForever;  // The earliest event that is scheduled for this socket.
   size_t overdue_poll_count_ = 0;
   std::vector<std::function<void(Instant)>> tasks_;
-  std::vector<SimulatedBatch> backlog_;  // Received while paused.
+  std::deque<SimulatedBatch> backlog_;  // The socket's buffer: received while the worker was paused or busy.
   size_t backlog_bytes_ = 0;
+  size_t unpolled_datagram_count_ = 0;  // Taken from `backlog_` since the last poll.
+  WorkerCpu cpu_;
 };
 
 class Machine {
@@ -68,6 +73,9 @@ class Machine {
   // True time.
   Duration get_now() const;
   bool is_paused() const { return is_paused_; }
+  // Null unless the machine is a node. Clients use no CPU time.
+  NodeCpu* get_cpu() { return cpu_ ? &*cpu_ : nullptr; }
+  void add_cpu(const NodeCpu& cpu) { cpu_ = cpu; }
   SocketAddress get_address(size_t path_index, uint16_t port) const;
   // Reads the monotonic clock, and attributes the following log lines to this machine.
   Instant enter();
@@ -96,6 +104,7 @@ class Machine {
   Host host_;
   std::string name_;
   ClockError clock_;
+  std::optional<NodeCpu> cpu_;
   Duration wall_step_{};
   bool is_paused_ = false;
   uint16_t next_port_;

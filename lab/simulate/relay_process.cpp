@@ -1,5 +1,7 @@
 #include "lab/simulate/relay_process.h"
 
+#include "runtime/sampler.h"
+
 namespace feedrelay::lab {
 namespace {
 
@@ -23,6 +25,7 @@ void RelayProcess::start() {
   }
   relay_ = std::make_unique<Relay>(environments, world_.config, static_cast<Executor*>(this));
   for (size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->attach_node(relay_->get_worker(index));
+  schedule_utilization_report(sockets_[0]);
 }
 
 void RelayProcess::stop(const Event& event) {
@@ -41,6 +44,16 @@ void RelayProcess::kill_relay() {
 }
 
 // Every start opens new sockets, so the first one identifies the instance.
+void RelayProcess::schedule_utilization_report(const Socket* instance) {
+  machine_.get_shard().get_time().schedule_task(machine_.get_now() + kSampleInterval, [=, this] {
+    if (!relay_ || sockets_[0] != instance) return;
+    for (size_t index = 0; index < sockets_.size() && !machine_.is_paused(); ++index) {
+      relay_->set_utilization(index, sockets_[index]->measure_busy_fraction());
+    }
+    schedule_utilization_report(instance);
+  });
+}
+
 void RelayProcess::exit_when_drained(const Socket* instance, Duration timeout_time) {
   machine_.get_shard().get_time().schedule_task(machine_.get_now() + kDrainCheckInterval, [=, this] {
     if (!relay_ || sockets_[0] != instance) return;

@@ -15,6 +15,7 @@ class RelayProcess : public Process, private Executor {
   void stop(const Event& event) override;
   // Worker 0's. Empty while the process is not running.
   NodeStatus get_status();
+  bool is_running() const { return relay_ != nullptr; }
 
  protected:
   void post(size_t worker_index, Task task) override;
@@ -25,6 +26,7 @@ class RelayProcess : public Process, private Executor {
   std::unique_ptr<Relay> relay_;
 
  private:
+  void schedule_utilization_report(const Socket* instance);
   void exit_when_drained(const Socket* instance, Duration timeout_time);
 
   std::vector<Socket*> sockets_;  // One per worker.

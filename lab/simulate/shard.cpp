@@ -56,6 +56,7 @@ void Shard::send_datagrams(const Socket& socket, const Route& route, std::span<c
   // An end with one address has index 0 on every path.
   get_route(sender, destination, std::max(local.path_index, remote.path_index)).transmit(get_now(), transits_);
 
+  const Duration send_delay = std::max(socket.cpu_.get_ready_time(), get_now()) - get_now();
   for (auto transit = transits_.begin(); transit != transits_.end();) {
     Delivery& delivery = take_delivery();
     delivery.destination = &destination;
@@ -67,7 +68,7 @@ void Shard::send_datagrams(const Socket& socket, const Route& route, std::span<c
          ++transit) {
       delivery.batch.append_datagram(datagrams[transit->index]);
     }
-    const Duration time = std::prev(transit)->arrival_time + kHostLatency;
+    const Duration time = std::prev(transit)->arrival_time + send_delay + kHostLatency;
     if (&destination.shard_ == this) {
       time_.schedule(time, delivery);
     } else {

@@ -20,6 +20,7 @@ constexpr Duration kStartSpread = 1s;
 constexpr Duration kArchiveCheckInterval = 500ms;
 // Added to the scenario's duration for each step of the final verification.
 constexpr Duration kArchiveTimeout = 60s;
+constexpr Duration kSaturationSampleInterval = 1s;
 constexpr int kMemorySampleCount = 12;
 
 void add_resource_usage(Measurements& measurements) {
@@ -35,6 +36,7 @@ Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
     : plan_(plan),
       world_(std::make_unique<World>(plan, -kWarmUp, options)),
       driver_(plan, *this),
+      saturation_monitor_(plan, std::max<size_t>(1, plan.scenario.topology.relay_workers)),
       subscribers_(plan.subscriptions.size()) {
   SimulatedCluster& cluster = world_->cluster;
   Random random = plan.make_random("start times");
@@ -54,6 +56,7 @@ Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
     region_profiles_.push_back(make_profile(plan, *world_->config, region, std::nullopt));
   }
   cluster.schedule_task(0s, [this] { run_steps(); });
+  cluster.schedule_task(0s, [this] { sample_saturation(); });
   for (const PlannedEvent& event : plan.events) {
     if (event.action == Action::kDamageDisk) schedule_disk_damage(event);
   }
@@ -79,16 +82,26 @@ NodeStatus Simulation::get_status(Host host) {
 Report Simulation::finish() {
   run_until(plan_.get_end_time());
   const Report relay_counters = sum_relay_counters();
+  const Report cpu_operations = sum_cpu_operations();
+  std::map<std::string, double> cpu_seconds;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    cpu_seconds[std::string(get_role_name(plan_.nodes[index].role))] += to_seconds(read_cpu_time(index));
+  }
   for (const auto& subscriber : subscribers_) subscriber->leave();
   if (plan_.scenario.topology.archives > 0) verify_archives();
 
   Measurements measurements{.totals = world_->cluster.merge_totals(),
-                            .archive = world_->archive_checker.finish(world_->cluster.get_now())};
+                            .archive = world_->archive_checker.finish(world_->cluster.get_now()),
+                            .cpu_seconds = cpu_seconds,
+                            .are_edges_saturated = [this](size_t region, Duration time) {
+                              return saturation_monitor_.is_saturated(region, time);
+                            }};
   add_resource_usage(measurements);
   Report report = make_report(plan_, world_->record, world_->cluster.get_meter(), std::move(measurements));
   report["simulation"] = {{"trace_digest", fmt::format("{:016x}", world_->cluster.get_trace_digest())},
                           {"heap_mb", heap_samples_mb_},
-                          {"relay_counters", relay_counters}};
+                          {"relay_counters", relay_counters},
+                          {"cpu_operations", cpu_operations}};
   return report;
 }
 
@@ -102,6 +115,17 @@ Report Simulation::sum_relay_counters() {
     sums["loss_reports"] += status.sent.loss_reports;
     sums["path_changes"] += status.sent.path_changes;
     for (const FeedStatus& feed : status.feeds) sums["upstream_changes"] += feed.upstream_changes;
+  }
+  return sums;
+}
+
+Report Simulation::sum_cpu_operations() {
+  std::map<std::string, std::map<std::string, uint64_t>> sums;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    auto& role_sums = sums[std::string(get_role_name(plan_.nodes[index].role))];
+    for (size_t operation = 0; operation < kOperationCount; ++operation) {
+      role_sums[kOperationNames[operation]] += get_cpu(index).get_counts()[operation];
+    }
   }
   return sums;
 }
@@ -146,6 +170,14 @@ void Simulation::sample_memory() {
   heap_samples_mb_.push_back(static_cast<double>(heap.uordblks + heap.hblkhd) / (1 << 20));
 }
 
+void Simulation::sample_saturation() {
+  const Duration now = world_->cluster.get_now();
+  saturation_monitor_.sample_edges(now, 0, [this](size_t index) {
+    return SaturationMonitor::NodeUsage{read_cpu_time(index), nodes_[index]->is_running()};
+  });
+  world_->cluster.schedule_task(now + kSaturationSampleInterval, [this] { sample_saturation(); });
+}
+
 void Simulation::stop_process(Host host, const PlannedEvent& event) {
   get_machine(host).enter();
   spdlog::info("lab: {}", event.action == Action::kDrain ? "drain" : "kill");
@@ -166,6 +198,14 @@ void Simulation::set_paused(Host host, bool is_paused) {
 
 void Simulation::step_clock(Host host, Duration offset) { get_machine(host).step_wall_clock(offset); }
 
+Duration Simulation::read_cpu_time(size_t node_index) { return get_cpu(node_index).get_cpu_time(); }
+
+void Simulation::set_cpu_limit(size_t node_index, std::optional<double> cores) {
+  world_->node_machines[node_index]->enter();
+  spdlog::info("lab: CPU limit {}", cores ? fmt::format("{:.4f} cores", *cores) : "removed");
+  get_cpu(node_index).set_limit(cores);
+}
+
 void Simulation::request_subscription(size_t subscription_index) {
   const Profile& profile = region_profiles_[plan_.subscriptions[subscription_index].region];
   subscribers_[subscription_index] = std::make_unique<SubscriberProcess>(*world_, subscription_index, profile.gateways);
@@ -182,6 +222,8 @@ void Simulation::add_subscription_event(size_t subscription_index, const Planned
 void Simulation::start_replay(const PlannedReplay& replay) {
   replays_.push_back(std::make_unique<ReplayProcess>(*world_, replay));
 }
+
+NodeCpu& Simulation::get_cpu(size_t node_index) { return *world_->node_machines[node_index]->get_cpu(); }
 
 Process& Simulation::get_process(Host host) {
   return host.kind == Host::Kind::kNode ? *nodes_[host.index] : *publishers_[host.index];

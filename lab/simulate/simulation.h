@@ -4,12 +4,14 @@
 #include <memory>
 
 #include "lab/check/report.h"
+#include "lab/check/saturation_monitor.h"
 #include "lab/scenario/event_driver.h"
 #include "lab/simulate/cluster.h"
 #include "node/status.h"
 
 namespace feedrelay::lab {
 
+class NodeCpu;
 class Process;
 class PersistentDisk;
 class RelayProcess;
@@ -37,6 +39,8 @@ class Simulation final : private EventHost {
   void restart_process(Host host) override;
   void set_paused(Host host, bool is_paused) override;
   void step_clock(Host host, Duration offset) override;
+  Duration read_cpu_time(size_t node_index) override;
+  void set_cpu_limit(size_t node_index, std::optional<double> cores) override;
   void request_subscription(size_t subscription_index) override;
   bool is_admitted(size_t subscription_index) const override;
   void add_subscription_event(size_t subscription_index, const PlannedEvent& event) override;
@@ -47,13 +51,17 @@ class Simulation final : private EventHost {
   void verify_archives();
   void wait_until(const std::function<bool()>& is_done, Duration timeout);
   void sample_memory();
+  void sample_saturation();
   Report sum_relay_counters();
+  Report sum_cpu_operations();
+  NodeCpu& get_cpu(size_t node_index);
   Process& get_process(Host host);
   Machine& get_machine(Host host);
 
   const Plan& plan_;
   std::unique_ptr<World> world_;
   EventDriver driver_;
+  SaturationMonitor saturation_monitor_;
   std::vector<Profile> region_profiles_;
   std::vector<std::unique_ptr<RelayProcess>> nodes_;
   std::vector<std::unique_ptr<Process>> publishers_;

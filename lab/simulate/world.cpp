@@ -29,6 +29,7 @@ World::World(const Plan& plan, Duration start_time, const SimulationOptions& opt
   for (size_t index = 0; index < plan.nodes.size(); ++index) {
     const PlannedNode& node = plan.nodes[index];
     Machine& machine = cluster.add_machine({Host::Kind::kNode, index}, node.name, node.clock);
+    machine.add_cpu({node.role, plan.scenario.topology.media_cost_factor});
     node_machines.push_back(&machine);
     NodeConfig& entry = network_config.nodes[index];
     entry.addresses = list_addresses(machine, node.role == Role::kGateway ? plan.get_path_count() : 1, kRelayPort);

@@ -14,6 +14,11 @@ class RecordingHost final : public EventHost {
   void restart_process(Host host) override { add_call("restart", host.index); }
   void set_paused(Host host, bool is_paused) override { add_call(is_paused ? "pause" : "resume", host.index); }
   void step_clock(Host host, Duration offset) override { add_call(fmt::format("step {}", offset / 1ms), host.index); }
+  // Every node uses one core until 4 s, and two from then on.
+  Duration read_cpu_time(size_t) override { return now_ + std::max<Duration>(now_ - 4s, 0s); }
+  void set_cpu_limit(size_t index, std::optional<double> cores) override {
+    add_call(fmt::format("limit {}", cores.value_or(-1)), index);
+  }
   void request_subscription(size_t) override { ++request_count; }
   bool is_admitted(size_t index) const override { return index < 10; }
   void add_subscription_event(size_t index, const PlannedEvent&) override { members.push_back(index); }
@@ -102,6 +107,15 @@ TEST(EventDriverTest, DrawsEachLeaverOnceAmongTheAdmitted) {
   host.run_plan(make_test_plan(add_events(R"({at_s = 1, action = "leave", count = 12, over_s = 1})")));
   std::sort(host.members.begin(), host.members.end());
   EXPECT_EQ(host.members, (std::vector<size_t>{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}));
+}
+
+TEST(EventDriverTest, ThrottlesToAShareOfTheLastTwoSecondsAndAppliesTheLowestOfOverlappingLimits) {
+  RecordingHost host;
+  host.run_plan(make_test_plan(
+      add_events(R"({at_s = 5, action = "throttle_cpu", target = "ingest:0:1", percent = 50, duration_s = 4},
+      {at_s = 7, action = "throttle_cpu", target = "ingest:0:1", percent = 80, duration_s = 4})")));
+  EXPECT_EQ(host.calls,
+            (std::vector<std::string>{"5 s limit 0.75 1", "7 s limit 0.75 1", "9 s limit 1.6 1", "11 s limit -1 1"}));
 }
 
 }  // namespace

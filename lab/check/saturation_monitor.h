@@ -1,26 +1,32 @@
 // Records, from outside, when a region's edges are near CPU saturation, which justifies refusals.
 #pragma once
 
+#include <functional>
 #include <vector>
 
-#include "lab/run/cluster.h"
-#include "runtime/host_load.h"
+#include "lab/scenario/plan.h"
 
 namespace feedrelay::lab {
 
 class SaturationMonitor {
  public:
+  struct NodeUsage {
+    Duration cpu_time{};
+    bool is_running = false;
+  };
+
   SaturationMonitor(const Plan& plan, size_t edge_worker_count);
 
-  // Call it about once a second.
-  void sample_edges(Duration time, Cluster& cluster);
+  // Call it about once a second. `host_busy_fraction` is of the cores that edges share with others, since the last
+  // call.
+  void sample_edges(Duration time, double host_busy_fraction,
+                    const std::function<NodeUsage(size_t node_index)>& get_usage);
   bool is_saturated(size_t region, Duration time) const;
 
  private:
   const Plan& plan_;
   size_t edge_worker_count_;
   Duration sample_time_{};
-  CpuTicks host_ticks_ = read_cpu_ticks();
   std::vector<Duration> cpu_times_;                     // By region.
   std::vector<std::vector<Duration>> saturated_times_;  // By region.
 };

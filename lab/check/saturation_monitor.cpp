@@ -1,4 +1,4 @@
-#include "lab/run/saturation_monitor.h"
+#include "lab/check/saturation_monitor.h"
 
 #include <algorithm>
 
@@ -19,20 +19,19 @@ SaturationMonitor::SaturationMonitor(const Plan& plan, size_t edge_worker_count)
       cpu_times_(plan.scenario.topology.regions),
       saturated_times_(cpu_times_.size()) {}
 
-void SaturationMonitor::sample_edges(Duration time, Cluster& cluster) {
+void SaturationMonitor::sample_edges(Duration time, double host_busy_fraction,
+                                     const std::function<NodeUsage(size_t node_index)>& get_usage) {
   std::vector<Duration> cpu_times(cpu_times_.size());
   std::vector<size_t> worker_counts(cpu_times_.size());
   for (size_t index = 0; index < plan_.nodes.size(); ++index) {
     const PlannedNode& node = plan_.nodes[index];
     if (node.role != Role::kEdge) continue;
-    const ManagedProcess& process = cluster.get_process({Host::Kind::kNode, index});
-    cpu_times[node.region] += process.read_cpu_time();
-    if (process.is_running()) worker_counts[node.region] += edge_worker_count_;
+    const NodeUsage usage = get_usage(index);
+    cpu_times[node.region] += usage.cpu_time;
+    if (usage.is_running) worker_counts[node.region] += edge_worker_count_;
   }
   const Duration elapsed = time - std::exchange(sample_time_, time);
-  const CpuTicks ticks = read_cpu_ticks();
-  const bool is_host_saturated =
-      compute_busy_fraction(std::exchange(host_ticks_, ticks), ticks) >= kSaturatedHostBusyFraction;
+  const bool is_host_saturated = host_busy_fraction >= kSaturatedHostBusyFraction;
   for (size_t region = 0; region < cpu_times.size() && elapsed > 0s; ++region) {
     const Duration threshold =
         scale_duration(elapsed, kSaturatedBusyFraction * static_cast<double>(worker_counts[region]));

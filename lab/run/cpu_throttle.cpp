@@ -1,0 +1,67 @@
+#include "lab/run/cpu_throttle.h"
+
+#include <condition_variable>
+#include <csignal>
+
+#include "lab/emulator/thread_setup.h"
+#include "lab/scenario/scenario.h"
+
+namespace feedrelay::lab {
+namespace {
+
+constexpr Duration kPollInterval = 500us;
+
+void sleep_until(Instant time, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, time - read_monotonic_clock(), [] { return false; });
+}
+
+}  // namespace
+
+CpuThrottle::CpuThrottle(const ChildProcess& process, double cores)
+    : process_(process),
+      quota_(scale_duration(kThrottlePeriod, cores)),
+      thread_([this](const std::stop_token& stop) { run_periods(stop); }) {}
+
+// The kernel advances the CPU clock of a running thread only at scheduler ticks, which may be longer than the quota.
+// So a process that has used up its last quota is stopped by time too, at the rate at which it then used CPU time.
+void CpuThrottle::run_periods(const std::stop_token& stop) const {
+  set_up_thread("cpu-throttle");
+  set_priority(Priority::kRealTime);
+  Duration cpu_limit = process_.read_cpu_time();
+  Duration run_start_cpu_time = cpu_limit;
+  Duration limited_run_time{};  // Of the last period in which the process ran, if it was then stopped.
+  bool is_stopped = false;
+  for (Instant end = read_monotonic_clock() + kThrottlePeriod; !stop.stop_requested(); end += kThrottlePeriod) {
+    const Duration cpu_time = process_.read_cpu_time();
+    cpu_limit = std::min(cpu_limit, cpu_time) + quota_;
+    const Instant start = read_monotonic_clock();
+    if (cpu_time < cpu_limit && start < end) {
+      const Duration used_time = cpu_time - std::exchange(run_start_cpu_time, cpu_time);
+      Instant deadline = end;
+      if (is_stopped && used_time > 0s) {
+        deadline = std::min(
+            end, start + scale_duration(limited_run_time, to_seconds(cpu_limit - cpu_time) / to_seconds(used_time)));
+      }
+      if (is_stopped) kill(process_.get_pid(), SIGCONT);
+      wait_for_limit(cpu_limit, deadline, stop);
+      limited_run_time = read_monotonic_clock() - start;
+      is_stopped = start + limited_run_time < end;
+      if (is_stopped) kill(process_.get_pid(), SIGSTOP);
+    } else if (cpu_time >= cpu_limit && !std::exchange(is_stopped, true)) {
+      kill(process_.get_pid(), SIGSTOP);
+    }
+    sleep_until(end, stop);
+  }
+  kill(process_.get_pid(), SIGCONT);
+}
+
+void CpuThrottle::wait_for_limit(Duration cpu_limit, Instant deadline, const std::stop_token& stop) const {
+  for (Instant now = read_monotonic_clock();
+       now < deadline && !stop.stop_requested() && process_.read_cpu_time() < cpu_limit; now = read_monotonic_clock()) {
+    sleep_until(std::min(now + kPollInterval, deadline), stop);
+  }
+}
+
+}  // namespace feedrelay::lab

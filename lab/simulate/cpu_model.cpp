@@ -1,0 +1,99 @@
+#include "lab/simulate/cpu_model.h"
+
+#include <algorithm>
+
+namespace feedrelay::lab {
+namespace {
+
+// A real worker handles together the events of about this long, in one wake-up.
+constexpr Duration kMinWakeUpInterval = 4ms;
+
+// In nanoseconds, indexed by Operation, kernel time included.
+std::array<double, kOperationCount> get_costs_ns(Role role) {
+  switch (role) {
+    case Role::kIngest:
+      return {30'000, 1500, 3000, 500, 200'000, 8000};
+    case Role::kGateway:
+      return {30'000, 1500, 3000, 500, 200'000, 8000};
+    case Role::kEdge:
+      return {30'000, 1500, 3000, 300, 200'000, 8000};
+    case Role::kArchive:
+      break;
+  }
+  return {30'000, 2500, 3000, 500, 200'000, 8000};
+}
+
+size_t count_datagrams(std::span<const Datagram> datagrams, DatagramType type) {
+  return std::count_if(datagrams.begin(), datagrams.end(),
+                       [&](const Datagram& datagram) { return datagram.has_type(type); });
+}
+
+size_t count_media(std::span<const Datagram> datagrams) {
+  return std::count_if(datagrams.begin(), datagrams.end(), [](const Datagram& datagram) {
+    return datagram.has_type(DatagramType::kMedia) || datagram.has_type(DatagramType::kMediaPart) ||
+           datagram.has_type(DatagramType::kMediaBundle);
+  });
+}
+
+Duration get_period_start(Duration time) { return time - (time % kThrottlePeriod + kThrottlePeriod) % kThrottlePeriod; }
+
+}  // namespace
+
+NodeCpu::NodeCpu(Role role, double media_cost_factor) : costs_ns_(get_costs_ns(role)) {
+  costs_ns_[kMediaReceived] *= media_cost_factor;
+  costs_ns_[kMediaSent] *= media_cost_factor;
+}
+
+void NodeCpu::set_limit(std::optional<double> cores) {
+  limit_cores_ = cores;
+  quota_used_until_ = -kForever;
+}
+
+Duration NodeCpu::run_operations(Duration start, Operation operation, size_t count) {
+  const Duration cost{static_cast<int64_t>(costs_ns_[operation] * static_cast<double>(count))};
+  counts_[operation] += count;
+  cpu_time_ += cost;
+  if (!limit_cores_) return start + cost;
+  quota_used_until_ = std::max(quota_used_until_, get_period_start(start)) + scale_duration(cost, 1 / *limit_cores_);
+  const Duration last_period = get_period_start(quota_used_until_);
+  // The part of the work that did not fit into earlier periods runs at the start of the last one.
+  return std::max(start + cost, last_period + std::min(cost, scale_duration(quota_used_until_ - last_period,
+                                                                            std::min(1.0, *limit_cores_))));
+}
+
+void WorkerCpu::charge_wake_up(Duration now) {
+  if (now < busy_until_ || now < wake_up_time_ + kMinWakeUpInterval) return;
+  wake_up_time_ = now;
+  charge(now, kWakeUp, 1);
+}
+
+void WorkerCpu::charge_receive(Duration now, std::span<const Datagram> datagrams) {
+  if (node_ == nullptr) return;
+  const size_t media_count = count_media(datagrams);
+  charge(now, kMediaReceived, media_count);
+  charge(now, kControlReceived, datagrams.size() - media_count);
+}
+
+void WorkerCpu::charge_send(Duration now, std::span<const Datagram> datagrams) {
+  if (node_ == nullptr) return;
+  const size_t media_count = count_media(datagrams);
+  charge(now, kSendCall, 1);
+  charge(now, kMediaSent, media_count);
+  if (media_count == 0) charge(now, kHandshakeSent, count_datagrams(datagrams, DatagramType::kHandshake));
+}
+
+double WorkerCpu::measure_busy_fraction(Duration now) {
+  const Duration elapsed = now - std::exchange(measurement_start_, now);
+  const Duration backlog = std::max(busy_until_, now) - now;
+  const Duration busy_time = std::exchange(busy_time_, backlog) - backlog;
+  return elapsed > 0s ? to_seconds(busy_time) / to_seconds(elapsed) : 0;
+}
+
+void WorkerCpu::charge(Duration now, Operation operation, size_t count) {
+  if (node_ == nullptr || count == 0) return;
+  const Duration start = std::max(now, busy_until_);
+  busy_until_ = node_->run_operations(start, operation, count);
+  busy_time_ += busy_until_ - start;
+}
+
+}  // namespace feedrelay::lab

@@ -1,0 +1,66 @@
+#include "lab/simulate/cpu_model.h"
+
+#include "lab/simulate/world.h"
+#include "tests/lab_simulate/test_simulation.h"
+
+namespace feedrelay::lab {
+namespace {
+
+// Sends without a pause from `begin` to `end`, and returns the CPU time used.
+Duration keep_busy(NodeCpu& node, std::span<WorkerCpu> workers, Duration begin, Duration end) {
+  const Duration start_cpu_time = node.get_cpu_time();
+  for (Duration now = begin; now < end; now += 100us) {
+    for (WorkerCpu& worker : workers) {
+      while (worker.get_ready_time() <= now) worker.charge_send(now, {});
+    }
+  }
+  return node.get_cpu_time() - start_cpu_time;
+}
+
+TEST(CpuModelTest, GivesEachWorkerOneCore) {
+  NodeCpu node(Role::kEdge, 1);
+  std::array workers{WorkerCpu(&node, 0s), WorkerCpu(&node, 0s)};
+  EXPECT_NEAR(to_seconds(keep_busy(node, workers, 0s, 1s)), 2, 0.01);
+  EXPECT_NEAR(workers[0].measure_busy_fraction(2s), 0.5, 0.01);
+  EXPECT_EQ(workers[0].measure_busy_fraction(3s), 0);
+}
+
+TEST(CpuModelTest, SharesALimitAmongWorkersAndCountsThrottledTimeAsBusy) {
+  NodeCpu node(Role::kEdge, 1);
+  std::array workers{WorkerCpu(&node, 0s), WorkerCpu(&node, 0s)};
+  node.set_limit(0.1);
+  EXPECT_NEAR(to_seconds(keep_busy(node, workers, 0s, 1s)), 0.1, 0.002);
+  for (WorkerCpu& worker : workers) EXPECT_GT(worker.measure_busy_fraction(1s), 0.99);
+  // An idle second leaves no credit.
+  EXPECT_NEAR(to_seconds(keep_busy(node, workers, 2s, 3s)), 0.1, 0.002);
+  node.set_limit(std::nullopt);
+  EXPECT_NEAR(to_seconds(keep_busy(node, workers, 4s, 5s)), 2, 0.01);
+}
+
+TEST(CpuModelTest, HoldsAThrottledRelayToItsShareSoThatItCannotDeliverEverything) {
+  const Plan plan =
+      SmallNetwork{
+          .topology = "ingests_per_venue = 1, gateways_per_region = 1, edges_per_region = 1, media_cost_factor = 100",
+          .subscription_count = 20,
+          .events = R"({at_s = 6, action = "throttle_cpu", target = "edge:1:0", percent = 30, duration_s = 8})"}
+          .make_plan();
+  Simulation simulation(plan);
+  const auto read_cpu_seconds = [&](Duration time) {
+    simulation.run_until(time);
+    return to_seconds(
+        simulation.get_world().node_machines[find_node_index(plan, "edge:1:0")]->get_cpu()->get_cpu_time());
+  };
+  const double reference_start = read_cpu_seconds(4s);
+  const double throttle_start = read_cpu_seconds(6s);
+  const double limit_cores = 0.3 * (throttle_start - reference_start) / 2;
+  const double used_cores = (read_cpu_seconds(14s) - throttle_start) / 8;
+  // The last call before 14 s is charged in full.
+  EXPECT_LT(used_cores, 1.25 * limit_cores);
+  EXPECT_GT(used_cores, 0.5 * limit_cores);
+  const Report report = simulation.finish();
+  EXPECT_LT(report["packets"]["on_time"].get<double>(), 0.95 * report["packets"]["owed"].get<double>());
+  EXPECT_GT(report["cpu_seconds"]["edge"], 0);
+}
+
+}  // namespace
+}  // namespace feedrelay::lab
