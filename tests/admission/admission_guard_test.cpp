@@ -6,6 +6,7 @@
 
 #include "admission/admission_ticket.h"
 #include "tests/admission/edge_fixture.h"
+#include "tests/support/test_revocation.h"
 
 namespace feedrelay {
 namespace {
@@ -42,6 +43,25 @@ TEST(AdmissionGuard, ClientThatSkipsTheDirectoryStillMeetsTheBudgetAndItsGrant) 
   const PeerId outsider = fixture.connect_peer({.name = "bob", .grant = {.subscribe_feeds = {"b"}}});
   EXPECT_EQ(send_claim(fixture, outsider, make_claim(2)).denial, Denial::kForbidden);
   EXPECT_TRUE(fixture.edge_host.permitted_feeds.empty());
+}
+
+TEST(AdmissionGuard, EdgeRefusesAGrantOfAnotherRegion) {
+  EdgeFixture fixture(100);
+  Identity holder = make_holder("alice");
+  holder.grant.region = "elsewhere";
+  EXPECT_EQ(send_claim(fixture, fixture.connect_peer(holder), make_claim(1)).denial, Denial::kWrongRegion);
+  EXPECT_TRUE(fixture.edge_host.permitted_feeds.empty());
+}
+
+TEST(AdmissionGuard, EdgeAdmitsOnceThePacketsFromBeforeTheGrantHaveExpired) {
+  EdgeFixture fixture(100);
+  Identity holder = make_holder("alice");
+  holder.grant.not_before = kTestStartWallTime + 1s;
+  while (fixture.now < Instant{1s + fixture.config.delay}) {
+    EXPECT_EQ(send_claim(fixture, fixture.connect_peer(holder), make_claim(1)).denial, Denial::kGrantNotStarted);
+  }
+  EXPECT_TRUE(fixture.edge_host.permitted_feeds.empty());
+  EXPECT_EQ(send_claim(fixture, fixture.connect_peer(holder), make_claim(1)).denial, Denial::kNone);
 }
 
 TEST(AdmissionGuard, RepairClaimNeedsATicket) {
@@ -175,7 +195,8 @@ TEST(Ticket, OnlyAnEdgeOfTheRegionWithAValidCertificateCanIssueOne) {
   NetworkConfig config;
   config.nodes = {{.name = "near", .region = "eu"}, {.name = "far", .region = "us"}, {"ingest", Role::kIngest, "eu"}};
   const TicketTerms terms{"serial", "a", "eu"};
-  TicketAuthority verifier(issue_credentials(make_node_identity("verifier")));
+  const Credentials verifier_credentials = issue_credentials(make_node_identity("verifier"));
+  TicketAuthority verifier(verifier_credentials);
   const auto is_accepted = [&](const Credentials& issuer) {
     return verifier.verify_ticket(TicketAuthority(issuer).issue_ticket(terms), terms, config);
   };
@@ -187,6 +208,10 @@ TEST(Ticket, OnlyAnEdgeOfTheRegionWithAValidCertificateCanIssueOne) {
   EXPECT_FALSE(is_accepted(issue_credentials(make_client_identity("near"))));
   EXPECT_FALSE(is_accepted(issue_credentials(make_node_identity("near"), Authority::generate())));
   config.revoked_serials = {near.get_identity().serial};
+  EXPECT_FALSE(is_accepted(near));
+  config.revoked_serials.clear();
+  const Revocation entry = sign_revocation({near.get_identity().serial});
+  ASSERT_TRUE(verifier_credentials.get_revocations().add_entries({&entry, 1}));
   EXPECT_FALSE(is_accepted(near));
 }
 

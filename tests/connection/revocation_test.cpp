@@ -1,15 +1,10 @@
 #include <gtest/gtest.h>
 
-#include "security/revocation_list.h"
 #include "tests/support/test_endpoint.h"
+#include "tests/support/test_revocation.h"
 
 namespace feedrelay {
 namespace {
-
-Revocation sign_revocation(Revocation entry, const Authority& authority = get_test_authority()) {
-  entry.signature = authority.sign_bytes(entry.encode_signed_bytes());
-  return entry;
-}
 
 Revocation sign_state(const TestEndpoint& target, CertificateState state, uint64_t version = 0) {
   const Identity& identity = target.credentials.get_identity();

@@ -6,12 +6,13 @@ import resource
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from datetime import datetime, timezone
 
 import pytest
 from live_feed import INPUT_PORT, PACKET_BYTES, Subscription
-from local_network import FEEDRELAY, describe_profile, read_events, run_feedrelay, wait_until
+from local_network import FEEDRELAY, REPOSITORY, describe_profile, read_events, run_feedrelay, wait_until
 
 HOLDER_OPTIONS = ("--region", "west", "--feeds", "*")
 
@@ -185,6 +186,30 @@ def test_unsigned_entry_is_signed_by_the_next_command_and_an_altered_one_is_reje
     assert run_feedrelay(*check_arguments).stderr == ""
     network.edit_config('state = "revoked"', 'state = "resumed"')
     assert "not signed by this network's authority" in run_feedrelay(*check_arguments, expected_status=2).stderr
+
+
+def test_files_of_the_first_grant_format_still_work(network, live_feed):
+    shutil.rmtree(network.directory)
+    shutil.copytree(REPOSITORY / "tests/e2e/samples/version-1", network.directory)
+    for path in network.directory.glob("*.toml"):
+        path.write_text(path.read_text().replace("127.0.0.1", network.host))
+    assert list_states(network) == [("former", "revoked"), ("holder", "active"), ("venue", "active")]
+    network.start_nodes()
+    publisher_events_path = start_publisher(network, network.directory / "venue.toml")
+    threading.Thread(target=live_feed.send_packets, daemon=True).start()
+    holder, former = (
+        Subscription(network, name, profile_path=network.directory / f"{name}.toml").start_subscriber()
+        for name in ("holder", "former")
+    )
+    assert former.wait_for_refusal() == "certificate_revoked"
+    holder.wait_for_packets(1)
+    wait_until(lambda: read_events(publisher_events_path, "saved"), "a packet is saved")
+    replay_path = network.directory / "replay.bin"
+    options = ["--feed", "feed-0", "--output", replay_path, "--last-sequence", "0"]
+    run_feedrelay("replay", "--profile", holder.profile_path, *options)
+    assert replay_path.stat().st_size == PACKET_BYTES
+    change_state(network, "revoke", "holder")
+    assert holder.wait_for_refusal() == "certificate_revoked"
 
 
 def test_crashed_node_dumps_no_core(network, tmp_path):
