@@ -8,19 +8,17 @@ namespace {
 // A real worker handles together the events of about this long, in one wake-up.
 constexpr Duration kMinWakeUpInterval = 4ms;
 
-// In nanoseconds, indexed by Operation, kernel time included.
+// In nanoseconds, indexed by Operation, kernel time included. A wake-up also pays for cold caches and periodic work.
 std::array<double, kOperationCount> get_costs_ns(Role role) {
-  switch (role) {
-    case Role::kIngest:
-      return {30'000, 1500, 3000, 500, 200'000, 8000};
-    case Role::kGateway:
-      return {30'000, 1500, 3000, 500, 200'000, 8000};
-    case Role::kEdge:
-      return {30'000, 1500, 3000, 300, 200'000, 8000};
-    case Role::kArchive:
-      break;
-  }
-  return {30'000, 2500, 3000, 500, 200'000, 8000};
+  std::array<double, kOperationCount> costs{};
+  costs[kWakeUp] = 100'000;
+  costs[kControlReceived] = 8000;
+  costs[kHandshakeSent] = 300'000;
+  costs[kSendCall] = 10'000;
+  costs[kMediaReceived] = role == Role::kEdge ? 4000 : 2800;
+  // An edge sends the same packets many times, from the cache.
+  costs[kMediaSent] = role == Role::kEdge ? 250 : 600;
+  return costs;
 }
 
 size_t count_datagrams(std::span<const Datagram> datagrams, DatagramType type) {
