@@ -81,7 +81,8 @@ tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant 
   const WallTime expiry = std::min(peer.expiry, environment_.credentials.get_identity().expiry);
   const WallTime wall_time = environment_.get_wall_time(now);
   if (expiry <= wall_time) return tl::unexpected(CloseReason::kExpired);
-  return expiry - wall_time;
+  // The wall clock may be stepped past the expiry at any time.
+  return std::min<Duration>(expiry - wall_time, 1s);
 }
 
 }  // namespace feedrelay

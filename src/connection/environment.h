@@ -16,19 +16,24 @@ struct Environment {
   Network* network = nullptr;  // Outlives the node.
   Credentials credentials;
   uint64_t seed = 0;  // Must differ between nodes and between restarts of a node.
-  // The same moment on both clocks. Protocol code never reads the wall clock again, so a step cannot affect it.
+  // The same moment on both clocks.
   Instant start_time;
   WallTime start_wall_time;
   // If set, sees each range that a loss report asks for, so that the simulator can check it against the true slots.
   std::function<void(EpochId epoch, SequenceRange range)> on_packets_requested;
-  // Unset if the host cannot tell whether its clock is synchronized.
+  // Unset if the wall clock is never stepped, and is not known to be synchronized.
   std::function<HostClock()> read_host_clock;
 
-  WallTime get_wall_time(Instant now) const { return start_wall_time + (now - start_time); }
-  HostClock get_host_clock(Instant now) const {
-    return read_host_clock ? read_host_clock()
-                           : HostClock{get_wall_time(now).time_since_epoch() - now.time_since_epoch()};
+  // Follows steps of the wall clock, so it can decrease. No timeout or slot may be computed from it.
+  WallTime get_wall_time(Instant now) const {
+    // A smaller difference is the error of reading two clocks.
+    const Duration step = get_host_clock(now).offset - get_start_offset();
+    return WallTime{now.time_since_epoch() + get_start_offset() + (std::chrono::abs(step) > 1ms ? step : 0ms)};
   }
+  HostClock get_host_clock(Instant /*now*/) const {
+    return read_host_clock ? read_host_clock() : HostClock{get_start_offset()};
+  }
+  Duration get_start_offset() const { return start_wall_time.time_since_epoch() - start_time.time_since_epoch(); }
 };
 
 }  // namespace feedrelay
