@@ -64,6 +64,7 @@ class Recovery {
     if (!blocks) blocks = scan_segment(segment, size);
     if (!blocks) return;
     log_.index.set_segment_size(segment, size);
+    std::reverse(blocks->begin(), blocks->end());
     for (const BlockSummary& block : *blocks) {
       if (uint64_t{block.offset} + block.size > size || block.size > kMaxBlockBytes || block.range.is_empty() ||
           block.range.end > kEndOfSequences) {
@@ -132,7 +133,7 @@ Result<RecoveredLog> recover_log(FileSystem& file_system) {
     segments.emplace_back(**segment, file.size);
   }
 
-  // Newest first, so that a repaired copy hides the damaged one.
+  // Segments, and the blocks within each, are loaded newest first, so that a repaired copy hides the damaged one.
   Recovery recovery(file_system, *files);
   for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
     recovery.load_segment(segment->first, segment->second);

@@ -67,6 +67,18 @@ TEST_P(DamagedSegment, KeepsTheBlocksBehindTheDamageAndPrefersTheRepairedCopy) {
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutIndex, DamagedSegment, testing::Bool());
 
+TEST(SegmentLog, PrefersTheRepairedCopyInTheSameIndexedSegment) {
+  TestLog test;
+  test.commit(kStream, {0, 100});
+  test.edit_file(test.list_files(".log").at(0), [](Buffer& bytes) { bytes[1000] ^= 1; });
+  ASSERT_TRUE(test.read(kStream).is_empty());
+  // The later commits close the segment, whose index then lists both copies.
+  for (Sequence first = 0; first < 2000; first += 100) test.commit(kStream, {first, first + 100});
+  ASSERT_FALSE(test.list_files(".index").empty());
+  test.restart();
+  EXPECT_EQ(test.read(kStream), (RangeSet{{0, 2000}}));
+}
+
 TEST(SegmentLog, ScansASegmentWhoseIndexIsDamaged) {
   TestLog test;
   test.commit(kStream, {0, 1000});
