@@ -15,7 +15,7 @@ can resume at any time.
 | **The first archive confirms after the second report** | One round trip to the first, which is usually the local one |
 
 The confirmation shows that both disks held the packet at once. If it is slow in coming, the other archive must confirm in
-its turn. Disk IDs are still compared, so that a copied or moved directory does not count twice.
+its turn. Disk IDs are still compared, so that archives on one disk do not count twice.
 
 ## Who fetches what
 
@@ -29,16 +29,20 @@ An archive cannot tell its own disk from an old copy of it.
 
 | Option | Problem |
 |---|---|
-| Vouch after comparing with all peers | One dead archive and any restart leave every replay incomplete |
+| **Vouch after comparing with all peers, without fetching** | Chosen. One dead archive and any restart leave every replay incomplete |
 | Vouch after comparing with all but one | A wiped archive vouches while the only other copy is on the absent one |
 | Vouch only after fetching all that is missing | Replays wait for a rebuild, and a full disk never vouches |
-| **All but one, unless a peer has seen more on this disk; compare, without fetching** | Chosen |
+| All but one, unless a peer has seen more on this disk | Used until it gave a wrong answer, see below |
+| The same, with the manifest tied to its inode and birth time | Not built. It detects `cp`, but no block-level snapshot |
 
-Peers keep each other's disk ID and packet count in their manifests. Inventories also carry the ranges that are known to
-exist, so an archive that has compared can name a gap before it has fetched anything.
+Inventories carry the ranges that are known to exist, so an archive that has compared can name a gap before it has fetched
+anything.
 
-What remains: an old disk goes unnoticed by a peer that never saw more on it, and an empty one by a peer that has never met
-the archive. The second cannot be told from a new network whose third archive has not started yet.
+Peers used to keep each other's disk ID and packet count. A peer that was down during the recording has seen nothing more,
+so an empty or old disk passed, and a replay exited with status 0 without 2,000 saved packets. No cleverer rule exists. With B
+down, "A and C restarted" and "C stopped, A and B saved more, A was rolled back to that moment" leave identical disks on A and
+C. One of the two must be answered wrongly or both as unknown, and an unknown costs only a status: the replay still returns
+every packet that it can reach. The marks are gone from the code.
 
 ## Control traffic
 

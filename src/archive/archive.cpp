@@ -1,5 +1,7 @@
 #include "archive/archive.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <list>
 
@@ -20,6 +22,16 @@ constexpr Duration kAssumedSaveLag = 1s;
 constexpr int kHoleWaitCount = 2;
 constexpr int kShortHoleWaitCount = 1;
 
+bool is_loopback(const SocketAddress& address) {
+  return address.is_ipv4() ? address.ip[12] == 127 : address.ip == SocketAddress::parse("[::1]:1")->ip;
+}
+
+bool is_trial_network(const NetworkConfig& config) {
+  return std::ranges::all_of(config.nodes, [](const NodeConfig& node) {
+    return std::ranges::all_of(node.addresses, is_loopback) && std::ranges::all_of(node.bulk_addresses, is_loopback);
+  });
+}
+
 }  // namespace
 
 class Archive::State {
@@ -28,6 +40,7 @@ class Archive::State {
       : endpoint(environment,
                  [this](Instant now, Connection& connection) { return accept_connection(now, connection); }),
         store(std::move(disk), options.segment_bytes, environment.seed, options.max_epochs_per_feed),
+        environment_(environment),
         name_(environment.credentials.get_identity().name),
         options_(std::move(options)),
         scrubber_(store.get_log(), options_.scrub_rate),
@@ -36,6 +49,8 @@ class Archive::State {
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
     config_ = std::move(config);
     endpoint.set_revoked_serials(now, config_->revoked_serials);
+    disk_id_ = options_.device_id && !is_trial_network(*config_) ? *options_.device_id : hash_text(name_);
+    ledger_.quotas.set_feeds(config_->feeds);
     if (replicas_) replicas_->set_config(now, *config_);
   }
 
@@ -46,7 +61,7 @@ class Archive::State {
     endpoint.poll(now);
     if (now >= collect_time_) {
       collect_time_ = now + LiveRecorder::kCollectInterval;
-      store_live_packets();
+      store_live_packets(now);
       update_alarms(now);
     }
     // Sessions go first, so that publishers' unsaved packets are requested before rebuilding fills the log's queue.
@@ -86,9 +101,9 @@ class Archive::State {
 
  private:
   void start_service(Instant now) {
-    replicas_.emplace(name_, endpoint, store, ledger_);
+    replicas_.emplace(environment_.credentials, endpoint, store, ledger_);
     replicas_->set_config(now, *config_);
-    context_.emplace(SessionContext{store, ledger_, *replicas_, config_,
+    context_.emplace(SessionContext{store, ledger_, *replicas_, config_, environment_, disk_id_,
                                     [this](const StreamKey& stream) { return find_save_lag(stream); }});
   }
 
@@ -100,12 +115,14 @@ class Archive::State {
     return &sessions_.emplace_back(now, connection, *context_).get_channel();
   }
 
-  void store_live_packets() {
+  void store_live_packets(Instant now) {
     const int max_wait_count = replicas_->count_working_peers() >= 2 ? kHoleWaitCount : kShortHoleWaitCount;
     for (auto& [stream, run] : recorder.take_runs(max_wait_count)) {
       const uint64_t packet_count = run.get_range().get_size();
+      const size_t byte_count = run.get_byte_size();
       const bool is_stored = store.admits_stream(stream) && store.store_packets(stream, std::move(run));
       (is_stored ? live_count_ : dropped_live_count_) += packet_count;
+      if (is_stored) ledger_.quotas.charge_bytes(now, stream.feed, byte_count);
     }
   }
 
@@ -172,6 +189,13 @@ class Archive::State {
     }
     alarms_.set_alarm(now, "peer_lost", lost_peers);
     alarms_.set_alarm(now, "too_many_epochs", describe_epoch_excess());
+    alarms_.set_alarm(now, "quota_exceeded", ledger_.quotas.describe_excess(now));
+    const std::vector<std::string> names = replicas_->find_peers_on_disk(disk_id_);
+    alarms_.set_alarm(now, "shared_disk",
+                      names.empty()
+                          ? ""
+                          : fmt::format("--data-dir is on the same disk as that of {}, so they count as one copy",
+                                        fmt::join(names, ", ")));
   }
 
   // The alarm comes at nine tenths of the limit, while new epochs are still recorded.
@@ -184,9 +208,11 @@ class Archive::State {
     return {};
   }
 
+  const Environment environment_;
   const std::string name_;
   const ArchiveOptions options_;
   std::shared_ptr<const NetworkConfig> config_;
+  uint64_t disk_id_ = 0;
   BackfillLedger ledger_;
   Scrubber scrubber_;
   AlarmSet alarms_;

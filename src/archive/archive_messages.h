@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/deletion_order.h"
 #include "storage/packet_run.h"
 #include "wire/codec.h"
 
@@ -31,11 +32,12 @@ struct FetchRequest {
 struct FetchReply {
   static constexpr uint8_t kType = kFirstBulkMessageType + 1;
   uint64_t id = 0;
-  std::vector<PacketRun> runs;  // What the sender could read of the range.
+  std::vector<PacketRun> runs;             // What the sender could read of the range.
+  std::optional<Sequence> withheld_begin;  // From here on, the packets' slots may not have come. Ask again.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, runs);
+    visit(id, runs, withheld_begin);
   }
 };
 
@@ -92,8 +94,8 @@ struct ReportedEpoch {
 struct SaveReport {
   static constexpr uint8_t kType = kFirstBulkMessageType + 4;
   uint64_t serial = 0;
-  Instant offer_time;  // The send time of the newest offer. The report is younger than that.
-  uint64_t disk_id = 0;
+  Instant offer_time;    // The send time of the newest offer. The report is younger than that.
+  uint64_t disk_id = 0;  // Equal for archives that share a disk.
   bool is_writable = false;
   bool is_replica = false;
   std::vector<ReportedEpoch> epochs;
@@ -107,6 +109,7 @@ struct SaveReport {
 // What an archive knows about one stream, apart from what it holds. Knowledge only grows, so it can be merged.
 struct StreamKnowledge {
   std::optional<Sequence> epoch_start;
+  // Bounds of the timestamps of `known`.
   WallTime first_timestamp{kNever.time_since_epoch()};
   WallTime last_timestamp;
   RangeSet known;  // Packets that some archive holds or has held.
@@ -137,105 +140,113 @@ struct StreamSummary {
   }
 };
 
-// Lets peers notice that an archive has returned with another disk, or with less on it.
-struct DiskMark {
-  uint64_t disk_id = 0;
-  uint64_t packet_count = 0;
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(disk_id, packet_count);
-  }
-};
-
 // From one archive to another, one at a time.
 struct InventoryRequest {
   static constexpr uint8_t kType = kFirstBulkMessageType + 5;
   uint64_t known_version = 0;  // From the last reply on this channel.
-  bool is_caught_up = false;
-  DiskMark mark;  // As it was at start-up, until the sender has caught up.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(known_version, is_caught_up, mark);
+    visit(known_version);
   }
 };
 
 struct InventoryReply {
   static constexpr uint8_t kType = kFirstBulkMessageType + 6;
   uint64_t version = 0;
-  bool has_requester_lost_data = false;
-  std::vector<StreamSummary> streams;  // Those that changed after known_version.
+  // Both hold what changed after known_version.
+  std::vector<StreamSummary> streams;
+  std::vector<DeletionOrder> orders;
+  uint64_t disk_id = 0;
   bool is_writable = true;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(version, has_requester_lost_data, streams);
-    if constexpr (requires { visit.get_remaining(); }) {
-      if (visit.get_remaining().empty()) return;
-    }
-    visit(is_writable);
+    visit(version, streams, orders, disk_id, is_writable);
   }
 };
 
 // From a client, one at a time.
 struct ListRequest {
   static constexpr uint8_t kType = kFirstBulkMessageType + 7;
-  std::string feed;  // Empty: all that the grant allows.
+  std::string feed;          // Empty: all that the grant allows.
+  bool needs_times = false;  // Otherwise the next three fields are ignored, and the archive reads no block.
   std::optional<WallTime> from;
   std::optional<WallTime> to;
   bool needs_keyframe = false;
+  bool needs_orders = false;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, from, to, needs_keyframe);
+    visit(feed, needs_times, from, to, needs_keyframe, needs_orders);
+  }
+};
+
+// What is proven about where a time falls in a stream, whose timestamps never decrease. The packets between the two
+// fields may be on either side. The default proves nothing.
+struct TimeBoundary {
+  Sequence earlier_end = 0;                // All packets below it are before the time.
+  Sequence later_begin = kEndOfSequences;  // No packet from it on is before the time.
+
+  void merge(const TimeBoundary& other) {
+    earlier_end = std::max(earlier_end, other.earlier_end);
+    later_begin = std::min(later_begin, other.later_begin);
+  }
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(earlier_end, later_begin);
+  }
+};
+
+struct PacketTime {
+  Sequence sequence = 0;
+  WallTime timestamp;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(sequence, timestamp);
   }
 };
 
 struct ListedStream {
   StreamSummary summary;
   std::optional<Duration> save_lag;  // Set while the stream is being recorded.
-  // From just after the last held packet before `from`, up to the first held packet that is not before `to`.
-  SequenceRange window = kAllSequences;
+  bool starts_before_grant = false;  // No timestamp and no boundary in the reply is before Grant::not_before.
+  // The rest is set only if the request needs times.
+  TimeBoundary from;
+  TimeBoundary to;
   std::optional<Sequence> keyframe;  // The last held one that is not after `from`.
+  std::optional<PacketTime> first_held;
+  std::optional<PacketTime> last_held;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(summary, save_lag, window, keyframe);
+    visit(summary, save_lag, starts_before_grant, from, to, keyframe, first_held, last_held);
   }
 };
 
 struct ListReply {
   static constexpr uint8_t kType = kFirstBulkMessageType + 8;
-  // The archive has compared with enough peers to know of every saved packet that it ever acknowledged.
+  // The archive has compared with all peers, so it knows of every saved packet that it ever acknowledged.
   bool has_compared = false;
   std::vector<std::string> archive_names;  // All archives of the network.
   std::vector<ListedStream> streams;
+  bool has_omitted_streams = false;  // They are in the time range, and end before Grant::not_before.
+  std::vector<DeletionOrder> orders;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(has_compared, archive_names, streams);
+    visit(has_compared, archive_names, streams, has_omitted_streams, orders);
   }
 };
 
-struct Deletion {
-  StreamKey stream;
-  RangeSet ranges;
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(stream, ranges);
-  }
-};
-
-// From an operator, who holds an archive's key.
 struct DeleteRequest {
   static constexpr uint8_t kType = kFirstBulkMessageType + 9;
-  std::vector<Deletion> deletions;
+  std::vector<DeletionOrder> orders;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(deletions);
+    visit(orders);
   }
 };
 

@@ -6,7 +6,8 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxOfferedEpochs = 64;
-// Room for a fetch reply. Only a publisher sends many large messages at once.
+// Room for a fetch reply, or for the deletion of all epochs of a feed. Only a publisher sends many large messages at
+// once.
 constexpr size_t kMaxMessageBytesFromClient = size_t{2} << 20;
 // Each report makes the publisher ask the other archives for confirmation. Below the interval of its offers.
 constexpr Duration kMinReportInterval = 160ms;
@@ -18,7 +19,6 @@ ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionConte
       peer_(connection.get_peer()),
       channel_(now, connection),
       source_(context.store, context.ledger) {
-  // An operator may delete tens of thousands of epochs at once.
   if (!is_peer_an_archive()) channel_.set_receive_limits({kMaxMessageBytesFromClient, kMaxMessageBytesFromClient});
 }
 
@@ -34,7 +34,8 @@ Instant ArchiveSession::poll(Instant now) {
     is_deleting_ = false;
     channel_.send(DeleteReply{});
   }
-  context_.served_packet_count += server_.serve_requests(channel_, context_.store.get_log());
+  context_.served_packet_count += server_.serve_requests(
+      channel_, context_.store.get_log(), [&](const StreamKey& stream) { return get_fetch_limits(now, stream); });
   return channel_.poll(now);
 }
 
@@ -44,17 +45,29 @@ void ArchiveSession::process_message(Instant now, Bytes message) {
     if (check_grant(peer_.grant.replay_feeds, fetch->stream.feed, "replay"))
       server_.add_request(channel_, std::move(*fetch));
   } else if (auto offer = decode_message<SaveOffer>(message)) {
-    if (check_grant(peer_.grant.publish_feeds, offer->feed, "publish")) process_offer(std::move(*offer));
+    if (check_grant(peer_.grant.publish_feeds, offer->feed, "publish")) process_offer(now, std::move(*offer));
   } else if (const auto list = decode_message<ListRequest>(message)) {
     const bool lists_granted_feeds = list->feed.empty() && !peer_.grant.replay_feeds.empty();
     if (lists_granted_feeds || check_grant(peer_.grant.replay_feeds, list->feed, "replay")) start_listing(*list);
   } else if (const auto inventory = decode_message<InventoryRequest>(message)) {
     if (check_archive()) send_inventory(now, *inventory);
-  } else if (const auto request = decode_message<DeleteRequest>(message); request && check_archive()) {
-    for (const Deletion& deletion : request->deletions)
-      context_.store.merge_knowledge(deletion.stream, {.deleted = deletion.ranges});
-    is_deleting_ = true;
+  } else if (const auto request = decode_message<DeleteRequest>(message)) {
+    process_deletion(*request);
   }
+}
+
+void ArchiveSession::process_deletion(const DeleteRequest& request) {
+  for (const DeletionOrder& order : request.orders) {
+    if (!context_.store.add_order(order, context_.environment.credentials))
+      return send_refusal("the deletion is not signed by this network's authority");
+  }
+  is_deleting_ = true;
+}
+
+// A client gets no packet from before its rights, and none before its slot.
+FetchLimits ArchiveSession::get_fetch_limits(Instant now, const StreamKey& stream) const {
+  if (is_peer_an_archive()) return {};
+  return {peer_.grant.not_before, context_.store.find_aged_end(now, stream, context_.config->delay)};
 }
 
 bool ArchiveSession::is_peer_an_archive() const {
@@ -81,12 +94,14 @@ void ArchiveSession::send_refusal(std::string reason) {
   channel_.send(RequestRefusal{std::move(reason)});
 }
 
-void ArchiveSession::process_offer(SaveOffer offer) {
+void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   if (offer.epochs.size() > kMaxOfferedEpochs) return channel_.close();
   const FeedConfig* const feed = context_.config->find_feed(offer.feed);
   if (feed == nullptr) return send_refusal("network.toml does not declare this feed");
   if (!peer_.grant.covers_venue(feed->venue))
     return send_refusal(fmt::format("the grant of {} is for another venue than this feed's", peer_.name));
+  if (context_.environment.get_wall_time(now) < peer_.grant.not_before)
+    return send_refusal(fmt::format("the rights of {} have not started yet", peer_.name));
   if (offer_ && offer_->send_time > offer.send_time) return;
   channel_.set_receive_limits({kMaxMessageBytesFromClient});
   source_.clear_available();
@@ -102,6 +117,8 @@ void ArchiveSession::process_offer(SaveOffer offer) {
 }
 
 void ArchiveSession::send_report(Instant now) {
+  // A reload can change the ID. The publisher has judged this channel's reports by the old one.
+  if (report_.serial > 0 && report_.disk_id != context_.disk_id) return channel_.close();
   const ArchiveStore& store = context_.store;
   const bool is_writable = store.is_writable(now);
   const bool is_due =
@@ -117,12 +134,9 @@ void ArchiveSession::send_report(Instant now) {
   }
   if (store.get_log().get_write_error()) epochs.clear();
   if (!is_due && epochs == report_.epochs) return;
-  report_ = {report_.serial + 1,
-             offer_->send_time,
-             store.get_disk_id(),
-             is_writable,
-             context_.replicas.is_replica(offer_->feed),
-             std::move(epochs)};
+  report_ = {
+      report_.serial + 1, offer_->send_time, context_.disk_id, is_writable, context_.replicas.is_replica(offer_->feed),
+      std::move(epochs)};
   report_time_ = now;
   channel_.send(report_);
 }
@@ -133,22 +147,42 @@ void ArchiveSession::start_listing(const ListRequest& request) {
   std::erase_if(streams, [&](const StreamKey& stream) {
     return !is_peer_an_archive() && !matches_feed(peer_.grant.replay_feeds, stream.feed);
   });
-  listing_ = std::make_shared<PendingListing>(
-      PendingListing{{.has_compared = context_.replicas.has_compared()}, streams.size()});
+  ListReply reply{.has_compared = context_.replicas.has_compared()};
+  const WallTime not_before = peer_.grant.not_before;
+  std::erase_if(streams, [&](const StreamKey& stream) {
+    const StreamKnowledge& knowledge = context_.store.get_knowledge(stream);
+    if (knowledge.known.is_empty() || knowledge.last_timestamp >= not_before) return false;
+    reply.has_omitted_streams |= request.from && knowledge.last_timestamp >= *request.from;
+    return true;
+  });
+  if (request.needs_orders) {
+    reply.orders = context_.store.list_orders();
+    std::erase_if(reply.orders, [&](const DeletionOrder& order) { return order.feed != request.feed; });
+  }
+  listing_ = std::make_shared<PendingListing>(PendingListing{std::move(reply), streams.size()});
   for (const NodeConfig& node : context_.config->nodes) {
     if (node.role == Role::kArchive) listing_->reply.archive_names.push_back(node.name);
   }
+  const auto add_stream = [listing = listing_](ListedStream stream) {
+    listing->reply.streams.push_back(std::move(stream));
+  };
   for (const StreamKey& stream : streams) {
-    resolve_window(
-        context_.store.get_log(), request, {context_.store.summarize_stream(stream), context_.find_save_lag(stream)},
-        [listing = listing_](ListedStream resolved) { listing->reply.streams.push_back(std::move(resolved)); });
+    ListedStream listed{context_.store.summarize_stream(stream), context_.find_save_lag(stream)};
+    WallTime& first_timestamp = listed.summary.knowledge.first_timestamp;
+    listed.starts_before_grant = first_timestamp < not_before;
+    first_timestamp = std::max(first_timestamp, not_before);
+    if (request.needs_times) {
+      search_times(context_.store, request, not_before, std::move(listed), add_stream);
+    } else {
+      add_stream(std::move(listed));
+    }
   }
 }
 
 void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request) {
-  ArchiveStore& store = context_.store;
-  channel_.send(InventoryReply{store.get_version(), store.check_peer_mark(peer_.name, request),
-                               store.summarize_changes(request.known_version), store.is_writable(now)});
+  const ArchiveStore& store = context_.store;
+  channel_.send(InventoryReply{store.get_version(), store.summarize_changes(request.known_version),
+                               store.list_orders(request.known_version), context_.disk_id, store.is_writable(now)});
 }
 
 }  // namespace feedrelay

@@ -13,6 +13,8 @@ struct SessionContext {
   BackfillLedger& ledger;
   const ReplicaSet& replicas;
   const std::shared_ptr<const NetworkConfig>& config;
+  const Environment& environment;
+  const uint64_t& disk_id;
   // Returns the stream's save lag, or nullopt if it is not being recorded.
   std::function<std::optional<Duration>(const StreamKey& stream)> find_save_lag;
   uint64_t served_packet_count = 0;
@@ -41,7 +43,9 @@ class ArchiveSession {
   bool check_archive();
   bool check_grant(const std::vector<std::string>& patterns, const std::string& feed, std::string_view action);
   void send_refusal(std::string reason);
-  void process_offer(SaveOffer offer);
+  void process_offer(Instant now, SaveOffer offer);
+  void process_deletion(const DeleteRequest& request);
+  FetchLimits get_fetch_limits(Instant now, const StreamKey& stream) const;
   void start_listing(const ListRequest& request);
   void send_inventory(Instant now, const InventoryRequest& request);
   void send_report(Instant now);

@@ -7,8 +7,8 @@ namespace {
 
 // Live packets come in batches at longer intervals. This bounds the syncs that fetched packets add.
 constexpr Duration kCommitInterval = 40ms;
-// Keeps the peers' marks on disk recent.
-constexpr Duration kManifestInterval = 10s;
+// Rewriting replaces a copy that has been damaged.
+constexpr Duration kManifestInterval = 10min;
 constexpr Duration kManifestRetryDelay = 1s;
 
 }  // namespace
@@ -18,23 +18,25 @@ ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, u
     : disk_(std::move(disk)),
       log_(*disk_, {segment_bytes, kCommitInterval}, seed),
       max_epochs_per_feed_(max_epochs_per_feed) {
-  disk_->submit(DiskQueue::kWrite, [this, seed](FileSystem& file_system) {
-    return
-        [this, seed, loaded = load_manifest(file_system)](Instant /*now*/) { adopt_manifest(loaded, mix_bits(~seed)); };
+  disk_->submit(DiskQueue::kWrite, [this](FileSystem& file_system) {
+    return [this, loaded = load_manifest(file_system)](Instant /*now*/) { adopt_manifest(loaded); };
   });
 }
 
-void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded, uint64_t new_disk_id) {
+void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded) {
   if (!loaded) open_error_ = loaded.error();
   if (get_open_error()) return;
   is_open_ = true;
   was_manifest_damaged_ = loaded->is_damaged;
-  manifest_ = loaded->manifest.value_or(Manifest{new_disk_id});
-  for (const Deletion& deletion : std::exchange(manifest_.deletions, {}))
-    merge_knowledge(deletion.stream, {.deleted = deletion.ranges});
+  if (was_manifest_damaged_) manifest_write_time_ = kLongAgo;
+  if (!loaded->manifest) return;
+  manifest_.unsigned_deletions = loaded->manifest->unsigned_deletions;
+  for (const Deletion& deletion : manifest_.unsigned_deletions) delete_packets(deletion.stream, deletion.ranges);
+  for (const DeletionOrder& order : loaded->manifest->orders) apply_order(order);
 }
 
 void ArchiveStore::run_completions(Instant now) {
+  now_ = now;
   disk_->run_completions(now);
   if (!is_open_) return;
   for (const StreamKey& stream : log_.take_changed_streams()) note_held_packets(stream);
@@ -56,10 +58,10 @@ void ArchiveStore::note_held_packets(const StreamKey& stream) {
   StreamState& state = find_or_add_stream(stream);
   state.version = ++version_;
   if (index.get_held().is_empty()) return;
-  state.knowledge.merge({.epoch_start = index.get_epoch_start(),
-                         .first_timestamp = index.find_entry(0)->first_timestamp,
-                         .last_timestamp = index.find_entry(index.get_held().get_bounds().end - 1)->last_timestamp,
-                         .known = index.get_held()});
+  merge_knowledge(stream, {.epoch_start = index.get_epoch_start(),
+                           .first_timestamp = index.find_entry(0)->first_timestamp,
+                           .last_timestamp = index.find_entry(index.get_held().get_bounds().end - 1)->last_timestamp,
+                           .known = index.get_held()});
   log_.remove(stream, state.knowledge.deleted);
 }
 
@@ -67,39 +69,67 @@ bool ArchiveStore::store_packets(const StreamKey& stream, PacketRun run) {
   return log_.append(stream, get_knowledge(stream).epoch_start, std::move(run));
 }
 
-void ArchiveStore::merge_knowledge(const StreamKey& stream, const StreamKnowledge& knowledge) {
+void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge) {
   StreamState& state = find_or_add_stream(stream);
+  const RangeSet new_claims = std::exchange(knowledge.deleted, {}).get_difference(state.claimed_deleted);
+  state.claimed_deleted.add(new_claims);
   const StreamKnowledge previous = state.knowledge;
   state.knowledge.merge(knowledge);
-  if (state.knowledge == previous) return;
-  state.version = ++version_;
-  if (state.knowledge.deleted == previous.deleted) return;
-  if (previous.deleted.is_empty()) --epoch_counts_[stream.feed];
-  // Space is freed before the manifest is written, so that deleting also works on a full disk.
-  log_.remove(stream, state.knowledge.deleted);
-  ++deletion_count_;
+  if (state.knowledge.last_timestamp != previous.last_timestamp) state.last_timestamp_time = now_;
+  if (state.knowledge != previous || !new_claims.is_empty()) state.version = ++version_;
+}
+
+bool ArchiveStore::add_order(const DeletionOrder& order, const Credentials& credentials) {
+  if (order_signatures_.contains(order.signature)) return true;
+  if (!order.verify_signature(credentials)) return false;
+  apply_order(order);
+  return true;
+}
+
+// Space is freed before the manifest is written, so that deleting also works on a full disk.
+void ArchiveStore::apply_order(const DeletionOrder& order) {
+  for (const auto& [epoch, range] : order.ranges) {
+    const StreamKey stream{order.feed, epoch};
+    delete_packets(stream, {range});
+    find_or_add_stream(stream).spans.push_back({range, order.from, order.to});
+  }
+  manifest_.orders.push_back(order);
+  order_versions_.push_back(++version_);
+  order_signatures_.insert(order.signature);
   manifest_write_time_ = kLongAgo;
 }
 
-bool ArchiveStore::check_peer_mark(const std::string& name, const InventoryRequest& request) {
-  auto peer = std::ranges::find(manifest_.peers, name, &PeerMark::name);
-  if (peer == manifest_.peers.end()) {
-    manifest_.peers.push_back({name, request.mark});
-    manifest_write_time_ = kLongAgo;
-    return false;
-  }
-  const bool has_regressed =
-      request.mark.disk_id != peer->mark.disk_id || request.mark.packet_count < peer->mark.packet_count;
-  const bool has_lost_data = !request.is_caught_up && (peer->has_lost_data || has_regressed);
-  if (std::exchange(peer->has_lost_data, has_lost_data) != has_lost_data) manifest_write_time_ = kLongAgo;
-  if (request.is_caught_up) peer->mark = request.mark;
-  return has_lost_data;
+void ArchiveStore::delete_packets(const StreamKey& stream, const RangeSet& ranges) {
+  StreamState& state = find_or_add_stream(stream);
+  if (state.knowledge.deleted.is_empty() && !ranges.is_empty()) --epoch_counts_[stream.feed];
+  state.knowledge.deleted.add(ranges);
+  state.version = ++version_;
+  log_.remove(stream, ranges);
 }
 
-const StreamKnowledge& ArchiveStore::get_knowledge(const StreamKey& stream) const {
-  static const StreamKnowledge no_knowledge;
+const ArchiveStore::StreamState& ArchiveStore::get_state(const StreamKey& stream) const {
+  static const StreamState empty_state;
   const auto found = streams_.find(stream);
-  return found == streams_.end() ? no_knowledge : found->second.knowledge;
+  return found == streams_.end() ? empty_state : found->second;
+}
+
+// No archive learns of a packet before its timestamp, so the publisher's clock has passed `source_time`.
+Sequence ArchiveStore::find_aged_end(Instant now, const StreamKey& stream, Duration age) const {
+  const StreamState& state = get_state(stream);
+  const WallTime source_time = state.knowledge.last_timestamp + (now - state.last_timestamp_time);
+  const StreamIndex& index = log_.get_index().get_stream(stream);
+  const IndexEntry* const recent = index.find_entry_at_time(source_time - age);
+  return index.find_held_end(recent != nullptr ? recent->range.begin : kEndOfSequences);
+}
+
+// A peer's claim only explains a hole, for instance that of an unsigned deletion after this disk was replaced.
+StreamSummary ArchiveStore::summarize_stream(const StreamKey& stream) const {
+  const StreamState& state = get_state(stream);
+  StreamSummary summary{stream, state.knowledge, get_held(stream)};
+  const RangeSet& known = state.knowledge.known;
+  summary.knowledge.deleted.add(
+      state.claimed_deleted.get_intersection({{0, known.get_bounds().end}}).get_difference(known));
+  return summary;
 }
 
 std::vector<StreamKey> ArchiveStore::list_streams(const std::string& feed) const {
@@ -120,11 +150,9 @@ std::vector<StreamSummary> ArchiveStore::summarize_changes(uint64_t known_versio
   return summaries;
 }
 
-DiskMark ArchiveStore::compute_mark() const {
-  DiskMark mark{manifest_.disk_id};
-  for (const auto& [stream, index] : log_.get_index().get_streams())
-    mark.packet_count += index.get_held().count_members();
-  return mark;
+std::vector<DeletionOrder> ArchiveStore::list_orders(uint64_t known_version) const {
+  const auto known_count = std::ranges::upper_bound(order_versions_, known_version) - order_versions_.begin();
+  return {manifest_.orders.begin() + known_count, manifest_.orders.end()};
 }
 
 Instant ArchiveStore::poll(Instant now) {
@@ -143,16 +171,12 @@ Instant ArchiveStore::poll(Instant now) {
 void ArchiveStore::start_manifest_write(Instant now) {
   is_writing_manifest_ = true;
   manifest_write_time_ = now + kManifestInterval;
-  Manifest manifest = manifest_;
-  for (const auto& [stream, state] : streams_) {
-    if (!state.knowledge.deleted.is_empty()) manifest.deletions.push_back({stream, state.knowledge.deleted});
-  }
-  disk_->submit(DiskQueue::kWrite, [this, manifest, count = deletion_count_](FileSystem& file_system) {
-    return [this, count, saved = save_manifest(file_system, manifest)](Instant now) {
+  disk_->submit(DiskQueue::kWrite, [this, manifest = manifest_](FileSystem& file_system) {
+    return [this, count = manifest.orders.size(), saved = save_manifest(file_system, manifest)](Instant now) {
       is_writing_manifest_ = false;
       manifest_error_.reset();
       if (saved) {
-        synced_deletion_count_ = count;
+        synced_order_count_ = count;
         return;
       }
       manifest_error_ = saved.error();

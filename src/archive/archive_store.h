@@ -3,11 +3,19 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "archive/manifest.h"
 #include "storage/segment_log.h"
 
 namespace feedrelay {
+
+// One range of a DeletionOrder.
+struct DeletedSpan {
+  SequenceRange range;
+  std::optional<WallTime> from;
+  std::optional<WallTime> to;
+};
 
 class ArchiveStore {
  public:
@@ -24,28 +32,29 @@ class ArchiveStore {
 
   // Returns false if the log is not accepting packets.
   bool store_packets(const StreamKey& stream, PacketRun run);
-  // New deletions take effect at once, and are synced soon after.
-  void merge_knowledge(const StreamKey& stream, const StreamKnowledge& knowledge);
-  bool are_deletions_synced() const { return synced_deletion_count_ == deletion_count_; }
-  // Remembers the mark of peer `name`, and returns true if that peer has lost data.
-  bool check_peer_mark(const std::string& name, const InventoryRequest& request);
+  // `knowledge.deleted` is a peer's claim without a signature, and deletes nothing.
+  void merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge);
+  // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced
+  // soon after.
+  bool add_order(const DeletionOrder& order, const Credentials& credentials);
+  bool are_deletions_synced() const { return synced_order_count_ == manifest_.orders.size(); }
 
   // False for a new epoch of a feed that has too many. What a peer archive holds is stored regardless.
   bool admits_stream(const StreamKey& stream) const;
   // By feed: the epochs from which nothing is deleted.
   const std::map<std::string, size_t>& get_epoch_counts() const { return epoch_counts_; }
   const RangeSet& get_held(const StreamKey& stream) const { return log_.get_index().get_stream(stream).get_held(); }
-  const StreamKnowledge& get_knowledge(const StreamKey& stream) const;
-  StreamSummary summarize_stream(const StreamKey& stream) const {
-    return {stream, get_knowledge(stream), get_held(stream)};
-  }
+  const StreamKnowledge& get_knowledge(const StreamKey& stream) const { return get_state(stream).knowledge; }
+  const std::vector<DeletedSpan>& get_deleted_spans(const StreamKey& stream) const { return get_state(stream).spans; }
+  // Every packet below the result was stamped at least `age` ago, whatever the wall clocks of the hosts say.
+  Sequence find_aged_end(Instant now, const StreamKey& stream, Duration age) const;
+  StreamSummary summarize_stream(const StreamKey& stream) const;
   // Those of which a packet is known or deleted. An empty `feed` stands for all.
   std::vector<StreamKey> list_streams(const std::string& feed) const;
   // Rises with every change of what is held or known.
   uint64_t get_version() const { return version_; }
   std::vector<StreamSummary> summarize_changes(uint64_t known_version) const;
-  uint64_t get_disk_id() const { return manifest_.disk_id; }
-  DiskMark compute_mark() const;
+  std::vector<DeletionOrder> list_orders(uint64_t known_version = 0) const;
   bool is_writable(Instant now) const { return !log_.get_write_error() && !log_.find_stall(now); }
   bool was_manifest_damaged() const { return was_manifest_damaged_; }
   const std::optional<Error>& get_manifest_error() const { return manifest_error_; }
@@ -56,9 +65,15 @@ class ArchiveStore {
   struct StreamState {
     StreamKnowledge knowledge;
     uint64_t version = 0;
+    Instant last_timestamp_time;  // When knowledge.last_timestamp was learned.
+    std::vector<DeletedSpan> spans;
+    RangeSet claimed_deleted;  // By peers.
   };
 
-  void adopt_manifest(const Result<LoadedManifest>& loaded, uint64_t new_disk_id);
+  void adopt_manifest(const Result<LoadedManifest>& loaded);
+  void apply_order(const DeletionOrder& order);
+  void delete_packets(const StreamKey& stream, const RangeSet& ranges);
+  const StreamState& get_state(const StreamKey& stream) const;
   StreamState& find_or_add_stream(const StreamKey& stream);
   void note_held_packets(const StreamKey& stream);
   void start_manifest_write(Instant now);
@@ -71,15 +86,17 @@ class ArchiveStore {
   std::map<StreamKey, StreamState> streams_;
   std::map<std::string, size_t> epoch_counts_;
   uint64_t version_ = 0;
+  Instant now_;  // As of run_completions.
 
-  Manifest manifest_;  // Its deletions are filled in for each write.
+  Manifest manifest_;
+  std::vector<uint64_t> order_versions_;  // Of each of manifest_.orders.
+  std::set<Signature> order_signatures_;
   bool was_manifest_damaged_ = false;
   std::optional<Error> manifest_error_;
   bool is_writing_manifest_ = false;
-  Instant manifest_write_time_ = kLongAgo;  // When the next write is due.
+  Instant manifest_write_time_ = kNever;  // When the next write is due.
   Instant manifest_retry_time_ = kLongAgo;
-  uint64_t deletion_count_ = 0;
-  uint64_t synced_deletion_count_ = 0;
+  size_t synced_order_count_ = 0;
 };
 
 }  // namespace feedrelay

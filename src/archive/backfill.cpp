@@ -41,7 +41,9 @@ bool BackfillSource::process_reply(Instant now, Bytes message) {
   availability.ranges.remove(result->absent);
   if (!result->runs.empty()) store_.merge_knowledge(stream, {availability.epoch_start});
   for (const PacketRun& run : result->runs) {
-    if (store_.store_packets(stream, run)) ledger_.fetched_packet_count += run.get_range().get_size();
+    if (!store_.store_packets(stream, run)) continue;
+    ledger_.fetched_packet_count += run.get_range().get_size();
+    if (live_stream_) ledger_.quotas.charge_bytes(now, stream.feed, run.get_byte_size());
   }
   scan_time_ = kLongAgo;
   return true;
@@ -60,6 +62,7 @@ void BackfillSource::request_packets(Instant now, BulkChannel& channel, const St
   RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream));
   if (ledger_.requested.contains(stream)) needed.remove(ledger_.requested[stream]);
   const bool is_backlog = live_stream_ && !is_urgent;
+  if (needed.is_empty() || (live_stream_ && !ledger_.quotas.admits_fetch(now, stream.feed, is_backlog))) return;
   TokenBucket& bucket = ledger_.backlog_bucket;
   bucket.refill(now, kMaxBacklogPacketRate, kMaxBacklogPacketRate.get_bytes(5 * kScanInterval));
   while (!needed.is_empty() && client_.get_outstanding_count() < limit && (!is_backlog || bucket.get_balance() >= 0)) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "archive/archive_store.h"
+#include "archive/feed_quotas.h"
 #include "archive/fetch.h"
 #include "base/token_bucket.h"
 
@@ -14,6 +15,7 @@ struct BackfillLedger {
   std::map<StreamKey, RangeSet> requested;
   uint64_t fetched_packet_count = 0;
   TokenBucket backlog_bucket;  // In packets, for the spools of all publishers together.
+  FeedQuotas quotas;
 };
 
 // One channel over which the archive can fetch.
@@ -51,8 +53,8 @@ class BackfillSource {
   BackfillLedger& ledger_;
   FetchClient client_;
   std::map<StreamKey, Availability> available_;
-  std::optional<StreamKey> live_stream_;
-  std::optional<Sequence> live_begin_;  // Where its backlog ends.
+  std::optional<StreamKey> live_stream_;  // Set if the source is a publisher.
+  std::optional<Sequence> live_begin_;    // Where its backlog ends.
   Instant scan_time_ = kLongAgo;
 };
 

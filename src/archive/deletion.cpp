@@ -4,9 +4,11 @@
 
 namespace feedrelay {
 
-DeletionClient::DeletionClient(const Environment& environment, const DeletionOptions& options)
-    : options_(options),
-      survey_(environment, options.selection, options.archives, options.timeout,
+DeletionClient::DeletionClient(const Environment& environment, Authority authority, const DeletionOptions& options)
+    : credentials_(environment.credentials),
+      authority_(std::move(authority)),
+      options_(options),
+      survey_(environment, options.selection, options.archives, options.timeout, SurveyPurpose::kDeletion,
               {[this](Instant, size_t index, Bytes message) {
                  if (decode_message<DeleteReply>(message)) confirmed_archives_.insert(index);
                },
@@ -40,20 +42,29 @@ Result<DeleteRequest> DeletionClient::make_request() {
                       listing.epochs.size());
   }
   std::map<StreamKey, MergedEpoch> epochs = merge_replies(survey_.get_replies());
-  DeleteRequest request;
-  for (const RecordedEpoch& epoch : listing.epochs) {
-    // Packets that do not exist yet are not deleted. Nor is a hole at either end of a time range, which may lie
-    // outside.
-    const StreamKey stream{epoch.feed, epoch.epoch};
-    const MergedEpoch& merged = epochs[stream];
-    const SequenceRange held = merged.held.get_intersection({epoch.range}).get_bounds();
-    const SequenceRange limits{selection.from ? held.begin : 0,
-                               selection.to ? held.end : merged.knowledge.known.get_bounds().end};
-    request.deletions.push_back({stream, {intersect_ranges(epoch.range, limits)}});
+  DeletionOrder order{selection.feed, selection.from, selection.to};
+  for (RecordedEpoch epoch : listing.epochs) {
+    // Packets that do not exist yet are not deleted.
+    const Sequence known_end = epochs[{epoch.feed, epoch.epoch}].knowledge.known.get_bounds().end;
+    epoch.range = intersect_ranges(epoch.certain_range, {0, known_end});
+    if (epoch.range.is_empty()) continue;
+    order.ranges.push_back({epoch.epoch, epoch.range});
+    epoch.missing = RangeSet{epoch.range}.get_difference(epochs[{epoch.feed, epoch.epoch}].held).get_ranges();
+    epochs_.push_back(std::move(epoch));
   }
-  // Repeating earlier deletions lets a second run finish one that too few archives confirmed.
-  for (const auto& [stream, merged] : epochs) {
-    if (!merged.knowledge.deleted.is_empty()) request.deletions.push_back({stream, merged.knowledge.deleted});
+  DeleteRequest request;
+  order.sign(authority_);
+  if (!order.ranges.empty()) request.orders.push_back(std::move(order));
+  // Passing on the orders that only one archive has lets a second run finish one that too few archives confirmed.
+  std::map<Signature, size_t> holder_counts;
+  for (const auto& [name, reply] : survey_.get_replies()) {
+    for (const DeletionOrder& earlier : reply.orders) ++holder_counts[earlier.signature];
+  }
+  for (const auto& [name, reply] : survey_.get_replies()) {
+    for (const DeletionOrder& earlier : reply.orders) {
+      if (holder_counts[earlier.signature] == 1 && earlier.verify_signature(credentials_))
+        request.orders.push_back(earlier);
+    }
   }
   return request;
 }
@@ -75,7 +86,7 @@ void DeletionClient::send_requests(Instant now) {
 }
 
 void DeletionClient::finish(std::optional<Error> error) {
-  result_ = {survey_.get_listing().value_or(Listing{}).epochs, std::move(error)};
+  result_ = {epochs_, std::move(error)};
   survey_.close();
 }
 

@@ -20,11 +20,12 @@ struct DeletionResult {
   std::optional<Error> error;
 };
 
-// Needs an archive's credentials. It deletes only from a listing that the archives vouch for, so that no saved packet
-// of the selection is overlooked. Archives that are down learn of the deletion from their peers.
+// Needs credentials that may replay the feed. It deletes only from a listing that the archives vouch for, so that no
+// saved packet of the selection is overlooked, and only what is proven to be selected. Archives that are down learn of
+// the deletion from their peers.
 class DeletionClient final : public Node {
  public:
-  DeletionClient(const Environment& environment, const DeletionOptions& options);
+  DeletionClient(const Environment& environment, Authority authority, const DeletionOptions& options);
 
   // Set once the client has finished.
   const std::optional<DeletionResult>& get_result() const { return result_; }
@@ -37,8 +38,11 @@ class DeletionClient final : public Node {
   void send_requests(Instant now);
   void finish(std::optional<Error> error);
 
+  const Credentials credentials_;
+  const Authority authority_;
   const DeletionOptions options_;
   RecordingSurvey survey_;
+  std::vector<RecordedEpoch> epochs_;
   std::optional<DeleteRequest> request_;
   Instant expiry_time_;
   std::set<size_t> asked_archives_;

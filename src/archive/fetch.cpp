@@ -16,6 +16,17 @@ Buffer encode_reply(const FetchReply& reply) {
   return bytes;
 }
 
+void remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_before) {
+  for (PacketRun& run : runs) {
+    Sequence begin = run.get_range().begin;
+    for (const PacketRecord record : run) {
+      if (record.timestamp < not_before) begin = record.sequence + 1;
+    }
+    run.trim({begin, kEndOfSequences});
+  }
+  std::erase_if(runs, [](const PacketRun& run) { return run.get_range().is_empty(); });
+}
+
 }  // namespace
 
 void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
@@ -26,7 +37,8 @@ void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
   requests_.insert(request.is_urgent ? requests_.begin() : requests_.end(), std::move(request));
 }
 
-uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log) {
+uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
+                                     const std::function<FetchLimits(const StreamKey& stream)>& get_limits) {
   if (read_count_ == 0 && requests_.empty()) return 0;
   uint64_t packet_count = 0;
   for (ReadResult& result : std::exchange(*replies_, {})) {
@@ -39,14 +51,24 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log) {
     const size_t queued_bytes = (request.is_urgent ? 0 : channel.get_unsent_bytes()) + read_count_ * kMaxReplyBytes;
     if (queued_bytes >= kReadAheadBytes) break;
     const BulkPriority priority = request.is_urgent ? BulkPriority::kUrgentData : BulkPriority::kData;
+    const FetchLimits limits = get_limits ? get_limits(request.stream) : FetchLimits{};
+    const SequenceRange range = intersect_ranges(request.range, {0, limits.withheld_begin});
+    // Only a held packet is withheld. One that is not held is absent, or the peer would wait for it forever.
+    const std::optional<SequenceRange> later = log.get_index()
+                                                   .get_stream(request.stream)
+                                                   .get_held()
+                                                   .find_next(std::max(limits.withheld_begin, request.range.begin));
+    const auto withheld_begin =
+        later && later->begin < request.range.end ? std::optional(limits.withheld_begin) : std::nullopt;
     // Encoding copies the packets, which the thread that sends them has no time for.
     log.read_and_process(
-        request.stream, request.range, [replies = replies_, id = request.id, priority](std::vector<PacketRun> runs) {
+        request.stream, range,
+        [replies = replies_, id = request.id, priority, limits, withheld_begin](std::vector<PacketRun> runs) {
+          if (limits.not_before != WallTime{}) remove_earlier_packets(runs, limits.not_before);
           uint64_t count = 0;
           for (const PacketRun& run : runs) count += run.get_range().get_size();
-          return [replies, result = ReadResult{encode_reply({id, std::move(runs)}), count, priority}](Instant) mutable {
-            replies->push_back(std::move(result));
-          };
+          return [replies, result = ReadResult{encode_reply({id, std::move(runs), withheld_begin}), count, priority}](
+                     Instant) mutable { replies->push_back(std::move(result)); };
         });
     ++read_count_;
     requests_.pop_front();
@@ -69,6 +91,10 @@ std::optional<FetchResult> FetchClient::process_reply(Instant now, Bytes message
   progress_time_ = now;
   FetchResult result{.request = std::move(requests_.extract(reply->id).mapped())};
   SequenceRange remaining = result.request.range;
+  if (reply->withheld_begin) {
+    result.withheld = intersect_ranges(remaining, {*reply->withheld_begin, kEndOfSequences});
+    remaining = intersect_ranges(remaining, {0, *reply->withheld_begin});
+  }
   result.absent.add(remaining);
   for (PacketRun& run : reply->runs) {
     run.trim(remaining);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -13,13 +14,20 @@ namespace feedrelay {
 
 inline constexpr Duration kFetchStallTimeout = 10s;
 
+// What the peer may have of one stream.
+struct FetchLimits {
+  WallTime not_before;                        // Earlier packets are left out.
+  Sequence withheld_begin = kEndOfSequences;  // The peer may ask again for the packets from here on.
+};
+
 // Answers the requests of one channel from a log, reading only a little ahead of what the channel has sent.
 class FetchServer {
  public:
   // Closes `channel` if the request is invalid, or exceeds the peer's request window.
   void add_request(BulkChannel& channel, FetchRequest request);
-  // Returns the number of packets that it has passed to `channel`.
-  uint64_t serve_requests(BulkChannel& channel, SegmentLog& log);
+  // Returns the number of packets that it has passed to `channel`. Without `get_limits`, there are no limits.
+  uint64_t serve_requests(BulkChannel& channel, SegmentLog& log,
+                          const std::function<FetchLimits(const StreamKey& stream)>& get_limits = {});
 
  private:
   struct ReadResult {
@@ -37,6 +45,7 @@ class FetchServer {
 struct FetchResult {
   FetchRequest request;
   std::vector<PacketRun> runs;  // Within the requested range, and disjoint.
+  SequenceRange withheld;       // The end of that range, which the peer may serve later.
   RangeSet absent;              // The rest of that range.
 };
 

@@ -17,8 +17,11 @@ struct MergedEpoch {
   StreamKnowledge knowledge;
   RangeSet held;  // By any of them, and not deleted.
   std::optional<Duration> save_lag;
-  SequenceRange window = kAllSequences;
+  bool starts_before_grant = false;
+  TimeBoundary from;
+  TimeBoundary to;
   std::optional<Sequence> keyframe;
+  std::map<Sequence, WallTime> timestamps;  // Of each archive's first and last packet.
 };
 
 std::map<StreamKey, MergedEpoch> merge_replies(const ListReplies& replies);
@@ -27,7 +30,8 @@ std::map<StreamKey, MergedEpoch> merge_replies(const ListReplies& replies);
 // a description of each such archive if there are more, or if none has replied.
 std::vector<std::string> find_vouching_problems(const ListReplies& replies);
 
-// The epochs that have selected packets. `wall_time` is now.
-Listing compute_listing(const Selection& selection, const ListReplies& replies, WallTime wall_time);
+// The epochs that have selected packets. `wall_time` is now, and `not_before` is from the client's grant.
+Listing compute_listing(const Selection& selection, const ListReplies& replies, WallTime wall_time,
+                        WallTime not_before = {});
 
 }  // namespace feedrelay

@@ -6,25 +6,23 @@
 
 namespace feedrelay {
 
-struct PeerMark {
-  std::string name;
-  DiskMark mark;
-  bool has_lost_data = false;  // The peer has returned with less than `mark`, and has not caught up since.
+struct Deletion {
+  StreamKey stream;
+  RangeSet ranges;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(name, mark, has_lost_data);
+    visit(stream, ranges);
   }
 };
 
 struct Manifest {
-  uint64_t disk_id = 0;  // Random. An emptied directory gets a new one.
-  std::vector<Deletion> deletions;
-  std::vector<PeerMark> peers;
+  std::vector<Deletion> unsigned_deletions;  // From format version 1. They bind only this archive.
+  std::vector<DeletionOrder> orders;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(disk_id, deletions, peers);
+    visit(unsigned_deletions, orders);
   }
 };
 
@@ -34,7 +32,7 @@ struct LoadedManifest {
 };
 
 // These block, so they are used only in jobs of the write queue. Loading fails if the file cannot be read, or has
-// another format version.
+// an unknown format version.
 Result<LoadedManifest> load_manifest(FileSystem& file_system);
 Result<> save_manifest(FileSystem& file_system, const Manifest& manifest);
 

@@ -8,14 +8,18 @@ namespace {
 constexpr Duration kListInterval = 300ms;
 // Long enough for a time range that ends now to be saved. One that ends later is not waited for.
 constexpr Duration kMaxGrowthWait = 5s;
+// For archives whose replies are not needed for vouching. Longer than a handshake and a listing across an ocean.
+constexpr Duration kMaxReplyWait = 3s;
 
 }  // namespace
 
 RecordingSurvey::RecordingSurvey(const Environment& environment, Selection selection,
-                                 const std::vector<NodeContact>& archives, Duration timeout, Callbacks callbacks)
+                                 const std::vector<NodeContact>& archives, Duration timeout, SurveyPurpose purpose,
+                                 Callbacks callbacks)
     : environment_(environment),
       selection_(std::move(selection)),
       timeout_(timeout),
+      purpose_(purpose),
       callbacks_(std::move(callbacks)),
       endpoint_(environment) {
   for (const NodeContact& contact : archives) archives_.push_back({ArchiveLink(contact)});
@@ -56,10 +60,13 @@ void RecordingSurvey::process_archive(Instant now, size_t archive_index) {
 void RecordingSurvey::update_listing(Instant now) {
   const Duration waited = now - *start_time_;
   const WallTime wall_time = environment_.get_wall_time(now);
-  Listing listing = compute_listing(selection_, replies_, wall_time);
+  Listing listing =
+      compute_listing(selection_, replies_, wall_time, environment_.credentials.get_identity().grant.not_before);
   const bool may_settle =
       listing.is_still_growing && waited < kMaxGrowthWait && *selection_.to < wall_time + kMaxGrowthWait;
-  if (waited >= timeout_ || (listing.problems.empty() && !may_settle)) listing_ = std::move(listing);
+  const bool awaits_replies = (purpose_ == SurveyPurpose::kDeletion || listing.lacks_known_packets) &&
+                              replies_.size() < archives_.size() && waited < kMaxReplyWait;
+  if (waited >= timeout_ || (listing.problems.empty() && !may_settle && !awaits_replies)) listing_ = std::move(listing);
 }
 
 Instant RecordingSurvey::poll(Instant now) {
@@ -69,9 +76,12 @@ Instant RecordingSurvey::poll(Instant now) {
       if (now >= archive.request_time) {
         archive.request_time = kNever;
         // Times cost the archive disk reads, and matter only until the listing is fixed.
-        channel->send(
-            listing_ ? ListRequest{selection_.feed}
-                     : ListRequest{selection_.feed, selection_.from, selection_.to, selection_.starts_at_keyframe});
+        channel->send(ListRequest{.feed = selection_.feed,
+                                  .needs_times = !listing_,
+                                  .from = selection_.from,
+                                  .to = selection_.to,
+                                  .needs_keyframe = selection_.starts_at_keyframe,
+                                  .needs_orders = !listing_ && purpose_ == SurveyPurpose::kDeletion});
       }
       deadline = std::min(deadline, archive.request_time);
     }

@@ -8,6 +8,9 @@
 
 namespace feedrelay {
 
+// A deletion cannot be undone, so its survey hears every reachable archive. It also lists the earlier deletions.
+enum class SurveyPurpose : uint8_t { kReplay, kDeletion };
+
 class RecordingSurvey {
  public:
   struct Callbacks {
@@ -18,7 +21,7 @@ class RecordingSurvey {
   };
 
   RecordingSurvey(const Environment& environment, Selection selection, const std::vector<NodeContact>& archives,
-                  Duration timeout, Callbacks callbacks);
+                  Duration timeout, SurveyPurpose purpose, Callbacks callbacks);
 
   // Call the first before using the survey, and the second after.
   void process_messages(Instant now);
@@ -50,6 +53,7 @@ class RecordingSurvey {
   const Environment environment_;
   const Selection selection_;
   const Duration timeout_;
+  const SurveyPurpose purpose_;
   const Callbacks callbacks_;
   Endpoint endpoint_;
   std::vector<SurveyedArchive> archives_;

@@ -12,13 +12,15 @@ namespace {
 // How far ahead of the output packets are requested: 87 MB. At 3% loss a reply is complete only after about four round
 // trips, so this allows 140 MB/s across an ocean.
 constexpr uint64_t kWindowPackets = kMaxOutstandingFetches * kMaxFetchPackets;
+// How often to ask for packets whose slots have not come. Archives release them in blocks of this length.
+constexpr Duration kWithheldRetryInterval = 100ms;
 
 }  // namespace
 
 class ReplayClient::State {
  public:
   State(const Environment& environment, ReplayOptions options, ReplayListener& listener)
-      : survey(environment, options.selection, options.archives, options.timeout,
+      : survey(environment, options.selection, options.archives, options.timeout, SurveyPurpose::kReplay,
                {[this](Instant now, size_t index, Bytes message) { process_reply(now, index, message); },
                 [this](Instant now, size_t index) { cancel_requests(now, index); }}),
         options_(std::move(options)),
@@ -39,6 +41,7 @@ class ReplayClient::State {
       if (!epoch_index_) start(now);
       if (!is_finished_) deadline = deliver_epochs(now);
       if (!is_finished_) send_requests(now);
+      if (now < retry_time_) deadline = std::min(deadline, retry_time_);
     }
     return is_finished_ ? kNever : std::min(deadline, survey.poll(now));
   }
@@ -58,6 +61,10 @@ class ReplayClient::State {
     result_.problems = listing.problems;
     if (listing.is_still_growing)
       result_.problems.emplace_back("the time range is not completely recorded and saved yet");
+    if (listing.starts_before_grant) {
+      result_.problems.emplace_back("the selection starts before the rights of the grant, and that part is left out");
+      if (listing.epochs.empty()) return finish(now, ReplayOutcome::kRefused);
+    }
     if (options_.is_listing_only) return finish(now);
     if (listing.epochs.empty())
       return finish(now, ReplayOutcome::kIncomplete, survey.get_replies().empty() ? "" : describe_empty_result());
@@ -110,6 +117,11 @@ class ReplayClient::State {
     if (!result) return;
     stalled_times_[archive_index] = {};
     for (PacketRun& run : result->runs) ready_.emplace(run.get_range().begin, std::move(run));
+    if (!result->withheld.is_empty()) {
+      unrequested_.add(result->withheld);
+      withheld_begin_ = now < retry_time_ ? std::min(withheld_begin_, result->withheld.begin) : result->withheld.begin;
+      retry_time_ = now + kWithheldRetryInterval;
+    }
     if (result->absent.is_empty()) return;
     unrequested_.add(result->absent);
     if (RangeSet* held = find_held(archive_index)) held->remove(result->absent);
@@ -146,6 +158,7 @@ class ReplayClient::State {
         return channel->close();
       }
       RangeSet needed = unrequested_.get_intersection(*held).get_difference(merged_.knowledge.deleted);
+      if (now < retry_time_) needed.remove(SequenceRange{withheld_begin_, kEndOfSequences});
       while (!needed.is_empty() && needed.get_bounds().begin < cursor_ + kWindowPackets) {
         // The nearest archive keeps what it holds, even if its window is full.
         if (clients_[index].get_outstanding_count() >= kMaxOutstandingFetches) return;
@@ -220,6 +233,8 @@ class ReplayClient::State {
   std::optional<size_t> epoch_index_;
   Sequence cursor_ = 0;
   RangeSet unrequested_;
+  Sequence withheld_begin_ = 0;  // Nothing from here on is requested before retry_time_.
+  Instant retry_time_ = kLongAgo;
   std::map<Sequence, PacketRun> ready_;
   std::optional<PacketRun::Iterator> position_;  // In the first ready run.
   MergedEpoch merged_;

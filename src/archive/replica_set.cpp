@@ -17,8 +17,12 @@ constexpr Duration kLostPeerTimeout = 15s;
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(std::string name, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger)
-    : name_(std::move(name)), endpoint_(endpoint), store_(store), ledger_(ledger), start_mark_(store.compute_mark()) {}
+ReplicaSet::ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger)
+    : credentials_(std::move(credentials)),
+      name_(credentials_.get_identity().name),
+      endpoint_(endpoint),
+      store_(store),
+      ledger_(ledger) {}
 
 void ReplicaSet::set_config(Instant now, const NetworkConfig& config) {
   config_ = &config;
@@ -100,8 +104,7 @@ Instant ReplicaSet::poll_peer(Instant now, Peer& peer) {
     }
     if (now >= comparison.request_time) {
       comparison.request_time = kNever;
-      channel->send(InventoryRequest{comparison.known_version, is_caught_up_,
-                                     is_caught_up_ ? store_.compute_mark() : start_mark_});
+      channel->send(InventoryRequest{comparison.known_version});
     }
     apply_aged_inventories(now, comparison);
     comparison.source.send_requests(now, *channel);
@@ -111,7 +114,11 @@ Instant ReplicaSet::poll_peer(Instant now, Peer& peer) {
 
 void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply) {
   for (const StreamSummary& summary : reply.streams) store_.merge_knowledge(summary.stream, summary.knowledge);
-  has_lost_data_ |= reply.has_requester_lost_data;
+  for (const DeletionOrder& order : reply.orders) {
+    if (store_.add_order(order, credentials_)) continue;
+    spdlog::error("{}: ignored a deletion from {} that the authority has not signed", name_, peer.link.get_name());
+  }
+  peer.disk_id = reply.disk_id;
   peer.has_replied = true;
   peer.contact_time = now;
   if (reply.is_writable) peer.writable_time = now;
@@ -132,9 +139,7 @@ void ReplicaSet::apply_aged_inventories(Instant now, Comparison& comparison) {
 }
 
 void ReplicaSet::update_progress() {
-  const auto replied_count = static_cast<size_t>(std::ranges::count_if(peers_, &Peer::has_replied));
-  has_compared_ |=
-      replied_count == peers_.size() || (replied_count + 1 == peers_.size() && replied_count > 0 && !has_lost_data_);
+  has_compared_ |= std::ranges::all_of(peers_, &Peer::has_replied);
   const auto is_exhausted = [](const Peer& peer) {
     if (peer.comparison == nullptr) return !peer.has_replied || peer.is_lost;
     return peer.comparison->held && peer.comparison->source.is_exhausted();
@@ -147,6 +152,15 @@ void ReplicaSet::update_progress() {
 size_t ReplicaSet::count_working_peers() const {
   return static_cast<size_t>(
       std::ranges::count_if(peers_, [](const Peer& peer) { return peer.comparison != nullptr && !peer.is_replaced; }));
+}
+
+std::vector<std::string> ReplicaSet::find_peers_on_disk(uint64_t disk_id) const {
+  std::vector<std::string> names;
+  for (const Peer& peer : peers_) {
+    if (peer.comparison != nullptr && peer.has_replied && peer.disk_id == disk_id)
+      names.push_back(peer.link.get_name());
+  }
+  return names;
 }
 
 std::vector<ArchivePeerStatus> ReplicaSet::describe_peers() const {

@@ -14,7 +14,7 @@ namespace feedrelay {
 class ReplicaSet {
  public:
   // `store` must be open.
-  ReplicaSet(std::string name, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger);
+  ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger);
 
   // `config` must stay valid until the next call.
   void set_config(Instant now, const NetworkConfig& config);
@@ -24,14 +24,16 @@ class ReplicaSet {
   bool is_replica(const std::string& feed) const;
   // Rises whenever is_replica may have changed.
   uint64_t get_placement_version() const { return placement_version_; }
-  // Since start-up, the archive has learned of every saved packet that it may have acknowledged and lost. That takes
-  // all peers, or all but one if none of them has seen more on its disk than it started with.
+  // Every peer has sent an inventory since start-up, so the archive knows of every saved packet that it may have
+  // acknowledged and lost. Fewer do not suffice: nothing tells a restored snapshot from the disk as it was left.
   bool has_compared() const { return has_compared_; }
   // It has compared, and has since held all that it should of what its peers had.
   bool is_caught_up() const { return is_caught_up_; }
   // Those that are connected and not replaced.
   size_t count_working_peers() const;
   std::vector<ArchivePeerStatus> describe_peers() const;
+  // The connected peers that report `disk_id`.
+  std::vector<std::string> find_peers_on_disk(uint64_t disk_id) const;
 
  private:
   struct Inventory {
@@ -53,6 +55,7 @@ class ReplicaSet {
     Instant contact_time;
     Instant writable_time;  // When it last replied that its disk works.
     std::unique_ptr<Comparison> comparison;
+    uint64_t disk_id = 0;
     bool has_replied = false;
     bool is_lost = false;
     bool is_replaced = false;  // It is lost, or has been unable to write for as long.
@@ -65,17 +68,16 @@ class ReplicaSet {
   void reconsider_inventories();
   void update_progress();
 
+  const Credentials credentials_;
   const std::string name_;
   Endpoint& endpoint_;
   ArchiveStore& store_;
   BackfillLedger& ledger_;
-  const DiskMark start_mark_;
   const NetworkConfig* config_ = nullptr;
   std::list<Peer> peers_;
   std::vector<const NodeConfig*> candidates_;  // The archives that are not replaced, this one included.
   uint64_t placement_version_ = 0;
   uint64_t damaged_block_count_ = 0;
-  bool has_lost_data_ = false;
   bool has_compared_ = false;
   bool is_caught_up_ = false;
 };

@@ -25,19 +25,22 @@ struct Selection {
 struct RecordedEpoch {
   std::string feed;
   EpochId epoch{};
-  // Of the whole epoch, not of the selection.
+  // Of the whole epoch without its deleted ends, not of the selection.
   WallTime first_timestamp;
   WallTime last_timestamp;
   bool is_recording = false;
-  SequenceRange range;                 // The selected packets.
+  SequenceRange range;  // Contains all selected packets. A hole at either end of a time range may lie outside it.
   std::vector<SequenceRange> missing;  // The parts of `range` that no reachable archive holds.
+  SequenceRange certain_range;         // The part of `range` that is proven to be selected.
 };
 
 struct Listing {
   std::vector<RecordedEpoch> epochs;  // By feed, and then by first timestamp.
   // Why the listing may lack saved packets. Empty if the archives vouch for it.
   std::vector<std::string> problems;
-  bool is_still_growing = false;  // The feed is being recorded, and has not reached the end of the time range.
+  bool is_still_growing = false;     // The feed is being recorded, and has not reached the end of the time range.
+  bool starts_before_grant = false;  // The selection explicitly includes packets before Grant::not_before.
+  bool lacks_known_packets = false;  // Some selected packets exist, or did, and no archive that replied holds them.
 };
 
 }  // namespace feedrelay

@@ -5,73 +5,142 @@
 namespace feedrelay {
 namespace {
 
-// Each step may wait for a read, and keeps the search alive until then.
-class WindowSearch : public std::enable_shared_from_this<WindowSearch> {
- public:
-  WindowSearch(SegmentLog& log, ListRequest request, ListedStream stream, std::function<void(ListedStream)> on_done)
-      : log_(log), request_(std::move(request)), stream_(std::move(stream)), on_done_(std::move(on_done)) {}
+// What the stream's knowledge and its deletions prove about `time`, without any held packet.
+TimeBoundary infer_boundary(const ArchiveStore& store, const StreamKey& stream, WallTime time) {
+  TimeBoundary boundary;
+  const StreamKnowledge& knowledge = store.get_knowledge(stream);
+  if (!knowledge.known.is_empty()) {
+    if (knowledge.last_timestamp < time) boundary.earlier_end = knowledge.known.get_bounds().end;
+    if (knowledge.first_timestamp >= time) boundary.later_begin = knowledge.known.get_bounds().begin;
+  }
+  for (const DeletedSpan& span : store.get_deleted_spans(stream)) {
+    if (span.to && *span.to <= time) boundary.merge({.earlier_end = span.range.end});
+    if (span.from && *span.from >= time) boundary.merge({.later_begin = span.range.begin});
+  }
+  return boundary;
+}
 
-  void start() { find_boundary(request_.to, &WindowSearch::set_end); }
+// Each step may wait for a read, and keeps the search alive until then. A damaged block leaves the index when it is
+// read, so a step that repeats itself after an empty read makes progress.
+class TimeSearch : public std::enable_shared_from_this<TimeSearch> {
+ public:
+  TimeSearch(ArchiveStore& store, ListRequest request, WallTime not_before, ListedStream stream,
+             std::function<void(ListedStream)> on_done)
+      : store_(store),
+        request_(std::move(request)),
+        not_before_(not_before),
+        stream_(std::move(stream)),
+        on_done_(std::move(on_done)) {}
+
+  void start() {
+    if (!request_.to) return set_end({kEndOfSequences, kEndOfSequences});
+    find_boundary(*request_.to, &TimeSearch::set_end);
+  }
 
  private:
-  // Takes a sequence number that separates the held packets before a time from the others.
-  using Step = void (WindowSearch::*)(std::optional<Sequence> boundary);
+  using Step = void (TimeSearch::*)(TimeBoundary boundary);
 
-  const StreamIndex& get_index() const { return log_.get_index().get_stream(stream_.summary.stream); }
+  const StreamKey& get_key() const { return stream_.summary.stream; }
+  const StreamIndex& get_index() const { return store_.get_log().get_index().get_stream(get_key()); }
 
-  void find_boundary(std::optional<WallTime> time, Step next_step) {
-    if (!time) return (this->*next_step)(std::nullopt);
-    const IndexEntry* const entry = get_index().find_entry_at_time(*time);
-    if (entry == nullptr) return (this->*next_step)(get_index().get_held().get_bounds().end);
-    if (entry->first_timestamp >= *time) return (this->*next_step)(entry->range.begin);
-    log_.read(stream_.summary.stream, entry->range,
-              [self = shared_from_this(), time, next_step](Instant, const std::vector<PacketRun>& runs) {
-                // A damaged block has left the index, so the search makes progress.
-                if (runs.empty()) return self->find_boundary(time, next_step);
-                Sequence boundary = runs.front().get_range().begin;
-                for (const PacketRecord record : runs.front()) boundary += record.timestamp < *time ? 1 : 0;
-                ((*self).*next_step)(boundary);
-              });
+  void read_packets(SequenceRange range, std::function<void(const std::vector<PacketRun>& runs)> callback) {
+    store_.get_log().read(get_key(), range,
+                          [self = shared_from_this(), callback = std::move(callback)](
+                              Instant, const std::vector<PacketRun>& runs) { callback(runs); });
   }
 
-  void set_end(std::optional<Sequence> boundary) {
-    if (const auto later = boundary ? get_index().get_held().find_next(*boundary) : std::nullopt)
-      stream_.window.end = later->begin;
-    find_boundary(request_.from, &WindowSearch::set_begin);
+  void find_boundary(WallTime time, Step next_step) {
+    TimeBoundary boundary = infer_boundary(store_, get_key(), time);
+    const IndexEntry* const entry = get_index().find_entry_at_time(time);
+    boundary.merge({.earlier_end = get_index().find_held_end(entry != nullptr ? entry->range.begin : kEndOfSequences)});
+    narrow_boundary(time, boundary, next_step);
   }
 
-  void set_begin(std::optional<Sequence> boundary) {
-    stream_.window.begin = get_index().get_held().get_intersection({{0, boundary.value_or(0)}}).get_bounds().end;
-    if (!boundary || !request_.needs_keyframe) return on_done_(std::move(stream_));
-    find_boundary(*request_.from + 1ns, &WindowSearch::find_keyframe);
+  // An entry's timestamps are only bounds: all of its packets may be before `time`, and the search then goes on.
+  void narrow_boundary(WallTime time, TimeBoundary boundary, Step next_step) {
+    const IndexEntry* const entry = get_index().find_entry(boundary.earlier_end);
+    if (entry != nullptr && entry->first_timestamp >= time) boundary.merge({.later_begin = entry->range.begin});
+    if (entry == nullptr || std::max(entry->range.begin, boundary.earlier_end) >= boundary.later_begin)
+      return (this->*next_step)(boundary);
+    read_packets(entry->range, [=, this](const std::vector<PacketRun>& runs) mutable {
+      for (const PacketRun& run : runs) {
+        for (const PacketRecord record : run) {
+          boundary.merge(record.timestamp < time ? TimeBoundary{.earlier_end = record.sequence + 1}
+                                                 : TimeBoundary{.later_begin = record.sequence});
+        }
+      }
+      narrow_boundary(time, boundary, next_step);
+    });
   }
 
-  void find_keyframe(std::optional<Sequence> boundary) {
-    const IndexEntry* const entry = get_index().find_keyframe_entry(*boundary);
-    if (entry == nullptr) return on_done_(std::move(stream_));
-    const SequenceRange range = intersect_ranges(entry->range, {0, *boundary});
-    log_.read(stream_.summary.stream, range,
-              [self = shared_from_this(), range](Instant, const std::vector<PacketRun>& runs) {
-                for (const PacketRun& run : runs) {
-                  for (const PacketRecord record : run) {
-                    if (record.is_keyframe) self->stream_.keyframe = record.sequence;
-                  }
-                }
-                self->stream_.keyframe ? self->on_done_(std::move(self->stream_)) : self->find_keyframe(range.begin);
-              });
+  void set_end(TimeBoundary boundary) {
+    stream_.to = boundary;
+    if (!request_.from && not_before_ == WallTime{}) return set_begin({0, 0});
+    find_boundary(std::max(request_.from.value_or(not_before_), not_before_), &TimeSearch::set_begin);
   }
 
-  SegmentLog& log_;
+  void set_begin(TimeBoundary boundary) {
+    stream_.from = boundary;
+    if (!request_.from || !request_.needs_keyframe) return find_timestamps();
+    find_boundary(*request_.from + 1ns, &TimeSearch::find_keyframe);
+  }
+
+  void find_keyframe(TimeBoundary boundary) {
+    const IndexEntry* const entry = get_index().find_keyframe_entry(boundary.earlier_end);
+    if (entry == nullptr || entry->last_timestamp < not_before_) return find_timestamps();
+    const SequenceRange range = intersect_ranges(entry->range, {0, boundary.earlier_end});
+    read_packets(range, [this, range](const std::vector<PacketRun>& runs) {
+      for (const PacketRun& run : runs) {
+        for (const PacketRecord record : run) {
+          if (record.is_keyframe && record.timestamp >= not_before_) stream_.keyframe = record.sequence;
+        }
+      }
+      stream_.keyframe ? find_timestamps() : find_keyframe({.earlier_end = range.begin});
+    });
+  }
+
+  void find_timestamps() {
+    const RangeSet& held = get_index().get_held();
+    if (held.is_empty()) return finish();
+    const SequenceRange bounds = held.get_bounds();
+    find_timestamp(bounds.begin, &IndexEntry::first_timestamp, stream_.first_held, [this, bounds] {
+      find_timestamp(bounds.end - 1, &IndexEntry::last_timestamp, stream_.last_held, [this] { finish(); });
+    });
+  }
+
+  // `sequence` is at the end of an entry whose `bound` is its timestamp, unless the entry is a part of a block.
+  void find_timestamp(Sequence sequence, WallTime IndexEntry::*bound, std::optional<PacketTime>& result,
+                      const std::function<void()>& next_step) {
+    const IndexEntry* const entry = get_index().find_entry(sequence);
+    if (entry == nullptr || !entry->range.contains(sequence)) return next_step();
+    if (!entry->is_partial) {
+      result = {sequence, std::max(entry->*bound, not_before_)};
+      return next_step();
+    }
+    read_packets({sequence, sequence + 1}, [this, sequence, &result, next_step](const std::vector<PacketRun>& runs) {
+      if (!runs.empty()) result = {sequence, std::max((*runs.front().begin()).timestamp, not_before_)};
+      next_step();
+    });
+  }
+
+  // The client takes the held packets to have been searched, which those in a damaged block have not.
+  void finish() {
+    stream_.summary.held = stream_.summary.held.get_intersection(get_index().get_held());
+    on_done_(std::move(stream_));
+  }
+
+  ArchiveStore& store_;
   const ListRequest request_;
+  const WallTime not_before_;
   ListedStream stream_;
   const std::function<void(ListedStream)> on_done_;
 };
 
 }  // namespace
 
-void resolve_window(SegmentLog& log, const ListRequest& request, ListedStream stream,
-                    std::function<void(ListedStream)> on_done) {
-  std::make_shared<WindowSearch>(log, request, std::move(stream), std::move(on_done))->start();
+void search_times(ArchiveStore& store, const ListRequest& request, WallTime not_before, ListedStream stream,
+                  std::function<void(ListedStream)> on_done) {
+  std::make_shared<TimeSearch>(store, request, not_before, std::move(stream), std::move(on_done))->start();
 }
 
 }  // namespace feedrelay

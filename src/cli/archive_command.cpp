@@ -6,6 +6,7 @@
 #include "cli/option_checks.h"
 #include "cli/process_setup.h"
 #include "daemon/archive_host.h"
+#include "storage/device_id.h"
 
 namespace feedrelay {
 namespace {
@@ -28,8 +29,10 @@ ExitStatus run_archive_command(const ArchiveArguments& arguments) {
   }
   Result<std::unique_ptr<Disk>> disk = open_archive_disk(arguments.data_directory);
   if (!disk) return report_failure(ExitStatus::kBadUsage, {"--data-dir: " + disk.error().message});
-  const Result<> result =
-      run_archive(*setup, {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps)}, std::move(*disk));
+  const Result<uint64_t> device_id = read_device_id(arguments.data_directory);
+  if (!device_id) return report_failure(ExitStatus::kFailure, device_id.error());
+  const Result<> result = run_archive(
+      *setup, {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps), .device_id = *device_id}, std::move(*disk));
   return result ? ExitStatus::kSuccess : report_failure(ExitStatus::kFailure, result.error());
 }
 

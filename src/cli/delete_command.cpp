@@ -22,11 +22,17 @@ struct DeleteArguments {
 };
 
 struct DeleteSetup {
+  Authority authority;
   Credentials credentials;
   DeletionOptions options;
 };
 
-// The operator proves the right to delete with the key of any archive.
+// Only for the connections: the signature on the order is what authorizes a deletion. The key is never stored.
+Result<Credentials> issue_credentials(const Authority& authority, const std::string& feed) {
+  return authority.issue({.name = "operator", .grant = {.replay_feeds = {feed}}, .expiry = read_wall_clock() + 48h})
+      .and_then(Credentials::load);
+}
+
 Result<DeleteSetup> load_setup(const DeleteArguments& arguments) {
   if (const Result<> valid = check_feed_option(arguments.feed); !valid) return tl::unexpected(valid.error());
   if (arguments.selects_all == arguments.selection.has_bound())
@@ -36,14 +42,15 @@ Result<DeleteSetup> load_setup(const DeleteArguments& arguments) {
   const Result<NetworkConfig> config = load_network_config(arguments.config_path);
   if (!config) return tl::unexpected(config.error());
   DeletionOptions options{*selection, {}, !arguments.is_confirmed, from_seconds(arguments.selection.timeout_seconds)};
-  Result<Credentials> credentials = make_error("{} has no archives", arguments.config_path);
   for (const NodeConfig& node : config->nodes) {
-    if (node.role != Role::kArchive) continue;
-    options.archives.push_back({node.name, node.bulk_addresses});
-    if (!credentials) credentials = load_node_credentials(arguments.config_path, node.name);
+    if (node.role == Role::kArchive) options.archives.push_back({node.name, node.bulk_addresses});
   }
-  if (!credentials) return make_error("deleting needs an archive's key: {}", credentials.error().message);
-  return DeleteSetup{*credentials, options};
+  if (options.archives.empty()) return make_error("{} has no archives", arguments.config_path);
+  const Result<Authority> authority = load_authority(arguments.config_path);
+  if (!authority) return make_error("deleting needs the authority's key: {}", authority.error().message);
+  return issue_credentials(*authority, arguments.feed).map([&](const Credentials& credentials) {
+    return DeleteSetup{*authority, credentials, options};
+  });
 }
 
 ExitStatus run_delete(const DeleteArguments& arguments) {
@@ -52,7 +59,7 @@ ExitStatus run_delete(const DeleteArguments& arguments) {
   const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
   if (!network) return report_failure(ExitStatus::kFailure, network.error());
   EventLoop loop;
-  DeletionClient client(create_host_environment(**network, setup->credentials), setup->options);
+  DeletionClient client(create_host_environment(**network, setup->credentials), setup->authority, setup->options);
   const HostedNode hosted(loop, **network, client);
   while (!client.get_result()) loop.run_once();
 
@@ -69,7 +76,7 @@ ExitStatus run_delete(const DeleteArguments& arguments) {
 
 CommandAction define_command(CLI::App& command) {
   auto arguments = std::make_shared<DeleteArguments>();
-  command.add_option("--config", arguments->config_path, "The network.toml, with an archive's key in keys/ beside it")
+  command.add_option("--config", arguments->config_path, "The network.toml, with authority.toml beside it")
       ->type_name("FILE")
       ->required();
   command.add_option("--feed", arguments->feed, "The feed whose recording to delete")->type_name("NAME")->required();

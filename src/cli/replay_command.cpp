@@ -189,7 +189,7 @@ Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
   if (!profile) return tl::unexpected(profile.error());
   if (profile->archives.empty()) return make_error("{} names no archives, so it cannot replay", arguments.profile_path);
   ReplaySetup setup{
-      Credentials::load(profile->credentials).value(),
+      open_client_credentials(*profile, arguments.profile_path),
       {*selection, profile->archives, arguments.is_listing_only, from_seconds(arguments.selection.timeout_seconds)}};
   return open_outputs(arguments, setup).map([&] { return std::move(setup); });
 }

@@ -48,7 +48,7 @@ void LogIndex::remove_segment(uint64_t segment_number) {
 }
 
 void LogIndex::insert_entry(StreamIndex& stream, IndexEntry entry, SequenceRange range) {
-  entry.range = range;
+  entry.is_partial |= std::exchange(entry.range, range) != range;
   stream.entries_.emplace(range.end, entry);
   ++segments_.at(entry.segment_number).entry_count;
   ++entry_count_;
@@ -59,8 +59,8 @@ void LogIndex::add_block(uint64_t segment_number, const BlockSummary& block) {
   if (block.epoch_start) stream.epoch_start_ = block.epoch_start;
   const RangeSet parts = RangeSet{block.range}.get_difference(stream.held_);
   for (const SequenceRange& part : parts.get_ranges()) {
-    IndexEntry entry{{},         block.first_timestamp, block.last_timestamp, segment_number, block.offset,
-                     block.size, block.has_keyframe};
+    IndexEntry entry{block.range, block.first_timestamp, block.last_timestamp, segment_number, block.offset,
+                     block.size,  block.has_keyframe};
     // A part takes its bounds from its neighbours, which keeps the entries sorted by time.
     if (part.begin > block.range.begin) entry.first_timestamp = stream.find_entry(part.begin - 1)->last_timestamp;
     if (part.end < block.range.end) entry.last_timestamp = stream.find_entry(part.end)->first_timestamp;

@@ -13,13 +13,14 @@ namespace feedrelay {
 // The entries of a stream do not overlap, so `range` may be only a part of the block.
 struct IndexEntry {
   SequenceRange range;
-  // Bounds of the packets' timestamps.
+  // Bounds of the packets' timestamps, which are exact unless `is_partial`.
   WallTime first_timestamp;
   WallTime last_timestamp;
   uint64_t segment_number = 0;
   uint32_t offset = 0;
   uint32_t size = 0;
   bool has_keyframe = false;
+  bool is_partial = false;
 };
 
 class StreamIndex {
@@ -28,7 +29,9 @@ class StreamIndex {
   std::optional<Sequence> get_epoch_start() const { return epoch_start_; }
   // The first entry that ends after `sequence`.
   const IndexEntry* find_entry(Sequence sequence) const;
-  // The first entry whose last timestamp is not before `time`.
+  // One past the last held packet below `sequence`, or 0.
+  Sequence find_held_end(Sequence sequence) const { return held_.get_intersection({{0, sequence}}).get_bounds().end; }
+  // An entry whose last timestamp is not before `time`, while the packets of all earlier entries are. Null if all are.
   const IndexEntry* find_entry_at_time(WallTime time) const;
   // The last entry with a keyframe that begins before `sequence`, within a few minutes of recording.
   const IndexEntry* find_keyframe_entry(Sequence sequence) const;

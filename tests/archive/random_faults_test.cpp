@@ -1,4 +1,5 @@
-// Seeded sequences of crashes, partitions and disk faults. At most one disk has lost data at any time.
+// Seeded sequences of crashes, partitions, disk faults, deletions and replays, checked against a model. At most one
+// disk has lost data at any time.
 #include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
@@ -10,10 +11,52 @@ uint64_t count_difference(const EpochRanges& ranges, EpochRanges others) {
   return count;
 }
 
+// The model: the packets of `packets` that `selection` covers, by their true timestamps and keyframe flags.
+EpochRanges select_packets(const EpochRanges& packets, const Selection& selection) {
+  EpochRanges selected;
+  for (const auto& [epoch, ranges] : packets) {
+    if (ranges.is_empty() || selection.epoch.value_or(epoch) != epoch) continue;
+    if (selection.from && get_recorded_timestamp(ranges.get_bounds().end - 1) < *selection.from) continue;
+    RangeSet& result = selected[epoch];
+    bool has_keyframe = false;
+    for (const SequenceRange& range : ranges.get_ranges()) {
+      for (Sequence sequence = range.begin; sequence < range.end; ++sequence) {
+        const WallTime timestamp = get_recorded_timestamp(sequence);
+        if (selection.to && timestamp >= *selection.to) break;
+        if (selection.starts_at_keyframe && timestamp <= *selection.from &&
+            sequence % kRecordingKeyframeInterval == 0) {
+          has_keyframe = true;
+          result.clear();
+        }
+        if (has_keyframe || timestamp >= selection.from.value_or(timestamp))
+          result.add(SequenceRange{sequence, sequence + 1});
+      }
+    }
+  }
+  return selected;
+}
+
+void add_packets(EpochRanges& ranges, const EpochRanges& others) {
+  for (const auto& [epoch, set] : others) ranges[epoch].add(set);
+}
+
+EpochRanges subtract_packets(EpochRanges ranges, const EpochRanges& others) {
+  for (const auto& [epoch, set] : others) ranges[epoch].remove(set);
+  return ranges;
+}
+
+struct RunCounts {
+  uint64_t deletions = 0;
+  uint64_t complete_replays = 0;
+};
+
 class FaultRun {
  public:
-  FaultRun(uint64_t seed, bool ignores_syncs)
-      : cluster_(2 + seed % 4, seed), random_(cluster_.random), ignores_syncs_(ignores_syncs) {
+  FaultRun(uint64_t seed, bool ignores_syncs, bool has_deletions = false)
+      : cluster_(2 + seed % 4, seed),
+        random_(cluster_.random),
+        ignores_syncs_(ignores_syncs),
+        has_deletions_(has_deletions) {
     cluster_.network.one_way_delay = random_.draw_duration(1ms, 100ms);
     cluster_.loss_fraction = random_.draw_fraction() * 0.05;
     cluster_.live_loss_fraction = random_.draw_fraction() * 0.01;
@@ -25,6 +68,7 @@ class FaultRun {
     heal();
     for (int step = 0; step < 24; ++step) {
       inject_fault(random_.draw_index(cluster_.archives.size()));
+      if (has_deletions_ && random_.draw_index(2) == 0) use_recording();
       cluster_.publish_for(random_.draw_duration(0s, 2s));
       if (random_.draw_index(4) == 0) heal();
     }
@@ -33,11 +77,17 @@ class FaultRun {
     const ReplayRecord replay = cluster_.replay();
     if (!ignores_syncs_) {
       EXPECT_TRUE(is_drained);
-      EXPECT_EQ(count_difference(cluster_.published, cluster_.saved), 0U);
-      EXPECT_TRUE(replay.is_complete());
+      EXPECT_EQ(count_difference(subtract_packets(cluster_.published, possibly_deleted_), cluster_.saved), 0U);
+      EXPECT_EQ(count_difference(replay.gaps, possibly_deleted_), 0U);
+      EXPECT_TRUE(replay.listing.problems.empty());
+      EXPECT_TRUE(replay.is_complete() || !replay.gaps.empty() || replay.packets.empty());
+      expect_no_deleted_packets(replay);
+      for (int count = 0; count < 3 && has_deletions_; ++count) check_exact_replay(replay.packets);
     }
-    return count_difference(cluster_.saved, replay.packets);
+    return count_difference(subtract_packets(cluster_.saved, possibly_deleted_), replay.packets);
   }
+
+  const RunCounts& get_counts() const { return counts_; }
 
  private:
   void inject_fault(size_t index) {
@@ -73,7 +123,7 @@ class FaultRun {
         old_disks_[index] = std::make_shared<SimulatedFileSystem>(*host.file_system);
         return;
       default:
-        return check_replay();
+        return check_replay({TestCluster::kFeed});
     }
   }
 
@@ -99,14 +149,67 @@ class FaultRun {
     cluster_.start_archive(index);
   }
 
-  // Whatever is broken, a replay that claims to be complete has everything that was saved when it began.
-  void check_replay() {
+  // Times are on a packet's timestamp or between two. Most ranges are short, so that deletions split blocks.
+  Selection draw_selection(bool allows_keyframe) {
+    const Sequence end = cluster_.published[cluster_.epoch].get_bounds().end;
+    const auto draw_time = [&](Sequence sequence) {
+      return get_recorded_timestamp(sequence) + static_cast<int64_t>(random_.draw_index(2)) * 1ms;
+    };
+    const Sequence first = random_.draw_index(end + 1);
+    const uint64_t kind = random_.draw_index(8);
+    Selection selection{TestCluster::kFeed, draw_time(first),
+                        draw_time(first + 1 + random_.draw_index(kind < 5 ? 30 : 600))};
+    if (kind == 0) selection = {TestCluster::kFeed, std::nullopt, draw_time(first / 8)};
+    if (kind == 1) selection = {TestCluster::kFeed, draw_time(end - first / 8)};
+    if (kind == 2) selection.epoch = cluster_.epoch;
+    selection.starts_at_keyframe = allows_keyframe && selection.from && random_.draw_index(2) == 0;
+    return selection;
+  }
+
+  // The client may reach only some of the archives.
+  void use_recording() {
+    if (random_.draw_index(2) == 0)
+      cluster_.archives_hidden_from_client = {random_.draw_index(cluster_.archives.size())};
+    random_.draw_index(2) == 0 ? check_deletion(draw_selection(false)) : check_replay(draw_selection(true));
+    cluster_.archives_hidden_from_client.clear();
+  }
+
+  // A deletion that fails may still take effect.
+  void check_deletion(const Selection& selection) {
     const EpochRanges saved = cluster_.saved;
+    add_packets(possibly_deleted_, select_packets(cluster_.published, selection));
+    if (cluster_.delete_packets(selection).error) return;
+    add_packets(deleted_, select_packets(saved, selection));
+    ++counts_.deletions;
+  }
+
+  void expect_no_deleted_packets(const ReplayRecord& record) const {
+    EXPECT_EQ(count_difference(deleted_, record.packets), count_difference(deleted_, {}));
+  }
+
+  // Whatever is broken, a replay that claims to be complete has every selected packet that was saved when it began.
+  void check_replay(const Selection& selection) {
+    const EpochRanges saved = subtract_packets(cluster_.saved, possibly_deleted_);
     ReplayRecord record;
-    cluster_.replay(record, {.selection = {TestCluster::kFeed}, .timeout = 3s});
-    if (record.is_complete() && !ignores_syncs_) {
-      EXPECT_EQ(count_difference(saved, record.packets), 0U);
-    }
+    cluster_.replay(record, {.selection = selection, .timeout = 3s});
+    if (!record.is_complete() || ignores_syncs_) return;
+    ++counts_.complete_replays;
+    expect_no_deleted_packets(record);
+    // The keyframe depends on which unsaved packets have arrived, so the replay's own packets count as recorded.
+    EpochRanges recorded = saved;
+    add_packets(recorded, record.packets);
+    EXPECT_EQ(count_difference(select_packets(recorded, selection), record.packets), 0U);
+    if (selection.starts_at_keyframe) return;
+    EXPECT_EQ(count_difference(record.packets, select_packets(recorded, selection)), 0U);
+  }
+
+  // Without faults, a replay returns exactly what the model selects of `recorded`.
+  void check_exact_replay(const EpochRanges& recorded) {
+    const Selection selection = draw_selection(true);
+    const ReplayRecord record = cluster_.replay(selection);
+    const EpochRanges expected = select_packets(recorded, selection);
+    EXPECT_EQ(count_difference(expected, record.packets), 0U);
+    EXPECT_EQ(count_difference(record.packets, expected), 0U);
   }
 
   void heal() {
@@ -123,17 +226,38 @@ class FaultRun {
   TestCluster cluster_;
   Random& random_;
   const bool ignores_syncs_;
+  const bool has_deletions_;
+  EpochRanges possibly_deleted_;  // Selected by any deletion.
+  EpochRanges deleted_;           // Saved, and then selected by a deletion that succeeded.
+  RunCounts counts_;
   std::map<size_t, std::shared_ptr<SimulatedFileSystem>> old_disks_;
   bool has_lost_disk_ = false;
 };
 
 // To run other seeds: --gtest_repeat=N --gtest_shuffle. Each repetition then prints its --gtest_random_seed.
+uint64_t get_first_seed() {
+  return testing::GTEST_FLAG(shuffle) ? 100 * testing::UnitTest::GetInstance()->random_seed() : 0;
+}
+
 TEST(RandomFaults, EveryPacketIsSavedAndNoSavedPacketIsLost) {
-  const uint64_t first_seed = testing::GTEST_FLAG(shuffle) ? 100 * testing::UnitTest::GetInstance()->random_seed() : 0;
+  const uint64_t first_seed = get_first_seed();
   for (uint64_t seed = first_seed; seed < first_seed + 12; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     EXPECT_EQ(FaultRun(seed, false).run(), 0U);
   }
+}
+
+TEST(RandomFaults, DeletionsAndReplaysByTimeMatchTheModel) {
+  RunCounts totals;
+  for (uint64_t seed = get_first_seed(); seed < get_first_seed() + 8; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    FaultRun run(seed, false, true);
+    EXPECT_EQ(run.run(), 0U);
+    totals.deletions += run.get_counts().deletions;
+    totals.complete_replays += run.get_counts().complete_replays;
+  }
+  EXPECT_GT(totals.deletions, 0U);
+  EXPECT_GT(totals.complete_replays, 0U);
 }
 
 TEST(RandomFaults, SavedPacketsAreLostWithoutSyncs) {

@@ -45,12 +45,17 @@ TEST_F(Repair, RebuildsEveryDiskInTurn) {
   EXPECT_EQ(cluster_.replay().packets, cluster_.published);
 }
 
-TEST_F(Repair, VouchesAgainAfterAllArchivesLosePowerTogether) {
+// Until the third archive is back, the others cannot tell this from a restored snapshot.
+TEST_F(Repair, ServesEverythingAfterAllArchivesLosePowerAndVouchesOnceAllHaveReturned) {
   for (size_t index = 0; index < 3; ++index) cluster_.kill_archive(index, true);
   for (size_t index = 0; index < 2; ++index) cluster_.start_archive(index);
   const ReplayRecord replay = cluster_.replay();
-  EXPECT_TRUE(replay.is_complete());
+  EXPECT_EQ(replay.result->outcome, ReplayOutcome::kIncomplete);
   EXPECT_EQ(replay.packets, cluster_.published);
+  cluster_.start_archive(2);
+  cluster_.run_for(5s);
+  cluster_.kill_archive(2);
+  EXPECT_TRUE(cluster_.replay().is_complete());
 }
 
 TEST_F(Repair, AnOldDiskServesWhatItHasAndVouchesForNothingAlone) {
@@ -129,13 +134,30 @@ TEST_F(Repair, DeletingWorksOnFullDisks) {
   EXPECT_LT(cluster_.archives[0].file_system->get_used_bytes(), 20'000U);
 }
 
-TEST_F(Repair, OnlyAnArchivesKeyDeletesAndOnlyWithAQuorum) {
-  EXPECT_TRUE(cluster_.delete_packets({TestCluster::kFeed}, make_client_identity("archive-0")).error);
-  EXPECT_TRUE(cluster_.delete_packets({TestCluster::kFeed}, make_node_identity("edge-0")).error);
-  cluster_.kill_archive(1);
-  cluster_.kill_archive(2);
-  EXPECT_TRUE(cluster_.delete_packets({TestCluster::kFeed}).error);
-  EXPECT_EQ(cluster_.count_stored_packets(0), kPacketCount);
+TEST(Vouching, AnEmptyOrOldDiskDoesNotVouchBesideAPeerThatMissedTheRecording) {
+  for (const bool is_empty : {false, true}) {
+    TestCluster cluster;
+    cluster.start_publisher();
+    cluster.publish_for(2s);
+    cluster.run_for(12s);
+    const SimulatedFileSystem snapshot = is_empty ? SimulatedFileSystem(1) : *cluster.archives[0].file_system;
+    cluster.wipe_archive(2);
+    cluster.publish_for(2s);
+    ASSERT_TRUE(cluster.wait_until_saved());
+    cluster.kill_publisher();
+    cluster.kill_archive(1);
+    cluster.restore_archive(0, snapshot);
+    cluster.restore_archive(2, snapshot);
+    cluster.start_publisher();
+    cluster.publish_for(2s);
+    EXPECT_TRUE(cluster.wait_until_saved());
+    EXPECT_EQ(cluster.replay().result->outcome, ReplayOutcome::kIncomplete);
+    EXPECT_TRUE(cluster.delete_packets({TestCluster::kFeed}).error);
+    cluster.start_archive(1);
+    const ReplayRecord replay = cluster.replay();
+    EXPECT_TRUE(replay.is_complete());
+    EXPECT_EQ(replay.packets, cluster.published);
+  }
 }
 
 TEST(Placement, RebuildsALostArchivesCopiesOnAnother) {
@@ -165,13 +187,6 @@ TEST(Placement, ReplacesAnArchiveThatAnswersAndCannotWrite) {
   cluster.publish_for(20s);
   cluster.run_for(5s);
   EXPECT_EQ(cluster.count_stored_packets(static_cast<size_t>(spare - cluster.archives.begin())), 4000U);
-}
-
-TEST(Placement, AnInventoryWithoutItsLastFieldIsFromAWritableArchive) {
-  Buffer message = encode_message(InventoryReply{.is_writable = false});
-  EXPECT_FALSE(decode_message<InventoryReply>(message).value().is_writable);
-  message.pop_back();
-  EXPECT_TRUE(decode_message<InventoryReply>(message).value().is_writable);
 }
 
 TEST(Placement, SpreadsFeedsEvenlyOverDistinctRegions) {

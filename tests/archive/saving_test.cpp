@@ -120,17 +120,6 @@ TEST(Saving, ReportsNothingWithOneArchive) {
   EXPECT_EQ(cluster.replay().packets, cluster.published);
 }
 
-TEST(Saving, DoesNotCountOneDiskTwice) {
-  TestCluster cluster(2);
-  cluster.kill_archive(1);
-  cluster.archives[1].file_system = std::make_shared<SimulatedFileSystem>(*cluster.archives[0].file_system);
-  cluster.start_archive(1);
-  cluster.start_publisher();
-  cluster.publish_for(5s);
-  EXPECT_GT(cluster.count_stored_packets(1), 900U);
-  EXPECT_TRUE(cluster.saved.empty());
-}
-
 TEST(Saving, DoesNotCountAnAcknowledgementFromAWipedDisk) {
   TestCluster cluster(2);
   cluster.kill_archive(1);

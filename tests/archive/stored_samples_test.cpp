@@ -8,6 +8,7 @@
 #include "archive/spool.h"
 #include "storage/simulated_disk.h"
 #include "tests/support/temporary_directory.h"
+#include "tests/support/test_credentials.h"
 #include "tests/support/test_recording.h"
 
 namespace feedrelay {
@@ -63,7 +64,6 @@ TEST_F(StoredSamples, OpensAVersion1Archive) {
   EXPECT_EQ(read_intact_packets(store, kOtherStream), (RangeSet{{kHighSequence, kHighSequence + 4}}));
   EXPECT_EQ(store.get_knowledge(kStream).deleted, (RangeSet{{2, 3}}));
   EXPECT_EQ(store.get_knowledge(kStream).epoch_start, 0U);
-  EXPECT_TRUE(store.check_peer_mark("archive-1", {.mark = {7, 99}}));
   EXPECT_EQ(store.get_log().get_counters().damaged_blocks, 0U);
 }
 
@@ -88,16 +88,30 @@ TEST_F(StoredSamples, OpensAVersion1Spool) {
   EXPECT_EQ(read_intact_packets(spool, kStream), (RangeSet{{0, 6}}));
 }
 
+TEST_F(StoredSamples, AVersion1DeletionSurvivesTheRewritingOfTheManifest) {
+  DeletionOrder order{.feed = kStream.feed, .ranges = {{kStream.epoch, {6, 7}}}};
+  order.sign(get_test_authority());
+  {
+    ArchiveStore store(open_sample("archive-v1"), 1 << 20, 99);
+    wait_until(store, [&] { return store.is_open(); });
+    ASSERT_TRUE(store.add_order(order, issue_credentials(make_node_identity("archive"))));
+    wait_until(store, [&] { return store.are_deletions_synced(); });
+  }
+  ArchiveStore store(open_archive_disk(directory_.get_path()).value(), 1 << 20, 100);
+  wait_until(store, [&] { return store.is_open(); });
+  EXPECT_EQ(read_intact_packets(store, kStream), (RangeSet{{0, 2}, {3, 6}, {7, 8}}));
+}
+
 TEST(Manifest, SurvivesDamageToOneCopyAndRefusesALaterVersion) {
   SimulatedFileSystem file_system(1);
   for (int attempt = 0; attempt < 200; ++attempt) {
-    ASSERT_TRUE(save_manifest(file_system, {42}) && file_system.corrupt_bytes(100));
-    EXPECT_EQ(load_manifest(file_system)->manifest.value().disk_id, 42U);
+    ASSERT_TRUE(save_manifest(file_system, {{{kStream, {{4, 42}}}}}) && file_system.corrupt_bytes(100));
+    EXPECT_EQ(load_manifest(file_system)->manifest.value().unsigned_deletions.at(0).ranges, (RangeSet{{4, 42}}));
   }
   Buffer later;
-  append_frame(later, uint32_t{2}, {});
+  append_frame(later, uint32_t{3}, {});
   ASSERT_TRUE(file_system.remove("manifest") && file_system.write("manifest", 0, later, Durability::kSynced));
-  EXPECT_NE(load_manifest(file_system).error().message.find("format version 2"), std::string::npos);
+  EXPECT_NE(load_manifest(file_system).error().message.find("format version 3"), std::string::npos);
 }
 
 TEST(SpoolDirectory, IsPrivateToItsNetworkFeedAndProcessAndPrefersLeftoverPackets) {

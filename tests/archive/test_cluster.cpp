@@ -68,7 +68,9 @@ bool TestCluster::filter_datagram(const SentDatagram& datagram) {
     return host.addresses[0].ip == datagram.source.ip || host.addresses[0].ip == datagram.destination.ip;
   };
   const auto cuts = [&](const ArchiveHost& archive) { return archive.is_cut_off && touches(*archive.host); };
-  return !(is_publisher_cut_off && touches(publisher_host_)) && std::ranges::none_of(archives, cuts) &&
+  const auto is_hidden = [&](size_t index) { return touches(client_host_) && touches(*archives[index].host); };
+  return std::ranges::none_of(archives_hidden_from_client, is_hidden) &&
+         !(is_publisher_cut_off && touches(publisher_host_)) && std::ranges::none_of(archives, cuts) &&
          random.draw_fraction() >= loss_fraction;
 }
 
@@ -80,7 +82,7 @@ void TestCluster::start_archive(size_t index) {
   ArchiveHost& host = archives[index];
   const ArchiveOptions options{
       [&host](Instant, const std::vector<std::string>& feeds) { host.is_recording = !feeds.empty(); }, 400'000,
-      ArchiveOptions{}.scrub_rate, max_epochs_per_feed};
+      ArchiveOptions{}.scrub_rate, max_epochs_per_feed, host.device_id};
   host.archive = std::make_unique<Archive>(make_host_environment(*host.host, host.credentials), config, options,
                                            make_simulated_disk(host.file_system));
   host.host->node = host.archive.get();
@@ -97,6 +99,13 @@ void TestCluster::kill_archive(size_t index, bool loses_power) {
 void TestCluster::wipe_archive(size_t index) {
   kill_archive(index);
   archives[index].file_system = std::make_shared<SimulatedFileSystem>(random.draw_bits());
+}
+
+void TestCluster::restore_archive(size_t index, const SimulatedFileSystem& disk) {
+  auto copy = std::make_shared<SimulatedFileSystem>(disk);
+  kill_archive(index);
+  archives[index].file_system = std::move(copy);
+  start_archive(index);
 }
 
 void TestCluster::start_publisher(const Grant& grant, uint64_t max_spool_bytes) {
@@ -166,10 +175,10 @@ ReplayRecord TestCluster::replay(const Selection& selection) {
   return record;
 }
 
-DeletionResult TestCluster::delete_packets(const Selection& selection, const std::optional<Identity>& identity) {
-  DeletionClient client(
-      make_host_environment(client_host_, identity ? issue_credentials(*identity) : archives[0].credentials),
-      {selection, contacts_});
+DeletionResult TestCluster::delete_packets(const Selection& selection, const Authority& authority,
+                                           const Identity& identity) {
+  DeletionClient client(make_host_environment(client_host_, issue_credentials(identity)), authority,
+                        {selection, contacts_});
   client_host_.node = &client;
   EXPECT_TRUE(run_until([&] { return client.get_result().has_value(); }, 1min));
   client_host_.node = nullptr;

@@ -51,6 +51,7 @@ class TestCluster {
     bool is_recording = false;
     bool has_live_path = true;
     bool is_cut_off = false;
+    std::optional<uint64_t> device_id;
   };
 
   // Archives take turns among three regions, and have two paths each. All are running.
@@ -76,7 +77,10 @@ class TestCluster {
 
   void replay(ReplayRecord& record, ReplayOptions options = {}, const Grant& grant = {{}, {}, {"*"}});
   ReplayRecord replay(const Selection& selection = {kFeed});
-  DeletionResult delete_packets(const Selection& selection, const std::optional<Identity>& identity = {});
+  DeletionResult delete_packets(const Selection& selection, const Authority& authority = get_test_authority(),
+                                const Identity& identity = make_client_identity("operator"));
+  // Kills the archive, and starts it on a copy of `disk`.
+  void restore_archive(size_t index, const SimulatedFileSystem& disk);
 
   TestNetwork network;
   Random random;
@@ -91,6 +95,7 @@ class TestCluster {
   double loss_fraction = 0;           // Of bulk datagrams.
   double live_loss_fraction = 0;      // For good.
   uint64_t sent_bytes = 0;
+  std::set<size_t> archives_hidden_from_client;
   size_t max_epochs_per_feed = ArchiveOptions{}.max_epochs_per_feed;  // For archives that start later.
 
  private:

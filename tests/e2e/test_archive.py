@@ -239,6 +239,33 @@ def test_deleted_packets_are_a_gap_and_stay_deleted(network, recording):
     assert [(gap["first_sequence"], gap["last_sequence"]) for gap in read_events(events_path, "gap")] == [(100, 199)]
 
 
+def test_deleting_needs_the_authority_and_no_archives_key(network, recording):
+    command = ["delete", "--config", network.config_path, "--feed", "feed-0", "--last-sequence", 99, "--yes"]
+    authority_path = (network.directory / "authority.toml").rename(network.directory / "moved.toml")
+    assert "authority" in run_feedrelay(*command, expected_status=2).stderr
+    authority_path.rename(network.directory / "authority.toml")
+    shutil.rmtree(network.directory / "keys")
+    run_feedrelay(*command)
+    assert recording.replay_bytes() == b"".join(recording.payloads[100:])
+
+
+def test_archives_on_one_disk_are_one_copy_unless_all_addresses_are_loopback(network):
+    # The edge is never started, and neither archives nor publishers send to an edge.
+    network.edit_config(f"{network.host}:7302", "192.0.2.1:7302")
+    recording = Recording(network)
+    network.start_nodes(*ARCHIVES)
+    recording.start_publisher(expected_event="queued")
+    recording.send_packets(100)
+    wait_until(lambda: "same disk" in network.read_log("archive-east"), "the archive raises an alarm")
+    wait_until(lambda: read_events(recording.events_path, "alarm"), "saving lags")
+    assert all(recording.get_status(name)["fetched_packets"] == 100 for name in ARCHIVES)
+    assert recording.count_saved_packets() == 0
+    network.edit_config("192.0.2.1", network.host)
+    for name in ARCHIVES:
+        network.processes[name].send_signal(signal.SIGHUP)
+    recording.wait_until_saved()
+
+
 def test_paces_a_network_output_and_fills_a_pipe(network, recording):
     command = [FEEDRELAY, "replay", "--profile", recording.holder, "--feed", "feed-0", "--output"]
     assert subprocess.run([*command, "-"], capture_output=True, check=True).stdout == b"".join(recording.payloads)

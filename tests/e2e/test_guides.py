@@ -78,6 +78,7 @@ def create_hosts(shell):
         ips = {address.split(":")[0] for address in node["addresses"] + node.get("bulk_addresses", [])}
         commands = [
             f"mkdir -p hosts/{name}/etc/feedrelay hosts/{name}/var/lib/feedrelay",
+            f"mount -t tmpfs tmpfs hosts/{name}/var/lib/feedrelay",  # Archives on one disk count as one copy.
             f"ip netns add {name}",
             f"ip link add {name} up master switch type veth peer name uplink netns {name}",
             *(f"ip -n {name} link set {link} up" for link in ("lo", "uplink")),

@@ -40,8 +40,8 @@ void check_listing(Bytes message) {
 
 void run_steps(Bytes input) {
   static const Credentials kCredentials = issue_credentials(make_node_identity("archive"));
-  static const auto kConfig =
-      std::make_shared<const NetworkConfig>(NetworkConfig{.nodes = {{"archive", Role::kArchive}}, .feeds = {{"a"}}});
+  static const auto kConfig = std::make_shared<const NetworkConfig>(
+      NetworkConfig{.nodes = {{"archive", Role::kArchive}}, .feeds = {{"a", "venue", DataRate::from_mbps(1)}}});
   SilentConnection connection(kCredentials);
   Endpoint endpoint(connection.get_environment());
   ArchiveStore store(make_simulated_disk(std::make_shared<SimulatedFileSystem>(1)), 1 << 20, 1);
@@ -49,9 +49,17 @@ void run_steps(Bytes input) {
   for (; !store.is_open(); now = store.poll(now)) store.run_completions(now);
   store.store_packets({"a", EpochId{1}}, make_recorded_run(EpochId{1}, {0, 5}));
   BackfillLedger ledger;
-  ReplicaSet replicas("archive", endpoint, store, ledger);
+  ReplicaSet replicas(kCredentials, endpoint, store, ledger);
   replicas.set_config(now, *kConfig);
-  SessionContext context{store, ledger, replicas, kConfig, [](const StreamKey&) { return std::nullopt; }};
+  ledger.quotas.set_feeds(kConfig->feeds);
+  const uint64_t disk_id = 1;
+  SessionContext context{store,
+                         ledger,
+                         replicas,
+                         kConfig,
+                         connection.get_environment(),
+                         disk_id,
+                         [](const StreamKey&) { return std::nullopt; }};
   ArchiveSession session(now, connection, context);
 
   uint64_t message_id = 0;

@@ -1,0 +1,23 @@
+#include "archive/deletion_order.h"
+
+#include "wire/codec.h"
+
+namespace feedrelay {
+namespace {
+
+// The label separates these signatures from the authority's others.
+Buffer encode_signed_bytes(const DeletionOrder& order) {
+  Buffer bytes;
+  MessageWriter{bytes}(std::string("feedrelay deletion"), order.feed, order.from, order.to, order.ranges);
+  return bytes;
+}
+
+}  // namespace
+
+void DeletionOrder::sign(const Authority& authority) { signature = authority.sign_bytes(encode_signed_bytes(*this)); }
+
+bool DeletionOrder::verify_signature(const Credentials& credentials) const {
+  return credentials.verify_authority_signature(encode_signed_bytes(*this), signature);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,19 @@
+// Identifies the disk that holds a directory.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "base/error.h"
+
+namespace feedrelay {
+
+// Equal for the directories on one disk of one running kernel, across its partitions, logical volumes and containers.
+// A file system without a block device of its own, such as tmpfs, counts as a disk. The value changes with each boot.
+Result<uint64_t> read_device_id(const std::filesystem::path& directory);
+
+// Follows partitions and stacked devices from `device`, a directory of sysfs, to a whole disk. Of several, as under
+// RAID, it takes the first by name. Returns `device` if that does not exist.
+std::filesystem::path find_underlying_disk(const std::filesystem::path& device);
+
+}  // namespace feedrelay

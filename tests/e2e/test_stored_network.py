@@ -1,0 +1,67 @@
+"""A whole network's files, as the first release (commit 2641e3d) wrote them, still work. Never change the sample.
+
+Its certificates expire in 2126. Its archives saved packets 0 to 99 of one epoch, of which 0 to 9 were then deleted, and
+packets 100 to 149 are only in the spool of a killed publisher. The grant of revoked.toml is revoked in network.toml.
+"""
+
+import shutil
+import socket
+
+import pytest
+from live_feed import Subscription
+from local_network import REPOSITORY, read_events, run_feedrelay, wait_until
+
+SAMPLE_DIRECTORY = REPOSITORY / "tests/archive/samples/network-v1"
+INPUT_PORT = 7990
+
+
+def make_payloads(begin, end):
+    return [b"packet %08d\n" % index for index in range(begin, end)]
+
+
+def replay_feed(network, profile_name="holder.toml", expected_status=0):
+    output_path = network.directory / "replay.bin"
+    options = ["--profile", network.directory / profile_name, "--feed", "feed-0", "--output", output_path]
+    run_feedrelay("replay", *options, expected_status=expected_status)
+    return output_path.read_bytes().splitlines(keepends=True) if output_path.exists() else []
+
+
+@pytest.fixture
+def stored_network(network):
+    shutil.rmtree(network.directory)
+    shutil.copytree(SAMPLE_DIRECTORY, network.directory)
+    for name in ("network.toml", "venue.toml", "holder.toml", "revoked.toml"):
+        path = network.directory / name
+        path.write_text(path.read_text().replace("127.0.0.1", network.host))
+    network.start_nodes()
+    return network
+
+
+def test_the_stored_recording_spool_keys_and_profiles_work(stored_network):
+    network, directory = stored_network, stored_network.directory
+    assert replay_feed(network, "revoked.toml", expected_status=3) == []
+    assert replay_feed(network) == make_payloads(10, 100)
+
+    events_path = directory / "publisher.jsonl"
+    options = ["--profile", directory / "venue.toml", "--feed", "feed-0", "--events", events_path]
+    options += ["--input", f"udp://{network.host}:{INPUT_PORT}", "--spool-dir", directory / "spool"]
+    network.start_process("publisher", "publish", *options)
+    wait_until(lambda: read_events(events_path, "ready"), "the feed is ready")
+    wait_until(lambda: any(e["last_sequence"] == 149 for e in read_events(events_path, "saved")), "the spool is saved")
+    assert replay_feed(network) == make_payloads(10, 150)
+
+    network.grant_profile("new", "--region", "west", "--feeds", "*")
+    run_feedrelay("delete", "--config", network.config_path, "--feed", "feed-0", "--last-sequence", 19, "--yes")
+    for name in ("archive-east", "archive-west"):
+        network.stop_process(name)
+    network.start_nodes("archive-east", "archive-west")
+    assert replay_feed(network, "new.toml") == make_payloads(20, 150)
+
+    subscription = Subscription(network, "subscriber", profile_path=directory / "holder.toml").start_subscriber()
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+
+        def send_packet_and_check_output():
+            sender.sendto(b"%01316d" % 7, (network.host, INPUT_PORT))
+            return 7 in subscription.read_numbers()
+
+        wait_until(send_packet_and_check_output, "a live packet is released")
