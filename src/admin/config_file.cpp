@@ -211,8 +211,7 @@ std::string format_network_config(const NetworkConfig& config) {
   }
   for (const std::string& serial : config.revoked_serials)
     text += fmt::format("\n[[revocations]]\nserial = {}\n", quote_toml_string(serial));
-  for (const Revocation& revocation : config.revocations) text += format_signed_revocation(revocation);
-  return text;
+  return text + format_signed_revocations(config.revocations);
 }
 
 Duration read_delay(const TomlValue& value) {

@@ -5,6 +5,7 @@
 #include "admin/config_values.h"
 #include "admin/revocation_file.h"
 #include "admin/text_file.h"
+#include "security/revocation_list.h"
 
 namespace feedrelay {
 namespace {
@@ -50,8 +51,13 @@ Result<Profile> parse_profile(std::string_view text, std::string file_name) {
     Profile profile{.credentials = read_credentials(root["credentials"]),
                     .ingests = read_contacts(root["ingests"]),
                     .gateways = read_contacts(root["gateways"]),
-                    .archives = read_contacts(root["archives"])};
-    root["credentials"].check(Credentials::load(profile.credentials));
+                    .archives = read_contacts(root["archives"]),
+                    .revocations = read_signed_revocations(root["revocations"])};
+    if (const Result<Credentials> credentials = Credentials::load(profile.credentials)) {
+      root["revocations"].check(credentials->get_revocations().add_entries(profile.revocations));
+    } else {
+      root["credentials"].reject(credentials.error().message);
+    }
     return document.finish().map([&] { return std::move(profile); });
   });
 }
@@ -62,6 +68,7 @@ Result<Profile> load_profile(const std::filesystem::path& path) {
 
 Credentials open_client_credentials(const Profile& profile, const std::filesystem::path& path) {
   Credentials credentials = Credentials::load(profile.credentials).value();
+  FEEDRELAY_CHECK(credentials.get_revocations().add_entries(profile.revocations));
   open_revocation_cache(credentials, path);
   return credentials;
 }
@@ -69,7 +76,8 @@ Credentials open_client_credentials(const Profile& profile, const std::filesyste
 std::string format_profile(const Profile& profile) {
   return "# A feedrelay client profile. It holds a private key: keep it secret.\n" +
          format_contacts("ingests", profile.ingests) + format_contacts("gateways", profile.gateways) +
-         format_contacts("archives", profile.archives) + format_credentials(profile.credentials);
+         format_contacts("archives", profile.archives) + format_signed_revocations(profile.revocations) +
+         format_credentials(profile.credentials);
 }
 
 Result<> save_profile(const std::filesystem::path& path, const Profile& profile) {

@@ -11,7 +11,7 @@
 
 namespace feedrelay {
 
-// Also checks the credentials, so that Credentials::load(profile.credentials) succeeds.
+// Also checks the credentials and the revocations, so that Credentials::load(profile.credentials) succeeds.
 Result<Profile> parse_profile(std::string_view text, std::string file_name);
 Result<Profile> load_profile(const std::filesystem::path& path);
 // The credentials of `profile`, which was loaded from `path`, with their revocation cache open.

@@ -32,11 +32,16 @@ Result<Signature> parse_signature(const std::string& text) {
   return signature;
 }
 
+std::string format_signed_revocation(const Revocation& revocation) {
+  return fmt::format("\n[[revocations]]\nserial = {}\nstate = \"{}\"\nnode = {}\nversion = {}\nsignature = \"{}\"\n",
+                     quote_toml_string(revocation.serial), get_state_name(revocation.state), revocation.concerns_node,
+                     revocation.version,
+                     absl::Base64Escape(std::string(revocation.signature.begin(), revocation.signature.end())));
+}
+
 Result<> load_cache(const std::filesystem::path& path, RevocationList& list) {
   return TomlDocument::load(path).and_then([&](const TomlDocument& document) {
-    std::vector<Revocation> entries;
-    for (const TomlValue& table : document.get_root()["revocations"].get_elements())
-      entries.push_back(read_signed_revocation(table));
+    const std::vector<Revocation> entries = read_signed_revocations(document.get_root()["revocations"]);
     return document.finish().and_then([&] { return list.add_entries(entries); });
   });
 }
@@ -62,8 +67,8 @@ class CacheWriter {
 
   void write_pending_entries() {
     while (const std::optional<std::vector<Revocation>> entries = take_pending_entries()) {
-      std::string text = "# The revocations that this feedrelay node or client has received.\n";
-      for (const Revocation& entry : *entries) text += format_signed_revocation(entry);
+      const std::string text =
+          "# The revocations that this feedrelay node or client has received.\n" + format_signed_revocations(*entries);
       if (const Result<> written = replace_text_file(path_, text); !written) {
         spdlog::warn("revocations are not kept across a restart: {}; set STATE_DIRECTORY to a writable directory",
                      written.error().message);
@@ -100,11 +105,16 @@ Revocation read_signed_revocation(const TomlValue& table) {
           .signature = signature.check(parse_signature(signature.get_string()))};
 }
 
-std::string format_signed_revocation(const Revocation& revocation) {
-  return fmt::format("\n[[revocations]]\nserial = {}\nstate = \"{}\"\nnode = {}\nversion = {}\nsignature = \"{}\"\n",
-                     quote_toml_string(revocation.serial), get_state_name(revocation.state), revocation.concerns_node,
-                     revocation.version,
-                     absl::Base64Escape(std::string(revocation.signature.begin(), revocation.signature.end())));
+std::vector<Revocation> read_signed_revocations(const TomlValue& array) {
+  std::vector<Revocation> revocations;
+  for (const TomlValue& table : array.get_elements()) revocations.push_back(read_signed_revocation(table));
+  return revocations;
+}
+
+std::string format_signed_revocations(std::span<const Revocation> revocations) {
+  std::string text;
+  for (const Revocation& revocation : revocations) text += format_signed_revocation(revocation);
+  return text;
 }
 
 void open_revocation_cache(const Credentials& credentials, const std::filesystem::path& key_path) {

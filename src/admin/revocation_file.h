@@ -2,8 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "admin/toml_reader.h"
 #include "security/credentials.h"
@@ -16,9 +18,10 @@ Result<std::string> parse_serial(std::string_view text);
 // "resumed", "suspended" or "revoked".
 std::string_view get_state_name(CertificateState state);
 
-// Does not verify the signature.
+// These do not verify the signatures.
 Revocation read_signed_revocation(const TomlValue& table);
-std::string format_signed_revocation(const Revocation& revocation);
+std::vector<Revocation> read_signed_revocations(const TomlValue& array);
+std::string format_signed_revocations(std::span<const Revocation> revocations);
 
 // Adds the entries of the cache file to the list of `credentials`, and from then on rewrites the file in the background
 // when the list changes. The file is KEY_FILE.revocations, in $STATE_DIRECTORY if that is set and otherwise beside

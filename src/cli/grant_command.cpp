@@ -77,6 +77,7 @@ Result<Profile> collect_contacts(const NetworkConfig& config, const GrantOptions
       profile.archives.push_back({node.name, node.bulk_addresses});
     }
   }
+  std::ranges::copy_if(config.revocations, std::back_inserter(profile.revocations), &Revocation::concerns_node);
   return profile;
 }
 

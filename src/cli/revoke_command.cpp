@@ -83,8 +83,7 @@ Result<Revision> prepare_revision(const RevokeOptions& options) {
   }
 
   const WallTime now = std::chrono::system_clock::now();
-  for (const Revocation& entry : sign_state_changes(*authority, *config, *records, *serials, options.state, now))
-    *text += format_signed_revocation(entry);
+  *text += format_signed_revocations(sign_state_changes(*authority, *config, *records, *serials, options.state, now));
   config = parse_network_config(*text, options.config_path + " with the revocation appended");
   if (!config) return tl::unexpected(config.error());
   const Credentials credentials =

@@ -90,9 +90,10 @@ struct NodeContact {
 
 struct Profile {
   CredentialsPem credentials;
-  std::vector<NodeContact> ingests;   // For publishing: the venue's ingests.
-  std::vector<NodeContact> gateways;  // For subscribing: the region's gateways, which direct subscribers to edges.
-  std::vector<NodeContact> archives;  // For saving and replay: bulk addresses, nearest first.
+  std::vector<NodeContact> ingests;     // For publishing: the venue's ingests.
+  std::vector<NodeContact> gateways;    // For subscribing: the region's gateways, which direct subscribers to edges.
+  std::vector<NodeContact> archives;    // For saving and replay: bulk addresses, nearest first.
+  std::vector<Revocation> revocations;  // Of nodes, as of the grant.
 };
 
 }  // namespace feedrelay

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
+#include "admin/revocation_file.h"
 #include "admin/text_file.h"
 
 namespace feedrelay {

@@ -146,6 +146,19 @@ def test_feed_continues_without_revoked_nodes_and_the_archive_gets_nothing(netwo
     assert (network.directory / "venue.toml.revocations").read_text().count("[[revocations]]") == len(revoked_names)
 
 
+def test_new_profile_refuses_a_revoked_node_without_hearing_from_another(network, tmp_path):
+    operator_config_path = copy_operator_directory(network, tmp_path)
+    run_feedrelay("revoke", "--config", operator_config_path, "ingest-1")
+    profile_path = network.directory / "venue.toml"
+    options = ["--name", "venue", "--venue", "stadium", "--output", profile_path]
+    run_feedrelay("grant", "--config", operator_config_path, *options)
+    network.start_nodes("ingest-1")
+    events_path = start_publisher(network, profile_path)
+    assert wait_until(lambda: read_events(events_path), "there is a verdict")[0]["reason"] == "ingest_unreachable"
+    network.start_nodes("ingest-2")
+    wait_until(lambda: read_events(events_path, "ready"), "the other ingest accepts the feed")
+
+
 def test_grants_are_listed_and_changed_by_name(network):
     for name in ("first", "second"):
         arguments = ["--config", network.config_path, "--output", network.directory / f"{name}.toml"]
