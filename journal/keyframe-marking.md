@@ -36,6 +36,12 @@ the others into null packets. "Exact" compares with an unlimited hold; the mean 
 
 x264 with intra refresh, x264 with open GOPs and x265 each gave 60 flags, where ffprobe counts 60 keyframes.
 
+**The PMT.** Broadcast encoders repeat the PAT and the PMT on separate timers. The last PAT before a keyframe then often
+has its PMT after that keyframe, and a demultiplexer discards the whole GOP. So there are two candidates: the last PAT,
+and the last one that a whole PMT has followed. A keyframe marks the second. The hold grows by the PMT's lag, and the
+prediction's window runs from a candidate's PMT to the next PAT's PMT. A stream with PES packets waits 5.5 s for its
+first PAT, where 500 ms used to start a waiting subscriber without tables.
+
 ## What went wrong
 
 - The first version trusted anything with sync bytes 188 apart. The benchmark's payloads have a constant byte at every

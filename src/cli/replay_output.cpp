@@ -90,6 +90,7 @@ class PacedReplayOutput final : public BufferedOutput {
     const Result<bool> is_drained = drain_buffer(now);
     if (!is_drained) return tl::unexpected(is_drained.error());
     if (!*is_drained || !output_->is_connected(now)) return now + kRetryInterval;
+    is_keyframe_ = header.is_keyframe;
     if (now - send_time_ > kMaxLateness) send_time_ = now;
     return std::max(now, send_time_);
   }
@@ -109,7 +110,9 @@ class PacedReplayOutput final : public BufferedOutput {
     if (error_) return tl::unexpected(*error_);
     if (!has_packet_) return true;
     const Bytes payload = buffer_;
-    return output_->write(now, kNever, {&payload, 1}).map([this](size_t count) {
+    const Result<size_t> written = is_keyframe_ ? output_->write(now, kNever, {&payload, 1})
+                                                : output_->write_continuation(now, kNever, {&payload, 1});
+    return written.map([this](size_t count) {
       has_packet_ = count == 0;
       return !has_packet_;
     });
@@ -119,6 +122,7 @@ class PacedReplayOutput final : public BufferedOutput {
   std::optional<WallTime> timestamp_;
   Instant send_time_ = kLongAgo;
   bool has_packet_ = false;
+  bool is_keyframe_ = false;
   std::optional<Error> error_;
 };
 

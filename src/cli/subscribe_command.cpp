@@ -36,6 +36,8 @@ void write_subscription_status(const SubscriptionSample& sample, StatusReport& r
   section.add_counter("released_bytes", "Payload bytes that the output took.", counters.released_bytes);
   section.add_counter("gap_packets", "Packets reported as gaps.", counters.gap_packets);
   section.add_counter("blocked_packets", "Packets in gaps because the output was blocked.", counters.blocked_packets);
+  section.add_counter("dropped_packets", "Released packets that the output gave up for a receiver.",
+                      counters.dropped_packets);
   section.add_counter("late_packets", "Packets in gaps that had arrived, but were not released on time.",
                       counters.late_packets);
   section.add_counter("unread_packets", "Packets that no receiver was connected for.", counters.unread_packets);

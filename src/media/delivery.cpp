@@ -17,6 +17,7 @@ constexpr Duration kBlockedRetryInterval = 50ms;
 // Interim records bound what a crash can erase.
 constexpr Duration kRecordInterval = 60s;
 constexpr Duration kWarningInterval = 1s;
+constexpr Duration kDropReportInterval = 5s;
 
 }  // namespace
 
@@ -82,6 +83,8 @@ void Delivery::report_resumption() {
 
 Instant Delivery::poll(Instant now) {
   write_timely_packets(now);
+  if (!queue_.empty()) update_connection(now);
+  update_dropped_count(now);
   if (record_time_ <= now) {
     write_record(false);
     record_time_ = now + kRecordInterval;
@@ -92,6 +95,7 @@ Instant Delivery::poll(Instant now) {
 
 void Delivery::finish(Instant now) {
   flush_queue(now);
+  update_dropped_count(now);
   write_record(true);
   spdlog::info("delivery record: {} packets ({} bytes) released, {} in gaps, {} without a receiver",
                counters_.released_packets, counters_.released_bytes, counters_.gap_packets, counters_.unread_packets);
@@ -102,6 +106,8 @@ void Delivery::update_connection(Instant now) {
   if (output_.is_connected(now) == is_connected_) return;
   is_connected_ = !is_connected_;
   awaits_keyframe_ = true;
+  // What the output refused because its receiver had left is no gap.
+  for (; !queue_.empty(); remove_first_packet()) ++counters_.unread_packets;
   spdlog::info("the output has {} receiver", is_connected_ ? "a" : "no");
   events_.write_event(is_connected_ ? "output_connected" : "output_disconnected");
 }
@@ -117,10 +123,8 @@ void Delivery::write_packets(Instant now) {
   report_pending_gap(now);
   if (!result_) return mark_queue_blocked();
   if (queue_.empty()) return;
-  payloads_.clear();
-  for (const QueuedPacket& packet : queue_) payloads_.emplace_back(packet.payload);
   const Instant deadline = queue_.front().deadline;
-  const Result<size_t> count = output_.write(now, deadline, payloads_);
+  const Result<size_t> count = write_queue(now);
   if (!count) result_ = tl::unexpected(count.error());
   const bool is_blocked = count.value_or(0) < queue_.size() && read_clock_() < deadline;
   if (is_blocked) mark_queue_blocked();
@@ -139,6 +143,34 @@ void Delivery::write_packets(Instant now) {
     counters_.released_bytes += queue_.front().payload.size();
     remove_first_packet();
   }
+}
+
+// Each keyframe begins a write of its own, at which the output starts its new receivers. Returns the packets taken.
+Result<size_t> Delivery::write_queue(Instant now) {
+  size_t begin = 0;
+  while (begin < queue_.size()) {
+    payloads_.assign(1, queue_[begin].payload);
+    for (size_t index = begin + 1; index < queue_.size() && !queue_[index].header.is_keyframe; ++index)
+      payloads_.emplace_back(queue_[index].payload);
+    const Instant deadline = queue_.front().deadline;
+    Result<size_t> count = queue_[begin].header.is_keyframe ? output_.write(now, deadline, payloads_)
+                                                            : output_.write_continuation(now, deadline, payloads_);
+    // A permanent error occurs again in the next call.
+    if (!count) return begin > 0 ? begin : count;
+    begin += *count;
+    if (*count < payloads_.size()) break;
+  }
+  return begin;
+}
+
+void Delivery::update_dropped_count(Instant now) {
+  counters_.dropped_packets = output_.get_dropped_count();
+  if (counters_.dropped_packets == reported_dropped_count_ || now < next_drop_report_time_) return;
+  next_drop_report_time_ = now + kDropReportInterval;
+  reported_dropped_count_ = counters_.dropped_packets;
+  spdlog::warn("the output has given up {} released packets in total, because a receiver did not take them in time",
+               counters_.dropped_packets);
+  events_.write_event("output_packets_dropped", {{"dropped_packets", counters_.dropped_packets}});
 }
 
 void Delivery::mark_queue_blocked() {
@@ -199,6 +231,7 @@ void Delivery::write_record(bool is_final) {
                                           {"gap_packets", counters_.gap_packets},
                                           {"blocked_packets", counters_.blocked_packets},
                                           {"unread_packets", counters_.unread_packets},
+                                          {"dropped_packets", counters_.dropped_packets},
                                           {"signal_loss_count", counters_.signal_loss_count}});
 }
 

@@ -20,6 +20,7 @@ struct DeliveryCounters {
   uint64_t blocked_packets = 0;  // Arrived on time, but the output did not take them.
   uint64_t late_packets = 0;     // Arrived on time, but the process did not run at their slots.
   uint64_t unread_packets = 0;   // No receiver was connected, or it was waiting for its first keyframe.
+  uint64_t dropped_packets = 0;  // Released, and then given up for one of the output's receivers.
   uint64_t signal_loss_count = 0;
 };
 
@@ -64,6 +65,8 @@ class Delivery final : public ReleaseListener {
   void update_connection(Instant now);
   void write_timely_packets(Instant now);
   void write_packets(Instant now);
+  Result<size_t> write_queue(Instant now);
+  void update_dropped_count(Instant now);
   void mark_queue_blocked();
   void drop_expired_packets(Instant now);
   void drop_packets(Instant now, Instant latest_deadline);
@@ -92,6 +95,8 @@ class Delivery final : public ReleaseListener {
   Duration lateness_{};      // The largest in those calls.
   Instant record_time_ = kNever;
   Instant next_warning_time_ = kLongAgo;
+  uint64_t reported_dropped_count_ = 0;
+  Instant next_drop_report_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -67,7 +67,7 @@ class PipeOutput final : public Output {
         if (size > PIPE_BUF || vectors_.size() == IOV_MAX) break;
         vectors_.push_back({const_cast<uint8_t*>(payload.data()), payload.size()});
       }
-      if (const int error = write_vectors(deadline); error != 0) return handle_error(error, count);
+      if (const int error = write_vectors(deadline); error != 0) return handle_error(now, error, count);
       count += vectors_.size();
     }
     return count;
@@ -82,10 +82,12 @@ class PipeOutput final : public Output {
     return write_deadline.has_expired() ? ETIME : errno;
   }
 
-  Result<size_t> handle_error(int error, size_t written_count) {
+  Result<size_t> handle_error(Instant now, int error, size_t written_count) {
     if (error == EAGAIN || error == ETIME) return written_count;
     if (error != EPIPE || !is_named_) return make_error("cannot write to \"{}\": {}", path_, describe_errno(error));
     descriptor_ = {};
+    // The absence must be seen, so that the next reader starts at a keyframe.
+    reopen_time_ = now + kReopenInterval;
     return written_count;
   }
 

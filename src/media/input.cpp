@@ -1,7 +1,7 @@
 #include "media/input.h"
 
 #include "media/file_input.h"
-#include "media/rist_endpoint.h"
+#include "media/rist_input.h"
 #include "media/rtp_endpoint.h"
 #include "media/single_source_input.h"
 #include "media/srt_endpoint.h"

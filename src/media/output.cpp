@@ -1,7 +1,7 @@
 #include "media/output.h"
 
 #include "media/file_output.h"
-#include "media/rist_endpoint.h"
+#include "media/rist_output.h"
 #include "media/rtp_endpoint.h"
 #include "media/srt_endpoint.h"
 #include "media/udp_output.h"

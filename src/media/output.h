@@ -18,6 +18,12 @@ class Output {
   // Returns how many of the first `payloads` were taken. The rest may be offered again. An error is permanent.
   // An output with a live receiver takes none after `deadline`.
   virtual Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) = 0;
+  // As write, where a decoder cannot start at the first payload: a receiver that has joined others gets none of them.
+  virtual Result<size_t> write_continuation(Instant now, Instant deadline, std::span<const Bytes> payloads) {
+    return write(now, deadline, payloads);
+  }
+  // Packets that were taken, and then given up for one of the receivers.
+  virtual uint64_t get_dropped_count() const { return 0; }
   // Waits, for a bounded time, until what was taken has left this process.
   virtual Result<> finish() { return {}; }
 };

@@ -1,12 +1,13 @@
 #include "media/srt_connector.h"
 
-#include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 #include <srt/access_control.h>
 
 #include <algorithm>
 #include <thread>
 
+#include "media/fan_out_output.h"
+#include "media/srt_stream_id.h"
 #include "runtime/clock.h"
 #include "runtime/native_address.h"
 
@@ -18,15 +19,29 @@ constexpr int kWaitTimeoutMs = 100;
 constexpr Duration kMinWaitTime = 1ms;
 constexpr Duration kCallInterval = 250ms;
 constexpr int kListenBacklog = 8;
+constexpr size_t kMaxEventCount = 128;
 
 void log_library_message(void* /*context*/, int /*level*/, const char* /*file*/, int /*line*/, const char* /*area*/,
                          const char* message) {
   spdlog::debug("libsrt{}", message);
 }
 
-// A stream ID may be a secret.
-bool is_same_secret(std::string_view left, std::string_view right) {
-  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+// srt_bind cannot set SO_REUSEADDR. libsrt owns the descriptor if this succeeds.
+Result<> bind_shared_port(SRTSOCKET socket, const NativeAddress& address) {
+  const int descriptor = ::socket(address.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const int enabled = 1;
+  if (setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) == 0 &&
+      bind(descriptor, &address.generic, address.get_size()) == 0 && srt_bind_acquire(socket, descriptor) == 0) {
+    return {};
+  }
+  const FileDescriptor unused_descriptor(descriptor);
+  return make_error("{}", describe_errno());
+}
+
+Result<> bind_socket(SRTSOCKET socket, const SocketAddress& address) {
+  const NativeAddress local = NativeAddress::from_address(address);
+  if (srt_bind(socket, &local.generic, static_cast<int>(local.get_size())) == 0) return {};
+  return make_error("cannot bind SRT address {}: {}", address.to_string(), srt_getlasterror_str());
 }
 
 std::string describe_rejection(int reason) {
@@ -35,142 +50,185 @@ std::string describe_rejection(int reason) {
 
 }  // namespace
 
-Result<std::unique_ptr<SrtConnector>> SrtConnector::open(Url& url, size_t max_peer_count) {
+Result<std::unique_ptr<SrtConnector>> SrtConnector::open(Url& url, SrtRole role) {
   Result<SrtOptions> options = SrtOptions::read(url);
   if (!options) return tl::unexpected(options.error());
-  std::unique_ptr<SrtConnector> connector(new SrtConnector(std::move(*options), url.to_string(), max_peer_count));
-  return connector->open_socket().map([&] { return std::move(connector); });
+  std::unique_ptr<SrtConnector> connector(new SrtConnector(std::move(*options), url, role));
+  return connector->start().map([&] { return std::move(connector); });
 }
 
-SrtConnector::SrtConnector(SrtOptions options, std::string name, size_t max_peer_count)
-    : options_(std::move(options)), name_(std::move(name)), max_peer_count_(max_peer_count) {
+SrtConnector::SrtConnector(SrtOptions options, const Url& url, SrtRole role)
+    : options_(std::move(options)), name_(url.to_string()), role_(role), remote_(url.host, options_.remote_address) {
   srt_setlogflags(SRT_LOGF_DISABLE_TIME | SRT_LOGF_DISABLE_THREADNAME | SRT_LOGF_DISABLE_SEVERITY |
                   SRT_LOGF_DISABLE_EOL);
   srt_setloghandler(nullptr, log_library_message);
   srt_startup();
   epoll_id_ = srt_epoll_create();
   srt_epoll_set(epoll_id_, SRT_EPOLL_ENABLE_EMPTY);
+  const bool serves_decoders = role == SrtRole::kOutput && options_.mode == SrtMode::kListener;
+  peers_.emplace(name_, role, serves_decoders ? kMaxDecoderCount : 1, epoll_id_);
 }
 
 SrtConnector::~SrtConnector() {
-  srt_close(socket_);
-  for (const SRTSOCKET peer : peers_) srt_close(peer);
+  for (SRTSOCKET& listener : listeners_) close_socket(listener);
+  close_socket(calling_socket_);
+  peers_.reset();
   srt_epoll_release(epoll_id_);
   srt_cleanup();
 }
 
 void SrtConnector::wait_for_events() {
   std::this_thread::sleep_for(kMinWaitTime);
-  std::vector<SRT_EPOLL_EVENT> events(max_peer_count_ + 1);
-  srt_epoll_uwait(epoll_id_, events.data(), static_cast<int>(events.size()), kWaitTimeoutMs);
-  is_socket_ready_ =
-      std::any_of(events.begin(), events.end(), [this](const auto& event) { return event.fd == socket_; });
+  std::array<SRT_EPOLL_EVENT, kMaxEventCount> events{};
+  const int count = srt_epoll_uwait(epoll_id_, events.data(), events.size(), kWaitTimeoutMs);
+  ready_listeners_.clear();
+  for (const SRT_EPOLL_EVENT& event : std::span(events).first(std::clamp<int>(count, 0, events.size()))) {
+    if (std::find(listeners_.begin(), listeners_.end(), event.fd) != listeners_.end())
+      ready_listeners_.push_back(event.fd);
+  }
 }
 
 void SrtConnector::update_connections(Instant now) {
-  for (const SRTSOCKET peer : get_peers()) {
-    if (srt_getsockstate(peer) != SRTS_CONNECTED) remove_peer(peer);
-  }
-  if (options_.mode == SrtMode::kListener) {
-    if (is_socket_ready_) accept_caller();
-  } else if (get_peers().empty()) {
-    update_call(now);
-  }
+  peers_->update_peers(now);
+  if (options_.mode != SrtMode::kListener) return update_call(now);
+  if (wildcard_) wildcard_->bind_dialled_addresses();
+  accept_callers(now);
+  report_failed_handshakes();
 }
 
-std::vector<SRTSOCKET> SrtConnector::get_peers() const {
-  const std::lock_guard lock(mutex_);
-  return peers_;
+Result<> SrtConnector::start() {
+  if (options_.mode != SrtMode::kListener) return start_call();
+  const SocketAddress address = options_.local_address.value_or(options_.remote_address);
+  if (!is_wildcard(address)) return listen_at(address, false);
+  // Wrong options must fail now, whichever addresses the host has.
+  SRTSOCKET probe = SRT_INVALID_SOCK;
+  const Result<> created = create_socket(probe);
+  close_socket(probe);
+  if (!created) return tl::unexpected(created.error());
+  const auto bind_address = [this](const SocketAddress& local) {
+    return options_.is_ipv6_only && local.is_ipv4() ? Result<>() : listen_at(local, true);
+  };
+  return WildcardListener::open(address, 1, bind_address).map([this](WildcardListener listener) {
+    wildcard_ = std::move(listener);
+  });
 }
 
-Result<> SrtConnector::open_socket() {
-  socket_ = srt_create_socket();
+// Sets `socket` even if it fails.
+Result<> SrtConnector::create_socket(SRTSOCKET& socket) const {
+  socket = srt_create_socket();
   for (const SrtSocketOption& option : options_.socket_options) {
-    if (srt_setsockflag(socket_, option.id, option.value.data(), static_cast<int>(option.value.size())) != 0) {
+    if (srt_setsockflag(socket, option.id, option.value.data(), static_cast<int>(option.value.size())) != 0) {
       return make_error("libsrt refuses the value of URL option \"{}\"", option.name);
     }
   }
-  if (options_.local_address) {
-    const NativeAddress local = NativeAddress::from_address(*options_.local_address);
-    if (srt_bind(socket_, &local.generic, static_cast<int>(local.get_size())) != 0) {
-      return make_error("cannot bind SRT address {}: {}", options_.local_address->to_string(), srt_getlasterror_str());
-    }
-  }
-  const int events = SRT_EPOLL_IN | SRT_EPOLL_OUT | SRT_EPOLL_ERR;
-  srt_epoll_add_usock(epoll_id_, socket_, &events);
-  const NativeAddress remote = NativeAddress::from_address(options_.remote_address);
-  const bool has_failed =
-      options_.mode == SrtMode::kListener
-          ? srt_listen_callback(socket_, check_caller, this) != 0 || srt_listen(socket_, kListenBacklog) != 0
-          : srt_connect(socket_, &remote.generic, static_cast<int>(remote.get_size())) == SRT_ERROR;
-  if (has_failed) return make_error("{}", srt_getlasterror_str());
+  const int events = (options_.mode == SrtMode::kListener ? SRT_EPOLL_ACCEPT : SRT_EPOLL_CONNECT) | SRT_EPOLL_ERR;
+  srt_epoll_add_usock(epoll_id_, socket, &events);
   return {};
 }
 
-void SrtConnector::accept_caller() {
-  NativeAddress address;
-  int size = sizeof address;
-  const SRTSOCKET peer = srt_accept(socket_, &address.generic, &size);
-  if (peer == SRT_INVALID_SOCK) return;
-  if (const std::vector<SRTSOCKET> peers = get_peers(); peers.size() >= max_peer_count_) remove_peer(peers.front());
-  add_peer(peer, address.to_address());
-}
-
-void SrtConnector::update_call(Instant now) {
-  if (socket_ == SRT_INVALID_SOCK) {
-    if (now < call_time_ + kCallInterval) return;
-    call_time_ = now;
-    if (const Result<> opened = open_socket(); !opened) report_call_failure(opened.error().message);
-    return;
+Result<> SrtConnector::listen_at(const SocketAddress& address, bool shares_port) {
+  SRTSOCKET socket = SRT_INVALID_SOCK;
+  Result<> result = create_socket(socket).and_then([&] {
+    return shares_port ? bind_shared_port(socket, NativeAddress::from_address(address)) : bind_socket(socket, address);
+  });
+  if (result && (srt_listen_callback(socket, check_caller, this) != 0 || srt_listen(socket, kListenBacklog) != 0))
+    result = make_error("{}", srt_getlasterror_str());
+  if (result) {
+    listeners_.push_back(socket);
+  } else {
+    close_socket(socket);
   }
-  const SRT_SOCKSTATUS state = srt_getsockstate(socket_);
-  if (state == SRTS_CONNECTED) {
-    last_call_failure_.clear();
-    add_peer(std::exchange(socket_, SRT_INVALID_SOCK), options_.remote_address);
-  } else if (state != SRTS_CONNECTING) {
-    report_call_failure(describe_rejection(srt_getrejectreason(socket_)));
+  return result;
+}
+
+void SrtConnector::accept_callers(Instant now) {
+  for (const SRTSOCKET listener : ready_listeners_) {
+    NativeAddress address;
+    int size = sizeof address;
+    const SRTSOCKET peer = srt_accept(listener, &address.generic, &size);
+    if (peer == SRT_INVALID_SOCK) continue;
+    peers_->add_peer(now, peer, address.to_address());
+    const std::lock_guard lock(handshake_mutex_);
+    handshakes_.erase(peer);
   }
 }
 
-void SrtConnector::add_peer(SRTSOCKET socket, const SocketAddress& address) {
-  const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
-  srt_epoll_update_usock(epoll_id_, socket, &events);
-  spdlog::info("{}: connected to {}", name_, address.to_string());
-  const std::lock_guard lock(mutex_);
-  peers_.push_back(socket);
+// libsrt checks the passphrase after check_caller, and tells only the caller of a failure. It closes the socket then.
+void SrtConnector::report_failed_handshakes() {
+  const std::lock_guard lock(handshake_mutex_);
+  std::erase_if(handshakes_, [this](const auto& handshake) {
+    if (srt_getsockstate(handshake.first) < SRTS_CLOSED) return false;
+    report_rejection(handshake.second,
+                     "its passphrase differs or is set at one end only, or another option is incompatible "
+                     "(--log-level debug shows which)");
+    return true;
+  });
 }
 
-void SrtConnector::remove_peer(SRTSOCKET socket) {
-  spdlog::warn("{}: a connection has ended", name_);
-  srt_epoll_remove_usock(epoll_id_, socket);
-  srt_close(socket);
-  rejection_end_time_ = kLongAgo;
-  const std::lock_guard lock(mutex_);
-  std::erase(peers_, socket);
-}
-
-void SrtConnector::report_call_failure(const std::string& cause) {
-  if (cause != std::exchange(last_call_failure_, cause))
-    spdlog::warn("{}: cannot connect: {}; still trying", name_, cause);
-  srt_epoll_remove_usock(epoll_id_, socket_);
-  srt_close(std::exchange(socket_, SRT_INVALID_SOCK));
+void SrtConnector::report_rejection(const SocketAddress& address, std::string_view cause) {
+  if (rejection_limiter_.try_acquire()) spdlog::warn("{}: rejected {}: {}", name_, address.to_string(), cause);
 }
 
 // Runs on a thread of libsrt, during the handshake.
-int SrtConnector::check_caller(void* connector, SRTSOCKET socket, int /*version*/, const sockaddr* address,
+int SrtConnector::check_caller(void* connector, SRTSOCKET socket, int /*version*/, const sockaddr* native_address,
                                const char* stream_id) {
   SrtConnector& self = *static_cast<SrtConnector*>(connector);
-  const Instant now = read_monotonic_clock();
-  const bool has_wrong_id = !self.options_.stream_id.empty() && !is_same_secret(self.options_.stream_id, stream_id);
-  if (!has_wrong_id && now >= self.rejection_end_time_.load()) return 0;
-  srt_setrejectreason(socket, has_wrong_id ? SRT_REJX_FORBIDDEN : SRT_REJX_CONFLICT);
-  if (now >= self.next_rejection_log_time_.load()) {
-    self.next_rejection_log_time_ = now + 5s;
-    spdlog::warn("{}: rejected {}: {}", self.name_,
-                 reinterpret_cast<const NativeAddress*>(address)->to_address().to_string(),
-                 has_wrong_id ? "its stream ID differs" : "another caller is sending");
+  const SocketAddress address = reinterpret_cast<const NativeAddress*>(native_address)->to_address();
+  const auto reject = [&](int code, std::string_view cause) {
+    srt_setrejectreason(socket, code);
+    self.report_rejection(address, cause);
+    return SRT_ERROR;
+  };
+  if (!matches_stream_id(self.options_.stream_id, stream_id))
+    return reject(SRT_REJX_FORBIDDEN, "its stream ID differs");
+  if (!self.peers_->has_room()) {
+    if (self.role_ == SrtRole::kInput) return reject(SRT_REJX_CONFLICT, "another caller is sending");
+    return reject(SRT_REJX_OVERLOAD, fmt::format("{} decoders are connected, which is the limit", kMaxDecoderCount));
   }
-  return SRT_ERROR;
+  const std::lock_guard lock(self.handshake_mutex_);
+  self.handshakes_.emplace(socket, address);
+  return 0;
+}
+
+Result<> SrtConnector::start_call() {
+  Result<> result = create_socket(calling_socket_);
+  if (result && options_.local_address) result = bind_socket(calling_socket_, *options_.local_address);
+  const NativeAddress remote = NativeAddress::from_address(remote_.get_address());
+  if (result && srt_connect(calling_socket_, &remote.generic, static_cast<int>(remote.get_size())) == SRT_ERROR)
+    return make_error("{}", srt_getlasterror_str());
+  return result;
+}
+
+// libsrt takes 5 s to give up a connection, so a stalled one is kept while the next call is made.
+void SrtConnector::update_call(Instant now) {
+  const bool needs_call =
+      peers_->count_open_peers() == 0 || (options_.mode == SrtMode::kCaller && peers_->is_stalled());
+  if (!needs_call || remote_.refresh(now)) return close_socket(calling_socket_);
+  if (calling_socket_ == SRT_INVALID_SOCK) {
+    if (now < call_time_ + kCallInterval) return;
+    call_time_ = now;
+    if (const Result<> started = start_call(); !started) report_call_failure(started.error().message);
+    return;
+  }
+  const SRT_SOCKSTATUS state = srt_getsockstate(calling_socket_);
+  if (state == SRTS_CONNECTED) {
+    last_call_failure_.clear();
+    peers_->add_peer(now, std::exchange(calling_socket_, SRT_INVALID_SOCK), remote_.get_address());
+  } else if (state != SRTS_CONNECTING) {
+    report_call_failure(describe_rejection(srt_getrejectreason(calling_socket_)));
+  }
+}
+
+void SrtConnector::report_call_failure(const std::string& cause) {
+  if (peers_->count_open_peers() == 0 && cause != std::exchange(last_call_failure_, cause))
+    spdlog::warn("{}: cannot connect: {}; still trying", name_, cause);
+  close_socket(calling_socket_);
+}
+
+void SrtConnector::close_socket(SRTSOCKET& socket) const {
+  if (socket == SRT_INVALID_SOCK) return;
+  srt_epoll_remove_usock(epoll_id_, socket);
+  srt_close(std::exchange(socket, SRT_INVALID_SOCK));
 }
 
 }  // namespace feedrelay

@@ -1,21 +1,23 @@
-// Keeps the connections of an SRT input or output: accepts callers, or calls again whenever the connection is lost.
+// Makes the connections of an SRT input or output: accepts callers, or calls again whenever the connection fails.
 #pragma once
 
-#include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
 
-#include "base/units.h"
+#include "media/remote_address.h"
 #include "media/srt_options.h"
+#include "media/srt_peers.h"
+#include "media/warning_limiter.h"
+#include "media/wildcard_listener.h"
 
 namespace feedrelay {
 
-// One thread calls wait_for_events and update_connections in turn. Any thread may call the rest.
+// One thread calls wait_for_events and update_connections in turn.
 class SrtConnector {
  public:
-  // A listener with `max_peer_count` callers replaces the oldest one, unless that is excluded by reject_callers_until.
-  static Result<std::unique_ptr<SrtConnector>> open(Url& url, size_t max_peer_count);
+  static Result<std::unique_ptr<SrtConnector>> open(Url& url, SrtRole role);
   SrtConnector(const SrtConnector&) = delete;
   ~SrtConnector();
 
@@ -23,34 +25,43 @@ class SrtConnector {
   void wait_for_events();
   void update_connections(Instant now);
 
-  std::vector<SRTSOCKET> get_peers() const;
+  SrtPeers& get_peers() { return *peers_; }
   const SrtOptions& get_options() const { return options_; }
-  void reject_callers_until(Instant time) { rejection_end_time_ = time; }
 
  private:
-  SrtConnector(SrtOptions options, std::string name, size_t max_peer_count);
+  SrtConnector(SrtOptions options, const Url& url, SrtRole role);
 
-  Result<> open_socket();
-  void accept_caller();
-  void update_call(Instant now);
-  void add_peer(SRTSOCKET socket, const SocketAddress& address);
-  void remove_peer(SRTSOCKET socket);
-  void report_call_failure(const std::string& cause);
+  Result<> start();
+  Result<> create_socket(SRTSOCKET& socket) const;
+  Result<> listen_at(const SocketAddress& address, bool shares_port);
+  void accept_callers(Instant now);
+  void report_failed_handshakes();
+  void report_rejection(const SocketAddress& address, std::string_view cause);
   static int check_caller(void* connector, SRTSOCKET socket, int version, const sockaddr* address,
                           const char* stream_id);
+  Result<> start_call();
+  void update_call(Instant now);
+  void report_call_failure(const std::string& cause);
+  void close_socket(SRTSOCKET& socket) const;
 
   SrtOptions options_;
   std::string name_;
-  size_t max_peer_count_;
+  SrtRole role_;
   int epoll_id_ = -1;
-  SRTSOCKET socket_ = SRT_INVALID_SOCK;  // Listens, or is calling.
-  bool is_socket_ready_ = false;
+  std::optional<SrtPeers> peers_;
+
+  std::vector<SRTSOCKET> listeners_;
+  std::vector<SRTSOCKET> ready_listeners_;
+  std::optional<WildcardListener> wildcard_;
+  WarningLimiter rejection_limiter_;
+  std::mutex handshake_mutex_;
+  std::map<SRTSOCKET, SocketAddress>
+      handshakes_;  // Callers that check_caller has passed, and that are not accepted yet.
+
+  RemoteAddress remote_;
+  SRTSOCKET calling_socket_ = SRT_INVALID_SOCK;
   Instant call_time_ = kLongAgo;
   std::string last_call_failure_;
-  std::atomic<Instant> rejection_end_time_ = kLongAgo;
-  std::atomic<Instant> next_rejection_log_time_ = kLongAgo;
-  mutable std::mutex mutex_;
-  std::vector<SRTSOCKET> peers_;  // Oldest first.
 };
 
 }  // namespace feedrelay

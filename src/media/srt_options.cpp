@@ -12,6 +12,9 @@ constexpr int64_t kMinMicrosecondValue = 10'000;
 constexpr size_t kMinPassphraseBytes = 10;
 constexpr size_t kMaxPassphraseBytes = 79;
 constexpr size_t kMaxStreamIdBytes = 512;
+// A latency of 20 s at 35 Mbit/s. libsrt's default holds 2.4 s. It allocates packets only as they are queued.
+constexpr int32_t kBufferPackets = 65536;
+constexpr int32_t kBufferBytesPerPacket = 1472;
 
 // Moves URL options into a list of socket options.
 class SocketOptionReader {
@@ -73,7 +76,6 @@ void read_socket_options(SocketOptionReader& reader) {
   reader.read_integer({"oheadbw"}, SRTO_OHEADBW);
   reader.read_integer({"ipttl"}, SRTO_IPTTL);
   reader.read_integer({"iptos"}, SRTO_IPTOS);
-  reader.read_integer({"ipv6only"}, SRTO_IPV6ONLY);
   reader.read_integer({"conntimeo", "connect_timeout"}, SRTO_CONNTIMEO);
   reader.read_integer({"peeridletimeo"}, SRTO_PEERIDLETIMEO);
   reader.read_integer({"lossmaxttl"}, SRTO_LOSSMAXTTL);
@@ -137,7 +139,10 @@ Result<SrtOptions> SrtOptions::read(Url& url) {
   reader.add_value("mode", SRTO_RCVSYN, false);
   reader.add_value("mode", SRTO_SNDSYN, false);
   reader.add_value("payloadsize", SRTO_PAYLOADSIZE, static_cast<int32_t>(result.max_message_bytes));
-  reader.add_value("ipv6only", SRTO_IPV6ONLY, int32_t{address->is_ipv4() ? -1 : 0});
+  reader.add_value("fc", SRTO_FC, kBufferPackets);
+  reader.add_value("rcvbuf", SRTO_RCVBUF, kBufferPackets * kBufferBytesPerPacket);
+  reader.add_value("sndbuf", SRTO_SNDBUF, kBufferPackets * kBufferBytesPerPacket);
+  result.is_ipv6_only = options.take_integer({"ipv6only"}, -1, 1) == 1 && !address->is_ipv4();
   read_socket_options(reader);
   if (result.mode != SrtMode::kListener && !result.stream_id.empty()) {
     result.socket_options.push_back({"streamid", SRTO_STREAMID, result.stream_id});

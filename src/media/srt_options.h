@@ -22,6 +22,7 @@ struct SrtSocketOption {
 struct SrtOptions {
   SrtMode mode = SrtMode::kCaller;
   SocketAddress remote_address;  // Unused by a listener.
+  bool is_ipv6_only = false;     // Of a listener on [::].
   std::optional<SocketAddress> local_address;
   std::string stream_id;  // A caller sends it. A listener requires it, unless it is empty.
   size_t max_message_bytes = SRT_LIVE_DEF_PLSIZE;

@@ -18,9 +18,16 @@ struct FakeOutput final : Output {
   size_t free_count = SIZE_MAX;
   std::vector<int> sequences;
   std::function<void()> on_write = [] {};
+  std::vector<int> start_sequences;
+  uint64_t dropped_count = 0;
 
   bool is_connected(Instant /*now*/) override { return has_receiver; }
-  Result<size_t> write(Instant /*now*/, Instant deadline, std::span<const Bytes> payloads) override {
+  uint64_t get_dropped_count() const override { return dropped_count; }
+  Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
+    start_sequences.push_back(payloads[0][0]);
+    return write_continuation(now, deadline, payloads);
+  }
+  Result<size_t> write_continuation(Instant /*now*/, Instant deadline, std::span<const Bytes> payloads) override {
     on_write();
     if (time >= deadline) return 0;
     const size_t count = std::min(free_count, payloads.size());
@@ -136,6 +143,28 @@ TEST_F(DeliveryTest, StartsToWriteALargeFrameBeforeAllOfItIsDecrypted) {
   EXPECT_GT(output_.sequences.size(), 0);
   delivery_.poll(Instant(0ms));
   EXPECT_EQ(output_.sequences.size(), 200);
+}
+
+TEST_F(DeliveryTest, LetsNewReceiversStartOnlyAtKeyframes) {
+  for (uint8_t sequence = 0; sequence < 7; ++sequence) queue_packet(0ms, sequence, sequence % 3 == 1);
+  delivery_.poll(Instant(0ms));
+  EXPECT_THAT(output_.sequences, ElementsAre(0, 1, 2, 3, 4, 5, 6));
+  EXPECT_THAT(output_.start_sequences, ElementsAre(1, 4));
+}
+
+TEST_F(DeliveryTest, ReportsWhatTheOutputGivesUpAfterTheRelease) {
+  release_packet(0ms, 0);
+  output_.dropped_count = 1;
+  EXPECT_THAT(finish_delivery(), ElementsAre("started", "output_packets_dropped", "delivery_record"));
+  EXPECT_EQ(last_event_["dropped_packets"], 1);
+}
+
+TEST_F(DeliveryTest, ReportsNoGapWhenTheReceiverLeavesDuringAWrite) {
+  output_.free_count = 0;
+  output_.on_write = [this] { output_.has_receiver = false; };
+  release_packet(0ms, 0);
+  EXPECT_THAT(finish_delivery(), ElementsAre("output_disconnected", "delivery_record"));
+  EXPECT_EQ(last_event_["unread_packets"], 1);
 }
 
 TEST_F(DeliveryTest, StartsALateReceiverAtAKeyframe) {

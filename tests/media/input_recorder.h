@@ -17,10 +17,12 @@ class InputRecorder final : public InputListener {
 
   void on_packets(Instant /*now*/, InputPackets batch) override {
     for (InputPacket& packet : batch) {
+      lost_count += packet.lost_count;
       arrival_times.push_back(packet.arrival_time);
       payloads.push_back(std::move(packet.payload));
     }
   }
+  void on_discard(Instant /*now*/, uint64_t count, const std::string& /*reason*/) override { discard_count += count; }
   void on_end(Instant /*now*/, const Result<>& result) override { end_result = result; }
 
   Input& get_input() { return *input_; }
@@ -38,6 +40,8 @@ class InputRecorder final : public InputListener {
 
   std::vector<Buffer> payloads;
   std::vector<Instant> arrival_times;
+  uint64_t lost_count = 0;
+  uint64_t discard_count = 0;
   std::optional<Result<>> end_result;
 
  private:

@@ -1,0 +1,91 @@
+#include "media/rist_context.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "media/warning_limiter.h"
+
+namespace feedrelay {
+namespace {
+
+// Over a second at 200 Mbit/s. librist needs a power of two.
+constexpr uint32_t kReceiveQueueSize = 32768;
+constexpr int kStatisticsIntervalMs = 100;
+
+// librist reports a peer with other settings only in its log.
+struct LibraryWarning {
+  std::string_view library_text;
+  std::string_view cause;
+};
+constexpr std::array<LibraryWarning, 4> kLibraryWarnings{{
+    {"Malformed packet, rtp flag", "cannot be decrypted; secret and aes-type must be the same at both ends"},
+    {"Receiving encrypted data", "are encrypted, and this URL has no secret"},
+    {"We expect encrypted data", "are not encrypted, and this URL has a secret"},
+    {"wrong profile?", "are not of this URL's profile"},
+}};
+
+int log_library_message(void* /*context*/, rist_log_level /*level*/, const char* message) {
+  static WarningLimiter limiter;
+  const std::string text(absl::StripAsciiWhitespace(message));
+  spdlog::debug("librist: {}", text);
+  for (const LibraryWarning& warning : kLibraryWarnings) {
+    if (text.find(warning.library_text) != std::string::npos && limiter.try_acquire())
+      spdlog::warn("a RIST peer's packets {}", warning.cause);
+  }
+  return 0;
+}
+
+rist_logging_settings* get_logging_settings() {
+  static rist_logging_settings settings{.log_level = RIST_LOG_WARN, .log_cb = log_library_message, .log_socket = -1};
+  return &settings;
+}
+
+Result<> start_context(rist_ctx* context) {
+  if (context != nullptr && rist_start(context) == 0) return {};
+  return make_error("librist cannot start (--log-level debug shows the cause)");
+}
+
+}  // namespace
+
+Result<RistContext> start_rist_receiver(const RistOptions& options) {
+  rist_ctx* created_context = nullptr;
+  rist_receiver_create(&created_context, options.profile, get_logging_settings());
+  RistContext context(created_context);
+  rist_receiver_set_output_fifo_size(context.get(), kReceiveQueueSize);
+  return start_context(context.get()).map([&] { return std::move(context); });
+}
+
+Result<> add_rist_peer(rist_ctx* context, const RistOptions& options, const SocketAddress& address) {
+  rist_peer_config config = options.peer;
+  fmt::format("rist://{}{}", options.is_listener ? "@" : "", address.to_string())
+      .copy(config.address, sizeof config.address - 1);
+  if (rist_peer* peer = nullptr; rist_peer_create(context, &peer, &config) == 0) return {};
+  return make_error("librist cannot open the address; it may be in use (--log-level debug shows the cause)");
+}
+
+Result<std::unique_ptr<RistSender>> RistSender::start(const RistOptions& options, uint32_t flow_id) {
+  std::unique_ptr<RistSender> sender(new RistSender);
+  rist_ctx* context = nullptr;
+  rist_sender_create(&context, options.profile, flow_id, get_logging_settings());
+  sender->context_.reset(context);
+  // librist's connection callback never reports that a receiver that it calls has left.
+  const auto read_statistics = [](void* self, const rist_stats* statistics) {
+    if (statistics->stats.sender_peer.received > 0)
+      static_cast<RistSender*>(self)->response_time_ = read_monotonic_clock();
+    return rist_stats_free(statistics);
+  };
+  rist_stats_callback_set(context, kStatisticsIntervalMs, read_statistics, sender.get());
+  return add_rist_peer(context, options, options.address).and_then([&] { return start_context(context); }).map([&] {
+    return std::move(sender);
+  });
+}
+
+bool RistSender::send_payload(uint64_t sequence, Bytes payload) {
+  const rist_data_block block{
+      .payload = payload.data(), .payload_len = payload.size(), .seq = sequence, .flags = RIST_DATA_FLAGS_USE_SEQ};
+  return payload.empty() || rist_sender_data_write(context_.get(), &block) >= 0;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,39 @@
+// Owns a librist context, which is one sender or receiver with its threads.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/bytes.h"
+#include "media/rist_options.h"
+
+namespace feedrelay {
+
+struct RistContextDeleter {
+  void operator()(rist_ctx* context) const { rist_destroy(context); }
+};
+using RistContext = std::unique_ptr<rist_ctx, RistContextDeleter>;
+
+// Has no peer yet.
+Result<RistContext> start_rist_receiver(const RistOptions& options);
+// Listens at `address` or calls it, as options.is_listener says.
+Result<> add_rist_peer(rist_ctx* context, const RistOptions& options, const SocketAddress& address);
+
+// Thread-safe.
+class RistSender {
+ public:
+  // `flow_id` is even and not 0.
+  static Result<std::unique_ptr<RistSender>> start(const RistOptions& options, uint32_t flow_id);
+
+  bool send_payload(uint64_t sequence, Bytes payload);
+  // When the receiver last sent RTCP that could be decrypted, to within 100 ms.
+  Instant get_response_time() const { return response_time_; }
+
+ private:
+  RistSender() = default;
+
+  std::atomic<Instant> response_time_ = kLongAgo;
+  RistContext context_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,149 @@
+#include "media/srt_peers.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <utility>
+
+#include "media/source_selector.h"
+
+namespace feedrelay {
+namespace {
+
+// A decoder acknowledges every 10 ms. This covers the first round trip too.
+constexpr Duration kAcknowledgementTimeout = 1s;
+constexpr Duration kUpdateInterval = 20ms;
+// libsrt's byte counts include the IP, UDP and SRT headers.
+constexpr double kHeaderBytes = 44;
+
+// pktSndDropTotal of libsrt 1.5.1 counts each drop once, however many packets it has. The bytes are right.
+uint64_t count_dropped_packets(const SRT_TRACEBSTATS& stats) {
+  if (stats.pktSentUniqueTotal == 0) return 0;
+  const double mean_payload_bytes =
+      static_cast<double>(stats.byteSentUniqueTotal) / static_cast<double>(stats.pktSentUniqueTotal) - kHeaderBytes;
+  const double payload_bytes = static_cast<double>(stats.byteSndDropTotal) - kHeaderBytes * stats.pktSndDropTotal;
+  return static_cast<uint64_t>(std::llround(std::max(payload_bytes, 0.0) / std::max(mean_payload_bytes, 1.0)));
+}
+
+}  // namespace
+
+int32_t get_srt_socket_value(SRTSOCKET socket, SRT_SOCKOPT id) {
+  int32_t value = 0;
+  int size = sizeof value;
+  srt_getsockflag(socket, id, &value, &size);
+  return value;
+}
+
+SrtPeers::SrtPeers(std::string name, SrtRole role, size_t max_live_count, int epoll_id)
+    : name_(std::move(name)), role_(role), max_live_count_(max_live_count), epoll_id_(epoll_id) {}
+
+SrtPeers::~SrtPeers() {
+  for (const Peer& peer : peers_) srt_close(peer.socket);
+}
+
+// Also publishes the changes of peers_ to other threads.
+template <class Predicate>
+void SrtPeers::remove_peers(const Predicate& should_remove) {
+  std::vector<SRTSOCKET> sockets;
+  std::erase_if(peers_, [&](const Peer& peer) {
+    if (!should_remove(peer)) {
+      sockets.push_back(peer.socket);
+      return false;
+    }
+    if (peer.is_open())
+      spdlog::warn("{}: closed the connection to {} for another one", name_, peer.address.to_string());
+    srt_epoll_remove_usock(epoll_id_, peer.socket);
+    srt_close(peer.socket);
+    return true;
+  });
+  has_room_ = std::cmp_less(std::count_if(peers_.begin(), peers_.end(), std::mem_fn(&Peer::is_live)), max_live_count_);
+  const std::lock_guard lock(mutex_);
+  sockets_ = std::move(sockets);
+}
+
+void SrtPeers::add_peer(Instant now, SRTSOCKET socket, const SocketAddress& address) {
+  if (!has_room_) {
+    srt_close(socket);
+    return;
+  }
+  const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
+  srt_epoll_update_usock(epoll_id_, socket, &events);
+  spdlog::info("{}: connected to {}", name_, address.to_string());
+  // Only enforcedencryption=0 lets such a connection be made.
+  if (const int32_t state = get_srt_socket_value(socket, SRTO_RCVKMSTATE);
+      state == SRT_KM_S_BADSECRET || state == SRT_KM_S_NOSECRET) {
+    spdlog::warn("{}: the passphrase of {} differs, so packets cannot be decrypted", name_, address.to_string());
+  }
+  // A single connection that is silent stays beside its successor: it may resume, or still have packets to release.
+  bool needs_room = count_open_peers() >= std::max<size_t>(max_live_count_, 2);
+  peers_.push_back({socket, address, now});
+  remove_peers([&](const Peer& peer) {
+    return peer.is_open() && peer.is_silent && peer.socket != source_ && std::exchange(needs_room, false);
+  });
+}
+
+void SrtPeers::update_peers(Instant now) {
+  if (now < next_update_time_) return;
+  next_update_time_ = now + kUpdateInterval;
+  for (Peer& peer : peers_) update_peer(now, peer);
+  const Peer* primary = find_sending_primary();
+  const SRTSOCKET only_socket = primary != nullptr ? primary->socket : SRT_INVALID_SOCK;
+  remove_peers([&](const Peer& peer) {
+    if (peer.is_open()) return only_socket != SRT_INVALID_SOCK && peer.socket != only_socket;
+    return now >= peer.removal_time || get_srt_socket_value(peer.socket, SRTO_RCVDATA) == 0;
+  });
+}
+
+bool SrtPeers::select_source(SRTSOCKET socket) {
+  if (socket == source_) return true;
+  if (find_sending_primary() != nullptr) return false;
+  const SRTSOCKET previous_source = std::exchange(source_, socket);
+  remove_peers([&](const Peer& peer) { return peer.socket == previous_source; });
+  return true;
+}
+
+std::vector<SRTSOCKET> SrtPeers::get_sockets() const {
+  const std::lock_guard lock(mutex_);
+  return sockets_;
+}
+
+size_t SrtPeers::count_open_peers() const {
+  return static_cast<size_t>(std::count_if(peers_.begin(), peers_.end(), std::mem_fn(&Peer::is_open)));
+}
+
+bool SrtPeers::is_stalled() const {
+  return count_open_peers() == 1 && std::any_of(peers_.begin(), peers_.end(), [](const Peer& peer) {
+           return peer.is_open() && peer.is_silent && peer.progress_count > 0;
+         });
+}
+
+void SrtPeers::update_peer(Instant now, Peer& peer) {
+  if (!peer.is_open()) return;
+  const bool is_input = role_ == SrtRole::kInput;
+  SRT_TRACEBSTATS stats{};
+  if (srt_bstats(peer.socket, &stats, 0) != 0) {
+    spdlog::warn("{}: the connection to {} has ended", name_, peer.address.to_string());
+    const std::chrono::milliseconds latency(get_srt_socket_value(peer.socket, SRTO_RCVLATENCY));
+    peer.removal_time = is_input ? now + latency + kTakeoverTimeout : now;
+    return;
+  }
+  const int64_t count = is_input ? stats.pktRecvTotal : stats.pktRecvACKTotal;
+  const bool is_idle_output = !is_input && get_srt_socket_value(peer.socket, SRTO_SNDDATA) == 0;
+  if (count != std::exchange(peer.progress_count, count) || is_idle_output) peer.progress_time = now;
+  peer.is_silent = now - peer.progress_time > (is_input ? kTakeoverTimeout : kAcknowledgementTimeout);
+  const uint64_t dropped_count = std::max(peer.dropped_count, count_dropped_packets(stats));
+  dropped_count_ += dropped_count - std::exchange(peer.dropped_count, dropped_count);
+}
+
+// Returns the connection that excludes all others, if it carries data: an input's source, or a caller's first.
+const SrtPeers::Peer* SrtPeers::find_sending_primary() const {
+  if (max_live_count_ > 1) return nullptr;
+  const auto primary = std::find_if(peers_.begin(), peers_.end(), [this](const Peer& peer) {
+    return role_ == SrtRole::kOutput || peer.socket == source_;
+  });
+  return primary != peers_.end() && primary->is_live() && primary->progress_count > 0 ? &*primary : nullptr;
+}
+
+}  // namespace feedrelay

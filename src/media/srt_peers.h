@@ -1,0 +1,79 @@
+// The established connections of an SRT input or output, and which of them to keep.
+//
+// A connection that makes progress is never closed for another. Progress is the arrival of data or acknowledgements, so
+// it does not depend on the latency.
+#pragma once
+
+#include <srt/srt.h>
+
+#include <atomic>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/units.h"
+
+namespace feedrelay {
+
+enum class SrtRole : uint8_t { kInput, kOutput };
+
+// Returns 0 if the socket is closed.
+int32_t get_srt_socket_value(SRTSOCKET socket, SRT_SOCKOPT id);
+
+// Any thread may call get_sockets, has_room and get_dropped_count. One thread calls the rest.
+class SrtPeers {
+ public:
+  // `max_live_count` connections may make progress at a time. Each socket is added to `epoll_id`.
+  SrtPeers(std::string name, SrtRole role, size_t max_live_count, int epoll_id);
+  SrtPeers(const SrtPeers&) = delete;
+  ~SrtPeers();
+
+  // Closes `socket` if there is no room for it.
+  void add_peer(Instant now, SRTSOCKET socket, const SocketAddress& address);
+  void update_peers(Instant now);
+  // Makes `socket`, which has released a message, the input's source. Returns false if another source is live.
+  bool select_source(SRTSOCKET socket);
+
+  // Oldest first. An input's connection that has ended is listed until its buffer is read.
+  std::vector<SRTSOCKET> get_sockets() const;
+  bool has_room() const { return has_room_; }
+  size_t count_open_peers() const;
+  // The only open connection has carried data, and has stalled since.
+  bool is_stalled() const;
+  // Packets that libsrt has given up sending.
+  uint64_t get_dropped_count() const { return dropped_count_; }
+
+ private:
+  struct Peer {
+    SRTSOCKET socket = SRT_INVALID_SOCK;
+    SocketAddress address;
+    Instant progress_time;
+    int64_t progress_count = 0;  // Data packets or acknowledgements received.
+    uint64_t dropped_count = 0;
+    bool is_silent = false;
+    Instant removal_time = kNever;  // Set when the connection ends.
+
+    bool is_open() const { return removal_time == kNever; }
+    bool is_live() const { return is_open() && !is_silent; }
+  };
+
+  void update_peer(Instant now, Peer& peer);
+  const Peer* find_sending_primary() const;
+  template <class Predicate>
+  void remove_peers(const Predicate& should_remove);
+
+  std::string name_;
+  SrtRole role_;
+  size_t max_live_count_;
+  int epoll_id_;
+  std::vector<Peer> peers_;
+  SRTSOCKET source_ = SRT_INVALID_SOCK;  // Of an input.
+  Instant next_update_time_ = kLongAgo;
+  std::atomic<bool> has_room_ = true;
+  std::atomic<uint64_t> dropped_count_ = 0;
+  mutable std::mutex mutex_;
+  std::vector<SRTSOCKET> sockets_;  // Of peers_, for other threads.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,55 @@
+// Forwards UDP between callers and a loopback port, and can drop datagrams.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <atomic>
+#include <set>
+#include <thread>
+
+#include "runtime/event_loop.h"
+#include "runtime/udp_sender.h"
+
+namespace feedrelay {
+
+class LossyForwarder {
+ public:
+  explicit LossyForwarder(uint16_t port) : target_port(port), first_target_port_(port) {}
+  LossyForwarder(const LossyForwarder&) = delete;
+  ~LossyForwarder() { loop_.stop(); }
+
+  uint16_t get_port() const { return socket_.get_address().port; }
+
+  std::atomic<uint16_t> target_port;
+  std::atomic<bool> is_cut = false;
+  std::atomic<size_t> max_datagram_bytes = SIZE_MAX;
+  std::atomic<size_t> drop_count = 0;
+
+ private:
+  void forward_datagrams() {
+    socket_.receive([this](Instant, const Route& route, std::span<const Datagram> datagrams) {
+      const Route target{.remote = SocketAddress::from_ipv4(INADDR_LOOPBACK, target_port)};
+      const bool is_reply = route.remote == target.remote;
+      if (!is_reply && route.remote.port == first_target_port_) return;
+      if (!is_reply) callers_.insert(route);
+      UdpSendCounters counters;
+      for (const Datagram& datagram : datagrams) {
+        if (is_cut || datagram.get_size() > max_datagram_bytes) {
+          ++drop_count;
+          continue;
+        }
+        for (const Route& destination : is_reply ? callers_ : std::set{target})
+          send_datagrams(socket_, destination, {&datagram, 1}, counters);
+      }
+    });
+  }
+
+  uint16_t first_target_port_;
+  std::set<Route> callers_;  // Each gets every reply.
+  UdpSocket socket_ = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)).value();
+  EventLoop loop_;
+  Watcher watcher_{loop_, socket_.get_descriptor(), [this](Instant) { forward_datagrams(); }};
+  std::jthread thread_{[this] { loop_.run(); }};
+};
+
+}  // namespace feedrelay

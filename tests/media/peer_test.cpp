@@ -1,0 +1,270 @@
+// Several encoders and decoders at one endpoint, and peers that fail.
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <list>
+
+#include "media/fan_out_output.h"
+#include "tests/media/input_recorder.h"
+#include "tests/media/lossy_forwarder.h"
+
+namespace feedrelay {
+namespace {
+
+using testing::Each;
+
+// Each payload is filled with one byte value.
+const Buffer kFirstPayload(188, 1);
+const Buffer kSecondPayload(188, 2);
+
+size_t count_payloads(const InputRecorder& recorder, const Buffer& payload) {
+  return static_cast<size_t>(std::count(recorder.payloads.begin(), recorder.payloads.end(), payload));
+}
+
+// Returns 1 if `output` took `payload`, and otherwise 0.
+size_t write_if_connected(Output& output, const Buffer& payload) {
+  return output.is_connected(read_monotonic_clock()) ? write_payloads(output, {payload}) : 0;
+}
+
+// Writes `payload` repeatedly until `recorder` has it.
+bool send_until_received(Output& output, const Buffer& payload, InputRecorder& recorder) {
+  return recorder.run_until([&] {
+    write_if_connected(output, payload);
+    return count_payloads(recorder, payload) > 0;
+  });
+}
+
+class WarningRecorder {
+ public:
+  WarningRecorder() {
+    sink_->set_level(spdlog::level::warn);
+    spdlog::default_logger()->sinks().push_back(sink_);
+  }
+  WarningRecorder(const WarningRecorder&) = delete;
+  ~WarningRecorder() { spdlog::default_logger()->sinks().pop_back(); }
+
+  bool contains(std::string_view text) const {
+    const std::vector<std::string> lines = sink_->last_formatted();
+    return std::any_of(lines.begin(), lines.end(),
+                       [&](const std::string& line) { return line.find(text) != std::string::npos; });
+  }
+
+ private:
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> sink_ = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
+};
+
+// In the URLs, "{0}" stands for the host and "{1}" for the port.
+struct Protocol {
+  const char* name;
+  const char* listener_url;
+  const char* caller_url;
+};
+constexpr Protocol kUdp{"Udp", "udp://{0}:{1}", "udp://{0}:{1}"};
+constexpr Protocol kRtp{"Rtp", "rtp://{0}:{1}", "rtp://{0}:{1}"};
+constexpr Protocol kSrt{"Srt", "srt://{0}:{1}?mode=listener", "srt://{0}:{1}?mode=caller"};
+constexpr Protocol kRist{"Rist", "rist://@{0}:{1}?buffer=200", "rist://{0}:{1}?buffer=200"};
+
+class ProtocolTest : public testing::TestWithParam<Protocol> {
+ protected:
+  std::string get_listener_url(const char* host = "127.0.0.1") const {
+    return fmt::format(fmt::runtime(GetParam().listener_url), host, port_);
+  }
+  static std::string get_caller_url(uint16_t port, const char* host = "127.0.0.1") {
+    return fmt::format(fmt::runtime(GetParam().caller_url), host, port);
+  }
+
+  uint16_t port_ = find_free_port();
+};
+using AnyProtocolTest = ProtocolTest;
+class SessionProtocolTest : public ProtocolTest {};
+
+std::string get_protocol_name(const testing::TestParamInfo<Protocol>& protocol) { return protocol.param.name; }
+INSTANTIATE_TEST_SUITE_P(Protocols, AnyProtocolTest, testing::Values(kUdp, kRtp, kSrt, kRist), get_protocol_name);
+INSTANTIATE_TEST_SUITE_P(Protocols, SessionProtocolTest, testing::Values(kSrt, kRist), get_protocol_name);
+
+TEST_P(AnyProtocolTest, ASecondEncoderTakesOverOnlyWhenTheFirstIsSilent) {
+  InputRecorder recorder(get_listener_url());
+  const std::unique_ptr<Output> first = open_test_output(get_caller_url(port_));
+  ASSERT_TRUE(send_until_received(*first, kFirstPayload, recorder));
+  const std::unique_ptr<Output> second = open_test_output(get_caller_url(port_));
+  recorder.run_until(
+      [&] {
+        write_if_connected(*first, kFirstPayload);
+        write_if_connected(*second, kSecondPayload);
+        return false;
+      },
+      1s);
+  EXPECT_THAT(recorder.payloads, Each(kFirstPayload));
+  ASSERT_TRUE(send_until_received(*second, kSecondPayload, recorder));
+  EXPECT_TRUE(std::is_sorted(recorder.payloads.begin(), recorder.payloads.end()));
+}
+
+TEST_P(SessionProtocolTest, AWildcardListenerRepliesFromTheDialledAddress) {
+  for (const char* wildcard : {"0.0.0.0", "[::]"}) {
+    {
+      InputRecorder recorder(get_listener_url(wildcard));
+      EXPECT_FALSE(open_output(Url::parse(get_listener_url(wildcard)).value())) << "the port is in use";
+      EXPECT_TRUE(send_until_received(*open_test_output(get_caller_url(port_, "127.0.0.2")), kFirstPayload, recorder));
+      EXPECT_TRUE(send_until_received(*open_test_output(get_caller_url(port_, "127.0.0.1")), kSecondPayload, recorder));
+    }
+    const std::unique_ptr<Output> output = open_test_output(get_listener_url(wildcard));
+    InputRecorder recorder(get_caller_url(port_, "127.0.0.2"));
+    EXPECT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  }
+}
+
+TEST_P(SessionProtocolTest, ALaterDecoderStartsAtAKeyframe) {
+  const std::unique_ptr<Output> output = open_test_output(get_listener_url());
+  InputRecorder first(get_caller_url(port_));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, first));
+  InputRecorder second(get_caller_url(port_));
+  const Bytes continuation = kSecondPayload;
+  size_t count = 0;
+  ASSERT_TRUE(second.run_until([&] {
+    if (++count % 200 == 0) {
+      write_payloads(*output, {kFirstPayload});
+    } else {
+      EXPECT_EQ(output->write_continuation(read_monotonic_clock(), kNever, {&continuation, 1}).value(), 1);
+    }
+    return second.payloads.size() >= 2;
+  }));
+  EXPECT_EQ(second.payloads[0], kFirstPayload);
+  EXPECT_EQ(second.payloads[1], kSecondPayload);
+}
+
+TEST_P(SessionProtocolTest, ANinthDecoderWaitsUntilAnotherHasDied) {
+  const WarningRecorder warnings;
+  const std::unique_ptr<Output> output = open_test_output(get_listener_url());
+  LossyForwarder forwarder(port_);
+  std::list<InputRecorder> decoders;
+  decoders.emplace_back(get_caller_url(forwarder.get_port()));
+  while (decoders.size() < kMaxDecoderCount) decoders.emplace_back(get_caller_url(port_));
+  for (InputRecorder& decoder : decoders) ASSERT_TRUE(send_until_received(*output, kFirstPayload, decoder));
+
+  InputRecorder ninth(get_caller_url(port_));
+  ASSERT_TRUE(ninth.run_until([&] { return warnings.contains("8 decoders are connected"); }));
+  for (InputRecorder& decoder : decoders) ASSERT_TRUE(send_until_received(*output, kSecondPayload, decoder));
+  EXPECT_TRUE(ninth.payloads.empty());
+
+  forwarder.is_cut = true;
+  EXPECT_TRUE(send_until_received(*output, kFirstPayload, ninth));
+}
+
+TEST_P(SessionProtocolTest, AnInputCountsThePacketsThatTheLibraryGivesUp) {
+  InputRecorder recorder(get_listener_url());
+  LossyForwarder forwarder(port_);
+  forwarder.max_datagram_bytes = 1000;
+  const std::unique_ptr<Output> output = open_test_output(get_caller_url(forwarder.get_port()));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  ASSERT_EQ(write_payloads(*output, create_numbered_payloads(7)), 7);
+  ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+  EXPECT_EQ(recorder.lost_count, 7);
+}
+
+TEST_P(SessionProtocolTest, AListeningOutputRepairsALoss) {
+  const std::string latency =
+      GetParam().name == std::string_view(kSrt.name) ? "&latency=1500" : "&buffer-min=1500&buffer-max=1500";
+  const std::unique_ptr<Output> output = open_test_output(get_listener_url() + latency);
+  LossyForwarder forwarder(port_);
+  InputRecorder recorder(get_caller_url(forwarder.get_port()) + latency);
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  forwarder.max_datagram_bytes = 1000;
+  const std::vector<Buffer> payloads = create_numbered_payloads(7);
+  ASSERT_EQ(write_payloads(*output, payloads), payloads.size());
+  ASSERT_TRUE(recorder.run_until([&] { return forwarder.drop_count >= payloads.size(); }));
+  forwarder.max_datagram_bytes = SIZE_MAX;
+  ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+  std::erase_if(recorder.payloads, [](const Buffer& payload) { return payload.size() == kFirstPayload.size(); });
+  EXPECT_EQ(recorder.payloads, payloads);
+}
+
+TEST_P(SessionProtocolTest, ACallingOutputNoticesThatItsDecoderIsGoneAndReturns) {
+  InputRecorder recorder(get_listener_url());
+  LossyForwarder forwarder(port_);
+  const std::unique_ptr<Output> output = open_test_output(get_caller_url(forwarder.get_port()));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  forwarder.is_cut = true;
+  ASSERT_TRUE(recorder.run_until([&] { return !output->is_connected(read_monotonic_clock()); }));
+  forwarder.is_cut = false;
+  EXPECT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+}
+
+TEST_P(SessionProtocolTest, AListenerWarnsOfAWrongPassphrase) {
+  const WarningRecorder warnings;
+  const bool is_srt = GetParam().name == std::string_view(kSrt.name);
+  const std::string option = is_srt ? "&passphrase=" : "&secret=";
+  InputRecorder recorder(get_listener_url() + option + "0123456789");
+  const std::unique_ptr<Output> output = open_test_output(get_caller_url(port_) + option + "9876543210");
+  EXPECT_TRUE(
+      recorder.run_until([&] { return warnings.contains(is_srt ? "its passphrase differs" : "cannot be decrypted"); }));
+}
+
+std::string format_srt_url(uint16_t port, std::string_view query) {
+  return fmt::format("srt://127.0.0.1:{}?{}", port, query);
+}
+
+TEST(SrtInput, ReleasesWhatItHoldsWhenTheEncoderDisconnects) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener&latency=1500"));
+  std::unique_ptr<Output> output = open_test_output(format_srt_url(port, ""));
+  ASSERT_TRUE(recorder.run_until([&] { return output->is_connected(read_monotonic_clock()); }));
+  const std::vector<Buffer> payloads = create_numbered_payloads(20);
+  ASSERT_EQ(write_payloads(*output, payloads), payloads.size());
+  recorder.run_until([] { return false; }, 500ms);
+  output.reset();
+  ASSERT_TRUE(recorder.wait_for_packets(payloads.size()));
+  EXPECT_EQ(recorder.payloads, payloads);
+}
+
+TEST(SrtInput, JudgesAnEncoderByArrivalsWhateverTheLatency) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener&latency=4000"));
+  LossyForwarder forwarder(port);
+  const std::unique_ptr<Output> first = open_test_output(format_srt_url(forwarder.get_port(), ""));
+  ASSERT_TRUE(recorder.run_until([&] { return write_if_connected(*first, kFirstPayload) == 1; }));
+  const std::unique_ptr<Output> second = open_test_output(format_srt_url(port, ""));
+  const auto is_second_connected = [&] {
+    write_if_connected(*first, kFirstPayload);
+    return second->is_connected(read_monotonic_clock());
+  };
+  EXPECT_FALSE(recorder.run_until(is_second_connected, 1s));
+  forwarder.is_cut = true;
+  ASSERT_TRUE(recorder.run_until(is_second_connected));
+  EXPECT_TRUE(recorder.payloads.empty()) << "the takeover waited for the first encoder's releases";
+  ASSERT_TRUE(send_until_received(*second, kSecondPayload, recorder));
+  EXPECT_GT(count_payloads(recorder, kFirstPayload), 0);
+  EXPECT_TRUE(std::is_sorted(recorder.payloads.begin(), recorder.payloads.end()));
+}
+
+TEST(SrtInput, CallsAgainBeforeLibsrtGivesUpAStalledConnection) {
+  const uint16_t port = find_free_port();
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(port, "mode=listener&peeridletimeo=60000"));
+  LossyForwarder forwarder(port);
+  InputRecorder recorder(format_srt_url(forwarder.get_port(), "peeridletimeo=60000"));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  const uint16_t new_port = find_free_port();
+  const std::unique_ptr<Output> new_output = open_test_output(format_srt_url(new_port, "mode=listener"));
+  forwarder.target_port = new_port;
+  EXPECT_TRUE(send_until_received(*new_output, kSecondPayload, recorder));
+}
+
+TEST(SrtOutput, CountsThePacketsThatLibsrtGivesUp) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener"));
+  LossyForwarder forwarder(port);
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), ""));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  EXPECT_EQ(output->get_dropped_count(), 0);
+  forwarder.is_cut = true;
+  size_t written_count = write_payloads(*output, std::vector(1000, kFirstPayload));
+  ASSERT_TRUE(recorder.run_until([&] {
+    written_count += write_if_connected(*output, kFirstPayload);
+    return output->get_dropped_count() >= 1000;
+  }));
+  EXPECT_LE(output->get_dropped_count(), written_count);
+}
+
+}  // namespace
+}  // namespace feedrelay
