@@ -16,12 +16,18 @@ ROLES = ["ingest", "gateway", "edge", "archive"]
 WORKLOADS = [(2, 0.5, 8, 12), (8, 27, 8, 12), (2, 27, 160, 12), (8, 1, 400, 12), (2, 0.5, 600, 3), (8, 10, 200, 12)]
 SCENARIO = """name = "calibration"
 duration_s = {duration_s}
-topology = {{venues = 2, ingests_per_venue = 2, regions = 2, gateways_per_region = 2, edges_per_region = 2, archives = 2}}
 feeds = {{count = {feed_count}, bitrate_mbps = {bitrate_mbps}, keyframe_ratio = 8}}
 paths = [{{rtt_ms = 148, jitter_ms = 3, loss_percent = 0.5}}, {{rtt_ms = 155, jitter_ms = 5, loss_percent = 1.5}}]
 venue_links = {{rtt_ms = 10, jitter_ms = 1, loss_percent = 0.3}}
 access_links = {{rtt_ms = [5, 40], jitter_ms = 2, loss_percent = 1}}
 subscribers = {{subscriptions = {subscription_count}}}
+[topology]
+venues = 2
+ingests_per_venue = 2
+regions = 2
+gateways_per_region = 2
+edges_per_region = 2
+archives = 2
 """
 
 

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSaveLimit = 5s;
 // A replay this short is dominated by its handshake, and says nothing about speed.
 constexpr Duration kMinTimedReplay = 5s;
+constexpr Duration kReplayEndAllowance = 2s;  // From the slot of the last packet.
 
 // Whether `event` touches anything between the feed's publisher and the archives.
 bool touches_saving(const Plan& plan, const PlannedEvent& event, size_t feed_index) {
@@ -198,7 +199,11 @@ void ArchiveChecker::end_replay(Duration now, size_t replay_id, const std::strin
                             error.empty() ? "which claims to be complete" : error));
   }
   const Duration recorded = replay.next_index > 0 ? packets[replay.next_index - 1].time - packets.front().time : 0s;
-  if (!is_disturbed && now - replay.begin_time > std::max(recorded, kMinTimedReplay)) {
+  // No packet may be returned before its slot.
+  const Duration last_slot = replay.next_index > 0 ? packets[replay.next_index - 1].time + plan_.scenario.delay : 0s;
+  const Duration slot_wait = std::clamp(last_slot - replay.begin_time, Duration{}, plan_.scenario.delay);
+  if (!is_disturbed &&
+      now - replay.begin_time > std::max({recorded, kMinTimedReplay, slot_wait + kReplayEndAllowance})) {
     add_failure(
         "replay_speed", now, replay.feed_index, {},
         fmt::format("replaying {:.1f} s took {:.1f} s", to_seconds(recorded), to_seconds(now - replay.begin_time)));

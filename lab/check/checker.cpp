@@ -169,12 +169,18 @@ void SubscriptionChecker::count_released(Duration now, Duration publish_time, ui
   const Duration error = now - publish_time - delay_;
   std::vector<Histogram>& errors = checker_.totals_.release_errors;
   const auto second = static_cast<size_t>(std::max(now, Duration{}) / checker_.error_interval_);
-  if (second >= errors.size()) errors.resize(second + 1);
+  if (second >= errors.size()) {
+    errors.resize(second + 1);
+    checker_.totals_.on_time_counts.resize(second + 1);
+  }
   errors[second].add_sample(std::chrono::abs(error), count);
   counts.owed += count;
+  outcome_.owed_count += count;
   next_index_ += count;
   if (std::chrono::abs(error) <= kReleaseTolerance) {
     counts.on_time += count;
+    checker_.totals_.on_time_counts[second] += count;
+    outcome_.on_time_count += count;
     return;
   }
   checker_.totals_.add_missed_packets(publish_time + delay_, count);
@@ -186,6 +192,7 @@ void SubscriptionChecker::count_released(Duration now, Duration publish_time, ui
 void SubscriptionChecker::count_corrupt(Duration now) {
   PacketCounts& counts = checker_.totals_.packets;
   ++counts.owed;
+  ++outcome_.owed_count;
   checker_.totals_.add_missed_packets(record_.get_packets()[next_index_].time + delay_, 1);
   ++counts.corrupt;
   add_failure("corrupt", now, {next_index_, next_index_ + 1}, "the payload, timestamp or keyframe marker differs");
@@ -318,6 +325,7 @@ void SubscriptionChecker::count_absent(Duration now, PacketIndex end, Absence ab
     checker_.totals_.undelivered_payload_bytes += packets[index].payload_bytes;
   }
   counts.owed += end - next_index_;
+  outcome_.owed_count += end - next_index_;
   if (!absence_begin_) absence_begin_ = next_index_;
   next_index_ = end;
   if (missed_count == 0) return;

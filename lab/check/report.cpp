@@ -64,6 +64,17 @@ Report format_subscriptions(const std::vector<SubscriptionOutcome>& outcomes) {
           {"unanswered", count_outcomes(&SubscriptionOutcome::is_answered, false)}};
 }
 
+Report format_initial_subscriptions(const Plan& plan, const std::vector<SubscriptionOutcome>& outcomes) {
+  uint64_t owed_count = 0;
+  uint64_t on_time_count = 0;
+  for (const SubscriptionOutcome& outcome : outcomes) {
+    if (plan.subscriptions[outcome.index].request_time > 0s) continue;
+    owed_count += outcome.owed_count;
+    on_time_count += outcome.on_time_count;
+  }
+  return {{"owed", owed_count}, {"on_time", on_time_count}};
+}
+
 double get_subscriptions_per_core(const Measurements& measurements, std::initializer_list<const char*> roles) {
   double cpu_seconds = 0;
   for (const char* role : roles) {
@@ -156,6 +167,8 @@ Report make_report(const Plan& plan, const PublicationRecord& record, TrafficMet
   for (const auto& [name, counter] : kPacketCounters) report["packets"][name] = totals.packets.*counter;
   report["missed_slots_ms"] = format_ranges(totals.missed_slots_ms);
   add_release_errors(totals.release_errors, report);
+  report["on_time_by_second"] = totals.on_time_counts;
+  report["initial_subscriptions"] = format_initial_subscriptions(plan, totals.outcomes);
   report["subscriptions"] = format_subscriptions(totals.outcomes);
   report["subscriptions"]["max_suspended_percent"] = ratios.suspended_percent;
   report["release_error_interval_s"] = to_seconds(get_error_interval(plan));

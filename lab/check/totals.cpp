@@ -86,6 +86,9 @@ void CheckTotals::merge(const CheckTotals& other) {
   for (size_t second = 0; second < other.release_errors.size(); ++second) {
     release_errors[second].merge(other.release_errors[second]);
   }
+  on_time_counts.resize(release_errors.size());
+  for (size_t second = 0; second < other.on_time_counts.size(); ++second)
+    on_time_counts[second] += other.on_time_counts[second];
   answer_time.merge(other.answer_time);
   first_keyframe.merge(other.first_keyframe);
   outcomes.insert(outcomes.end(), other.outcomes.begin(), other.outcomes.end());

@@ -80,6 +80,8 @@ struct SubscriptionOutcome {
   size_t index = 0;
   Duration accept_time = kForever;
   Duration leave_time = kForever;
+  uint64_t owed_count = 0;
+  uint64_t on_time_count = 0;
   bool is_answered = false;
   bool is_admitted = false;
   bool was_queued = false;
@@ -93,6 +95,7 @@ struct CheckTotals {
   uint64_t delivered_payload_bytes = 0;
   uint64_t undelivered_payload_bytes = 0;  // Owed and absent, outside a suspension.
   std::vector<Histogram> release_errors;   // By the time of release, in steps of get_error_interval.
+  std::vector<uint64_t> on_time_counts;    // Likewise.
   Histogram answer_time;                   // From a request to its first verdict.
   Histogram first_keyframe;
   std::set<int64_t> missed_slots_ms;  // The slots of the missed packets in scenario time, rounded down.

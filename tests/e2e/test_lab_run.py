@@ -195,6 +195,29 @@ def test_stalled_subscribers_and_a_restarted_publisher_are_excused(start_run):
     assert report["packets"]["excused"] > 8 * 50
 
 
+def read_cpu_seconds(pid):
+    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+
+
+def test_throttles_and_limits_nodes_from_outside(start_run):
+    events = [
+        format_event(3, "throttle_cpu", "gateway:0:0", percent=5),
+        format_event(3, "impair", "edge:1:*", host_rate_mbps=0.2, duration_s=4),
+    ]
+    run = start_run(format_scenario(7, events), "--work-dir", "work")
+    pid = run.read_nodes()["gateway:0:0"]["pid"]
+    start_time = (run.directory / "work/nodes.json").stat().st_ctime
+    cpu_seconds = []
+    for time_s in (1, 3, 4, 8):
+        time.sleep(max(0, start_time + time_s - time.time()))
+        cpu_seconds.append(read_cpu_seconds(pid))
+    assert (cpu_seconds[3] - cpu_seconds[2]) / 4 < 0.25 * (cpu_seconds[1] - cpu_seconds[0]) / 2
+    report = run.read_report()
+    # Four subscriptions of 95 packets/s share 0.4 Mbit/s for 2.5 s longer than the delay.
+    assert report["packets"]["owed"] - report["packets"]["on_time"] > 500
+    assert report["access_overhead"] > 0 and report["relay_amplification"] >= 1
+
+
 def test_a_node_that_dies_by_itself_fails_the_run(start_run):
     run = start_run(format_scenario(3), "--work-dir", "work")
     os.kill(run.read_nodes()["ingest:1:0"]["pid"], signal.SIGKILL)

@@ -28,6 +28,9 @@ TEST(CheckerTest, FailsOnADroppedPacketAndNamesIt) {
   expect_failure(report, "subscription 0 (feed-0, region 1): epoch #0 sequences 1500 to 1500");
   EXPECT_EQ(report["packets"]["missed"], 1);
   EXPECT_EQ(report["packets"]["unreported"], 1);
+  EXPECT_EQ(report["initial_subscriptions"],
+            (Report{{"owed", test.packets.size()}, {"on_time", test.packets.size() - 1}}));
+  EXPECT_EQ(report["on_time_by_second"][3], test.find_index(1500ms) - test.find_index(500ms));
 }
 
 TEST(CheckerTest, CountsAReportedGapAsMissedUpToTheExpectedLimit) {
