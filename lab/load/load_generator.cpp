@@ -10,6 +10,7 @@
 #include "lab/emulator/prefault.h"
 #include "lab/emulator/scheduling.h"
 #include "lab/emulator/thread_setup.h"
+#include "lab/load/descriptor_table.h"
 #include "lab/load/hosted_subscription.h"
 #include "lab/load/thread_assignment.h"
 #include "link/timing.h"
@@ -53,6 +54,9 @@ class LoadGenerator::Worker {
   Worker(const LoadSetup& setup, size_t heap_bytes)
       : context_(setup), thread_([this, heap_bytes] {
           set_up_thread("load");
+          // The open-file limit then applies to the sockets of each thread, and not to all together.
+          unshare_descriptor_table();
+          grow_descriptor_table(context_.setup.descriptor_count);
           request_short_time_slice();
           prefault_heap(heap_bytes);
           set_priority(choose_subscriber_priority(context_.plan.scenario.delay));

@@ -42,6 +42,7 @@ struct LoadSetup {
   std::vector<Credentials> credentials;                              // By rights-holder.
   std::vector<SocketAddress> local_addresses;                        // By subscription, with port 0.
   bool uses_gro = true;
+  size_t descriptor_count = 0;  // That a thread may need, with those that it inherits.
 };
 
 }  // namespace feedrelay::lab

@@ -46,4 +46,10 @@ std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count) {
   return thread_indexes;
 }
 
+size_t count_max_thread_subscriptions(const Plan& plan, size_t thread_count) {
+  std::vector<size_t> counts(thread_count);
+  for (const size_t thread_index : assign_threads(plan, thread_count)) ++counts[thread_index];
+  return *std::max_element(counts.begin(), counts.end());
+}
+
 }  // namespace feedrelay::lab

@@ -11,4 +11,7 @@ namespace feedrelay::lab {
 // few threads, because every thread parses, hashes and verifies each of its feeds once.
 std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count);
 
+// The number of subscriptions of the thread that has the most.
+size_t count_max_thread_subscriptions(const Plan& plan, size_t thread_count);
+
 }  // namespace feedrelay::lab

@@ -1,6 +1,5 @@
 #include "lab/run/host_resources.h"
 
-#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -8,8 +7,8 @@
 
 #include "lab/check/publication_record.h"
 #include "lab/emulator/scheduling.h"
+#include "lab/load/descriptor_table.h"
 #include "lab/run/proc_file.h"
-#include "runtime/file_descriptor.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -154,8 +153,7 @@ Result<> reserve_descriptors(size_t descriptor_count) {
   }
   limit.rlim_cur = limit.rlim_max;
   FEEDRELAY_CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
-  // Growing the descriptor table later would block the growing thread for an RCU grace period, tens of milliseconds.
-  const FileDescriptor last_descriptor(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(descriptor_count)));
+  grow_descriptor_table(descriptor_count);
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "lab/check/saturation_monitor.h"
 #include "lab/emulator/prefault.h"
+#include "lab/load/thread_assignment.h"
 #include "lab/run/archive_verifier.h"
 #include "lab/run/audience.h"
 #include "lab/run/cluster.h"
@@ -62,19 +63,21 @@ class Run final : private EventHost {
  private:
   Result<> deploy() {
     std::set<size_t> process_indexes = select_process_subscriptions(plan_, sizing_.subscriber_process_count);
+    size_t descriptor_count = count_max_thread_subscriptions(plan_, sizing_.load_thread_count) + kSpareDescriptorCount;
     Result<> result =
-        reserve_descriptors(plan_.subscriptions.size() + kSpareDescriptorCount)
+        reserve_descriptors(descriptor_count)
             .and_then([&] { return write_deployment(plan_, sizing_, process_indexes, context_.workspace, wiring_); })
             .and_then([&](Deployment deployment) {
               deployment_ = std::move(deployment);
-              return reserve_descriptors(plan_.subscriptions.size() + wiring_.count_expected_sockets() +
-                                         kSpareDescriptorCount);
+              descriptor_count += wiring_.count_expected_sockets();
+              return reserve_descriptors(descriptor_count);
             });
     if (!result) return result;
     LoadSetup setup{.links = links_,
                     .record = context_.record,
                     .credentials = deployment_.rights_holders,
-                    .uses_gro = context_.options.uses_gro};
+                    .uses_gro = context_.options.uses_gro,
+                    .descriptor_count = descriptor_count};
     wiring_.connect_load_generator(setup);
     audience_.emplace(context_, emulator_, std::move(process_indexes), std::move(setup), sizing_.load_thread_count);
     emulator_.start(sizing_.emulator_heap_bytes);
