@@ -329,10 +329,11 @@ size_t LinkReceiver::remove_impossible_epochs(Instant now, FeedProgress& progres
   return std::erase_if(progress.epochs, [&](const EpochProgress& entry) {
     const EpochInfo& info = entry.info;
     const Instant source_time = now - *clock_.get_offset() + info.clock_offset;
-    return info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(info.id)) ||
-           info.id != permitted_epoch_.value_or(info.id) || info.published_end > kEndOfSequences ||
-           info.first_sequence > info.published_end || source_time < Instant{-24h} ||
-           source_time > kNever - kClockHeadroom;
+    const bool is_permitted =
+        !permitted_epochs_ || info.id == permitted_epochs_->first || info.id == permitted_epochs_->second;
+    return info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(info.id)) || !is_permitted ||
+           info.published_end > kEndOfSequences || info.first_sequence > info.published_end ||
+           source_time < Instant{-24h} || source_time > kNever - kClockHeadroom;
   });
 }
 

@@ -29,7 +29,9 @@ class LinkReceiver final : public MediaFilter {
   // A subscriber learns the delay and the bitrate from its edge; a relay has its own configuration.
   void adopt_feed_parameters() { adopts_feed_parameters_ = true; }
   // A publisher has one epoch. Each further one would cost every node and subscriber of the feed an extra message.
-  void set_permitted_epoch(EpochId epoch) { permitted_epoch_ = epoch; }
+  void set_permitted_epoch(EpochId epoch, std::optional<EpochId> previous = {}) {
+    permitted_epochs_ = {epoch, previous};
+  }
   // Pulls between gateways carry a path vector, which starts with `own_key`.
   void enable_path_vector(NodeKey own_key) { own_key_ = own_key; }
 
@@ -118,7 +120,7 @@ class LinkReceiver final : public MediaFilter {
   Duration delay_;
   Duration idle_interval_;
   bool adopts_feed_parameters_ = false;
-  std::optional<EpochId> permitted_epoch_;
+  std::optional<std::pair<EpochId, std::optional<EpochId>>> permitted_epochs_;
   std::optional<NodeKey> own_key_;
 
   absl::InlinedVector<FeedPull, 1> pulls_;
