@@ -9,7 +9,7 @@ constexpr size_t kAlignmentBytes = 64;
 
 size_t count_max_epochs(const Plan& plan, size_t feed_index) {
   return 1 + std::count_if(plan.events.begin(), plan.events.end(), [&](const PlannedEvent& event) {
-           return event.stops_process() && event.targets_publisher(feed_index);
+           return (event.stops_process() || event.action == Action::kClockStep) && event.targets_publisher(feed_index);
          });
 }
 

@@ -25,6 +25,7 @@ class SyntheticPublisher {
       : plan_(plan),
         feed_index_(feed_index),
         clock_(shared.clock),
+        record_(shared.record.get_feed(feed_index)),
         profile_(profile),
         environment_(create_host_environment(network, Credentials::load(profile.credentials).value())),
         publisher_(environment_, {.feed = plan.feeds[feed_index].name,
@@ -32,8 +33,7 @@ class SyntheticPublisher {
                                   .first_sequence = plan.feeds[feed_index].start_sequence,
                                   .on_verdict = [this](Instant, const Verdict& verdict) { handle_verdict(verdict); }}),
         hosted_publisher_(loop_, network, publisher_),
-        source_(plan, feed_index, shared.record.get_feed(feed_index), publisher_.get_epoch(),
-                std::max(Duration{}, clock_.read_time())),
+        source_(plan, feed_index, record_, publisher_.get_epoch(), std::max(Duration{}, clock_.read_time())),
         frame_timer_(
             loop_, [this](Instant now) { return publish_due_frame(now); }, kLongAgo) {}
 
@@ -63,7 +63,10 @@ class SyntheticPublisher {
     const Duration time = clock_.to_scenario_time(now);
     source_.skip_frames(std::min(time - kMaxFrameLag, plan_.scenario.duration));
     if (source_.get_next_frame_time() <= time) {
-      source_.emit_frame(time, environment_.get_wall_time(now), [&](Bytes payload, bool is_keyframe) {
+      // A step of the wall clock starts an epoch.
+      if (record_.find_epoch(publisher_.get_epoch()) == nullptr)
+        record_.begin_epoch(publisher_.get_epoch(), plan_.feeds[feed_index_].start_sequence);
+      source_.emit_frame(time, publisher_.get_timestamp(now), [&](Bytes payload, bool is_keyframe) {
         const Result<PacketHeader> header = publisher_.publish(now, now, payload, is_keyframe);
         if (!header) return stop_with_error(header.error());
         if (saver_) saver_->add_packet(now, *header, payload);
@@ -91,6 +94,7 @@ class SyntheticPublisher {
   const Plan& plan_;
   size_t feed_index_;
   const ScenarioClock& clock_;
+  FeedRecord& record_;
   const Profile& profile_;
   EventLoop loop_;
   Environment environment_;

@@ -15,6 +15,8 @@ void PublisherProcess::start() {
   socket_ = &machine_.open_socket();
   const Identity identity = world_.plan.make_venue_identity(feed.venue);
   environment_ = world_.make_environment(machine_, *socket_, identity);
+  // The deadline monitor takes no epoch while shards run, so a step reaches only this publisher's successors.
+  environment_.read_host_clock = [clock = environment_.get_host_clock(environment_.start_time)] { return clock; };
   const auto check_verdict = [this](Instant, const Verdict& verdict) {
     if (verdict.is_final_refusal()) machine_.add_failure("publisher_refused", verdict.reason);
   };
@@ -71,7 +73,7 @@ void PublisherProcess::on_time() {
     return schedule_frame();
   }
   const Instant now = machine_.enter();
-  source_->emit_frame(time, environment_.get_wall_time(now), [&](Bytes payload, bool is_keyframe) {
+  source_->emit_frame(time, publisher_->get_timestamp(now), [&](Bytes payload, bool is_keyframe) {
     const Result<PacketHeader> header = publisher_->publish(now, now, payload, is_keyframe);
     if (!header) return machine_.add_failure("publish_error", header.error().message);
     if (saver_) saver_->add_packet(now, *header, payload);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "archive/deletion_order.h"
+#include "base/air_time.h"
 #include "storage/packet_run.h"
 #include "wire/codec.h"
 
@@ -57,10 +58,11 @@ struct OfferedEpoch {
   std::optional<Sequence> epoch_start;
   Sequence first_unsaved = 0;
   RangeSet overdue;  // Spooled packets that the live path should have delivered, for the archive to fetch.
+  AirTime air_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, epoch_start, first_unsaved, overdue);
+    visit(epoch, epoch_start, first_unsaved, overdue, air_time);
   }
 };
 
@@ -99,10 +101,12 @@ struct SaveReport {
   bool is_writable = false;
   bool is_replica = false;
   std::vector<ReportedEpoch> epochs;
+  Sequence received_end = 0;  // The first epoch's unsaved packets below it are synced, or queued for writing.
+  WallTime wall_time;         // The archive's clock.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(serial, offer_time, disk_id, is_writable, is_replica, epochs);
+    visit(serial, offer_time, disk_id, is_writable, is_replica, epochs, received_end, wall_time);
   }
 };
 
@@ -114,6 +118,7 @@ struct StreamKnowledge {
   WallTime last_timestamp;
   RangeSet known;  // Packets that some archive holds or has held.
   RangeSet deleted;
+  AirTime air_time;
 
   void merge(const StreamKnowledge& other) {
     if (!epoch_start) epoch_start = other.epoch_start;
@@ -121,11 +126,12 @@ struct StreamKnowledge {
     last_timestamp = std::max(last_timestamp, other.last_timestamp);
     known.add(other.known);
     deleted.add(other.deleted);
+    air_time.merge(other.air_time);
   }
   bool operator==(const StreamKnowledge&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch_start, first_timestamp, last_timestamp, known, deleted);
+    visit(epoch_start, first_timestamp, last_timestamp, known, deleted, air_time);
   }
 };
 
@@ -208,6 +214,17 @@ struct PacketTime {
   }
 };
 
+// While another epoch was on air, and this one was not.
+struct SupersededSpan {
+  SequenceRange times;    // As in AirTime.
+  SequenceRange packets;  // Proven to be within `times`. If it is empty, it begins at the first later packet.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(times, packets);
+  }
+};
+
 struct ListedStream {
   StreamSummary summary;
   std::optional<Duration> save_lag;  // Set while the stream is being recorded.
@@ -218,10 +235,11 @@ struct ListedStream {
   std::optional<Sequence> keyframe;  // The last held one that is not after `from`.
   std::optional<PacketTime> first_held;
   std::optional<PacketTime> last_held;
+  std::vector<SupersededSpan> superseded;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(summary, save_lag, starts_before_grant, from, to, keyframe, first_held, last_held);
+    visit(summary, save_lag, starts_before_grant, from, to, keyframe, first_held, last_held, superseded);
   }
 };
 

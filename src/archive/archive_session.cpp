@@ -1,5 +1,6 @@
 #include "archive/archive_session.h"
 
+#include "archive/superseded_packets.h"
 #include "archive/time_search.h"
 
 namespace feedrelay {
@@ -109,7 +110,8 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
     // An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.
-    if (!context_.store.get_held(stream).is_empty()) context_.store.merge_knowledge(stream, {epoch.epoch_start});
+    if (!context_.store.get_held(stream).is_empty())
+      context_.store.merge_knowledge(stream, {.epoch_start = epoch.epoch_start, .air_time = epoch.air_time});
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
@@ -137,8 +139,19 @@ void ArchiveSession::send_report(Instant now) {
   report_ = {
       report_.serial + 1, offer_->send_time, context_.disk_id, is_writable, context_.replicas.is_replica(offer_->feed),
       std::move(epochs)};
+  if (!offer_->epochs.empty()) report_.received_end = find_received_end(offer_->epochs.front());
+  report_.wall_time = context_.environment.get_wall_time(now);
   report_time_ = now;
   channel_.send(report_);
+}
+
+Sequence ArchiveSession::find_received_end(const OfferedEpoch& offered) const {
+  const StreamKey stream{offer_->feed, offered.epoch};
+  return RangeSet{{offered.first_unsaved, kEndOfSequences}}
+      .get_difference(context_.store.get_held(stream))
+      .get_difference(context_.store.get_log().get_pending(stream))
+      .get_bounds()
+      .begin;
 }
 
 void ArchiveSession::start_listing(const ListRequest& request) {
@@ -166,13 +179,18 @@ void ArchiveSession::start_listing(const ListRequest& request) {
   const auto add_stream = [listing = listing_](ListedStream stream) {
     listing->reply.streams.push_back(std::move(stream));
   };
+  const auto superseded_search = std::make_shared<const SupersededSearch>(
+      context_.store, request.needs_times ? streams : std::vector<StreamKey>{});
+  const auto search_superseded = [=](ListedStream stream) {
+    superseded_search->search_stream(std::move(stream), add_stream);
+  };
   for (const StreamKey& stream : streams) {
     ListedStream listed{context_.store.summarize_stream(stream), context_.find_save_lag(stream)};
     WallTime& first_timestamp = listed.summary.knowledge.first_timestamp;
     listed.starts_before_grant = first_timestamp < not_before;
     first_timestamp = std::max(first_timestamp, not_before);
     if (request.needs_times) {
-      search_times(context_.store, request, not_before, std::move(listed), add_stream);
+      search_times(context_.store, request, not_before, std::move(listed), search_superseded);
     } else {
       add_stream(std::move(listed));
     }

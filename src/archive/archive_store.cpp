@@ -10,6 +10,10 @@ constexpr Duration kCommitInterval = 40ms;
 // Rewriting replaces a copy that has been damaged.
 constexpr Duration kManifestInterval = 10min;
 constexpr Duration kManifestRetryDelay = 1s;
+// Air time grows with every packet. If all archives crash, they lose this much of it, unless a publisher repeats it.
+constexpr Duration kAirTimeWriteDelay = 2s;
+// Shorter than the silence after which an ingest admits another publisher.
+constexpr Duration kMaxAirTimePause = 500ms;
 
 }  // namespace
 
@@ -33,6 +37,8 @@ void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded) {
   manifest_.unsigned_deletions = loaded->manifest->unsigned_deletions;
   for (const Deletion& deletion : manifest_.unsigned_deletions) delete_packets(deletion.stream, deletion.ranges);
   for (const DeletionOrder& order : loaded->manifest->orders) apply_order(order);
+  for (const auto& [stream, air_time] : loaded->manifest->air_times)
+    find_or_add_stream(stream).knowledge.air_time = air_time;
 }
 
 void ArchiveStore::run_completions(Instant now) {
@@ -69,6 +75,19 @@ bool ArchiveStore::store_packets(const StreamKey& stream, PacketRun run) {
   return log_.append(stream, get_knowledge(stream).epoch_start, std::move(run));
 }
 
+// The live path carries only what an ingest has accepted.
+bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run) {
+  WallTime first = (*run.begin()).timestamp;
+  WallTime last = first;
+  for (const PacketRecord record : run) last = record.timestamp;
+  const WallTime previous_end = AirTime::to_time(get_knowledge(stream).air_time.get_ranges().get_bounds().end);
+  if (first - previous_end < kMaxAirTimePause) first = std::min(first, previous_end);
+  StreamKnowledge knowledge;
+  knowledge.air_time.add(first, last);
+  merge_knowledge(stream, std::move(knowledge));
+  return store_packets(stream, std::move(run));
+}
+
 void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge) {
   StreamState& state = find_or_add_stream(stream);
   const RangeSet new_claims = std::exchange(knowledge.deleted, {}).get_difference(state.claimed_deleted);
@@ -76,6 +95,9 @@ void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge know
   const StreamKnowledge previous = state.knowledge;
   state.knowledge.merge(knowledge);
   if (state.knowledge.last_timestamp != previous.last_timestamp) state.last_timestamp_time = now_;
+  if (state.knowledge.air_time != previous.air_time) {
+    manifest_write_time_ = std::min(manifest_write_time_, now_ + kAirTimeWriteDelay);
+  }
   if (state.knowledge != previous || !new_claims.is_empty()) state.version = ++version_;
 }
 
@@ -171,7 +193,11 @@ Instant ArchiveStore::poll(Instant now) {
 void ArchiveStore::start_manifest_write(Instant now) {
   is_writing_manifest_ = true;
   manifest_write_time_ = now + kManifestInterval;
-  disk_->submit(DiskQueue::kWrite, [this, manifest = manifest_](FileSystem& file_system) {
+  Manifest manifest = manifest_;
+  for (const auto& [stream, state] : streams_) {
+    if (state.knowledge.air_time != AirTime{}) manifest.air_times.push_back({stream, state.knowledge.air_time});
+  }
+  disk_->submit(DiskQueue::kWrite, [this, manifest = std::move(manifest)](FileSystem& file_system) {
     return [this, count = manifest.orders.size(), saved = save_manifest(file_system, manifest)](Instant now) {
       is_writing_manifest_ = false;
       manifest_error_.reset();

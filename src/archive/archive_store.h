@@ -32,6 +32,8 @@ class ArchiveStore {
 
   // Returns false if the log is not accepting packets.
   bool store_packets(const StreamKey& stream, PacketRun run);
+  // Also records that the packets have aired. `run` is not empty.
+  bool store_live_packets(const StreamKey& stream, PacketRun run);
   // `knowledge.deleted` is a peer's claim without a signature, and deletes nothing.
   void merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge);
   // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced

@@ -57,8 +57,9 @@ size_t BackfillSource::get_request_limit() const {
 
 void BackfillSource::request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
                                      bool is_urgent) {
-  const size_t limit =
-      std::min(get_request_limit(), kMaxOutstandingFetches - (is_urgent ? 0 : kReservedUrgentRequests));
+  size_t limit = std::min(get_request_limit(), kMaxOutstandingFetches - (is_urgent ? 0 : kReservedUrgentRequests));
+  // Only a publisher has a live stream. Copies from peers leave a congested disk to packets that are not saved yet.
+  if (!live_stream_ && store_.get_log().is_congested(now)) limit = 0;
   RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream));
   if (ledger_.requested.contains(stream)) needed.remove(ledger_.requested[stream]);
   const bool is_backlog = live_stream_ && !is_urgent;

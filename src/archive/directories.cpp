@@ -15,7 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kArchiveReaderCount = 6;
-constexpr size_t kSpoolReaderCount = 2;  // One of them may be busy with a sync.
+constexpr size_t kSpoolReaderCount = 3;  // Two of them may be busy with syncs.
 // Nothing waits for a spool's write but the next one, and the next packet causes a poll anyway.
 constexpr Duration kSpoolWritePollInterval = 25ms;
 constexpr int kSpoolsPerFeed = 8;

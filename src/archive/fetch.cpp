@@ -27,6 +27,18 @@ void remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_before) {
   std::erase_if(runs, [](const PacketRun& run) { return run.get_range().is_empty(); });
 }
 
+void shift_timestamps(std::vector<PacketRun>& runs, Duration shift) {
+  for (PacketRun& run : runs) {
+    PacketRun shifted;
+    shifted.reserve_bytes(run.get_byte_size());
+    for (PacketRecord record : run) {
+      record.timestamp += shift;
+      shifted.append(record);
+    }
+    run = std::move(shifted);
+  }
+}
+
 }  // namespace
 
 void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
@@ -65,6 +77,7 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
         request.stream, range,
         [replies = replies_, id = request.id, priority, limits, withheld_begin](std::vector<PacketRun> runs) {
           if (limits.not_before != WallTime{}) remove_earlier_packets(runs, limits.not_before);
+          if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
           uint64_t count = 0;
           for (const PacketRun& run : runs) count += run.get_range().get_size();
           return [replies, result = ReadResult{encode_reply({id, std::move(runs), withheld_begin}), count, priority}](

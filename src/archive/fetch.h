@@ -18,6 +18,7 @@ inline constexpr Duration kFetchStallTimeout = 10s;
 struct FetchLimits {
   WallTime not_before;                        // Earlier packets are left out.
   Sequence withheld_begin = kEndOfSequences;  // The peer may ask again for the packets from here on.
+  Duration timestamp_correction{};            // Added to the stored timestamps.
 };
 
 // Answers the requests of one channel from a log, reading only a little ahead of what the channel has sent.

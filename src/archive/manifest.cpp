@@ -56,10 +56,7 @@ Result<> save_manifest(FileSystem& file_system, const Manifest& manifest) {
     append_frame(bytes, VersionedManifest{kFormatVersion, manifest}, {0, bytes.size()});
     bytes.resize(align_to_sector(bytes.size()));
   }
-  return file_system.remove(kTemporaryFileName)
-      .and_then([&] { return file_system.write(kTemporaryFileName, 0, bytes, Durability::kSynced); })
-      .and_then([&] { return file_system.rename(kTemporaryFileName, kFileName); })
-      .and_then([&] { return file_system.sync_directory(); });
+  return replace_file(file_system, kFileName, kTemporaryFileName, bytes);
 }
 
 }  // namespace feedrelay

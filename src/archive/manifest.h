@@ -16,13 +16,24 @@ struct Deletion {
   }
 };
 
-struct Manifest {
-  std::vector<Deletion> unsigned_deletions;  // From format version 1. They bind only this archive.
-  std::vector<DeletionOrder> orders;
+struct StreamAirTime {
+  StreamKey stream;
+  AirTime air_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(unsigned_deletions, orders);
+    visit(stream, air_time);
+  }
+};
+
+struct Manifest {
+  std::vector<Deletion> unsigned_deletions;  // From format version 1. They bind only this archive.
+  std::vector<DeletionOrder> orders;
+  std::vector<StreamAirTime> air_times;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(unsigned_deletions, orders, air_times);
   }
 };
 

@@ -4,7 +4,9 @@
 #include <numeric>
 
 #include "archive/fetch.h"
+#include "archive/overlap_filter.h"
 #include "archive/recording_survey.h"
+#include "archive/superseded_packets.h"
 
 namespace feedrelay {
 namespace {
@@ -38,8 +40,8 @@ class ReplayClient::State {
     if (survey.get_refusal()) {
       finish(now, ReplayOutcome::kRefused, *survey.get_refusal());
     } else if (survey.get_listing()) {
-      if (!epoch_index_) start(now);
-      if (!is_finished_) deadline = deliver_epochs(now);
+      if (!part_index_) start(now);
+      if (!is_finished_) deadline = deliver_parts(now);
       if (!is_finished_) send_requests(now);
       if (now < retry_time_) deadline = std::min(deadline, retry_time_);
     }
@@ -49,10 +51,8 @@ class ReplayClient::State {
   RecordingSurvey survey;
 
  private:
-  const std::vector<RecordedEpoch>& get_epochs() const { return survey.get_listing()->epochs; }
-  const RecordedEpoch& get_epoch() const { return get_epochs()[*epoch_index_]; }
-
-  StreamKey get_stream() const { return {get_epoch().feed, get_epoch().epoch}; }
+  const ReplayPart& get_part() const { return parts_[*part_index_]; }
+  const StreamKey& get_stream() const { return get_part().stream; }
 
   void start(Instant now) {
     const Listing& listing = *survey.get_listing();
@@ -68,24 +68,32 @@ class ReplayClient::State {
     if (options_.is_listing_only) return finish(now);
     if (listing.epochs.empty())
       return finish(now, ReplayOutcome::kIncomplete, survey.get_replies().empty() ? "" : describe_empty_result());
+    parts_ = select_replay_parts(selection, listing, survey.get_replies());
     if (listing.epochs.size() > 1 && (selection.first_sequence || selection.last_sequence)) {
       return finish(now, ReplayOutcome::kAmbiguous,
                     fmt::format("a sequence range needs an epoch, because feed {} has {}", selection.feed,
                                 listing.epochs.size()));
     }
     change_time_ = now;
-    start_epoch(0);
+    start_part(0);
   }
 
   std::string describe_empty_result() const {
     return fmt::format("nothing of feed {} is recorded in the selected range", options_.selection.feed);
   }
 
-  void start_epoch(size_t index) {
-    epoch_index_ = index;
-    if (index == get_epochs().size()) return;
-    cursor_ = get_epoch().range.begin;
-    unrequested_ = {get_epoch().range};
+  // True if the part at `index` and the next one are of two publishers that ran at the same time.
+  bool is_cut_by_time(size_t index) const {
+    return index + 1 < parts_.size() && parts_[index].stream != parts_[index + 1].stream &&
+           !(parts_[index].superseded_times.is_empty() && parts_[index + 1].superseded_times.is_empty());
+  }
+
+  void start_part(size_t index) {
+    part_index_ = index;
+    if (index == parts_.size()) return;
+    if (index > 0 && is_cut_by_time(index - 1)) overlap_filter_.start_overlap();
+    cursor_ = get_part().range.begin;
+    unrequested_ = {get_part().range};
     merged_version_.reset();
     missing_count_ = 0;
   }
@@ -142,7 +150,7 @@ class ReplayClient::State {
       if (held != nullptr) held->clear();
     }
     merged_ = merge_replies(survey.get_replies())[get_stream()];
-    const uint64_t missing_count = RangeSet{get_epoch().range}.get_difference(merged_.held).count_members();
+    const uint64_t missing_count = RangeSet{get_part().range}.get_difference(merged_.held).count_members();
     if (missing_count < std::exchange(missing_count_, missing_count)) change_time_ = now;
   }
 
@@ -172,10 +180,10 @@ class ReplayClient::State {
   }
 
   // Returns when to try again.
-  Instant deliver_epochs(Instant now) {
-    for (; *epoch_index_ < get_epochs().size(); start_epoch(*epoch_index_ + 1)) {
+  Instant deliver_parts(Instant now) {
+    for (; *part_index_ < parts_.size(); start_part(*part_index_ + 1)) {
       merge_listings(now);
-      while (cursor_ < get_epoch().range.end) {
+      while (cursor_ < get_part().range.end) {
         const bool is_ready = !ready_.empty() && ready_.begin()->first <= cursor_;
         const Instant ready_time = is_ready ? deliver_run(now) : deliver_gap(now);
         if (ready_time > now) return ready_time;
@@ -189,14 +197,17 @@ class ReplayClient::State {
   Instant deliver_run(Instant now) {
     const Selection& selection = options_.selection;
     const PacketRun& run = ready_.begin()->second;
+    const bool is_next_to_cut = is_cut_by_time(*part_index_) || (*part_index_ > 0 && is_cut_by_time(*part_index_ - 1));
     if (!position_) position_ = run.begin();
     for (PacketRun::Iterator& position = *position_; position != run.end(); ++position, ++cursor_) {
       const PacketRecord record = *position;
       // A hole at either end of the window may have been filled with packets that lie outside the time range.
       if (selection.to && record.timestamp >= *selection.to) continue;
       if (selection.from && record.timestamp < *selection.from && !selection.starts_at_keyframe) continue;
-      const PacketHeader header{get_epoch().epoch, record.sequence, record.timestamp, record.is_keyframe};
+      if (get_part().superseded_times.contains(AirTime::to_position(record.timestamp))) continue;
+      const PacketHeader header{get_stream().epoch, record.sequence, record.timestamp, record.is_keyframe};
       if (const Instant ready_time = listener_.get_ready_time(now, header); ready_time > now) return ready_time;
+      if (is_next_to_cut && overlap_filter_.is_repeat(record)) continue;
       listener_.on_packet(now, header, record.payload);
       ++result_.packet_count;
     }
@@ -217,7 +228,7 @@ class ReplayClient::State {
     unrequested_.remove(gap);
     cursor_ = gap.end;
     result_.gap_packet_count += gap.get_size();
-    listener_.on_gap(now, get_epoch().epoch, gap);
+    listener_.on_gap(now, get_stream().epoch, gap);
     return now;
   }
 
@@ -226,11 +237,13 @@ class ReplayClient::State {
   std::vector<FetchClient> clients_;
   std::vector<Duration> stalled_times_;  // Of each archive, since its last reply.
   std::vector<size_t> preference_;       // Archive indexes. One that stalls moves to the end.
+  std::vector<ReplayPart> parts_;
+  OverlapFilter overlap_filter_;
   ReplayResult result_;
   bool is_finished_ = false;
 
-  // The rest describes the current epoch. Each packet from the cursor on is unrequested, requested or ready.
-  std::optional<size_t> epoch_index_;
+  // The rest describes the current part. Each packet from the cursor on is unrequested, requested or ready.
+  std::optional<size_t> part_index_;
   Sequence cursor_ = 0;
   RangeSet unrequested_;
   Sequence withheld_begin_ = 0;  // Nothing from here on is requested before retry_time_.

@@ -64,6 +64,12 @@ bool ReplicaSet::is_replica(const std::string& feed) const {
          std::ranges::count(select_replicas(feed, candidates_), candidates_.front()) > 0;
 }
 
+bool ReplicaSet::is_spare_replica(const std::string& feed) const {
+  const std::vector<const NodeConfig*> replicas = select_replicas(feed, candidates_);
+  return replicas.size() == kReplicaCount && replicas.back() == candidates_.front() &&
+         count_working_peers() + 1 == candidates_.size();
+}
+
 void ReplicaSet::reconsider_inventories() {
   for (Peer& peer : peers_) {
     if (peer.comparison == nullptr || !peer.comparison->held) continue;

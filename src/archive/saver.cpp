@@ -7,6 +7,7 @@
 #include "archive/archive_link.h"
 #include "archive/fetch.h"
 #include "archive/spool.h"
+#include "security/revocation_list.h"
 
 namespace feedrelay {
 namespace {
@@ -35,7 +36,8 @@ class Saver::State {
  public:
   State(const Environment& environment, SaverOptions options, std::unique_ptr<Disk> disk)
       : endpoint(environment),
-        spool(options.feed, std::move(disk), options.max_spool_bytes, environment.seed),
+        spool(options.feed, std::move(disk), options.max_spool_bytes, environment.seed, options.publication),
+        environment_(environment),
         options_(std::move(options)),
         alarms_("saving " + options_.feed, options_.on_alarm),
         acknowledgements_(options_.archives.size()) {
@@ -44,19 +46,24 @@ class Saver::State {
 
   Instant poll(Instant now) {
     endpoint.poll(now);
-    spool.run_completions(now);
+    spool.run_completions(now, environment_.get_wall_time(now));
     for (size_t index = 0; index < archives_.size(); ++index) process_messages(now, index);
     if (now >= alarm_time_) {
       alarm_time_ = now + kOfferInterval;
       update_alarms(now);
+      spool.set_received_end(find_received_end(now));
     }
     for (size_t index = 0; index < archives_.size(); ++index) {
       if (acknowledgements_.take_confirmation_request(index) || now >= archives_[index].offer_time)
         send_offer(now, index);
     }
+    const auto get_limits = [this](const StreamKey& stream) {
+      return FetchLimits{.timestamp_correction = spool.get_timestamp_correction(stream.epoch)};
+    };
     Instant deadline = kNever;
     for (ArchiveState& archive : archives_) {
-      if (BulkChannel* channel = archive.link.find_channel()) archive.server.serve_requests(*channel, spool.get_log());
+      if (BulkChannel* channel = archive.link.find_channel())
+        archive.server.serve_requests(*channel, spool.get_log(), get_limits);
       deadline = std::min({deadline, archive.offer_time, archive.link.poll(now)});
     }
     return std::min({deadline, spool.poll(now), endpoint.poll(now)});
@@ -70,6 +77,7 @@ class Saver::State {
     return {.saved_packets = saved_count_,
             .unsaved_packets = spool.count_unsaved_packets(),
             .unspooled_packets = spool.get_unspooled_count(),
+            .unwritten_packets = spool.count_unwritten_packets(),
             .spool_bytes = spool.get_log().get_index().get_file_bytes(),
             .save_lag = spool.get_save_lag(now),
             .reachable_archives = get_usable_archives(now).size(),
@@ -80,6 +88,23 @@ class Saver::State {
   Spool spool;
 
  private:
+  // A revoked archive would not say so itself.
+  bool is_revocation_checked(const ArchiveState& archive) const {
+    return environment_.credentials.get_revocations().has_source_other_than(archive.link.get_name());
+  }
+
+  // Two archives have synced or queued all packets of the current epoch below this.
+  Sequence find_received_end(Instant now) const {
+    std::vector<Sequence> ends(kRequiredCopies);
+    for (size_t index = 0; index < archives_.size(); ++index) {
+      const SaveReport* const report = acknowledgements_.find_report(now, index);
+      if (report != nullptr && !report->epochs.empty() && report->epochs.front().epoch == spool.get_current_epoch())
+        ends.push_back(report->received_end);
+    }
+    std::ranges::sort(ends, std::greater{});
+    return ends[kRequiredCopies - 1];
+  }
+
   void process_messages(Instant now, size_t archive_index) {
     ArchiveState& archive = archives_[archive_index];
     if (archive.link.replace_closed_channel(now, endpoint)) {
@@ -88,13 +113,15 @@ class Saver::State {
     }
     for (const Buffer& message : archive.link.take_messages()) {
       BulkChannel* const channel = archive.link.find_channel();
-      if (channel == nullptr) break;
+      if (channel == nullptr || !is_revocation_checked(archive)) break;
       if (auto request = decode_message<FetchRequest>(message)) {
         archive.server.add_request(*channel, std::move(*request));
       } else if (auto report = decode_message<SaveReport>(message)) {
         archive.refusal.clear();
+        if (options_.publication != nullptr)
+          options_.publication->clock.add_sample(now, archive.link.get_name(), report->offer_time, report->wall_time);
         for (ReportedEpoch& epoch : report->epochs) {
-          spool.release_packets(epoch.epoch, epoch.deleted);
+          release_deleted_packets(now, archive_index, epoch);
           // A third copy of saved packets needs no confirmation.
           epoch.synced = spool.select_unsaved(epoch.epoch, epoch.synced);
         }
@@ -102,6 +129,19 @@ class Saver::State {
                      acknowledgements_.add_report(now, archive_index, std::move(*report), channel->get_round_trip()));
       } else if (const auto refusal = decode_message<RequestRefusal>(message)) {
         archive.refusal = refusal->reason;
+      }
+    }
+  }
+
+  // One archive's key must not suffice to erase the only copy of a packet.
+  void release_deleted_packets(Instant now, size_t archive_index, const ReportedEpoch& epoch) {
+    if (archives_.size() < kRequiredCopies) spool.release_packets(epoch.epoch, epoch.deleted);
+    for (size_t index = 0; index < archives_.size() && !epoch.deleted.is_empty(); ++index) {
+      const SaveReport* const report = acknowledgements_.find_report(now, index);
+      if (index == archive_index || report == nullptr) continue;
+      for (const ReportedEpoch& other : report->epochs) {
+        if (other.epoch == epoch.epoch)
+          spool.release_packets(epoch.epoch, epoch.deleted.get_intersection(other.deleted));
       }
     }
   }
@@ -116,7 +156,16 @@ class Saver::State {
     }
   }
 
-  // The indexes of the archives that answer and can write: the feed's replicas first, and otherwise the nearest first.
+  // The first of `indexes`, which all have a report, whose archive is on the disk of `report`.
+  std::optional<size_t> find_same_disk(Instant now, const std::vector<size_t>& indexes,
+                                       const SaveReport& report) const {
+    const auto found = std::ranges::find(
+        indexes, report.disk_id, [&](size_t index) { return acknowledgements_.find_report(now, index)->disk_id; });
+    return found == indexes.end() ? std::nullopt : std::optional(*found);
+  }
+
+  // The indexes of the archives that answer and can write, one per disk: the feed's replicas first, and otherwise the
+  // nearest first.
   std::vector<size_t> get_usable_archives(Instant now) const {
     std::vector<size_t> usable;
     for (const bool is_replica : {true, false}) {
@@ -126,7 +175,8 @@ class Saver::State {
         if (report == nullptr || channel == nullptr ||
             now - report->offer_time > kMaxAnswerAge + channel->get_round_trip())
           continue;
-        if (report->is_writable && report->is_replica == is_replica) usable.push_back(index);
+        if (report->is_writable && report->is_replica == is_replica && !find_same_disk(now, usable, *report))
+          usable.push_back(index);
       }
     }
     return usable;
@@ -136,7 +186,7 @@ class Saver::State {
   void send_offer(Instant now, size_t archive_index) {
     archives_[archive_index].offer_time = now + kOfferInterval;
     BulkChannel* const channel = archives_[archive_index].link.find_channel();
-    if (channel == nullptr) return;
+    if (channel == nullptr || !is_revocation_checked(archives_[archive_index])) return;
     SaveOffer offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
     std::vector<size_t> fetchers = get_usable_archives(now);
     if (fetchers.size() > kRequiredCopies) fetchers.resize(kRequiredCopies);
@@ -149,11 +199,15 @@ class Saver::State {
   }
 
   std::string describe_archives(Instant now) const {
+    const std::vector<size_t> usable = get_usable_archives(now);
     std::string text;
     for (size_t index = 0; index < archives_.size(); ++index) {
       const ArchiveState& archive = archives_[index];
       const SaveReport* const report = acknowledgements_.find_report(now, index);
-      std::string_view state = report == nullptr ? "unreachable" : report->is_writable ? "reachable" : "cannot write";
+      std::string state = report == nullptr ? "unreachable" : report->is_writable ? "reachable" : "cannot write";
+      if (const size_t first = report == nullptr ? index : find_same_disk(now, usable, *report).value_or(index);
+          first != index)
+        state = "on the same disk as " + archives_[first].link.get_name();
       if (!archive.link.get_certificate_problem().empty()) state = archive.link.get_certificate_problem();
       if (!archive.refusal.empty()) state = archive.refusal;
       text += fmt::format("; {}: {}", archive.link.get_name(), state);
@@ -161,8 +215,17 @@ class Saver::State {
     return text;
   }
 
+  std::string describe_clock_error() const {
+    const Duration error = options_.publication != nullptr ? options_.publication->host_clock_error : Duration{};
+    if (error == 0s) return {};
+    return fmt::format("this host's clock is {:.0f} s {} the ingests and archives, so timestamps follow their clocks",
+                       to_seconds(std::chrono::abs(error)), error < 0s ? "behind" : "ahead of");
+  }
+
   void update_alarms(Instant now) {
     alarms_.set_alarm(now, "spool_full", spool.describe_failure(now));
+    alarms_.set_alarm(now, "spool_stalled", spool.describe_stall(now));
+    alarms_.set_alarm(now, "clock_wrong", describe_clock_error());
     const uint64_t damaged_count = spool.get_log().get_counters().damaged_blocks;
     if (damaged_count > 0)
       alarms_.set_alarm(now, "spool_damaged", fmt::format("{} blocks of the spool are unreadable", damaged_count));
@@ -179,6 +242,7 @@ class Saver::State {
                                         spool.count_unsaved_packets(), to_seconds(lag), describe_archives(now)));
   }
 
+  const Environment environment_;
   const SaverOptions options_;
   AlarmSet alarms_;
   Acknowledgements acknowledgements_;
@@ -195,8 +259,6 @@ Saver::~Saver() = default;
 void Saver::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   state_->spool.add_packet(now, header, payload);
 }
-
-void Saver::discard_epoch(EpochId epoch) { state_->spool.release_packets(epoch, {kAllSequences}); }
 
 void Saver::close() { state_->close(); }
 

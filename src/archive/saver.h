@@ -8,6 +8,7 @@
 
 #include "archive/status.h"
 #include "connection/environment.h"
+#include "feed/publication_state.h"
 #include "routing/network_config.h"
 #include "storage/disk.h"
 
@@ -22,6 +23,8 @@ struct SaverOptions {
   std::function<void(Instant now, EpochId epoch, SequenceRange range)> on_saved;
   // Called when an alarm is raised or cleared. The saver also logs it.
   std::function<void(Instant now, const Alarm& alarm, bool is_raised)> on_alarm;
+  // The Publisher's. If it is null, timestamps are final, and archives learn air time only from the live path.
+  std::shared_ptr<PublicationState> publication;
 };
 
 // Needs a socket of its own: `environment.network` is not the Publisher's.
@@ -32,8 +35,6 @@ class Saver final : public Node {
 
   // Call it for every packet that Publisher::publish accepts, in that order. The next poll writes it to the spool.
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
-  // Drops the unsaved packets of `epoch`. For a publisher that was refused before it was ever accepted.
-  void discard_epoch(EpochId epoch);
   // True when every packet is saved and has left the spool. Exiting earlier leaves the rest to the next publisher.
   bool is_drained() const;
   // Tells the archives that the publisher is gone. Do not poll afterwards.

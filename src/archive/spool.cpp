@@ -1,5 +1,7 @@
 #include "archive/spool.h"
 
+#include <algorithm>
+
 namespace feedrelay {
 namespace {
 
@@ -9,20 +11,27 @@ constexpr Duration kCommitInterval = 10ms;
 // Twice the usual time to save a packet across an ocean, and short enough to save within 5 s without the live path.
 constexpr Duration kOverdueAge = 1500ms;
 constexpr Duration kSyncLag = 2s;
+constexpr Duration kMaxUnsyncedLag = 10s;
 constexpr Duration kSyncInterval = 1s;
 // How long a packet that the spool does not have may still be acknowledged, because the live path carried it.
 constexpr Duration kAbandonInterval = 1min;
 constexpr Duration kFullAlarmHoldTime = 2s;
+constexpr Duration kStallTimeout = 2s;
+// The resolution of the save lag.
+constexpr Duration kArrivalInterval = 100ms;
 constexpr size_t kMaxOfferedEpochs = 32;
 constexpr size_t kMaxOfferedRanges = 256;
 
 }  // namespace
 
-Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed)
+Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed,
+             std::shared_ptr<const PublicationState> publication)
     : feed_(std::move(feed)),
       max_bytes_(max_bytes),
+      publication_(std::move(publication)),
       disk_(std::move(disk)),
-      log_(*disk_, {std::min(kSegmentBytes, max_bytes / 4), kCommitInterval, Durability::kBuffered, max_bytes}, seed) {}
+      record_file_(disk_),
+      log_(disk_, {std::min(kSegmentBytes, max_bytes / 4), kCommitInterval, Durability::kBuffered, max_bytes}, seed) {}
 
 void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   if (header.epoch != current_epoch_ || header.sequence != next_sequence_) append_batch(now);
@@ -30,11 +39,15 @@ void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
     epoch_start_ = header.sequence;
     epoch_start_time_ = now;
     epoch_bytes_ = 0;
+    received_end_ = 0;
   }
   epoch_bytes_ += payload.size();
   next_sequence_ = header.sequence + 1;
   source_clock_offset_ = header.timestamp.time_since_epoch() - now.time_since_epoch();
   unsaved_[header.epoch].add(SequenceRange{header.sequence, next_sequence_});
+  if (arrivals_.empty() || arrivals_.back().epoch != header.epoch || now >= arrivals_.back().time + kArrivalInterval)
+    arrivals_.push_back({now, header.epoch, {header.sequence, next_sequence_}});
+  arrivals_.back().range.end = next_sequence_;
   if (batch_.get_range().is_empty()) batch_.reserve_bytes(previous_batch_bytes_ + kMaxPayloadBytes);
   batch_.append({header.sequence, header.timestamp, header.is_keyframe, payload});
 }
@@ -60,12 +73,14 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
   unsaved->second.remove(released);
   if (unsaved->second.is_empty()) unsaved_.erase(unsaved);
   log_.remove({feed_, epoch}, released);
+  while (!arrivals_.empty() && select_unsaved(arrivals_.front().epoch, {arrivals_.front().range}).is_empty())
+    arrivals_.pop_front();
   return released;
 }
 
-void Spool::run_completions(Instant now) {
-  disk_->run_completions(now);
-  if (log_.is_open() && !std::exchange(has_adopted_, true)) adopt_recovered_epochs();
+void Spool::run_completions(Instant now, WallTime wall_time) {
+  disk_.run_completions(now);
+  if (log_.is_open() && !std::exchange(has_adopted_, true)) adopt_recovered_epochs(now, wall_time);
   // A packet can be released while its write is still under way.
   for (const StreamKey& stream : log_.take_changed_streams()) {
     if (stream.feed != feed_) continue;
@@ -75,21 +90,66 @@ void Spool::run_completions(Instant now) {
   }
 }
 
-void Spool::adopt_recovered_epochs() {
+void Spool::adopt_recovered_epochs(Instant now, WallTime wall_time) {
   for (const auto& [stream, index] : log_.get_index().get_streams()) {
-    if (stream.feed == feed_) unsaved_[stream.epoch].add(index.get_held());
+    if (stream.feed != feed_ || index.get_held().is_empty()) continue;
+    unsaved_[stream.epoch].add(index.get_held());
+    const Duration age = wall_time - index.find_entry(0)->first_timestamp - get_timestamp_correction(stream.epoch);
+    arrivals_.push_front({now - std::max(age, Duration{}), stream.epoch, index.get_held().get_bounds()});
   }
+  std::ranges::stable_sort(arrivals_, {}, &Arrival::time);
+}
+
+const EpochRecord& Spool::get_record(EpochId epoch) const {
+  static const EpochRecord empty_record;
+  if (publication_ != nullptr && publication_->epochs.contains(epoch)) return publication_->epochs.at(epoch);
+  return record_file_.get_records().contains(epoch) ? record_file_.get_records().at(epoch) : empty_record;
+}
+
+// Air time changes continuously, and is written only together with a sync. A correction is written at once.
+void Spool::write_records(bool needs_air_time) {
+  if (!has_adopted_) return;
+  const auto is_saved = [&](const auto& entry) { return !unsaved_.contains(entry.first); };
+  const auto is_correction_stale = [&](const auto& entry) { return !is_correction_stored(entry.first); };
+  if (!needs_air_time && std::ranges::none_of(record_file_.get_records(), is_saved) &&
+      std::ranges::none_of(unsaved_, is_correction_stale)) {
+    return;
+  }
+  EpochRecords records;
+  for (const auto& [epoch, ranges] : unsaved_) {
+    if (get_record(epoch) != EpochRecord{}) records[epoch] = get_record(epoch);
+  }
+  record_file_.start_write(std::move(records));
+}
+
+bool Spool::is_correction_stored(EpochId epoch) const {
+  const auto stored = record_file_.get_records().find(epoch);
+  return get_timestamp_correction(epoch) ==
+         (stored == record_file_.get_records().end() ? Duration{} : stored->second.timestamp_correction);
+}
+
+// A packet that only waits for the archives' disks survives this host's power loss without a sync. Where the spool
+// shares storage with an archive, a sync would take the bandwidth that saving lacks.
+bool Spool::needs_sync(Instant now) const {
+  if (get_save_lag(now) > kMaxUnsyncedLag) return true;
+  const auto oldest = std::ranges::find_if(arrivals_, [&](const Arrival& arrival) {
+    return arrival.epoch != current_epoch_ || arrival.range.end > received_end_;
+  });
+  return oldest != arrivals_.end() && now - oldest->time > kSyncLag;
 }
 
 Instant Spool::poll(Instant now) {
   append_batch(now);
+  bool is_syncing = false;
   if (now >= sync_time_ + kSyncInterval) {
     sync_time_ = now;
-    if (get_save_lag(now) > kSyncLag) log_.start_sync();
+    is_syncing = needs_sync(now);
+    if (is_syncing) log_.start_sync();
   }
+  write_records(is_syncing);
   if (now >= check_time_ + kAbandonInterval) abandon_lost_packets(now);
   const Instant log_deadline = log_.poll(now);
-  return std::min(log_deadline, disk_->get_deadline(now));
+  return std::min(log_deadline, disk_.get_deadline(now));
 }
 
 void Spool::abandon_lost_packets(Instant now) {
@@ -103,39 +163,40 @@ void Spool::abandon_lost_packets(Instant now) {
   }
 }
 
+// No archive gets a packet whose timestamp may still change, here or after a crash.
+OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
+  const auto unsaved = unsaved_.find(epoch);
+  OfferedEpoch offered{.epoch = epoch,
+                       .epoch_start = epoch == current_epoch_ ? epoch_start_ : get_stream(epoch).get_epoch_start(),
+                       .first_unsaved = unsaved == unsaved_.end() ? next_sequence_ : unsaved->second.get_bounds().begin,
+                       .air_time = get_record(epoch).air_time};
+  const bool is_provisional =
+      publication_ != nullptr && !publication_->are_timestamps_final && publication_->epochs.contains(epoch);
+  if (is_provisional || !is_correction_stored(epoch)) return offered;
+  offered.overdue = get_stream(epoch).get_held().get_intersection({{0, overdue_end}});
+  const std::vector<SequenceRange>& ranges = offered.overdue.get_ranges();
+  if (ranges.size() > kMaxOfferedRanges)
+    offered.overdue.remove(SequenceRange{ranges[kMaxOfferedRanges].begin, kEndOfSequences});
+  return offered;
+}
+
 std::vector<OfferedEpoch> Spool::describe_epochs(Instant now) const {
   std::vector<OfferedEpoch> epochs;
   if (current_epoch_) {
-    const StreamIndex& stream = get_stream(*current_epoch_);
     const IndexEntry* recent =
-        stream.find_entry_at_time(WallTime{now.time_since_epoch() + source_clock_offset_ - kOverdueAge});
-    const auto unsaved = unsaved_.find(*current_epoch_);
-    epochs.push_back(
-        {*current_epoch_, epoch_start_, unsaved == unsaved_.end() ? next_sequence_ : unsaved->second.get_bounds().begin,
-         stream.get_held().get_intersection({{0, recent != nullptr ? recent->range.begin : kEndOfSequences}})});
+        get_stream(*current_epoch_)
+            .find_entry_at_time(WallTime{now.time_since_epoch() + source_clock_offset_ - kOverdueAge});
+    epochs.push_back(describe_epoch(*current_epoch_, recent != nullptr ? recent->range.begin : kEndOfSequences));
   }
   for (const auto& [epoch, ranges] : unsaved_) {
-    if (epoch == current_epoch_ || epochs.size() == kMaxOfferedEpochs) continue;
-    epochs.push_back(
-        {epoch, get_stream(epoch).get_epoch_start(), ranges.get_bounds().begin, get_stream(epoch).get_held()});
-  }
-  for (OfferedEpoch& epoch : epochs) {
-    const std::vector<SequenceRange>& ranges = epoch.overdue.get_ranges();
-    if (ranges.size() > kMaxOfferedRanges)
-      epoch.overdue.remove(SequenceRange{ranges[kMaxOfferedRanges].begin, kEndOfSequences});
+    if (epoch != current_epoch_ && epochs.size() < kMaxOfferedEpochs)
+      epochs.push_back(describe_epoch(epoch, kEndOfSequences));
   }
   return epochs;
 }
 
 Duration Spool::get_save_lag(Instant now) const {
-  if (!current_epoch_) return {};
-  const WallTime source_time{now.time_since_epoch() + source_clock_offset_};
-  Duration lag{};
-  for (const auto& [epoch, ranges] : unsaved_) {
-    if (const IndexEntry* oldest = get_stream(epoch).find_entry(0))
-      lag = std::max(lag, source_time - oldest->first_timestamp);
-  }
-  return lag;
+  return arrivals_.empty() ? Duration{} : now - arrivals_.front().time;
 }
 
 DataRate Spool::get_input_rate(Instant now) const {
@@ -148,8 +209,24 @@ uint64_t Spool::count_unsaved_packets() const {
   return count;
 }
 
+uint64_t Spool::count_unwritten_packets() const {
+  uint64_t count = 0;
+  for (const auto& [epoch, ranges] : unsaved_)
+    count += ranges.get_intersection(log_.get_pending({feed_, epoch})).count_members();
+  return count;
+}
+
+std::string Spool::describe_stall(Instant now) const {
+  const Duration age = disk_.get_max_job_age(now);
+  if (age < kStallTimeout) return {};
+  return fmt::format(
+      "an operation on the spool's disk has not finished after {:.0f} s; {} unsaved packets are only in memory",
+      to_seconds(age), count_unwritten_packets());
+}
+
 bool Spool::is_drained() const {
-  return unsaved_.empty() && (log_.get_open_error() || (has_adopted_ && log_.is_idle()));
+  return unsaved_.empty() && (log_.get_open_error() || (has_adopted_ && log_.is_idle() && record_file_.is_idle() &&
+                                                        record_file_.get_records().empty()));
 }
 
 std::string Spool::describe_failure(Instant now) const {

@@ -1,57 +1,88 @@
 // A publisher's unsaved packets, on disk.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
 #include "archive/archive_messages.h"
+#include "archive/epoch_record_file.h"
+#include "storage/monitored_disk.h"
 #include "storage/segment_log.h"
 
 namespace feedrelay {
 
-// Packets are written at once, so that they survive SIGKILL, but synced only while saving lags: ordinarily their
-// segment is removed before the kernel writes it out.
+// Packets are written at once, so that they survive SIGKILL, but synced only while archives lack them: ordinarily
+// their segment is removed before the kernel writes it out.
 class Spool {
  public:
-  Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed);
+  // `publication` describes the epochs that add_packet gets, and may be null.
+  Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed,
+        std::shared_ptr<const PublicationState> publication = nullptr);
 
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
   RangeSet select_unsaved(EpochId epoch, const RangeSet& ranges) const;
   // Stops keeping `ranges`, and returns those of them that were unsaved.
   RangeSet release_packets(EpochId epoch, const RangeSet& ranges);
-  // Call the first before reading from the log, and the second after.
-  void run_completions(Instant now);
+  // Two archives have the current epoch's packets below `end`, at least in memory.
+  void set_received_end(Sequence end) { received_end_ = end; }
+  std::optional<EpochId> get_current_epoch() const { return current_epoch_; }
+  // Call the first before reading from the log, and the second after. `wall_time` gives leftover packets their age.
+  void run_completions(Instant now, WallTime wall_time = {});
   Instant poll(Instant now);
 
   // The current epoch, and as many of the earlier ones as an offer may hold.
   std::vector<OfferedEpoch> describe_epochs(Instant now) const;
+  // To be added to the timestamps that the log returns.
+  Duration get_timestamp_correction(EpochId epoch) const { return get_record(epoch).timestamp_correction; }
+  // The age of the oldest unsaved packet, whether or not it is on disk.
   Duration get_save_lag(Instant now) const;
   // The mean since the current epoch began.
   DataRate get_input_rate(Instant now) const;
   uint64_t count_unsaved_packets() const;
   uint64_t get_unspooled_count() const { return refused_count_ + log_.get_counters().dropped_packets; }
+  // The unsaved packets that no write has stored yet.
+  uint64_t count_unwritten_packets() const;
   bool is_drained() const;
   // Why packets are not being spooled. Empty if they are.
   std::string describe_failure(Instant now) const;
+  // Empty unless the disk hangs.
+  std::string describe_stall(Instant now) const;
   SegmentLog& get_log() { return log_; }
   const SegmentLog& get_log() const { return log_; }
 
  private:
+  // Consecutive packets that were added at about the same time.
+  struct Arrival {
+    Instant time;
+    EpochId epoch{};
+    SequenceRange range;
+  };
+
+  const EpochRecord& get_record(EpochId epoch) const;
+  OfferedEpoch describe_epoch(EpochId epoch, Sequence overdue_end) const;
+  bool needs_sync(Instant now) const;
+  bool is_correction_stored(EpochId epoch) const;
+  void write_records(bool needs_air_time);
   const StreamIndex& get_stream(EpochId epoch) const { return log_.get_index().get_stream({feed_, epoch}); }
-  void adopt_recovered_epochs();
+  void adopt_recovered_epochs(Instant now, WallTime wall_time);
   void append_batch(Instant now);
   void abandon_lost_packets(Instant now);
 
   const std::string feed_;
   const uint64_t max_bytes_;
-  const std::unique_ptr<Disk> disk_;
+  const std::shared_ptr<const PublicationState> publication_;
+  MonitoredDisk disk_;
+  EpochRecordFile record_file_;  // Loaded before the log opens.
   SegmentLog log_;
   bool has_adopted_ = false;
 
   std::map<EpochId, RangeSet> unsaved_;
+  std::deque<Arrival> arrivals_;  // From the oldest that has an unsaved packet.
   std::optional<EpochId> current_epoch_;
   Sequence epoch_start_ = 0;
   Sequence next_sequence_ = 0;
+  Sequence received_end_ = 0;
   Instant epoch_start_time_;
   uint64_t epoch_bytes_ = 0;
   PacketRun batch_;

@@ -18,6 +18,7 @@ struct SaverStatus {
   uint64_t saved_packets = 0;
   uint64_t unsaved_packets = 0;    // Including those that earlier publishers left in the spool.
   uint64_t unspooled_packets = 0;  // Not written, because the spool was full or failing.
+  uint64_t unwritten_packets = 0;  // Unsaved, and waiting for the spool's disk.
   uint64_t spool_bytes = 0;
   Duration save_lag{};  // The age of the oldest unsaved packet.
   size_t reachable_archives = 0;

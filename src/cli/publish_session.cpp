@@ -12,6 +12,8 @@ namespace {
 
 // After a signal, saving gets this long. After the end of a file, it goes on until it has made no progress this long.
 constexpr Duration kSavingTimeout = 5s;
+// Then a pipe is read although the feed is not accepted. Its buffer of 1 MiB holds this much at 40 Mbit/s.
+constexpr Duration kAcceptanceTimeout = 200ms;
 constexpr Duration kDrainCheckInterval = 20ms;
 constexpr Duration kRejectionLogInterval = 5s;
 constexpr size_t kEthernetMtuBytes = 1500;
@@ -20,7 +22,8 @@ constexpr size_t kMaxUnsplitPayloadBytes = kEthernetMtuBytes - kMediaOverheadByt
 // Returns false if the spool may lack some of them.
 bool report_unsaved_packets(const SaverStatus& status) {
   if (status.unsaved_packets == 0) return true;
-  if (status.unspooled_packets == 0) {
+  const uint64_t unspooled_count = status.unspooled_packets + status.unwritten_packets;
+  if (unspooled_count == 0) {
     spdlog::warn("{} packets are not saved yet; the next publisher of this feed with this spool directory saves them",
                  status.unsaved_packets);
     return true;
@@ -28,7 +31,7 @@ bool report_unsaved_packets(const SaverStatus& status) {
   spdlog::error(
       "{} packets are not saved, and up to {} of them are lost because the spool could not take them; the next "
       "publisher of this feed with this spool directory saves the others",
-      status.unsaved_packets, std::min(status.unsaved_packets, status.unspooled_packets));
+      status.unsaved_packets, std::min(status.unsaved_packets, unspooled_count));
   return false;
 }
 
@@ -40,7 +43,9 @@ PublishSession::PublishSession(ClientSetup& setup, UdpNetwork& network)
       publisher_(create_host_environment(network, setup.credentials),
                  {.feed = setup.feed,
                   .ingests = setup.profile.ingests,
-                  .on_verdict = [this](Instant, const Verdict& verdict) { handle_verdict(verdict); }}),
+                  .on_verdict = [this](Instant, const Verdict& verdict) { handle_verdict(verdict); },
+                  .publication = publication_}),
+      input_start_timer_(loop_, [this](Instant) { return start_unaccepted_input(); }),
       drain_timer_(loop_, [this](Instant now) { return check_drain(now); }) {}
 
 Result<> PublishSession::open_input() {
@@ -62,9 +67,10 @@ Result<> PublishSession::start_saving(UdpNetwork& network, const std::filesystem
     setup_.events.write_event(is_raised ? "alarm" : "alarm_cleared", {{"name", alarm.name}, {"reason", alarm.message}});
   };
   saver_.emplace(create_host_environment(network, setup_.credentials),
-                 SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, on_saved, on_alarm},
+                 SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, on_saved, on_alarm, publication_},
                  std::move(*spool));
   saver_network_ = &network;
+  input_start_timer_.set_deadline(read_monotonic_clock() + kAcceptanceTimeout);
 
   const auto post_saved = [this, on_saved](Instant, EpochId epoch, SequenceRange range) {
     loop_.post([=](Instant now) { on_saved(now, epoch, range); });
@@ -78,6 +84,7 @@ Result<> PublishSession::start_saving(UdpNetwork& network, const std::filesystem
 ExitStatus PublishSession::run() {
   // Before the nodes' pollers, so that they send in the same iteration what it publishes.
   const Poller marker_poller(loop_, [this](Instant now) { return publish_packets(now); });
+  const Poller loss_poller(loop_, [this](Instant now) { return input_losses_.poll(now); });
   const HostedNode hosted_publisher(loop_, network_, publisher_);
   std::optional<HostedNode> hosted_saver;
   if (saver_) hosted_saver.emplace(loop_, *saver_network_, *saver_);
@@ -99,6 +106,7 @@ ExitStatus PublishSession::run() {
 }
 
 void PublishSession::on_packets(Instant now, InputPackets packets) {
+  input_losses_.add_packets(packets);
   for (InputPacket& packet : packets) {
     if (packet.payload.size() <= kMaxPayloadBytes) {
       if (packet.payload.size() > kMaxUnsplitPayloadBytes) warn_of_splitting(packet.payload.size());
@@ -122,6 +130,10 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) {
   input.add_counter("published_packets", "Input packets that were published.", sample.published_packets);
   input.add_counter("keyframes", "Published packets at which a subscription can start.", sample.keyframes);
   input.add_counter("rejected_packets", "Input packets that were too large or too fast.", sample.rejected_packets);
+  input.add_counter("lost_packets", "Packets lost between the encoder and the publisher.",
+                    sample.input_losses.lost_packets);
+  input.add_counter("discarded_packets", "Packets of a second sender, invalid ones, and those that the kernel dropped.",
+                    sample.input_losses.discarded_packets);
   if (sample.verdict.decision != Decision::kAccepted) {
     report.add_problem(fmt::format("the feed is not accepted: {}", sample.verdict.reason));
   }
@@ -139,6 +151,7 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) {
 
 PublishSession::Sample PublishSession::take_sample(Instant now) const {
   Sample sample = sample_;
+  sample.input_losses = input_losses_.get_counters();
   if (saver_) sample.saving = saver_->get_status(now);
   return sample;
 }
@@ -151,6 +164,11 @@ void PublishSession::handle_verdict(const Verdict& verdict) {
   if (verdict.decision != Decision::kAccepted || std::exchange(was_accepted_, true) || !input_) return;
   input_->start(publisher_.get_bitrate());
   setup_.events.write_event("ready", {{"epoch", static_cast<uint64_t>(publisher_.get_epoch())}});
+}
+
+Instant PublishSession::start_unaccepted_input() {
+  if (!was_accepted_ && !end_time_) input_->start_before_acceptance(publisher_.get_bitrate());
+  return kNever;
 }
 
 void PublishSession::handle_signal(Instant now) {
@@ -167,7 +185,7 @@ void PublishSession::end_input(Instant now) {
 Instant PublishSession::publish_packets(Instant now) {
   const Instant deadline =
       marker_.take_packets(now, end_time_ ? Duration{} : get_hold_limit(publisher_.get_delay()), marked_packets_);
-  if (is_publisher_finished_ || sample_.verdict.is_final_refusal()) marked_packets_.clear();
+  if (is_publisher_finished_) marked_packets_.clear();
   for (const InputPacket& packet : marked_packets_) {
     const Result<PacketHeader> header =
         publisher_.publish(now, packet.arrival_time, packet.payload, packet.is_keyframe);
@@ -206,15 +224,12 @@ Instant PublishSession::check_drain(Instant now) {
   if (input_ && now < *end_time_ + kDrainCheckInterval) return now + kDrainCheckInterval;
   if (std::exchange(input_, nullptr)) return now + kDrainCheckInterval;
   if (!std::exchange(is_publisher_finished_, true)) publisher_.finish();
-  const bool is_live = was_accepted_ && !sample_.verdict.is_final_refusal();
+  // An input that has ended before the acceptance can still meet its slots.
+  const bool is_live = (was_accepted_ || !has_signal_arrived_) && !sample_.verdict.is_final_refusal();
   if (is_live && now < publisher_.get_drain_time()) return now + kDrainCheckInterval;
   if (!std::exchange(is_publisher_closed_, true)) {
     publisher_.close();
-    const bool is_refused = sample_.verdict.decision == Decision::kRefused;
-    if (!was_accepted_ && (is_refused || sample_.published_packets == 0)) {
-      if (saver_) saver_->discard_epoch(publisher_.get_epoch());
-      loop_.stop();
-    }
+    if (!was_accepted_ && sample_.published_packets == 0) loop_.stop();
   }
   if (is_saving_finished(now)) loop_.stop();
   return now + kDrainCheckInterval;
@@ -226,6 +241,7 @@ bool PublishSession::is_saving_finished(Instant now) {
 }
 
 ExitStatus PublishSession::finish() {
+  input_losses_.flush();
   const Sample sample = take_sample(read_monotonic_clock());
   spdlog::info("published {} packets; rejected {}", sample.published_packets, sample.rejected_packets);
   const bool is_recording_safe = !sample.saving || report_unsaved_packets(*sample.saving);

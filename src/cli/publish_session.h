@@ -9,6 +9,7 @@
 #include "cli/client_setup.h"
 #include "cli/command.h"
 #include "media/input.h"
+#include "media/input_loss_reporter.h"
 #include "media/keyframe_marker.h"
 #include "node/publisher.h"
 #include "runtime/udp_network.h"
@@ -26,6 +27,9 @@ class PublishSession final : public InputListener {
   ExitStatus run();
 
   void on_packets(Instant now, InputPackets packets) override;
+  void on_discard(Instant /*now*/, uint64_t count, const std::string& reason) override {
+    input_losses_.add_discard(count, reason);
+  }
   void on_end(Instant now, const Result<>& result) override;
 
  private:
@@ -34,12 +38,14 @@ class PublishSession final : public InputListener {
     uint64_t published_packets = 0;
     uint64_t keyframes = 0;
     uint64_t rejected_packets = 0;
+    InputLossCounters input_losses;
     std::optional<SaverStatus> saving;
   };
 
   static void write_status(const Sample& sample, StatusReport& report);
   Sample take_sample(Instant now) const;
   void handle_verdict(const Verdict& verdict);
+  Instant start_unaccepted_input();
   void handle_signal(Instant now);
   void end_input(Instant now);
   Instant publish_packets(Instant now);
@@ -52,10 +58,13 @@ class PublishSession final : public InputListener {
   ClientSetup& setup_;
   UdpNetwork& network_;
   EventLoop loop_;
+  const std::shared_ptr<PublicationState> publication_ = std::make_shared<PublicationState>();
   Publisher publisher_;
+  Timer input_start_timer_;
   std::optional<Saver> saver_;
   UdpNetwork* saver_network_ = nullptr;
   std::optional<AbandonedSpoolSaver> abandoned_spool_saver_;
+  InputLossReporter input_losses_{setup_.events};
   KeyframeMarker marker_;
   InputPackets marked_packets_;
   Sample sample_;

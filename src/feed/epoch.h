@@ -67,6 +67,11 @@ class Epoch {
   // As insert, but faster, for the prefix of `packets` that continues the ring without a hole. Returns that prefix.
   std::span<const Packet* const> append_run(Instant now, std::span<const Packet* const> packets);
   void expire(Instant now);
+  // Unlike expire, keeps no packet with a timestamp before `time`.
+  void discard_before(WallTime time) {
+    if (const Packet* last = ring_.find_last_before(time))
+      ring_.remove_before(ring_.find_held(last->get_header().sequence + 1));
+  }
 
   // Packets before `sendable_end` have been offered to downstream peers. Those that arrive later are logged in
   // `late_arrivals`. Both belong to the feed's FeedOutput.

@@ -45,14 +45,14 @@ class PacketRing {
   // Removes the packets with timestamps before `time`, except the last of them: that one shows whether the next
   // packet is missing.
   void expire(WallTime time);
+  // Removes the packets before `end`, which is held or is the end of the span.
+  void remove_before(Sequence end);
   void clear();
 
  private:
   Sequence find_bit(Sequence sequence, uint64_t inversion) const;
   bool is_in_chunk_of(Sequence sequence, const Packet& packet) const;
   bool reserve(uint64_t span_size);
-  // Removes the packets before `end`, which is held or is the end of the span.
-  void remove_before(Sequence end);
 
   // Consecutive packets in one chunk of memory share one reference, which belongs to the last of them.
   std::vector<const Packet*> slots_;

@@ -1,6 +1,8 @@
-// The exchange by which an ingest accepts a publisher. The publisher repeats its request until it has a reply.
+// The exchange by which an ingest accepts a publisher. The publisher repeats its request for as long as it is
+// connected: each acceptance proves that no other publisher had replaced it at that ingest when it sent the request.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "admission/verdict.h"
@@ -20,10 +22,14 @@ struct PublishRequest {
 
   std::string feed;
   EpochId epoch{};
+  std::optional<EpochId> previous_epoch;  // Of the same publisher, which may still repair its packets.
+  Instant send_time;
+
+  bool has_epoch(EpochId id) const { return id == epoch || id == previous_epoch; }
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, epoch);
+    visit(feed, epoch, previous_epoch, send_time);
   }
 };
 
@@ -32,10 +38,14 @@ struct PublishReply {
 
   Verdict verdict;
   FeedParameters parameters;
+  Instant request_time;  // The request's send_time.
+  WallTime wall_time;    // The ingest's clock.
+  // In an acceptance: the age of the last packet that another publisher of the feed sent to this ingest.
+  std::optional<Duration> predecessor_age;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(verdict, parameters);
+    visit(verdict, parameters, request_time, wall_time, predecessor_age);
   }
 };
 

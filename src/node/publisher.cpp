@@ -1,8 +1,11 @@
 #include "node/publisher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "node/publisher_session.h"
+#include "node/source_epoch.h"
 
 namespace feedrelay {
 namespace {
@@ -12,6 +15,12 @@ constexpr FeedParameters kDefaultParameters{2500ms, DataRate::from_mbps(100)};
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kUnreachableTimeout = 1500ms;
 constexpr Duration kReviewInterval = 20ms;
+// A smaller step of the host's clock is not worth a new epoch. Time services correct such errors by slewing.
+constexpr Duration kMaxTimestampError = 100ms;
+
+WallTime to_timestamp(const Epoch& epoch, Instant time) {
+  return WallTime{time.time_since_epoch() + epoch.get_info().clock_offset};
+}
 
 }  // namespace
 
@@ -22,17 +31,17 @@ class Publisher::State final : public FeedProvider {
         options_(std::move(options)),
         random_(environment.seed),
         feed_(options_.feed, kDefaultParameters),
-        info_{.id = make_epoch_id(options_.feed, random_.draw_bits()),
-              .first_sequence = options_.first_sequence,
-              .published_end = options_.first_sequence,
-              .clock_offset = environment.get_wall_time(Instant{}).time_since_epoch()},
+        publication_(options_.publication != nullptr ? options_.publication : std::make_shared<PublicationState>()),
+        epoch_(make_epoch_id(options_.feed, random_.draw_bits()), options_.first_sequence,
+               environment.get_start_offset()),
         endpoint_(environment),
         scheduler_(*this, random_.draw_bits()) {
+    ReferenceClock* const clock = options_.publication != nullptr ? &publication_->clock : nullptr;
+    publication_->are_timestamps_final = clock == nullptr;
     for (const NodeContact& ingest : options_.ingests) {
-      sessions_.push_back(
-          std::make_unique<PublisherSession>(endpoint_, scheduler_, ingest, PublishRequest{options_.feed, info_.id}));
+      sessions_.push_back(std::make_unique<PublisherSession>(endpoint_, scheduler_, ingest, clock));
     }
-    update_epoch(environment.start_time);
+    announce_epoch(environment.start_time, std::nullopt);
   }
 
   Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe) {
@@ -51,14 +60,12 @@ class Publisher::State final : public FeedProvider {
     }
     input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
 
-    last_timestamp_ = std::max(last_timestamp_, environment_.get_wall_time(std::min(arrival_time, now)));
-    const PacketHeader header{info_.id, info_.published_end, last_timestamp_, is_keyframe};
-    if (get_key_generation(header.timestamp) >= key_end_) update_epoch(now);
-    ++info_.published_end;
+    last_arrival_time_ = std::max(last_arrival_time_, std::min(arrival_time, now));
+    if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_))) update_epoch(now);
+    const PacketHeader header = epoch_.make_header(last_arrival_time_, is_keyframe);
     // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
-    if (const MediaKey* key = get_epoch().find_key(header.timestamp)) {
-      new_packets_.add_sealed(header, payload, *key);
-    }
+    const MediaKey* key = get_epoch().find_key(header.timestamp);
+    if (key != nullptr && last_arrival_time_ >= live_start_time_) new_packets_.add_sealed(header, payload, *key);
     return header;
   }
 
@@ -66,6 +73,7 @@ class Publisher::State final : public FeedProvider {
     insert_new_packets(now);
     update_epoch(now);
     endpoint_.receive(now, route, datagrams);
+    discard_superseded_packets();
     if (!is_accepted_) review_time_ = now;
   }
 
@@ -75,9 +83,11 @@ class Publisher::State final : public FeedProvider {
     Instant deadline = endpoint_.poll(now);
     if (now >= review_time_) {
       review_time_ = align_deadline(now + (is_accepted_ ? 5 : 1) * kReviewInterval, kReviewInterval);
+      review_clock(now);
       for (const auto& session : sessions_)
         review_time_ = std::min(review_time_, session->poll(now, feed_.get_parameters().delay));
       review_replies(now);
+      if (is_accepted_) record_air_time();
       feed_.expire(now);
       deadline = endpoint_.poll(now);
     }
@@ -85,11 +95,9 @@ class Publisher::State final : public FeedProvider {
     return std::min({deadline, review_time_ + (is_accepted_ ? kReviewInterval : 0ms), scheduler_.poll(now)});
   }
 
-  const Epoch& get_epoch() const { return *feed_.get_epochs().front(); }
+  const Epoch& get_epoch() const { return *feed_.find_epoch(epoch_.get_id()); }
   const Feed& get_feed() const { return feed_; }
-  Instant get_drain_time() const {
-    return info_.published_end > info_.first_sequence ? get_epoch().get_slot(last_timestamp_) : kLongAgo;
-  }
+  Instant get_drain_time() const { return last_arrival_time_ + feed_.get_parameters().delay; }
   void finish() { scheduler_.set_draining(true); }
   void close() {
     for (const auto& session : sessions_) session->close();
@@ -116,18 +124,69 @@ class Publisher::State final : public FeedProvider {
     new_packets_.clear();
   }
 
-  // Advances the heartbeat, and generates keys one period ahead so that they reach subscribers before they are needed.
   void update_epoch(Instant now) {
-    const WallTime wall_time = environment_.get_wall_time(now);
-    const bool is_heartbeat_final = scheduler_.is_draining() && info_.heartbeat > last_timestamp_;
-    if (!is_heartbeat_final) info_.heartbeat = wall_time;
-    key_end_ = std::max(key_end_, get_key_generation(wall_time - feed_.get_parameters().delay));
-    for (; key_end_ <= get_key_generation(wall_time) + 1; ++key_end_)
-      info_.keys.push_back({key_end_, MediaKey::generate()});
-    const HostClock host_clock = environment_.get_host_clock(now);
-    info_.clock_error = host_clock.max_error + std::chrono::abs(host_clock.offset - info_.clock_offset);
-    feed_.merge_epoch(now, info_, false);
-    info_.keys.clear();
+    epoch_.update_feed(now, feed_, environment_.get_host_clock(now), scheduler_.is_draining());
+  }
+
+  void announce_epoch(Instant now, std::optional<EpochId> previous_epoch) {
+    publication_->epochs.try_emplace(epoch_.get_id());
+    update_epoch(now);
+    for (const auto& session : sessions_) session->set_request({options_.feed, epoch_.get_id(), previous_epoch});
+  }
+
+  // Slots are computed from timestamps, so the offset of an epoch must never change.
+  void review_clock(Instant now) {
+    const Duration host_offset = environment_.get_host_clock(now).offset;
+    const ReferenceClock::Selection clock = publication_->clock.select_clock(host_offset);
+    publication_->host_clock_error = host_offset - clock.offset;
+    const Duration step = clock.offset - epoch_.get_clock_offset();
+    const Duration max_error = clock.is_host_clock ? kMaxTimestampError : ReferenceClock::kTolerance / 4;
+    if (std::chrono::abs(step) > max_error && can_start_epoch(now, step)) start_epoch(now, step);
+    publication_->are_timestamps_final |= clock.is_verified;
+  }
+
+  bool can_start_epoch(Instant now, Duration step) const {
+    if (!publication_->are_timestamps_final) return true;
+    // Replay orders epochs by their first timestamps, which a small step back must not reverse.
+    if (step > -ReferenceClock::kTolerance && now + step <= epoch_.get_first_arrival_time()) return false;
+    // The epoch's last heartbeat must follow its last packet, and ingests permit two epochs at a time.
+    return now > last_arrival_time_ && feed_.get_epochs().size() == 1 && !scheduler_.is_draining();
+  }
+
+  // The previous epoch is repaired until its last slot, so subscribers miss nothing.
+  void start_epoch(Instant now, Duration step) {
+    spdlog::warn("timestamps of feed {} are corrected by {:+.3f} s, in a new epoch", options_.feed, to_seconds(step));
+    if (!publication_->are_timestamps_final) {
+      // Nothing has left the host. The saver corrects the spooled packets, and those in memory must not air.
+      for (auto& [id, record] : publication_->epochs) record.timestamp_correction += step;
+      feed_ = Feed(options_.feed, feed_.get_parameters());
+    }
+    const EpochId previous_epoch = epoch_.get_id();
+    epoch_ = {make_epoch_id(options_.feed, random_.draw_bits()), options_.first_sequence,
+              epoch_.get_clock_offset() + step};
+    announce_epoch(now, previous_epoch);
+  }
+
+  // Another publisher has aired the time before its last packet. What this one has of that time is only saved.
+  void discard_superseded_packets() {
+    for (const auto& session : sessions_) {
+      if (session->get_predecessor_end() <= live_start_time_) continue;
+      live_start_time_ = session->get_predecessor_end();
+      for (const auto& epoch : feed_.get_epochs()) epoch->discard_before(to_timestamp(*epoch, live_start_time_));
+    }
+  }
+
+  // An ingest closes the connection of a publisher that it replaces, so none came between two acceptances on one.
+  void record_air_time() {
+    for (const auto& session : sessions_) {
+      const std::optional<PublishReply> reply = session->get_reply();
+      if (!reply || reply->verdict.decision != Decision::kAccepted) continue;
+      const Instant begin = std::max(session->get_acceptance_time() - feed_.get_parameters().delay, live_start_time_);
+      for (const auto& epoch : feed_.get_epochs()) {
+        publication_->epochs[epoch->get_id()].air_time.add(to_timestamp(*epoch, begin),
+                                                           to_timestamp(*epoch, reply->request_time));
+      }
+    }
   }
 
   void review_replies(Instant now) {
@@ -153,6 +212,9 @@ class Publisher::State final : public FeedProvider {
     } else if (acceptance) {
       first_acceptance_time_ = std::min(first_acceptance_time_, now);
       if (!is_accepted_ && is_awaiting_reply && now - first_acceptance_time_ < kSecondOpinionTimeout) return;
+      // A lone ingest disagrees with the host's clock. An archive's vote is worth a short wait.
+      if (!publication_->are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout) return;
+      publication_->are_timestamps_final = true;
       if (!std::exchange(is_accepted_, true)) feed_.set_parameters(acceptance->parameters);
       feed_.change_parameters(acceptance->parameters);
       report_verdict(now, acceptance->verdict);
@@ -171,9 +233,10 @@ class Publisher::State final : public FeedProvider {
   PublisherOptions options_;
   Random random_;
   Feed feed_;
-  EpochInfo info_;
-  uint64_t key_end_ = 0;
-  WallTime last_timestamp_;
+  const std::shared_ptr<PublicationState> publication_;
+  SourceEpoch epoch_;
+  Instant last_arrival_time_ = kLongAgo;
+  Instant live_start_time_ = kLongAgo;  // Packets that arrived earlier are not sent to the ingests.
   TokenBucket input_bucket_;
   PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
 
@@ -195,6 +258,9 @@ Result<PacketHeader> Publisher::publish(Instant now, Instant arrival_time, Bytes
   return state_->publish(now, arrival_time, payload, is_keyframe);
 }
 EpochId Publisher::get_epoch() const { return state_->get_epoch().get_id(); }
+WallTime Publisher::get_timestamp(Instant arrival_time) const {
+  return to_timestamp(state_->get_epoch(), arrival_time);
+}
 Duration Publisher::get_delay() const { return state_->get_feed().get_parameters().delay; }
 DataRate Publisher::get_bitrate() const { return state_->get_feed().get_parameters().bitrate; }
 void Publisher::finish() { state_->finish(); }

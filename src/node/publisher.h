@@ -8,6 +8,7 @@
 
 #include "admission/verdict.h"
 #include "connection/environment.h"
+#include "feed/publication_state.h"
 #include "node/status.h"
 #include "routing/network_config.h"
 
@@ -19,20 +20,25 @@ struct PublisherOptions {
   Sequence first_sequence = 0;
   // Called when the verdict changes. After a final refusal the publisher does nothing more.
   std::function<void(Instant now, const Verdict& verdict)> on_verdict;
+  // Shared with the Saver. If it is null, timestamps follow the host's clock, whatever the network's time.
+  std::shared_ptr<PublicationState> publication;
 };
 
-// One instance is one epoch.
+// Within an epoch, timestamps advance with the monotonic clock. A step of the wall clock starts the next epoch.
 class Publisher final : public Node {
  public:
   Publisher(const Environment& environment, PublisherOptions options);
   ~Publisher() override;
 
-  // Publishes `payload` with the timestamp `arrival_time`, which is not after `now`. Timestamps never decrease.
+  // Publishes `payload` with the timestamp `arrival_time`, which is not after `now`. Those of an epoch never
+  // decrease.
   // Packets published before the feed is accepted are kept until their slots. Fails, without using a sequence number,
   // if the payload exceeds kMaxPayloadBytes or the input exceeds a limit in publish_messages.h.
   Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe);
 
+  // The current one.
   EpochId get_epoch() const;
+  WallTime get_timestamp(Instant arrival_time) const;
   // The network's delay and the feed's declared bitrate. Until the feed is accepted they are defaults.
   Duration get_delay() const;
   DataRate get_bitrate() const;

@@ -15,6 +15,11 @@ constexpr Duration kTakeoverTimeout = 700ms;
 // What the incumbent sent before it died may still be on its way when the successor asks.
 constexpr Duration kInFlightAllowance = 200ms;
 
+// Each epoch costs every node memory. A publisher's own epochs last at least this long.
+constexpr Duration kMinEpochDuration = 1s;
+// Far above any oscillator's drift.
+constexpr double kMaxClockRate = 1.001;
+
 Duration get_idle_interval(Duration delay) { return get_failure_timeout(delay) / 2; }
 
 }  // namespace
@@ -33,8 +38,21 @@ class PublisherGate::Session final : public ConnectionHandler {
   PublishRequest request;
   std::optional<LinkReceiver> link;  // While the publisher is accepted.
   Instant first_request_time = kNever;
+  std::optional<Instant> predecessor_end;  // The time of the last packet of the publisher that this one replaced.
+
+  void permit_epochs() { link->set_permitted_epoch(request.epoch, request.previous_epoch); }
 
  private:
+  void change_epoch(Instant now, const PublishRequest& new_request) {
+    if (new_request.epoch == request.epoch || new_request.feed != request.feed ||
+        new_request.send_time < request.send_time || now < epoch_change_time_ + kMinEpochDuration) {
+      return;
+    }
+    epoch_change_time_ = now;
+    request = new_request;
+    permit_epochs();
+  }
+
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (link && link->receive_message(now, path_index, message)) return;
     const auto new_request = decode_message<PublishRequest>(message);
@@ -42,10 +60,18 @@ class PublisherGate::Session final : public ConnectionHandler {
       ++gate_.invalid_message_count_;
       return;
     }
-    if (!link) request = *new_request;
-    PublishReply reply{.verdict = link ? Verdict{} : gate_.decide(now, *this, request)};
-    if (reply.verdict.decision == Decision::kAccepted)
+    if (link) {
+      change_epoch(now, *new_request);
+    } else {
+      request = *new_request;
+    }
+    PublishReply reply{.verdict = link ? Verdict{} : gate_.decide(now, *this, request),
+                       .request_time = new_request->send_time,
+                       .wall_time = connection->get_environment().get_wall_time(now)};
+    if (reply.verdict.decision == Decision::kAccepted) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
+      if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
+    }
     connection->send_message(path_index, encode_message(reply));
   }
   void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override {
@@ -57,6 +83,7 @@ class PublisherGate::Session final : public ConnectionHandler {
   }
 
   PublisherGate& gate_;
+  Instant epoch_change_time_ = kLongAgo;
 };
 
 PublisherGate::PublisherGate(std::string venue, std::function<void(const LinkReceiver*)> on_change)
@@ -103,7 +130,8 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   session.first_request_time = std::min(session.first_request_time, now);
   if (Session* incumbent = find_publisher(request.feed)) {
     const LinkReceiver& link = *incumbent->link;
-    const bool is_rival = incumbent->request.epoch != request.epoch && link.get_condition() != LinkCondition::kDraining;
+    const bool is_rival =
+        !request.has_epoch(incumbent->request.epoch) && link.get_condition() != LinkCondition::kDraining;
     if (is_rival && now - link.get_last_heard_time() < kTakeoverTimeout) {
       const bool is_alive = link.get_last_heard_time() > session.first_request_time + kInFlightAllowance;
       return {is_alive ? Decision::kRefused : Decision::kQueued, "feed_in_use"};
@@ -112,11 +140,26 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   }
   spdlog::info("{} publishes {} in epoch {:016x}", identity.name, request.feed, static_cast<uint64_t>(request.epoch));
   session.link.emplace(identity.name, 1, config_->delay, get_idle_interval(config_->delay));
-  session.link->set_permitted_epoch(request.epoch);
+  session.permit_epochs();
+  const auto last = last_packets_.find(request.feed);
+  if (last != last_packets_.end() && !request.has_epoch(last->second.epoch))
+    session.predecessor_end = last->second.time;
   session.link->attach(now, session.connection);
   session.connection->extend_idle_timeout();
   on_change_(nullptr);
   return {};
+}
+
+// Estimates the local time of the timestamp from the packets with the shortest transit.
+void PublisherGate::record_last_packet(Instant now, const Session& session, const PacketHeader& header) {
+  if (header.epoch != session.request.epoch) return;
+  LastPacket& last = last_packets_[session.request.feed];
+  if (header.epoch != last.epoch) {
+    last = {header.epoch, header.timestamp, now};
+  } else if (header.timestamp > last.timestamp) {
+    last.time = std::min(now, last.time + scale_duration(header.timestamp - last.timestamp, kMaxClockRate));
+    last.timestamp = header.timestamp;
+  }
 }
 
 // Only packets that are new to the feed count, because only they are forwarded. A publisher that keeps to its own limit
@@ -125,6 +168,7 @@ void PublisherGate::receive_media(Instant now, Session& session, size_t path_ind
                                   std::span<const Packet* const> packets) {
   const std::string& feed = session.request.feed;
   const DataRate max_rate = config_->find_feed(feed)->bitrate * kMaxBitrateFactor;
+  if (!packets.empty()) record_last_packet(now, session, packets.back()->get_header());
   RateLimit& limit = rate_limits_[feed];
   limit.bucket.refill(now, max_rate, kMaxInputBurstBytes + max_rate.get_bytes(config_->delay));
   while (!packets.empty() && limit.bucket.get_balance() >= 0) {

@@ -34,6 +34,13 @@ class PublisherGate {
     Instant next_warning_time = kLongAgo;
   };
 
+  struct LastPacket {
+    EpochId epoch{};
+    WallTime timestamp;
+    Instant time;
+  };
+
+  void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;
   void receive_media(Instant now, Session& session, size_t path_index, std::span<const Packet* const> packets);
   Verdict decide(Instant now, Session& session, const PublishRequest& request);
@@ -42,7 +49,8 @@ class PublisherGate {
   std::function<void(const LinkReceiver*)> on_change_;
   std::shared_ptr<const NetworkConfig> config_;
   std::vector<std::unique_ptr<Session>> sessions_;
-  std::map<std::string, RateLimit> rate_limits_;  // By feed, so that reconnecting does not renew the burst.
+  std::map<std::string, RateLimit> rate_limits_;    // By feed, so that reconnecting does not renew the burst.
+  std::map<std::string, LastPacket> last_packets_;  // By feed.
   uint64_t invalid_message_count_ = 0;
 };
 

@@ -1,19 +1,28 @@
 #include "node/publisher_session.h"
 
+#include <algorithm>
+
 #include "node/dial_options.h"
 
 namespace feedrelay {
 namespace {
 
 constexpr Duration kRequestInterval = 50ms;
+constexpr Duration kAcceptedRequestInterval = 250ms;
 constexpr Duration kRefusedRequestInterval = 500ms;
 constexpr Duration kQueuedReplyTimeout = 300ms;
 
 }  // namespace
 
 PublisherSession::PublisherSession(Endpoint& endpoint, Scheduler& scheduler, const NodeContact& ingest,
-                                   PublishRequest request)
-    : scheduler_(scheduler), request_(std::move(request)), dialer_(endpoint, make_dial_options(ingest, 0), *this) {}
+                                   ReferenceClock* clock)
+    : scheduler_(scheduler), clock_(clock), dialer_(endpoint, make_dial_options(ingest, 0), *this) {}
+
+void PublisherSession::set_request(PublishRequest request) {
+  request_ = std::move(request);
+  next_request_time_ = kLongAgo;
+  change_time_ = kNever;
+}
 
 std::optional<PublishReply> PublisherSession::get_reply() const {
   const std::optional<CloseReason> error = dialer_.get_dial_error();
@@ -26,6 +35,7 @@ std::optional<PublishReply> PublisherSession::get_reply() const {
 
 void PublisherSession::on_connected(Instant now) {
   reply_.reset();
+  acceptance_time_ = kNever;
   next_request_time_ = now;
   last_heard_time_ = now + 1s;  // The first reply may take the rest of a handshake over a slow path.
   sender_.emplace(now, scheduler_, *dialer_.get_connection());
@@ -34,6 +44,14 @@ void PublisherSession::on_connected(Instant now) {
 void PublisherSession::on_message(Instant now, size_t path_index, Bytes message) {
   last_heard_time_ = now;
   if (auto reply = decode_message<PublishReply>(message)) {
+    if (reply->request_time > now || reply->request_time < (reply_ ? reply_->request_time : kLongAgo)) return;
+    if (clock_ != nullptr)
+      clock_->add_sample(now, dialer_.get_options().peer_name, reply->request_time, reply->wall_time);
+    if (reply->verdict.decision == Decision::kAccepted && acceptance_time_ == kNever) {
+      acceptance_time_ = reply->request_time;
+      if (reply->predecessor_age)
+        predecessor_end_ = reply->request_time - std::clamp<Duration>(*reply->predecessor_age, 0s, 24h);
+    }
     reply_ = std::move(reply);
   } else {
     sender_->receive_message(now, path_index, message);
@@ -50,12 +68,17 @@ Instant PublisherSession::poll(Instant now, Duration delay) {
   const bool is_refused = reply_ && reply_->verdict.decision == Decision::kRefused;
   failure_time_ = last_heard_time_ + 2 * (is_accepted ? get_keepalive_interval(delay) : kRefusedRequestInterval);
   const Instant deadline = dialer_.poll(now, failure_time_, delay);
-  if (!sender_ || is_accepted) return deadline;
+  if (!sender_) return deadline;
   // An ingest that has gone silent must not keep the publisher waiting for its decision.
-  if (!is_refused && now - last_heard_time_ > kQueuedReplyTimeout) reply_.reset();
+  if (!is_accepted && !is_refused && now - last_heard_time_ > kQueuedReplyTimeout) reply_.reset();
   if (now >= next_request_time_) {
+    change_time_ = std::min(change_time_, now);
+    const bool is_confirmed = is_accepted && reply_->request_time >= change_time_;
+    request_.send_time = now;
     dialer_.get_connection()->send_on_all_paths(encode_message(request_));
-    next_request_time_ = now + (is_refused ? kRefusedRequestInterval : kRequestInterval);
+    next_request_time_ = now + (is_refused     ? kRefusedRequestInterval
+                                : is_confirmed ? kAcceptedRequestInterval
+                                               : kRequestInterval);
   }
   return std::min(deadline, next_request_time_);
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "connection/dialer.h"
+#include "feed/reference_clock.h"
 #include "link/scheduler.h"
 #include "node/publish_messages.h"
 #include "routing/network_config.h"
@@ -12,10 +13,18 @@ namespace feedrelay {
 
 class PublisherSession final : public ConnectionHandler {
  public:
-  PublisherSession(Endpoint& endpoint, Scheduler& scheduler, const NodeContact& ingest, PublishRequest request);
+  // Adds the ingest's time to `clock`, unless that is null.
+  PublisherSession(Endpoint& endpoint, Scheduler& scheduler, const NodeContact& ingest, ReferenceClock* clock);
+
+  // Precedes the first poll.
+  void set_request(PublishRequest request);
 
   // The ingest's latest answer. A certificate that it rejects counts as a final refusal.
   std::optional<PublishReply> get_reply() const;
+  // While the reply is an acceptance: the send time of the first request that was accepted on this connection.
+  Instant get_acceptance_time() const { return acceptance_time_; }
+  // The local time of the last packet that another publisher sent to this ingest before the acceptance, or kLongAgo.
+  Instant get_predecessor_end() const { return predecessor_end_; }
   bool is_connected() const { return sender_.has_value(); }
   LinkStatus get_status(Instant now) const;
   Instant poll(Instant now, Duration delay);
@@ -27,7 +36,11 @@ class PublisherSession final : public ConnectionHandler {
   void on_closed(Instant now, CloseReason reason) override;
 
   Scheduler& scheduler_;
+  ReferenceClock* const clock_;
   PublishRequest request_;
+  Instant change_time_ = kNever;  // When request_ was first sent.
+  Instant predecessor_end_ = kLongAgo;
+  Instant acceptance_time_ = kNever;
   std::optional<PublishReply> reply_;
   Instant next_request_time_;
   Instant failure_time_ = kLongAgo;

@@ -49,6 +49,15 @@ class FileSystem {
   virtual Result<> remove(const std::string& name) = 0;
 };
 
+// After power loss, `name` has either its old contents or `bytes`.
+inline Result<> replace_file(FileSystem& file_system, const std::string& name, const std::string& temporary_name,
+                             Bytes bytes) {
+  return file_system.remove(temporary_name)
+      .and_then([&] { return file_system.write(temporary_name, 0, bytes, Durability::kSynced); })
+      .and_then([&] { return file_system.rename(temporary_name, name); })
+      .and_then([&] { return file_system.sync_directory(); });
+}
+
 enum class DiskQueue : uint8_t {
   kWrite,  // Jobs run one at a time, and complete in the order of submission.
   kRead,   // Jobs run concurrently with each other and with writes.

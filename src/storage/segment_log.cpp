@@ -14,6 +14,9 @@ constexpr uint64_t kMaxSegmentBytes = uint64_t{2} << 30;
 constexpr size_t kMaxWholeRunBytes = size_t{500} << 10;
 constexpr Duration kPauseAfterFailure = 1s;
 constexpr Duration kStallTime = 2s;
+// Each write takes what arrived during the previous one, so writes keep growing on a disk that is slower than its load.
+constexpr Duration kSlowWriteTime = 500ms;
+constexpr Duration kCongestionHoldTime = 1s;
 
 struct BlockLocation {
   SegmentId segment;
@@ -68,6 +71,10 @@ std::optional<Error> SegmentLog::find_stall(Instant now) const {
   if (!write_start_time_ || now - *write_start_time_ < kStallTime) return std::nullopt;
   return Error{fmt::format("a write of {} bytes has not finished after {:.0f} s", writing_bytes_,
                            to_seconds(now - *write_start_time_))};
+}
+
+bool SegmentLog::is_congested(Instant now) const {
+  return now - write_start_time_.value_or(now) > kSlowWriteTime || now - slow_write_time_ < kCongestionHoldTime;
 }
 
 bool SegmentLog::is_accepting() const {
@@ -151,6 +158,7 @@ void SegmentLog::start_commit() {
 }
 
 void SegmentLog::finish_commit(Instant now, const std::vector<StoredBlock>& blocks, const Result<Commit>& commit) {
+  if (now - *write_start_time_ > kSlowWriteTime) slow_write_time_ = now;
   write_start_time_.reset();
   writing_bytes_ = 0;
   for (const StoredBlock& block : blocks) {

@@ -44,6 +44,9 @@ class SegmentLog {
   // Set while a write has taken so long that the disk counts as failing.
   std::optional<Error> find_stall(Instant now) const;
 
+  // True while writes, the current one or one of the last second, take several times the usual time.
+  bool is_congested(Instant now) const;
+
   // False while the log is full, too far behind, or pausing after a failure.
   bool is_accepting() const;
   // Queues the packets of `run` that are neither held nor queued. Returns false, and drops them, unless is_accepting.
@@ -90,6 +93,7 @@ class SegmentLog {
   size_t queued_bytes_ = 0;
   size_t writing_bytes_ = 0;
   std::optional<Instant> write_start_time_;  // Set during a write.
+  Instant slow_write_time_ = kLongAgo;       // When the last slow write finished.
   bool is_syncing_ = false;
   bool is_pausing_ = false;
   Instant next_commit_time_ = kLongAgo;

@@ -1,5 +1,6 @@
 // Which publishers may save, and which archives they may use.
 #include "tests/archive/test_cluster.h"
+#include "tests/support/test_revocation.h"
 
 namespace feedrelay {
 namespace {
@@ -11,6 +12,25 @@ TEST(SavingRights, PatternDoesNotCoverTheFeedOfAnotherVenue) {
   cluster.publish_for(6s);
   EXPECT_EQ(cluster.count_stored_packets(0), 0U);
   EXPECT_NE(cluster.get_saver_status().alarms.at(0).message.find("another venue"), std::string::npos);
+}
+
+TEST(SavingRights, RevokedArchiveGetsNoBacklogEvenIfItAnswersFirst) {
+  TestCluster cluster;
+  const Revocation entry =
+      sign_revocation({cluster.archives[0].credentials.get_identity().serial, CertificateState::kRevoked, true});
+  for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+  for (const size_t index : {1, 2}) {
+    cluster.kill_archive(index);
+    ASSERT_TRUE(cluster.archives[index].credentials.get_revocations().add_entries({&entry, 1}));
+  }
+  cluster.start_publisher();
+  cluster.publish_for(6s);
+  cluster.start_archive(1);
+  cluster.publish_for(6s);
+  EXPECT_TRUE(cluster.saved.empty());
+  cluster.start_archive(2);
+  EXPECT_TRUE(cluster.wait_until_saved(20s));
+  EXPECT_EQ(cluster.count_stored_packets(0), 0U);
 }
 
 }  // namespace

@@ -230,17 +230,5 @@ TEST(Saving, NeedsTheGrantToPublishTheFeed) {
   EXPECT_NE(cluster.get_saver_status().alarms.at(0).message.find("does not allow"), std::string::npos);
 }
 
-TEST(Saving, DiscardsTheEpochOfARefusedPublisher) {
-  TestCluster cluster;
-  cluster.is_publisher_cut_off = true;
-  cluster.start_publisher();
-  cluster.publish_for(1s);
-  cluster.saver->discard_epoch(cluster.epoch);
-  EXPECT_TRUE(cluster.wait_until_saved(100ms));
-  cluster.run_for(100ms);
-  EXPECT_TRUE(cluster.saved.empty());
-  EXPECT_EQ(cluster.spool->get_used_bytes(), 0U);
-}
-
 }  // namespace
 }  // namespace feedrelay

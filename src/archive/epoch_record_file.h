@@ -1,0 +1,26 @@
+// The spool's file of epoch records, from which a later publisher saves leftover packets as this one would have.
+#pragma once
+
+#include "feed/publication_state.h"
+#include "storage/disk.h"
+
+namespace feedrelay {
+
+class EpochRecordFile {
+ public:
+  // Starts to load the file. The owner of `disk` runs its completions, and not after destroying this.
+  explicit EpochRecordFile(Disk& disk);
+
+  bool is_idle() const { return is_idle_; }
+  // What the file held at first, and then what the last finished write has stored or failed to store.
+  const EpochRecords& get_records() const { return records_; }
+  // Replaces the file, or removes it if `records` is empty. Does nothing unless is_idle.
+  void start_write(EpochRecords records);
+
+ private:
+  Disk& disk_;
+  EpochRecords records_;
+  bool is_idle_ = false;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,52 @@
+// The publisher's current epoch: its sequence numbers, timestamps, heartbeat and keys.
+#pragma once
+
+#include "base/host_clock.h"
+#include "feed/feed.h"
+
+namespace feedrelay {
+
+class SourceEpoch {
+ public:
+  // Timestamps are the monotonic clock plus `clock_offset`.
+  SourceEpoch(EpochId id, Sequence first_sequence, Duration clock_offset)
+      : info_{.id = id,
+              .first_sequence = first_sequence,
+              .published_end = first_sequence,
+              .clock_offset = clock_offset} {}
+
+  EpochId get_id() const { return info_.id; }
+  Duration get_clock_offset() const { return info_.clock_offset; }
+  WallTime get_timestamp(Instant time) const { return WallTime{time.time_since_epoch() + info_.clock_offset}; }
+  // kLongAgo without packets.
+  Instant get_first_arrival_time() const { return first_arrival_time_; }
+  bool has_key(WallTime timestamp) const { return get_key_generation(timestamp) < key_end_; }
+
+  // Takes the next sequence number. `arrival_time` never decreases.
+  PacketHeader make_header(Instant arrival_time, bool is_keyframe) {
+    if (first_arrival_time_ == kLongAgo) first_arrival_time_ = arrival_time;
+    last_arrival_time_ = arrival_time;
+    return {info_.id, info_.published_end++, get_timestamp(arrival_time), is_keyframe};
+  }
+
+  // Advances the heartbeat in `feed`, and generates keys one period ahead so that they reach subscribers before they
+  // are needed. With `is_finished`, the heartbeat stops once it has passed the last packet.
+  void update_feed(Instant now, Feed& feed, const HostClock& host_clock, bool is_finished) {
+    const WallTime wall_time = get_timestamp(now);
+    if (!is_finished || info_.heartbeat <= get_timestamp(last_arrival_time_)) info_.heartbeat = wall_time;
+    key_end_ = std::max(key_end_, get_key_generation(wall_time - feed.get_parameters().delay));
+    for (; key_end_ <= get_key_generation(wall_time) + 1; ++key_end_)
+      info_.keys.push_back({key_end_, MediaKey::generate()});
+    info_.clock_error = host_clock.max_error + std::chrono::abs(host_clock.offset - info_.clock_offset);
+    feed.merge_epoch(now, info_, false);
+    info_.keys.clear();
+  }
+
+ private:
+  EpochInfo info_;
+  uint64_t key_end_ = 0;
+  Instant first_arrival_time_ = kLongAgo;
+  Instant last_arrival_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

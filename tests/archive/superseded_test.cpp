@@ -1,0 +1,144 @@
+// Replay of a feed whose publishers ran at the same time.
+#include "archive/overlap_filter.h"
+#include "tests/archive/test_cluster.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr EpochId kFirst{30};
+constexpr EpochId kSecond{20};
+
+using Parts = std::vector<std::pair<EpochId, SequenceRange>>;
+
+// Both epochs number their packets alike, so equal sequence numbers have equal timestamps.
+class SupersededTest : public testing::Test {
+ protected:
+  std::unique_ptr<Saver> start_saver(const std::shared_ptr<SimulatedFileSystem>& disk,
+                                     std::shared_ptr<PublicationState> publication = nullptr) {
+    auto saver = std::make_unique<Saver>(
+        make_environment(host_, issue_credentials(make_client_identity("venue")), ++start_count_),
+        SaverOptions{.feed = TestCluster::kFeed, .archives = cluster_.get_contacts(), .publication = publication},
+        make_simulated_disk(disk));
+    host_.node = saver.get();
+    return saver;
+  }
+
+  // Leaves a spool that no archive has seen, and has a later publisher save it.
+  void save_epoch(EpochId epoch, SequenceRange packets, const RangeSet& aired, Duration clock_error = 0s) {
+    const auto disk = std::make_shared<SimulatedFileSystem>(1);
+    const auto publication = std::make_shared<PublicationState>();
+    publication->epochs[epoch].timestamp_correction = -clock_error;
+    for (const SequenceRange& range : aired.get_ranges())
+      publication->epochs[epoch].air_time.add(get_recorded_timestamp(range.begin),
+                                              get_recorded_timestamp(range.end - 1));
+    std::unique_ptr<Saver> saver = start_saver(disk, publication);
+    const PacketRun run = make_recorded_run(epoch, packets);
+    for (const PacketRecord record : run) {
+      saver->add_packet(cluster_.network.get_time(),
+                        {epoch, record.sequence, record.timestamp + clock_error, record.is_keyframe}, record.payload);
+    }
+    cluster_.run_for(4s);
+    EXPECT_EQ(saver->get_status(cluster_.network.get_time()).saved_packets, 0U);
+    saver.reset();
+    disk->lose_power();
+    saver = start_saver(disk);
+    EXPECT_TRUE(cluster_.run_until([&] { return saver->is_drained(); }, 10s));
+    cluster_.run_for(100ms);
+    EXPECT_EQ(disk->get_used_bytes(), 0U);
+    host_.node = nullptr;
+  }
+
+  void record_live(EpochId epoch, SequenceRange packets) {
+    const PacketRun run = make_recorded_run(epoch, packets);
+    for (const PacketRecord record : run) {
+      for (const TestCluster::ArchiveHost& host : cluster_.archives) {
+        host.archive->get_tap().on_packet(cluster_.network.get_time(), TestCluster::kFeed,
+                                          {epoch, record.sequence, record.timestamp, record.is_keyframe},
+                                          record.payload);
+      }
+      cluster_.run_for(kRecordingPacketInterval);
+    }
+    cluster_.run_for(1s);
+  }
+
+  Parts replay_parts(const Selection& selection = {TestCluster::kFeed}) {
+    Parts parts;
+    ReplayRecord record;
+    record.on_each_packet = [&](const PacketHeader& header) {
+      if (parts.empty() || parts.back().first != header.epoch || parts.back().second.end != header.sequence)
+        parts.push_back({header.epoch, {header.sequence, header.sequence}});
+      ++parts.back().second.end;
+      record.epoch_order.clear();  // An epoch may return.
+    };
+    cluster_.replay(record, {selection});
+    EXPECT_TRUE(record.is_complete());
+    return parts;
+  }
+
+  TestCluster cluster_{2};
+  TestNetwork::Host& host_ = cluster_.network.add_host({make_test_address(110)});
+  uint64_t start_count_ = 0;
+};
+
+TEST_F(SupersededTest, TheBacklogOfAReplacedPublisherIsSavedAndNotReplayed) {
+  record_live(kFirst, {0, 300});
+  record_live(kSecond, {500, 2000});
+  save_epoch(kFirst, {300, 1900}, {});
+  const Parts expected{{kFirst, {0, 500}}, {kSecond, {500, 2000}}};
+  EXPECT_EQ(replay_parts(), expected);
+  EXPECT_EQ(replay_parts({TestCluster::kFeed, get_recorded_timestamp(600), get_recorded_timestamp(700)}),
+            (Parts{{kSecond, {600, 700}}}));
+  EXPECT_EQ(replay_parts({.feed = TestCluster::kFeed, .epoch = kFirst}), (Parts{{kFirst, {0, 1900}}}));
+
+  for (const size_t index : {0U, 1U}) cluster_.kill_archive(index, true);
+  for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
+  EXPECT_EQ(replay_parts(), expected);
+}
+
+TEST_F(SupersededTest, APublisherThatReturnsIsReplayedAroundItsReplacement) {
+  save_epoch(kSecond, {500, 1000}, {{500, 1000}});
+  save_epoch(kFirst, {0, 2000}, {{0, 300}, {1200, 2000}});
+  EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 500}}, {kSecond, {500, 1000}}, {kFirst, {1000, 2000}}}));
+}
+
+TEST_F(SupersededTest, ARefusedRivalIsNotReplayed) {
+  save_epoch(kSecond, {500, 600}, {});
+  save_epoch(kFirst, {0, 1000}, {{0, 1000}});
+  EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 1000}}}));
+}
+
+TEST_F(SupersededTest, AiredPacketsAreReplayedEvenIfThePublishersClocksOverlap) {
+  record_live(kFirst, {0, 600});
+  record_live(kSecond, {400, 1000});
+  EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 600}}, {kSecond, {400, 1000}}}));
+}
+
+TEST_F(SupersededTest, ALaterPublisherAppliesTheSpoolsTimestampCorrection) {
+  save_epoch(kFirst, {0, 500}, {}, -960h);
+  EXPECT_EQ(replay_parts({TestCluster::kFeed, get_recorded_timestamp(100)}), (Parts{{kFirst, {100, 500}}}));
+}
+
+// One packet per character and millisecond. The second epoch starts `overlap` before the first one ends.
+std::string join_epochs(const std::string& first, const std::string& second, Duration overlap) {
+  OverlapFilter filter;
+  std::string output;
+  WallTime time;
+  for (const std::string& payloads : {first, second}) {
+    for (const char payload : payloads) {
+      time += 1ms;
+      if (!filter.is_repeat({.timestamp = time, .payload = Buffer{static_cast<uint8_t>(payload)}})) output += payload;
+    }
+    filter.start_overlap();
+    time -= overlap;
+  }
+  return output;
+}
+
+TEST(OverlapFilter, DropsOnlyThePayloadsThatRepeatTheEndOfThePreviousEpoch) {
+  EXPECT_EQ(join_epochs("abcde", "defgd", 0ms), "abcdefgd");
+  EXPECT_EQ(join_epochs("abcde", "fgde", 0ms), "abcdefgde");
+  EXPECT_EQ(join_epochs("a__b_c", "_cd_", 1ms), "a__b_cd_");
+}
+
+}  // namespace
+}  // namespace feedrelay
