@@ -13,6 +13,7 @@ namespace {
 // Over a second at 200 Mbit/s. librist needs a power of two.
 constexpr uint32_t kReceiveQueueSize = 32768;
 constexpr int kStatisticsIntervalMs = 100;
+constexpr Duration kSilenceWarningTime = 2s;
 
 // librist reports a peer with other settings only in its log.
 struct LibraryWarning {
@@ -63,6 +64,14 @@ Result<> add_rist_peer(rist_ctx* context, const RistOptions& options, const Sock
       .copy(config.address, sizeof config.address - 1);
   if (rist_peer* peer = nullptr; rist_peer_create(context, &peer, &config) == 0) return {};
   return make_error("librist cannot open the address; it may be in use (--log-level debug shows the cause)");
+}
+
+void RistSilenceReporter::update_state(Instant now, bool has_answer, const SocketAddress& address) {
+  if (has_answer || !warning_time_) warning_time_ = now + kSilenceWarningTime;
+  if (now < *warning_time_) return;
+  warning_time_ = kNever;
+  spdlog::warn("the RIST peer {} does not answer: it is down, or its secret or profile differs; still trying",
+               address.to_string());
 }
 
 Result<std::unique_ptr<RistSender>> RistSender::start(const RistOptions& options, uint32_t flow_id) {

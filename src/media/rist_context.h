@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 
 #include "base/bytes.h"
 #include "media/rist_options.h"
@@ -18,6 +19,16 @@ using RistContext = std::unique_ptr<rist_ctx, RistContextDeleter>;
 Result<RistContext> start_rist_receiver(const RistOptions& options);
 // Listens at `address` or calls it, as options.is_listener says.
 Result<> add_rist_peer(rist_ctx* context, const RistOptions& options, const SocketAddress& address);
+
+// A RIST listener ignores a caller whose secret differs, so silence is all that the caller can report.
+class RistSilenceReporter {
+ public:
+  // Warns once for each period of 2 s or more without `has_answer`.
+  void update_state(Instant now, bool has_answer, const SocketAddress& address);
+
+ private:
+  std::optional<Instant> warning_time_;
+};
 
 // Thread-safe.
 class RistSender {

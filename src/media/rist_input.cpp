@@ -40,6 +40,11 @@ class RistInput final : public Input {
     Result<RistContext> context = start_rist_receiver(options_);
     if (!context) return tl::unexpected(context.error());
     context_ = std::move(*context);
+    has_session_ = false;
+    const auto note_session = [](void* self, rist_peer* /*peer*/, rist_connection_status /*status*/) {
+      static_cast<RistInput*>(self)->has_session_ = true;
+    };
+    rist_connection_status_callback_set(context_.get(), note_session, this);
     const auto add_peer = [this](const SocketAddress& address) {
       return add_rist_peer(context_.get(), options_, address);
     };
@@ -61,6 +66,7 @@ class RistInput final : public Input {
   }
 
   void follow_sender(Instant now) {
+    silence_reporter_.update_state(now, has_session_, remote_.get_address());
     if (now < arrival_time_ + options_.get_response_timeout() || !remote_.refresh(now)) return;
     arrival_time_ = now;
     if (const Result<> opened = open_context(); !opened)
@@ -96,6 +102,8 @@ class RistInput final : public Input {
   RistOptions options_;
   RemoteAddress remote_;
   PacketPoster poster_;
+  std::atomic<bool> has_session_ = false;  // A sender has answered this context.
+  RistSilenceReporter silence_reporter_;
   RistContext context_;
   std::optional<WildcardListener> wildcard_;
   Instant arrival_time_ = kLongAgo;

@@ -46,9 +46,12 @@ class RistOutput final : public FanOutOutput {
  private:
   // Lists `sender` while its receiver answers. Replaces it if the receiver's name resolves to another address.
   void follow_receiver(const std::stop_token& stop, RemoteAddress remote, std::shared_ptr<RistSender> sender) {
+    RistSilenceReporter silence_reporter;
     for (DecoderId id = 0; !stop.stop_requested(); std::this_thread::sleep_for(kUpdateInterval)) {
       const Instant now = read_monotonic_clock();
-      if (now <= sender->get_response_time() + options_.get_response_timeout()) {
+      const bool has_answer = now <= sender->get_response_time() + options_.get_response_timeout();
+      silence_reporter.update_state(now, has_answer, remote.get_address());
+      if (has_answer) {
         set_senders({{id, sender}});
         continue;
       }

@@ -106,7 +106,7 @@ void RtpReorderBuffer::add_to_current_run(Entry entry, InputPackets& output) {
     stray_count_ += is_stray ? 1 : 0;
     other = is_stray ? waiting_packets_.erase(other) : std::next(other);
   }
-  waiting_packets_.try_emplace(sequence, std::move(entry));
+  waiting_packets_.insert(std::pair<int64_t, Entry>(sequence, std::move(entry)));
   while (!waiting_packets_.empty() && waiting_packets_.begin()->first == next_sequence_) release_first_packet(output);
 }
 

@@ -191,15 +191,27 @@ TEST_P(SessionProtocolTest, ACallingOutputNoticesThatItsDecoderIsGoneAndReturns)
   EXPECT_TRUE(send_until_received(*output, kSecondPayload, recorder));
 }
 
-TEST_P(SessionProtocolTest, AListenerWarnsOfAWrongPassphrase) {
-  const WarningRecorder warnings;
-  const bool is_srt = GetParam().name == std::string_view(kSrt.name);
-  const std::string option = is_srt ? "&passphrase=" : "&secret=";
-  InputRecorder recorder(get_listener_url() + option + "0123456789");
-  const std::unique_ptr<Output> output = open_test_output(get_caller_url(port_) + option + "9876543210");
-  EXPECT_TRUE(
-      recorder.run_until([&] { return warnings.contains(is_srt ? "its passphrase differs" : "cannot be decrypted"); }));
-}
+class PassphraseTest : public ProtocolTest {
+ protected:
+  void expect_warnings_at_both_ends(bool is_input_listener) const {
+    const WarningRecorder warnings;
+    const bool is_srt = GetParam().name == std::string_view(kSrt.name);
+    const std::string option = is_srt ? "&passphrase=" : "&secret=";
+    const std::string listener_url = get_listener_url() + option + "0123456789";
+    const std::string caller_url = get_caller_url(port_) + option + "9876543210";
+    InputRecorder recorder(is_input_listener ? listener_url : caller_url);
+    const std::unique_ptr<Output> output = open_test_output(is_input_listener ? caller_url : listener_url);
+    EXPECT_TRUE(recorder.run_until([&] {
+      return warnings.contains(is_srt ? "its passphrase differs" : "cannot be decrypted") &&
+             warnings.contains(is_srt ? "Incorrect passphrase" : "its secret or profile differs");
+    }));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Protocols, PassphraseTest, testing::Values(kSrt, kRist), get_protocol_name);
+
+TEST_P(PassphraseTest, BothEndsWarnOfADifferenceWhenTheInputListens) { expect_warnings_at_both_ends(true); }
+
+TEST_P(PassphraseTest, BothEndsWarnOfADifferenceWhenTheOutputListens) { expect_warnings_at_both_ends(false); }
 
 std::string format_srt_url(uint16_t port, std::string_view query) {
   return fmt::format("srt://127.0.0.1:{}?{}", port, query);
