@@ -120,10 +120,8 @@ class Archive::State {
     for (auto& [stream, run] : recorder.take_runs(max_wait_count)) {
       const uint64_t packet_count = run.get_range().get_size();
       const size_t byte_count = run.get_byte_size();
-      // A disk that cannot keep up writes the copies that saving needs. The third ones are fetched afterwards.
-      const bool is_deferred = store.get_log().is_congested(now) && replicas_->is_spare_replica(stream.feed);
-      const bool is_stored =
-          !is_deferred && store.admits_stream(stream) && store.store_live_packets(stream, std::move(run));
+      const bool is_stored = !replicas_->is_deferring(now, stream.feed) && store.admits_stream(stream) &&
+                             store.store_live_packets(stream, std::move(run));
       (is_stored ? live_count_ : dropped_live_count_) += packet_count;
       if (is_stored) ledger_.quotas.charge_bytes(now, stream.feed, byte_count);
     }

@@ -99,7 +99,7 @@ struct SaveReport {
   Instant offer_time;    // The send time of the newest offer. The report is younger than that.
   uint64_t disk_id = 0;  // Equal for archives that share a disk.
   bool is_writable = false;
-  bool is_replica = false;
+  bool is_replica = false;  // It records the feed from the live path.
   std::vector<ReportedEpoch> epochs;
   Sequence received_end = 0;  // The first epoch's unsaved packets below it are synced, or queued for writing.
   WallTime wall_time;         // The archive's clock.

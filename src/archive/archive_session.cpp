@@ -136,9 +136,12 @@ void ArchiveSession::send_report(Instant now) {
   }
   if (store.get_log().get_write_error()) epochs.clear();
   if (!is_due && epochs == report_.epochs) return;
-  report_ = {
-      report_.serial + 1, offer_->send_time, context_.disk_id, is_writable, context_.replicas.is_replica(offer_->feed),
-      std::move(epochs)};
+  report_ = {report_.serial + 1,
+             offer_->send_time,
+             context_.disk_id,
+             is_writable,
+             context_.replicas.is_replica(offer_->feed) && !context_.replicas.is_deferring(now, offer_->feed),
+             std::move(epochs)};
   if (!offer_->epochs.empty()) report_.received_end = find_received_end(offer_->epochs.front());
   report_.wall_time = context_.environment.get_wall_time(now);
   report_time_ = now;

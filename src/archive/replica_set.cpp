@@ -64,7 +64,8 @@ bool ReplicaSet::is_replica(const std::string& feed) const {
          std::ranges::count(select_replicas(feed, candidates_), candidates_.front()) > 0;
 }
 
-bool ReplicaSet::is_spare_replica(const std::string& feed) const {
+bool ReplicaSet::is_deferring(Instant now, const std::string& feed) const {
+  if (!store_.get_log().is_congested(now)) return false;
   const std::vector<const NodeConfig*> replicas = select_replicas(feed, candidates_);
   return replicas.size() == kReplicaCount && replicas.back() == candidates_.front() &&
          count_working_peers() + 1 == candidates_.size();

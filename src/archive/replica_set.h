@@ -22,8 +22,8 @@ class ReplicaSet {
 
   // A feed need not be in the configuration: the recordings of removed feeds stay replicated.
   bool is_replica(const std::string& feed) const;
-  // True if this archive is the last of the feed's three replicas, and all other archives work.
-  bool is_spare_replica(const std::string& feed) const;
+  // A congested disk writes the two copies that saving needs. True if this archive leaves those of `feed` to its peers.
+  bool is_deferring(Instant now, const std::string& feed) const;
   // Rises whenever is_replica may have changed.
   uint64_t get_placement_version() const { return placement_version_; }
   // Every peer has sent an inventory since start-up, so the archive knows of every saved packet that it may have
