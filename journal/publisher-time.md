@@ -1,0 +1,23 @@
+# The wall clock of timestamps
+
+Every process read the wall clock once. A publisher that started 40 days behind stamped a live match 40 days old, and a routine
+`delete --to` erased it. Expiry only needed a fresh reading. Timestamps are harder, because they also define the slots, and
+must not decrease within an epoch.
+
+| Option | Problem |
+|---|---|
+| Stamp with the current wall clock | A step moves every slot: a step of -5 s lost the feed in `feedrelay-lab run` |
+| Slew towards it | 40 days at 0.2% take 55 years |
+| Keep the live timestamps, and let archives add a correction | Two archives learn of a change at different packets, so their copies differ |
+| Restart the publisher | The ingest drops the old connection, and with it the repairs of the last delay |
+| **A new epoch on the same connections** | Chosen. The ingest permits two epochs. 0 of 1,800 packets were missed through steps of +4 s and -2 s |
+
+That still misdates everything before the correction, which may never come. So ingests and archives send their time, and the
+largest group that agrees wins. One node is not enough: relays with wrong clocks are a normal fault. The tolerance of 10 s
+leaves ordinary errors to the host's clock, which is the more exact one.
+
+A publisher that starts cut off has no votes. Its timestamps are provisional until it has some, and no packet leaves before
+that. The correction is applied when the spool is read, and is synced before the first offer. Rewriting the spool instead would
+have needed twice its space, and a protocol for a crash in the middle.
+
+Not solved: a spool whose publisher never learned the time. Its successor cannot tell it from one that is really 40 days old.
