@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/check/checker.h"
 #include "lab/check/excuses.h"
 #include "lab/check/synthetic_source.h"
 
@@ -149,7 +150,7 @@ size_t ArchiveChecker::begin_replay(Duration now, size_t feed_index) {
   return replays_.size() - 1;
 }
 
-void ArchiveChecker::on_replay_packet(size_t replay_id, const PacketHeader& header, Bytes payload) {
+void ArchiveChecker::on_replay_packet(Duration now, size_t replay_id, const PacketHeader& header, Bytes payload) {
   Replay& replay = replays_[replay_id];
   const FeedRecord& record = record_.get_feed(replay.feed_index);
   const PacketIndex index =
@@ -161,6 +162,8 @@ void ArchiveChecker::on_replay_packet(size_t replay_id, const PacketHeader& head
     error = record.describe_packets({index, index + 1}) + ": repeated or out of order";
   } else if (!is_packet_intact(plan_, replay.feed_index, record, index, &header, payload)) {
     error = record.describe_packets({index, index + 1}) + ": corrupt";
+  } else if (now < record.get_packets()[index].time + plan_.scenario.delay - kReleaseTolerance) {
+    error = record.describe_packets({index, index + 1}) + ": returned before its slot";
   } else {
     if (index > replay.next_index) replay.skipped_ranges.push_back({replay.next_index, index});
     replay.next_index = index + 1;

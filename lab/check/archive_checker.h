@@ -34,7 +34,7 @@ class ArchiveChecker {
   // begins after the last slot omits is lost.
   size_t begin_replay(Duration now, size_t feed_index);
   // Calls for different replays may run on different threads, between calls of the other functions.
-  void on_replay_packet(size_t replay_id, const PacketHeader& header, Bytes payload);
+  void on_replay_packet(Duration now, size_t replay_id, const PacketHeader& header, Bytes payload);
   // `error` is empty if the replay claims to be complete.
   void end_replay(Duration now, size_t replay_id, const std::string& error);
 

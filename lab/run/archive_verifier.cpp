@@ -40,7 +40,7 @@ class ArchiveVerifier::Replay final : private ReplayListener {
 
   void on_packet(Instant /*now*/, const PacketHeader& header, Bytes payload) override {
     const std::shared_lock lock(verifier_.checker_mutex_);
-    verifier_.checker_.on_replay_packet(id_, header, payload);
+    verifier_.checker_.on_replay_packet(verifier_.context_.clock.read_time(), id_, header, payload);
     ++verifier_.progress_count_;
   }
 

@@ -19,7 +19,7 @@ ReplayProcess::ReplayProcess(World& world, const PlannedReplay& replay)
 }
 
 void ReplayProcess::on_packet(Instant /*now*/, const PacketHeader& header, Bytes payload) {
-  world_.archive_checker.on_replay_packet(replay_id_, header, payload);
+  world_.archive_checker.on_replay_packet(machine_.get_now(), replay_id_, header, payload);
 }
 
 void ReplayProcess::on_finished(Instant /*now*/, const ReplayResult& result) {

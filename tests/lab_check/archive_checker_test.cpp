@@ -16,7 +16,7 @@ class TestArchive : public TestFeed {
     const size_t id = checker.begin_replay(30s, 0);
     for (const SequenceRange& range : ranges) {
       for (size_t index = range.begin; index < range.end; ++index)
-        checker.on_replay_packet(id, get_header(index), payloads[index]);
+        checker.on_replay_packet(30s, id, get_header(index), payloads[index]);
     }
     checker.end_replay(30s + duration, id, "");
   }
@@ -73,6 +73,17 @@ TEST(ArchiveCheckerTest, FailsOnARepeatedCorruptOrSlowReplay) {
   test.replay_ranges({{0, test.packets.size()}});
   const Report report = test.finish();
   for (const char* expected_part : {"repeated", "corrupt", "replay_speed"}) expect_failure(report, expected_part);
+}
+
+TEST(ArchiveCheckerTest, FailsOnAPacketThatIsReplayedBeforeItsSlot) {
+  for (const auto error : {-20ms, -21ms}) {
+    TestArchive test;
+    test.save_packets(0, test.packets.size());
+    const size_t id = test.checker.begin_replay(0s, 0);
+    test.checker.on_replay_packet(test.get_slot(0) + error, id, test.get_header(0), test.payloads[0]);
+    test.checker.end_replay(3s, id, "");
+    error == -20ms ? expect_pass(test.finish()) : expect_failure(test.finish(), "before its slot");
+  }
 }
 
 }  // namespace
