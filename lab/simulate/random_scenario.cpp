@@ -91,6 +91,17 @@ class FaultGenerator {
                                       "duplicate_percent = 50\nreorder_percent = 30\n"});
   }
 
+  // The node counts as unhealthy, however much capacity it keeps.
+  void draw_capacity_fault(Draft& draft, std::string_view target) {
+    if (chooser_.draw_chance(0.5)) {
+      set_action(draft, "throttle_cpu", target);
+      return append_key(draft.keys, "percent", chooser_.draw_item({3, 10, 30, 60, 90}));
+    }
+    set_action(draft, "impair", target);
+    append_key(draft.keys, "host_rate_mbps", chooser_.draw_number(0.1, chooser_.draw_item({1.0, 4.0, 16.0})));
+    append_key(draft.keys, "queue_ms", chooser_.draw_item({5, 50, 500}));
+  }
+
   bool draw_relay_fault(Draft& draft, Tier tier, size_t group_count, size_t member_count) {
     Outage outage = make_outage(draft, tier, member_count);
     if (chooser_.draw_chance(0.6)) outage.group = chooser_.draw_count(0, group_count - 1);
@@ -99,7 +110,9 @@ class FaultGenerator {
                                 : tier == Tier::kGateway ? "gateway"
                                                          : "edge") +
                                positions;
-    if (chooser_.draw_chance(0.6)) {
+    if (chooser_.draw_chance(0.25)) {
+      draw_capacity_fault(draft, target);
+    } else if (chooser_.draw_chance(0.6)) {
       set_action(draft, chooser_.draw_item({"kill", "kill", "pause", "pause", "drain"}), target);
       outage.end_s += kRestartGraceS;
     } else {
@@ -192,7 +205,7 @@ class FaultGenerator {
   bool draw_archive_event(Draft& draft) {
     if (topology_.archives == 0) return false;
     const std::string target = fmt::format("archive:{}", chooser_.draw_count(0, topology_.archives - 1));
-    const size_t choice = chooser_.draw_count(0, 5);
+    const size_t choice = chooser_.draw_count(0, 6);
     if (choice == 0) {
       draft.keys = "action = \"replay\"\ncount = 2\n";
       draft.duration_s = 0;
@@ -202,6 +215,8 @@ class FaultGenerator {
       draw_link_fault(draft, target);
     } else if (choice == 3) {
       set_action(draft, "pause", target);
+    } else if (choice == 6) {
+      draw_capacity_fault(draft, target);
     } else {
       set_action(draft, "kill", choice == 4 ? "archive:*" : target);
       append_key(draft.keys, "power_loss", chooser_.draw_chance(0.8));
