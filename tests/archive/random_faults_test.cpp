@@ -21,6 +21,8 @@ EpochRanges select_packets(const EpochRanges& packets, const Selection& selectio
     bool has_keyframe = false;
     for (const SequenceRange& range : ranges.get_ranges()) {
       for (Sequence sequence = range.begin; sequence < range.end; ++sequence) {
+        if (sequence < selection.first_sequence.value_or(0) || sequence > selection.last_sequence.value_or(sequence))
+          continue;
         const WallTime timestamp = get_recorded_timestamp(sequence);
         if (selection.to && timestamp >= *selection.to) break;
         if (selection.starts_at_keyframe && timestamp <= *selection.from &&
@@ -149,28 +151,43 @@ class FaultRun {
     cluster_.start_archive(index);
   }
 
-  // Times are on a packet's timestamp or between two. Most ranges are short, so that deletions split blocks.
+  // Times are on a packet's timestamp or between two. Most ranges are short, and many follow the previous one
+  // closely, so that they end in blocks that a deletion has split.
   Selection draw_selection(bool allows_keyframe) {
     const Sequence end = cluster_.published[cluster_.epoch].get_bounds().end;
     const auto draw_time = [&](Sequence sequence) {
       return get_recorded_timestamp(sequence) + static_cast<int64_t>(random_.draw_index(2)) * 1ms;
     };
-    const Sequence first = random_.draw_index(end + 1);
+    const Sequence first =
+        std::min(end, random_.draw_index(2) == 0 ? previous_end_ + random_.draw_index(6) : random_.draw_index(end + 1));
     const uint64_t kind = random_.draw_index(8);
-    Selection selection{TestCluster::kFeed, draw_time(first),
-                        draw_time(first + 1 + random_.draw_index(kind < 5 ? 30 : 600))};
+    previous_end_ = first + 1 + random_.draw_index(kind < 6 ? 8 : 600);
+    Selection selection{TestCluster::kFeed, draw_time(first), draw_time(previous_end_)};
     if (kind == 0) selection = {TestCluster::kFeed, std::nullopt, draw_time(first / 8)};
     if (kind == 1) selection = {TestCluster::kFeed, draw_time(end - first / 8)};
     if (kind == 2) selection.epoch = cluster_.epoch;
+    for (const auto& [epoch, ranges] : cluster_.published) {
+      if ((kind == 3 || kind == 4) && ranges.contains(first))
+        selection = {
+            .feed = TestCluster::kFeed, .epoch = epoch, .first_sequence = first, .last_sequence = previous_end_ - 1};
+    }
     selection.starts_at_keyframe = allows_keyframe && selection.from && random_.draw_index(2) == 0;
     return selection;
   }
 
-  // The client may reach only some of the archives.
+  // The client may reach only some of the archives, and one of them may be rebuilding without progress.
   void use_recording() {
-    if (random_.draw_index(2) == 0)
-      cluster_.archives_hidden_from_client = {random_.draw_index(cluster_.archives.size())};
-    random_.draw_index(2) == 0 ? check_deletion(draw_selection(false)) : check_replay(draw_selection(true));
+    const size_t index = random_.draw_index(cluster_.archives.size());
+    const uint64_t kind = random_.draw_index(4);
+    if (kind < 2) heal();
+    if (kind == 0) {
+      lose_disk(index);
+      cluster_.archives[index].file_system->conditions.capacity_bytes = 0;
+    }
+    if (kind == 0 || random_.draw_index(2) == 0)
+      cluster_.archives_hidden_from_client = {(index + 1) % cluster_.archives.size()};
+    for (int count = 0; count < (kind < 2 ? 4 : 1); ++count)
+      random_.draw_index(2) == 0 ? check_deletion(draw_selection(false)) : check_replay(draw_selection(true));
     cluster_.archives_hidden_from_client.clear();
   }
 
@@ -229,6 +246,7 @@ class FaultRun {
   const bool has_deletions_;
   EpochRanges possibly_deleted_;  // Selected by any deletion.
   EpochRanges deleted_;           // Saved, and then selected by a deletion that succeeded.
+  Sequence previous_end_ = 0;     // Of the last selection.
   RunCounts counts_;
   std::map<size_t, std::shared_ptr<SimulatedFileSystem>> old_disks_;
   bool has_lost_disk_ = false;
