@@ -62,3 +62,11 @@ generator takes about 540 ns a packet in `peak-load.toml`. Receiving and compari
 
 It is a set of threads in the lab's process, not a process of its own, so that faults on subscribers need no control
 channel. The shortest round trip over a 40 ms path took 40.4 ms. In `tournament.toml` it uses 1.4 cores.
+
+## More subscriptions than open files
+
+Each subscription has a socket, so a hard limit of 20,000 open files capped a run. Splitting the load generator into
+processes would need the rate queues, the meter and the packet memory in shared mappings, a control channel and serialized
+totals; it was not built. The limit applies to a descriptor table, so each load thread now takes a table of its own, and
+everything else stays shared. Under that limit, a run with 24,100 requests for feeds of 0.1 Mbit/s passed (13,595 accepted
+by its end, 1,238,995 packets, none missed), where commit 2641e3d refuses to start.

@@ -1,0 +1,66 @@
+# CPU time and host limits in the lab
+
+## Problem
+
+The tournament collapsed on 251 separate machines, and stayed collapsed after its cause had ended. The simulator could not
+show that: work took no virtual time and hosts had no total bandwidth, so no saturation branch had ever run in it.
+
+## The collapse
+
+`scenarios/small/collapse.toml` reproduces it on the protocol of commit 63e9727 with the lab of ad16f5f. A sixth of 160
+subscribers have too little bandwidth from 8 to 16 s. Each row is one deterministic run with 426,400 packets owed.
+
+| Variant | Missed by healthy subscribers | Relay amplification | Backbone overhead |
+|---|---|---|---|
+| As committed | 26,624, in slots from 17.0 s until the sources stop at 30.4 s | 10.7 | 5.80 |
+| With `media_cost_factor = 60` | 24,242, likewise | 10.9 | 5.76 |
+| That, without weak subscribers | 0 | 1.04 | 1.92 |
+| That, with weak subscribers but without host limits | 0 | 2.16 | 1.93 |
+| That, with both but 6 gateways per region in place of 8 | 0 | 2.80 | 1.60 |
+
+We expected the collapse to need CPU cost. Host limits alone suffice, given enough gateways to fetch from. The collapsed
+simulation takes 37 s of CPU time, and the others 4 to 6 s. On the same protocol, `small-cpu-shortage.toml` missed 411,771
+of 1,749,414 packets, and `small-slow-hosts.toml` none of 2,149,148.
+
+## The model
+
+- **Measuring the simulator's own CPU time** would include every computation, but is not deterministic. Not built.
+- **Counting operations at the socket (chosen).** It needs no hook in the product. It misses computation without I/O, such
+  as the ranking of upstreams on which a real collapsed gateway spent 39% of its time.
+- **A backlog under 4 ms delays nothing.** Delaying every call would add an event per call, and change the timing, and so
+  in effect the seed, of every regression scenario. With the threshold, all 79 passed unchanged.
+
+`bench/calibrate_cpu_model.py` ran six workloads under both modes, on a 32-core AMD EPYC virtual machine with a load
+average of 10 to 30 from other work. The first guess (30 µs per wake-up, 1.5 µs per received packet) gave 21 to 74% of the
+measured time. The least-squares fit is not usable as it is: received and sent packets are collinear, so it set two or three
+of the six costs of each role to zero. The committed costs are round numbers near its sums. In a second set of runs:
+
+| Role | Simulated CPU time / measured, lowest to highest workload |
+|---|---|
+| Ingest | 0.90 to 1.09 |
+| Gateway | 0.81 to 1.48 (the highest is a burst of handshakes) |
+| Edge | 0.65 to 1.06 (the lowest receives eight feeds for eight subscribers) |
+| Archive | 0.73 to 0.99 |
+
+The measured times include start-up, which the model lacks. One workload that guided no cost: both edges of a region with
+300 subscriptions of 27 Mbit/s are throttled to 50% for 10 s, at commit 5bed61c. Of 17,036,100 packets, `run` missed
+6,465,530 and `simulate` 6,150,745. Both delivered under 5% for 8 s. The edges used 7.8 and 7.2 s of CPU time.
+
+## Scaling scenarios down
+
+With a tenth of the subscriptions and 6 slow feeds, an edge's modelled time went mostly to receiving, which suspending
+subscribers does not reduce. The small scenarios therefore keep the subscriptions per feed and edge, have 3 feeds, and
+multiply the cost of media datagrams by 90. Without any fault their backbone overhead is 1.47 and 1.34, against 1.08 and
+1.07 at full bitrate, and their limits are higher by those differences.
+
+## Throttling real processes
+
+A cgroup's `cpu.max` needs a privilege and has a minimum quota of 1 ms, which is more than a small node uses in 10 ms. So
+the lab sends SIGSTOP and SIGCONT. The kernel advances another process's CPU clock only at context switches and ticks, here
+every 4 ms, so polling alone would overdraw a small quota several times. A process that exhausted its last quota is
+therefore stopped by time too. A busy loop limited to 0.1 cores used 0.1001.
+
+## What `run` cannot count
+
+Links within a region bypass the emulator, so `relay_amplification` lacks their bytes. Sending them through it would add the
+traffic to all edges to the emulator's load in every run, so only a scenario that sets `max_relay_amplification` does.
