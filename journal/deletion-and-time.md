@@ -24,6 +24,9 @@ continues into the next entry. Orders carry their times, so that a replay from t
 of its first 256 seeds lost 40 saved packets for an unrelated reason: recovery preferred the newer segment, but within one
 segment the older block. A block that was damaged and repaired in the open segment was thus damaged again after a restart.
 
+The first generator passed its default seeds with either original fault put back. It now stalls rebuilds, places selections
+next to earlier ones, and deletes by sequence number too, and each fault fails it.
+
 ## Signatures
 
 Checking the operator's certificate at the session would not do: deletions also spread through inventories, where any archive

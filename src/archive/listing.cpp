@@ -103,7 +103,7 @@ std::map<StreamKey, MergedEpoch> merge_replies(const ListReplies& replies) {
   return epochs;
 }
 
-std::vector<std::string> find_vouching_problems(const ListReplies& replies) {
+std::vector<std::string> find_quorum_problems(const ListReplies& replies) {
   if (replies.empty()) return {"no archive is reachable"};
   std::set<std::string> names;
   for (const auto& [name, reply] : replies) names.insert(reply.archive_names.begin(), reply.archive_names.end());
@@ -122,7 +122,7 @@ std::vector<std::string> find_vouching_problems(const ListReplies& replies) {
 
 Listing compute_listing(const Selection& selection, const ListReplies& replies, WallTime wall_time,
                         WallTime not_before) {
-  Listing listing{.problems = find_vouching_problems(replies)};
+  Listing listing{.problems = find_quorum_problems(replies)};
   const bool is_from_early = selection.from && *selection.from < not_before;
   for (const auto& [name, reply] : replies)
     listing.starts_before_grant |= is_from_early && !selection.epoch && reply.has_omitted_streams;

@@ -28,7 +28,7 @@ std::map<StreamKey, MergedEpoch> merge_replies(const ListReplies& replies);
 
 // A saved packet is on two archives, so one that is absent, or has not compared with its peers, hides none. Returns
 // a description of each such archive if there are more, or if none has replied.
-std::vector<std::string> find_vouching_problems(const ListReplies& replies);
+std::vector<std::string> find_quorum_problems(const ListReplies& replies);
 
 // The epochs that have selected packets. `wall_time` is now, and `not_before` is from the client's grant.
 Listing compute_listing(const Selection& selection, const ListReplies& replies, WallTime wall_time,
