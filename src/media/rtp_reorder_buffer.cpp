@@ -42,7 +42,7 @@ std::optional<RtpPacket> RtpPacket::parse(Bytes datagram) {
   }
   const size_t padding_size = rtp_check_padding(data) ? datagram.back() : 0;
   if (header_size + padding_size > datagram.size()) return std::nullopt;
-  return RtpPacket{load_integer<uint32_t>(data + 8), rtp_get_seqnum(data),
+  return RtpPacket{rtp_get_int_ssrc(data), rtp_get_seqnum(data),
                    datagram.subspan(header_size, datagram.size() - header_size - padding_size),
                    rtp_get_timestamp(data)};
 }

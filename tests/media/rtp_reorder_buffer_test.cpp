@@ -120,6 +120,7 @@ TEST(RtpPacket, RemovesSourcesExtensionAndPadding) {
   Buffer datagram{0xb1, 33, 0x12, 0x34, 0, 0, 0, 0, 0, 0, 0, 9, 1, 1, 1, 1, 0xbe, 0xde, 0, 1, 2, 2, 2, 2, 7, 8, 0, 2};
   const RtpPacket packet = RtpPacket::parse(datagram).value();
   EXPECT_EQ(packet.sequence, 0x1234);
+  EXPECT_EQ(packet.source_id, 9);
   EXPECT_THAT(Buffer(packet.payload.begin(), packet.payload.end()), ElementsAre(7, 8));
   datagram.back() = 5;
   EXPECT_FALSE(RtpPacket::parse(datagram));
