@@ -95,10 +95,12 @@ void BulkRateController::update(Instant now) {
   delivery_rate_ = (delivery_rate_ + DataRate{std::exchange(interval_acked_bytes_, 0) / to_seconds(interval)}) * 0.5;
   interval_start_ = now;
   update_noise(delay);
+  // A slow flow sends about one batch per interval, so its least delay still has the jitter. A queue lasts for two.
+  const Duration lasting_delay = rate_ < kMinJitterTestRate ? std::min(delay, recent_delays_[1]) : delay;
 
   if (drain_check_time_) {
     if (now >= *drain_check_time_) check_draining(now, delay);
-  } else if (detect_heavy_loss(now) || delay > get_base_delay() + get_delay_threshold()) {
+  } else if (detect_heavy_loss(now) || lasting_delay > get_base_delay() + get_delay_threshold()) {
     reduce_rate(now);
   } else if (was_limited && rate_ < initial_rate_ + delivery_rate_ * kMaxRateLead) {
     increase_rate(now, std::min(interval, get_round()));
