@@ -61,20 +61,27 @@ struct Pair {
     dialler.is_queueing = acceptor.is_queueing = connection_count == 0;
   }
 
-  void connect() {
+  void connect(bool resumes = false) {
     const Route route{SocketAddress::from_ipv4(1, 1), SocketAddress::from_ipv4(2, 2)};
     const size_t connection_count = acceptor.connections.size();
+    const uint64_t resumed_count = acceptor.endpoint.get_counters().resumed_handshakes;
     now += Duration{1s} / HandshakeAcceptor::kHandshakesPerSecond;
     dialler.connections.push_back(&dialler.endpoint.dial(now, {"acceptor", {route}}, dialler));
     while (!dialler.queue.empty()) {
       acceptor_time += acceptor.receive_queue(now, dialler);
+      // The ticket is the only large control datagram.
+      std::erase_if(acceptor.queue, [&](const Buffer& bytes) {
+        return !keeps_tickets && DatagramType{bytes[0]} == DatagramType::kControl && bytes.size() > 200;
+      });
       dialler.receive_queue(now, acceptor);
     }
+    FEEDRELAY_CHECK(acceptor.endpoint.get_counters().resumed_handshakes == resumed_count + (resumes ? 1 : 0));
     FEEDRELAY_CHECK(acceptor.connections.size() == connection_count + 1);
   }
 
   Side dialler{make_client_identity("dialler")};
   Side acceptor{make_node_identity("acceptor")};
+  bool keeps_tickets = false;
   Instant now;
   Duration acceptor_time{};
 };
@@ -93,15 +100,16 @@ struct Batch {
 // The time is that of both ends together.
 void measure_handshake(benchmark::State& state) {
   Pair pair(0);
+  pair.keeps_tickets = state.range(0) != 0;
   pair.connect();
   pair.acceptor_time = 0s;
   const size_t start_bytes = mallinfo2().uordblks;
-  for (auto _ : state) pair.connect();
+  for (auto _ : state) pair.connect(pair.keeps_tickets);
   const auto count = static_cast<double>(state.iterations());
   state.counters["acceptor_us"] = to_seconds(pair.acceptor_time) * 1e6 / count;
   state.counters["bytes_per_end"] = static_cast<double>(mallinfo2().uordblks - start_bytes) / count / 2;
 }
-BENCHMARK(measure_handshake)->Iterations(2000)->Unit(benchmark::kMicrosecond);
+BENCHMARK(measure_handshake)->ArgName("resumed")->Arg(0)->Arg(1)->Iterations(2000)->Unit(benchmark::kMicrosecond);
 
 // Virtual time of two consecutive handshakes on one path of 40 ms, each with the round trip of its first request.
 // Each direction has the loss process of a busy link with 5% loss: the argument is the mean number of datagrams in a
@@ -125,6 +133,8 @@ void measure_join_latency(benchmark::State& state) {
   std::vector<double> latencies;
   for (auto _ : state) {
     const Instant start_time = pair.network.get_time();
+    // The second handshake is resumed, as with an edge.
+    pair.client.restart();
     for (int step = 0; step < 2; ++step) {
       const size_t accepted_count = pair.server.accepted.size();
       pair.client.dial(options);

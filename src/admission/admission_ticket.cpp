@@ -9,7 +9,6 @@
 
 #include "security/certificate.h"
 #include "security/revocation_list.h"
-#include "security/tls_library.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -52,8 +51,7 @@ Buffer TicketAuthority::issue_ticket(const TicketTerms& terms) const {
   const DigestContext context(EVP_MD_CTX_new());
   size_t size = static_cast<size_t>(EVP_PKEY_get_size(key));
   Ticket ticket{certificate_der_, Buffer(size)};
-  FEEDRELAY_CHECK(EVP_DigestSignInit_ex(context.get(), nullptr, nullptr, get_tls_library(), nullptr, key, nullptr) ==
-                  1);
+  FEEDRELAY_CHECK(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key) == 1);
   FEEDRELAY_CHECK(EVP_DigestSign(context.get(), ticket.signature.data(), &size, bytes.data(), bytes.size()) == 1);
   ticket.signature.resize(size);
   return encode_message(ticket);
@@ -71,8 +69,7 @@ bool TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms, con
   const Buffer& signature = ticket->signature;
   const DigestContext context(EVP_MD_CTX_new());
   const bool is_valid =
-      EVP_DigestVerifyInit_ex(context.get(), nullptr, nullptr, get_tls_library(), nullptr, issuer->key.get(),
-                              nullptr) == 1 &&
+      EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, issuer->key.get()) == 1 &&
       EVP_DigestVerify(context.get(), signature.data(), signature.size(), bytes.data(), bytes.size()) == 1;
   ERR_clear_error();  // SSL_get_error, on this thread's handshakes, would report the leftover errors.
   return is_valid;
@@ -80,8 +77,7 @@ bool TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms, con
 
 std::optional<TicketAuthority::Issuer> TicketAuthority::load_issuer(const Buffer& certificate_der) const {
   const uint8_t* input = certificate_der.data();
-  const CertificatePointer certificate(reinterpret_cast<X509*>(ASN1_item_d2i_ex(
-      nullptr, &input, std::ssize(certificate_der), ASN1_ITEM_rptr(X509), get_tls_library(), nullptr)));
+  const CertificatePointer certificate(d2i_X509(nullptr, &input, std::ssize(certificate_der)));
   // Its expiry is not checked: a ticket must outlive its issuer's certificate, whose end causes a failover.
   X509_STORE* store = SSL_CTX_get_cert_store(credentials_.get_tls_context());
   if (!certificate || !is_issued_by_trust_anchor(*certificate, *store)) return std::nullopt;

@@ -20,6 +20,8 @@ std::string_view describe_certificate_problem(CloseReason reason) {
       return "a certificate is revoked";
     case CloseReason::kPeerRevoked:
       return "its certificate is revoked";
+    case CloseReason::kVersionMismatch:
+      return "it speaks an older version of the protocol";
     default:
       return {};
   }

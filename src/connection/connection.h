@@ -2,10 +2,12 @@
 #pragma once
 
 #include <span>
+#include <string>
 
 #include "base/address.h"
 #include "connection/environment.h"
 #include "security/identity.h"
+#include "wire/datagram_sizes.h"
 #include "wire/packet.h"
 
 namespace feedrelay {
@@ -13,7 +15,7 @@ namespace feedrelay {
 inline constexpr size_t kMaxPaths = 4;
 // What sealing adds to a message. A datagram of kMaxMessageBytes is as large as one with 1,316 bytes of media.
 inline constexpr size_t kControlOverheadBytes = 35;
-inline constexpr size_t kMaxMessageBytes = 1316 + kMediaHeaderBytes + kTagBytes - kControlOverheadBytes;
+inline constexpr size_t kMaxMessageBytes = kFullDatagramBytes - kControlOverheadBytes;
 
 enum class CloseReason : uint8_t {
   kClosedByPeer,
@@ -23,6 +25,7 @@ enum class CloseReason : uint8_t {
   kExpired,           // A certificate has expired.
   kRevoked,      // The peer says that this end's certificate is revoked, or the acceptor knows that the dialler's is.
   kPeerRevoked,  // The dialler knows that the acceptor's certificate is revoked. Never on the wire.
+  kVersionMismatch,  // The acceptor speaks another version of the protocol. Never on the wire.
 };
 
 // Chooses the media datagrams that are worth hashing.
@@ -71,8 +74,8 @@ class Connection {
   // True while the peer sends from an address that is not validated yet. What is sent still goes to the previous one.
   virtual bool is_address_pending(size_t /*path_index*/) const { return false; }
 
-  // Sends each of `messages`, of 1 to kMaxMessageBytes, as a datagram. The send functions do nothing on a path
-  // without a route, or before the connection is established.
+  // Sends each of `messages`, of 1 to kMaxMessageBytes, as a datagram, or in parts on a path with a small MTU. The send
+  // functions do nothing on a path without a route, or before the connection is established.
   virtual void send_messages(size_t path_index, std::span<const Bytes> messages) = 0;
   void send_message(size_t path_index, Bytes message) { send_messages(path_index, {&message, 1}); }
   // Sends `message` as one datagram even on a path with a small MTU, where send_messages would split it.
@@ -101,6 +104,9 @@ class Connection {
 
   // Continues a probe after on_reachable. Does nothing at any other time.
   virtual void start_handshake(Instant /*now*/) {}
+
+  // Sends the peer a resumption ticket for each of these nodes that has delegated that to this one.
+  virtual void send_tickets(std::span<const std::string> /*node_names*/) {}
 
   // Keeps the connection through a long outage, after which it works again without a handshake.
   virtual void extend_idle_timeout() {}

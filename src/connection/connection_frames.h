@@ -2,6 +2,7 @@
 #pragma once
 
 #include "connection/connection.h"
+#include "connection/resumption.h"
 #include "security/revocation.h"
 #include "wire/codec.h"
 
@@ -33,26 +34,65 @@ struct AddressTokenFrame {
   }
 };
 
-// Asks which media formats the peer reads, or answers. Whoever sends it joins media parts.
-struct MediaFormatsFrame {
-  static constexpr uint8_t kType = 4;
-  bool is_answer = false;
-  bool reads_bundles = false;
-  bool reads_tag_lists = false;
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(is_answer);
-    if (!has_ended(visit)) visit(reads_bundles);
-    if (!has_ended(visit)) visit(reads_tag_lists);
-  }
-};
-
 // See tag_lists.h.
 inline constexpr uint8_t kTagListFrameType = 5;
 
 // Too many packets have arrived without their tag list.
 struct PauseListsFrame {
   static constexpr uint8_t kType = 6;
+  template <class Visitor>
+  void visit_fields(Visitor& /*visit*/) {}
+};
+
+// Padded to the size in question. See path_mtu.h.
+struct MtuProbeFrame {
+  static constexpr uint8_t kType = 7;
+  template <class Visitor>
+  void visit_fields(Visitor& /*visit*/) {}
+};
+
+struct MtuRequestFrame {
+  static constexpr uint8_t kType = 8;
+  uint16_t limit = 0;  // The sender's, for the receiver's log.
+  // The previous round has just failed. Any datagram since then counts as a probe, because a full queue drops many
+  // large datagrams, but not all.
+  bool is_repeat = false;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(limit, is_repeat);
+  }
+};
+
+struct MtuAnswerFrame {
+  static constexpr uint8_t kType = 9;
+  uint16_t largest_size = 0;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(largest_size);
+  }
+};
+
+struct TicketFrame {
+  static constexpr uint8_t kType = 10;
+  ResumptionTicket ticket;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(ticket);
+  }
+};
+
+// The key with which the receiver may issue tickets for the sender.
+struct DelegationFrame {
+  static constexpr uint8_t kType = 11;
+  Block key{};
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(key);
+  }
+};
+
+struct DelegationAcknowledgementFrame {
+  static constexpr uint8_t kType = 12;
   template <class Visitor>
   void visit_fields(Visitor& /*visit*/) {}
 };

@@ -1,10 +1,19 @@
 #include "connection/connection_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "connection/secure_connection.h"
+#include "security/protocol_version.h"
 
 namespace feedrelay {
+namespace {
+
+// A gateway has a link to fewer nodes, and a subscriber is told fewer edges.
+constexpr size_t kMaxTicketCount = 1024;
+
+}  // namespace
 
 ConnectionTable::ConnectionTable(Environment environment, Duration idle_timeout)
     : environment_(std::move(environment)), idle_timeout_(idle_timeout) {}
@@ -35,6 +44,10 @@ void ConnectionTable::set_deadline(ConnectionId local_id, Instant deadline) {
   deadlines_.erase({entry.deadline, local_id});
   entry.deadline = deadline;
   deadlines_.emplace(deadline, local_id);
+}
+
+void ConnectionTable::advance_deadline(ConnectionId local_id, Instant deadline) {
+  if (deadline < entries_.at(local_id).deadline) set_deadline(local_id, deadline);
 }
 
 void ConnectionTable::poll(Instant now) {
@@ -83,6 +96,36 @@ tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant 
   if (expiry <= wall_time) return tl::unexpected(CloseReason::kExpired);
   // The wall clock may be stepped past the expiry at any time.
   return std::min<Duration>(expiry - wall_time, 1s);
+}
+
+const TokenKeys& ConnectionTable::get_token_keys() {
+  return token_keys_ ? *token_keys_ : token_keys_.emplace(environment_.credentials);
+}
+
+std::optional<Resumption> ConnectionTable::open_token(Instant now, Bytes token) {
+  std::optional<Resumption> resumption = get_token_keys().open_token(token, environment_.get_wall_time(now));
+  if (resumption && resumption->issuer && !check_certificates(now, *resumption->issuer)) return std::nullopt;
+  return resumption;
+}
+
+void ConnectionTable::add_ticket(HeldTicket ticket) {
+  if (tickets_.size() == kMaxTicketCount) tickets_.erase(tickets_.begin());
+  HeldTicket& held = tickets_[ticket.ticket.node.name];
+  held = std::move(ticket);
+}
+
+const HeldTicket* ConnectionTable::find_ticket(Instant now, const std::string& node_name) const {
+  const auto entry = tickets_.find(node_name);
+  if (entry == tickets_.end()) return nullptr;
+  const HeldTicket& held = entry->second;
+  return !held.issuer || check_certificates(now, *held.issuer) ? &held : nullptr;
+}
+
+void ConnectionTable::report_version_mismatch(const Identity& peer) {
+  if (!outdated_peers_.insert(peer.name).second) return;
+  spdlog::error(
+      "refused the connection with {0}: it speaks protocol version 1, and this program speaks version {1}; upgrade {0}",
+      peer.name, kProtocolVersion);
 }
 
 }  // namespace feedrelay

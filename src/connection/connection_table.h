@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "connection/endpoint.h"
+#include "connection/resumption.h"
 #include "wire/connection_id.h"
 
 namespace feedrelay {
@@ -33,6 +35,8 @@ class ConnectionTable {
 
   // Replaces the time at which SecureConnection::poll is called.
   void set_deadline(ConnectionId local_id, Instant deadline);
+  // The same, unless the current one is earlier.
+  void advance_deadline(ConnectionId local_id, Instant deadline);
   // Polls the connections that are due.
   void poll(Instant now);
   Instant get_deadline() const { return deadlines_.empty() ? kNever : deadlines_.begin()->first; }
@@ -47,13 +51,26 @@ class ConnectionTable {
   // How long both this endpoint's certificate and `peer`'s remain valid, or why they are not valid.
   tl::expected<Duration, CloseReason> check_certificates(Instant now, const Identity& peer) const;
 
+  bool is_revoked(const Identity& peer) const;
+
+  const TokenKeys& get_token_keys();
+  // nullopt also if the token's issuer is revoked or expired.
+  std::optional<Resumption> open_token(Instant now, Bytes token);
+  // Replaces the ticket for the same node.
+  void add_ticket(HeldTicket ticket);
+  void remove_ticket(const std::string& node_name) { tickets_.erase(node_name); }
+  // Null if there is none, or if its issuer is revoked or expired.
+  const HeldTicket* find_ticket(Instant now, const std::string& node_name) const;
+
+  // Logs once per peer.
+  void report_version_mismatch(const Identity& peer);
+
  private:
   struct Entry {
     std::unique_ptr<SecureConnection> connection;
     Instant deadline = kNever;
   };
 
-  bool is_revoked(const Identity& peer) const;
   void wake_established_connections(Instant now);
 
   Environment environment_;
@@ -65,6 +82,9 @@ class ConnectionTable {
   std::vector<std::unique_ptr<SecureConnection>> removed_connections_;
   std::vector<std::string> revoked_serials_;  // Sorted.
   size_t revocation_count_ = 0;               // Of the credentials' list, at the last poll.
+  std::optional<TokenKeys> token_keys_;       // Unset until it is needed, which it never is in a client.
+  std::map<std::string, HeldTicket> tickets_;
+  std::set<std::string> outdated_peers_;
 };
 
 }  // namespace feedrelay

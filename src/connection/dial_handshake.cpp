@@ -4,6 +4,8 @@
 #include <array>
 #include <cmath>
 
+#include "wire/codec.h"
+
 namespace feedrelay {
 namespace {
 
@@ -20,7 +22,7 @@ constexpr int kMaxBackoffExponent = 8;
 }  // namespace
 
 DialHandshake::DialHandshake(Instant now, const Environment& environment, ConnectionId local_id,
-                             const DialOptions& options)
+                             const DialOptions& options, const HeldTicket* ticket)
     : environment_(environment),
       peer_name_(options.peer_name),
       header_{.worker_index = options.worker_index,
@@ -30,8 +32,12 @@ DialHandshake::DialHandshake(Instant now, const Environment& environment, Connec
       expiry_time_(now + options.handshake_timeout),
       max_interval_(options.max_retransmission_interval),
       retransmits_slowly_(options.retransmits_slowly),
-      is_probe_(options.is_probe) {
+      is_probe_(options.is_probe),
+      is_failover_(options.is_failover) {
   for (const Route& route : options.routes) paths_.push_back({route});
+  if (ticket != nullptr) ticket_ = *ticket;
+  // With several paths, the cookies validate all of them before the connection starts.
+  if (ticket_ && paths_.size() == 1 && !is_probe_) create_client_hello();
   start_flight(now, Flight::kClientHello);
 }
 
@@ -41,6 +47,10 @@ DialHandshake::Outcome DialHandshake::receive(Instant now, const Route& route, c
   if (header.flight == Flight::kCookie) {
     receive_cookie(now, header);
   } else if (header.flight == Flight::kServerHello && header_.flight == Flight::kClientHello && tls_) {
+    // The acceptor has answered a token, in place of a cookie.
+    if (!round_trip_time_) round_trip_time_ = now - start_time_;
+    if (header.cookie != Block{}) paths_[header.path_index].cookie = header.cookie;
+    has_small_mtu_ = header_.is_small;
     const std::optional<Buffer> flight = assembler_.add_fragment(datagram);
     if (flight) return process_server_hello(*flight, header.session_id);
   } else if (header.flight == Flight::kAlert && header_.flight == Flight::kClientFinished) {
@@ -54,21 +64,26 @@ void DialHandshake::receive_cookie(Instant now, const HandshakeHeader& header) {
   PathState& path = paths_[header.path_index];
   if (path.cookie == header.cookie) return;
   path.cookie = header.cookie;
-  if (!round_trip_time_) round_trip_time_ = now - start_time_;
+  const bool is_first_answer = !round_trip_time_;
+  if (is_first_answer) round_trip_time_ = now - start_time_;
+  has_small_mtu_ = header_.is_small;
   if (is_probe_) {
     retransmission_time_ = kNever;
     return;
   }
-  if (!tls_) {
-    create_client_hello();
-    restart_timer(now);
-  }
+  if (!tls_) create_client_hello();
+  if (is_first_answer) restart_timer(now);
   if (!std::exchange(path.has_answered_cookie, true)) send_on_path(header.path_index);
 }
 
 void DialHandshake::create_client_hello() {
-  flight_ = tls_.emplace(environment_.credentials, get_opposite_id(header_.connection_id)).process_flight({}).output;
-  FEEDRELAY_CHECK(!flight_.empty() && flight_.size() <= kMaxFragmentBytes);
+  std::optional<Resumption> resumption;
+  if (ticket_) resumption = {ticket_->ticket.node, ticket_->ticket.secret, ticket_->issuer};
+  tls_.emplace(environment_.credentials, get_opposite_id(header_.connection_id), std::move(resumption));
+  flight_ = tls_->process_flight({}).output;
+  FEEDRELAY_CHECK(!flight_.empty() && flight_.size() <= kSmallFragmentBytes);
+  if (ticket_) resumed_flight_ = encode_message(ResumedHello{ticket_->ticket.token, is_failover_, flight_});
+  if (resumed_flight_.size() > kMaxFragmentBytes) resumed_flight_.clear();
 }
 
 void DialHandshake::resume(Instant now) {
@@ -125,10 +140,15 @@ void DialHandshake::restart_timer(Instant now) {
 void DialHandshake::send_on_path(size_t path_index) {
   header_.path_index = static_cast<uint8_t>(path_index);
   header_.cookie = paths_[path_index].cookie;
+  // Silence may mean a small MTU. Small flights have no room for a token, so flight 1 alternates between both sizes.
+  const bool is_hello = header_.flight == Flight::kClientHello;
+  header_.is_small = has_small_mtu_ || (retransmission_count_ > kRetransmissionsBeforeBackoff &&
+                                        (!is_hello || retransmission_count_ % 2 == 1));
+  const Buffer& flight = is_hello && !header_.is_small && !resumed_flight_.empty() ? resumed_flight_ : flight_;
   // Several nodes are probed at a time, which makes up for the copies.
   const bool has_copies = paths_.size() == 1 && retransmission_count_ <= kRetransmissionsBeforeBackoff &&
                           !(is_probe_ && retransmits_slowly_);
-  send_flight(*environment_.network, paths_[path_index].route, header_, flight_, has_copies ? kCopyCount : 1);
+  send_flight(*environment_.network, paths_[path_index].route, header_, flight, has_copies ? kCopyCount : 1);
 }
 
 }  // namespace feedrelay

@@ -18,10 +18,13 @@ class DialHandshake {
   // Nothing yet, the acceptor's identity with the keys, or a failure.
   using Outcome = std::variant<std::monostate, HandshakeResult, CloseReason>;
 
-  // Asks for a cookie. `environment` must outlive the handshake.
-  DialHandshake(Instant now, const Environment& environment, ConnectionId local_id, const DialOptions& options);
+  // Asks for a cookie, or skips that step with a `ticket`, which may be null. `environment` must outlive the handshake.
+  DialHandshake(Instant now, const Environment& environment, ConnectionId local_id, const DialOptions& options,
+                const HeldTicket* ticket);
 
   Outcome receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  const std::string& get_peer_name() const { return peer_name_; }
+  // True from the acceptor's first answer on.
   bool has_cookie() const { return round_trip_time_.has_value(); }
   // True from the first cookie of a probe until resume.
   bool is_suspended() const { return is_probe_ && has_cookie(); }
@@ -53,11 +56,14 @@ class DialHandshake {
   void send_on_path(size_t path_index);
 
   const Environment& environment_;
-  std::optional<TlsSession> tls_;  // Unset until the first cookie, so that dialling a dead node costs no cryptography.
+  std::optional<TlsSession>
+      tls_;  // Without a ticket, unset until the first cookie: dialling a dead node costs nothing.
   std::string peer_name_;
   std::vector<PathState> paths_;
   HandshakeHeader header_;
-  Buffer flight_{0};  // The acceptor ignores the contents of a flight without a cookie.
+  Buffer flight_{0};       // The acceptor ignores the contents of a flight without a cookie.
+  Buffer resumed_flight_;  // Replaces flight 1, except in a small datagram.
+  std::optional<HeldTicket> ticket_;
   FlightAssembler assembler_;
   Instant start_time_;
   Instant expiry_time_;
@@ -67,6 +73,8 @@ class DialHandshake {
   Duration max_interval_;
   bool retransmits_slowly_;
   bool is_probe_;
+  bool is_failover_;
+  bool has_small_mtu_ = false;  // An answer has followed a small datagram, after large ones got none.
 };
 
 }  // namespace feedrelay

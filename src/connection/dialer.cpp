@@ -15,6 +15,7 @@ constexpr Duration kRejectionBackoff = 2s;
 
 Dialer::Dialer(Endpoint& endpoint, DialOptions options, ConnectionHandler& handler)
     : endpoint_(endpoint), options_(std::move(options)), handler_(handler) {
+  options_.is_failover = true;  // Only a redial has a ticket.
   for (Slot& slot : slots_) slot.dialer = this;
 }
 
@@ -65,6 +66,7 @@ void Dialer::Slot::on_closed(Instant now, CloseReason reason) {
       spdlog::warn("connection to {} rejected: a certificate is untrusted, expired or revoked",
                    dialer->options_.peer_name);
   }
+  if (reason == CloseReason::kVersionMismatch) dialer->next_dial_time_ = now + kRejectionBackoff;
   dialer->dial_error_ = reason;
   if (this == dialer->current_) dialer->handler_.on_closed(now, reason);
 }

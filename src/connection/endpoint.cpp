@@ -22,7 +22,7 @@ class Endpoint::State {
       : table_(environment, idle_timeout),
         accept_(std::move(accept)),
         random_(hash_text("connection ID", environment.seed)) {
-    if (accept_) acceptor_ = std::make_unique<HandshakeAcceptor>(table_.get_environment(), table_.get_counters());
+    if (accept_) acceptor_ = std::make_unique<HandshakeAcceptor>(table_);
   }
 
   ConnectionTable& get_table() { return table_; }
@@ -44,20 +44,13 @@ class Endpoint::State {
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     if (table_.find_media_receiver(route.remote) != nullptr)
       datagrams = unbundle_datagrams(datagrams, unbundled_datagrams_);
-    const auto is_media = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMedia); };
     const auto is_part = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMediaPart); };
     for (auto next = datagrams.begin(); next != datagrams.end();) {
-      if (is_media(*next)) {
-        const auto run_end = std::find_if_not(next, datagrams.end(), is_media);
-        receive_media(now, route, {std::exchange(next, run_end), run_end}, &SecureConnection::receive_media);
-      } else if (is_part(*next)) {
+      if (is_part(*next)) {
         const auto run_end = std::find_if_not(next, datagrams.end(), is_part);
-        receive_media(now, route, {std::exchange(next, run_end), run_end}, &SecureConnection::receive_media_parts);
-      } else if (next->has_type(DatagramType::kControl)) {
-        ++unpolled_count_;
-        receive_control(now, route, *next++);
+        receive_parts(now, route, {std::exchange(next, run_end), run_end});
       } else {
-        receive_handshake(now, route, *next++);
+        next += static_cast<ptrdiff_t>(receive_first_run(now, route, {next, datagrams.end()}, false));
       }
     }
   }
@@ -72,21 +65,51 @@ class Endpoint::State {
   }
 
  private:
-  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams,
-                     decltype(&SecureConnection::receive_media) receive) {
+  // Handles the media datagrams at the start of `datagrams`, or else the first one. Returns their count.
+  size_t receive_first_run(Instant now, const Route& route, std::span<const Datagram> datagrams, bool is_joined) {
+    const auto is_media = [](const Datagram& datagram) { return datagram.has_type(DatagramType::kMedia); };
+    const std::span<const Datagram> media(datagrams.begin(), std::ranges::find_if_not(datagrams, is_media));
+    if (!media.empty()) {
+      receive_media(now, route, media, is_joined);
+    } else if (datagrams.front().has_type(DatagramType::kControl)) {
+      ++unpolled_count_;
+      receive_control(now, route, datagrams.front(), is_joined);
+    } else {
+      receive_handshake(now, route, datagrams.front());
+    }
+    return std::max<size_t>(media.size(), 1);
+  }
+
+  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams, bool is_joined) {
     if (SecureConnection* connection = table_.find_media_receiver(route.remote)) {
-      (connection->*receive)(now, route, datagrams);
+      connection->receive_media(now, route, datagrams, is_joined);
     } else {
       table_.get_counters().unauthenticated_datagrams += datagrams.size();
     }
   }
 
-  void receive_control(Instant now, const Route& route, const Datagram& datagram) {
+  void receive_parts(Instant now, const Route& route, std::span<const Datagram> parts) {
+    std::vector<Buffer> wholes;
+    for (const Datagram& part : parts) {
+      const std::optional<ConnectionId> id = read_part_connection(part);
+      if (SecureConnection* connection = id ? table_.find_connection(*id) : nullptr) {
+        if (std::optional<Buffer> whole = connection->join_part(part)) wholes.push_back(std::move(*whole));
+      } else {
+        ++(id ? table_.get_counters().unauthenticated_datagrams : table_.get_counters().malformed_datagrams);
+      }
+    }
+    std::vector<Datagram> datagrams(wholes.size());
+    std::ranges::transform(wholes, datagrams.begin(), Datagram::from_bytes);
+    for (std::span<const Datagram> rest = datagrams; !rest.empty();)
+      rest = rest.subspan(receive_first_run(now, route, rest, true));
+  }
+
+  void receive_control(Instant now, const Route& route, const Datagram& datagram, bool is_joined) {
     const std::optional<ControlHeader> header = ControlHeader::parse(datagram);
-    if (!header || datagram.get_size() > kMaxMessageBytes + kControlOverheadBytes) {
+    if (!header || datagram.get_size() > (header->is_frame ? kMaxDatagramBytes : kFullDatagramBytes)) {
       ++table_.get_counters().malformed_datagrams;
     } else if (SecureConnection* connection = table_.find_connection(header->connection_id)) {
-      connection->receive_control(now, route, *header, datagram);
+      connection->receive_control(now, route, *header, datagram, is_joined);
     } else if (!acceptor_ || !acceptor_->keep_early_datagram(now, header->connection_id, route, datagram)) {
       ++table_.get_counters().unauthenticated_datagrams;
     }
@@ -99,8 +122,8 @@ class Endpoint::State {
       return;
     }
     const bool is_for_acceptor = !is_dialler_id(parsed->header.connection_id);
-    if (is_for_acceptor && acceptor_ && !acceptor_->validate_address(now, route, parsed->header)) return;
     if (SecureConnection* connection = table_.find_connection(parsed->header.connection_id)) {
+      if (is_for_acceptor && !acceptor_->validate_address(now, route, parsed->header)) return;
       connection->receive_handshake(now, route, *parsed);
     } else if (is_for_acceptor && acceptor_) {
       acceptor_->receive(now, route, *parsed);
@@ -115,7 +138,7 @@ class Endpoint::State {
     connection.start_accepted(now, std::move(handshake), accept_);
     for (const EarlyDatagram& early : early_datagrams) {
       connection.set_message_wait(now - early.arrival_time);
-      receive_control(now, early.route, Datagram::from_bytes(early.bytes));
+      receive_control(now, early.route, Datagram::from_bytes(early.bytes), false);
     }
     connection.set_message_wait(0s);
   }

@@ -35,6 +35,7 @@ struct EndpointCounters {
   uint64_t unlisted_datagrams = 0;
   uint64_t replayed_datagrams = 0;
   uint64_t completed_handshakes = 0;
+  uint64_t resumed_handshakes = 0;  // Those of the completed ones that used a ticket.
   uint64_t failed_handshakes = 0;
   uint64_t dropped_handshakes = 0;  // Over the queue or rate limit.
   uint64_t cookie_replies = 0;      // Two per path of a handshake; far more means a flood from forged addresses.

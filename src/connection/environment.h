@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 
 #include "base/host_clock.h"
 #include "base/ids.h"
@@ -11,6 +12,8 @@
 #include "wire/datagram.h"
 
 namespace feedrelay {
+
+class DelegatedKeys;
 
 struct Environment {
   Network* network = nullptr;  // Outlives the node.
@@ -23,6 +26,10 @@ struct Environment {
   std::function<void(EpochId epoch, SequenceRange range)> on_packets_requested;
   // Unset if the wall clock is never stepped, and is not known to be synchronized.
   std::function<HostClock()> read_host_clock;
+  // Set at an edge: the nodes that it dials may issue resumption tickets for it.
+  bool delegates_resumption = false;
+  // Set at a gateway, and the same for all its workers.
+  std::shared_ptr<DelegatedKeys> delegated_keys;
 
   // Follows steps of the wall clock, so it can decrease. No timeout or slot may be computed from it.
   WallTime get_wall_time(Instant now) const {

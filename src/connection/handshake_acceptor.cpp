@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/codec.h"
+
 namespace feedrelay {
 namespace {
 
@@ -19,8 +21,11 @@ uint64_t get_source_network(const SocketAddress& address) {
 
 }  // namespace
 
-HandshakeAcceptor::HandshakeAcceptor(const Environment& environment, EndpointCounters& counters)
-    : environment_(environment), counters_(counters), random_(hash_text("session ID", environment.seed)) {}
+HandshakeAcceptor::HandshakeAcceptor(ConnectionTable& table)
+    : table_(table),
+      environment_(table.get_environment()),
+      counters_(table.get_counters()),
+      random_(hash_text("session ID", environment_.seed)) {}
 
 bool HandshakeAcceptor::validate_address(Instant now, const Route& route, const HandshakeHeader& header) {
   if (cookies_.verify_cookie(now, header.connection_id, route.remote, header.cookie)) return true;
@@ -39,11 +44,17 @@ void HandshakeAcceptor::receive(Instant now, const Route& route, const Handshake
   const HandshakeHeader& header = datagram.header;
   const auto entry = handshakes_by_id_.find(header.connection_id);
   if (entry == handshakes_by_id_.end()) {
-    if (header.flight == Flight::kClientHello) enqueue_handshake(now, route, datagram);
+    if (header.flight == Flight::kClientHello) return receive_first_hello(now, route, datagram);
+    validate_address(now, route, header);
     return;
   }
   HalfOpen& handshake = *entry->second;
+  const bool repeats_token = handshake.unconfirmed_cookie && header.flight == Flight::kClientHello &&
+                             handshake.accepted.routes.front() == route;
+  if (!repeats_token && !validate_address(now, route, header)) return;
   if (header.path_count != handshake.accepted.routes.size()) return;
+  if (!repeats_token) handshake.unconfirmed_cookie.reset();
+  handshake.is_small |= header.is_small;
   handshake.accepted.routes[header.path_index] = route;
   if (!handshake.input_flight.empty()) return;
 
@@ -58,29 +69,58 @@ void HandshakeAcceptor::receive(Instant now, const Route& route, const Handshake
   }
 }
 
-void HandshakeAcceptor::enqueue_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram) {
+// Without a cookie, the reply to a token is smaller than the request, and flight 3 validates the address.
+void HandshakeAcceptor::receive_first_hello(Instant now, const Route& route, const HandshakeDatagram& datagram) {
+  const HandshakeHeader& header = datagram.header;
+  std::optional<ResumedHello> hello = decode_message<ResumedHello>(datagram.fragment);
+  std::optional<Resumption> resumption = hello ? table_.open_token(now, hello->token) : std::nullopt;
+  const bool has_priority = resumption && count_token_use(now, *resumption);
+  const bool skips_cookie = has_priority && header.path_count == 1 && !header.is_small;
+  if (!skips_cookie && !validate_address(now, route, header)) return;
+  if (hello && hello->client_hello.empty()) return;
+  HalfOpen* handshake = enqueue_handshake(now, route, header, has_priority && hello->is_failover);
+  if (handshake == nullptr) return;
+  handshake->input_flight = hello ? std::move(hello->client_hello) : datagram.fragment;
+  handshake->resumption = std::move(resumption);
+  if (skips_cookie) handshake->unconfirmed_cookie = cookies_.issue_cookie(now, header.connection_id, route.remote);
+}
+
+bool HandshakeAcceptor::count_token_use(Instant now, const Resumption& resumption) {
+  if (now >= token_window_end_) {
+    token_window_end_ = now + 1s;
+    token_use_counts_.clear();
+  }
+  return ++token_use_counts_[resumption.secret] <= kMaxTokenUsesPerSecond;
+}
+
+HandshakeAcceptor::HalfOpen* HandshakeAcceptor::enqueue_handshake(Instant now, const Route& route,
+                                                                  const HandshakeHeader& header, bool is_failover) {
   const uint64_t source_network = get_source_network(route.remote);
   const auto queued_count = queued_counts_.find(source_network);
-  const bool has_used_share = queued_count != queued_counts_.end() && queued_count->second >= kQueueShare;
-  if (start_queue_.size() >= (has_used_share ? kMaxQueuedHandshakes / 2 : kMaxQueuedHandshakes)) {
+  const bool has_used_share =
+      !is_failover && queued_count != queued_counts_.end() && queued_count->second >= kQueueShare;
+  std::deque<Iterator>& queue = is_failover ? failover_queue_ : start_queue_;
+  if (queue.size() >= (has_used_share ? kMaxQueuedHandshakes / 2 : kMaxQueuedHandshakes)) {
     ++counters_.dropped_handshakes;
-    return;
+    return nullptr;
   }
   if (handshakes_.size() >= kMaxHalfOpenHandshakes) {
     ++counters_.dropped_handshakes;
     erase_handshake(handshakes_.begin());
   }
   const auto handshake = handshakes_.emplace(handshakes_.end());
-  handshake->accepted.local_id = datagram.header.connection_id;
-  handshake->accepted.routes.resize(datagram.header.path_count);
-  handshake->accepted.routes[datagram.header.path_index] = route;
+  handshake->accepted.local_id = header.connection_id;
+  handshake->accepted.routes.resize(header.path_count);
+  handshake->accepted.routes[header.path_index] = route;
   handshake->expiry_time = now + kHalfOpenTimeout;
   handshake->source_network = source_network;
   handshake->session_id = static_cast<uint32_t>(random_.draw_bits());
-  handshake->input_flight = datagram.fragment;
-  handshakes_by_id_.emplace(datagram.header.connection_id, handshake);
-  start_queue_.push_back(handshake);
-  ++queued_counts_[source_network];
+  handshake->is_failover = is_failover;
+  handshake->is_small = header.is_small;
+  handshakes_by_id_.emplace(header.connection_id, handshake);
+  queue.push_back(handshake);
+  if (!is_failover) ++queued_counts_[source_network];
+  return &*handshake;
 }
 
 bool HandshakeAcceptor::keep_early_datagram(Instant now, ConnectionId local_id, const Route& route,
@@ -102,9 +142,13 @@ std::optional<AcceptedHandshake> HandshakeAcceptor::poll(Instant now) {
     ++counters_.failed_handshakes;
     erase_handshake(handshakes_.begin());
   }
-  // Each finishing step follows a starting step, so one rate limit bounds both.
+  // Each finishing step follows a starting step, so the rate limits bound both.
   if (!finish_queue_.empty()) return finish_handshake(finish_queue_.front());
-  if (!start_queue_.empty() && get_start_time() <= now) {
+  if (get_failover_time() <= now) {
+    constexpr Duration kInterval = Duration{1s} / kFailoversPerSecond;
+    next_failover_time_ = std::max(next_failover_time_, now - (kFailoverBurst - 1) * kInterval) + kInterval;
+    start_handshake(failover_queue_.front());
+  } else if (!start_queue_.empty() && get_start_time() <= now) {
     last_start_time_ = now;
     const bool is_throttled = handshakes_per_second_ < kHandshakesPerSecond;
     const Duration interval = Duration{1s} / handshakes_per_second_;
@@ -132,12 +176,13 @@ void HandshakeAcceptor::set_utilization(double busy_fraction) {
 Instant HandshakeAcceptor::get_deadline() const {
   if (handshakes_.empty()) return kNever;
   if (!finish_queue_.empty()) return kLongAgo;
-  return std::min(handshakes_.front().expiry_time, start_queue_.empty() ? kNever : get_start_time());
+  return std::min(
+      {handshakes_.front().expiry_time, start_queue_.empty() ? kNever : get_start_time(), get_failover_time()});
 }
 
 void HandshakeAcceptor::start_handshake(Iterator handshake) {
   dequeue_handshake(handshake);
-  handshake->tls.emplace(environment_.credentials, handshake->accepted.local_id);
+  handshake->tls.emplace(environment_.credentials, handshake->accepted.local_id, std::move(handshake->resumption));
   TlsSession::Step step = handshake->tls->process_flight(std::exchange(handshake->input_flight, {}));
   if (step.status != TlsSession::Status::kInProgress) {
     ++counters_.failed_handshakes;
@@ -145,6 +190,8 @@ void HandshakeAcceptor::start_handshake(Iterator handshake) {
     return;
   }
   handshake->server_hello = std::move(step.output);
+  // A flight with a certificate, in two copies, would amplify the request.
+  if (handshake->unconfirmed_cookie && !handshake->tls->is_resumed()) return erase_handshake(handshake);
   send_on_all_paths(*handshake, Flight::kServerHello, handshake->server_hello);
 }
 
@@ -170,7 +217,9 @@ void HandshakeAcceptor::send_on_path(const HalfOpen& handshake, size_t path_inde
                                .path_index = static_cast<uint8_t>(path_index),
                                .path_count = static_cast<uint8_t>(handshake.accepted.routes.size()),
                                .flight = flight,
-                               .session_id = handshake.session_id};
+                               .session_id = handshake.session_id,
+                               .cookie = handshake.unconfirmed_cookie.value_or(Block{}),
+                               .is_small = handshake.is_small};
   const std::optional<Route>& route = handshake.accepted.routes[path_index];
   if (route) send_flight(*environment_.network, *route, header, bytes, copy_count);
 }
@@ -182,9 +231,11 @@ void HandshakeAcceptor::send_on_all_paths(const HalfOpen& handshake, Flight flig
 }
 
 void HandshakeAcceptor::dequeue_handshake(Iterator handshake) {
-  std::deque<Iterator>& queue = handshake->tls ? finish_queue_ : start_queue_;
+  std::deque<Iterator>& queue = handshake->tls           ? finish_queue_
+                                : handshake->is_failover ? failover_queue_
+                                                         : start_queue_;
   queue.erase(std::find(queue.begin(), queue.end(), handshake));
-  if (!handshake->tls && --queued_counts_[handshake->source_network] == 0)
+  if (&queue == &start_queue_ && --queued_counts_[handshake->source_network] == 0)
     queued_counts_.erase(handshake->source_network);
 }
 

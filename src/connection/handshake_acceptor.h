@@ -10,7 +10,7 @@
 
 #include "base/random.h"
 #include "connection/address_cookie.h"
-#include "connection/endpoint.h"
+#include "connection/connection_table.h"
 #include "connection/tls_session.h"
 #include "wire/handshake_datagram.h"
 
@@ -44,12 +44,17 @@ class HandshakeAcceptor {
   static constexpr size_t kMaxHalfOpenHandshakes = 2048;
   static constexpr Duration kHalfOpenTimeout = 5s;
   static constexpr size_t kMaxEarlyBytes = size_t{32} << 10;
+  // Failovers with a ticket have their own queue and rate, whatever the load. They take less than 0.3 ms each.
+  static constexpr int kFailoversPerSecond = 1000;
+  static constexpr int kFailoverBurst = 250;
+  // A token can be replayed. Beyond this rate, it still resumes, but needs a cookie and queues with newcomers.
+  static constexpr int kMaxTokenUsesPerSecond = 4;
 
-  HandshakeAcceptor(const Environment& environment, EndpointCounters& counters);
+  explicit HandshakeAcceptor(ConnectionTable& table);
 
   // Returns false, and replies with a cookie, unless `header` has a valid one. Changes nothing but a counter.
   bool validate_address(Instant now, const Route& route, const HandshakeHeader& header);
-  // `datagram` has passed validate_address. Does no TLS work.
+  // `datagram` belongs to no connection. It needs a valid cookie or token. Does no TLS work.
   void receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
   // Keeps a control datagram until the handshake with `local_id` completes. False if there is none, or no room.
   bool keep_early_datagram(Instant now, ConnectionId local_id, const Route& route, const Datagram& datagram);
@@ -70,8 +75,13 @@ class HandshakeAcceptor {
     Instant expiry_time;
     uint64_t source_network = 0;
     uint32_t session_id = 0;
-    std::optional<TlsSession> tls;  // Unset while the handshake waits in start_queue_.
-    Buffer input_flight;            // Not empty while the handshake waits in either queue.
+    std::optional<TlsSession> tls;  // Unset while the handshake waits for its start.
+    Buffer input_flight;            // Not empty while the handshake waits in a queue.
+    std::optional<Resumption> resumption;
+    bool is_failover = false;  // Selects failover_queue_.
+    bool is_small = false;
+    // Set while only a token has been presented, on the only path. Flight 2 then carries this cookie to its route.
+    std::optional<Block> unconfirmed_cookie;
     Buffer server_hello;
     FlightAssembler assembler;
     size_t early_bytes = 0;
@@ -80,7 +90,11 @@ class HandshakeAcceptor {
   using Iterator = std::list<HalfOpen>::iterator;
 
   Instant get_start_time() const { return std::max(next_start_time_, yield_end_); }
-  void enqueue_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  Instant get_failover_time() const { return failover_queue_.empty() ? kNever : next_failover_time_; }
+  void receive_first_hello(Instant now, const Route& route, const HandshakeDatagram& datagram);
+  bool count_token_use(Instant now, const Resumption& resumption);
+  // Null if the queue is full.
+  HalfOpen* enqueue_handshake(Instant now, const Route& route, const HandshakeHeader& header, bool is_failover);
   void start_handshake(Iterator handshake);
   std::optional<AcceptedHandshake> finish_handshake(Iterator handshake);
   void send_on_path(const HalfOpen& handshake, size_t path_index, Flight flight, Bytes bytes, size_t copy_count);
@@ -88,6 +102,7 @@ class HandshakeAcceptor {
   void dequeue_handshake(Iterator handshake);
   void erase_handshake(Iterator handshake);
 
+  ConnectionTable& table_;
   const Environment& environment_;
   EndpointCounters& counters_;
   Random random_;
@@ -95,7 +110,11 @@ class HandshakeAcceptor {
   std::list<HalfOpen> handshakes_;  // Oldest first.
   absl::flat_hash_map<ConnectionId, Iterator> handshakes_by_id_;
   std::deque<Iterator> start_queue_;
+  std::deque<Iterator> failover_queue_;
   std::deque<Iterator> finish_queue_;
+  absl::flat_hash_map<Block, int> token_use_counts_;  // By secret, until token_window_end_.
+  Instant token_window_end_ = kLongAgo;
+  Instant next_failover_time_ = kLongAgo;
   absl::flat_hash_map<uint64_t, size_t> queued_counts_;  // Entries of start_queue_ per source network.
   Instant next_start_time_ = kLongAgo;
   Instant last_start_time_ = kLongAgo;

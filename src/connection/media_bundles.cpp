@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "connection/media_parts.h"
+#include "wire/datagram_sizes.h"
 #include "wire/media_header.h"
 #include "wire/packet.h"
 
@@ -12,8 +12,6 @@ namespace {
 constexpr size_t kHeaderBytes = 2;  // Type and worker index.
 constexpr size_t kLengthBytes = 2;
 constexpr size_t kMinMediaBytes = kMediaHeaderBytes + kTagBytes;
-// That of a packet with 1,316 bytes of payload, which every usable path passes.
-constexpr size_t kMaxSharedBytes = kMinMediaBytes + 1316;
 constexpr size_t kMaxPaddingBytes = 40;
 constexpr size_t kMinSizeChangeCount = 12;
 
@@ -34,7 +32,7 @@ void pack_bins(std::span<const Datagram> datagrams, size_t max_bytes, std::vecto
   for (size_t index = 0; index < datagrams.size(); ++index)
     keys.push_back(static_cast<uint32_t>(datagrams[index].get_size() << kIndexBits | index));
   std::ranges::sort(keys);
-  const size_t shared_bytes = std::min(max_bytes, kMaxSharedBytes);
+  const size_t shared_bytes = std::min(max_bytes, kFullDatagramBytes);
   while (!keys.empty()) {
     Bin& bin = bins.emplace_back(Bin{.size = kHeaderBytes, .begin = members.size()});
     for (auto fitting_end = keys.end(); fitting_end != keys.begin();) {
@@ -99,10 +97,10 @@ bool has_mixed_sizes(std::span<const Datagram> datagrams) {
   return change_count >= std::max(kMinSizeChangeCount, datagrams.size() / 4);
 }
 
-size_t bundle_datagrams(const Route& route, std::span<Datagram> datagrams) {
+size_t bundle_datagrams(size_t datagram_limit, std::span<Datagram> datagrams) {
   size_t max_bytes = 0;
   for (const Datagram& datagram : datagrams) {
-    if (!exceeds_mtu(route, datagram)) max_bytes = std::max(max_bytes, datagram.get_size());
+    if (datagram.get_size() <= datagram_limit) max_bytes = std::max(max_bytes, datagram.get_size());
   }
   thread_local std::vector<Bin> bins;
   thread_local std::vector<Datagram> members;

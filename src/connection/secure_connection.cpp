@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "connection/connection_frames.h"
 #include "connection/media_tags.h"
+#include "connection/version_refusal.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -26,9 +27,11 @@ CloseReason translate_peer_reason(CloseReason reason) {
 void SecureConnection::start_dialling(Instant now, const DialOptions& options, ConnectionHandler& handler) {
   handler_ = &handler;
   peer_worker_index_ = options.worker_index;
+  accepts_delegated_tickets_ = options.accepts_delegated_tickets;
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index)
     set_route(path_index, options.routes[path_index]);
-  handshake_ = std::make_unique<DialHandshake>(now, table_.get_environment(), local_id_, options);
+  handshake_ = std::make_unique<DialHandshake>(now, table_.get_environment(), local_id_, options,
+                                               table_.find_ticket(now, options.peer_name));
   table_.set_deadline(local_id_, handshake_->get_deadline());
 }
 
@@ -37,20 +40,34 @@ void SecureConnection::start_accepted(Instant now, AcceptedHandshake handshake,
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
     if (const std::optional<Route>& route = handshake.routes[path_index]) set_route(path_index, *route);
   }
+  const bool has_same_version = handshake.result.has_same_version;
   install_keys(now, std::move(handshake.result));
   poll(now);  // Checks the certificates and sets the deadline.
   if (phase_ == Phase::kClosed) {
     ++table_.get_counters().failed_handshakes;
     return;
   }
-  ++table_.get_counters().completed_handshakes;
-  handler_ = accept(now, *this);
-  if (handler_ == nullptr) close(CloseReason::kClosedByPeer);
+  if (has_same_version) {
+    count_completed_handshake();
+    handler_ = accept(now, *this);
+    if (handler_ == nullptr) return close(CloseReason::kClosedByPeer);
+    if (!is_resumed_) send_own_ticket(now);
+  } else {
+    ++table_.get_counters().failed_handshakes;
+    table_.report_version_mismatch(peer_);
+  }
   send_frame_on_all_paths(encode_message(ConfirmFrame{}));
+}
+
+void SecureConnection::count_completed_handshake() {
+  ++table_.get_counters().completed_handshakes;
+  if (is_resumed_) ++table_.get_counters().resumed_handshakes;
 }
 
 void SecureConnection::install_keys(Instant now, HandshakeResult result) {
   peer_ = std::move(result.peer);
+  is_resumed_ = result.is_resumed;
+  if (result.issuer) issuer_ = std::make_unique<Identity>(std::move(*result.issuer));
   send_tag_cipher_ = BlockCipher(result.send_keys.media_tag_key);
   receive_tag_cipher_ = BlockCipher(result.receive_keys.media_tag_key);
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
@@ -74,7 +91,8 @@ void SecureConnection::receive_handshake(Instant now, const Route& route, const 
   if (const auto* reason = std::get_if<CloseReason>(&outcome)) {
     fail(now, *reason);
   } else if (auto* result = std::get_if<HandshakeResult>(&outcome)) {
-    complete_dialling(now, std::move(*result));
+    if (!had_cookie) handler_->on_reachable(now);
+    if (phase_ == Phase::kDialling) complete_dialling(now, std::move(*result));
   } else {
     poll(now);  // A cookie moves the deadline.
     if (phase_ == Phase::kDialling && !had_cookie && handshake_->has_cookie()) handler_->on_reachable(now);
@@ -94,8 +112,13 @@ void SecureConnection::complete_dialling(Instant now, HandshakeResult result) {
     fail(now, validity.error());
     return;
   }
+  if (!result.has_same_version) {
+    table_.report_version_mismatch(result.peer);
+    return fail(now, CloseReason::kVersionMismatch);
+  }
   handshake_->send_last_flight(now);
   install_keys(now, std::move(result));
+  if (get_environment().delegates_resumption) delegation_time_ = now;
   poll(now);
   if (is_established()) handler_->on_connected(now);
 }
@@ -104,11 +127,11 @@ void SecureConnection::record_authentic_input(Instant now) {
   last_input_time_ = now;
   if (!handshake_) return;
   handshake_.reset();
-  ++table_.get_counters().completed_handshakes;
+  count_completed_handshake();
 }
 
 void SecureConnection::receive_control(Instant now, const Route& route, const ControlHeader& header,
-                                       const Datagram& datagram) {
+                                       const Datagram& datagram, bool is_joined) {
   EndpointCounters& counters = table_.get_counters();
   if (!is_established() || header.path_index >= paths_.size()) {
     ++counters.unauthenticated_datagrams;
@@ -119,14 +142,21 @@ void SecureConnection::receive_control(Instant now, const Route& route, const Co
     ++counters.replayed_datagrams;
     return;
   }
-  std::array<uint8_t, kMaxMessageBytes> storage;
+  std::array<uint8_t, kMaxDatagramBytes> storage;
   const Bytes plaintext = path.receive_cipher.open(header, datagram, storage.data());
   if (plaintext.empty()) {
     ++counters.unauthenticated_datagrams;
     return;
   }
   path.replay_window.insert(header.counter);
+  if (handler_ == nullptr) {
+    // The connection ends at its idle timeout, which nothing restarts.
+    if (const auto refusal = header.is_frame ? std::nullopt : encode_version_refusal(plaintext))
+      send_on_all_paths(*refusal);
+    return;
+  }
   record_authentic_input(now);
+  if (!is_joined) record_datagram_size(header.path_index, datagram.get_size());
   if (header.is_frame) receive_frame(now, header.path_index, plaintext);
   if (!is_established()) return;
   if (header.counter == path.replay_window.get_highest()) observe_route(now, header.path_index, route);
@@ -139,9 +169,6 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
   if (const auto close_frame = decode_message<CloseFrame>(frame)) {
     discard();
     handler_->on_closed(now, translate_peer_reason(close_frame->reason));
-  } else if (const auto formats_frame = decode_message<MediaFormatsFrame>(frame)) {
-    peer_formats_ = formats_frame;
-    if (!formats_frame->is_answer) send_frame_on_all_paths(announce_media_formats(true));
   } else if (decode_message<PauseListsFrame>(frame)) {
     list_pause_end_ = now + kListPause;
   } else if (const auto revocation_frame = decode_message<RevocationFrame>(frame)) {
@@ -157,6 +184,8 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
       set_route(path_index, path.challenge->route);
       path.challenge.reset();
     }
+  } else if (!receive_mtu_frame(now, path_index, frame)) {
+    receive_ticket_frame(frame);
   }
 }
 
@@ -207,7 +236,9 @@ const Route* SecureConnection::find_route(size_t path_index) const {
 }
 
 void SecureConnection::enable_media_input() {
-  if (!std::exchange(is_media_input_enabled_, true) && is_established()) add_media_sources();
+  if (std::exchange(is_media_input_enabled_, true)) return;
+  tag_list_ = std::make_unique<TagList>(table_.get_counters().unlisted_datagrams);
+  if (is_established()) add_media_sources();
 }
 
 void SecureConnection::add_media_sources() {
@@ -227,7 +258,8 @@ size_t SecureConnection::find_media_path(const Route& route) const {
   return first_match;
 }
 
-void SecureConnection::receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+void SecureConnection::receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams,
+                                     bool is_joined) {
   prefetch_object(*this);
   __builtin_prefetch(handler_);
   const size_t path_index = find_media_path(route);
@@ -235,15 +267,8 @@ void SecureConnection::receive_media(Instant now, const Route& route, std::span<
   const VerifiedPackets verified(receive_tag_cipher_, tag_list_.get(), datagrams, table_.get_counters());
   if (verified.get_packets().empty()) return;
   record_authentic_input(now);
+  if (!is_joined) record_datagram_size(path_index, verified.get_packets().front()->get_body().size() + kTagBytes);
   handler_->on_media(now, path_index, verified.get_packets());
-}
-
-void SecureConnection::receive_media_parts(Instant now, const Route& route, std::span<const Datagram> parts) {
-  if (part_joiner_ == nullptr) part_joiner_ = std::make_unique<MediaPartJoiner>();
-  const std::vector<Buffer> wholes = part_joiner_->add_parts(parts, table_.get_counters().malformed_datagrams);
-  std::vector<Datagram> datagrams(wholes.size());
-  std::ranges::transform(wholes, datagrams.begin(), Datagram::from_bytes);
-  if (!datagrams.empty()) receive_media(now, route, datagrams);
 }
 
 // Input does not move the deadline: it is recomputed here when it is reached.
@@ -257,13 +282,16 @@ void SecureConnection::poll(Instant now) {
   if (is_established()) {
     const auto validity = table_.check_certificates(now, peer_);
     if (!validity) return fail(now, validity.error());
+    // The peer may be an impostor. If it is not, it connects again with its certificate.
+    if (issuer_ && table_.is_revoked(*issuer_)) return fail(now, CloseReason::kClosedByPeer);
     const Duration time_to_idle =
         last_input_time_ + (has_long_idle_timeout_ ? kLongIdleTimeout : table_.get_idle_timeout()) - now;
     if (time_to_idle <= 0s) return fail(now, CloseReason::kIdleTimeout);
     deadline = std::min(deadline, now + std::min(time_to_idle, *validity));
     if (const std::optional<Buffer> frame = revocation_sender_.poll(now, get_revocations(), peer_))
       send_frame_on_all_paths(*frame);
-    deadline = std::min(deadline, revocation_sender_.get_deadline());
+    poll_delegation(now);
+    deadline = std::min({deadline, revocation_sender_.get_deadline(), delegation_time_, poll_mtu(now)});
   }
   table_.set_deadline(local_id_, deadline);
 }
@@ -276,6 +304,9 @@ void SecureConnection::close(CloseReason reason) {
 
 void SecureConnection::fail(Instant now, CloseReason reason) {
   if (handshake_) ++table_.get_counters().failed_handshakes;
+  // The peer has answered, so the ticket may be at fault.
+  if (handshake_ && handshake_->has_cookie() && !handshake_->is_suspended())
+    table_.remove_ticket(handshake_->get_peer_name());
   close(reason);
   // A client gives up when its own certificate is revoked, and must not when a node's is.
   if (is_dialler() && reason == CloseReason::kRevoked) reason = CloseReason::kPeerRevoked;

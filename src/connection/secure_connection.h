@@ -1,5 +1,5 @@
-// The implementation of Connection. secure_connection.cpp has its life cycle and receive side, and
-// secure_connection_send.cpp its send side.
+// The implementation of Connection. secure_connection.cpp has its life cycle and receive side. The files with the
+// suffixes _send, _mtu and _tickets have the rest.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -10,9 +10,10 @@
 
 #include "connection/connection_frames.h"
 #include "connection/connection_table.h"
+#include "connection/datagram_parts.h"
 #include "connection/dial_handshake.h"
 #include "connection/handshake_acceptor.h"
-#include "connection/media_parts.h"
+#include "connection/path_mtu.h"
 #include "connection/revocation_sender.h"
 #include "connection/tag_lists.h"
 #include "wire/block_cipher.h"
@@ -34,10 +35,12 @@ class SecureConnection final : public Connection {
 
   // At the acceptor, `datagram` has a valid cookie.
   void receive_handshake(Instant now, const Route& route, const HandshakeDatagram& datagram);
-  // The body of `datagram` has at most kControlHeaderBytes + kMaxMessageBytes.
-  void receive_control(Instant now, const Route& route, const ControlHeader& header, const Datagram& datagram);
-  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams);
-  void receive_media_parts(Instant now, const Route& route, std::span<const Datagram> parts);
+  // `datagram` has at most kMaxDatagramBytes. `is_joined`: it came in parts.
+  void receive_control(Instant now, const Route& route, const ControlHeader& header, const Datagram& datagram,
+                       bool is_joined);
+  void receive_media(Instant now, const Route& route, std::span<const Datagram> datagrams, bool is_joined);
+  // As PartJoiner::add_part.
+  std::optional<Buffer> join_part(const Datagram& part);
   void poll(Instant now);
 
   const Environment& get_environment() const override { return table_.get_environment(); }
@@ -49,6 +52,9 @@ class SecureConnection final : public Connection {
   void set_message_wait(Duration wait) { message_wait_ = wait; }
   void send_messages(size_t path_index, std::span<const Bytes> messages) override;
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
+  void send_unsplit_message(size_t path_index, Bytes message) override;
+  void probe_mtu(size_t path_index) override;
+  void send_tickets(std::span<const std::string> node_names) override;
   void set_bundling(bool is_enabled) override { is_bundling_ = is_enabled; }
   void allow_tag_lists(Instant now) override { may_list_packets_ = now >= list_pause_end_ && network_.has_zero_copy(); }
   void prefetch_send_state() const override;
@@ -75,6 +81,10 @@ class SecureConnection final : public Connection {
     SocketAddress arrival_address;
     uint64_t next_counter = 0;
     std::unique_ptr<AddressChallenge> challenge;
+    PathMtu mtu;
+    uint16_t largest_probe_size = 0;     // Since the last answer to the peer.
+    uint16_t largest_datagram_size = 0;  // The same for all authentic datagrams that came whole.
+    uint16_t peer_mtu_limit = PathMtu::kNoLimit;
     ControlCipher send_cipher;
     ControlCipher receive_cipher;
     ReplayWindow replay_window;
@@ -84,6 +94,7 @@ class SecureConnection final : public Connection {
   RevocationList& get_revocations() const { return get_environment().credentials.get_revocations(); }
   void install_keys(Instant now, HandshakeResult result);
   void complete_dialling(Instant now, HandshakeResult result);
+  void count_completed_handshake();
   void record_authentic_input(Instant now);
   void receive_frame(Instant now, size_t path_index, Bytes frame);
   void receive_revocations(Instant now, const RevocationFrame& frame);
@@ -101,32 +112,52 @@ class SecureConnection final : public Connection {
   // Writes the lists and the untagged datagrams of `packets` to `datagrams`, and returns their count.
   size_t list_packets(size_t path_index, std::span<const Packet* const> packets, const Block* tags,
                       Datagram* datagrams);
-  Buffer announce_media_formats(bool is_answer);
+  // As one datagram of any size.
   void send_frame(size_t path_index, const Route& route, Bytes frame);
+  void send_plaintexts(size_t path_index, bool are_frames, std::span<const Bytes> plaintexts);
   void send_frame_on_all_paths(Bytes frame);
+  void send_frames_once(std::span<const Buffer> frames);
+
+  // These three need a route on the path.
+  void request_mtu_probe(size_t path_index, size_t size);
+  size_t get_datagram_limit(size_t path_index) const;
+  // Splits what exceeds the path's MTU. A datagram above `unprobed_size` is a reason to measure that.
+  void send_datagrams(size_t path_index, std::span<const Datagram> datagrams, size_t unprobed_size);
+  void record_datagram_size(size_t path_index, size_t size);
+  Instant poll_mtu(Instant now);
+  // Returns false if `frame` is of another type.
+  bool receive_mtu_frame(Instant now, size_t path_index, Bytes frame);
+
+  void send_own_ticket(Instant now);
+  void poll_delegation(Instant now);
+  void receive_ticket_frame(Bytes frame);
 
   ConnectionTable& table_;
   Network& network_;
   absl::InlinedVector<PathState, 1> paths_;
-  ConnectionHandler* handler_ = nullptr;
+  ConnectionHandler* handler_ = nullptr;  // Null if the dialler speaks another version.
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;
-  std::optional<MediaFormatsFrame> peer_formats_;
+  bool is_resumed_ = false;
+  bool accepts_delegated_tickets_ = false;
   bool may_list_packets_ = false;
   bool is_bundling_ = false;
   uint8_t peer_worker_index_ = 0;
   ConnectionId local_id_;
   Instant last_input_time_;
   Instant list_pause_end_ = kLongAgo;
+  Instant delegation_time_ = kNever;  // When a DelegationFrame is due.
+  Instant next_mtu_log_time_ = kLongAgo;
   Duration message_wait_{};
   bool has_long_idle_timeout_ = false;
   std::unique_ptr<DialHandshake> handshake_;
   BlockCipher send_tag_cipher_;
   BlockCipher receive_tag_cipher_;
   Identity peer_;
+  std::unique_ptr<Identity> issuer_;  // As in Resumption.
   RevocationSender revocation_sender_;
-  std::unique_ptr<MediaPartJoiner> part_joiner_;
-  // Null until this end has told the peer that it reads tag lists.
+  std::unique_ptr<PartJoiner> part_joiner_;
+  // Null until media input is enabled.
   std::unique_ptr<TagList> tag_list_;
 };
 

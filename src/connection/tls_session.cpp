@@ -11,11 +11,14 @@ namespace feedrelay {
 namespace {
 
 constexpr std::string_view kExporterLabel = "EXPORTER-feedrelay-v1";
+// The token that identifies the key travels beside the ClientHello, where the acceptor reads it before any TLS work.
+constexpr std::array<uint8_t, 1> kPskIdentity{0};
+constexpr std::array<uint8_t, 2> kCipherSuite{0x13, 0x01};  // TLS_AES_128_GCM_SHA256
 
 }  // namespace
 
-TlsSession::TlsSession(const Credentials& credentials, ConnectionId local_id)
-    : local_id_(local_id), ssl_(SSL_new(credentials.get_tls_context()), SSL_free) {
+TlsSession::TlsSession(const Credentials& credentials, ConnectionId local_id, std::optional<Resumption> resumption)
+    : local_id_(local_id), resumption_(std::move(resumption)), ssl_(SSL_new(credentials.get_tls_context()), SSL_free) {
   BIO* input = BIO_new(BIO_s_mem());
   BIO* output = BIO_new(BIO_s_mem());
   FEEDRELAY_CHECK(ssl_ && input != nullptr && output != nullptr);
@@ -25,6 +28,35 @@ TlsSession::TlsSession(const Credentials& credentials, ConnectionId local_id)
   } else {
     SSL_set_accept_state(ssl_.get());
   }
+  if (resumption_) enable_resumption();
+}
+
+SSL_SESSION* TlsSession::create_psk_session(SSL* ssl) {
+  const Block& secret = static_cast<const TlsSession*>(SSL_get_app_data(ssl))->resumption_.value().secret;
+  SSL_SESSION* session = SSL_SESSION_new();
+  FEEDRELAY_CHECK(session != nullptr && SSL_SESSION_set1_master_key(session, secret.data(), secret.size()) == 1 &&
+                  SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kCipherSuite.data())) == 1 &&
+                  SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+  return session;
+}
+
+void TlsSession::enable_resumption() {
+  SSL_set_app_data(ssl_.get(), this);
+  // A server that verifies its peers resumes no session without an ID context.
+  FEEDRELAY_CHECK(is_dialler_id(local_id_) ||
+                  SSL_set_session_id_context(ssl_.get(), kPskIdentity.data(), kPskIdentity.size()) == 1);
+  SSL_set_psk_use_session_callback(ssl_.get(), [](SSL* ssl, const EVP_MD* /*digest*/, const uint8_t** identity,
+                                                  size_t* size, SSL_SESSION** session) {
+    *identity = kPskIdentity.data();
+    *size = kPskIdentity.size();
+    *session = create_psk_session(ssl);
+    return 1;
+  });
+  SSL_set_psk_find_session_callback(ssl_.get(),
+                                    [](SSL* ssl, const uint8_t* /*identity*/, size_t /*size*/, SSL_SESSION** session) {
+                                      *session = create_psk_session(ssl);
+                                      return 1;
+                                    });
 }
 
 void TlsSession::write_input(Bytes input) {
@@ -49,8 +81,9 @@ TlsSession::Step TlsSession::process_flight(Bytes flight) {
 
 Result<HandshakeResult> TlsSession::export_result(size_t path_count) const {
   const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
-  if (certificate == nullptr) return make_error("the peer sent no certificate");
-  Result<Identity> peer = read_identity(certificate);
+  const Resumption* resumption = resumption_ && is_resumed() ? &*resumption_ : nullptr;
+  if (resumption == nullptr && certificate == nullptr) return make_error("the peer sent no certificate");
+  Result<Identity> peer = resumption != nullptr ? resumption->peer : read_identity(certificate);
   if (!peer) return tl::unexpected(peer.error());
 
   const bool is_dialler = is_dialler_id(local_id_);
@@ -61,7 +94,15 @@ Result<HandshakeResult> TlsSession::export_result(size_t path_count) const {
   FEEDRELAY_CHECK(SSL_export_keying_material(ssl_.get(), reinterpret_cast<uint8_t*>(keys.data()), sizeof keys,
                                              kExporterLabel.data(), kExporterLabel.size(), context.data(),
                                              context.size(), 1) == 1);
-  return HandshakeResult{std::move(*peer), keys[is_dialler ? 0 : 1], keys[is_dialler ? 1 : 0]};
+  const uint8_t* protocol = nullptr;
+  unsigned protocol_size = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &protocol, &protocol_size);
+  return HandshakeResult{.peer = std::move(*peer),
+                         .send_keys = keys[is_dialler ? 0 : 1],
+                         .receive_keys = keys[is_dialler ? 1 : 0],
+                         .has_same_version = protocol_size > 0,
+                         .is_resumed = resumption != nullptr,
+                         .issuer = resumption != nullptr ? resumption->issuer : std::nullopt};
 }
 
 bool TlsSession::verify_alert(Bytes record) {

@@ -1,12 +1,14 @@
 // One TLS 1.3 handshake through memory buffers. TLS only authenticates and yields keys; it carries no data.
 #pragma once
 
-#include <openssl/types.h>
+#include <openssl/ssl.h>
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "connection/connection.h"
+#include "connection/resumption.h"
 #include "security/credentials.h"
 #include "wire/connection_id.h"
 
@@ -21,6 +23,9 @@ struct HandshakeResult {
   Identity peer;
   DirectionKeys send_keys;
   DirectionKeys receive_keys;
+  bool has_same_version = false;
+  bool is_resumed = false;
+  std::optional<Identity> issuer;  // As in Resumption.
 };
 
 class TlsSession {
@@ -36,20 +41,27 @@ class TlsSession {
     Buffer output;  // The next flight, or an alert.
   };
 
-  // `local_id` tells which end this is.
-  TlsSession(const Credentials& credentials, ConnectionId local_id);
+  // `local_id` tells which end this is. If both ends have the same secret in `resumption`, it authenticates them as
+  // an external pre-shared key. Otherwise their certificates do.
+  TlsSession(const Credentials& credentials, ConnectionId local_id, std::optional<Resumption> resumption = {});
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
 
   // `flight` is the peer's whole flight; it is empty in the dialler's first step.
   Step process_flight(Bytes flight);
+  bool is_resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
   // The following two require a complete handshake. The keys depend on the connection ID and on `path_count`.
   Result<HandshakeResult> export_result(size_t path_count) const;
   // True if `record` is an authentic alert: the acceptor has refused this dialler's certificate.
   bool verify_alert(Bytes record);
 
  private:
+  static SSL_SESSION* create_psk_session(SSL* ssl);
+  void enable_resumption();
   void write_input(Bytes input);
 
   ConnectionId local_id_;
+  std::optional<Resumption> resumption_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };
 

@@ -335,7 +335,8 @@ void LinkSender::send_progress(Instant now) {
       if (!message.is_padded) return connection_.send_message(index, encoded);
       encoded.resize(kMaxMessageBytes);
       connection_.send_unsplit_message(index, encoded);
-      if (path.get_state() == PathState::kSmallMtu) connection_.probe_mtu(index);
+      if (path.get_state() == PathState::kSmallMtu || path.get_state() == PathState::kLossy)
+        connection_.probe_mtu(index);
     };
     // On a single busy path the media itself shows that full-size packets pass.
     const bool checks_mtu = paths_.get_count() > 1 || now - path.get_last_media_time() > kMediaSilence ||

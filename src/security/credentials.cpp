@@ -4,8 +4,8 @@
 #include <openssl/ssl.h>
 
 #include "security/certificate.h"
+#include "security/protocol_version.h"
 #include "security/revocation_list.h"
-#include "security/tls_library.h"
 
 namespace feedrelay {
 namespace {
@@ -25,8 +25,16 @@ int verify_peer_certificate(X509_STORE_CTX* verification, void* /*context*/) {
   return 0;
 }
 
+// A dialler of another version completes the handshake without a protocol, so that it can be told why it is refused.
+int select_protocol(SSL* /*ssl*/, const uint8_t** selected, uint8_t* selected_size, const uint8_t* offered,
+                    unsigned offered_size, void* /*context*/) {
+  const int status = SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size, kAlpnList.data(),
+                                           kAlpnList.size(), offered, offered_size);
+  return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
 TlsContextPointer create_tls_context(X509& trust_anchor, X509& certificate, EVP_PKEY& key) {
-  TlsContextPointer owner(SSL_CTX_new_ex(get_tls_library(), nullptr, TLS_method()));
+  TlsContextPointer owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
   FEEDRELAY_CHECK(context != nullptr);
   // One choice of each algorithm keeps the flights small and rules out a HelloRetryRequest.
@@ -35,6 +43,8 @@ TlsContextPointer create_tls_context(X509& trust_anchor, X509& certificate, EVP_
   FEEDRELAY_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
   FEEDRELAY_CHECK(SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1);
   FEEDRELAY_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
+  FEEDRELAY_CHECK(SSL_CTX_set_alpn_protos(context, kAlpnList.data(), kAlpnList.size()) == 0);
+  SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);

@@ -28,8 +28,8 @@ bool is_valid_header(const HandshakeHeader& header) {
 }
 
 Buffer encode_datagram(const HandshakeHeader& header, Bytes fragment) {
-  Buffer bytes(header.flight == Flight::kClientHello ? kMaxHandshakeDatagramBytes
-                                                     : kHandshakeHeaderBytes + fragment.size());
+  const size_t padded_size = header.is_small ? kMinPathDatagramBytes : kMaxHandshakeDatagramBytes;
+  Buffer bytes(header.flight == Flight::kClientHello ? padded_size : kHandshakeHeaderBytes + fragment.size());
   bytes[0] = get_type_byte(header.flight);
   bytes[kWorkerByteOffset] = header.worker_index;
   store_integer(&bytes[kConnectionIdOffset], header.connection_id);
@@ -53,17 +53,20 @@ std::optional<HandshakeDatagram> HandshakeDatagram::parse(const Datagram& datagr
   std::array<uint8_t, kMaxHandshakeDatagramBytes> bytes;
   std::copy_n(datagram.tag, kTagBytes, std::copy(datagram.body.begin(), datagram.body.end(), bytes.begin()));
 
-  const HandshakeHeader header{.worker_index = bytes[kWorkerByteOffset],
-                               .connection_id = load_integer<ConnectionId>(&bytes[kConnectionIdOffset]),
-                               .path_index = bytes[kPathIndexOffset],
-                               .path_count = bytes[kPathCountOffset],
-                               .flight = Flight{bytes[kFlightOffset]},
-                               .fragment_index = bytes[kFragmentIndexOffset],
-                               .fragment_count = bytes[kFragmentCountOffset],
-                               .session_id = load_integer<uint32_t>(&bytes[kSessionIdOffset]),
-                               .cookie = load_integer<Block>(&bytes[kCookieOffset])};
+  const HandshakeHeader header{
+      .worker_index = bytes[kWorkerByteOffset],
+      .connection_id = load_integer<ConnectionId>(&bytes[kConnectionIdOffset]),
+      .path_index = bytes[kPathIndexOffset],
+      .path_count = bytes[kPathCountOffset],
+      .flight = Flight{bytes[kFlightOffset]},
+      .fragment_index = bytes[kFragmentIndexOffset],
+      .fragment_count = bytes[kFragmentCountOffset],
+      .session_id = load_integer<uint32_t>(&bytes[kSessionIdOffset]),
+      .cookie = load_integer<Block>(&bytes[kCookieOffset]),
+      .is_small = Flight{bytes[kFlightOffset]} == Flight::kClientHello && size == kMinPathDatagramBytes};
   if (!is_valid_header(header) || bytes[0] != get_type_byte(header.flight)) return std::nullopt;
-  if (header.flight == Flight::kClientHello && size != kMaxHandshakeDatagramBytes) return std::nullopt;
+  if (header.flight == Flight::kClientHello && !header.is_small && size != kMaxHandshakeDatagramBytes)
+    return std::nullopt;
   const size_t fragment_size = load_integer<uint16_t>(&bytes[kFragmentSizeOffset]);
   if (fragment_size > size - kHandshakeHeaderBytes) return std::nullopt;
   if ((fragment_size == 0) != (header.flight == Flight::kCookie)) return std::nullopt;
@@ -74,9 +77,10 @@ std::optional<HandshakeDatagram> HandshakeDatagram::parse(const Datagram& datagr
 void send_flight(Network& network, const Route& route, HandshakeHeader header, Bytes flight, size_t copy_count) {
   FEEDRELAY_CHECK(flight.size() <= kMaxFlightBytes);
   std::vector<Buffer> encoded;
-  header.fragment_count = static_cast<uint8_t>(flight.empty() ? 1 : (flight.size() - 1) / kMaxFragmentBytes + 1);
+  const size_t fragment_bytes = header.is_small ? kSmallFragmentBytes : kMaxFragmentBytes;
+  header.fragment_count = static_cast<uint8_t>(flight.empty() ? 1 : (flight.size() - 1) / fragment_bytes + 1);
   for (header.fragment_index = 0; header.fragment_index < header.fragment_count; ++header.fragment_index) {
-    const Bytes fragment = flight.first(std::min(flight.size(), kMaxFragmentBytes));
+    const Bytes fragment = flight.first(std::min(flight.size(), fragment_bytes));
     encoded.push_back(encode_datagram(header, fragment));
     flight = flight.subspan(fragment.size());
   }

@@ -6,14 +6,16 @@
 
 #include "wire/connection_id.h"
 #include "wire/datagram.h"
+#include "wire/datagram_sizes.h"
 
 namespace feedrelay {
 
 inline constexpr size_t kMaxHandshakeDatagramBytes = 900;
 inline constexpr size_t kHandshakeHeaderBytes = 37;
 inline constexpr size_t kMaxFragmentBytes = kMaxHandshakeDatagramBytes - kHandshakeHeaderBytes;
+inline constexpr size_t kSmallFragmentBytes = kMinPathDatagramBytes - kHandshakeHeaderBytes;
 inline constexpr size_t kMaxFragmentCount = 16;
-inline constexpr size_t kMaxFlightBytes = kMaxFragmentCount * kMaxFragmentBytes;
+inline constexpr size_t kMaxFlightBytes = kMaxFragmentCount * kSmallFragmentBytes;
 
 // The dialler sends the odd ones.
 enum class Flight : uint8_t { kCookie, kClientHello, kServerHello, kClientFinished, kAlert };
@@ -29,6 +31,8 @@ struct HandshakeHeader {
   // Drawn by the acceptor for each TLS session, so that the fragments of two sessions with one connection ID never mix.
   uint32_t session_id = 0;
   Block cookie{};
+  // The datagrams have at most kMinPathDatagramBytes. Only the padding of a kClientHello shows this to the receiver.
+  bool is_small = false;
 
   bool operator==(const HandshakeHeader&) const = default;
 };

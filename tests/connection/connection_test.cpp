@@ -67,6 +67,9 @@ TEST_F(ConnectionTest, ReplayedMessageIsCountedAndDropped) {
 
 TEST_F(ConnectionTest, EveryBitOfAMessageOrPacketIsAuthenticated) {
   acceptor.connection->enable_media_input();
+  // The first measurement of the MTU would otherwise accompany the packet.
+  dialler.connection->probe_mtu(0);
+  network.run_for(100ms);
   network.filter = [&](SentDatagram& sent) {
     for (size_t bit = 0; bit < sent.bytes.size() * 8; ++bit) {
       SentDatagram corrupted = sent;

@@ -19,7 +19,7 @@ class MediaBundlesTest : public testing::Test, protected EndpointPair {
     receiver_.connection->enable_media_input();
     server.accepted.back().connection->set_bundling(true);
     network.filter = [this](SentDatagram& datagram) {
-      if (datagram.get_type() == DatagramType::kControl) return passes_control_;
+      if (datagram.get_type() == DatagramType::kControl) return true;
       if (change_next_bundle_ && datagram.get_type() == DatagramType::kMediaBundle)
         std::exchange(change_next_bundle_, {})(datagram.bytes);
       sizes_.insert(datagram.bytes.size());
@@ -50,7 +50,6 @@ class MediaBundlesTest : public testing::Test, protected EndpointPair {
 
   RecordingHandler& receiver_ = connect();
   Random random_{1};
-  bool passes_control_ = true;
   std::function<void(Buffer&)> change_next_bundle_;
   std::set<size_t> sizes_;
   size_t sent_bytes_ = 0;
@@ -67,14 +66,6 @@ TEST_F(MediaBundlesTest, MixedSizesArriveInDatagramsOfFewSizesThatAreNoLarger) {
     EXPECT_LE(*sizes_.rbegin(), std::min<size_t>(maximum + kMediaHeaderBytes + kTagBytes, 1472));
     EXPECT_LE(sent_bytes_, unbundled_bytes * 103 / 100);
   }
-}
-
-TEST_F(MediaBundlesTest, APeerThatDoesNotAnswerGetsNoBundles) {
-  passes_control_ = false;
-  send_batch(188, 1316);
-  const size_t unbundled_bytes = send_batch(188, 1316);
-  EXPECT_EQ(sent_bytes_, unbundled_bytes);
-  EXPECT_EQ(count_received(), kPacketCount);
 }
 
 TEST_F(MediaBundlesTest, DamagedBundlesAreCounted) {

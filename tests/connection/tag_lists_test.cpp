@@ -28,8 +28,8 @@ class TagListsTest : public testing::Test, protected EndpointPair {
  protected:
   TagListsTest() {
     receiver_.connection->enable_media_input();
+    // The first batch also measures the MTU.
     EXPECT_EQ(send_batch(), kPacketCount);
-    EXPECT_EQ(count_sent(is_untagged), 0U) << "the peer has not named its formats yet";
   }
 
   // Returns the number of its packets that were delivered.
@@ -135,11 +135,6 @@ TEST(TagList, RejectsAFrameThatIsShorterThanItsCountOrTooLong) {
     EXPECT_EQ(list.read_frame(frame), count <= kMaxListedPackets);
     EXPECT_FALSE(list.read_frame(Bytes(frame).first(frame.size() - 1)));
   }
-}
-
-TEST(MediaFormatsFrame, AnEarlierVersionReadsNoLists) {
-  const auto frame = decode_message<MediaFormatsFrame>(Buffer{MediaFormatsFrame::kType, 1, 1});
-  EXPECT_TRUE(frame && frame->reads_bundles && !frame->reads_tag_lists);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ class OutageEndTest : public testing::TestWithParam<std::tuple<const char*, cons
 INSTANTIATE_TEST_SUITE_P(Faults, OutageEndTest,
                          testing::Combine(testing::Values("publisher:*", "venue_link:*:*", "gateway:*:*", "path:*",
                                                           "edge:*:*", "access:*"),
-                                          testing::Values(R"(action = "cut")", R"(action = "impair", mtu_bytes = 1000)",
+                                          testing::Values(R"(action = "cut")", R"(action = "impair", mtu_bytes = 500)",
                                                           R"(action = "impair", loss_percent = 90)")));
 
 TEST_P(OutageEndTest, DeliversThePacketsStampedInTheLastFifthOfTheDelay) {

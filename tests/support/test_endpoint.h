@@ -67,7 +67,10 @@ class TestEndpoint {
       accepted.emplace_back().connection = &connection;
       return is_refusing ? nullptr : &accepted.back();
     };
-    host.node = &endpoint.emplace(make_environment(host, credentials, restart_count_++), accept);
+    Environment environment = make_environment(host, credentials, restart_count_++);
+    environment.delegates_resumption = delegates_resumption;
+    environment.delegated_keys = delegated_keys;
+    host.node = &endpoint.emplace(environment, accept);
   }
 
   // One path to each address of `peer`, from the default local address.
@@ -90,6 +93,9 @@ class TestEndpoint {
   std::optional<Endpoint> endpoint;
   std::deque<RecordingHandler> accepted;
   bool is_refusing = false;
+  // These two apply from the next restart.
+  bool delegates_resumption = false;
+  std::shared_ptr<DelegatedKeys> delegated_keys;
 
  private:
   TestNetwork& network_;

@@ -1,0 +1,47 @@
+#include "connection/version_refusal.h"
+
+#include <fmt/format.h>
+
+#include "security/protocol_version.h"
+#include "wire/codec.h"
+
+namespace feedrelay {
+namespace {
+
+// Version 1's values, which must not follow changes of the current messages.
+constexpr uint8_t kPublishRequestType = 0x03;
+constexpr uint8_t kPublishReplyType = 0x04;
+constexpr uint8_t kPlacementRequestType = 0x20;
+constexpr uint8_t kPlacementReplyType = 0x21;
+constexpr uint8_t kBulkFrameType = 0x40;
+constexpr uint8_t kRequestRefusalType = 0x44;
+constexpr uint8_t kRefusedDecision = 2;
+constexpr size_t kBulkMessageSizeOffset = 21;
+constexpr size_t kBulkHeaderBytes = 29;
+
+}  // namespace
+
+std::optional<Buffer> encode_version_refusal(Bytes request) {
+  const std::string reason = fmt::format("protocol_version_1_unsupported_upgrade_to_version_{}", kProtocolVersion);
+  Buffer reply;
+  MessageWriter write(reply);
+  if (request.front() == kPlacementRequestType) {
+    uint32_t sequence = 0;
+    MessageReader{request.subspan(1)}(sequence);
+    write(kPlacementReplyType, sequence, kRefusedDecision, reason, std::optional<Duration>{}, Buffer{});
+  } else if (request.front() == kPublishRequestType) {
+    // After a final refusal, a running publisher would stop recording to its spool.
+    write(kPublishReplyType, kRefusedDecision, reason, std::optional<Duration>{1s}, Duration{}, DataRate{});
+  } else if (request.front() == kBulkFrameType) {
+    // The only fragment of message 0.
+    reply.resize(kBulkHeaderBytes);
+    reply[0] = kBulkFrameType;
+    write(kRequestRefusalType, reason);
+    store_integer(&reply[kBulkMessageSizeOffset], static_cast<uint32_t>(reply.size() - kBulkHeaderBytes));
+  } else {
+    return std::nullopt;
+  }
+  return reply;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,24 @@
+// Links that silently drop full-size datagrams, with no other way round.
+#include "tests/lab_simulate/test_simulation.h"
+
+namespace feedrelay::lab {
+namespace {
+
+class SmallMtuTest : public testing::TestWithParam<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(Links, SmallMtuTest,
+                         testing::Values("publisher:*", "venue_link:*:*", "gateway:*:*", "path:*", "access:*"));
+
+TEST_P(SmallMtuTest, DeliversEveryPacketInParts) {
+  for (const auto& [start_s, mtu_bytes] : {std::pair{0, 1280}, {4, 1280}, {4, 576}}) {
+    const std::string event = fmt::format(R"({{at_s = {}, action = "impair", target = "{}", mtu_bytes = {}}})", start_s,
+                                          GetParam(), mtu_bytes);
+    SCOPED_TRACE(event);
+    const Report report = SmallNetwork{.duration_s = 12, .events = event}.simulate();
+    expect_pass(report);
+    EXPECT_LT(report["access_overhead"], 2);
+  }
+}
+
+}  // namespace
+}  // namespace feedrelay::lab
