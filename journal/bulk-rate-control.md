@@ -71,3 +71,9 @@ channels at the lowest rate of 0.06 Mbit/s, from which 1.3 per round took over 3
 | A third of the required rate | 5 |
 | **Half of it** | 2 |
 | All of it | 2. Not chosen, because it would overshoot further on a path that cannot carry the required rate |
+
+## Jitter after a longer route
+
+MTU probes changed the random draws of the jitter test, which then failed. Of 60 seeds, 10 had failed before, 4 of them with less
+than 5% of the path's rate. At the low rate that a route change leaves, an interval holds one batch, and a single late one ended the
+fast start. A slow flow now needs two late intervals in a row. The worst seed reaches 27%, and 7 still stay below the test's 40%.

@@ -30,3 +30,24 @@ stalls that cost packets on busy machines, but would miss the target of 99.99% w
 On an overloaded host, some subscribers of one feed released 130 ms early. The run was not traced, but reading the estimator
 showed one way to that error: it took any change of asymmetry between two windows with equal round trips for drift. A unit test in
 which 130 ms of queue moves to the other direction covers it. A shift above 1,500 ppm is now ignored.
+
+## A direction that gets shorter, and a queue from the start
+
+When 75 + 75 ms became 75 + 25 ms, releases stayed 23 ms off, because the shortest round trip counts as symmetric. A standing
+queue that drains gives the same samples and needs the opposite reaction, so only other evidence helps.
+
+| Option | Verdict |
+|---|---|
+| Trust the wall clocks whenever the round trip allows their offset | Not built. With clocks wrong by up to 2 s and a 180 ms chain, 4.5% of the subscribers would be off by up to 90 ms (computed) |
+| Keep an offset that another path confirms | Built. Needs no clock, but does not cover one path, or a change of all |
+| Keep an offset that agrees with the wall clocks within 3 ms | Built. A wrong clock is rarely that close |
+| Clamp to the kernels' error bounds | Built. The only one that corrects a first estimate. A time service that understates its error is believed, up to half a round trip |
+
+The scenario now has a largest error of 1.7 ms in three seeds. The clamp has run only in the simulator and in unit tests: the
+development machine's kernel is unsynchronized.
+
+## Changing the delay
+
+A shorter delay made a second of packets late at once. A longer one gives expired packets a future slot, so that they seem
+missing at every hop. Both directions therefore slew, at every node. With real processes, 2,500 to 500 ms took 12 s and 500 to
+2,000 ms took 6 s, and 12,000 of 12,000 packets were released.

@@ -79,3 +79,26 @@ Subscribers used to dial only a gateway's worker 0, which also pulls every feed.
 
 Control datagrams now use intel-ipsec-mb on x86-64: sealing 40 bytes for one of 1,500 peers fell from 472 and 452 ns to
 232 and 274 ns.
+
+## Resumed sessions, and the end of the provider
+
+A failover goes to an edge that the subscriber has never met, so TLS's own tickets do not help.
+
+| Option | Verdict |
+|---|---|
+| One ticket key per region | Not built. Any edge, a revoked one too, could pose as every other edge and client until the key changed |
+| A key per edge and gateway, derived from the edge's private key | Chosen. Needs no state at the edge. A gateway can pose as its edges, but it already chooses them and sees the content |
+| PSK without X25519 | Not built. It would save two of the operations above (116 µs), and let a gateway or a stolen node key decrypt recorded traffic |
+| Early data, which saves another round trip | Not built. It can be replayed, and the address is not validated yet |
+
+At the acceptor, in nine alternate runs on a busy machine: 303 to 560 µs (median 489) with the provider, and without it 703 to 895
+(789) for a full handshake and 292 to 361 (313) for a resumed one. A join takes three handshakes, two of them now resumed: 1,415
+against 1,467 µs, which is even within the noise. So the provider went. Edges gain a third, and gateways pay 60% more. The
+signatures of admission tickets are OpenSSL's again, which was not measured.
+
+OpenSSL 3.0 refuses an external PSK at a server that verifies peers unless it has a session ID context, and at a client that has one.
+
+## Versions
+
+A new type byte would have made old peers time out in silence. With ALPN the handshake completes, and the acceptor can answer
+in the three messages whose text version 1 prints. The publisher's refusal is not final, because it would stop recording.

@@ -20,3 +20,17 @@ An earlier version drops parts as malformed, so the sender asks first, when it h
 comparison per datagram. The packets of that first round trip go whole, and are repaired if fragments are dropped: 325 of
 them over all hops of the example network, in a run with ffmpeg. Sending parts until a timeout instead would lose packets to
 earlier versions.
+
+## A path with a small MTU
+
+A link that dropped packets above 1,280 bytes got 21 bytes per payload byte, and delivered nothing. Parts now follow a measured
+limit, for control datagrams too, and version 2 needs no negotiation.
+
+| Trigger of the measurement | Bytes per payload byte in 10 s |
+|---|---|
+| The link's own verdict, which took 2.5 s | 4.6 |
+| **Also the first large packet, and heavy loss** | 1.2 |
+
+Periodic probes on every link were not built: an edge sends a subscriber about ten batches a second, so they would cost it several
+percent. A byte-limited queue drops large probes and passes small ones, as a small MTU does, and splitting would add to its load.
+So any full-size datagram that arrives refutes the failure.

@@ -38,7 +38,8 @@ struct Token {
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(issuer.serial, issuer.expiry, sealed_content);
+    visit(issuer.serial, sealed_content);
+    visit_certificate_time(visit, issuer.expiry);
   }
 };
 

@@ -10,17 +10,28 @@
 #include <string>
 
 #include "security/credentials.h"
+#include "wire/codec.h"
 #include "wire/packet.h"
 
 namespace feedrelay {
+
+// A certificate's times may exceed the codec's range for a WallTime.
+template <class Visitor>
+void visit_certificate_time(Visitor& visit, WallTime& time) {
+  int64_t count = time.time_since_epoch().count();
+  visit(count);
+  if constexpr (std::is_same_v<Visitor, MessageReader>) time = WallTime{Duration{count}};
+}
 
 // Serializes an Identity. The structured bindings fail to compile once Identity or Grant has another field.
 template <class Visitor>
 void visit_identity(Visitor& visit, Identity& identity) {
   auto& [name, is_node, grant, serial, expiry] = identity;
   auto& [publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region, venue, not_before] = grant;
-  visit(name, is_node, serial, expiry, publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions,
-        region, venue, not_before);
+  visit(name, is_node, serial, publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region,
+        venue);
+  visit_certificate_time(visit, expiry);
+  visit_certificate_time(visit, not_before);
 }
 
 struct ResumptionTicket {

@@ -34,6 +34,7 @@ inline constexpr auto kEndpointCounterFields = std::to_array<CounterField<Endpoi
      "Untagged media datagrams that arrived without their tag list."},
     {&EndpointCounters::replayed_datagrams, "replayed_datagrams", "Control datagrams that had arrived before."},
     {&EndpointCounters::completed_handshakes, "completed_handshakes", "Handshakes that succeeded."},
+    {&EndpointCounters::resumed_handshakes, "resumed_handshakes", "Completed handshakes that used a ticket."},
     {&EndpointCounters::failed_handshakes, "failed_handshakes", "Handshakes that failed or timed out."},
     {&EndpointCounters::dropped_handshakes, "dropped_handshakes", "Handshakes over the queue or rate limit."},
 });

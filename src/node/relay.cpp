@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "connection/resumption.h"
 #include "node/feed_providers.h"
 #include "node/relay_core.h"
 
@@ -57,7 +58,11 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
         config_(std::move(config)),
         table_provider_(feeds) {
     const Instant now = environments.front().start_time;
-    for (const Environment& environment : environments) {
+    const Role role = config_->find_node(name_)->role;
+    const auto delegated_keys = role == Role::kGateway ? std::make_shared<DelegatedKeys>() : nullptr;
+    for (Environment environment : environments) {
+      environment.delegates_resumption = role == Role::kEdge;
+      environment.delegated_keys = delegated_keys;
       shards.push_back(std::make_unique<Shard>(*this, shards.size(), environment));
       shards.back()->set_config(now, config_);
     }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admission/admission_messages.h"
+
 namespace feedrelay {
 namespace {
 
@@ -128,7 +130,15 @@ RelayWorker::Peer* RelayWorker::find_peer(PeerId id) const {
 }
 
 void RelayWorker::send_on_all_paths(PeerId peer, Bytes message) {
-  if (Peer* found = find_peer(peer)) found->connection.send_on_all_paths(message);
+  Peer* found = find_peer(peer);
+  if (found == nullptr) return;
+  // The tickets arrive first, because the subscriber dials as soon as it has the reply.
+  if (const auto placement = decode_message<PlacementReply>(message)) {
+    std::vector<std::string> edge_names;
+    for (const NodeContact& edge : placement->edges) edge_names.push_back(edge.name);
+    found->connection.send_tickets(edge_names);
+  }
+  found->connection.send_on_all_paths(message);
 }
 
 void RelayWorker::send_on_best_path(PeerId peer, Bytes message) {
