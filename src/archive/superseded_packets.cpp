@@ -45,7 +45,7 @@ SupersededSearch::SupersededSearch(ArchiveStore& store, const std::vector<Stream
   }
 }
 
-void SupersededSearch::search_stream(ListedStream stream, std::function<void(ListedStream)> on_done) const {
+void SupersededSearch::search_stream(ListedStream stream, const std::function<void(ListedStream)>& on_done) const {
   const StreamKnowledge& knowledge = stream.summary.knowledge;
   const SequenceRange recorded = get_recorded_times(knowledge);
   RangeSet times;

@@ -15,7 +15,7 @@ class SupersededSearch {
   SupersededSearch(ArchiveStore& store, const std::vector<StreamKey>& streams);
 
   // Sets `stream.superseded`, and then calls `on_done`, at once or from a completion of the log.
-  void search_stream(ListedStream stream, std::function<void(ListedStream)> on_done) const;
+  void search_stream(ListedStream stream, const std::function<void(ListedStream)>& on_done) const;
 
  private:
   ArchiveStore& store_;

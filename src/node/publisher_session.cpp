@@ -26,6 +26,9 @@ void PublisherSession::set_request(PublishRequest request) {
 
 std::optional<PublishReply> PublisherSession::get_reply() const {
   const std::optional<CloseReason> error = dialer_.get_dial_error();
+  // An ingest may be upgraded while the publisher records.
+  if (error == CloseReason::kVersionMismatch)
+    return PublishReply{.verdict = {Decision::kRefused, "protocol_version_mismatch", kRefusedRequestInterval}};
   const char* reason = error == CloseReason::kUntrusted ? "untrusted"
                        : error == CloseReason::kExpired ? "certificate_expired"
                        : error == CloseReason::kRevoked ? "certificate_revoked"

@@ -17,7 +17,8 @@ class SupersededTest : public testing::Test {
                                      std::shared_ptr<PublicationState> publication = nullptr) {
     auto saver = std::make_unique<Saver>(
         make_environment(host_, issue_credentials(make_client_identity("venue")), ++start_count_),
-        SaverOptions{.feed = TestCluster::kFeed, .archives = cluster_.get_contacts(), .publication = publication},
+        SaverOptions{
+            .feed = TestCluster::kFeed, .archives = cluster_.get_contacts(), .publication = std::move(publication)},
         make_simulated_disk(disk));
     host_.node = saver.get();
     return saver;
