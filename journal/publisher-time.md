@@ -10,7 +10,7 @@ must not decrease within an epoch.
 | Slew towards it | 40 days at 0.2% take 55 years |
 | Keep the live timestamps, and let archives add a correction | Two archives learn of a change at different packets, so their copies differ |
 | Restart the publisher | The ingest drops the old connection, and with it the repairs of the last delay |
-| **A new epoch on the same connections** | Chosen. The ingest permits two epochs. 0 of 1,800 packets were missed through steps of +4 s and -2 s |
+| **A new epoch on the same connections** | Chosen. The ingest permits two epochs. The end-to-end test misses no packet through steps of +4 s and -2 s (900 sent in each) |
 
 That still misdates everything before the correction, which may never come. So ingests and archives send their time, and the
 largest group that agrees wins. One node is not enough: relays with wrong clocks are a normal fault. The tolerance of 10 s
