@@ -80,7 +80,7 @@ void HandshakeAcceptor::receive_first_hello(Instant now, const Route& route, con
   if (hello && hello->client_hello.empty()) return;
   HalfOpen* handshake = enqueue_handshake(now, route, header, has_priority && hello->is_failover);
   if (handshake == nullptr) return;
-  handshake->input_flight = hello ? std::move(hello->client_hello) : datagram.fragment;
+  handshake->input_flight = hello ? hello->client_hello : datagram.fragment;
   handshake->resumption = std::move(resumption);
   if (skips_cookie) handshake->unconfirmed_cookie = cookies_.issue_cookie(now, header.connection_id, route.remote);
 }

@@ -20,5 +20,16 @@ TEST_P(SmallMtuTest, DeliversEveryPacketInParts) {
   }
 }
 
+TEST(SmallMtuArchiveTest, SavesAndReplaysEveryPacket) {
+  SmallNetwork network{.duration_s = 10,
+                       .events = R"({at_s = 0, action = "impair", target = "archive:0", mtu_bytes = 1280},
+                                    {at_s = 4, action = "impair", target = "archive:1", mtu_bytes = 1000})"};
+  network.topology += ", archives = 2";
+  const Report report = network.simulate();
+  expect_pass(report);
+  EXPECT_GT(report["archive"]["saved_packets"], 0);
+  EXPECT_EQ(report["archive"]["unsaved_packets"], 0);
+}
+
 }  // namespace
 }  // namespace feedrelay::lab
