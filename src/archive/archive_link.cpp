@@ -32,8 +32,8 @@ std::string_view describe_certificate_problem(CloseReason reason) {
 ArchiveLink::ArchiveLink(std::string name, std::vector<Route> routes)
     : options_{.peer_name = std::move(name), .routes = std::move(routes), .handshake_timeout = kHandshakeTimeout} {}
 
-ArchiveLink::ArchiveLink(const NodeContact& contact)
-    : ArchiveLink(contact.name, make_dial_options(contact, 0).routes) {}
+ArchiveLink::ArchiveLink(const NodeContact& contact, std::span<const SocketAddress> uplinks)
+    : ArchiveLink(contact.name, make_dial_options(contact, 0, uplinks).routes) {}
 
 bool ArchiveLink::replace_closed_channel(Instant now, Endpoint& endpoint) {
   if (channel_ == nullptr && now >= dial_time_) {

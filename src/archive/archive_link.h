@@ -12,7 +12,7 @@ namespace feedrelay {
 class ArchiveLink {
  public:
   ArchiveLink(std::string name, std::vector<Route> routes);
-  explicit ArchiveLink(const NodeContact& contact);
+  explicit ArchiveLink(const NodeContact& contact, std::span<const SocketAddress> uplinks = {});
 
   // Dials when it is time to. Returns true if a channel has closed: what was learned or requested on it is then void.
   bool replace_closed_channel(Instant now, Endpoint& endpoint);

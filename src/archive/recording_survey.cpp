@@ -22,7 +22,7 @@ RecordingSurvey::RecordingSurvey(const Environment& environment, Selection selec
       purpose_(purpose),
       callbacks_(std::move(callbacks)),
       endpoint_(environment) {
-  for (const NodeContact& contact : archives) archives_.push_back({ArchiveLink(contact)});
+  for (const NodeContact& contact : archives) archives_.push_back({ArchiveLink(contact, environment.uplinks)});
 }
 
 void RecordingSurvey::process_messages(Instant now) {

@@ -41,7 +41,8 @@ class Saver::State {
         options_(std::move(options)),
         alarms_("saving " + options_.feed, options_.on_alarm),
         acknowledgements_(options_.archives.size()) {
-    for (const NodeContact& contact : options_.archives) archives_.push_back({ArchiveLink(contact)});
+    for (const NodeContact& contact : options_.archives)
+      archives_.push_back({ArchiveLink(contact, environment.uplinks)});
   }
 
   Instant poll(Instant now) {

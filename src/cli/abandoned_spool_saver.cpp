@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/directories.h"
-#include "runtime/host_environment.h"
-#include "runtime/udp_network.h"
+#include "runtime/client_network.h"
+#include "runtime/clock.h"
 
 namespace feedrelay {
 namespace {
@@ -14,9 +14,10 @@ constexpr Duration kScanInterval = 1s;
 }  // namespace
 
 AbandonedSpoolSaver::AbandonedSpoolSaver(std::vector<std::filesystem::path> directories, Credentials credentials,
-                                         SaverOptions options)
+                                         std::vector<std::string> interfaces, SaverOptions options)
     : directories_(std::move(directories)),
       credentials_(std::move(credentials)),
+      interfaces_(std::move(interfaces)),
       options_(std::move(options)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -37,12 +38,12 @@ void AbandonedSpoolSaver::run(const std::stop_token& stop) {
 bool AbandonedSpoolSaver::save_spool(const std::filesystem::path& directory, const std::stop_token& stop) {
   Result<std::unique_ptr<Disk>> disk = open_spool_directory(directory);
   if (!disk || *disk == nullptr) return true;
-  const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
+  const Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(interfaces_);
   if (!network) return true;
   spdlog::info("saving the packets that another publisher left in {}", directory.string());
   {
-    Saver saver(create_host_environment(**network, credentials_), options_, std::move(*disk));
-    const HostedNode hosted(loop_, **network, saver);
+    Saver saver((*network)->create_environment(credentials_), options_, std::move(*disk));
+    const HostedNode hosted(loop_, (*network)->get_udp_network(), saver);
     while (!saver.is_drained() && !stop.stop_requested()) loop_.run_once();
     saver.close();
   }

@@ -13,7 +13,8 @@ namespace feedrelay {
 class AbandonedSpoolSaver {
  public:
   // `directories` are the feed's spools. Those that are locked, as this publisher's own is, are left alone.
-  AbandonedSpoolSaver(std::vector<std::filesystem::path> directories, Credentials credentials, SaverOptions options);
+  AbandonedSpoolSaver(std::vector<std::filesystem::path> directories, Credentials credentials,
+                      std::vector<std::string> interfaces, SaverOptions options);
   ~AbandonedSpoolSaver();
 
  private:
@@ -23,6 +24,7 @@ class AbandonedSpoolSaver {
 
   std::vector<std::filesystem::path> directories_;
   const Credentials credentials_;
+  const std::vector<std::string> interfaces_;
   const SaverOptions options_;
   EventLoop loop_;
   std::jthread thread_;

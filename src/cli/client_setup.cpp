@@ -4,8 +4,16 @@
 
 #include "admin/credential_files.h"
 #include "cli/option_checks.h"
+#include "runtime/client_network.h"
 
 namespace feedrelay {
+
+void add_interface_option(CLI::App& command, std::vector<std::string>& interfaces) {
+  command
+      .add_option("--interface", interfaces, "Send through this network interface; repeat it to bond several uplinks")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+}
 
 void add_client_options(CLI::App& command, ClientArguments& arguments) {
   command.add_option("--profile", arguments.profile_path, "The profile that `feedrelay grant` wrote")
@@ -21,20 +29,21 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
                   "Serve /metrics, /status and /health here; port 0 is any free port")
       ->type_name("IP:PORT")
       ->capture_default_str();
+  add_interface_option(command, arguments.interfaces);
 }
 
 Result<ClientSetup> ClientSetup::load(const ClientArguments& arguments) {
   if (const Result<> valid = check_feed_option(arguments.feed); !valid) return tl::unexpected(valid.error());
-  Result<Url> url = Url::parse(arguments.url);
-  if (!url) return tl::unexpected(url.error());
+  if (const Result<> valid = check_interfaces(arguments.interfaces); !valid) return tl::unexpected(valid.error());
   const Result<SocketAddress> admin_address = SocketAddress::parse(arguments.admin_address);
   if (!admin_address) return make_error("--admin: {}", admin_address.error().message);
   const Result<Profile> profile = load_profile(arguments.profile_path);
   if (!profile) return tl::unexpected(profile.error());
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
   if (!events) return make_error("--events: {}", events.error().message);
-  return ClientSetup{arguments.feed,  *profile,           open_client_credentials(*profile, arguments.profile_path),
-                     std::move(*url), std::move(*events), *admin_address};
+  return ClientSetup{
+      arguments.feed,       *profile,           open_client_credentials(*profile, arguments.profile_path),
+      arguments.interfaces, std::move(*events), *admin_address};
 }
 
 }  // namespace feedrelay

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "media/event_writer.h"
-#include "media/url.h"
 #include "monitoring/admin_server.h"
 #include "routing/network_config.h"
 
@@ -17,19 +17,19 @@ namespace feedrelay {
 struct ClientArguments {
   std::string profile_path;
   std::string feed;
-  std::string url;
+  std::vector<std::string> interfaces;
   std::string events_path;
   std::string admin_address = AdminOptions{}.address.to_string();
 };
 
-// Adds all but the URL.
+void add_interface_option(CLI::App& command, std::vector<std::string>& interfaces);
 void add_client_options(CLI::App& command, ClientArguments& arguments);
 
 struct ClientSetup {
   std::string feed;
   Profile profile;
   Credentials credentials;
-  Url url;
+  std::vector<std::string> interfaces;
   EventWriter events;
   SocketAddress admin_address;
 

@@ -6,53 +6,81 @@
 #include "cli/option_checks.h"
 #include "cli/process_setup.h"
 #include "cli/publish_session.h"
+#include "runtime/signal_watcher.h"
 
 namespace feedrelay {
 namespace {
 
 struct PublishArguments : ClientArguments {
+  std::vector<std::string> urls;
+  std::string input_mode = "switch";
+  std::string input_return = "auto";
   std::string spool_directory;
   double spool_gigabytes = static_cast<double>(SaverOptions{}.max_spool_bytes) / 1e9;
 };
 
-Result<> check_setup(const PublishArguments& arguments, const ClientSetup& setup) {
+Result<InputGroupOptions> load_input_options(const PublishArguments& arguments, const ClientSetup& setup) {
   if (setup.profile.ingests.empty()) {
     return make_error("{} names no ingests, so it cannot publish; it is not a venue's profile", arguments.profile_path);
   }
-  return check_input_path(setup.url, arguments.profile_path, arguments.events_path);
+  InputGroupOptions options{
+      .mode = arguments.input_mode == "merge" ? InputMode::kMerge : InputMode::kSwitch,
+      .return_mode = arguments.input_return == "manual" ? ReturnMode::kManual : ReturnMode::kAuto};
+  for (const std::string& text : arguments.urls) {
+    const Result<Url> url = Url::parse(text);
+    const Result<> checked = url.and_then(
+        [&](const Url& parsed) { return check_input_path(parsed, arguments.profile_path, arguments.events_path); });
+    if (!checked) return tl::unexpected(checked.error());
+    options.urls.push_back(*url);
+  }
+  return options;
 }
 
 ExitStatus run_publish(const PublishArguments& arguments) {
   exit_on_stop_signals();
+  for (const int number : {SIGUSR1, SIGUSR2}) SignalWatcher::queue_signal(number);
   Result<ClientSetup> setup = ClientSetup::load(arguments);
-  const Result<> checked = setup.and_then([&](const ClientSetup& loaded) { return check_setup(arguments, loaded); });
-  if (!checked) return report_failure(ExitStatus::kBadUsage, checked.error());
-  const Result<std::unique_ptr<UdpNetwork>> live_network = UdpNetwork::open_client();
-  const Result<std::unique_ptr<UdpNetwork>> bulk_network = UdpNetwork::open_client();
+  const Result<InputGroupOptions> inputs =
+      setup.and_then([&](const ClientSetup& loaded) { return load_input_options(arguments, loaded); });
+  if (!inputs) return report_failure(ExitStatus::kBadUsage, inputs.error());
+  const Result<std::unique_ptr<ClientNetwork>> live_network = ClientNetwork::open(setup->interfaces);
+  const Result<std::unique_ptr<ClientNetwork>> bulk_network = ClientNetwork::open(setup->interfaces);
   if (!live_network || !bulk_network) {
     return report_failure(ExitStatus::kFailure, live_network ? bulk_network.error() : live_network.error());
   }
 
-  PublishSession session(*setup, **live_network);
-  if (const Result<> opened = session.open_input(); !opened) {
-    return report_failure(ExitStatus::kBadUsage,
-                          {fmt::format("--input {}: {}", setup->url.to_string(), opened.error().message)});
-  }
+  PublishSession session(*setup, *inputs, **live_network);
+  if (const Result<> opened = session.open_inputs(); !opened)
+    return report_failure(ExitStatus::kBadUsage, opened.error());
   if (!setup->profile.archives.empty()) {
     const Result<> started = session.start_saving(**bulk_network, arguments.spool_directory,
                                                   static_cast<uint64_t>(arguments.spool_gigabytes * 1e9));
     if (!started) return report_failure(ExitStatus::kBadUsage, {"--spool-dir: " + started.error().message});
   }
-  spdlog::info("publishing feed \"{}\" from {}", setup->feed, setup->url.to_string());
+  for (const Url& url : inputs->urls) spdlog::info("publishing feed \"{}\" from {}", setup->feed, url.to_string());
   return session.run();
 }
 
 CommandAction define_command(CLI::App& command) {
   auto arguments = std::make_shared<PublishArguments>();
   add_client_options(command, *arguments);
-  command.add_option("--input", arguments->url, "udp://, rtp://, srt:// or rist://HOST:PORT[?OPTIONS], a file, or -")
+  command
+      .add_option(
+          "--input", arguments->urls,
+          "udp://, rtp://, srt:// or rist://HOST:PORT[?OPTIONS], a file, or -; a second one is the backup encoder")
       ->type_name("URL")
+      ->allow_extra_args(false)
       ->required();
+  command
+      .add_option("--input-mode", arguments->input_mode,
+                  "merge: the two inputs are the legs of one RTP stream (SMPTE ST 2022-7)")
+      ->check(CLI::IsMember({"switch", "merge"}))
+      ->capture_default_str();
+  command
+      .add_option("--input-return", arguments->input_return,
+                  "manual: after a failover, stay until SIGUSR1 selects the main encoder or SIGUSR2 the backup")
+      ->check(CLI::IsMember({"auto", "manual"}))
+      ->capture_default_str();
   command
       .add_option("--spool-dir", arguments->spool_directory,
                   "Keeps packets until they are saved; the default is ~/.local/state/feedrelay/spool")

@@ -4,7 +4,7 @@
 
 #include "archive/directories.h"
 #include "monitoring/node_monitor.h"
-#include "runtime/host_environment.h"
+#include "monitoring/uplink_report.h"
 #include "runtime/signal_watcher.h"
 
 namespace feedrelay {
@@ -35,26 +35,43 @@ bool report_unsaved_packets(const SaverStatus& status) {
   return false;
 }
 
+void write_link_problems(std::span<const LinkStatus> links, std::span<const std::string> interfaces,
+                         StatusReport& report) {
+  write_uplink_status(links, interfaces, report);
+  if (std::ranges::none_of(links, &LinkStatus::is_healthy)) report.add_problem("no link to an ingest is healthy");
+}
+
+void write_input_status(const InputGroupStatus& status, const StatusSection& section, StatusReport& report) {
+  section.add_counter("switches", "Changes between the main and the backup encoder.", status.switch_count);
+  if (status.leg_skew)
+    section.add_gauge("leg_skew_seconds", "How much later leg 1 is than leg 0.", to_seconds(*status.leg_skew));
+  for (size_t index = 0; index < status.inputs.size(); ++index) {
+    const InputState state = status.inputs[index].state;
+    const StatusSection item = section.add_item("source", std::to_string(index));
+    item.add_state("state", "What the input receives.", get_state_name(state));
+    item.add_flag("active", "Whether the input is on the air, or is merged.", status.inputs[index].is_active);
+    if (state != InputState::kHealthy)
+      report.add_problem(fmt::format("input {} has no content: {}", index, get_state_name(state)));
+  }
+}
+
 }  // namespace
 
-PublishSession::PublishSession(ClientSetup& setup, UdpNetwork& network)
+PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network)
     : setup_(setup),
-      network_(network),
-      publisher_(create_host_environment(network, setup.credentials),
+      network_(network.get_udp_network()),
+      publisher_(network.create_environment(setup.credentials),
                  {.feed = setup.feed,
                   .ingests = setup.profile.ingests,
                   .on_verdict = [this](Instant, const Verdict& verdict) { handle_verdict(verdict); },
                   .publication = publication_}),
       input_start_timer_(loop_, [this](Instant) { return start_unaccepted_input(); }),
-      drain_timer_(loop_, [this](Instant now) { return check_drain(now); }) {}
+      drain_timer_(loop_, [this](Instant now) { return check_drain(now); }),
+      inputs_(std::move(inputs), setup.events,
+              {[this](Instant now, const Result<>& result) { handle_input_end(now, result); },
+               [this](Instant now, size_t size) { reject_oversized_packet(now, size); }}) {}
 
-Result<> PublishSession::open_input() {
-  return feedrelay::open_input(setup_.url, loop_, *this).map([this](std::unique_ptr<Input> input) {
-    input_ = std::move(input);
-  });
-}
-
-Result<> PublishSession::start_saving(UdpNetwork& network, const std::filesystem::path& spool_root,
+Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesystem::path& spool_root,
                                       uint64_t max_spool_bytes) {
   const std::string& trust_anchor = setup_.profile.credentials.trust_anchor;
   Result<std::unique_ptr<Disk>> spool = open_spool_disk(spool_root, trust_anchor, setup_.feed);
@@ -66,35 +83,36 @@ Result<> PublishSession::start_saving(UdpNetwork& network, const std::filesystem
   const auto on_alarm = [this](Instant, const Alarm& alarm, bool is_raised) {
     setup_.events.write_event(is_raised ? "alarm" : "alarm_cleared", {{"name", alarm.name}, {"reason", alarm.message}});
   };
-  saver_.emplace(create_host_environment(network, setup_.credentials),
+  saver_.emplace(network.create_environment(setup_.credentials),
                  SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, on_saved, on_alarm, publication_},
                  std::move(*spool));
-  saver_network_ = &network;
+  saver_network_ = &network.get_udp_network();
   input_start_timer_.set_deadline(read_monotonic_clock() + kAcceptanceTimeout);
 
   const auto post_saved = [this, on_saved](Instant, EpochId epoch, SequenceRange range) {
     loop_.post([=](Instant now) { on_saved(now, epoch, range); });
   };
   abandoned_spool_saver_.emplace(list_spool_directories(spool_root, trust_anchor, setup_.feed).value(),
-                                 setup_.credentials,
+                                 setup_.credentials, setup_.interfaces,
                                  SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, post_saved});
   return {};
 }
 
 ExitStatus PublishSession::run() {
   // Before the nodes' pollers, so that they send in the same iteration what it publishes.
-  const Poller marker_poller(loop_, [this](Instant now) { return publish_packets(now); });
-  const Poller loss_poller(loop_, [this](Instant now) { return input_losses_.poll(now); });
+  const Poller input_poller(loop_, [this](Instant now) { return publish_packets(now); });
   const HostedNode hosted_publisher(loop_, network_, publisher_);
   std::optional<HostedNode> hosted_saver;
   if (saver_) hosted_saver.emplace(loop_, *saver_network_, *saver_);
-  const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [this](Instant now, int) { handle_signal(now); });
+  const SignalWatcher signals(loop_, {SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
+                              [this](Instant now, int number) { handle_signal(now, number); });
   NodeMonitor monitor;
   monitor.add_worker(loop_, network_, [this](Instant now) { return publisher_.get_status(now); });
   const Sampler<Sample> sampler(loop_, [this](Instant now) { return take_sample(now); });
   const auto admin_server =
       AdminServer::start({setup_.admin_address, setup_.feed, "publisher", [&](StatusReport& report) {
                             monitor.write_status(report);
+                            write_link_problems(monitor.get_sample().status.links, setup_.interfaces, report);
                             write_status(*sampler.get_latest(), report);
                           }});
   if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
@@ -105,21 +123,7 @@ ExitStatus PublishSession::run() {
   return finish();
 }
 
-void PublishSession::on_packets(Instant now, InputPackets packets) {
-  input_losses_.add_packets(packets);
-  for (InputPacket& packet : packets) {
-    if (packet.payload.size() <= kMaxPayloadBytes) {
-      if (packet.payload.size() > kMaxUnsplitPayloadBytes) warn_of_splitting(packet.payload.size());
-      marker_.add_packet(std::move(packet));
-    } else {
-      reject_packet(now,
-                    fmt::format("it has {} bytes or more, and the limit is {}; set the encoder's packet size to {}",
-                                packet.payload.size(), kMaxPayloadBytes, kTsDatagramBytes));
-    }
-  }
-}
-
-void PublishSession::on_end(Instant now, const Result<>& result) {
+void PublishSession::handle_input_end(Instant now, const Result<>& result) {
   input_result_ = result;
   spdlog::info("the input has ended");
   end_input(now);
@@ -131,9 +135,10 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) {
   input.add_counter("keyframes", "Published packets at which a subscription can start.", sample.keyframes);
   input.add_counter("rejected_packets", "Input packets that were too large or too fast.", sample.rejected_packets);
   input.add_counter("lost_packets", "Packets lost between the encoder and the publisher.",
-                    sample.input_losses.lost_packets);
+                    sample.inputs.losses.lost_packets);
   input.add_counter("discarded_packets", "Packets of a second sender, invalid ones, and those that the kernel dropped.",
-                    sample.input_losses.discarded_packets);
+                    sample.inputs.losses.discarded_packets);
+  write_input_status(sample.inputs, input, report);
   if (sample.verdict.decision != Decision::kAccepted) {
     report.add_problem(fmt::format("the feed is not accepted: {}", sample.verdict.reason));
   }
@@ -151,7 +156,7 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) {
 
 PublishSession::Sample PublishSession::take_sample(Instant now) const {
   Sample sample = sample_;
-  sample.input_losses = input_losses_.get_counters();
+  sample.inputs = inputs_.get_status();
   if (saver_) sample.saving = saver_->get_status(now);
   return sample;
 }
@@ -161,17 +166,19 @@ void PublishSession::handle_verdict(const Verdict& verdict) {
   setup_.events.write_verdict(setup_.feed, verdict);
   // Not at once: this runs inside a call on the publisher.
   if (verdict.is_final_refusal()) loop_.post([this](Instant now) { end_input(now); });
-  if (verdict.decision != Decision::kAccepted || std::exchange(was_accepted_, true) || !input_) return;
-  input_->start(publisher_.get_bitrate());
+  if (verdict.decision != Decision::kAccepted || std::exchange(was_accepted_, true) || !inputs_.is_open()) return;
+  inputs_.start(publisher_.get_bitrate());
   setup_.events.write_event("ready", {{"epoch", static_cast<uint64_t>(publisher_.get_epoch())}});
 }
 
 Instant PublishSession::start_unaccepted_input() {
-  if (!was_accepted_ && !end_time_) input_->start_before_acceptance(publisher_.get_bitrate());
+  if (!was_accepted_ && !end_time_) inputs_.start_before_acceptance(publisher_.get_bitrate());
   return kNever;
 }
 
-void PublishSession::handle_signal(Instant now) {
+void PublishSession::handle_signal(Instant now, int signal_number) {
+  if (signal_number == SIGUSR1 || signal_number == SIGUSR2)
+    return inputs_.select_input(signal_number == SIGUSR1 ? 0 : 1);
   if (std::exchange(has_signal_arrived_, true)) return loop_.stop();
   spdlog::info("stopping once the published packets are delivered; a second signal stops at once");
   end_input(now);
@@ -183,10 +190,10 @@ void PublishSession::end_input(Instant now) {
 }
 
 Instant PublishSession::publish_packets(Instant now) {
-  const Instant deadline =
-      marker_.take_packets(now, end_time_ ? Duration{} : get_hold_limit(publisher_.get_delay()), marked_packets_);
+  const Instant deadline = inputs_.take_packets(now, publisher_.get_delay(), end_time_.has_value(), marked_packets_);
   if (is_publisher_finished_) marked_packets_.clear();
   for (const InputPacket& packet : marked_packets_) {
+    if (packet.payload.size() > kMaxUnsplitPayloadBytes) warn_of_splitting(packet.payload.size());
     const Result<PacketHeader> header =
         publisher_.publish(now, packet.arrival_time, packet.payload, packet.is_keyframe);
     if (!header) {
@@ -211,6 +218,11 @@ void PublishSession::warn_of_splitting(size_t payload_size) {
   setup_.events.write_event("input_exceeds_mtu", {{"reason", message}});
 }
 
+void PublishSession::reject_oversized_packet(Instant now, size_t payload_size) {
+  reject_packet(now, fmt::format("it has {} bytes or more, and the limit is {}; set the encoder's packet size to {}",
+                                 payload_size, kMaxPayloadBytes, kTsDatagramBytes));
+}
+
 void PublishSession::reject_packet(Instant now, const std::string& cause) {
   ++sample_.rejected_packets;
   if (now < next_rejection_log_time_) return;
@@ -221,8 +233,10 @@ void PublishSession::reject_packet(Instant now, const std::string& cause) {
 
 Instant PublishSession::check_drain(Instant now) {
   // The input gets one interval to read what has arrived, and what its thread has posted gets another.
-  if (input_ && now < *end_time_ + kDrainCheckInterval) return now + kDrainCheckInterval;
-  if (std::exchange(input_, nullptr)) return now + kDrainCheckInterval;
+  if (inputs_.is_open()) {
+    if (now >= *end_time_ + kDrainCheckInterval) inputs_.close_inputs();
+    return now + kDrainCheckInterval;
+  }
   if (!std::exchange(is_publisher_finished_, true)) publisher_.finish();
   // An input that has ended before the acceptance can still meet its slots.
   const bool is_live = (was_accepted_ || !has_signal_arrived_) && !sample_.verdict.is_final_refusal();
@@ -241,7 +255,7 @@ bool PublishSession::is_saving_finished(Instant now) {
 }
 
 ExitStatus PublishSession::finish() {
-  input_losses_.flush();
+  inputs_.flush_reports();
   const Sample sample = take_sample(read_monotonic_clock());
   spdlog::info("published {} packets; rejected {}", sample.published_packets, sample.rejected_packets);
   const bool is_recording_safe = !sample.saving || report_unsaved_packets(*sample.saving);

@@ -1,4 +1,4 @@
-// One run of `feedrelay publish`: from the input, through keyframe marking, to the publisher and the saver.
+// One run of `feedrelay publish`: from the inputs to the publisher and the saver.
 #pragma once
 
 #include <memory>
@@ -8,29 +8,21 @@
 #include "cli/abandoned_spool_saver.h"
 #include "cli/client_setup.h"
 #include "cli/command.h"
-#include "media/input.h"
-#include "media/input_loss_reporter.h"
-#include "media/keyframe_marker.h"
+#include "media/input_group.h"
 #include "node/publisher.h"
-#include "runtime/udp_network.h"
+#include "runtime/client_network.h"
 
 namespace feedrelay {
 
-class PublishSession final : public InputListener {
+class PublishSession {
  public:
-  PublishSession(ClientSetup& setup, UdpNetwork& network);
+  PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network);
 
   // Both precede run. The saver needs a network of its own.
-  Result<> open_input();
-  Result<> start_saving(UdpNetwork& network, const std::filesystem::path& spool_root, uint64_t max_spool_bytes);
+  Result<> open_inputs() { return inputs_.open_inputs(loop_); }
+  Result<> start_saving(ClientNetwork& network, const std::filesystem::path& spool_root, uint64_t max_spool_bytes);
   // Returns once the input has ended or a signal has arrived, and what was published is delivered and saved.
   ExitStatus run();
-
-  void on_packets(Instant now, InputPackets packets) override;
-  void on_discard(Instant /*now*/, uint64_t count, const std::string& reason) override {
-    input_losses_.add_discard(count, reason);
-  }
-  void on_end(Instant now, const Result<>& result) override;
 
  private:
   struct Sample {
@@ -38,7 +30,7 @@ class PublishSession final : public InputListener {
     uint64_t published_packets = 0;
     uint64_t keyframes = 0;
     uint64_t rejected_packets = 0;
-    InputLossCounters input_losses;
+    InputGroupStatus inputs;
     std::optional<SaverStatus> saving;
   };
 
@@ -46,10 +38,12 @@ class PublishSession final : public InputListener {
   Sample take_sample(Instant now) const;
   void handle_verdict(const Verdict& verdict);
   Instant start_unaccepted_input();
-  void handle_signal(Instant now);
+  void handle_signal(Instant now, int signal_number);
+  void handle_input_end(Instant now, const Result<>& result);
   void end_input(Instant now);
   Instant publish_packets(Instant now);
   void warn_of_splitting(size_t payload_size);
+  void reject_oversized_packet(Instant now, size_t payload_size);
   void reject_packet(Instant now, const std::string& cause);
   Instant check_drain(Instant now);
   bool is_saving_finished(Instant now);
@@ -64,8 +58,6 @@ class PublishSession final : public InputListener {
   std::optional<Saver> saver_;
   UdpNetwork* saver_network_ = nullptr;
   std::optional<AbandonedSpoolSaver> abandoned_spool_saver_;
-  InputLossReporter input_losses_{setup_.events};
-  KeyframeMarker marker_;
   InputPackets marked_packets_;
   Sample sample_;
   bool was_accepted_ = false;
@@ -78,7 +70,7 @@ class PublishSession final : public InputListener {
   Instant next_rejection_log_time_ = kLongAgo;
   Result<> input_result_;
   Timer drain_timer_;
-  std::unique_ptr<Input> input_;
+  InputGroup inputs_;
 };
 
 }  // namespace feedrelay

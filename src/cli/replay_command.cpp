@@ -6,15 +6,16 @@
 #include "admin/credential_files.h"
 #include "archive/heap_tuning.h"
 #include "archive/replay.h"
+#include "cli/client_setup.h"
 #include "cli/command.h"
 #include "cli/option_checks.h"
 #include "cli/replay_output.h"
 #include "cli/replay_progress.h"
 #include "cli/selection_options.h"
 #include "media/event_writer.h"
-#include "runtime/host_environment.h"
+#include "runtime/client_network.h"
+#include "runtime/clock.h"
 #include "runtime/signal_watcher.h"
-#include "runtime/udp_network.h"
 
 namespace feedrelay {
 namespace {
@@ -26,6 +27,7 @@ struct ReplayArguments {
   std::string feed;
   std::string url;
   std::string events_path;
+  std::vector<std::string> interfaces;
   SelectionArguments selection;
   bool starts_at_keyframe = false;
   bool is_listing_only = false;
@@ -42,15 +44,15 @@ class ReplaySession final : private ReplayListener {
  public:
   explicit ReplaySession(ReplaySetup& setup) : setup_(setup) {}
 
-  ExitStatus run(UdpNetwork& network) {
+  ExitStatus run(ClientNetwork& network) {
     const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [this](Instant, int) {
       is_interrupted_ = true;
       loop_.stop();
     });
     if (setup_.output != nullptr) spdlog::info("replaying feed \"{}\"", setup_.options.selection.feed);
     {
-      ReplayClient client(create_host_environment(network, setup_.credentials), setup_.options, *this);
-      const HostedNode hosted(loop_, network, client);
+      ReplayClient client(network.create_environment(setup_.credentials), setup_.options, *this);
+      const HostedNode hosted(loop_, network.get_udp_network(), client);
       loop_.run();
     }
     if (setup_.output != nullptr && written_) written_ = setup_.output->finish([this] { return check_interrupted(); });
@@ -182,6 +184,7 @@ Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
   }
   if (const Result<> valid = check_feed_option(arguments.feed); !valid && !arguments.feed.empty())
     return tl::unexpected(valid.error());
+  if (const Result<> valid = check_interfaces(arguments.interfaces); !valid) return tl::unexpected(valid.error());
   Result<Selection> selection = parse_selection(arguments.feed, arguments.selection, read_wall_clock());
   if (!selection) return tl::unexpected(selection.error());
   selection->starts_at_keyframe = arguments.starts_at_keyframe;
@@ -197,7 +200,7 @@ Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
 ExitStatus run_replay(const ReplayArguments& arguments) {
   Result<ReplaySetup> setup = load_setup(arguments);
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
-  const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
+  const Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(arguments.interfaces);
   if (!network) return report_failure(ExitStatus::kFailure, network.error());
   retain_freed_buffers();
   return ReplaySession(*setup).run(**network);
@@ -221,6 +224,7 @@ CommandAction define_command(CLI::App& command) {
       ->needs("--from");
   command.add_option("--events", arguments->events_path, "Append gaps and the outcome to this file as JSON Lines")
       ->type_name("FILE");
+  add_interface_option(command, arguments->interfaces);
   command.footer(
       "Exit status 4 means that the output has gaps, is cut short, or that the archives cannot vouch for it.\n"
       "After SIGINT or SIGTERM the status is 0, and an output file is renamed to FILE.partial.");

@@ -9,8 +9,9 @@
 #include "cli/process_setup.h"
 #include "media/delivery.h"
 #include "monitoring/node_monitor.h"
+#include "monitoring/uplink_report.h"
 #include "node/subscriber.h"
-#include "runtime/host_environment.h"
+#include "runtime/client_network.h"
 #include "runtime/signal_watcher.h"
 #include "runtime/thread_watchdog.h"
 #include "runtime/time_slice.h"
@@ -19,6 +20,7 @@ namespace feedrelay {
 namespace {
 
 struct SubscribeArguments : ClientArguments {
+  std::string url;
   // Each wake-up costs more CPU than the packets that it releases: journal/output-granularity.md has the figures.
   double granularity_ms = 2;
 };
@@ -52,13 +54,13 @@ void write_subscription_status(const SubscriptionSample& sample, StatusReport& r
 
 class SubscribeSession final : public SubscriberListener {
  public:
-  SubscribeSession(ClientSetup& setup, Duration granularity, UdpNetwork& network, Output& output)
+  SubscribeSession(ClientSetup& setup, Duration granularity, ClientNetwork& network, Output& output)
       : setup_(setup),
-        network_(network),
+        network_(network.get_udp_network()),
         output_(output),
         delivery_(output, setup.events),
-        subscriber_(create_host_environment(network, setup.credentials),
-                    {setup.feed, setup.profile.gateways, granularity}, *this) {}
+        subscriber_(network.create_environment(setup.credentials), {setup.feed, setup.profile.gateways, granularity},
+                    *this) {}
 
   ExitStatus run() {
     const HostedNode hosted_subscriber(loop_, network_, subscriber_);
@@ -73,6 +75,7 @@ class SubscribeSession final : public SubscriberListener {
     const auto admin_server =
         AdminServer::start({setup_.admin_address, setup_.feed, "subscriber", [&](StatusReport& report) {
                               monitor.write_status(report);
+                              write_uplink_status(monitor.get_sample().status.links, setup_.interfaces, report);
                               write_subscription_status(*sampler.get_latest(), report);
                             }});
     if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
@@ -131,26 +134,29 @@ class SubscribeSession final : public SubscriberListener {
   Subscriber subscriber_;
 };
 
-Result<> check_setup(const SubscribeArguments& arguments, const ClientSetup& setup) {
+Result<> check_setup(const SubscribeArguments& arguments, const ClientSetup& setup, const Url& url) {
   if (setup.profile.gateways.empty()) {
     return make_error("{} names no gateways, so it cannot subscribe; it is not a rights-holder's profile",
                       arguments.profile_path);
   }
-  return check_output_path(setup.url, arguments.profile_path, arguments.events_path);
+  return check_output_path(url, arguments.profile_path, arguments.events_path);
 }
 
 ExitStatus run_subscribe(const SubscribeArguments& arguments) {
   exit_on_stop_signals();
+  const Result<Url> url = Url::parse(arguments.url);
+  if (!url) return report_failure(ExitStatus::kBadUsage, url.error());
   Result<ClientSetup> setup = ClientSetup::load(arguments);
-  const Result<> checked = setup.and_then([&](const ClientSetup& loaded) { return check_setup(arguments, loaded); });
+  const Result<> checked =
+      setup.and_then([&](const ClientSetup& loaded) { return check_setup(arguments, loaded, *url); });
   if (!checked) return report_failure(ExitStatus::kBadUsage, checked.error());
-  const Result<std::unique_ptr<Output>> output = open_output(setup->url);
+  const Result<std::unique_ptr<Output>> output = open_feed_output(*url, setup->feed);
   if (!output)
     return report_failure(ExitStatus::kBadUsage,
-                          {fmt::format("--output {}: {}", setup->url.to_string(), output.error().message)});
-  const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
+                          {fmt::format("--output {}: {}", url->to_string(), output.error().message)});
+  const Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(setup->interfaces);
   if (!network) return report_failure(ExitStatus::kFailure, network.error());
-  spdlog::info("subscribing to feed \"{}\" for {}", setup->feed, setup->url.to_string());
+  spdlog::info("subscribing to feed \"{}\" for {}", setup->feed, url->to_string());
   return SubscribeSession(*setup, from_milliseconds(arguments.granularity_ms), **network, **output).run();
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/host_clock.h"
 #include "base/ids.h"
@@ -30,6 +31,8 @@ struct Environment {
   bool delegates_resumption = false;
   // Set at a gateway, and the same for all its workers.
   std::shared_ptr<DelegatedKeys> delegated_keys;
+  // At a client that bonds uplinks: the Route::local by which `network` selects each of them.
+  std::vector<SocketAddress> uplinks;
 
   // Follows steps of the wall clock, so it can decrease. No timeout or slot may be computed from it.
   WallTime get_wall_time(Instant now) const {

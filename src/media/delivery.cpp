@@ -149,9 +149,14 @@ void Delivery::write_packets(Instant now) {
 Result<size_t> Delivery::write_queue(Instant now) {
   size_t begin = 0;
   while (begin < queue_.size()) {
-    payloads_.assign(1, queue_[begin].payload);
-    for (size_t index = begin + 1; index < queue_.size() && !queue_[index].header.is_keyframe; ++index)
+    payloads_.clear();
+    headers_.clear();
+    for (size_t index = begin; index < queue_.size() && (index == begin || !queue_[index].header.is_keyframe);
+         ++index) {
       payloads_.emplace_back(queue_[index].payload);
+      headers_.push_back(queue_[index].header);
+    }
+    output_.describe_payloads(headers_);
     const Instant deadline = queue_.front().deadline;
     Result<size_t> count = queue_[begin].header.is_keyframe ? output_.write(now, deadline, payloads_)
                                                             : output_.write_continuation(now, deadline, payloads_);

@@ -83,6 +83,7 @@ class Delivery final : public ReleaseListener {
   std::deque<QueuedPacket> queue_;
   std::vector<Buffer> spare_buffers_;
   std::vector<Bytes> payloads_;
+  std::vector<PacketHeader> headers_;  // Of payloads_.
   std::optional<Gap> pending_gap_;
   Instant retry_time_ = kLongAgo;
   bool is_connected_ = true;

@@ -9,7 +9,7 @@ constexpr Duration kReportInterval = 5s;
 
 }  // namespace
 
-void InputLossReporter::add_packets(const InputPackets& packets) {
+void InputLossReporter::add_packets(std::span<const InputPacket> packets) {
   for (const InputPacket& packet : packets) counters_.lost_packets += packet.lost_count;
 }
 

@@ -1,6 +1,7 @@
 // Counts the encoder's packets that never reach the publisher, and reports them in the log and the events file.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "media/event_writer.h"
@@ -19,7 +20,7 @@ class InputLossReporter {
  public:
   explicit InputLossReporter(EventWriter& events) : events_(events) {}
 
-  void add_packets(const InputPackets& packets);
+  void add_packets(std::span<const InputPacket> packets);
   void add_discard(uint64_t count, const std::string& reason);
   // Reports what is new, at most every 5 s. Returns the deadline of the next call.
   Instant poll(Instant now);

@@ -1,6 +1,7 @@
 // A payload on its way from an input to the publisher.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/address.h"
@@ -17,12 +18,23 @@ struct SourceId {
   bool operator==(const SourceId&) const = default;
 };
 
+// After a stall of this process, packets may still be queued. An input gets this long to pass them on, before the clock
+// alone decides that they are missing.
+inline constexpr Duration kInputReadTimeout = 10ms;
+
+struct RtpHeader {
+  uint32_t source_id = 0;
+  uint16_t sequence = 0;
+  uint32_t timestamp = 0;
+};
+
 struct InputPacket {
   Instant arrival_time;
   Buffer payload;
   bool is_keyframe = false;
   SourceId source;
   uint32_t lost_count = 0;  // The sender's packets directly before this one that never arrived, if the protocol tells.
+  std::optional<RtpHeader> rtp;  // From an rtp:// input.
 };
 
 using InputPackets = std::vector<InputPacket>;

@@ -23,6 +23,8 @@ class KeyframeMarker {
   // Appends to `output`, in order, the packets whose flags are decided or that arrived `hold_limit` before `now`.
   // Returns the deadline of the next call.
   Instant take_packets(Instant now, Duration hold_limit, InputPackets& output);
+  // The arrival time of the first packet that take_packets has not returned, or kNever.
+  Instant get_first_held_time() const { return held_packets_.empty() ? kNever : held_packets_.front().arrival_time; }
 
  private:
   // A datagram with a PAT, or the first datagram of a stream whose PAT has not arrived yet.

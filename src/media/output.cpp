@@ -8,12 +8,12 @@
 
 namespace feedrelay {
 
-Result<std::unique_ptr<Output>> open_output(Url url) {
+Result<std::unique_ptr<Output>> open_feed_output(Url url, std::string_view feed) {
   switch (url.scheme) {
     case Scheme::kUdp:
       return open_udp_output(url);
     case Scheme::kRtp:
-      return open_rtp_output(url);
+      return open_rtp_output(url, feed);
     case Scheme::kSrt:
       return open_srt_output(url);
     case Scheme::kRist:

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/units.h"
 #include "media/url.h"
+#include "wire/packet.h"
 
 namespace feedrelay {
 
@@ -15,6 +16,8 @@ class Output {
   virtual ~Output() = default;
   // Whether a receiver is attached, as far as the protocol can tell.
   virtual bool is_connected(Instant /*now*/) { return true; }
+  // Precedes each write of a subscription, with the headers of its payloads.
+  virtual void describe_payloads(std::span<const PacketHeader> /*headers*/) {}
   // Returns how many of the first `payloads` were taken. The rest may be offered again. An error is permanent.
   // An output with a live receiver takes none after `deadline`.
   virtual Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) = 0;
@@ -28,6 +31,8 @@ class Output {
   virtual Result<> finish() { return {}; }
 };
 
-Result<std::unique_ptr<Output>> open_output(Url url);
+// An RTP output derives its SSRC from `feed`, or draws one if that is empty.
+Result<std::unique_ptr<Output>> open_feed_output(Url url, std::string_view feed);
+inline Result<std::unique_ptr<Output>> open_output(Url url) { return open_feed_output(std::move(url), {}); }
 
 }  // namespace feedrelay

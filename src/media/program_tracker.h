@@ -28,6 +28,7 @@ class ProgramTracker {
   const std::optional<VideoStream>& get_video_stream() const { return video_stream_; }
   // Every program's PMT has arrived, and none has a known video stream type.
   bool is_without_video() const;
+  bool is_pmt_pid(uint16_t pid) const { return pmts_.contains(pid); }
 
  private:
   struct PmtState {

@@ -4,6 +4,7 @@
 #include <bitstream/ietf/rtp3551.h>
 
 #include "base/random.h"
+#include "media/rtp_numbering.h"
 #include "media/rtp_reorder_buffer.h"
 #include "media/rtp_source_tracker.h"
 #include "media/single_source_input.h"
@@ -14,7 +15,6 @@ namespace feedrelay {
 namespace {
 
 constexpr int64_t kDefaultReorderTimeoutUs = 30'000;
-using RtpTicks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
 
 void ignore_rtcp_options(Url& url) {
   url.options.ignore_options({"rtcpport", "rtcp_port", "localrtcpport", "local_rtcpport"});
@@ -76,14 +76,17 @@ class RtpInput final : public Input, public InputListener {
   std::unique_ptr<Input> udp_input_;
 };
 
-// RFC 2250: payload type 33, and a 90 kHz timestamp of the transmission time.
+// RFC 2250: payload type 33, and a 90 kHz timestamp of the transmission time. A subscription's packets have their
+// source timestamps instead, which differ from that by the constant delay.
 class RtpOutput final : public Output {
  public:
-  explicit RtpOutput(std::unique_ptr<Output> udp_output) : udp_output_(std::move(udp_output)) {}
+  RtpOutput(std::unique_ptr<Output> udp_output, uint32_t source_id)
+      : udp_output_(std::move(udp_output)), source_id_(source_id) {}
+
+  void describe_payloads(std::span<const PacketHeader> headers) override { headers_ = headers; }
 
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
-    const auto microseconds = std::chrono::duration_cast<std::chrono::microseconds>(now.time_since_epoch());
-    const auto timestamp = static_cast<uint32_t>(std::chrono::duration_cast<RtpTicks>(microseconds).count());
+    const std::span<const PacketHeader> headers = std::exchange(headers_, {});
     buffers_.resize(std::max(buffers_.size(), payloads.size()));
     datagrams_.clear();
     for (size_t index = 0; index < payloads.size(); ++index) {
@@ -91,8 +94,13 @@ class RtpOutput final : public Output {
       buffer.assign(RTP_HEADER_SIZE, 0);
       rtp_set_hdr(buffer.data());
       rtp_set_type(buffer.data(), RTP_TYPE_MP2T);
-      rtp_set_seqnum(buffer.data(), static_cast<uint16_t>(next_sequence_ + index));
-      rtp_set_timestamp(buffer.data(), timestamp);
+      if (headers.empty()) {
+        rtp_set_seqnum(buffer.data(), static_cast<uint16_t>(next_sequence_ + index));
+        rtp_set_timestamp(buffer.data(), to_rtp_timestamp(now.time_since_epoch()));
+      } else {
+        rtp_set_seqnum(buffer.data(), numbering_.assign_sequence(headers[index]));
+        rtp_set_timestamp(buffer.data(), to_rtp_timestamp(headers[index].timestamp.time_since_epoch()));
+      }
       rtp_set_int_ssrc(buffer.data(), source_id_);
       buffer.insert(buffer.end(), payloads[index].begin(), payloads[index].end());
       datagrams_.emplace_back(buffer);
@@ -104,8 +112,10 @@ class RtpOutput final : public Output {
 
  private:
   std::unique_ptr<Output> udp_output_;
-  uint32_t source_id_ = static_cast<uint32_t>(Random::draw_system_seed());
-  uint64_t next_sequence_ = Random::draw_system_seed();
+  uint32_t source_id_;
+  std::span<const PacketHeader> headers_;
+  RtpNumbering numbering_;
+  uint64_t next_sequence_ = Random::draw_system_seed();  // For payloads without headers.
   std::vector<Buffer> buffers_;
   std::vector<Bytes> datagrams_;
 };
@@ -121,10 +131,11 @@ Result<std::unique_ptr<Input>> open_rtp_input(Url& url, EventLoop& loop, InputLi
   return input;
 }
 
-Result<std::unique_ptr<Output>> open_rtp_output(Url& url) {
+Result<std::unique_ptr<Output>> open_rtp_output(Url& url, std::string_view feed) {
   ignore_rtcp_options(url);
-  return open_udp_output(url).map([](std::unique_ptr<Output> udp_output) -> std::unique_ptr<Output> {
-    return std::make_unique<RtpOutput>(std::move(udp_output));
+  const auto source_id = static_cast<uint32_t>(feed.empty() ? Random::draw_system_seed() : hash_text(feed, 0));
+  return open_udp_output(url).map([&](std::unique_ptr<Output> udp_output) -> std::unique_ptr<Output> {
+    return std::make_unique<RtpOutput>(std::move(udp_output), source_id);
   });
 }
 

@@ -7,6 +7,6 @@
 namespace feedrelay {
 
 Result<std::unique_ptr<Input>> open_rtp_input(Url& url, EventLoop& loop, InputListener& listener);
-Result<std::unique_ptr<Output>> open_rtp_output(Url& url);
+Result<std::unique_ptr<Output>> open_rtp_output(Url& url, std::string_view feed);
 
 }  // namespace feedrelay

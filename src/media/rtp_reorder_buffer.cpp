@@ -13,8 +13,6 @@ namespace {
 // RFC 5761, section 4: on a port that is shared with RTCP, these payload types are RTCP.
 constexpr uint8_t kFirstRtcpType = 64;
 constexpr uint8_t kLastRtcpType = 95;
-// A longer step is a restart and no loss: MAX_DROPOUT of RFC 3550, A.1.
-constexpr int64_t kMaxDropout = 3000;
 // How long a packet that is out of sequence waits for a second one.
 constexpr Duration kConfirmationTimeout = 500ms;
 // How long duplicates and stragglers are recognized.
@@ -54,6 +52,7 @@ void RtpReorderBuffer::add_packet(Instant arrival_time, const RtpPacket& packet,
   Entry entry{packet.sequence,
               compute_fingerprint(packet),
               {arrival_time, Buffer(packet.payload.begin(), packet.payload.end())}};
+  entry.packet.rtp = {packet.source_id, packet.sequence, packet.timestamp};
   if (packet.source_id != source_id_) {
     expire_holes(kNever, output);
     source_id_ = packet.source_id;
@@ -65,7 +64,7 @@ void RtpReorderBuffer::add_packet(Instant arrival_time, const RtpPacket& packet,
   // A sender that has restarted a little lower soon reaches the expected number.
   const bool continues_next_run =
       !next_run_.empty() && static_cast<uint16_t>(next_run_.back().sequence + 1) == entry.sequence;
-  if (distance < 0 || distance > kMaxDropout || continues_next_run) return add_to_next_run(std::move(entry));
+  if (distance < 0 || distance > kMaxRtpDropout || continues_next_run) return add_to_next_run(std::move(entry));
   discard_next_run();
   add_to_current_run(std::move(entry), output);
 }

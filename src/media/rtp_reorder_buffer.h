@@ -11,6 +11,8 @@ namespace feedrelay {
 
 // How far apart two sequence numbers may be and still count as neighbours: MAX_MISORDER of RFC 3550, A.1.
 inline constexpr int kMaxRtpMisorder = 100;
+// A longer step is a restart and no loss: MAX_DROPOUT of the same section.
+inline constexpr uint16_t kMaxRtpDropout = 3000;
 
 struct RtpPacket {
   uint32_t source_id = 0;

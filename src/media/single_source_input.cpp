@@ -5,10 +5,6 @@
 namespace feedrelay {
 namespace {
 
-// After a stall of this process, the selected source's packets may still be queued. The input gets this long to pass
-// them on, before the clock alone decides that the source is silent.
-constexpr Duration kReadTimeout = 10ms;
-
 std::string describe_source(const SourceId& source) {
   if (source.address == SocketAddress{}) return fmt::format("flow {}", source.stream_id);
   if (source.stream_id == 0) return source.address.to_string();
@@ -40,7 +36,7 @@ void SingleSourceInput::on_packets(Instant now, InputPackets packets) {
   for (InputPacket& packet : packets) {
     if (!identify_source_ || identify_source_(now, packet)) selector_.add_packet(std::move(packet), selected_packets);
   }
-  takeover_timer_.set_deadline(std::max(deliver_packets(now, std::move(selected_packets)), now + kReadTimeout));
+  takeover_timer_.set_deadline(std::max(deliver_packets(now, std::move(selected_packets)), now + kInputReadTimeout));
 }
 
 void SingleSourceInput::on_discard(Instant now, uint64_t count, const std::string& reason) {

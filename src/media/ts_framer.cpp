@@ -51,6 +51,7 @@ size_t TsLayout::get_last_boundary(size_t max_offset) const {
 std::span<const FramedPacket> TsFramer::add_datagram(Bytes datagram) {
   const uint64_t datagram_index = datagram_count_++;
   packets_.clear();
+  has_damaged_packet_ = false;
   if (datagram.empty()) return {};
 
   if (is_synchronized_ && has_sync_bytes(datagram, {packet_size_, sync_offset_})) {
@@ -111,7 +112,9 @@ void TsFramer::complete_partial_packet(Bytes datagram) {
 }
 
 void TsFramer::add_packet(Bytes bytes, uint64_t datagram_index) {
-  if (const std::optional<TsPacket> packet = TsPacket::parse(bytes)) packets_.push_back({*packet, datagram_index});
+  const std::optional<TsPacket> packet = TsPacket::parse(bytes);
+  if (packet) packets_.push_back({*packet, datagram_index});
+  has_damaged_packet_ |= !packet;
 }
 
 }  // namespace feedrelay

@@ -30,6 +30,8 @@ class TsFramer {
 
   // The last datagram was MPEG-TS.
   bool is_synchronized() const { return is_synchronized_; }
+  // A packet that ends in the last datagram was malformed, or had its error indicator set.
+  bool has_damaged_packet() const { return has_damaged_packet_; }
   // The last datagram ends inside a packet that may be a PAT.
   bool has_partial_pat() const;
 
@@ -40,6 +42,7 @@ class TsFramer {
 
   uint64_t datagram_count_ = 0;
   bool is_synchronized_ = false;
+  bool has_damaged_packet_ = false;
   size_t packet_size_ = kTsPacketBytes;
   size_t sync_offset_ = 0;  // Of the first sync byte in the next datagram.
   Buffer unframed_bytes_;   // The last datagrams, while they are not recognized and too short for that by themselves.

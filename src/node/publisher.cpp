@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/dial_options.h"
 #include "node/publisher_session.h"
 #include "node/source_epoch.h"
 
@@ -39,7 +40,8 @@ class Publisher::State final : public FeedProvider {
     ReferenceClock* const clock = options_.publication != nullptr ? &publication_->clock : nullptr;
     publication_->are_timestamps_final = clock == nullptr;
     for (const NodeContact& ingest : options_.ingests) {
-      sessions_.push_back(std::make_unique<PublisherSession>(endpoint_, scheduler_, ingest, clock));
+      sessions_.push_back(std::make_unique<PublisherSession>(endpoint_, scheduler_,
+                                                             make_dial_options(ingest, 0, environment.uplinks), clock));
     }
     announce_epoch(environment.start_time, std::nullopt);
   }

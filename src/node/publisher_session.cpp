@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "node/dial_options.h"
-
 namespace feedrelay {
 namespace {
 
@@ -14,9 +12,8 @@ constexpr Duration kQueuedReplyTimeout = 300ms;
 
 }  // namespace
 
-PublisherSession::PublisherSession(Endpoint& endpoint, Scheduler& scheduler, const NodeContact& ingest,
-                                   ReferenceClock* clock)
-    : scheduler_(scheduler), clock_(clock), dialer_(endpoint, make_dial_options(ingest, 0), *this) {}
+PublisherSession::PublisherSession(Endpoint& endpoint, Scheduler& scheduler, DialOptions ingest, ReferenceClock* clock)
+    : scheduler_(scheduler), clock_(clock), dialer_(endpoint, std::move(ingest), *this) {}
 
 void PublisherSession::set_request(PublishRequest request) {
   request_ = std::move(request);

@@ -14,7 +14,7 @@ namespace feedrelay {
 class PublisherSession final : public ConnectionHandler {
  public:
   // Adds the ingest's time to `clock`, unless that is null.
-  PublisherSession(Endpoint& endpoint, Scheduler& scheduler, const NodeContact& ingest, ReferenceClock* clock);
+  PublisherSession(Endpoint& endpoint, Scheduler& scheduler, DialOptions ingest, ReferenceClock* clock);
 
   // Precedes the first poll.
   void set_request(PublishRequest request);

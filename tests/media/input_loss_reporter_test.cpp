@@ -13,9 +13,9 @@ TEST(InputLossReporter, ReportsTheFirstLossAtOnceAndTheTotalAfterTheInterval) {
   const ScratchFile file;
   EventWriter events = EventWriter::open(file.path).value();
   InputLossReporter reporter(events);
-  reporter.add_packets({{.lost_count = 3}});
+  reporter.add_packets(InputPackets{{.lost_count = 3}});
   EXPECT_EQ(reporter.poll(Instant(0s)), kNever);
-  reporter.add_packets({{.lost_count = 1}, {.lost_count = 4}});
+  reporter.add_packets(InputPackets{{.lost_count = 1}, {.lost_count = 4}});
   reporter.add_discard(2, "a second sender sends");
   EXPECT_EQ(reporter.poll(Instant(1s)), Instant(5s));
   ASSERT_TRUE(events.flush());

@@ -1,0 +1,145 @@
+#include "media/input_group.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+Result<> check_options(const InputGroupOptions& options) {
+  const std::vector<Url>& urls = options.urls;
+  if (urls.size() > 2) return make_error("--input is given {} times, and the limit is 2", urls.size());
+  if (urls.size() == 2 && urls[0].scheme == Scheme::kFile && urls[0].path == "-" && urls[1].path == "-")
+    return make_error("--input: only one input can be the standard input");
+  const auto rtp_count = std::ranges::count(urls, Scheme::kRtp, &Url::scheme);
+  if (options.mode == InputMode::kMerge && rtp_count != RtpMerger::kLegCount)
+    return make_error("--input-mode merge needs two rtp:// inputs, and has {}", rtp_count);
+  return {};
+}
+
+const char* get_reason_name(SwitchReason reason) {
+  return reason == SwitchReason::kFailure ? "failure" : reason == SwitchReason::kReturn ? "return" : "command";
+}
+
+}  // namespace
+
+InputGroup::InputGroup(InputGroupOptions options, EventWriter& events, Callbacks callbacks)
+    : options_(std::move(options)),
+      events_(events),
+      callbacks_(std::move(callbacks)),
+      healths_(options_.urls.size()),
+      is_reported_lost_(options_.urls.size()) {
+  if (options_.mode == InputMode::kMerge) {
+    merger_.emplace();
+  } else {
+    switcher_.emplace(healths_, options_.return_mode);
+  }
+}
+
+Result<> InputGroup::open_inputs(EventLoop& loop) {
+  if (Result<> checked = check_options(options_); !checked) return checked;
+  for (const Url& url : options_.urls) {
+    Member& member = members_.emplace_back(*this, members_.size());
+    Result<std::unique_ptr<Input>> input = open_input(url, loop, member);
+    if (!input) return make_error("--input {}: {}", url.to_string(), input.error().message);
+    member.input = std::move(*input);
+  }
+  return {};
+}
+
+void InputGroup::start_before_acceptance(DataRate assumed_rate) {
+  for (Member& member : members_) member.input->start_before_acceptance(assumed_rate);
+}
+
+void InputGroup::start(DataRate declared_rate) {
+  for (Member& member : members_) member.input->start(declared_rate);
+}
+
+void InputGroup::close_inputs() { members_.clear(); }
+
+Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {
+  Instant deadline = kNever;
+  for (size_t index = 0; index < healths_.size() && !is_ending; ++index) {
+    deadline = std::min(deadline, healths_[index].poll(now, get_input_timeout(delay)));
+    report_health(index);
+  }
+  const size_t previous_count = output.size();
+  deadline = std::min(deadline, get_combiner().take_packets(now, delay, is_ending, output));
+  losses_.add_packets(std::span(output).subspan(previous_count));
+  if (const std::optional<InputSwitch> change = switcher_ ? switcher_->take_switch() : std::nullopt)
+    report_switch(*change);
+  if (const uint64_t count = merger_ ? merger_->take_stray_count() : 0; count > 0)
+    losses_.add_discard(count, "the two legs do not carry the same RTP stream; ST 2022-7 needs identical RTP headers");
+  return std::min(deadline, losses_.poll(now));
+}
+
+void InputGroup::select_input(size_t input_index) {
+  if (!switcher_ || healths_.size() < 2) return spdlog::warn("no input can be selected, because there is no backup");
+  spdlog::info("input {} is selected, and is {}", input_index, get_state_name(healths_[input_index].get_state()));
+  switcher_->select_input(input_index);
+}
+
+bool InputGroup::has_healthy_input() const { return std::ranges::any_of(healths_, &InputHealth::is_healthy); }
+
+Instant InputGroup::get_content_time() const {
+  return std::ranges::max_element(healths_, {}, &InputHealth::get_content_time)->get_content_time();
+}
+
+InputGroupStatus InputGroup::get_status() const {
+  InputGroupStatus status{.losses = losses_.get_counters(),
+                          .switch_count = switch_count_,
+                          .leg_skew = merger_ ? merger_->get_skew() : std::nullopt};
+  for (size_t index = 0; index < healths_.size(); ++index)
+    status.inputs.push_back({healths_[index].get_state(), !switcher_ || switcher_->get_active_index() == index});
+  return status;
+}
+
+InputCombiner& InputGroup::get_combiner() {
+  if (switcher_) return *switcher_;
+  return *merger_;
+}
+
+void InputGroup::report_health(size_t input_index) {
+  const InputState state = healths_[input_index].get_state();
+  const bool is_lost = state != InputState::kHealthy && state != InputState::kWaiting;
+  if (is_lost == is_reported_lost_[input_index]) return;
+  is_reported_lost_[input_index] = is_lost;
+  if (is_lost) {
+    spdlog::warn("input {} is lost: {}", input_index, get_state_name(state));
+    events_.write_event("input_lost", {{"input", input_index}, {"reason", get_state_name(state)}});
+  } else {
+    spdlog::info("input {} is restored", input_index);
+    events_.write_event("input_restored", {{"input", input_index}});
+  }
+}
+
+void InputGroup::report_switch(const InputSwitch& change) {
+  ++switch_count_;
+  spdlog::warn("input {} is on the air, after a {}", change.input_index, get_reason_name(change.reason));
+  events_.write_event("input_switched", {{"input", change.input_index}, {"reason", get_reason_name(change.reason)}});
+}
+
+void InputGroup::Member::on_packets(Instant now, InputPackets packets) {
+  for (InputPacket& packet : packets) {
+    if (packet.payload.size() > kMaxPayloadBytes) {
+      group.callbacks_.on_oversized_packet(now, packet.payload.size());
+      continue;
+    }
+    group.healths_[index].add_packet(packet);
+    group.get_combiner().add_packet(now, index, std::move(packet));
+  }
+}
+
+void InputGroup::Member::on_discard(Instant /*now*/, uint64_t count, const std::string& reason) {
+  group.losses_.add_discard(count, reason);
+}
+
+void InputGroup::Member::on_end(Instant now, const Result<>& result) {
+  has_ended = true;
+  if (group.result_) group.result_ = result;
+  if (std::ranges::all_of(group.members_, &Member::has_ended)) return group.callbacks_.on_end(now, group.result_);
+  spdlog::warn("input {} has ended: {}", index, result ? "end of file" : result.error().message);
+}
+
+}  // namespace feedrelay

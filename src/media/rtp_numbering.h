@@ -1,0 +1,34 @@
+// The RTP header fields of a feed's packets. They follow from what the publisher stamped, so that subscribers on
+// different hosts write identical datagrams, which a decoder can merge (SMPTE ST 2022-7).
+#pragma once
+
+#include <optional>
+
+#include "wire/packet.h"
+
+namespace feedrelay {
+
+// The RTP sequence number of packet 0 of `epoch`.
+inline uint16_t get_rtp_sequence_base(EpochId epoch) {
+  return static_cast<uint16_t>(static_cast<uint64_t>(epoch) >> 48);
+}
+
+// RFC 2250's clock of 90 kHz.
+inline uint32_t to_rtp_timestamp(Duration time) {
+  using RtpTicks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
+  const auto microseconds = std::chrono::duration_cast<std::chrono::microseconds>(time);
+  return static_cast<uint32_t>(std::chrono::duration_cast<RtpTicks>(microseconds).count());
+}
+
+class RtpNumbering {
+ public:
+  // Call it in stream order; a packet may be repeated. A gap of the feed is a gap of the numbers.
+  uint16_t assign_sequence(const PacketHeader& header);
+
+ private:
+  std::optional<EpochId> epoch_;
+  uint16_t base_ = 0;
+  uint16_t next_sequence_ = 0;
+};
+
+}  // namespace feedrelay

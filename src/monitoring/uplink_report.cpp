@@ -1,0 +1,42 @@
+#include "monitoring/uplink_report.h"
+
+#include <fmt/format.h>
+
+namespace feedrelay {
+namespace {
+
+bool is_usable(const LinkStatus& link, size_t path_index) {
+  const PathState state = link.paths[path_index].state;
+  return link.is_healthy && state != PathState::kDown && state != PathState::kSmallMtu;
+}
+
+void write_interface(std::span<const LinkStatus> links, std::span<const std::string> interfaces, size_t interface_index,
+                     StatusReport& report) {
+  bool is_healthy = false;
+  uint64_t media_bytes = 0;
+  for (const LinkStatus& link : links) {
+    for (size_t index = interface_index; index < link.paths.size(); index += interfaces.size()) {
+      is_healthy |= is_usable(link, index);
+      media_bytes += link.paths[index].media_bytes;
+    }
+  }
+  const StatusSection section = report.get_root().add_item("uplink", interfaces[interface_index]);
+  section.add_flag("healthy", "Whether a node answers through the interface.", is_healthy);
+  section.add_counter("media_bytes", "Media carried by the current connections, with all headers.", media_bytes);
+  if (!is_healthy) report.add_problem(fmt::format("uplink {} reaches no node", interfaces[interface_index]));
+}
+
+}  // namespace
+
+void write_uplink_status(std::span<const LinkStatus> links, std::span<const std::string> interfaces,
+                         StatusReport& report) {
+  for (size_t index = 0; index < interfaces.size(); ++index) write_interface(links, interfaces, index, report);
+  if (!interfaces.empty()) return;
+  for (const LinkStatus& link : links) {
+    for (size_t index = 0; link.is_healthy && index < link.paths.size(); ++index) {
+      if (!is_usable(link, index)) report.add_problem(fmt::format("path {} to {} is down", index, link.peer));
+    }
+  }
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,145 @@
+#include "media/rtp_merger.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "base/random.h"
+#include "media/rtp_numbering.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Instant kStartTime{1h};
+constexpr Duration kDelay = 2500ms;
+constexpr int kPacketCount = 12'000;  // One per millisecond.
+
+// Leg 1 is `skew` later than leg 0, which may be negative.
+class RtpMergerTest : public testing::TestWithParam<int> {
+ protected:
+  void run_stream() {
+    const std::array<int, 2> lags{std::max(-GetParam(), 0), std::max(GetParam(), 0)};
+    Instant deadline = kNever;
+    for (int time = first_time_; time < kPacketCount + 2000; ++time) {
+      const Instant now = kStartTime + time * 1ms;
+      for (const size_t leg : {1, 0}) {
+        const int index = time - lags[leg];
+        if (index < 0 || index >= kPacketCount || is_lost_(leg == get_early_leg(), index)) continue;
+        InputPacket packet{now, Buffer(8)};
+        std::memcpy(packet.payload.data(), &index, sizeof index);
+        packet.rtp = make_header_(leg == get_early_leg(), index);
+        merger_.add_packet(now, leg, std::move(packet));
+        deadline = now;
+      }
+      if (now < deadline) continue;
+      const size_t previous_count = output_.size();
+      deadline = merger_.take_packets(now, kDelay, false, output_);
+      for (const InputPacket& packet : std::span(output_).subspan(previous_count)) {
+        ASSERT_LE(packet.arrival_time, now);
+        ASSERT_LE(now - packet.arrival_time, get_merge_timeout(kDelay) + 1ms);
+      }
+    }
+  }
+
+  size_t get_early_leg() const { return GetParam() < 0 ? 1 : 0; }
+
+  // Every packet that either leg delivered is in the output once, in order, `lag` after the early leg's time for it.
+  void expect_merged_stream(Duration lag = 0ms) {
+    size_t output_index = 0;
+    uint32_t lost_count = 0;
+    for (int index = first_time_; index < kPacketCount; ++index) {
+      if (is_lost_(true, index) && is_lost_(false, index)) {
+        ++lost_count;
+        continue;
+      }
+      ASSERT_LT(output_index, output_.size());
+      const InputPacket& packet = output_[output_index++];
+      ASSERT_EQ(load_integer<int>(packet.payload.data()), index);
+      ASSERT_EQ(packet.lost_count, std::exchange(lost_count, 0));
+      ASSERT_EQ((packet.arrival_time - kStartTime - lag) / 1ms, index);
+    }
+    EXPECT_EQ(output_index, output_.size());
+  }
+
+  static bool draw_loss(bool is_early, int index, double probability) {
+    return index > 0 && Random(hash_text(std::to_string(index), is_early ? 1 : 2)).draw_fraction() < probability;
+  }
+
+  int first_time_ = 0;
+  std::function<bool(bool is_early, int index)> is_lost_ = [](bool, int) { return false; };
+  std::function<RtpHeader(bool is_early, int index)> make_header_ = [](bool, int index) {
+    return RtpHeader{7, static_cast<uint16_t>(60'000 + index), static_cast<uint32_t>(index)};
+  };
+  RtpMerger merger_;
+  InputPackets output_;
+};
+
+TEST_P(RtpMergerTest, FillsEachLegsLossesFromTheOther) {
+  is_lost_ = [](bool is_early, int index) { return draw_loss(is_early, index, 0.1); };
+  run_stream();
+  expect_merged_stream();
+  EXPECT_EQ(merger_.get_skew(), GetParam() * 1ms);
+  EXPECT_EQ(merger_.take_stray_count(), 0);
+}
+
+TEST_P(RtpMergerTest, KeepsItsTimesWhileTheLegsFailInTurn) {
+  is_lost_ = [](bool is_early, int index) {
+    return (is_early ? index >= 1000 && index < 5000 : index >= 7000 && index < 11'000) || draw_loss(true, index, 0.01);
+  };
+  run_stream();
+  expect_merged_stream();
+}
+
+TEST_P(RtpMergerTest, KeepsItsTimesWhenAnEarlierLegJoins) {
+  is_lost_ = [](bool is_early, int index) { return is_early ? index < 3000 : index >= 8000; };
+  run_stream();
+  expect_merged_stream(std::abs(GetParam()) * 1ms);
+}
+
+TEST_P(RtpMergerTest, FollowsTheEarlyLegOfAStreamThatIsUnderWay) {
+  if (std::abs(GetParam()) > 50) first_time_ = 1000;
+  run_stream();
+  expect_merged_stream();
+  EXPECT_EQ(merger_.take_stray_count(), 0);
+}
+
+TEST_P(RtpMergerTest, FollowsRestartsOfTheSender) {
+  make_header_ = [](bool, int index) {
+    const auto sequence = static_cast<uint16_t>(index < 4000 ? index : index < 8000 ? index - 200 : index + 9000);
+    return RtpHeader{index < 8000 ? 7U : 8U, sequence, static_cast<uint32_t>(index)};
+  };
+  is_lost_ = [](bool is_early, int index) {
+    return is_early && (index % 4000 < 3 || index % 4000 > 3996) && index > 3;
+  };
+  run_stream();
+  expect_merged_stream();
+}
+
+TEST_P(RtpMergerTest, DiscardsALegThatCarriesAnotherStream) {
+  make_header_ = [](bool is_early, int index) { return RtpHeader{is_early ? 7U : 8U, static_cast<uint16_t>(index)}; };
+  run_stream();
+  for (size_t index = 0; index < kPacketCount; ++index) ASSERT_EQ(output_.at(index).rtp->source_id, 7);
+  EXPECT_GT(merger_.take_stray_count(), kPacketCount / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(SkewMs, RtpMergerTest, testing::Values(0, 3, 50, -50, 450, -450));
+
+EpochId make_epoch_with_base(uint16_t base) { return EpochId{uint64_t{base} << 48 | 1}; }
+
+TEST(RtpNumbering, DoesNotDependOnWhereASubscriberStarts) {
+  RtpNumbering first;
+  EXPECT_EQ(first.assign_sequence({make_epoch_with_base(65'530), 3}), 65'533);
+  EXPECT_EQ(first.assign_sequence({make_epoch_with_base(65'530), 10}), 4);
+  EXPECT_EQ(first.assign_sequence({make_epoch_with_base(9), 0}), 9);
+  EXPECT_EQ(RtpNumbering().assign_sequence({make_epoch_with_base(9), 0}), 9);
+}
+
+TEST(RtpNumbering, NeverStepsBackAtANewEpoch) {
+  RtpNumbering numbering;
+  EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(500), 20}), 520);
+  EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(100), 0}), 521);
+  EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(100), 1}), 522);
+}
+
+}  // namespace
+}  // namespace feedrelay
