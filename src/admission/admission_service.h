@@ -77,16 +77,12 @@ class SubscriberHost : public AdmissionHost {
   virtual void start_handshake(Instant now, PeerId edge) = 0;
   // No remove_peer follows.
   virtual void disconnect(PeerId peer) = 0;
-  // False while the edge's probes are overdue, or after it has failed to deliver the feed.
+  // False while the edge's link is down or impaired, or has recently failed to deliver the feed.
   virtual bool is_healthy(Instant now, PeerId edge) const = 0;
-  // When the edge becomes unhealthy if it stays silent. kNever while none of its messages is overdue.
-  virtual Instant get_failure_time(Instant now, PeerId edge) const = 0;
   // The network's delay, or a default until an edge has told it.
   virtual Duration get_delay() const = 0;
-  // The time until the slot of the oldest missing packet, or 0 in a gap.
-  virtual Duration get_margin() const = 0;
-  // True while the connected edges answer, but their links deliver too little.
-  virtual bool is_starved() const = 0;
+  // True while packets are overdue, and no connected edge offers them over a healthy link.
+  virtual bool needs_candidates() const = 0;
   virtual void report_verdict(Instant now, const Verdict& verdict) = 0;
 };
 
@@ -94,17 +90,17 @@ class SubscriberHost : public AdmissionHost {
 class EdgeSelector : public AdmissionService {
  public:
   // Connected edges that have admitted the subscription or are expected to, best first. Empty until it is accepted.
-  // The subscriber pulls from the first healthy one, and from a second one while packets are overdue or during a move.
-  // Any call other than set_pulling may change the list and disconnect an edge, also one that is being pulled from.
+  // The first has the primary claim. Any call other than set_sources may change the list and disconnect an edge.
   virtual std::span<const PeerId> get_edges() const = 0;
   // Empty unless the primary edge has suspended the subscription. The selector keeps the claim, and moves it to an edge
   // with room if there is one.
   virtual std::string_view get_suspension_reason() const = 0;
-  // The subscriber has started or stopped pulling from `edge`; the selector claims or releases capacity there.
-  virtual void set_pulling(Instant now, PeerId edge, bool is_pulling) = 0;
+  // The subscriber now takes the feed from `current`, and the rest of a handover from `previous`. The selector claims
+  // capacity there.
+  virtual void set_sources(Instant now, std::optional<PeerId> current, std::optional<PeerId> previous) = 0;
   // `peer` has answered a probe, or the first datagram of a dial.
   virtual void mark_reachable(Instant now, PeerId peer) = 0;
-  // The health of an edge has changed, whether its messages are overdue, or whether the subscriber is starved.
+  // The health of an edge has changed, or whether the subscriber needs candidates.
   virtual void review_edges(Instant now) = 0;
 };
 

@@ -12,9 +12,10 @@ namespace feedrelay {
 // A node that has sent its cookie is up. If its handshake is slow, it is busy, and so are the others.
 inline constexpr Duration kCookieHedgeDelay = 300ms;
 
-// True if the peer has refused this end's certificate.
+// True if the peer has refused this end's certificate or protocol version.
 constexpr bool is_rejection(CloseReason reason) {
-  return reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked;
+  return reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked ||
+         reason == CloseReason::kVersionMismatch;
 }
 
 class DirectoryClient {

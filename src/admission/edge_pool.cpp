@@ -59,7 +59,6 @@ void EdgePool::move_to_front(EdgeSession& session) { std::rotate(sessions_.data(
 
 void EdgePool::add_candidates(std::vector<NodeContact> edges) {
   for (auto edge = edges.rbegin(); edge != edges.rend(); ++edge) {
-    for (EdgeSession& session : sessions_) session.is_recommended |= session.contact.name == edge->name;
     if (edge->addresses.empty() || edge->addresses.size() > kMaxPaths || has_session(edge->name)) continue;
     std::erase_if(candidates_, [&](const Candidate& candidate) { return candidate.contact.name == edge->name; });
     candidates_.insert(candidates_.begin(), {std::move(*edge)});
@@ -117,7 +116,7 @@ void EdgePool::cancel_dials(Instant now) {
     EdgeSession& session = sessions_[index];
     if (session.is_connected) continue;
     std::vector<NodeContact> live_edges;
-    if (session.stage == DialStage::kReachable || session.is_recommended) live_edges.push_back(session.contact);
+    if (session.stage == DialStage::kReachable) live_edges.push_back(session.contact);
     close_session(now, session);
     add_candidates(std::move(live_edges));
   }
@@ -179,9 +178,6 @@ void EdgePool::add_peer(Instant now, EdgeSession& session) {
 
 bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, Random& random) {
   if (reply.sequence != session.sequence) return false;
-  // If this edge was silent too, the primary edge is probably about to return as well.
-  const bool is_late = now - std::min(now, session.unanswered_since) > get_retransmit_delay(get_min_round_trip(), 1);
-  session.probe_end_time = std::min(session.probe_end_time, now + (is_late ? kResumeSpread : 0ms));
   // A sample that includes a retransmission is too long, and the next one corrects it. Without such samples the
   // estimate could never exceed the retransmission delay, and the subscribers of a slow edge would all dial others.
   // The length of an outage is no sample.
@@ -190,7 +186,6 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
     min_round_trip_ = std::min(min_round_trip_, sample);
     round_trip_ = sample < round_trip_ ? sample : round_trip_ + (std::min<Duration>(sample, 1s) - round_trip_) / 4;
   }
-  session.reply_time = now;
   session.unanswered_since = kNever;
   session.unanswered_count = 0;
   session.is_confirmed = true;
@@ -198,8 +193,6 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.has_seen_ticket = !ticket_.empty();
   session.denial = reply.denial;
   session.prefers_move = reply.prefers_move;
-  session.has_gateway = reply.has_gateway;
-  session.is_draining = reply.is_draining;
   session.is_saturated = reply.is_saturated;
   if (session.kind >= ClaimKind::kMove && reply.denial == Denial::kNone) suspension_ = reply.suspension;
   const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
@@ -231,11 +224,6 @@ bool EdgePool::has_spare_time() const {
   return host_.get_delay() >= std::max<Duration>(kAmpleDelay, kAmpleRoundTripCount * get_min_round_trip());
 }
 
-// Edges that are short of CPU time deliver too little as well, and handshakes would make that worse.
-bool EdgePool::is_starved() const {
-  return host_.is_starved() && std::ranges::none_of(sessions_, &EdgeSession::is_saturated);
-}
-
 void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternatives) {
   RetryBudget& budget = get_retry_budget(now, session.contact.name);
   // A failover must not wait for the budget that the repetitions of an earlier claim have used.
@@ -252,8 +240,7 @@ void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternat
   if (!session.has_seen_ticket) claim.ticket = ticket_;
   const Buffer message = encode_message(claim);
   // A start or a failover waits for this message, so one lost datagram must not cost a retransmission delay.
-  const bool is_urgent = (session.is_probed || (!session.is_confirmed && session.kind == ClaimKind::kPrimary)) &&
-                         session.unanswered_count < 2;
+  const bool is_urgent = !session.is_confirmed && session.kind == ClaimKind::kPrimary && session.unanswered_count < 2;
   for (int copy = 0; copy < (is_urgent ? 2 : 1); ++copy) host_.send_message(session.peer, message);
   session.unanswered_since = std::min(session.unanswered_since, now);
   const uint32_t send_count = ++session.unanswered_count;

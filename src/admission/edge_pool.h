@@ -13,9 +13,6 @@
 
 namespace feedrelay {
 
-// After a common stall or cut, edges are heard again within about this time of each other.
-inline constexpr Duration kResumeSpread = 60ms;
-
 enum class DialStage : uint8_t { kProbing, kReachable, kHandshake };
 
 struct EdgeSession {
@@ -23,13 +20,10 @@ struct EdgeSession {
   PeerId peer{};
   Instant dial_time;  // When `stage` began.
   DialStage stage = DialStage::kHandshake;
-  bool is_recommended = false;  // Since the dial, another node has named this edge as one with room.
   bool is_connected = false;
   bool is_healthy = false;  // As the host said at the last review.
-  bool is_pulled = false;
-  bool is_probed = false;           // The primary edge has failed, and this one has not answered since.
-  bool is_silent = false;           // Its claims time out. The edge may have restarted, so it may be dialled again.
-  Instant probe_end_time = kNever;  // When its answer counts.
+  bool is_pulled = false;   // It has an assignment.
+  bool is_silent = false;   // Its claims time out. The edge may have restarted, so it may be dialled again.
 
   ClaimKind kind = ClaimKind::kStandby;
   uint32_t sequence = 0;       // Changes with the contents of the claim.
@@ -37,19 +31,16 @@ struct EdgeSession {
   bool is_confirmed = false;
   bool has_seen_ticket = false;
   Instant send_time = kNever;
-  Instant reply_time = kLongAgo;
   Instant unanswered_since = kNever;
   uint32_t unanswered_count = 0;
 
   // From the last reply.
   Denial denial = Denial::kNone;
   bool prefers_move = false;
-  bool has_gateway = true;
-  bool is_draining = false;
   bool is_saturated = false;
 
   bool is_reachable() const { return stage == DialStage::kReachable; }
-  bool is_usable() const { return is_connected && is_healthy && !is_silent && !is_probed && denial == Denial::kNone; }
+  bool is_usable() const { return is_connected && is_healthy && !is_silent && denial == Denial::kNone; }
   bool is_preferred() const { return is_usable() && !prefers_move && unanswered_count <= 3; }
   // Makes the claim due at `now` if `new_kind` differs.
   void set_kind(Instant now, ClaimKind new_kind);
@@ -117,8 +108,6 @@ class EdgePool {
   Duration get_response_timeout() const;
   // True if a failover may spend delay to save the edges' CPU time.
   bool has_spare_time() const;
-  // True if the connected edges deliver too little, and another one may do better.
-  bool is_starved() const;
 
  private:
   struct Candidate {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "admission/directory_client.h"
 #include "admission/edge_pool.h"
-#include "admission/search_pace.h"
 #include "admission/wakeup.h"
 
 namespace feedrelay {
@@ -17,17 +17,11 @@ class EdgeSearch {
 
   // Before the acceptance.
   void search_first_edge(Instant now);
-  void hasten_dial(Instant now) { search_time_ = now; }
-  void end_first_search() { search_time_ = kNever; }
-
-  // While no edge is usable, or the subscription is starved.
-  void search_primary(Instant now);
-  void end_primary_search(Instant now);
-  // While only the primary edge is usable.
+  // While no connected edge can deliver.
+  void search_source(Instant now);
+  // While only the primary edge can.
   void search_standby(Instant now);
-  void end_standby_search();
-  // While the connected edges work, and lack the feed.
-  void search_in_blackout(Instant now);
+  void end_search(Instant now);
 
   // The edge of `session` has answered its probe.
   void mark_reachable(Instant now, EdgeSession& session);
@@ -38,26 +32,34 @@ class EdgeSearch {
   void postpone_request(Instant now, const Verdict& verdict);
 
  private:
+  // Recent handshakes that have not ended a search for good. If the subscriber's own link is at fault, none will.
+  struct Attempts {
+    uint32_t count = 0;
+    Instant expiry = kLongAgo;
+  };
+
+  // Returns how long to wait before the next attempt.
+  Duration count_attempt(Instant now, Attempts& attempts) const;
   bool is_dial_overdue(Instant now, const EdgeSession& session) const;
-  bool close_overdue_dial(Instant now);
-  bool close_spare_connection(Instant now);
+  // Returns false if all sessions are still of use.
+  bool make_room(Instant now, size_t max_session_count);
   bool dial_edge(Instant now, bool includes_failed);
-  void dial_with_backoff(Instant now, Duration delay, Duration max_delay, Duration first_delay = 0ms);
-  bool start_handshakes(Instant now);
-  void probe_candidates(Instant now);
+  void start_handshakes(Instant now);
+  void end_source_search(Instant now);
 
   EdgePool& pool_;
   DirectoryClient& directory_;
   const SubscriberHost& host_;
   Wakeup& wakeup_;
   Random& random_;
-  SearchPace pace_;
   Instant request_time_ = kLongAgo;  // The directory is not asked again before this.
   uint32_t request_count_ = 0;
-  Instant search_time_ = kNever;  // When to dial the next candidate.
-  Instant last_search_time_ = kLongAgo;
-  uint32_t search_count_ = 0;
-  bool has_dialled_standby_ = false;  // Since the subscription last had a standby.
+  Instant dial_time_ = kNever;  // Of the first edge or the standby.
+  Instant source_search_start_ = kNever;
+  Instant rotation_time_ = kLongAgo;
+  Instant handshake_time_ = kLongAgo;  // No probe continues before this.
+  Attempts source_attempts_;
+  Attempts standby_attempts_;
 };
 
 }  // namespace feedrelay

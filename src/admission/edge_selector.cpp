@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "admission/directory_client.h"
-#include "admission/edge_failover.h"
 #include "admission/edge_search.h"
 
 namespace feedrelay {
@@ -16,6 +15,7 @@ constexpr Duration kAnswerTimeout = 1500ms;
 constexpr Duration kQueueTimeout = 25s;
 
 std::string get_rejection_reason(CloseReason reason) {
+  if (reason == CloseReason::kVersionMismatch) return "protocol_version_mismatch";
   if (reason == CloseReason::kExpired) return "certificate_expired";
   return reason == CloseReason::kRevoked ? "certificate_revoked" : "untrusted";
 }
@@ -67,15 +67,14 @@ class Selector final : public EdgeSelector {
 
   std::string_view get_suspension_reason() const override { return get_reason_name(pool_.get_suspension()); }
 
-  void set_pulling(Instant now, PeerId edge, bool is_pulling) override {
-    EdgeSession* session = pool_.find_session(edge);
-    if (session == nullptr || session->is_pulled == is_pulling) return;
-    session->is_pulled = is_pulling;
+  void set_sources(Instant now, std::optional<PeerId> current, std::optional<PeerId> previous) override {
+    for (EdgeSession& session : pool_.get_sessions())
+      session.is_pulled = session.peer == current || session.peer == previous;
+    EdgeSession* session = current && current != source_ ? pool_.find_session(*current) : nullptr;
+    source_ = current;
+    if (session != nullptr) pool_.move_to_front(*session);
     // The claim must precede the pull. The rest waits for poll, since the caller may be iterating over get_edges().
-    if (pool_.is_accepted()) failover_.assign_claims(now);
-    // The reason may be that the primary edge drains, and that its notice was lost.
-    EdgeSession& primary = pool_.get_sessions()[0];
-    if (is_pulling && session != &primary && primary.unanswered_count == 0) primary.send_time = now;
+    assign_claims(now);
     pool_.send_claims(now, needs_alternatives_);
     wakeup_.deadline = now;
   }
@@ -122,7 +121,7 @@ class Selector final : public EdgeSelector {
       pool_.move_to_front(session);
       pool_.mark_accepted();
       report_verdict(now, {});
-      search_.end_first_search();
+      search_.end_search(now);
     } else if (is_regional(denial) || is_overload(denial)) {
       // The room has gone since the directory answered, and handshakes with its other edges would only add to the load.
       // The directory queues or refuses this request.
@@ -132,7 +131,7 @@ class Selector final : public EdgeSelector {
       // The reason holds for this edge only.
       edge_denial_ = Denial::kCapacityUnconfirmed;
       pool_.close_session(now, session);
-      search_.hasten_dial(now);
+      search_.add_candidates(now, {});
     }
   }
 
@@ -143,7 +142,7 @@ class Selector final : public EdgeSelector {
       directory_.close();
       return pool_.clear();
     }
-    failover_.review_sessions(now);
+    review_health(now);
     if (pool_.is_accepted()) {
       maintain_subscription(now);
     } else {
@@ -185,30 +184,78 @@ class Selector final : public EdgeSelector {
     wakeup_.schedule(verdict_deadline_);
   }
 
-  void maintain_subscription(Instant now) {
-    failover_.choose_primary(now);
-    failover_.assign_claims(now);
+  // A claim tells a restarted edge from one that lacks the feed, and renews a lease that an outage has ended.
+  void review_health(Instant now) {
+    for (EdgeSession& session : pool_.get_sessions()) {
+      const bool is_healthy = session.is_connected && host_.is_healthy(now, session.peer);
+      if (std::exchange(session.is_healthy, is_healthy) != is_healthy && session.is_connected) session.send_time = now;
+    }
+    pool_.review_silence(now);
+  }
+
+  void assign_claims(Instant now) {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
-    const bool has_primary = failover_.has_primary(now);
-    const bool is_starved = pool_.is_starved();
-    if (has_primary && sessions[0].is_confirmed && !is_starved) search_.end_primary_search(now);
-    const EdgeSession* standby = has_primary ? pool_.find_session(1, &EdgeSession::is_preferred) : nullptr;
+    for (EdgeSession& session : sessions) {
+      if (&session == sessions.data()) {
+        session.set_kind(now, ClaimKind::kPrimary);
+      } else if (session.kind != ClaimKind::kMove || !session.is_usable()) {
+        session.set_kind(now, session.is_pulled ? ClaimKind::kRepair : ClaimKind::kStandby);
+      }
+    }
+  }
+
+  // The range scheduler leaves an edge that fails to deliver. This leaves one that refuses or asks for a move.
+  void follow_replies(Instant now) {
+    std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    EdgeSession* best = pool_.find_session(1, &EdgeSession::is_preferred);
+    const bool is_suspended = pool_.get_suspension() != Denial::kNone;
+    if (sessions.empty()) return;
+    if (!sessions[0].is_connected || sessions[0].denial != Denial::kNone || (is_suspended && sessions[0].is_silent)) {
+      if (best == nullptr) best = pool_.find_session(1, &EdgeSession::is_usable);
+      if (best != nullptr) pool_.move_to_front(*best);
+    } else if (sessions[0].prefers_move && best != nullptr &&
+               std::ranges::count(sessions, ClaimKind::kMove, &EdgeSession::kind) == 0) {
+      best->set_kind(now, ClaimKind::kMove);
+    }
+  }
+
+  void maintain_subscription(Instant now) {
+    std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    // The next edge may refuse too, so the search goes on until one has accepted.
+    const bool is_refused = sessions.empty() || !sessions[0].is_connected || sessions[0].denial != Denial::kNone;
+    lacks_primary_ = is_refused || (lacks_primary_ && !sessions[0].is_confirmed);
+    follow_replies(now);
+    assign_claims(now);
+    const bool has_usable_edge = std::ranges::any_of(sessions, &EdgeSession::is_usable);
+    // Edges that are short of CPU time deliver too little as well, and handshakes would make that worse.
+    const bool is_saturated = std::ranges::any_of(sessions, [](const EdgeSession& session) {
+      return session.is_saturated && session.unanswered_count < 2 && session.denial == Denial::kNone;
+    });
+    const bool is_served = !lacks_primary_ && (!sessions[0].is_silent || has_usable_edge);
+    const EdgeSession* standby = pool_.find_session(1, &EdgeSession::is_preferred);
     const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
-    const bool lacks_candidates = has_primary && has_lost_standby && !pool_.has_candidate(now, false);
-    if (lacks_candidates && sessions[0].unanswered_count == 0) sessions[0].send_time = now;
-    if (is_starved || (!has_primary && !failover_.is_blackout_possible(now))) {
-      search_.search_primary(now);
-    } else if (standby != nullptr) {
-      search_.end_standby_search();
-      if (sessions[0].is_confirmed && standby->is_confirmed) failover_.close_surplus_sessions(now, standby->peer);
-    } else if (has_primary) {
+    if (has_lost_standby && has_usable_edge && !pool_.has_candidate(now, false) && sessions[0].unanswered_count == 0)
+      sessions[0].send_time = now;
+    if (!is_served || (host_.needs_candidates() && !is_saturated)) {
+      search_.search_source(now);
+      search_end_ = now + host_.get_delay();
+    } else if (standby == nullptr) {
       search_.search_standby(now);
     } else {
-      search_.search_in_blackout(now);
+      search_.end_search(now);
+      const auto is_surplus = [peer = standby->peer](const EdgeSession& session) {
+        return session.peer != peer && !session.is_pulled && session.kind != ClaimKind::kMove;
+      };
+      // The edges that a search has found stay until they have been tested.
+      if (now < search_end_) wakeup_.schedule(search_end_);
+      const bool is_settled =
+          now >= search_end_ && sessions[0].is_usable() && sessions[0].is_confirmed && standby->is_confirmed;
+      while (EdgeSession* session = is_settled ? pool_.find_session(1, is_surplus) : nullptr)
+        pool_.close_session(now, *session);
     }
     for (const EdgeSession& session : sessions) {
-      const bool is_listed = (session.denial == Denial::kNone && !session.is_probed) || &session == sessions.data();
-      if (session.is_connected && is_listed) edges_.push_back(session.peer);
+      if (session.is_connected && (session.denial == Denial::kNone || &session == sessions.data()))
+        edges_.push_back(session.peer);
     }
   }
 
@@ -218,11 +265,13 @@ class Selector final : public EdgeSelector {
   EdgePool pool_;
   Wakeup wakeup_;
   EdgeSearch search_{pool_, directory_, host_, wakeup_, random_};
-  EdgeFailover failover_{pool_, host_, wakeup_};
   std::vector<PeerId> edges_;
+  std::optional<PeerId> source_;
+  Instant search_end_ = kLongAgo;
   std::optional<Verdict> verdict_;
   Denial edge_denial_ = Denial::kNone;  // The last one before acceptance.
   bool is_finished_ = false;
+  bool lacks_primary_ = false;
   bool needs_alternatives_ = false;
   Instant verdict_deadline_ = kNever;
 };

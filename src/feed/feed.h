@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <string>
@@ -14,9 +15,15 @@ namespace feedrelay {
 
 // What a node and its downstream peers request of a feed.
 struct Demand {
-  Instant first_slot = kNever;  // Every packet from this slot on.
-  Duration reserve{};           // The longest one-way delay from this node to a subscriber.
+  Instant first_slot = kNever;   // Every packet from this slot on.
+  Duration reserve{};            // The longest one-way delay from this node to a subscriber.
+  Instant query_end = kLongAgo;  // Until then, a peer waits for an offer.
 };
+
+constexpr Demand merge_demands(const Demand& left, const Demand& right) {
+  return {std::min(left.first_slot, right.first_slot), std::max(left.reserve, right.reserve),
+          std::max(left.query_end, right.query_end)};
+}
 
 struct FeedCounters {
   uint64_t received_packets = 0;
@@ -36,6 +43,8 @@ class Feed {
   const FeedCounters& get_counters() const { return counters_; }
   // Changes with every new packet.
   uint64_t get_version() const { return counters_.received_packets; }
+  const Offer& get_offer() const { return offer_; }
+  uint64_t get_offer_version() const { return offer_version_; }
   // In order of discovery. Only merge_epoch and expire invalidate epochs.
   const EpochList& get_epochs() const { return epochs_; }
   Epoch* find_epoch(EpochId id) const;
@@ -48,6 +57,10 @@ class Feed {
   Duration get_arrival_margin() const;
   DataRate get_wire_rate() const;
 
+  void set_offer(const Offer& offer) {
+    offer_version_ += offer == offer_ ? 0 : 1;
+    offer_ = offer;
+  }
   void set_parameters(const FeedParameters& parameters);
   // As set_parameters, but a feed that has epochs approaches the new delay through slew_delay. A step would expire
   // packets before their release, or make expired ones seem missing.
@@ -67,8 +80,6 @@ class Feed {
   void expire(Instant now);
 
   Demand demand;
-  std::vector<NodeKey> requesters;       // The union of the path vectors of the downstream pulls.
-  std::vector<NodeKey> live_requesters;  // The gateways that have a live pull at this node.
   // While `logs_arrivals` is set, insert appends each new packet to `arrivals`, for the owner to take.
   bool logs_arrivals = false;
   std::vector<PacketRef> arrivals;
@@ -80,6 +91,8 @@ class Feed {
   Instant slew_time_ = kLongAgo;  // Of the last call of slew_delay.
   EpochList epochs_;
   FeedCounters counters_;
+  Offer offer_;
+  uint64_t offer_version_ = 0;
 };
 
 }  // namespace feedrelay

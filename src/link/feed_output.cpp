@@ -28,24 +28,6 @@ FeedOutput::~FeedOutput() {
 
 void FeedOutput::remove_reader(const SendStream& stream) {
   std::erase_if(readers_, [&](const Reader& reader) { return reader.stream == &stream; });
-  if (!stream.get_path_vector().empty()) update_requesters();
-}
-
-void FeedOutput::update_requesters() {
-  std::vector<NodeKey>& requesters = feed_.requesters;
-  requesters.clear();
-  feed_.live_requesters.clear();
-  for (const Reader& reader : readers_) {
-    const std::vector<NodeKey>& keys = reader.stream->get_path_vector();
-    if (reader.stream->is_live() && !keys.empty()) feed_.live_requesters.push_back(keys.front());
-  }
-  for (size_t distance = 0; distance < kMaxPathVectorSize; ++distance) {
-    for (const Reader& reader : readers_) {
-      const std::vector<NodeKey>& keys = reader.stream->get_path_vector();
-      if (distance < keys.size() && std::count(requesters.begin(), requesters.end(), keys[distance]) == 0)
-        requesters.push_back(keys[distance]);
-    }
-  }
 }
 
 const FeedOutput::Summary& FeedOutput::get_summary(Instant now) {

@@ -38,8 +38,6 @@ class FeedOutput {
   const std::vector<Reader>& get_readers() const { return readers_; }
   void add_reader(const Reader& reader) { readers_.push_back(reader); }
   void remove_reader(const SendStream& stream);
-  // Call it when the path vector of a stream has changed.
-  void update_requesters();
   const Summary& get_summary(Instant now);
 
   // True if advance returns true at every tick, even without packets. The links then need no timers of their own.
@@ -51,6 +49,8 @@ class FeedOutput {
   uint64_t get_batch_count() const { return batch_count_; }
   // When advance has to be called again, unless packets arrive before.
   Instant get_deadline() const { return std::min(deadline_, tick_time_); }
+
+  Demand demand;  // Of this worker's streams, as the scheduler has last passed it on.
 
  private:
   struct BatchRule {

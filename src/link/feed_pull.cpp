@@ -11,16 +11,6 @@ namespace {
 // At six bytes each, these fit one message together with the other fields.
 constexpr size_t kMaxMissingRanges = 160;
 
-// The margin of a standby does not show this if it lacks, or cannot rule out, packets that are about to expire.
-bool is_news(const Feed& feed, const EpochProgress& standby) {
-  const Epoch* epoch = feed.find_epoch(standby.info.id);
-  if (epoch == nullptr) return !standby.settled.is_empty();
-  std::vector<SequenceRange> missing;
-  if (!standby.settled.is_empty()) epoch->get_ring().collect_missing(standby.settled, 1, missing);
-  return !missing.empty() ||
-         standby.info.heartbeat > epoch->get_info().heartbeat + get_failure_timeout(feed.get_parameters().delay);
-}
-
 std::vector<SequenceRange> find_missing(const Epoch& epoch, const EpochProgress& progress, Instant reachable_slot) {
   const PacketRing& ring = epoch.get_ring();
   SequenceRange range = progress.settled;
@@ -56,42 +46,96 @@ void set_missing_ranges(FeedRequest& request, EpochId epoch, const std::vector<S
 
 }  // namespace
 
-void FeedPull::set_mode(PullMode mode) {
-  mode_ = mode;
-  is_sent_ = is_answered_ = false;
+void FeedPull::restart(Instant now) {
+  start_time_ = now;
+  is_answered_ = false;
+  check_ = {};
+  backlog_ = 0s;
 }
 
-void FeedPull::forget_upstream() {
-  set_mode(mode_);
-  upstream_missing_slot_.reset();
-  has_news_ = false;
+void FeedPull::set_pull(Instant now, const Pull& pull, uint32_t number) {
+  const Pull previous = std::exchange(pull_, pull);
+  const bool adds_packets =
+      pull.end > previous.end || (pull.begin < previous.begin && feed_->get_first_missing_slot(now) < previous.begin);
+  if (pull.mode == previous.mode && !adds_packets) return;
+  number_ = number;
+  restart(now);
 }
 
-std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
-                                                    bool is_renewing, const LinkContext& link) {
-  const bool is_first_answer = !std::exchange(is_answered_, progress.mode == mode_);
-  upstream_missing_slot_ = send_time + std::clamp<Duration>(progress.margin, -1h, 1h);
-  has_news_ = progress.mode == PullMode::kStandby &&
-              std::any_of(progress.epochs.begin(), progress.epochs.end(),
-                          [&](const EpochProgress& entry) { return is_news(*feed_, entry); });
-  // Packets of an epoch that only the standby knows would not come, and must not count as progress.
-  if (!is_live()) return is_renewing ? std::optional(build_request(now, link)) : std::nullopt;
+void FeedPull::forget_upstream(Instant now) {
+  offer_.reset();
+  restart(now);
+}
+
+bool FeedPull::set_offer(Instant send_time, const Offer& offer) {
+  // A slower path delivers older offers.
+  if (offer_ && send_time < offer_time_) return false;
+  offer_time_ = send_time;
+  const bool is_news = offer_ != offer;
+  offer_ = offer;
+  return is_news;
+}
+
+bool FeedPull::has_backlog() const {
+  return is_live() && backlog_ > get_failure_timeout(feed_->get_parameters().delay);
+}
+
+bool FeedPull::is_failing(Instant now, Duration round_trip, Duration progress_interval) const {
+  // At 5% loss, four repairs in a row fail for one packet in three million.
+  const Duration repair_timeout =
+      std::max(std::min(4 * (round_trip + 2 * progress_interval), feed_->get_parameters().delay / 3),
+               2 * round_trip + progress_interval);
+  const Duration tolerance = get_failure_timeout(feed_->get_parameters().delay);
+  return is_live() && (is_answered_ ? check_.is_failing(tolerance, std::max(repair_timeout, tolerance))
+                                    : now - start_time_ > 2 * round_trip + tolerance);
+}
+
+void FeedPull::check_rate(size_t missing_count, const LinkContext& link) {
+  const DataRate rate = feed_->get_wire_rate();
+  const Epoch* epoch = feed_->find_newest_epoch();
+  const double packet_bytes =
+      epoch != nullptr && !epoch->get_ring().is_empty() ? epoch->get_mean_wire_size() : kFullPacketBytes;
+  // The upstream sends the earliest slots first, so a feed may wait while the others on its link catch up.
+  const Duration delivered = std::max(
+      rate.get_duration(static_cast<double>(std::exchange(received_bytes_, 0))),
+      std::max(link.demand, rate)
+          .get_duration(static_cast<double>(link.media_bytes - std::exchange(checked_bytes_, link.media_bytes))));
+  check_.add_rate_sample(
+      link.active_time - std::exchange(checked_time_, link.active_time), delivered,
+      backlog_ + link.queue_delay + rate.get_duration(static_cast<double>(missing_count) * packet_bytes));
+}
+
+std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgress& progress, bool is_renewing,
+                                                    const LinkContext& link) {
+  const bool is_first_answer = !is_answered_ && progress.pull_number == number_;
+  is_answered_ |= is_first_answer;
+  if (is_first_answer) checked_time_ = link.active_time;
+  if (!is_live()) return is_renewing ? std::optional(build_request(now)) : std::nullopt;
+  backlog_ = std::chrono::milliseconds(progress.backlog_ms);
 
   bool needs_request = is_first_answer || is_renewing;
   for (const EpochProgress& entry : progress.epochs) {
     merge_epoch(now, entry.info, link);
     needs_request |= !entry.info.keys.empty();
   }
-  std::optional<FeedRequest> request = needs_request ? std::optional(build_request(now, link)) : std::nullopt;
+  // This message describes an earlier pull.
+  if (!is_answered_) return is_renewing ? std::optional(build_keepalive(now, link)) : std::nullopt;
+  std::optional<FeedRequest> request = needs_request ? std::optional(build_request(now)) : std::nullopt;
+  size_t missing_count = 0;
   for (const EpochProgress& entry : progress.epochs) {
     const Epoch* epoch = feed_->find_epoch(entry.info.id);
     if (epoch == nullptr) continue;
     std::vector<SequenceRange> missing = find_missing(*epoch, entry, now + link.round_trip / 2 + 1ms);
+    // Behind a backlog, holes wait for their turn.
+    if (epoch == feed_->find_newest_epoch())
+      check_.add_loss_sample(link.active_time, has_backlog() ? std::span<const SequenceRange>{} : missing);
+    for (const SequenceRange range : missing) missing_count += std::min(range.get_size(), PacketRing::kMaxSpan);
     limit_ranges(now, missing, kMaxMissingRanges / progress.epochs.size(), link.round_trip);
     if (missing.empty()) continue;
-    if (!request) request = build_request(now, link);
+    if (!request) request = build_request(now);
     set_missing_ranges(*request, entry.info.id, missing, link.environment);
   }
+  check_rate(missing_count, link);
   return request;
 }
 
@@ -124,8 +168,8 @@ void FeedPull::merge_epoch(Instant now, EpochInfo info, const LinkContext& link)
 }
 
 FeedRequest FeedPull::build_keepalive(Instant now, const LinkContext& link) {
-  FeedRequest request = build_request(now, link);
-  if (std::exchange(is_sent_, true) || !is_live()) return request;
+  FeedRequest request = build_request(now);
+  if (is_answered_ || !is_live()) return request;
   // The holes that another upstream has left would otherwise wait a round trip for this one's first progress message.
   const Instant first_slot = now + std::max<Duration>(request.margin, link.round_trip + 3ms);
   for (const auto& epoch : feed_->get_epochs()) {
@@ -137,26 +181,27 @@ FeedRequest FeedPull::build_keepalive(Instant now, const LinkContext& link) {
   return request;
 }
 
-FeedRequest FeedPull::build_request(Instant now, const LinkContext& link) const {
+FeedRequest FeedPull::build_request(Instant now) const {
   const Feed& feed = *feed_;
-  // Gateways without a route may pull from each other, and would add their link's delay to the reserve each time.
-  const Epoch* newest = feed.find_newest_epoch();
-  const Duration timeout = get_failure_timeout(feed.get_parameters().delay);
-  const bool is_stalled =
-      link.own_key && (newest == nullptr || newest->get_last_slot() + 2 * timeout < now + newest->get_arrival_margin());
-  FeedRequest request{.feed = feed.get_name(),
-                      .mode = mode_,
-                      .margin = feed.get_first_missing_slot(now) - now,
-                      .reserve = is_stalled ? 0s : feed.demand.reserve};
-  for (const auto& epoch : feed.get_epochs()) {
-    request.epochs.push_back({epoch->get_id(), epoch->get_ring().get_span().end,
-                              epoch->get_timestamp(now + request.margin), epoch->get_key_end()});
+  FeedRequest request{.feed = feed.get_name(), .mode = pull_.mode, .pull_number = number_};
+  if (!is_live()) {
+    // Only a node that needs the packets renews a query, so one that runs in a cycle ends.
+    request.margin = feed.demand.first_slot != kNever ? 2 * feed.get_parameters().delay : feed.demand.query_end - now;
+    return request;
   }
-  if (!link.own_key) return request;
-  request.path_vector.push_back(*link.own_key);
-  // Standby pulls form cycles, in which a key would keep circulating after its gateway has stopped waiting.
-  for (const NodeKey key : is_live() ? feed.requesters : feed.live_requesters) {
-    if (key != link.own_key && request.path_vector.size() < kMaxPathVectorSize) request.path_vector.push_back(key);
+  const Instant first_slot = feed.get_first_missing_slot(std::max(now, pull_.begin));
+  request.margin = first_slot - now;
+  request.reserve = feed.demand.reserve;
+  if (pull_.end != kNever) request.span = pull_.end - first_slot;
+  for (const auto& epoch : feed.get_epochs()) {
+    const PacketRing& ring = epoch->get_ring();
+    const WallTime first_timestamp = epoch->get_timestamp(first_slot);
+    const Packet* before = ring.find_last_before(first_timestamp);
+    request.epochs.push_back({.id = epoch->get_id(),
+                              .received_end = ring.get_span().end,
+                              .missing_timestamp = first_timestamp,
+                              .key_end = epoch->get_key_end(),
+                              .next_held = ring.find_held(before != nullptr ? before->get_header().sequence + 1 : 0)});
   }
   return request;
 }

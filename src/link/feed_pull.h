@@ -6,6 +6,8 @@
 #include "connection/environment.h"
 #include "feed/feed.h"
 #include "link/clock_estimator.h"
+#include "link/delivery_check.h"
+#include "link/feed_source.h"
 #include "wire/link_messages.h"
 
 namespace feedrelay {
@@ -16,44 +18,59 @@ class FeedPull {
     const Environment& environment;
     const ClockEstimator& clock;
     Duration round_trip;
-    std::optional<NodeKey> own_key;  // Set between gateways, where it starts the path vector.
+    Duration queue_delay;  // Towards this end.
+    Duration active_time;  // A clock that stops while the link is silent.
+    uint64_t media_bytes;  // Of all feeds.
+    DataRate demand;
   };
 
   explicit FeedPull(Feed& feed) : feed_(&feed) {}
 
   Feed& get_feed() const { return *feed_; }
-  PullMode get_mode() const { return mode_; }
-  bool is_live() const { return mode_ == PullMode::kLive; }
-  void set_mode(PullMode mode);
+  const Pull& get_pull() const { return pull_; }
+  bool is_live() const { return pull_.mode == PullMode::kLive; }
+  // `number` is new on the link.
+  void set_pull(Instant now, const Pull& pull, uint32_t number);
   // The link has a new connection, or none.
-  void forget_upstream();
+  void forget_upstream(Instant now);
 
-  // True once the upstream has confirmed the current mode.
+  // True once the upstream has confirmed the current pull.
   bool is_answered() const { return is_answered_; }
-  std::optional<Instant> find_upstream_missing_slot() const { return upstream_missing_slot_; }
-  bool has_news() const { return has_news_; }
-  uint64_t get_new_packet_count() const { return new_packet_count_; }
-  void add_new_packets(size_t count) { new_packet_count_ += count; }
+  const std::optional<Offer>& get_offer() const { return offer_; }
+  // Returns true if `offer` is news. `send_time` is on the upstream's clock.
+  bool set_offer(Instant send_time, const Offer& offer);
+  // True while the upstream is catching up.
+  bool has_backlog() const;
+  // True if the pull is live, and the link does not deliver what its upstream holds.
+  bool is_failing(Instant now, Duration round_trip, Duration progress_interval) const;
+  void add_received_bytes(size_t count) { received_bytes_ += count; }
 
-  // Returns the request that answers `progress`, if one is needed. `send_time` is on the local clock.
-  std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
-                                            bool is_renewing, const LinkContext& link);
+  // Returns the request that answers `progress`, if one is needed.
+  std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, bool is_renewing,
+                                            const LinkContext& link);
   // A request that answers no progress message.
   FeedRequest build_keepalive(Instant now, const LinkContext& link);
 
  private:
   void limit_ranges(Instant now, std::vector<SequenceRange>& missing, size_t max_count, Duration round_trip);
   void merge_epoch(Instant now, EpochInfo info, const LinkContext& link);
-  FeedRequest build_request(Instant now, const LinkContext& link) const;
+  FeedRequest build_request(Instant now) const;
+  void restart(Instant now);
+  void check_rate(size_t missing_count, const LinkContext& link);
 
   Feed* feed_;
-  std::optional<Instant> upstream_missing_slot_;
-  uint64_t new_packet_count_ = 0;
+  Pull pull_;
+  uint32_t number_ = 0;
+  Instant start_time_;
+  std::optional<Offer> offer_;
+  Instant offer_time_;
+  DeliveryCheck check_;
+  Duration backlog_{};
+  Duration checked_time_{};  // LinkContext::active_time at the last check.
+  uint64_t checked_bytes_ = 0;
+  size_t received_bytes_ = 0;  // Since then.
   Instant scan_start_time_ = kLongAgo;
   Sequence scan_end_ = 0;  // The reports since scan_start_time_ have listed the holes before it.
-  PullMode mode_ = PullMode::kNone;
-  bool has_news_ = false;
-  bool is_sent_ = false;
   bool is_answered_ = false;
 };
 

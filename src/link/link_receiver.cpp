@@ -1,6 +1,7 @@
 #include "link/link_receiver.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/range_set.h"
 #include "link/redundant_media.h"
@@ -15,9 +16,8 @@ constexpr Duration kLoadWindow = 200ms;
 // Covers the variation of the rate between windows.
 constexpr double kLoadHeadroom = 1.4;
 constexpr double kChokedShare = 0.4;
-// At 25% loss, this many messages in a row arrive with a probability of 0.1%.
-constexpr uint64_t kFlawlessMessageCount = 24;
-constexpr Duration kFlawlessQueueDelay = 60ms;
+// Three failures in quick succession.
+constexpr double kFlappingFailureCount = 2.5;
 // No monotonic clock has run for 36 years. The limit keeps sums of several clock offsets from overflowing.
 constexpr Duration kMaxUptime = kNever.time_since_epoch() / 2;
 // Between a publisher's clock and the codec's limit, for the uptime of the nodes that forward its offset.
@@ -30,8 +30,9 @@ bool is_possible_progress(Instant now, const LinkProgress& progress) {
   const std::optional<Echo>& echo = progress.echo;
   return is_possible_instant(progress.send_time) && progress.loss_permille <= 1000 &&
          (!echo || (echo->send_time <= now && is_possible_instant(echo->receive_time))) &&
-         std::all_of(progress.entries.begin(), progress.entries.end(),
-                     [](const FeedProgress& entry) { return entry.feed.size() <= kMaxNameBytes; });
+         std::all_of(progress.entries.begin(), progress.entries.end(), [](const FeedProgress& entry) {
+           return entry.feed.size() <= kMaxNameBytes && entry.offer.path.size() <= Offer::kMaxPathSize + 1;
+         });
 }
 
 }  // namespace
@@ -45,7 +46,10 @@ void LinkReceiver::attach(Instant now, Connection* connection) {
   clock_ = {};
   condition_ = LinkCondition::kGood;
   progress_interval_ = idle_interval_;
-  for (FeedPull& pull : pulls_) pull.forget_upstream();
+  for (FeedPull& pull : pulls_) pull.forget_upstream(now);
+  train_.reset();
+  loss_check_ = {};
+  min_round_trip_ = Duration::max();
   last_heard_time_ = kLongAgo;
   if (connection_ == nullptr) return;
   connection_->enable_media_input();
@@ -70,13 +74,13 @@ FeedPull* LinkReceiver::find_pull(const std::string& feed) {
   return pull != pulls_.end() ? &*pull : nullptr;
 }
 
-void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
+void LinkReceiver::set_pull(Instant now, Feed& feed, const Pull& new_pull) {
   FeedPull* pull = find_pull(feed.get_name());
-  if (mode == (pull != nullptr ? pull->get_mode() : PullMode::kNone)) return;
+  if (new_pull == (pull != nullptr ? pull->get_pull() : Pull{})) return;
   if (!is_healthy(now)) known_failure_time_ = get_failure_time();
   renew_pulls();
   std::erase(cancelled_feeds_, feed.get_name());
-  if (mode == PullMode::kNone) {
+  if (new_pull.mode == PullMode::kNone) {
     cancelled_feeds_.push_back(feed.get_name());
     pulls_.erase(pulls_.begin() + (pull - pulls_.data()));
     // The upstream is about to slow down to the idle interval. One that is silent must not seem healthy for that.
@@ -89,7 +93,7 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, PullMode mode) {
     first_unechoed_time_ = kNever;
   }
   if (pull == nullptr) pull = &pulls_.emplace_back(feed);
-  pull->set_mode(mode);
+  pull->set_pull(now, new_pull, ++pull_count_);
   // The pull is repeated quickly until it is answered.
   pull_change_time_ = now;
 }
@@ -100,30 +104,50 @@ size_t LinkReceiver::find_pull_index(const Feed& feed) const {
       pulls_.begin());
 }
 
-std::optional<Instant> LinkReceiver::find_upstream_missing_slot(const Feed& feed) const {
+SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
+  const Duration timeout = get_failure_timeout(delay_);
+  const bool is_silent = !is_responsive(now) && now - last_heard_time_ > timeout * 2 / 3;
+  if (!is_healthy(now)) return {.heard_time = last_heard_time_, .is_down = true, .is_silent = is_silent};
   const size_t index = find_pull_index(feed);
-  return index < pulls_.size() ? pulls_[index].find_upstream_missing_slot() : std::nullopt;
-}
-
-bool LinkReceiver::has_news(const Feed& feed) const {
-  const size_t index = find_pull_index(feed);
-  return index < pulls_.size() && pulls_[index].has_news();
-}
-
-uint64_t LinkReceiver::count_new_packets(const Feed& feed) const {
-  const size_t index = find_pull_index(feed);
-  return index < pulls_.size() ? pulls_[index].get_new_packet_count() : 0;
+  const FeedPull* pull = index < pulls_.size() ? &pulls_[index] : nullptr;
+  const Duration round_trip = round_trip_ > 0s ? round_trip_ : timeout;
+  // A healthy chain's round trip fits into the delay six times. With a shorter delay, the usual one is the best.
+  const bool is_slow = round_trip_ > delay_ / 6 && round_trip_ - min_round_trip_ > timeout &&
+                       std::ranges::none_of(pulls_, &FeedPull::has_backlog);
+  // Links that share narrow paths overflow them until link state has told each its share.
+  const bool is_narrow = last_heard_time_ - narrow_time_ < delay_;
+  const bool is_lossy =
+      loss_check_.get_lossy_duration() > 2 * round_trip + timeout && now - loss_check_.get_lossy_time() < delay_;
+  int lossy_probe_count = std::numeric_limits<uint16_t>::digits;
+  for (const InboundPath& path : paths_) {
+    if (last_heard_time_ - path.arrival_time <= 4 * progress_interval_)
+      lossy_probe_count = std::min(lossy_probe_count, std::popcount(path.loss_history));
+  }
+  const bool is_held_down = damper_.is_held_down(now);
+  return {.offer = pull != nullptr && pull->get_offer() ? &*pull->get_offer() : nullptr,
+          .heard_time = last_heard_time_,
+          .round_trip = round_trip,
+          .condition = condition_,
+          .train = train_.get_result(now, feed.get_wire_rate(), delay_),
+          .is_silent = is_silent,
+          .is_failing = is_silent || is_slow || is_lossy ||
+                        (pull != nullptr && pull->is_failing(now, round_trip, progress_interval_)),
+          .has_failed = now - delivery_failure_time_ < delay_,
+          .is_suspect = has_small_mtu() || (!is_narrow && now - loss_check_.get_lossy_time() < 3 * delay_) ||
+                        (is_held_down && damper_.get_penalty(now) > kFlappingFailureCount),
+          .lossy_probe_count = lossy_probe_count,
+          .is_held_down = is_held_down,
+          .has_spare_capacity = !is_narrow && train_.has_spare_capacity(feed.get_wire_rate()),
+          .has_backlog = pull != nullptr && pull->has_backlog()};
 }
 
 Duration LinkReceiver::get_keepalive_period() const {
   const Duration period = get_keepalive_interval(delay_);
   if (pulls_.empty()) return std::max(period, idle_interval_);
   // A pull that the upstream has not answered was lost or is not permitted yet, or else the upstream is overloaded.
-  const bool has_unanswered_pull =
-      std::any_of(pulls_.begin(), pulls_.end(), [](const FeedPull& pull) { return !pull.is_answered(); });
   // Edges and subscribers are many, and fail over together.
   const bool can_wait = paths_.size() == 1 && idle_interval_ > period && delay_ > kLongDelay;
-  if (has_unanswered_pull)
+  if (has_unanswered_pull())
     return std::clamp((keepalive_time_ - pull_change_time_) / 2, period / (can_wait ? 2 : 6), period);
   // The first reports are also the first samples of the clock.
   const bool is_established = paths_.size() == 1 && keepalive_time_ - first_pull_time_ > 4 * period;
@@ -172,14 +196,20 @@ bool LinkReceiver::has_small_mtu() const {
   return small_count > 0 && small_count + count_paths(PathState::kDown) == std::ssize(paths_);
 }
 
-bool LinkReceiver::is_flawless(Instant now) const {
-  return is_healthy(now) && is_responsive(now) && lossless_message_count_ >= kFlawlessMessageCount &&
-         get_queue_delay() < kFlawlessQueueDelay && !has_small_mtu();
-}
-
 void LinkReceiver::mark_heard(Instant now) {
-  if (!is_healthy(now)) recovery_time_ = now;
-  last_heard_time_ = now;
+  if (!is_healthy(now)) {
+    recovery_time_ = now;
+    has_news_ = true;
+    // Silence that ends has usually ended in both directions.
+    if (now - last_heard_time_ > std::max(get_failure_timeout(delay_), progress_interval_ * 7 / 2)) {
+      first_unechoed_time_ = kNever;
+      renew_pulls();
+    }
+  }
+  // A healthy link may be interrupted now and then.
+  const Duration silence = now - std::exchange(last_heard_time_, now);
+  const bool is_excused = silence > 2 * progress_interval_ && now - std::exchange(interruption_time_, now) > delay_ / 2;
+  active_time_ += is_excused ? progress_interval_ : std::min(silence, delay_);
   // An upstream that may not hear this end stays failed until it echoes a report.
   if (first_unechoed_time_ >= known_failure_time_) known_failure_time_ = kNever;
 }
@@ -200,12 +230,14 @@ std::span<const Datagram> LinkReceiver::filter_media(Instant now, size_t path_in
   paths_[path_index].counts.received_count += datagrams.size() - media.kept.size();
   paths_[path_index].counts.received_bytes += media.dropped_wire_bytes;
   load_window_bytes_ += media.dropped_wire_bytes;
+  media_bytes_ += media.dropped_wire_bytes;
   return media.kept;
 }
 
 size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {
   InboundPath& path = record_arrival(now, path_index);
   path.counts.received_count += packets.size();
+  path.media_time = now;
   size_t total_new_count = 0;
   while (!packets.empty()) {
     const EpochId epoch = packets.front()->get_header().epoch;
@@ -215,11 +247,11 @@ size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<con
       wire_bytes += packets[run_size]->get_wire_size();
     path.counts.received_bytes += wire_bytes;
     load_window_bytes_ += wire_bytes;
+    media_bytes_ += wire_bytes;
     if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
-      const size_t new_count = insert_packets(now, *feed->second, packets.first(run_size));
-      total_new_count += new_count;
+      total_new_count += insert_packets(now, *feed->second, packets.first(run_size));
       if (const size_t index = find_pull_index(*feed->second); index < pulls_.size())
-        pulls_[index].add_new_packets(new_count);
+        pulls_[index].add_received_bytes(wire_bytes);
     }
     packets = packets.subspan(run_size);
   }
@@ -247,19 +279,28 @@ size_t LinkReceiver::insert_packets(Instant now, Feed& feed, std::span<const Pac
 
 void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgress& progress) {
   InboundPath& path = paths_[path_index];
-  const uint64_t received_count = path.counts.received_count - path.echoed_counts.received_count;
   const uint64_t sent_count = progress.sent_count - path.counts.sent_count;
-  const bool has_loss = received_count < sent_count - sent_count / 10;
-  lossless_message_count_ = has_loss ? 0 : lossless_message_count_ + 1;
+  // An upstream that catches up overflows a narrow link, which is no fault of the link.
+  if (path.last_progress && std::ranges::none_of(pulls_, &FeedPull::has_backlog)) {
+    const uint64_t received_count = path.counts.received_count - path.echoed_counts.received_count;
+    loss_check_.add_packets(now, sent_count, received_count);
+    path.loss_history =
+        static_cast<uint16_t>(path.loss_history << 1 | (received_count < sent_count - sent_count / 5 ? 1 : 0));
+  }
   // Reported as loss, a single interruption would lower the sender's rate just when it has to catch up.
   if (path.last_progress && path.interruption_time > path.last_progress->receive_time)
     path.counts.received_count = path.echoed_counts.received_count + sent_count;
+  const Duration drift = path.last_progress ? (now - path.last_progress->receive_time) / 1000 : 0s;
   path.last_progress = Echo{progress.send_time, now};
   path.settle_time = progress.settle_time;
   path.counts.sent_count = progress.sent_count;
   path.echoed_counts = path.counts;
   path.status.state = static_cast<PathState>(progress.path_state);
   path.status.loss_fraction = progress.loss_permille / 1000.0;
+  // The floor rises as fast as two clocks can drift apart.
+  const Duration transit = now - progress.send_time;
+  path.min_inbound_transit = std::min(transit - drift, path.min_inbound_transit) + drift;
+  path.queue_delay = transit - path.min_inbound_transit;
   if (!progress.echo) return;
   if (progress.echo->send_time > path.last_echoed_time) {
     path.last_echoed_time = progress.echo->send_time;
@@ -277,6 +318,7 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   for (const InboundPath& other : paths_) {
     if (now - other.last_echoed_time < 1s) round_trip_ = std::min(round_trip_, other.status.round_trip);
   }
+  min_round_trip_ = std::min(min_round_trip_, sample);
 }
 
 bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message) {
@@ -284,13 +326,15 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   if (!progress || !is_possible_progress(now, *progress)) return false;
   const bool was_healthy = is_healthy(now);
   InboundPath& path = record_arrival(now, path_index);
+  has_news_ |= train_.receive_progress(now, path_index, *progress);
+  if (progress->is_train) return true;
   ++path.counts.received_count;
   path.counts.padded_count += progress->is_padded ? 1 : 0;
   if (path.last_progress && progress->send_time < path.last_progress->send_time) return true;
   const bool is_first_part = !path.last_progress || progress->send_time > path.last_progress->send_time;
   measure_path(now, path_index, *progress);
   progress_interval_ = std::clamp<Duration>(progress->interval, 0s, 2s);
-  condition_ = progress->condition;
+  has_news_ |= std::exchange(condition_, progress->condition) != progress->condition;
   // After an outage, the upstream takes a while to learn the load of the other links again.
   if (progress->is_narrow) narrow_time_ = now;
   if (!was_healthy) recovery_time_ = now;
@@ -308,10 +352,12 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   if (is_renewing) keepalive_time_ = now;
   std::vector<FeedRequest> requests;
   size_t impossible_epoch_count = 0;
-  if (const std::optional<Duration> offset = clock_.get_offset()) {
+  demand_ = {};
+  for (const FeedPull& pull : pulls_) demand_ += pull.is_live() ? pull.get_feed().get_wire_rate() : DataRate{};
+  if (is_confirmed()) {
     for (FeedProgress& entry : progress->entries) {
       impossible_epoch_count += remove_impossible_epochs(now, entry);
-      if (auto request = apply_progress(now, entry, progress->send_time + *offset, is_renewing))
+      if (auto request = apply_progress(now, entry, progress->send_time, is_renewing))
         requests.push_back(std::move(*request));
     }
   }
@@ -349,11 +395,22 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
     if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();
     for (const EpochProgress& entry : progress.epochs) feeds_by_epoch_[entry.info.id] = &pull->get_feed();
   }
-  return pull->apply_progress(now, progress, send_time, is_renewing, get_pull_context());
+  has_news_ |= pull->set_offer(send_time, progress.offer);
+  const bool was_failing = pull->is_failing(now, round_trip_, progress_interval_);
+  std::optional<FeedRequest> request = pull->apply_progress(now, progress, is_renewing, get_pull_context());
+  const bool is_failing = pull->is_failing(now, round_trip_, progress_interval_);
+  has_news_ |= is_failing != was_failing;
+  if (is_failing) delivery_failure_time_ = now;
+  return request;
 }
 
 FeedPull::LinkContext LinkReceiver::get_pull_context() const {
-  return {connection_->get_environment(), clock_, round_trip_, own_key_};
+  Duration queue_delay{};
+  for (const InboundPath& path : paths_) {
+    if (last_heard_time_ - path.media_time < get_failure_timeout(delay_))
+      queue_delay = std::max(queue_delay, path.queue_delay);
+  }
+  return {connection_->get_environment(), clock_, round_trip_, queue_delay, active_time_, media_bytes_, demand_};
 }
 
 void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries) {
@@ -365,6 +422,9 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
                     .idle_interval = now < get_overdue_time() && is_healthy(now)
                                          ? idle_interval_
                                          : std::min(idle_interval_, get_failure_timeout(delay_) / 4)};
+  for (const FeedPull& pull : pulls_) {
+    if (!pull.is_live()) report.train = train_.request_train(now, pull.get_feed().get_wire_rate(), delay_);
+  }
   send_in_parts(report, std::move(entries), kMaxMessageBytes - kReportHeaderBytes,
                 [&](const LinkReport& part) { connection_->send_message(path_index, encode_message(part)); });
   first_unechoed_time_ = std::min(first_unechoed_time_, now);
@@ -381,7 +441,13 @@ void LinkReceiver::send_keepalive(Instant now) {
 }
 
 Instant LinkReceiver::poll(Instant now) {
+  if (damps_) {
+    const bool is_good =
+        now - std::max(delivery_failure_time_, loss_check_.get_lossy_time()) > get_failure_timeout(delay_);
+    damper_.update(now, is_healthy(now) && is_good);
+  }
   if (connection_ == nullptr) return kNever;
+  if (!std::ranges::all_of(pulls_, &FeedPull::is_live) && train_.needs_request(now, delay_)) renew_pulls();
   const Duration period = get_keepalive_period();
   // An idle link renews in answer to its probes, so the timer waits a little longer than they do.
   const auto get_due_time = [&] {

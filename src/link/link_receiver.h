@@ -13,12 +13,15 @@
 #include "feed/feed.h"
 #include "link/clock_estimator.h"
 #include "link/feed_pull.h"
+#include "link/flap_damper.h"
 #include "link/link_status.h"
+#include "link/loss_check.h"
 #include "link/parity.h"
+#include "link/train_meter.h"
 
 namespace feedrelay {
 
-class LinkReceiver final : public MediaFilter {
+class LinkReceiver final : public FeedSource, public MediaFilter {
  public:
   // While the link pulls nothing, it is probed every `idle_interval`.
   LinkReceiver(std::string peer_name, size_t path_count, Duration delay, Duration idle_interval);
@@ -32,19 +35,15 @@ class LinkReceiver final : public MediaFilter {
   void set_permitted_epoch(EpochId epoch, std::optional<EpochId> previous = {}) {
     permitted_epochs_ = {epoch, previous};
   }
-  // Pulls between gateways carry a path vector, which starts with `own_key`.
-  void enable_path_vector(NodeKey own_key) { own_key_ = own_key; }
+  void set_damping(bool damps) { damps_ = damps; }
 
-  // `feed` must outlive the link.
-  void set_pull(Instant now, Feed& feed, PullMode mode);
-  // Sends every pull at the next poll, and not only at the next keepalive.
-  void renew_pulls() { keepalive_time_ = kLongAgo; }
-  // The slot of the oldest packet of `feed` that the upstream lacks. nullopt until it has answered the pull.
-  std::optional<Instant> find_upstream_missing_slot(const Feed& feed) const;
-  // True if the upstream, while on standby for `feed`, has reported overdue packets or heartbeats that `feed` lacks.
-  bool has_news(const Feed& feed) const;
-  // How many packets of `feed` this link was the first to deliver, during the current pull.
-  uint64_t count_new_packets(const Feed& feed) const;
+  const std::string& get_peer_name() const override { return peer_name_; }
+  SourceState get_state(Instant now, const Feed& feed) const override;
+  void set_pull(Instant now, Feed& feed, const Pull& pull) override;
+  void renew_pulls() override { keepalive_time_ = kLongAgo; }
+  // Returns true once after a message has changed what get_state returns.
+  bool take_news() { return std::exchange(has_news_, false); }
+  bool has_unanswered_pull() const { return !std::ranges::all_of(pulls_, &FeedPull::is_answered); }
 
   // Sends a message of another protocol, on the path that was heard last.
   void send_message(Bytes message);
@@ -69,20 +68,8 @@ class LinkReceiver final : public MediaFilter {
   // The upstream is known to be up, but could not reach this end until now. Renews the pulls.
   void restart_timeouts(Instant now);
   Instant get_last_heard_time() const { return last_heard_time_; }
-  // When the link last became healthy.
-  Instant get_recovery_time() const { return recovery_time_; }
   LinkCondition get_condition() const { return condition_; }
-  // True if the upstream has found that no path passes full-size packets.
-  bool has_small_mtu() const;
-  bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_ / 2; }
-  // True while the link shows no heavy loss, queue, small MTU or interruption.
-  bool is_flawless(Instant now) const;
-  bool has_live_pulls() const { return std::ranges::any_of(pulls_, &FeedPull::is_live); }
   Duration get_delay() const { return delay_; }
-  Duration get_round_trip() const { return round_trip_; }
-  // The round trip less the shortest one on this connection.
-  Duration get_queue_delay() const { return std::max<Duration>(round_trip_ - clock_.get_round_trip(), 0s); }
-  const std::string& get_peer_name() const { return peer_name_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.
   DataRate measure_load(Instant now);
   LinkStatus get_status(Instant now) const;
@@ -97,11 +84,16 @@ class LinkReceiver final : public MediaFilter {
     Instant arrival_time = kNever;
     Instant interruption_time = kLongAgo;  // When the last interruption ended that does not count as loss.
     Duration outbound_transit{};
+    Duration min_inbound_transit = Duration::max();
+    uint16_t loss_history = 0;  // One bit per progress message.
+    Duration queue_delay{};     // Of the last progress message.
+    Instant media_time = kLongAgo;
     PathStatus status;
   };
 
   FeedPull* find_pull(const std::string& feed);
   size_t find_pull_index(const Feed& feed) const;
+  bool has_small_mtu() const;
   void mark_heard(Instant now);
   InboundPath& record_arrival(Instant now, size_t path_index);
   size_t insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets);
@@ -121,7 +113,6 @@ class LinkReceiver final : public MediaFilter {
   Duration idle_interval_;
   bool adopts_feed_parameters_ = false;
   std::optional<std::pair<EpochId, std::optional<EpochId>>> permitted_epochs_;
-  std::optional<NodeKey> own_key_;
 
   absl::InlinedVector<FeedPull, 1> pulls_;
   std::vector<std::string> cancelled_feeds_;
@@ -133,8 +124,19 @@ class LinkReceiver final : public MediaFilter {
   Duration round_trip_{};
   Duration progress_interval_{};
   LinkCondition condition_ = LinkCondition::kGood;
+  TrainMeter train_;
+  LossCheck loss_check_;
+  Instant interruption_time_ = kLongAgo;  // When the last silence of all paths ended.
+  FlapDamper damper_;
+  bool damps_ = true;
+  bool has_news_ = false;
+  uint32_t pull_count_ = 0;
+  Duration min_round_trip_ = Duration::max();
+  Duration active_time_{};
+  uint64_t media_bytes_ = 0;
+  DataRate demand_;  // Of the live pulls.
   Instant narrow_time_ = kLongAgo;
-  uint64_t lossless_message_count_ = 0;  // Progress messages since the last one that showed over 10% loss.
+  Instant delivery_failure_time_ = kLongAgo;
 
   Instant load_window_start_ = kLongAgo;
   uint64_t load_window_bytes_ = 0;

@@ -30,7 +30,6 @@ class LinkSender {
     paths_.set_shared_rates(path_rates, other_demand);
   }
   bool has_shared_rates() const { return paths_.has_shared_rates(); }
-  bool is_narrow() const { return paths_.is_narrow(); }
   // The peer is a relay in the region of this gateway, so bandwidth is cheaper than CPU time.
   void set_regional() { is_regional_ = true; }
   // Sends a message of another protocol on the best path.

@@ -11,6 +11,8 @@ namespace {
 // Ten times what a receiver with 64 feeds on four paths sends at the shortest progress interval.
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
+// The best path may have a limit that an idle link has not noticed.
+constexpr size_t kTrainPathCount = 2;
 // A feed is scheduled for its most distant subscriber, so one that overstates its distance would cost the others their
 // batching, and the links upstream their spare capacity.
 constexpr Duration kMaxClientReserve = 500ms;
@@ -18,17 +20,22 @@ constexpr Duration kMaxClientReserve = 500ms;
 // The rate limit counts reports, so the work per report must be bounded too. A client pulls one feed.
 bool is_possible_report(const LinkReport& report, const Identity& peer) {
   return (peer.is_node || report.entries.size() <= 1) &&
-         std::all_of(report.entries.begin(), report.entries.end(), [&](const FeedRequest& request) {
-           return request.epochs.size() <= Feed::kMaxEpochCount &&
-                  request.path_vector.size() <= (peer.is_node ? kMaxPathVectorSize : 0);
-         });
+         std::all_of(report.entries.begin(), report.entries.end(),
+                     [&](const FeedRequest& request) { return request.epochs.size() <= Feed::kMaxEpochCount; });
 }
 
 }  // namespace
 
 void LinkSender::set_permitted_feed(const std::string& feed) {
   requests_.permitted_feed = feed;
-  erase_if(streams_, [&](const auto& stream) { return stream->get_feed().get_name() != feed; });
+  erase_if(streams_, [&](const auto& stream) {
+    return stream->get_feed().get_name() != feed && (stream->is_live() || !feed.empty());
+  });
+  const std::optional<FeedRequest> request = std::exchange(requests_.unpermitted_request, std::nullopt);
+  if (request && request->feed == feed) {
+    apply_request(last_report_time_, *request, kLongAgo, true);
+    scheduler_.wake_link(last_report_time_, *this);
+  }
   scheduler_.schedule_timer(*this);
 }
 
@@ -38,9 +45,21 @@ void LinkSender::remove_streams_of(const FeedOutput& output) {
 }
 
 void LinkSender::announce_offer(Instant now, const SendStream& stream) {
-  if (stream.is_live()) return;
+  // An edge has too many live subscribers to tell them all at once. They hear it with their next batch.
+  if (stream.is_live() && !connection_.get_peer().is_node) return;
   needs_progress_ = true;
   scheduler_.wake_link(now, *this);
+  if (!requests_.is_train_due(now, stream)) return;
+  requests_.train_time = now;
+  requests_.sent_train_id = requests_.train.id;
+  Buffer message = encode_message(LinkProgress{.send_time = now, .train_id = requests_.train.id, .is_train = true});
+  message.resize(kMaxMessageBytes);
+  const std::vector<Bytes> messages(std::min<size_t>(requests_.train.length, kPacketsPerSend), message);
+  for (size_t rank = 0; rank < std::min(kTrainPathCount, paths_.get_ranking().size()); ++rank) {
+    const uint8_t path_index = paths_.get_ranking()[rank];
+    connection_.send_messages(path_index, messages);
+    scheduler_.charge_uplink(messages.size() * kMaxMessageBytes);
+  }
 }
 
 bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) {
@@ -75,6 +94,10 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
     const bool must_wait = request.mode == PullMode::kLive && connection_.is_address_pending(path_index);
     apply_request(now, request, horizon, is_newest && !must_wait);
   }
+  if (is_newest) requests_.train = report->train;
+  for (const auto& stream : streams_) {
+    if (requests_.is_train_due(now, *stream)) announce_offer(now, *stream);
+  }
   if (needs_progress_) send_progress(now);
   if (!report->entries.empty()) scheduler_.wake_link(now, *this);
   scheduler_.schedule_timer(*this);
@@ -84,15 +107,23 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
 void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest) {
   auto stream = std::find_if(streams_.begin(), streams_.end(),
                              [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
-  const bool is_same_mode =
-      stream != streams_.end() && request.mode == ((*stream)->is_live() ? PullMode::kLive : PullMode::kStandby);
-  if (!is_newest && !is_same_mode) return;
-  if (request.mode != PullMode::kLive && request.mode != PullMode::kStandby) {
+  const bool is_same_pull = stream != streams_.end() && request.mode != PullMode::kNone &&
+                            request.pull_number == (*stream)->get_pull_number();
+  if (!is_newest && !is_same_pull) return;
+  requests_.unpermitted_request.reset();
+  if (request.mode != PullMode::kLive && request.mode != PullMode::kQuery) {
     if (stream != streams_.end()) streams_.erase(stream);
     return;
   }
+  // A query moves no media, so it needs no admission.
+  const Identity& peer = connection_.get_peer();
+  const bool may_query = request.mode == PullMode::kQuery && matches_feed(peer.grant.subscribe_feeds, request.feed) &&
+                         (streams_.empty() || stream != streams_.end());
+  if (!peer.is_node && request.feed != requests_.permitted_feed && !may_query) {
+    requests_.unpermitted_request = request;
+    return;
+  }
   if (stream == streams_.end()) {
-    if (!connection_.get_peer().is_node && request.feed != requests_.permitted_feed) return;
     FeedOutput* output = scheduler_.open_output(now, request.feed);
     if (output == nullptr) return;
     stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
@@ -103,6 +134,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant 
 }
 
 std::vector<FeedProgress> LinkSender::describe_streams(Instant now, LinkProgress& progress) {
+  progress.train_id = requests_.sent_train_id;
   std::vector<FeedProgress> entries;
   entries.reserve(streams_.size());
   const Instant reachable_slot = now + 3 * get_one_way_delay() + 3ms;

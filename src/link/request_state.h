@@ -1,14 +1,28 @@
 // What the sending end of a link remembers of its peer's reports.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/token_bucket.h"
+#include "link/send_stream.h"
 
 namespace feedrelay {
 
 struct RequestState {
+  // A train precedes the progress message that answers a query. It is of no use unless that has an offer.
+  bool is_train_due(Instant now, const SendStream& stream) const {
+    return train.length > 0 && train.id != sent_train_id && !stream.is_live() &&
+           stream.get_feed().get_offer().penalty < Offer::kNoSupply &&
+           now - train_time >= get_failure_timeout(stream.get_feed().get_parameters().delay) / 2;
+  }
+
   std::string permitted_feed;
+  // A claim and the pull that needs it arrive together, but the claim is decided on another worker.
+  std::optional<FeedRequest> unpermitted_request;
+  TrainRequest train;  // The newest.
+  uint32_t sent_train_id = 0;
+  Instant train_time = kLongAgo;
   TokenBucket report_bucket;
   Instant newest_report_send_time = kLongAgo;
 };

@@ -11,27 +11,28 @@ constexpr Duration kSlotResolution = 500us;
 }  // namespace
 
 void Scheduler::extend_demand(Instant now, FeedOutput& output, const Demand& demand) {
-  const Demand& held = output.get_feed().demand;
+  Demand& held = output.demand;
   const bool is_earlier = held.first_slot > now && demand.first_slot < held.first_slot - kSlotResolution;
-  if (!is_earlier && demand.reserve < held.reserve + kDemandResolution) return;
-  provider_.set_demand(now, output.get_feed(),
-                       {std::min(held.first_slot, demand.first_slot), std::max(held.reserve, demand.reserve)});
+  if (!is_earlier && demand.reserve < held.reserve + kDemandResolution && demand.query_end <= held.query_end) return;
+  held = merge_demands(held, demand);
+  provider_.set_demand(now, output.get_feed(), held);
 }
 
 void Scheduler::review_demand(Instant now, Output& entry) {
-  const FeedOutput& output = *entry.output;
-  Feed& feed = output.get_feed();
-  Duration reserve{};
+  FeedOutput& output = *entry.output;
+  Demand needed;
   for (const FeedOutput::Reader& reader : output.get_readers())
-    reserve = std::max(reserve, reader.stream->get_demand().reserve);
-  if (reserve < feed.demand.reserve - 4 * kDemandResolution)
-    provider_.set_demand(now, feed, {feed.demand.first_slot, reserve});
+    needed = merge_demands(needed, reader.stream->get_demand());
+  Demand& held = output.demand;
+  const bool has_ended = needed.first_slot == kNever && held.first_slot != kNever;
+  if (!has_ended && needed.reserve >= held.reserve - 4 * kDemandResolution) return;
+  held = {has_ended ? kNever : held.first_slot, needed.reserve, needed.query_end};
+  provider_.set_demand(now, output.get_feed(), held);
 }
 
-// A feed's first epoch is the first sign of its supply.
 void Scheduler::announce_offer(Instant now, Output& entry) {
   const FeedOutput& output = *entry.output;
-  const uint64_t version = output.get_feed().get_epochs().empty() ? 0 : 1;
+  const uint64_t version = output.get_feed().get_offer_version();
   if (std::exchange(entry.announced_version, version) == version) return;
   for (const FeedOutput::Reader& reader : output.get_readers()) reader.link->announce_offer(now, *reader.stream);
 }

@@ -23,16 +23,6 @@ Sequence find_first_useful(const Epoch& epoch, Instant first_slot, Instant reach
   return epoch.get_slot(*start) >= reachable_slot ? sequence : epoch.get_ring().find_held(sequence + 1);
 }
 
-// For a standby, the settled range is the oldest run of held packets that another upstream should have delivered.
-void describe_held_packets(const Epoch& epoch, Instant first_slot, Duration delay, EpochProgress& progress) {
-  const PacketRing& ring = epoch.get_ring();
-  const Packet* before = ring.find_last_before(epoch.get_timestamp(first_slot));
-  const Packet* last = ring.find_last_before(epoch.get_info().heartbeat - get_failure_timeout(delay));
-  const Sequence begin = ring.find_held(before != nullptr ? before->get_header().sequence + 1 : 0);
-  if (last != nullptr && begin <= last->get_header().sequence)
-    progress.settled = {begin, std::min(ring.find_missing(begin), last->get_header().sequence + 1)};
-}
-
 }  // namespace
 
 SendStream::SendStream(FeedOutput& output, LinkSender& link, SendCounters& counters)
@@ -70,17 +60,23 @@ Instant SendStream::get_first_slot(const FeedRequest& request, Instant send_time
 
 bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay) {
   const Duration delay = get_feed().get_parameters().delay;
-  const bool changes_mode = request.mode != mode_;
-  if (changes_mode) states_.clear();
+  const bool is_new_pull = request.mode != mode_ || request.pull_number != pull_number_;
+  if (is_new_pull) states_.clear();
   mode_ = request.mode;
+  pull_number_ = request.pull_number;
   request_time_ = now;
-  if (request.path_vector != path_vector_ || (changes_mode && !path_vector_.empty())) {
-    path_vector_ = request.path_vector;
-    output_.update_requesters();
+  if (!is_live()) {
+    // Each hop shortens a query, by at least the error of its timing.
+    demand_ = {.query_end = now + std::clamp<Duration>(request.margin, 0s, 2 * delay) - one_way_delay -
+                            get_failure_timeout(delay)};
+    return is_new_pull;
   }
-  // Standby pulls form cycles, around which a reserve would grow without limit.
-  demand_ = {.first_slot = std::clamp(get_first_slot(request, now - one_way_delay), now, now + delay + 2s),
-             .reserve = (is_live() ? std::clamp<Duration>(request.reserve, 0s, delay) : 0s) + one_way_delay};
+  const Instant first_slot = get_first_slot(request, now - one_way_delay);
+  end_slot_ = request.span ? std::clamp(first_slot, now - 1h, now + 1h) + std::clamp<Duration>(*request.span, -1h, 1h) +
+                                 kClockNoise
+                           : kNever;
+  demand_ = {.first_slot = std::clamp(first_slot, now, now + delay + 2s),
+             .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + one_way_delay};
   // A healthy chain takes less. A peer that is short of CPU time seems far away, and would make every upstream link
   // send small batches and parity, to it and to all others.
   if (delay > kLongDelay) limit_reserve(delay / 10);
@@ -90,10 +86,14 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
     EpochState& state = get_state(epoch_request.id);
     state.key_end = epoch_request.key_end;
     if (!state.is_open) state.cursor = epoch_request.received_end;
-    if (is_live() && horizon >= last_horizon_) queue_repairs(state, epoch_request, horizon);
+    if (state.is_open && demand_.first_slot < state.start_slot - kClockNoise) {
+      state.start_slot = demand_.first_slot;
+      state.pending.add({0, std::min(state.start, epoch_request.next_held)});
+    }
+    if (horizon >= last_horizon_) queue_repairs(state, epoch_request, horizon);
   }
   last_horizon_ = std::max(last_horizon_, horizon);
-  return changes_mode;
+  return is_new_pull;
 }
 
 void SendStream::queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon) {
@@ -108,11 +108,40 @@ void SendStream::queue_repairs(EpochState& state, const EpochRequest& request, I
   // The cursor is where the peer claimed to be, which may be far beyond the ring.
   const Epoch* epoch = get_feed().find_epoch(state.id);
   const SequenceRange span = epoch != nullptr ? epoch->get_ring().get_span() : SequenceRange{};
-  for (const SequenceRange range : *missing) state.add_repair(intersect_ranges(range, span));
+  const Sequence start = state.is_open ? state.start : state.cursor;
+  for (const SequenceRange range : *missing) {
+    state.add_repair(intersect_ranges({std::max(range.begin, start), range.end}, span));
+    if (state.pending.get_ranges().size() < kMaxRepairRanges)
+      state.pending.add({range.begin, std::min(range.end, start)});
+  }
   for (const RepairSend& send : state.repair_sends) {
     state.repairs.remove(send.range);
     state.deferred.remove(send.range);
+    state.pending.remove(send.range);
   }
+}
+
+void SendStream::collect_pending(EpochState& state, const Epoch& epoch) const {
+  const PacketRing& ring = epoch.get_ring();
+  if (const Packet* before = ring.find_last_before(epoch.get_timestamp(demand_.first_slot - kClockNoise)))
+    state.pending.remove({0, before->get_header().sequence});
+  RangeSet held;
+  for (const SequenceRange pending : state.pending.get_ranges()) {
+    const Sequence end = std::min(pending.end, ring.get_span().end);
+    for (Sequence begin = ring.find_held(pending.begin); begin < end;) {
+      const SequenceRange run{begin, std::min(ring.find_missing(begin), end)};
+      held.add(run);
+      state.add_repair(run);
+      begin = ring.find_held(run.end);
+    }
+  }
+  state.pending.remove(held);
+}
+
+Sequence SendStream::find_fresh_end(const Epoch& epoch) const {
+  if (end_slot_ == kNever) return epoch.sendable_end;
+  const Packet* last = epoch.get_ring().find_last_before(epoch.get_timestamp(end_slot_));
+  return last != nullptr ? std::min(epoch.sendable_end, last->get_header().sequence + 1) : 0;
 }
 
 void SendStream::add_late_arrivals(EpochId epoch, const RangeSet& late) {
@@ -130,7 +159,11 @@ bool SendStream::open_new_epochs(Instant now, Duration one_way_delay) {
   for (const auto& epoch : get_feed().get_epochs()) {
     EpochState& state = get_state(epoch->get_id());
     if (state.is_open || epoch->get_ring().is_empty()) continue;
+    // Until the requested range begins, the packets belong to another link.
+    const Packet& newest = *epoch->get_ring().find(epoch->get_ring().get_span().end - 1);
+    if (std::max(epoch->get_last_slot(), epoch->get_slot(newest)) < demand_.first_slot) continue;
     state.is_open = true;
+    state.start_slot = demand_.first_slot;
     // A peer's claim to have packets from the future must not silence its stream for good.
     const Sequence claimed_end = std::min(state.cursor, epoch->get_ring().get_span().end + PacketRing::kMaxSpan);
     // A packet before the first slot proves that none is missing, and has to stay before it when the peer's clock
@@ -160,10 +193,11 @@ const Packet* SendStream::find_repair(RangeSet& repairs, const Epoch& epoch, Ins
 
 const Packet* SendStream::find_fresh(EpochState& state, const Epoch& epoch, Instant arrival_time) {
   const PacketRing& ring = epoch.get_ring();
-  while (state.cursor < epoch.sendable_end) {
+  const Sequence end = find_fresh_end(epoch);
+  while (state.cursor < end) {
     const Sequence held = ring.find_held(state.cursor);
-    state.cursor = std::max(state.cursor, std::min(held, epoch.sendable_end));
-    const Packet* packet = held < epoch.sendable_end ? ring.find(held) : nullptr;
+    state.cursor = std::max(state.cursor, std::min(held, end));
+    const Packet* packet = held < end ? ring.find(held) : nullptr;
     if (packet == nullptr || epoch.get_slot(*packet) >= arrival_time) return packet;
     ++counters_.expired_packets;
     ++state.cursor;
@@ -178,6 +212,7 @@ std::optional<Instant> SendStream::find_next_slot(Instant arrival_time) {
     EpochState& state = states_[index];
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
     if (epoch == nullptr) continue;
+    if (!state.pending.is_empty()) collect_pending(state, *epoch);
     const Packet* repair = find_repair(state.repairs, *epoch, arrival_time);
     const Packet* fresh = find_fresh(state, *epoch, arrival_time);
     const Packet* next = repair != nullptr ? repair : fresh;
@@ -236,9 +271,9 @@ void SendStream::take_repairs(Instant now, EpochState& state, size_t max_packets
   }
 }
 
-void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch) {
+void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch) const {
   const Sequence previous_cursor = state.cursor;
-  const Sequence end = std::min(batch.epoch->sendable_end, state.cursor + kMaxBatchSpan);
+  const Sequence end = std::min(find_fresh_end(*batch.epoch), state.cursor + kMaxBatchSpan);
   // Local variables, because a store to batch.packets could alias the members.
   const PacketRing& ring = batch.epoch->get_ring();
   Sequence cursor = state.cursor;
@@ -260,7 +295,7 @@ void SendStream::defer_backlog(Instant now) {
   const Duration delay = get_feed().get_parameters().delay;
   // A peer whose margin has only just run out may miss nothing, because it joins with a later keyframe or requests the
   // oldest packets for one subscriber of many.
-  if (request_time_ < margin_end_ + delay / 8) return;
+  if (end_slot_ != kNever || request_time_ < margin_end_ + delay / 8) return;
   // Where propagation takes most of the delay, fresh packets have little margin too, and are no backlog.
   const Duration required_margin =
       std::min(std::min(demand_.reserve, delay / 10) + delay * 2 / 5, get_feed().get_arrival_margin() * 3 / 5);
@@ -304,11 +339,13 @@ const Packet* SendStream::find_first_settled(EpochState& state, const Epoch& epo
 FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant reachable_slot,
                                            bool advertises_holes) {
   const Feed& feed = get_feed();
-  const FeedOutput::Summary& summary = output_.get_summary(now);
   FeedProgress progress{.feed = feed.get_name(),
                         .mode = mode_,
                         .parameters = feed.get_parameters(),
-                        .margin = summary.first_missing_slot - now};
+                        .pull_number = pull_number_,
+                        .offer = feed.get_offer()};
+  if (!is_live()) return progress;
+  const FeedOutput::Summary& summary = output_.get_summary(now);
   for (size_t index = 0; index < feed.get_epochs().size(); ++index) {
     const Epoch& epoch = *feed.get_epochs()[index];
     const EpochInfo& info = epoch.get_info();
@@ -320,12 +357,15 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
                   info.heartbeat, info.clock_offset,   info.clock_round_trip};
     entry.info.clock_error = info.clock_error;
     for (const KeyGeneration& key : info.keys) {
-      if (is_live() && key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
+      if (key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
         entry.info.keys.push_back(key);
     }
-    if (!is_live())
-      describe_held_packets(epoch, std::max(demand_.first_slot, reachable_slot), feed.get_parameters().delay, entry);
     if (!state.is_open) continue;
+    const Sequence end = end_slot_ == kNever ? epoch.get_ring().get_span().end : find_fresh_end(epoch);
+    const auto waiting_count = static_cast<double>(state.repairs.count_members() + state.deferred.count_members() +
+                                                   end - std::min(state.cursor, end));
+    progress.backlog_ms += static_cast<uint32_t>(
+        to_milliseconds(epoch.get_wire_rate().get_duration(waiting_count * epoch.get_mean_wire_size())));
 
     // A horizon that is an eighth of the delay older than this one can come only from a much faster path.
     std::erase_if(state.fresh_sends,

@@ -39,13 +39,13 @@ class SendStream {
   FeedOutput& get_output() const { return output_; }
   const Feed& get_feed() const { return output_.get_feed(); }
 
+  uint32_t get_pull_number() const { return pull_number_; }
   bool is_live() const { return mode_ == PullMode::kLive; }
   const Demand& get_demand() const { return demand_; }
   void limit_reserve(Duration limit) { demand_.reserve = std::min(demand_.reserve, limit); }
-  const std::vector<NodeKey>& get_path_vector() const { return path_vector_; }
   Instant get_request_time() const { return request_time_; }
 
-  // `horizon` is the local time up to which the report covers what was sent. Returns true if the mode changed.
+  // `horizon` is the local time up to which the report covers what was sent. Returns true if it starts a new pull.
   bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay);
   void add_late_arrivals(EpochId epoch, const RangeSet& late);
 
@@ -92,6 +92,8 @@ class SendStream {
     Sequence needed = 0;  // A packet that is just older than demand_.first_slot, or else 0.
     uint64_t key_end = 0;
     RangeSet repairs;
+    Instant start_slot;         // The earliest that the peer has requested.
+    RangeSet pending;           // Requested packets before `start`, until this node holds them.
     Sequence deferred_end = 0;  // Packets before it wait in `deferred`, not in `repairs`.
     RangeSet deferred;
     std::vector<FreshSend> fresh_sends;    // The recent ones, oldest first.
@@ -106,18 +108,22 @@ class SendStream {
   EpochState& get_state(EpochId id);
   Instant get_first_slot(const FeedRequest& request, Instant send_time) const;
   void queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon);
+  void collect_pending(EpochState& state, const Epoch& epoch) const;
+  // The end of the fresh packets that may be sent now.
+  Sequence find_fresh_end(const Epoch& epoch) const;
   const Packet* find_repair(RangeSet& repairs, const Epoch& epoch, Instant arrival_time);
   const Packet* find_fresh(EpochState& state, const Epoch& epoch, Instant arrival_time);
   const Packet* find_first_settled(EpochState& state, const Epoch& epoch, Instant reachable_slot) const;
   static void take_repairs(Instant now, EpochState& state, size_t max_packets, Batch& batch);
-  static void take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch);
+  void take_fresh(Instant now, EpochState& state, size_t max_packets, Batch& batch) const;
 
   FeedOutput& output_;
 
   SendCounters& counters_;
   PullMode mode_ = PullMode::kNone;
+  uint32_t pull_number_ = 0;
   Demand demand_;
-  std::vector<NodeKey> path_vector_;
+  Instant end_slot_ = kNever;
   Instant request_time_;
   Instant margin_end_ = kLongAgo;  // The first slot of the last request that had a margin.
   Instant last_horizon_ = kLongAgo;

@@ -6,7 +6,9 @@ Feed* ReplicaFeedProvider::open_feed(Instant /*now*/, const std::string& name) {
   const FeedConfig* config = config_->find_feed(name);
   if (config == nullptr) return nullptr;
   executor_.post(0, [this, name](Instant /*now*/) { table_.open_feed(name, worker_index_); });
-  return &replicas_.try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}).first->second;
+  Feed& feed = replicas_.try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}).first->second;
+  feed.set_offer({Offer::kUntested});
+  return &feed;
 }
 
 void ReplicaFeedProvider::set_demand(Instant /*now*/, Feed& feed, const Demand& demand) {
@@ -26,6 +28,7 @@ void ReplicaFeedProvider::apply_update(Instant now, const FeedUpdate& update) {
   if (replica == replicas_.end()) return;
   Feed& feed = replica->second;
   feed.set_parameters(update.parameters);
+  feed.set_offer(update.offer);
   for (const EpochInfo& info : update.epochs) feed.merge_epoch(now, info, true);
   for (const PacketRef& packet : update.packets) feed.insert(now, *packet);
   if (!update.is_snapshot) return;

@@ -5,17 +5,9 @@
 #include "link/timing.h"
 
 namespace feedrelay {
-namespace {
-
-// An ingest has only one upstream per feed, so its value does not matter.
-FeedPuller::Policy get_pull_policy(Role role) {
-  return role == Role::kGateway ? FeedPuller::Policy{0.2, true} : FeedPuller::Policy{0.27, false};
-}
-
-}  // namespace
 
 bool FeedTable::Entry::is_requested() const {
-  return std::any_of(reserves.begin(), reserves.end(), [](const auto& reserve) { return reserve.has_value(); });
+  return std::any_of(demands.begin(), demands.end(), [](const auto& demand) { return demand.has_value(); });
 }
 
 void FeedTable::set_config(std::shared_ptr<const NetworkConfig> config) {
@@ -29,11 +21,10 @@ void FeedTable::set_config(std::shared_ptr<const NetworkConfig> config) {
 Feed* FeedTable::open_feed(const std::string& name, size_t worker_index) {
   const FeedConfig* config = config_->find_feed(name);
   if (config == nullptr) return nullptr;
-  Entry& entry = entries_
-                     .try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}, get_pull_policy(role_),
-                                  worker_count_ + 1)
-                     .first->second;
-  entry.reserves[worker_index] = 0s;
+  Entry& entry =
+      entries_.try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}, policy_, worker_count_ + 1)
+          .first->second;
+  entry.demands[worker_index] = Demand{};
   update_users(entry);
   if (worker_index > 0 && worker_index < worker_count_) {
     const std::shared_ptr<FeedUpdate> update = make_update(entry.feed);
@@ -52,33 +43,30 @@ Feed* FeedTable::open_feed(const std::string& name, size_t worker_index) {
 
 void FeedTable::set_demand(const std::string& name, size_t worker_index, const Demand& demand) {
   const auto found = entries_.find(name);
-  if (found == entries_.end() || !found->second.reserves[worker_index]) return;
+  if (found == entries_.end() || !found->second.demands[worker_index]) return;
   Entry& entry = found->second;
-  entry.reserves[worker_index] = demand.reserve;
+  entry.demands[worker_index] = demand;
   update_users(entry);
-  if (demand.first_slot >= entry.feed.demand.first_slot) return;
-  entry.feed.demand.first_slot = demand.first_slot;
-  entry.puller.renew_pulls();
-  needs_review_ = true;
 }
 
 void FeedTable::close_feed(Instant now, const std::string& name, size_t worker_index) {
   const auto found = entries_.find(name);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
-  entry.reserves[worker_index].reset();
+  entry.demands[worker_index].reset();
   update_users(entry);
-  if (entry.is_requested()) return;
-  entry.feed.demand = {};
-  entry.puller.stop(now);
-  needs_review_ = true;
+  if (!entry.is_requested()) entry.scheduler.stop(now);
 }
 
 void FeedTable::update_users(Entry& entry) {
   Feed& feed = entry.feed;
-  feed.demand.reserve = std::max_element(entry.reserves.begin(), entry.reserves.end())->value_or(0s);
-  const bool logs_arrivals = std::any_of(entry.reserves.begin() + 1, entry.reserves.end(),
-                                         [](const auto& reserve) { return reserve.has_value(); });
+  const Demand previous = std::exchange(feed.demand, {});
+  for (const std::optional<Demand>& demand : entry.demands)
+    feed.demand = merge_demands(feed.demand, demand.value_or(Demand{}));
+  if (feed.demand.first_slot < previous.first_slot) entry.scheduler.renew_pulls();
+  needs_review_ |= feed.demand.first_slot != previous.first_slot || !entry.scheduler.is_active();
+  const bool logs_arrivals = std::any_of(entry.demands.begin() + 1, entry.demands.end(),
+                                         [](const auto& demand) { return demand.has_value(); });
   if (logs_arrivals == feed.logs_arrivals) return;
   feed.logs_arrivals = logs_arrivals;
   feed.arrivals.clear();
@@ -96,8 +84,8 @@ void FeedTable::set_tap(Instant now, const std::vector<std::string>& feeds, Feed
   }
 }
 
-void FeedTable::forget_link(const LinkReceiver* link) {
-  for (auto& [name, entry] : entries_) entry.puller.forget_link(link);
+void FeedTable::forget_link(const FeedSource* link) {
+  for (auto& [name, entry] : entries_) entry.scheduler.forget_source(link);
   needs_review_ = true;
 }
 
@@ -107,10 +95,10 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
   for (auto& [name, entry] : entries_) {
     entry.feed.expire(now);
     const Epoch* epoch = entry.feed.find_newest_epoch();
-    if (entry.feed.demand.first_slot != kNever) {
-      entry.puller.update(now, find_candidates(name), is_saturated_);
-      deadline = std::min(deadline,
-                          align_deadline(now + entry.puller.get_update_interval(), entry.puller.get_update_interval()));
+    if (entry.is_requested()) {
+      entry.scheduler.update(now, find_candidates(name), is_saturated_);
+      const Duration interval = entry.scheduler.get_update_interval();
+      deadline = std::min(deadline, align_deadline(now + interval, interval));
     } else if (epoch != nullptr && epoch->get_last_slot() + 1s > now) {
       deadline = std::min(deadline, now + 1s);
     }
@@ -119,7 +107,7 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
 }
 
 std::shared_ptr<FeedUpdate> FeedTable::make_update(const Feed& feed) const {
-  auto update = std::make_shared<FeedUpdate>(FeedUpdate{feed.get_name(), feed.get_parameters()});
+  auto update = std::make_shared<FeedUpdate>(FeedUpdate{feed.get_name(), feed.get_parameters(), feed.get_offer()});
   for (const auto& epoch : feed.get_epochs()) update->epochs.push_back(epoch->get_info());
   return update;
 }
@@ -129,14 +117,17 @@ void FeedTable::forward_arrivals(Instant now) {
     Feed& feed = entry->feed;
     const Epoch* epoch = feed.find_newest_epoch();
     // A heartbeat usually travels with packets. Alone, it wakes the workers only when it is much newer.
-    if (epoch == nullptr ||
-        (feed.arrivals.empty() && epoch->get_last_slot() - entry->forwarded_heartbeat_slot < config_->delay / 24))
+    const bool has_new_offer =
+        std::exchange(entry->forwarded_offer_version, feed.get_offer_version()) != feed.get_offer_version();
+    const Instant heartbeat_slot = epoch != nullptr ? epoch->get_last_slot() : entry->forwarded_heartbeat_slot;
+    if (!has_new_offer && feed.arrivals.empty() &&
+        heartbeat_slot - entry->forwarded_heartbeat_slot < config_->delay / 24)
       continue;
-    entry->forwarded_heartbeat_slot = epoch->get_last_slot();
-    if (entry->reserves[worker_count_]) send_to_tap(now, feed);
+    entry->forwarded_heartbeat_slot = heartbeat_slot;
+    if (entry->demands[worker_count_]) send_to_tap(now, feed);
     std::shared_ptr<FeedUpdate> update;
     for (size_t worker_index = 1; worker_index < worker_count_; ++worker_index) {
-      if (!entry->reserves[worker_index]) continue;
+      if (!entry->demands[worker_index]) continue;
       if (!update) {
         update = make_update(feed);
         update->packets.assign(std::make_move_iterator(feed.arrivals.begin()),
@@ -160,7 +151,7 @@ void FeedTable::send_to_tap(Instant now, const Feed& feed) {
 
 void FeedTable::append_status(Instant now, std::vector<FeedStatus>& feeds) const {
   for (const auto& [name, entry] : entries_) {
-    if (entry.is_requested()) feeds.push_back(describe_feed(now, entry.feed, &entry.puller));
+    if (entry.feed.demand.first_slot != kNever) feeds.push_back(describe_feed(now, entry.feed, &entry.scheduler));
   }
 }
 

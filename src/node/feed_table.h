@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "node/relay.h"
-#include "routing/feed_puller.h"
+#include "routing/range_scheduler.h"
 
 namespace feedrelay {
 
@@ -15,6 +15,7 @@ namespace feedrelay {
 struct FeedUpdate {
   std::string feed;
   FeedParameters parameters;
+  Offer offer;
   std::vector<EpochInfo> epochs;
   std::vector<PacketRef> packets;
   bool is_snapshot = false;
@@ -23,10 +24,15 @@ struct FeedUpdate {
 class FeedTable {
  public:
   using UpdateSender = std::function<void(size_t worker_index, std::shared_ptr<const FeedUpdate> update)>;
-  using CandidateFinder = std::function<std::span<const FeedPuller::Candidate>(const std::string& feed)>;
+  using CandidateFinder = std::function<std::span<const RangeScheduler::Candidate>(const std::string& feed)>;
 
   FeedTable(Role role, size_t worker_count, UpdateSender send_update)
-      : role_(role), worker_count_(worker_count), send_update_(std::move(send_update)) {}
+      : policy_{.hides_shared_faults = role == Role::kEdge},
+        worker_count_(worker_count),
+        send_update_(std::move(send_update)) {}
+
+  // For a gateway, before any feed is opened.
+  void set_own_key(NodeKey key) { policy_.own_key = key; }
 
   void set_config(std::shared_ptr<const NetworkConfig> config);
   // Null if the configuration has no such feed. Feeds stay valid for as long as the table.
@@ -37,7 +43,7 @@ class FeedTable {
 
   // Whether worker 0 is short of CPU time.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
-  void forget_link(const LinkReceiver* link);
+  void forget_link(const FeedSource* link);
   // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
   Instant review(Instant now, const CandidateFinder& find_candidates);
   // True if a change of demand needs a review before it is due.
@@ -48,16 +54,19 @@ class FeedTable {
 
  private:
   struct Entry {
-    Entry(const std::string& name, const FeedParameters& parameters, const FeedPuller::Policy& policy,
+    Entry(const std::string& name, const FeedParameters& parameters, const RangeScheduler::Policy& policy,
           size_t user_count)
-        : feed(name, parameters), puller(feed, policy), reserves(user_count) {}
+        : feed(name, parameters), scheduler(feed, policy), demands(user_count) {
+      feed.set_offer({Offer::kUntested});
+    }
 
     bool is_requested() const;
 
     Feed feed;
-    FeedPuller puller;
-    // For each worker, and last for the tap: its Demand::reserve, or nullopt if it does not request the feed.
-    std::vector<std::optional<Duration>> reserves;
+    RangeScheduler scheduler;
+    // For each worker, and last for the tap: its demand, or nullopt if it does not request the feed.
+    std::vector<std::optional<Demand>> demands;
+    uint64_t forwarded_offer_version = 0;
     Instant forwarded_heartbeat_slot;
   };
 
@@ -65,7 +74,7 @@ class FeedTable {
   std::shared_ptr<FeedUpdate> make_update(const Feed& feed) const;
   void send_to_tap(Instant now, const Feed& feed);
 
-  Role role_;
+  RangeScheduler::Policy policy_;
   size_t worker_count_;
   UpdateSender send_update_;
   std::shared_ptr<const NetworkConfig> config_;

@@ -7,6 +7,8 @@ namespace {
 
 // In place of a worker's index, in the ID of a connection that this node has dialled.
 constexpr size_t kUpstreamMarker = 0xff;
+// News of many links arrives together.
+constexpr Duration kMinReviewInterval = 3ms;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const
     gate_.emplace(config->find_node(environment.credentials.get_identity().name)->venue,
                   [this](const LinkReceiver* removed_link) { feeds_.forget_link(removed_link); });
   }
+  if (role_ == Role::kGateway) feeds_.set_own_key(make_node_key(environment.credentials.get_identity().name));
   if (role_ == Role::kGateway) admission_ = create_directory(environment, config, *this);
   if (role_ == Role::kEdge) admission_ = create_admission_control(environment, config, *this);
 }
@@ -45,20 +48,16 @@ Instant RelayCore::poll(Instant now) {
 }
 
 void RelayCore::review(Instant now) {
-  // A shortage of CPU time looks like an impairment, and would spread to the siblings together with the feeds.
-  if (get_load().cpu_utilization <= Scheduler::kSaturatedFraction && router_.review_impairment(now)) {
-    const Buffer message = encode_message(Withdrawal{});
-    for (const auto& [name, peer] : node_peers_) peers_.send_on_all_paths(peer, message);
-  }
+  last_review_time_ = now;
   bool has_health_changed = false;
   review_time_ = router_.review(now, has_health_changed);
   if (has_health_changed && admission_) admission_->review_gateways();
-  FeedPuller::Candidate publisher;
+  RangeScheduler::Candidate publisher;
   const Instant feed_deadline =
-      feeds_.review(now, [&](const std::string& feed) -> std::span<const FeedPuller::Candidate> {
+      feeds_.review(now, [&](const std::string& feed) -> std::span<const RangeScheduler::Candidate> {
         if (!gate_) return router_.find_candidates(feed);
-        publisher.link = gate_->find_link(feed);
-        return {&publisher, publisher.link != nullptr ? 1U : 0U};
+        publisher.source = gate_->find_link(feed);
+        return {&publisher, publisher.source != nullptr ? 1U : 0U};
       });
   review_time_ = std::min({review_time_, feed_deadline, router_.poll(now), gate_ ? gate_->poll(now) : kNever});
 }
@@ -91,15 +90,15 @@ void RelayCore::on_connection_changed(Instant now, Upstream& upstream, const Con
   admission_->add_peer(now, *upstream.peer_id, connection->get_peer());
 }
 
+void RelayCore::on_link_news(Instant now) {
+  review_time_ = std::min(review_time_, std::max(now, last_review_time_ + kMinReviewInterval));
+}
+
 void RelayCore::on_upstream_message(Instant now, Upstream& upstream, Bytes message) {
-  if (decode_message<Withdrawal>(message)) {
-    if (!upstream.is_withdrawn(now)) review_time_ = kLongAgo;
-    return router_.receive_withdrawal(now, upstream);
-  }
   bool has_changed = false;
   if (!router_.receive_link_state(now, upstream, message, has_changed))
     dispatch_message(now, upstream.peer_id, &upstream.get_options().peer_name, message);
-  if (has_changed) review_time_ = std::min(review_time_, now + 2ms);
+  if (has_changed) on_link_news(now);
 }
 
 // `node_name` is null for a client.

@@ -44,6 +44,7 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
 
  private:
   void on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) override;
+  void on_link_news(Instant now) override;
   void on_upstream_message(Instant now, Upstream& upstream, Bytes message) override;
   void send_message(PeerId peer, Bytes message) override;
   void set_service_terms(PeerId peer, const ServiceTerms& terms) override { peers_.set_service_terms(peer, terms); }
@@ -66,6 +67,7 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   uint64_t invalid_message_count_ = 0;
   Instant poll_time_ = kLongAgo;
   Instant review_time_ = kLongAgo;
+  Instant last_review_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

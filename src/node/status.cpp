@@ -1,10 +1,10 @@
 #include "node/status.h"
 
-#include "routing/feed_puller.h"
+#include "routing/range_scheduler.h"
 
 namespace feedrelay {
 
-FeedStatus describe_feed(Instant now, const Feed& feed, const FeedPuller* puller) {
+FeedStatus describe_feed(Instant now, const Feed& feed, const RangeScheduler* scheduler) {
   const FeedCounters& counters = feed.get_counters();
   FeedStatus status{.name = feed.get_name(),
                     .margin = std::min(feed.get_first_missing_slot(now) - now, feed.get_parameters().delay),
@@ -16,9 +16,9 @@ FeedStatus describe_feed(Instant now, const Feed& feed, const FeedPuller* puller
     // Heartbeats alone are not enough: they also pass a path that drops every full-size packet.
     status.has_signal = epoch->get_last_slot() - now > epoch->get_arrival_margin() - 1s && status.margin > 0s;
   }
-  if (puller != nullptr) {
-    if (const LinkReceiver* link = puller->get_primary_link()) status.upstream = link->get_peer_name();
-    status.upstream_changes = puller->get_change_count();
+  if (scheduler != nullptr) {
+    if (const FeedSource* source = scheduler->get_current_source()) status.upstream = source->get_peer_name();
+    status.upstream_changes = scheduler->get_change_count();
   }
   return status;
 }

@@ -26,10 +26,10 @@ struct FeedStatus {
 };
 
 class Feed;
-class FeedPuller;
+class RangeScheduler;
 
-// `puller` is null at the publisher.
-FeedStatus describe_feed(Instant now, const Feed& feed, const FeedPuller* puller);
+// `scheduler` is null at the publisher.
+FeedStatus describe_feed(Instant now, const Feed& feed, const RangeScheduler* scheduler);
 
 // One worker's view. Only worker 0 has feeds and upstream links.
 struct NodeStatus {

@@ -8,10 +8,10 @@
 #include "base/prefetch.h"
 #include "base/random.h"
 #include "feed/release_buffer.h"
+#include "link/link_receiver.h"
 #include "link/timing.h"
 #include "node/dial_options.h"
-#include "node/starvation_detector.h"
-#include "routing/feed_puller.h"
+#include "routing/range_scheduler.h"
 
 namespace feedrelay {
 namespace {
@@ -27,9 +27,7 @@ constexpr Duration kStandbyProbeInterval = 1s;
 // A host wakes late and never early, so aiming slightly early centres the releases on their slots.
 constexpr Duration kReleaseLead = 1500us;
 constexpr Duration kMaxReviewLateness = 10ms;
-constexpr Duration kImpairedQueueDelay = 15ms;
 constexpr int kRestartCount = 3;
-constexpr double kLagFraction = 0.33;
 
 }  // namespace
 
@@ -41,7 +39,7 @@ class Subscriber::State final : public SubscriberHost {
         feed_(options.feed, kDefaultParameters),
         suspension_(listener),
         release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity),
-        puller_(feed_, {.lag_fraction = kLagFraction, .has_access_link = true}),
+        scheduler_(feed_, {}),
         endpoint_(environment),
         selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
 
@@ -69,7 +67,7 @@ class Subscriber::State final : public SubscriberHost {
   }
 
   NodeStatus get_status(Instant now) const {
-    NodeStatus status{.feeds = {describe_feed(now, feed_, &puller_)},
+    NodeStatus status{.feeds = {describe_feed(now, feed_, &scheduler_)},
                       .endpoint = endpoint_.get_counters(),
                       .invalid_messages = invalid_message_count_};
     for (const auto& peer : peers_) {
@@ -102,10 +100,11 @@ class Subscriber::State final : public SubscriberHost {
         state.selector_->receive_message(now, id, message);
         if (link) detect_outage_end(now);
         // The message may be the permission that a pull is waiting for.
-        if (link && is_pulling && !link->find_upstream_missing_slot(state.feed_)) link->renew_pulls();
+        if (link && link->has_unanswered_pull()) link->renew_pulls();
       } else if (!link || !link->receive_message(now, path_index, message)) {
         ++state.invalid_message_count_;
       }
+      if (link && link->take_news()) state.review_time_ = now;
     }
     void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override {
       prefetch_object(*this);
@@ -129,7 +128,7 @@ class Subscriber::State final : public SubscriberHost {
       if (restart_count == 0 || now < next_restart_time) return;
       --restart_count;
       next_restart_time = now + get_failure_timeout(link->get_delay()) / 2;
-      if (!link->is_healthy(now) || (is_pulling && state.puller_.get_monitor().is_falling())) link->renew_pulls();
+      if (!link->is_healthy(now) || is_pulling) link->renew_pulls();
     }
 
     State& state;
@@ -140,7 +139,6 @@ class Subscriber::State final : public SubscriberHost {
     int restart_count = 0;  // How often restart_link may still renew the pulls.
     Instant next_restart_time = kLongAgo;
     bool was_healthy = true;
-    bool was_responsive = true;
     bool is_pulling = false;
   };
 
@@ -185,7 +183,7 @@ class Subscriber::State final : public SubscriberHost {
     review_time_ = kLongAgo;
     if (!peer.link) return;
     peer.link->attach(kLongAgo, nullptr);
-    puller_.forget_link(&*peer.link);
+    scheduler_.forget_source(&*peer.link);
   }
 
   void send_message(PeerId id, Bytes message) override {
@@ -196,24 +194,12 @@ class Subscriber::State final : public SubscriberHost {
     const Peer* peer = find_peer(edge);
     if (peer == nullptr || !peer->link) return false;
     if (!peer->connection->is_established()) return true;
-    // With no other edge to compare it with, an edge that falls behind has to be suspected.
-    const bool has_alternative = std::any_of(peers_.begin(), peers_.end(), [&](const auto& other) {
-      return other.get() != peer && other->link && other->link->is_healthy(now);
-    });
-    const Instant trial_end = primary_time_ + get_failure_timeout(get_delay());
-    const bool is_suspect = puller_.get_monitor().is_falling() && !has_alternative &&
-                            puller_.get_primary_link() == &*peer->link && now >= trial_end;
-    return peer->link->is_healthy(now) && !puller_.is_penalized(now, &*peer->link) && !is_suspect;
-  }
-
-  Instant get_failure_time(Instant now, PeerId edge) const override {
-    const Peer* peer = find_peer(edge);
-    return peer != nullptr && peer->link && !peer->link->is_responsive(now) ? peer->link->get_failure_time() : kNever;
+    const SourceState state = peer->link->get_state(now, feed_);
+    return !state.is_down && !state.is_failing && !state.has_failed && state.train != TestResult::kFailed;
   }
 
   Duration get_delay() const override { return feed_.get_parameters().delay; }
-  Duration get_margin() const override { return puller_.get_monitor().get_margin(); }
-  bool is_starved() const override { return starvation_.is_starved(); }
+  bool needs_candidates() const override { return scheduler_.needs_candidates(); }
 
   void report_verdict(Instant now, const Verdict& verdict) override { listener_.on_verdict(now, verdict); }
 
@@ -233,18 +219,17 @@ class Subscriber::State final : public SubscriberHost {
       peer->restart_link(now);
       const bool is_peer_healthy = is_healthy(now, peer->id);
       has_health_changed |= std::exchange(peer->was_healthy, is_peer_healthy) != is_peer_healthy;
-      const bool is_peer_responsive = peer->link->is_responsive(now);
-      has_health_changed |= std::exchange(peer->was_responsive, is_peer_responsive) != is_peer_responsive;
     }
     if (has_health_changed) review_edges(now);
     selector_->poll(now);
     const Instant suspension_deadline = update_suspension(now);
-    update_pulls(now);
-    detect_starvation(now, lateness > kMaxReviewLateness);
+    const bool needed_candidates = needs_candidates();
+    update_pulls(now, lateness > get_failure_timeout(get_delay()));
+    if (needs_candidates() != needed_candidates) review_edges(now);
 
     const Instant selector_deadline = selector_->poll(now);
     std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
-    const Duration interval = puller_.get_update_interval();
+    const Duration interval = scheduler_.get_update_interval();
     review_time_ = std::min(selector_deadline, acceptance_time_ ? align_deadline(now + interval, interval) : kNever);
     review_time_ = std::min(review_time_, suspension_deadline);
     for (const auto& peer : peers_) {
@@ -255,43 +240,12 @@ class Subscriber::State final : public SubscriberHost {
     planned_review_time_ = review_time_;
   }
 
-  void detect_starvation(Instant now, bool is_late) {
-    const MarginMonitor& monitor = puller_.get_monitor();
-    bool has_healthy_link = false;
-    bool is_heard = false;
-    bool is_impaired = puller_.has_undelivered_packets();
-    for (const FeedPuller::Candidate& candidate : candidates_) {
-      const LinkReceiver& link = *candidate.link;
-      if (!link.is_healthy(now)) continue;
-      has_healthy_link = true;
-      is_heard |= now - link.get_last_heard_time() < get_failure_timeout(get_delay()) / 2;
-      is_impaired |= link.get_condition() == LinkCondition::kDegraded || link.get_queue_delay() > kImpairedQueueDelay;
-    }
-    const StarvationDetector::Sample sample{get_delay(), monitor.get_margin(), monitor.get_severity(),
-                                            is_impaired && is_heard, is_late || !has_healthy_link};
-    const bool was_starved = starvation_.is_starved();
-    starvation_.update(now, sample);
-    if (starvation_.is_starved() == was_starved) return;
-    spdlog::debug("the subscription is {}", was_starved ? "no longer starved" : "starved");
-    selector_->review_edges(now);
-  }
-
   // Standbys are probed rarely. One that has failed may be back together with another edge, or be needed now.
   void review_edges(Instant now) {
     for (const auto& peer : peers_) {
       if (peer->link && !peer->link->is_healthy(now)) peer->link->renew_pulls();
     }
     selector_->review_edges(now);
-  }
-
-  // The puller would wait to see whether `first_edge` shares the fault, which the selector has found out already.
-  void leave_failed_edge(Instant now, LinkReceiver& first_edge) {
-    const LinkReceiver* primary = puller_.get_primary_link();
-    if (primary == nullptr || (primary->is_responsive(now) && primary->is_healthy(now))) return;
-    // Asked for the remainder of a blackout, the next edge would skip ahead a second time, past packets that are owed.
-    const Instant watched_slot = puller_.get_monitor().get_first_watched_slot();
-    if (feed_.get_first_missing_slot(now) < watched_slot) resume_slot_ = watched_slot;
-    if (!primary->is_healthy(now) && first_edge.is_healthy(now)) puller_.replace_failed_primary(now, first_edge);
   }
 
   Duration get_join_margin() const { return std::min(kJoinMargin, get_delay() + kRouteSetupTime); }
@@ -307,35 +261,32 @@ class Subscriber::State final : public SubscriberHost {
     return suspension_.poll(now, feed_.get_first_missing_slot(now));
   }
 
-  void update_pulls(Instant now) {
+  void update_pulls(Instant now, bool is_late) {
     candidates_.clear();
-    const std::span<const PeerId> edges = selector_->get_edges();
-    for (const PeerId id : edges) {
-      if (Peer* peer = find_peer(id)) candidates_.push_back({&*peer->link});
+    for (const PeerId id : selector_->get_edges()) {
+      if (Peer* peer = find_peer(id))
+        candidates_.push_back({.source = &*peer->link, .group = static_cast<uint64_t>(id)});
     }
-    for (const auto& peer : peers_) {
-      const bool is_listed = std::find(edges.begin(), edges.end(), peer->id) != edges.end();
-      if (peer->is_pulling && peer->connection != nullptr && !is_listed) candidates_.push_back({&*peer->link});
-    }
-    if (candidates_.empty()) return;
+    if (!acceptance_time_ && candidates_.empty()) return;
 
     if (!acceptance_time_) acceptance_time_ = now;
-    const Duration delay = feed_.get_parameters().delay;
-    if (!edges.empty()) leave_failed_edge(now, *candidates_.front().link);
-    feed_.demand.first_slot =
-        std::max({*acceptance_time_ + get_join_margin(), resume_slot_, suspension_.get_first_slot()});
+    feed_.demand.first_slot = std::max(*acceptance_time_ + get_join_margin(), suspension_.get_first_slot());
     if (suspension_.is_active()) {
-      puller_.stop(now);
+      scheduler_.stop(now);
     } else {
-      puller_.update(now, candidates_);
+      scheduler_.update(now, candidates_, is_late);
     }
-    if (std::exchange(primary_link_, puller_.get_primary_link()) != puller_.get_primary_link()) primary_time_ = now;
+    std::optional<PeerId> current;
+    std::optional<PeerId> previous;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
-      peer->link->set_timing(delay, kStandbyProbeInterval);
-      const bool is_pulling = puller_.is_pulling_from(&*peer->link);
-      if (std::exchange(peer->is_pulling, is_pulling) != is_pulling) selector_->set_pulling(now, peer->id, is_pulling);
+      peer->link->set_timing(get_delay(), kStandbyProbeInterval);
+      peer->is_pulling = scheduler_.is_assigned(&*peer->link);
+      if (peer->is_pulling) (scheduler_.get_current_source() == &*peer->link ? current : previous) = peer->id;
     }
+    if (sources_ == std::pair(current, previous)) return;
+    sources_ = {current, previous};
+    selector_->set_sources(now, current, previous);
   }
 
   SubscriberListener& listener_;
@@ -343,16 +294,13 @@ class Subscriber::State final : public SubscriberHost {
   Feed feed_;
   Suspension suspension_;
   ReleaseBuffer release_buffer_;
-  FeedPuller puller_;
-  StarvationDetector starvation_;
+  RangeScheduler scheduler_;
   Endpoint endpoint_;
   std::vector<std::unique_ptr<Peer>> peers_;
   uint64_t last_peer_id_ = 0;
-  std::vector<FeedPuller::Candidate> candidates_;
+  std::vector<RangeScheduler::Candidate> candidates_;
+  std::pair<std::optional<PeerId>, std::optional<PeerId>> sources_;  // As the selector was last told.
   std::optional<Instant> acceptance_time_;
-  Instant resume_slot_ = kLongAgo;              // Earlier packets are no longer requested.
-  const LinkReceiver* primary_link_ = nullptr;  // Only compared.
-  Instant primary_time_ = kLongAgo;             // When it last changed.
   Instant endpoint_deadline_ = kLongAgo;
   Instant review_time_ = kLongAgo;
   Instant planned_review_time_ = kNever;

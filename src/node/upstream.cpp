@@ -1,27 +1,8 @@
 #include "node/upstream.h"
 
-#include "routing/link_state.h"
-
 namespace feedrelay {
-namespace {
 
-// Three failures in quick succession.
-constexpr double kFlappingFailureCount = 2.5;
-
-}  // namespace
-
-bool Upstream::review_health(Instant now, bool damps) {
-  const LinkCondition condition = link_.get_condition();
-  if (damps) damper_.update(now, link_.is_healthy(now) && condition == LinkCondition::kGood && !is_bypassed_);
-  if (condition == LinkCondition::kDraining) {
-    penalty_ = kDrainingPenalty;
-  } else if (condition == LinkCondition::kDegraded) {
-    penalty_ = kDegradedPenalty;
-  } else if (damper_.is_held_down(now)) {
-    penalty_ = damper_.get_penalty(now) > kFlappingFailureCount ? kFlappingPenalty : kRecentFailurePenalty;
-  } else {
-    penalty_ = 0;
-  }
+bool Upstream::review_health(Instant now) {
   return std::exchange(was_healthy_, link_.is_healthy(now)) != link_.is_healthy(now);
 }
 
@@ -41,6 +22,7 @@ void Upstream::on_connected(Instant now) {
 void Upstream::on_message(Instant now, size_t path_index, Bytes message) {
   message_deadline_ = kNever;
   if (!link_.receive_message(now, path_index, message)) listener_.on_upstream_message(now, *this, message);
+  if (link_.take_news()) listener_.on_link_news(now);
 }
 
 void Upstream::on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) {

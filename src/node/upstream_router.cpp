@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/random.h"
 
@@ -12,22 +13,27 @@ namespace {
 constexpr Duration kLinkStateInterval = 500ms;
 // A changed link state is sent this many more times, at consecutive reviews, against loss.
 constexpr int kLinkStateRepeats = 2;
-// An impaired gateway may no longer learn the load of its paths.
-constexpr Duration kNarrowMemory = 30s;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
-  return left.source == right.source && left.penalty == right.penalty && left.demand <= right.demand * 1.05 &&
-         right.demand <= left.demand * 1.05;
+  return left.source == right.source && left.demand <= right.demand * 1.05 && right.demand <= left.demand * 1.05;
 }
 
-// The edges of a large region share a budget of probes from each gateway, down to one in about 2 s for each.
-double compute_probe_slowdown(const NetworkConfig& config, const NodeConfig& self) {
+// How often an upstream probes a link that carries nothing. Gateways use such links for link state. Edges are many,
+// and test a link when they query it. In a large network the links share a budget of probes.
+Duration get_idle_interval(const NetworkConfig& config, const NodeConfig& self) {
+  constexpr double kFullRateGatewayCount = 12;
   constexpr double kFullRateEdgeCount = 32;
-  constexpr double kMaxSlowdown = 4;
-  if (self.role != Role::kEdge || config.delay <= kLongDelay) return 1;
-  const auto edge_count = std::ranges::count_if(
-      config.nodes, [&](const NodeConfig& node) { return node.role == Role::kEdge && node.region == self.region; });
-  return std::clamp(static_cast<double>(edge_count) / kFullRateEdgeCount, 1.0, kMaxSlowdown);
+  constexpr double kMaxEdgeSlowdown = 4;
+  const Duration timeout = get_failure_timeout(config.delay);
+  const auto peer_count = static_cast<double>(std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
+    return node.role == self.role && (self.role == Role::kGateway || node.region == self.region);
+  }));
+  // Their links grow with the square of their number.
+  if (self.role == Role::kGateway)
+    return std::min<Duration>(
+        scale_duration(timeout / 4, std::max(1.0, std::pow(peer_count / kFullRateGatewayCount, 2))), 4 * timeout);
+  const double max_slowdown = config.delay > kLongDelay ? kMaxEdgeSlowdown : 1;
+  return scale_duration(2 * timeout, std::clamp(peer_count / kFullRateEdgeCount, 1.0, max_slowdown));
 }
 
 }  // namespace
@@ -44,10 +50,7 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
   const std::shared_ptr<const NetworkConfig> previous = std::exchange(config_, std::move(config));
   self_ = config_->find_node(environment_.credentials.get_identity().name);
   const bool is_gateway = self_->role == Role::kGateway;
-  const double probe_slowdown = compute_probe_slowdown(*config_, *self_);
-  // Gateways must know at once when a link fails, pulled from or not. Edges are many, and find out when they pull.
-  const Duration idle_interval = is_gateway ? get_failure_timeout(config_->delay) / 4
-                                            : scale_duration(get_failure_timeout(config_->delay), 2 * probe_slowdown);
+  const Duration idle_interval = get_idle_interval(*config_, *self_);
   const auto worker_index = static_cast<uint8_t>(is_gateway ? 0 : hash_text(self_->name));
 
   std::map<std::string, std::unique_ptr<Upstream>> upstreams;
@@ -62,8 +65,6 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
       upstreams.insert(upstreams_.extract(held));
     } else {
       upstreams[node.name] = std::make_unique<Upstream>(endpoint_, options, config_->delay, idle_interval, listener_);
-      if (is_gateway && node.role == Role::kGateway)
-        upstreams[node.name]->get_link().enable_path_vector(make_node_key(self_->name));
     }
   }
   for (const auto& [name, upstream] : upstreams_) {
@@ -71,6 +72,7 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
     upstream->close();
   }
   upstreams_ = std::move(upstreams);
+  for (const auto& [name, upstream] : upstreams_) upstream->get_link().set_damping(config_->damps_paths);
   rankings_.clear();
   if (!is_gateway) return;
   if (!link_states_) link_states_.emplace();
@@ -111,83 +113,37 @@ void UpstreamRouter::forward_link_state(const LinkState& state, Bytes message, b
 }
 
 void UpstreamRouter::publish_link_state(Instant now) {
-  LinkState state{make_node_key(self_->name), environment_.get_wall_time(now)};
-  for (const auto& [name, upstream] : upstreams_) {
-    LinkReceiver& link = upstream->get_link();
-    if (link.is_healthy(now) && link.is_confirmed() && !upstream->is_bypassed())
-      state.links.push_back({make_node_key(name), upstream->get_penalty(), link.measure_load(now)});
+  own_parts_.resize((upstreams_.size() + LinkState::kMaxLinks - 1) / LinkState::kMaxLinks);
+  auto upstream = upstreams_.begin();
+  for (size_t part_index = 0; part_index < own_parts_.size(); ++part_index) {
+    LinkState state{make_node_key(self_->name), static_cast<uint16_t>(part_index), environment_.get_wall_time(now)};
+    for (size_t count = 0; count < LinkState::kMaxLinks && upstream != upstreams_.end(); ++count, ++upstream) {
+      LinkReceiver& link = upstream->second->get_link();
+      if (link.is_healthy(now) && link.is_confirmed())
+        state.links.push_back({make_node_key(upstream->first), link.measure_load(now)});
+    }
+    publish_part(now, own_parts_[part_index], std::move(state));
   }
-  state.version = std::max(state.version, own_state_.version + 1ns);
-  if (!std::equal(state.links.begin(), state.links.end(), own_state_.links.begin(), own_state_.links.end(),
-                  is_similar)) {
-    state_repeat_count_ = kLinkStateRepeats;
-  } else if (now < next_state_time_) {
+}
+
+void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
+  state.version = std::max(state.version, part.state.version + 1ns);
+  if (!std::ranges::equal(state.links, part.state.links, is_similar)) {
+    part.repeat_count = kLinkStateRepeats;
+  } else if (now < part.send_time) {
     return;
-  } else if (state_repeat_count_ > 0) {
-    --state_repeat_count_;
+  } else if (part.repeat_count > 0) {
+    --part.repeat_count;
   }
-  next_state_time_ = now + (state_repeat_count_ > 0 ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
-  own_state_ = state;
-  link_states_->update(now, state);
-  // A gateway with more links than fit a message leaves some out; its peers then know fewer routes through it.
-  Buffer message = encode_message(state);
-  for (; message.size() > kMaxMessageBytes; message = encode_message(state)) state.links.pop_back();
-  forward_link_state(state, message, true);
-}
-
-// Short enough for a feed to survive it, should the substitute fail in a way that nobody detects.
-Duration UpstreamRouter::get_withdrawal_duration() const { return 4 * get_failure_timeout(config_->delay); }
-
-bool UpstreamRouter::review_impairment(Instant now) {
-  if (!link_states_ || config_->path_rates.empty()) return false;
-  std::vector<ImpairmentDetector::Sample> samples;
-  samples.reserve(upstreams_.size());
-  for (const auto& [name, upstream] : upstreams_) {
-    const LinkReceiver& link = upstream->get_link();
-    const bool is_ingest = std::ranges::count(gateways_, name, &NodeConfig::name) == 0;
-    samples.push_back({link.is_flawless(now), link.has_live_pulls(),
-                       is_ingest && now - link.get_last_heard_time() < get_withdrawal_duration()});
-    const LinkSender* sender = find_downstream_(name);
-    if ((link.is_healthy(now) && link.is_narrow()) || (sender != nullptr && sender->is_narrow())) narrow_time_ = now;
-  }
-  const Duration timeout = get_failure_timeout(config_->delay);
-  if (!impairment_.update(now, samples, timeout * 2 / 5) || now - narrow_time_ > kNarrowMemory ||
-      now - withdrawal_time_ < timeout / 6)
-    return false;
-  if (!is_withdrawn(now))
-    spdlog::warn("this gateway's inbound links are impaired; it asks its peers to prefer its siblings");
-  withdrawal_time_ = now;
-  return true;
-}
-
-// True if another gateway of the region can take over the feeds of `gateway`, which has withdrawn.
-bool UpstreamRouter::has_substitute(Instant now, const NodeConfig& gateway) const {
-  if (link_states_ && gateway.region == self_->region && !is_withdrawn(now) && !self_->is_draining) return true;
-  return std::ranges::any_of(gateways_, [&](const NodeConfig* other) {
-    const Upstream& upstream = *find_upstream(other->name);
-    const LinkReceiver& link = upstream.get_link();
-    if (other->region != gateway.region || upstream.is_withdrawn(now) ||
-        link.get_condition() == LinkCondition::kDraining)
-      return false;
-    return link.is_healthy(now) &&
-           (link.get_condition() == LinkCondition::kGood || (link.is_narrow() && !link.has_small_mtu()));
-  });
-}
-
-void UpstreamRouter::review_bypasses(Instant now) {
-  for (const NodeConfig* gateway : gateways_) {
-    Upstream& upstream = *find_upstream(gateway->name);
-    const bool is_bypassed = upstream.is_withdrawn(now) && has_substitute(now, *gateway);
-    if (upstream.set_bypassed(is_bypassed)) ++penalty_version_;
-  }
+  part.send_time = now + (part.repeat_count > 0 ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
+  part.state = std::move(state);
+  link_states_->update(now, part.state);
+  forward_link_state(part.state, encode_message(part.state), true);
 }
 
 Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
-  review_bypasses(now);
   for (const auto& [name, upstream] : upstreams_) {
-    const uint32_t penalty = upstream->get_penalty();
-    has_health_changed |= upstream->review_health(now, config_->damps_paths);
-    if (upstream->get_penalty() != penalty && !link_states_) ++penalty_version_;
+    has_health_changed |= upstream->review_health(now);
   }
   if (!link_states_) return kNever;
   link_states_->expire(now);
@@ -204,17 +160,13 @@ Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
   return align_deadline(now + interval, interval);
 }
 
-std::vector<FeedPuller::Candidate> UpstreamRouter::rank_upstreams(const FeedConfig& feed) const {
-  std::vector<FeedPuller::Candidate> candidates;
+std::vector<RangeScheduler::Candidate> UpstreamRouter::rank_upstreams(const FeedConfig& feed) const {
+  std::vector<RangeScheduler::Candidate> candidates;
   if (link_states_) {
-    const bool has_venue = std::ranges::any_of(config_->nodes, [&](const NodeConfig& node) {
-      return node.role == Role::kIngest && node.venue == feed.venue && node.region == self_->region;
-    });
-    for (const LinkStateTable::Option& option : link_states_->rank_upstreams(feed)) {
-      const bool is_near_venue = has_venue && option.node->region == self_->region;
-      if (Upstream* upstream = find_upstream(option.node->name))
-        candidates.push_back({&upstream->get_link(), option.cost.has_value(), is_near_venue,
-                              hash_text(option.node->region), upstream->is_bypassed()});
+    for (const auto& [node, cost] : link_states_->rank_upstreams(feed)) {
+      if (Upstream* upstream = find_upstream(node->name))
+        candidates.push_back(
+            {&upstream->get_link(), cost.has_value(), hash_text(node->region, node->role == Role::kIngest ? 1 : 0)});
     }
     return candidates;
   }
@@ -222,19 +174,18 @@ std::vector<FeedPuller::Candidate> UpstreamRouter::rank_upstreams(const FeedConf
   std::multimap<uint32_t, Upstream*> by_cost;
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Upstream* upstream = find_upstream(gateways_[index]->name);
-    by_cost.emplace(ranks[index] + upstream->get_penalty(), upstream);
+    by_cost.emplace(ranks[index], upstream);
   }
-  for (const auto& [cost, upstream] : by_cost)
-    candidates.push_back({.link = &upstream->get_link(), .is_bypassed = upstream->is_bypassed()});
+  for (const auto& [cost, upstream] : by_cost) candidates.push_back({&upstream->get_link()});
   return candidates;
 }
 
-std::span<const FeedPuller::Candidate> UpstreamRouter::find_candidates(const std::string& feed) {
+std::span<const RangeScheduler::Candidate> UpstreamRouter::find_candidates(const std::string& feed) {
   Ranking& ranking = rankings_[feed];
-  const uint64_t version = penalty_version_ + (link_states_ ? link_states_->get_version() : 0);
+  const uint64_t version = 1 + (link_states_ ? link_states_->get_version() : 0);
   if (ranking.version != version) {
     const FeedConfig* config = config_->find_feed(feed);
-    ranking = {version, config != nullptr ? rank_upstreams(*config) : std::vector<FeedPuller::Candidate>{}};
+    ranking = {version, config != nullptr ? rank_upstreams(*config) : std::vector<RangeScheduler::Candidate>{}};
   }
   return ranking.candidates;
 }

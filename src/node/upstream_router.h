@@ -7,10 +7,9 @@
 #include <optional>
 
 #include "link/link_sender.h"
-#include "node/impairment_detector.h"
 #include "node/upstream.h"
-#include "routing/feed_puller.h"
 #include "routing/link_state.h"
+#include "routing/range_scheduler.h"
 
 namespace feedrelay {
 
@@ -34,17 +33,11 @@ class UpstreamRouter {
   Upstream* find_upstream(PeerId peer) const;
   // Returns false if `message` is no valid LinkState. Sets `has_changed` if routes may have changed.
   bool receive_link_state(Instant now, const Upstream& sender, Bytes message, bool& has_changed);
-  void receive_withdrawal(Instant now, Upstream& sender) const {
-    sender.mark_withdrawn(now + get_withdrawal_duration());
-  }
 
-  // Narrow paths have no room for trials, so a gateway on them withdraws while its own network is impaired. Returns
-  // true if a Withdrawal to every downstream node is due.
-  bool review_impairment(Instant now);
   // Updates the links' health and the link state. Returns when to call it again.
   Instant review(Instant now, bool& has_health_changed);
   // Valid until the next call.
-  std::span<const FeedPuller::Candidate> find_candidates(const std::string& feed);
+  std::span<const RangeScheduler::Candidate> find_candidates(const std::string& feed);
   // Sends the links' due reports.
   Instant poll(Instant now);
   void append_status(Instant now, std::vector<LinkStatus>& links) const;
@@ -52,17 +45,20 @@ class UpstreamRouter {
  private:
   struct Ranking {
     uint64_t version = 0;
-    std::vector<FeedPuller::Candidate> candidates;
+    std::vector<RangeScheduler::Candidate> candidates;
+  };
+
+  struct OwnPart {
+    LinkState state;
+    Instant send_time = kLongAgo;
+    int repeat_count = 0;
   };
 
   bool is_upstream(const NodeConfig& node) const;
-  Duration get_withdrawal_duration() const;
-  bool is_withdrawn(Instant now) const { return now < withdrawal_time_ + get_withdrawal_duration(); }
-  bool has_substitute(Instant now, const NodeConfig& gateway) const;
-  void review_bypasses(Instant now);
   void publish_link_state(Instant now);
+  void publish_part(Instant now, OwnPart& part, LinkState state);
   void forward_link_state(const LinkState& state, Bytes message, bool is_own);
-  std::vector<FeedPuller::Candidate> rank_upstreams(const FeedConfig& feed) const;
+  std::vector<RangeScheduler::Candidate> rank_upstreams(const FeedConfig& feed) const;
 
   Environment environment_;
   Endpoint& endpoint_;
@@ -74,15 +70,8 @@ class UpstreamRouter {
   std::map<std::string, std::unique_ptr<Upstream>> upstreams_;
 
   std::optional<LinkStateTable> link_states_;  // On gateways.
-  LinkState own_state_;
-  Instant next_state_time_ = kLongAgo;
-  int state_repeat_count_ = 0;
+  std::vector<OwnPart> own_parts_;
 
-  ImpairmentDetector impairment_;
-  Instant narrow_time_ = kLongAgo;      // When a link of this gateway last had narrow paths, in either direction.
-  Instant withdrawal_time_ = kLongAgo;  // When this gateway last sent a Withdrawal.
-
-  uint64_t penalty_version_ = 1;
   std::map<std::string, Ranking> rankings_;
 };
 

@@ -14,19 +14,6 @@ constexpr uint32_t kEntryRankCost = 5;
 constexpr uint32_t kUnreachable = UINT32_MAX / 2;
 constexpr Duration kStateLifetime = 2s;
 
-bool has_same_costs(const LinkState& left, const LinkState& right) {
-  return std::equal(left.links.begin(), left.links.end(), right.links.begin(), right.links.end(),
-                    [](const InboundLink& one, const InboundLink& other) {
-                      return one.source == other.source && one.penalty == other.penalty;
-                    });
-}
-
-const InboundLink* find_link(const LinkState& state, NodeKey source) {
-  const auto link = std::find_if(state.links.begin(), state.links.end(),
-                                 [&](const InboundLink& held) { return held.source == source; });
-  return link != state.links.end() ? &*link : nullptr;
-}
-
 }  // namespace
 
 std::vector<uint32_t> rank_nodes(const std::vector<const NodeConfig*>& nodes, std::string_view feed) {
@@ -46,60 +33,88 @@ std::vector<uint32_t> rank_nodes(const std::vector<const NodeConfig*>& nodes, st
   return ranks;
 }
 
+const LinkStateTable::Link* LinkStateTable::Entry::find_link(size_t source_index) const {
+  const auto link = std::ranges::lower_bound(links, source_index, {}, &Link::source_index);
+  return link != links.end() && link->source_index == source_index ? &*link : nullptr;
+}
+
+void LinkStateTable::collect_links(Entry& entry) const {
+  entry.links.clear();
+  for (const Part& part : entry.parts) {
+    for (const InboundLink& link : part.state.links) {
+      if (const auto source = indexes_.find(link.source); source != indexes_.end())
+        entry.links.push_back({source->second, link.demand});
+    }
+  }
+  std::ranges::sort(entry.links, {}, &Link::source_index);
+}
+
 void LinkStateTable::set_nodes(const NetworkConfig& config, const NodeConfig& self) {
   self_ = &self;
   ++version_;
   const auto previous_entries = std::exchange(entries_, {});
   const auto previous_indexes = std::exchange(indexes_, {});
+  absl::flat_hash_map<std::string_view, size_t> region_indexes;
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kGateway && node.role != Role::kIngest) continue;
     const NodeKey key = make_node_key(node.name);
-    const auto previous = previous_indexes.find(key);
+    if (&node == self_) self_index_ = entries_.size();
     indexes_[key] = entries_.size();
-    entries_.push_back(previous != previous_indexes.end() ? previous_entries[previous->second] : Entry{.state = {key}});
-    entries_.back().node = &node;
+    entries_.push_back({&node, region_indexes.try_emplace(node.region, region_indexes.size()).first->second});
+    if (const auto previous = previous_indexes.find(key); previous != previous_indexes.end())
+      entries_.back().parts = previous_entries[previous->second].parts;
   }
+  for (Entry& entry : entries_) collect_links(entry);
 }
 
 bool LinkStateTable::update(Instant now, const LinkState& state) {
   const auto index = indexes_.find(state.origin);
-  if (index == indexes_.end() || entries_[index->second].node->role != Role::kGateway) return false;
+  if (index == indexes_.end() || entries_[index->second].node->role != Role::kGateway ||
+      state.part_index > entries_.size() / LinkState::kMaxLinks)
+    return false;
   Entry& entry = entries_[index->second];
+  entry.parts.resize(std::max<size_t>(entry.parts.size(), state.part_index + 1));
+  Part& part = entry.parts[state.part_index];
   // A gateway that restarts with its clock set back is believed once its old state has expired.
-  if (state.version <= entry.state.version && now - entry.receive_time < kStateLifetime) return false;
-  if (!has_same_costs(entry.state, state)) ++version_;
-  entry.state = state;
-  entry.receive_time = now;
+  if (state.version <= part.state.version && now - part.receive_time < kStateLifetime) return false;
+  if (!std::ranges::equal(part.state.links, state.links, {}, &InboundLink::source, &InboundLink::source)) ++version_;
+  part = {state, now};
+  collect_links(entry);
   return true;
 }
 
 void LinkStateTable::expire(Instant now) {
   for (Entry& entry : entries_) {
-    if (entry.state.links.empty() || now - entry.receive_time < kStateLifetime) continue;
-    entry.state.links.clear();
-    ++version_;
+    for (Part& part : entry.parts) {
+      if (part.state.links.empty() || now - part.receive_time < kStateLifetime) continue;
+      part.state.links.clear();
+      collect_links(entry);
+      ++version_;
+    }
   }
 }
 
 bool LinkStateTable::has_link(NodeKey source, NodeKey gateway) const {
   const auto index = indexes_.find(gateway);
-  return index != indexes_.end() && find_link(entries_[index->second].state, source) != nullptr;
+  const auto source_index = indexes_.find(source);
+  return index != indexes_.end() && source_index != indexes_.end() &&
+         entries_[index->second].find_link(source_index->second) != nullptr;
 }
 
 DataRate LinkStateTable::get_other_demand(const NodeConfig& peer) const {
+  const size_t peer_index = indexes_.at(make_node_key(peer.name));
   DataRate demand;
-  for (const Entry& entry : entries_) {
-    if (entry.node->role != Role::kGateway || entry.node->region != peer.region) continue;
-    // The last state of a gateway that has just died is still here, but nobody hears that gateway any more.
-    const bool is_heard = std::any_of(entries_.begin(), entries_.end(), [&](const Entry& other) {
-      return find_link(other.state, entry.state.origin) != nullptr;
-    });
-    if (!is_heard) continue;
-    for (const InboundLink& link : entry.state.links) {
-      const auto source = indexes_.find(link.source);
-      if (source == indexes_.end()) continue;
-      const NodeConfig* sender = entries_[source->second].node;
-      if (sender->region == self_->region && !(sender == self_ && entry.node == &peer)) demand += link.demand;
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    const Entry& entry = entries_[index];
+    if (entry.links.empty() || entry.region_index != entries_[peer_index].region_index) continue;
+    // The last states of gateways that have just died are still here, but nobody that is heard hears them any more.
+    const Entry& self = entries_[self_index_];
+    const auto hears_it = [&](const Link& link) { return entries_[link.source_index].find_link(index) != nullptr; };
+    if (self.find_link(index) == nullptr && std::ranges::none_of(self.links, hears_it)) continue;
+    for (const Link& link : entry.links) {
+      const bool is_own_link = link.source_index == self_index_ && index == peer_index;
+      if (entries_[link.source_index].region_index == entries_[self_index_].region_index && !is_own_link)
+        demand += link.demand;
     }
   }
   return demand;
@@ -107,34 +122,33 @@ DataRate LinkStateTable::get_other_demand(const NodeConfig& peer) const {
 
 std::vector<LinkStateTable::Option> LinkStateTable::rank_upstreams(const FeedConfig& feed) const {
   std::vector<const NodeConfig*> nodes;
-  std::vector<const Entry*> entries;
-  absl::flat_hash_map<NodeKey, size_t> indexes;
-  for (const Entry& entry : entries_) {
-    if (entry.node->role == Role::kIngest && entry.node->venue != feed.venue) continue;
-    indexes[entry.state.origin] = nodes.size();
-    nodes.push_back(entry.node);
-    entries.push_back(&entry);
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    const NodeConfig* node = entries_[index].node;
+    if (node->role == Role::kIngest && node->venue != feed.venue) continue;
+    nodes.push_back(node);
+    indexes.push_back(index);
   }
-  const std::vector<uint32_t> ranks = rank_nodes(nodes, feed.name);
-  std::vector<uint32_t> costs;
-  for (size_t index = 0; index < nodes.size(); ++index)
-    costs.push_back(nodes[index]->role == Role::kIngest ? ranks[index] : kUnreachable);
-  const auto get_cost_via = [&](size_t index, const InboundLink& link) {
-    const auto source = indexes.find(link.source);
-    if (source == indexes.end() || costs[source->second] >= kUnreachable) return kUnreachable;
-    const NodeConfig& sender = *nodes[source->second];
-    const bool is_local = sender.region == nodes[index]->region;
-    const uint32_t entry_cost = is_local && sender.role == Role::kGateway ? 0 : kEntryRankCost * ranks[index];
-    return costs[source->second] + (is_local ? kLocalCost : kOceanCost) + entry_cost +
-           std::min(link.penalty, 2 * kDrainingPenalty);
+  std::vector<uint32_t> ranks(entries_.size());
+  std::vector<uint32_t> costs(entries_.size(), kUnreachable);
+  for (size_t position = 0; const uint32_t rank : rank_nodes(nodes, feed.name)) {
+    const size_t index = indexes[position++];
+    ranks[index] = rank;
+    if (entries_[index].node->role == Role::kIngest) costs[index] = rank;
+  }
+  const auto get_cost_via = [&](size_t index, const Link& link) {
+    if (costs[link.source_index] >= kUnreachable) return kUnreachable;
+    const Entry& sender = entries_[link.source_index];
+    const bool is_local = sender.region_index == entries_[index].region_index;
+    const uint32_t entry_cost = is_local && sender.node->role == Role::kGateway ? 0 : kEntryRankCost * ranks[index];
+    return costs[link.source_index] + (is_local ? kLocalCost : kOceanCost) + entry_cost;
   };
 
-  // Bellman-Ford, over a dozen nodes.
-  const auto self_index = static_cast<size_t>(std::find(nodes.begin(), nodes.end(), self_) - nodes.begin());
+  // Bellman-Ford. Routes have few hops.
   for (bool has_changed = true; std::exchange(has_changed, false);) {
-    for (size_t index = 0; index < nodes.size(); ++index) {
-      if (index == self_index) continue;
-      for (const InboundLink& link : entries[index]->state.links) {
+    for (const size_t index : indexes) {
+      if (index == self_index_) continue;
+      for (const Link& link : entries_[index].links) {
         const uint32_t cost = get_cost_via(index, link);
         has_changed |= cost < costs[index];
         costs[index] = std::min(costs[index], cost);
@@ -143,11 +157,11 @@ std::vector<LinkStateTable::Option> LinkStateTable::rank_upstreams(const FeedCon
   }
 
   std::vector<Option> options;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (index == self_index) continue;
-    const InboundLink* link = find_link(entries[self_index]->state, entries[index]->state.origin);
-    const uint32_t cost = link != nullptr ? get_cost_via(self_index, *link) : kUnreachable;
-    options.push_back({nodes[index], cost < kUnreachable ? std::optional(cost) : std::nullopt});
+  for (const size_t index : indexes) {
+    if (index == self_index_) continue;
+    const Link* link = entries_[self_index_].find_link(index);
+    const uint32_t cost = link != nullptr ? get_cost_via(self_index_, *link) : kUnreachable;
+    options.push_back({entries_[index].node, cost < kUnreachable ? std::optional(cost) : std::nullopt});
   }
   std::stable_sort(options.begin(), options.end(), [](const Option& left, const Option& right) {
     return left.cost.value_or(kUnreachable) < right.cost.value_or(kUnreachable);

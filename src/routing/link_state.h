@@ -14,42 +14,29 @@ namespace feedrelay {
 
 struct InboundLink {
   NodeKey source{};
-  uint32_t penalty = 0;  // Added to the cost of a link that is degraded, draining or recently failed.
   DataRate demand;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(source, penalty, demand);
+    visit(source, demand);
   }
 };
 
-// Link penalties. A hop within a region costs 2, and one between regions 100.
-inline constexpr uint32_t kRecentFailurePenalty = 40;  // Prefers another gateway, but not another region.
-inline constexpr uint32_t kFlappingPenalty = 300;
-inline constexpr uint32_t kDegradedPenalty =
-    800;  // A link that fails now is worse than a detour of two that have flapped.
-inline constexpr uint32_t kDrainingPenalty = 2000;
-
-// A gateway's healthy links from ingests and other gateways.
+// The healthy ones among kMaxLinks of a gateway's links from ingests and other gateways. A gateway with more links has
+// several parts, which are independent of each other.
 struct LinkState {
   static constexpr uint8_t kType = kLinkStateMessageType;
+  static constexpr size_t kMaxLinks = 64;
 
   NodeKey origin{};
+  uint16_t part_index = 0;
   WallTime version;
   std::vector<InboundLink> links;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(origin, version, links);
+    visit(origin, part_index, version, links);
   }
-};
-
-// An impaired gateway asks its downstream nodes to use the other gateways of its region for a while.
-struct Withdrawal {
-  static constexpr uint8_t kType = kWithdrawalMessageType;
-
-  template <class Visitor>
-  void visit_fields(Visitor& /*visit*/) {}
 };
 
 // The position of each of `nodes` in the order of preference for `feed`, which every node computes alike. The first
@@ -80,14 +67,28 @@ class LinkStateTable {
   std::vector<Option> rank_upstreams(const FeedConfig& feed) const;
 
  private:
-  struct Entry {
-    const NodeConfig* node = nullptr;
+  struct Part {
     LinkState state;
     Instant receive_time = kLongAgo;
   };
+  struct Link {
+    size_t source_index = 0;  // In entries_.
+    DataRate demand;
+  };
+  struct Entry {
+    const NodeConfig* node = nullptr;
+    size_t region_index = 0;
+    std::vector<Part> parts;
+    std::vector<Link> links;  // Of all parts, in ascending order of their sources.
+
+    const Link* find_link(size_t source_index) const;
+  };
+
+  void collect_links(Entry& entry) const;
 
   const NodeConfig* self_ = nullptr;
   std::vector<Entry> entries_;  // Gateways and ingests. Those of ingests have no links.
+  size_t self_index_ = 0;
   absl::flat_hash_map<NodeKey, size_t> indexes_;
   uint64_t version_ = 0;
 };

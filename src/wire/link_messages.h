@@ -96,20 +96,44 @@ struct FeedParameters {
 
 enum class PullMode : uint8_t {
   kNone,
-  kStandby,  // The sender obtains the feed and reports progress, but sends no media.
+  kQuery,  // Asks for an Offer, and moves no media.
   kLive,
+};
+
+// How well a node obtains a feed, or could obtain it.
+struct Offer {
+  static constexpr uint32_t kUntested = 1024;  // The node knows an upstream, but has no offer of it yet.
+  static constexpr uint32_t kNoSupply = 2048;
+  static constexpr uint16_t kNoRoom = UINT16_MAX;
+  static constexpr size_t kMaxPathSize = 12;
+
+  uint32_t penalty = 0;        // The sum over the links from the publisher on. 0 if all of them are healthy.
+  std::vector<NodeKey> path;   // The gateways among which those links run.
+  uint16_t round_trip_ms = 0;  // Of those links together.
+  // How much of that a request would take, up to the first node that has the feed. kNoRoom if one of those links has no
+  // capacity for a duplicate.
+  uint16_t fetch_ms = 0;
+
+  // Round trips vary all the time, and are no news.
+  bool operator==(const Offer& other) const { return penalty == other.penalty && path == other.path; }
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(penalty, path, round_trip_ms, fetch_ms);
+  }
 };
 
 struct FeedProgress {
   std::string feed;
   PullMode mode = PullMode::kNone;
   FeedParameters parameters;
-  Duration margin{};  // From the send time to the slot of the oldest packet that the sender lacks.
+  uint32_t pull_number = 0;
+  Offer offer;
+  uint32_t backlog_ms = 0;  // The playing time of the packets that wait to be sent.
   std::vector<EpochProgress> epochs;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, mode, parameters, margin, epochs);
+    visit(feed, mode, parameters, pull_number, offer, backlog_ms, epochs);
   }
 };
 
@@ -134,12 +158,14 @@ struct LinkProgress {
   bool is_padded = false;  // To the size of a full media packet.
   bool requests_report = false;
   bool is_narrow = false;  // The paths, which other links share, have no room for duplicates.
+  uint32_t train_id = 0;   // Of the last train that was sent.
+  bool is_train = false;   // Part of that train: it has full size, and no other field counts.
   std::vector<FeedProgress> entries;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(send_time, echo, sent_count, settle_time, interval, condition, path_state, loss_permille, is_padded,
-          requests_report, is_narrow, entries);
+          requests_report, is_narrow, train_id, is_train, entries);
   }
 };
 
@@ -149,27 +175,27 @@ struct EpochRequest {
   WallTime missing_timestamp;  // FeedRequest::margin on this epoch's clock, which is exact.
   uint64_t key_end = 0;        // The first key generation that the receiver lacks.
   std::vector<RangeStep> missing;
+  Sequence next_held = 0;  // The first packet that the receiver holds after missing_timestamp.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, received_end, missing_timestamp, key_end, missing);
+    visit(id, received_end, missing_timestamp, key_end, missing, next_held);
   }
 };
-
-inline constexpr size_t kMaxPathVectorSize = 8;
 
 struct FeedRequest {
   std::string feed;
   PullMode mode = PullMode::kNone;
-  Duration margin{};   // From the send time to the slot of the oldest packet that the receiver lacks.
+  // From the send time to the slot of the first packet that is requested. For a query, how long it may be passed on.
+  Duration margin{};
   Duration reserve{};  // What the hops after the receiver need of the delay.
   std::vector<EpochRequest> epochs;
-  // The gateways that wait for this pull, nearest first. LinkReport encodes it after all of its entries.
-  std::vector<NodeKey> path_vector;
+  uint32_t pull_number = 0;      // Changes when the sender has to start over from this request.
+  std::optional<Duration> span;  // From that slot to the end of the requested range, unless the range is open.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, mode, margin, reserve, epochs);
+    visit(feed, mode, margin, reserve, epochs, pull_number, span);
   }
 };
 
@@ -186,6 +212,16 @@ struct PathCounts {
   }
 };
 
+struct TrainRequest {
+  uint32_t id = 0;
+  uint8_t length = 0;  // In messages. 0 requests none.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(id, length);
+  }
+};
+
 struct LinkReport {
   static constexpr uint8_t kType = kFirstLinkMessageType + 1;
 
@@ -195,19 +231,17 @@ struct LinkReport {
   Duration settle_time{};    // Of the echoed LinkProgress.
   Duration idle_interval{};  // How often the receiver expects LinkProgress while it pulls nothing.
   std::vector<FeedRequest> entries;
+  TrainRequest train;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(send_time, echo, counts, settle_time, idle_interval, entries);
-    if (has_ended(visit)) return;
-    for (FeedRequest& entry : entries) visit(entry.path_vector);
+    visit(send_time, echo, counts, settle_time, idle_interval, entries, train);
   }
 };
 
 // The other types of the link range belong to node/publish_messages.h and routing/link_state.h.
 inline constexpr uint8_t kFirstPublishMessageType = kFirstLinkMessageType + 2;
 inline constexpr uint8_t kLinkStateMessageType = kFirstLinkMessageType + 4;
-inline constexpr uint8_t kWithdrawalMessageType = kFirstLinkMessageType + 5;
 
 // Calls send(message) one or more times, dividing `entries` among the calls so that each message.entries encodes to
 // at most `max_entry_bytes`.
@@ -224,7 +258,6 @@ void send_in_parts(Message& message, std::vector<Entry> entries, size_t max_entr
   for (Entry& entry : entries) {
     encoded.clear();
     MessageWriter{encoded}(entry);
-    if constexpr (requires { entry.path_vector; }) MessageWriter{encoded}(entry.path_vector);
     if (part_bytes + encoded.size() > max_entry_bytes && !message.entries.empty()) {
       send(message);
       message.entries.clear();

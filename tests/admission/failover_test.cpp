@@ -250,20 +250,6 @@ TEST(Failover, SubscriberResumesInAFullRegionAfterAStallOrACut) {
   }
 }
 
-TEST(Failover, BlackoutCausesFewHandshakes) {
-  FakeRegion region({.edge_count = 20, .loss_fraction = 0.01});
-  add_settled_subscribers(region, 200);
-  const size_t dial_count = region.count_dials();
-  region.is_blackout = true;
-  region.run_for(2s);
-  EXPECT_LT(region.count_dials() - dial_count, 10);
-  region.run_for(28s);
-  EXPECT_LT(region.count_dials() - dial_count, 200 * 3);
-  region.is_blackout = false;
-  region.run_for(5s);
-  for (const FakeHost* subscriber : region.get_subscribers()) EXPECT_EQ(subscriber->count_links(Role::kEdge), 2);
-}
-
 TEST(Draining, RollingRestartOfAFullRegionMovesEverySubscriberWithoutAnOutage) {
   FakeRegion region({});
   add_settled_subscribers(region, 240);

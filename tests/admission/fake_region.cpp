@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "connection/failure_timeout.h"
 #include "tests/support/test_credentials.h"
 
 namespace feedrelay {
@@ -53,15 +54,7 @@ void FakeHost::disconnect(PeerId peer) {
                    [this, link] { region_.close_link(*link.remote, link.remote_peer, CloseReason::kClosedByPeer); });
 }
 
-bool FakeHost::is_healthy(Instant now, PeerId edge) const {
-  return !region_.is_blackout && now - links.at(edge).probe_time < kProbeTimeout;
-}
-
-// As on a real link, a message is overdue after three quarters of the timeout.
-Instant FakeHost::get_failure_time(Instant now, PeerId edge) const {
-  const Instant probe_time = links.at(edge).probe_time;
-  return now - probe_time < kProbeTimeout * 3 / 4 ? kNever : probe_time + kProbeTimeout;
-}
+bool FakeHost::is_healthy(Instant now, PeerId edge) const { return now - links.at(edge).probe_time < kProbeTimeout; }
 
 Duration FakeHost::get_delay() const { return region_.options_.delay; }
 
@@ -266,8 +259,6 @@ void FakeRegion::probe_links(FakeHost& host) {
     if (now_ - link.probe_time >= (is_uplink ? kNodeRedialTimeout : kIdleTimeout)) silent_peers.push_back(peer);
     const bool is_healthy = host.is_healthy(now_, peer);
     has_changed |= std::exchange(link.was_healthy, is_healthy) != is_healthy;
-    const bool is_responsive = host.get_failure_time(now_, peer) == kNever;
-    has_changed |= std::exchange(link.was_responsive, is_responsive) != is_responsive;
   }
   for (const PeerId peer : silent_peers) close_link(host, peer, CloseReason::kIdleTimeout);
   if (host.role == Role::kEdge) {
@@ -285,12 +276,29 @@ void FakeRegion::probe_links(FakeHost& host) {
 void FakeRegion::update_pull(FakeHost& subscriber) {
   auto& selector = static_cast<EdgeSelector&>(*subscriber.service);
   const std::span<const PeerId> edges = selector.get_edges();
-  const auto edge = std::ranges::find_if(edges, [&](PeerId peer) { return subscriber.is_healthy(now_, peer); });
-  if (edge != edges.end() && *edge != subscriber.pulled_peer) {
-    selector.set_pulling(now_, *edge, true);
-    if (subscriber.pulled_peer) selector.set_pulling(now_, *subscriber.pulled_peer, false);
-    subscriber.pulled_peer = *edge;
+  // As the range scheduler does: once a message of its source is overdue, the subscriber queries the other edges, and
+  // moves to the first that answers. It follows the selector's choice while the source works.
+  const bool has_source = subscriber.pulled_peer && std::ranges::count(edges, *subscriber.pulled_peer) > 0;
+  const bool is_silent =
+      has_source && now_ - subscriber.links.at(*subscriber.pulled_peer).probe_time >= kProbeTimeout * 2 / 3;
+  subscriber.query_time = is_silent ? std::min(subscriber.query_time, now_) : kNever;
+  std::optional<PeerId> source = is_silent ? subscriber.pulled_peer : std::nullopt;
+  for (const PeerId peer : edges) {
+    FakeHost::Link& link = subscriber.links.at(peer);
+    const bool is_working = now_ - link.probe_time <= kProbeInterval;
+    link.answer_time = is_silent && is_working ? std::min(link.answer_time, now_ + options_.round_trip) : kNever;
+    if (!source || (source == subscriber.pulled_peer && is_silent && now_ >= link.answer_time)) source = peer;
   }
+  if (source && source != subscriber.pulled_peer)
+    selector.set_sources(now_, subscriber.pulled_peer = source, std::nullopt);
+  // An edge that was healthy when the query began counts as down once that has timed out.
+  const bool has_pending_query = std::ranges::any_of(edges, [&](PeerId peer) {
+    return peer != source && subscriber.query_time - subscriber.links.at(peer).probe_time < kProbeTimeout;
+  });
+  const bool lacks_source =
+      now_ - subscriber.query_time >=
+      (has_pending_query ? get_failure_timeout(options_.delay) + options_.round_trip : kProbeTimeout / 3);
+  if (std::exchange(subscriber.lacks_source, lacks_source) != lacks_source) selector.review_edges(now_);
   if (!subscriber.is_accepted()) return;
   subscriber.delivery_time = std::min(subscriber.delivery_time, now_);
   subscriber.longest_outage = std::max(subscriber.longest_outage, now_ - subscriber.delivery_time);

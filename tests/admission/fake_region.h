@@ -40,10 +40,8 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   void start_handshake(Instant now, PeerId edge) override;
   void disconnect(PeerId peer) override;
   bool is_healthy(Instant now, PeerId edge) const override;
-  Instant get_failure_time(Instant now, PeerId edge) const override;
   Duration get_delay() const override;
-  Duration get_margin() const override { return get_delay(); }
-  bool is_starved() const override { return has_impaired_edges; }
+  bool needs_candidates() const override { return has_impaired_edges || lacks_source; }
   void report_verdict(Instant now, const Verdict& verdict) override { verdicts.emplace_back(now, verdict); }
 
   bool is_accepted() const { return !verdicts.empty() && verdicts.back().second.decision == Decision::kAccepted; }
@@ -59,7 +57,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
     Instant probe_time;  // When the link was last seen working.
     std::string permitted_feed;
     bool was_healthy = true;
-    bool was_responsive = true;
+    Instant answer_time = kNever;  // When the edge's offer arrives, while the subscriber queries it.
   };
 
   std::string name;
@@ -78,6 +76,8 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   // Subscribers only.
   std::vector<std::pair<Instant, Verdict>> verdicts;
   std::optional<PeerId> pulled_peer;
+  Instant query_time = kNever;
+  bool lacks_source = false;
   Instant delivery_time = kNever;
   Duration longest_outage{};
   size_t dial_count = 0;       // Including probes.
@@ -115,8 +115,6 @@ class FakeRegion {
   Duration get_longest_outage() const;
   // The highest declared load of an edge so far, as a fraction of its uplink rate.
   double get_peak_fill() const { return peak_fill_; }
-
-  bool is_blackout = false;  // Edges answer, and deliver nothing.
 
  private:
   friend class FakeHost;

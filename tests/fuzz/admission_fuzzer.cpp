@@ -18,10 +18,8 @@ class SelectorHost final : public SubscriberHost {
   void start_handshake(Instant /*now*/, PeerId edge) override { dialled_peers.push_back(edge); }
   void disconnect(PeerId peer) override { std::erase(dialled_peers, peer); }
   bool is_healthy(Instant /*now*/, PeerId /*edge*/) const override { return are_edges_healthy; }
-  Instant get_failure_time(Instant now, PeerId /*edge*/) const override { return are_edges_healthy ? kNever : now; }
   Duration get_delay() const override { return 1s; }
-  Duration get_margin() const override { return are_edges_healthy ? 900ms : 100ms; }
-  bool is_starved() const override { return !are_edges_healthy; }
+  bool needs_candidates() const override { return !are_edges_healthy; }
   void report_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}
 
   uint64_t last_peer = 0;

@@ -1,6 +1,6 @@
 // A publisher that sends any LinkProgress and any media header to a real LinkReceiver, whose feed is served to a node.
 // The relay does not crash or spin, and every message that it sends in either direction fits and can be decoded.
-#include "routing/margin_monitor.h"
+#include "routing/range_scheduler.h"
 #include "tests/support/fuzzed_fields.h"
 #include "tests/support/test_link.h"
 
@@ -33,7 +33,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;
   FuzzedDataProvider input(data, size);
   TestRelay relay;
-  MarginMonitor monitor(0.25);
+  RangeScheduler scheduler(relay.feed, {.own_key = make_node_key("relay")});
+  const SourceCandidate candidate{&relay.upstream};
   TestRelay::Downstream& node = relay.add_downstream(true);
   for (int step = 0; step < 32 && input.remaining_bytes() > 0; ++step) {
     if (input.ConsumeIntegral<uint8_t>() > 0xf0) relay.epoch = make_epoch_id("feed", uint64_t{1} << (16 + step));
@@ -42,7 +43,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     LinkReport report = relay.make_report();
     report.idle_interval = 1s;
     relay.receive_report(node, report);
-    monitor.update(relay.now, relay.feed);
+    scheduler.update(relay.now, {&candidate, 1});
     relay.run_for(input.ConsumeIntegral<uint8_t>() * 4ms);
   }
   return 0;

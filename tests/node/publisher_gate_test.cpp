@@ -20,13 +20,12 @@ class PublisherGateTest : public testing::Test, protected EndpointPair {
     handler_ = gate_.accept(*server.accepted.back().connection);
     handler_->on_message(now_, 0, encode_message(PublishRequest{"feed", epoch_}));
     feed_.demand.first_slot = now_;
-    gate_.find_link("feed")->set_pull(now_, feed_, PullMode::kLive);
+    gate_.find_link("feed")->set_pull(now_, feed_, {PullMode::kLive});
   }
 
   // Returns how many packets the feed took.
   uint64_t send_for(Duration duration, size_t bitrate_factor, size_t copy_count) {
-    LinkReceiver& link = *gate_.find_link("feed");
-    const uint64_t previous_count = link.count_new_packets(feed_);
+    const uint64_t previous_count = feed_.get_counters().received_packets;
     for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
       const WallTime wall_time{now_.time_since_epoch()};
       const EpochInfo info{epoch_, 0, next_sequence_, wall_time};
@@ -40,7 +39,7 @@ class PublisherGateTest : public testing::Test, protected EndpointPair {
       }
       feed_.expire(now_);
     }
-    return link.count_new_packets(feed_) - previous_count;
+    return feed_.get_counters().received_packets - previous_count;
   }
 
   Instant now_{1000s};

@@ -60,7 +60,7 @@ class TestRelay : public FeedProvider {
   TestRelay() {
     feed.demand.first_slot = now;
     upstream.attach(now, &upstream_connection);
-    upstream.set_pull(now, feed, PullMode::kLive);
+    upstream.set_pull(now, feed, {PullMode::kLive});
   }
 
   Downstream& add_downstream(bool is_node) {
@@ -75,10 +75,11 @@ class TestRelay : public FeedProvider {
                          .published_end = published_end,
                          .heartbeat = get_wall_time(),
                          .keys = {{get_key_generation(get_wall_time())}}};
-    return {.send_time = now,
-            .echo = Echo{now, now},
-            .interval = 20ms,
-            .entries = {{.feed = feed.get_name(), .mode = PullMode::kLive, .epochs = {{.info = info}}}}};
+    return {
+        .send_time = now,
+        .echo = Echo{now, now},
+        .interval = 20ms,
+        .entries = {{.feed = feed.get_name(), .mode = PullMode::kLive, .pull_number = 1, .epochs = {{.info = info}}}}};
   }
   // What a correct downstream peer that lacks every packet would send now.
   LinkReport make_report() const {

@@ -5,25 +5,19 @@
 namespace feedrelay {
 namespace {
 
-LinkReport make_report(const std::vector<NodeKey>& path_vector) {
-  return {.entries = {{.feed = "first", .mode = PullMode::kLive},
-                      {.feed = "second", .mode = PullMode::kStandby, .path_vector = path_vector}}};
+TEST(LinkReportTest, TellsAnOpenRangeFromAnEmptyOne) {
+  const LinkReport sent{
+      .entries = {{.feed = "open", .mode = PullMode::kLive}, {.feed = "empty", .mode = PullMode::kLive, .span = 0s}}};
+  const auto report = decode_message<LinkReport>(encode_message(sent));
+  ASSERT_TRUE(report);
+  EXPECT_EQ(report->entries.at(0).span, std::nullopt);
+  EXPECT_EQ(report->entries.at(1).span, 0s);
 }
 
-TEST(LinkReportTest, CarriesAPathVectorPerEntry) {
-  const std::vector path_vector{make_node_key("gateway-a"), make_node_key("gateway-b")};
-  const auto report = decode_message<LinkReport>(encode_message(make_report(path_vector)));
-  ASSERT_TRUE(report);
-  EXPECT_TRUE(report->entries.at(0).path_vector.empty());
-  EXPECT_EQ(report->entries.at(1).path_vector, path_vector);
-}
-
-TEST(LinkReportTest, DecodesAReportThatEndsBeforeThePathVectors) {
-  Buffer message = encode_message(make_report({}));
-  message.resize(message.size() - 2);
-  const auto report = decode_message<LinkReport>(message);
-  ASSERT_TRUE(report);
-  EXPECT_EQ(report->entries.at(1).mode, PullMode::kStandby);
+TEST(LinkReportTest, RejectsATruncatedReport) {
+  Buffer message = encode_message(LinkReport{.entries = {{.feed = "feed", .mode = PullMode::kQuery}}});
+  message.pop_back();
+  EXPECT_FALSE(decode_message<LinkReport>(message));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // With a long delay, a peer that lags must not add load for the others.
 #include <gtest/gtest.h>
 
-#include "routing/margin_monitor.h"
 #include "tests/support/test_link.h"
 
 namespace feedrelay {
@@ -13,14 +12,6 @@ class LaggingPeerTest : public testing::Test, protected TestRelay {
  protected:
   LaggingPeerTest() { feed.set_parameters({kDelay, DataRate::from_mbps(30)}); }
 };
-
-TEST_F(LaggingPeerTest, AFeedThatIsRequestedWithoutMarginGetsARoundTripBeforeItLags) {
-  MarginMonitor monitor(0.2);
-  const Instant start = now;
-  for (monitor.update(now, feed); !monitor.is_falling() && now < start + 1s; monitor.update(now, feed)) now += 10ms;
-  EXPECT_GT(now - start, 150ms);
-  EXPECT_LT(now - start, 500ms);
-}
 
 TEST_F(LaggingPeerTest, LateReportsDoNotTakeTheFeedsSlack) {
   publish_packets(1);

@@ -1,7 +1,6 @@
 // The sends and pulls that a feed with a short delay costs.
 #include <gtest/gtest.h>
 
-#include "routing/feed_puller.h"
 #include "tests/support/test_link.h"
 
 namespace feedrelay {
@@ -80,29 +79,6 @@ TEST_F(ShortSlackTest, FreshPacketsNearTheirSlotsAreNoBacklog) {
   run_for(10ms);
   EXPECT_EQ(scheduler.get_counters().repair_packets, 0);
   EXPECT_EQ(subscriber.connection.packets.size(), 50);
-}
-
-TEST_F(ShortSlackTest, ALagAddsNoStandbyWhileTheWorkerIsSaturated) {
-  RecordingConnection other_connection(true);
-  LinkReceiver other_link("other", 1, feed.get_parameters().delay, 50ms);
-  other_link.attach(now, &other_connection);
-  const std::array<FeedPuller::Candidate, 2> candidates{{{&upstream}, {&other_link}}};
-  FeedPuller puller(feed, {.lag_fraction = 0.2});
-  // Both upstreams announce packets that never arrive. Returns whether the second one was pulled from.
-  const auto lag_for = [&](Duration duration, bool is_saturated) {
-    bool has_pulled = false;
-    for (const Instant end_time = now + duration; now < end_time; run_for(10ms)) {
-      ++published_end;
-      receive_progress(make_progress());
-      other_link.receive_message(now, 0, encode_message(make_progress()));
-      puller.update(now, candidates, is_saturated);
-      has_pulled |= puller.is_pulling_from(&other_link);
-    }
-    return has_pulled;
-  };
-  EXPECT_FALSE(lag_for(500ms, true));
-  EXPECT_TRUE(lag_for(2s, false));
-  EXPECT_FALSE(lag_for(100ms, true));
 }
 
 TEST_F(ShortSlackTest, ALagDoesNotMultiplyProgressMessages) {

@@ -1,0 +1,70 @@
+#include "link/train_meter.h"
+
+#include <algorithm>
+
+#include "link/timing.h"
+
+namespace feedrelay {
+namespace {
+
+// At the feed's rate. It is several times the jitter of a path, and fits a short queue.
+constexpr Duration kTrainDuration = 20ms;
+constexpr double kMinTrainLength = 5;
+// A healthy path has 1.25 times the feed's rate. The difference is for the error of the measurement.
+constexpr double kRequiredRateFactor = 1.12;
+
+Duration get_result_lifetime(Duration delay) { return std::max<Duration>(delay / 2, 500ms); }
+
+}  // namespace
+
+bool TrainMeter::needs_request(Instant now, Duration delay) const {
+  return !is_pending_ && now - result_time_ >= get_result_lifetime(delay);
+}
+
+TrainRequest TrainMeter::request_train(Instant now, DataRate feed_rate, Duration delay) {
+  if (needs_request(now, delay)) {
+    ++train_id_;
+    is_pending_ = true;
+    paths_.clear();
+  }
+  const double length = feed_rate.get_bytes(kTrainDuration) / kFullPacketBytes;
+  return {train_id_,
+          static_cast<uint8_t>(is_pending_ ? std::clamp<double>(length, kMinTrainLength, kPacketsPerSend) : 0)};
+}
+
+bool TrainMeter::receive_progress(Instant now, size_t path_index, const LinkProgress& progress) {
+  if (progress.train_id != train_id_ || !(is_pending_ || progress.is_train)) return false;
+  if (progress.is_train) {
+    paths_.resize(std::max(paths_.size(), path_index + 1));
+    Arrivals& path = paths_[path_index];
+    if (path.count++ == 0) path.first_time = now;
+    path.last_time = now;
+  }
+  // A slower path adds its part after the first one has completed the measurement.
+  if (progress.is_train && is_pending_) return false;
+  if (is_pending_) first_result_time_ = now;
+  rate_ = {};
+  for (const Arrivals& path : paths_) {
+    if (path.count < 2) continue;
+    const Duration spread = std::max<Duration>(path.last_time - path.first_time, 1us);
+    rate_ += DataRate{static_cast<double>(path.count - 1) * kFullPacketBytes / to_seconds(spread)};
+  }
+  if (!std::exchange(is_pending_, false)) {
+    result_time_ = now;
+    return true;
+  }
+  // One burst of loss takes a whole train, on a healthy path too, so only a second lost train counts.
+  has_lost_train_ = rate_ == DataRate{} && !has_lost_train_;
+  result_time_ = has_lost_train_ ? kLongAgo : now;
+  return true;
+}
+
+TestResult TrainMeter::get_result(Instant now, DataRate feed_rate, Duration delay) const {
+  // The last result stands while the next train is on its way.
+  if (now - result_time_ >= get_result_lifetime(delay) * 3 / 2) return TestResult::kPending;
+  if (rate_ >= feed_rate * kRequiredRateFactor) return TestResult::kPassed;
+  // The trains of slower paths may still be on their way.
+  return now - first_result_time_ < get_failure_timeout(delay) / 4 ? TestResult::kPending : TestResult::kFailed;
+}
+
+}  // namespace feedrelay

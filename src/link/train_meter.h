@@ -1,0 +1,43 @@
+// Measures a link's rate before any packet is assigned to it. The upstream sends a train of full-size messages on each
+// path, back to back, and the bottleneck spreads them out.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "link/feed_source.h"
+
+namespace feedrelay {
+
+class TrainMeter {
+ public:
+  // Returns the train to ask for: the pending one, a new one if the last result has expired, or none.
+  TrainRequest request_train(Instant now, DataRate feed_rate, Duration delay);
+  // Returns true if `progress` completes a measurement.
+  bool receive_progress(Instant now, size_t path_index, const LinkProgress& progress);
+  TestResult get_result(Instant now, DataRate feed_rate, Duration delay) const;
+  // False if the last train has shown that the link has no room for two copies of a feed.
+  bool has_spare_capacity(DataRate feed_rate) const { return result_time_ == kLongAgo || rate_ > feed_rate * 2.2; }
+  // The link has a new connection.
+  void reset() {
+    is_pending_ = false;
+    result_time_ = kLongAgo;
+  }
+  bool needs_request(Instant now, Duration delay) const;
+
+ private:
+  struct Arrivals {
+    size_t count = 0;
+    Instant first_time;
+    Instant last_time;
+  };
+
+  uint32_t train_id_ = 0;
+  bool is_pending_ = false;
+  absl::InlinedVector<Arrivals, 1> paths_;
+  DataRate rate_;  // Of all paths together.
+  Instant result_time_ = kLongAgo;
+  Instant first_result_time_;
+  bool has_lost_train_ = false;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,290 @@
+#include "routing/range_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "connection/failure_timeout.h"
+
+namespace feedrelay {
+namespace {
+
+// Bounds the queries in a network with many gateways. Link state orders each group, so the best are among these.
+constexpr ptrdiff_t kMaxQueriesPerGroup = 4;
+
+}  // namespace
+
+const SourceRating* RangeScheduler::Review::find_rating(const FeedSource* source) const {
+  const auto rating = std::ranges::find(ratings, source, &SourceRating::get_source);
+  return rating != ratings.end() ? &*rating : nullptr;
+}
+
+Duration RangeScheduler::get_timeout() const { return get_failure_timeout(get_delay()); }
+
+RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<const Candidate> candidates) const {
+  const SourceRole assigned_role =
+      now - assignment_time_ < get_delay() / 3 ? SourceRole::kStarting : SourceRole::kAssigned;
+  Ratings ratings;
+  for (const Candidate& candidate : candidates) {
+    const SourceRole role = is_assigned(candidate.source) ? assigned_role : SourceRole::kSpare;
+    ratings.push_back(rate_source(now, candidate, feed_, role, policy_.own_key));
+    // No later candidate can be better.
+    if (candidate.source == current_ && second_ == nullptr && now >= search_end_ && ratings.back().penalty == 0) break;
+  }
+  return ratings;
+}
+
+// A fault further upstream counts only once packets are overdue, because the node next to it is searching too. Age is
+// the same at every node, so from then on the nodes of a chain search together, and not one after another.
+bool RangeScheduler::has_fault(const Review& review, const SourceRating& current) const {
+  if (!current.has_supply()) return true;
+  // A chain that is only starting, or whose upper part has just moved, is untested but not suspect.
+  const uint32_t penalty = is_guess_ ? current.penalty : current.penalty % Offer::kUntested;
+  return !review.is_overloaded && (current.link_penalty > 0 || (review.is_overdue && penalty >= kSuspectPenalty));
+}
+
+// A move for preference alone must cost no margin that a fault may need.
+bool RangeScheduler::is_preferred(const Review& review, const SourceRating& current, const SourceRating& other) const {
+  return other.candidate < current.candidate && other.candidate->has_route && second_ == nullptr &&
+         !review.is_overloaded && current.is_tested() && !current.state.has_backlog &&
+         review.margin > feed_.get_arrival_margin() - get_delay() / 4;
+}
+
+// Whether `other` may be used before it has been tested. A distant upstream may be waiting for this very node, which
+// would take a round trip to find out.
+bool RangeScheduler::is_safe_guess(Instant now, const SourceRating* current, const SourceRating& other) const {
+  const bool is_near = other.state.round_trip < get_timeout() / 4;
+  if (current == nullptr) return (other.has_supply() || other.candidate->has_route) && (!is_guess_ || is_near);
+  if (current->has_supply()) return false;
+  const bool is_peer = other.candidate->group == current->candidate->group;
+  if (other.state.offer != nullptr)
+    return other.has_supply() ? is_peer || is_near
+                              : current->state.condition == LinkCondition::kDraining && other.candidate->has_route;
+  return other.has_supply() && is_peer && current->state.is_down && now - other.state.heard_time < get_timeout() / 2;
+}
+
+bool RangeScheduler::may_move(const Review& review, const SourceRating* current, const SourceRating& other) const {
+  if (other.state.is_down || other.penalty == kLoopPenalty) return false;
+  // A link that has not outlived a silent one may share its fault.
+  if (current != nullptr && current->state.is_silent &&
+      other.state.heard_time < current->state.heard_time + get_timeout() / 2)
+    return false;
+  if (!other.is_tested()) return is_safe_guess(review.now, current, other);
+  if (current == nullptr) return true;
+  if (fault_since_ == kNever) return is_preferred(review, *current, other);
+  // An offer that was sent before the fault may depend on what has failed.
+  const bool is_peer = other.candidate->group == current->candidate->group;
+  // On paths without spare capacity, a move duplicates what is on its way, and prolongs the lag of every feed.
+  const uint32_t move_cost = other.fetch_ms < Offer::kNoRoom ? 0
+                             : current->link_penalty > 0     ? kFailedPenalty
+                                                             : kFailingPenalty;
+  return other.cost + move_cost < current->cost &&
+         review.now - fault_since_ >= (is_peer ? 0s : other.state.round_trip * 2 / 3);
+}
+
+const SourceRating* RangeScheduler::choose_source(const Review& review) {
+  const SourceRating* current = review.find_rating(current_);
+  if (current != nullptr && current->penalty == kLoopPenalty) {
+    current = nullptr;
+    is_guess_ = true;
+  }
+  fault_since_ = current == nullptr || has_fault(review, *current) ? std::min(fault_since_, review.now) : kNever;
+  const SourceRating* best = current;
+  for (const SourceRating& rating : review.ratings) {
+    if ((best == nullptr || rating < *best) && may_move(review, current, rating)) best = &rating;
+  }
+  outbid_since_ = best != current ? std::min(outbid_since_, review.now) : kNever;
+  // The offers that follow a fault arrive together, and the current upstream's own recovery may be the last of them.
+  // A move for preference alone waits until link state has settled.
+  const Duration wait = fault_since_ != kNever ? get_timeout() / 4 : 3 * get_timeout();
+  return current != nullptr && review.now - outbid_since_ < wait ? current : best;
+}
+
+void RangeScheduler::move_to(const Review& review, FeedSource* source) {
+  const SourceRating* previous = review.find_rating(current_);
+  spdlog::debug("{}: {} replaces {} (penalty {}) at a margin of {:.0f} ms", feed_.get_name(),
+                source != nullptr ? source->get_peer_name() : "nothing",
+                current_ != nullptr ? current_->get_peer_name() : "nothing",
+                previous != nullptr ? previous->penalty : 0, to_milliseconds(review.margin));
+  change_count_ += current_ != nullptr && source != nullptr ? 1 : 0;
+  is_guess_ |= current_ != nullptr || review.margin < 4 * get_timeout();
+  second_ = second_ == nullptr && source != nullptr && previous != nullptr ? current_ : nullptr;
+  current_ = source;
+  assignment_time_ = review.now;
+  outbid_since_ = kNever;
+  // The previous link keeps what it will have sent when the next one can start.
+  if (second_ != nullptr)
+    second_end_ = review.now + feed_.get_arrival_margin() + previous->state.round_trip + get_timeout();
+  current_begin_ = second_ != nullptr ? second_end_ : kLongAgo;
+}
+
+void RangeScheduler::review_second_source(const Review& review, const SourceRating* current) {
+  const Duration last_rounds = feed_.get_arrival_margin() * 2 / 5;
+  const SourceRating* second = review.find_rating(second_);
+  if (second == nullptr || current == nullptr || !second->has_supply() || review.now + review.margin >= second_end_ ||
+      (review.is_overdue && second->cost >= current->cost + kFailedPenalty) ||
+      (current_begin_ != kLongAgo && review.margin < last_rounds)) {
+    second_ = nullptr;
+    current_begin_ = kLongAgo;
+  }
+  // Another upstream is of no use against ordinary repair, unless it lies beyond the ocean and has time to answer.
+  const bool may_help =
+      current != nullptr && (current->penalty % Offer::kUntested > 0 ||
+                             (policy_.own_key && current->cost == 0 && current->state.has_spare_capacity &&
+                              !current->state.has_backlog && review.now - assignment_time_ > get_delay() / 3));
+  if (!may_help || review.is_overloaded || review.margin > last_rounds * 3 / 2) return;
+  search_end_ = std::max(search_end_, review.now + get_timeout());
+  // A link that is catching up would only share its capacity with the hedge.
+  if (second_ != nullptr || review.margin > last_rounds || current->state.has_backlog) return;
+  const SourceRating* best = nullptr;
+  for (const SourceRating& rating : review.ratings) {
+    const bool is_of_use =
+        &rating != current && rating.penalty < kFailingPenalty && rating.fetch_ms < to_milliseconds(review.margin);
+    if (is_of_use && (best == nullptr || rating < *best)) best = &rating;
+  }
+  if (best == nullptr) return;
+  spdlog::debug("{}: {} is a hedge at a margin of {:.0f} ms", feed_.get_name(), best->get_source()->get_peer_name(),
+                to_milliseconds(review.margin));
+  second_ = best->get_source();
+  second_end_ = review.now + last_rounds + get_timeout();
+}
+
+void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const {
+  absl::InlinedVector<uint64_t, 8> groups;
+  for (const SourceRating& rating : review.ratings) {
+    if (is_assigned(rating.get_source()) || rating.state.is_down) continue;
+    const uint32_t bound = rating.get_penalty_bound();
+    if (chosen != nullptr && &rating != chosen) {
+      const bool could_be_better =
+          current_ != nullptr
+              ? bound <= chosen->penalty && is_preferred(review, *chosen, rating)
+              : &rating < chosen && bound <= chosen->penalty % Offer::kUntested && rating.candidate->has_route;
+      const bool is_searched = review.now < search_end_ && bound < std::max(chosen->penalty, kFailingPenalty) &&
+                               (rating.state.has_spare_capacity || chosen->penalty >= kFailingPenalty);
+      if (!could_be_better && !is_searched) continue;
+    }
+    // Suspect links do not use up the queries of healthy ones.
+    const uint64_t group = rating.candidate->group * 2 + (bound < kSuspectPenalty ? 0 : 1);
+    if (std::ranges::count(groups, group) >= kMaxQueriesPerGroup && &rating != chosen) continue;
+    groups.push_back(group);
+    pulls.emplace_back(rating.get_source(), Pull{PullMode::kQuery});
+  }
+}
+
+void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, bool is_overloaded) {
+  // Without a demand of its own, a node only passes its peers' queries on.
+  const bool is_live = feed_.demand.first_slot != kNever;
+  if (!is_live && now >= feed_.demand.query_end) return stop(now);
+  if (!is_live) {
+    current_ = second_ = nullptr;
+    if (pulls_.empty()) assignment_time_ = now;
+  }
+  const Duration margin = is_live ? feed_.get_first_missing_slot(now) - now : get_delay();
+  Review review{now, margin, !is_live || margin < get_delay() * 3 / 4, is_overloaded, rate_candidates(now, candidates)};
+  const SourceRating* chosen = choose_source(review);
+  PullList pulls;
+  if (is_live) {
+    if (FeedSource* source = chosen != nullptr ? chosen->get_source() : nullptr; source != current_) {
+      move_to(review, source);
+      review.ratings = rate_candidates(now, candidates);
+      chosen = review.find_rating(current_);
+    }
+    review_second_source(review, chosen);
+    if (second_ != nullptr) pulls.emplace_back(second_, Pull{.mode = PullMode::kLive, .end = second_end_});
+    if (current_ != nullptr) pulls.emplace_back(current_, Pull{.mode = PullMode::kLive, .begin = current_begin_});
+  }
+  // A fault that comes and goes must not start the search over each time.
+  if (chosen != nullptr && has_fault(review, *chosen)) search_end_ = now + get_delay() / 4;
+  const bool is_unconfirmed = chosen == nullptr || !chosen->is_tested();
+  // A query is passed on to the best upstream first, and to all once that one's offer is late.
+  is_guess_ =
+      is_unconfirmed &&
+      (is_live ? is_guess_ : chosen != nullptr && now - assignment_time_ > chosen->state.round_trip + get_timeout());
+  add_queries(review, chosen, pulls);
+  set_pulls(now, std::move(pulls));
+  update_offer(review, chosen);
+
+  needs_candidates_ = lacks_source(review, chosen);
+  if (spdlog::should_log(spdlog::level::trace)) log_review(review, chosen);
+}
+
+bool RangeScheduler::lacks_source(const Review& review, const SourceRating* chosen) const {
+  if (fault_since_ == kNever || !(review.is_overdue || chosen == nullptr || chosen->state.is_down)) return false;
+  return std::ranges::none_of(review.ratings, [&](const SourceRating& rating) {
+    const SourceState& state = rating.state;
+    const bool is_pending =
+        &rating != chosen && !state.is_down && (state.offer == nullptr || state.train == TestResult::kPending);
+    // An offer takes a round trip, and its train may have to be repeated.
+    return rating.cost < kFailedPenalty ||
+           (is_pending && (!review.is_overdue || review.now - fault_since_ < 2 * state.round_trip));
+  });
+}
+
+void RangeScheduler::log_review(const Review& review, const SourceRating* chosen) const {
+  std::string text;
+  for (const SourceRating& rating : review.ratings) {
+    const bool has_pull = std::ranges::count(pulls_, rating.get_source(), &PullList::value_type::first) > 0;
+    text += fmt::format("; {}{} {}/{}",
+                        &rating == chosen                ? "*"
+                        : rating.get_source() == second_ ? "+"
+                        : has_pull                       ? "?"
+                                                         : "",
+                        rating.get_source()->get_peer_name(), rating.link_penalty, rating.cost);
+  }
+  spdlog::trace("{}: margin {:.0f} ms{}", feed_.get_name(), to_milliseconds(review.margin), text);
+}
+
+void RangeScheduler::update_offer(const Review& review, const SourceRating* chosen) {
+  Offer offer{Offer::kNoSupply};
+  if (chosen != nullptr) {
+    offer.penalty = std::min(chosen->penalty, Offer::kNoSupply);
+    offer.round_trip_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->round_trip_ms, UINT16_MAX));
+    if (current_ == nullptr)
+      offer.fetch_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->fetch_ms, Offer::kNoRoom));
+    if (policy_.own_key && chosen->state.offer != nullptr) offer.path = chosen->state.offer->path;
+    const auto is_healthy = [](const SourceRating& rating) { return rating.link_penalty < kSuspectPenalty; };
+    const bool is_link_tested =
+        current_ != nullptr || chosen->state.train != TestResult::kPending || !chosen->has_supply();
+    if (policy_.hides_shared_faults && is_link_tested && is_healthy(*chosen)) {
+      // A sibling may reach an upstream that this node does not.
+      offer.penalty = chosen->has_supply() || std::ranges::all_of(review.ratings, is_healthy) ? 0 : kSuspectPenalty;
+      offer.round_trip_ms = 0;
+    }
+  }
+  if (policy_.own_key) offer.path.push_back(*policy_.own_key);
+  feed_.set_offer(offer);
+}
+
+void RangeScheduler::set_pulls(Instant now, PullList pulls) {
+  if (pulls == pulls_) return;
+  std::swap(pulls, pulls_);
+  for (const auto& [source, pull] : pulls) {
+    if (std::ranges::count(pulls_, source, &PullList::value_type::first) == 0) source->set_pull(now, feed_, {});
+  }
+  for (const auto& [source, pull] : pulls_) source->set_pull(now, feed_, pull);
+}
+
+Duration RangeScheduler::get_update_interval() const {
+  return get_timeout() / (pulls_.size() > 1 || fault_since_ != kNever ? 8 : 2);
+}
+
+void RangeScheduler::stop(Instant now) {
+  current_ = second_ = nullptr;
+  needs_candidates_ = is_guess_ = false;
+  fault_since_ = kNever;
+  set_pulls(now, {});
+  feed_.set_offer({Offer::kUntested});
+}
+
+void RangeScheduler::forget_source(const FeedSource* source) {
+  if (source == current_) current_ = nullptr;
+  if (source == second_) second_ = nullptr;
+  const auto pull = std::ranges::find(pulls_, source, &PullList::value_type::first);
+  if (pull != pulls_.end()) pulls_.erase(pull);
+}
+
+void RangeScheduler::renew_pulls() {
+  for (const auto& [source, pull] : pulls_) source->renew_pulls();
+}
+
+}  // namespace feedrelay
