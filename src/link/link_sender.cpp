@@ -84,6 +84,12 @@ void LinkSender::update_load(Instant now) {
   if (paths_.get_count() == 1) probed_load.interval += get_relaxed_keepalive_interval(load_.slack);
   const uint8_t previous_best = paths_.get_ranking().front();
   paths_.update(now, probed_load, scheduler_.get_policy());
+  // Here, and not with the padded messages: a busy link appends its progress to batches, and sends none of those.
+  for (size_t index = 0; index < paths_.get_count(); ++index) {
+    const PathState state = paths_.get_path(index).get_state();
+    if (state == PathState::kSmallMtu || state == PathState::kLossy || state == PathState::kCongested)
+      connection_.probe_mtu(index);
+  }
   if (has_live_streams() && paths_.get_ranking().front() != previous_best) ++scheduler_.get_counters().path_changes;
   degraded_since_ = paths_.is_degraded() ? std::min(degraded_since_, now) : kNever;
 }
@@ -335,8 +341,6 @@ void LinkSender::send_progress(Instant now) {
       if (!message.is_padded) return connection_.send_message(index, encoded);
       encoded.resize(kMaxMessageBytes);
       connection_.send_unsplit_message(index, encoded);
-      if (path.get_state() == PathState::kSmallMtu || path.get_state() == PathState::kLossy)
-        connection_.probe_mtu(index);
     };
     // On a single busy path the media itself shows that full-size packets pass.
     const bool checks_mtu = paths_.get_count() > 1 || now - path.get_last_media_time() > kMediaSilence ||

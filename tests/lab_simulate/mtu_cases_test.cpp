@@ -20,6 +20,16 @@ TEST_P(SmallMtuTest, DeliversEveryPacketInParts) {
   }
 }
 
+// No idle link can find the MTU in place of the busy one.
+TEST_P(SmallMtuTest, DeliversEveryPacketOnTheOnlyChain) {
+  expect_pass(SmallNetwork{
+      .duration_s = 12,
+      .topology = "ingests_per_venue = 1, gateways_per_region = 1, edges_per_region = 1",
+      .paths = "{rtt_ms = 150, loss_percent = 1}",
+      .events = fmt::format(R"({{at_s = 4, action = "impair", target = "{}", mtu_bytes = 1280}})", GetParam())}
+                  .simulate());
+}
+
 TEST(SmallMtuArchiveTest, SavesAndReplaysEveryPacket) {
   SmallNetwork network{.duration_s = 10,
                        .events = R"({at_s = 0, action = "impair", target = "archive:0", mtu_bytes = 1280},
