@@ -34,3 +34,7 @@ limit, for control datagrams too, and version 2 needs no negotiation.
 Periodic probes on every link were not built: an edge sends a subscriber about ten batches a second, so they would cost it several
 percent. A byte-limited queue drops large probes and passes small ones, as a small MTU does, and splitting would add to its load.
 So any full-size datagram that arrives refutes the failure.
+
+The first version asked for a measurement together with the link's padded messages. A busy link sends none, so the only chain
+never recovered, and the tests passed by moving to an idle sibling. On a single chain, with the MTU falling to 1,280 on each of six
+kinds of link, at three bitrates and three seeds, 53 of 54 runs now miss nothing. One at 0.3 Mbit/s missed 12 packets.

@@ -82,6 +82,8 @@ class Connection {
   virtual void send_unsplit_message(size_t path_index, Bytes message) { send_message(path_index, message); }
   // Full-size media seems not to pass the path. The connection measures its MTU, and then splits what exceeds it.
   virtual void probe_mtu(size_t /*path_index*/) {}
+  // True while full-size media is split on the path.
+  virtual bool has_small_mtu(size_t /*path_index*/) const { return false; }
   void send_on_all_paths(Bytes message) {
     for (size_t path_index = 0; path_index < kMaxPaths; ++path_index) {
       if (find_route(path_index) != nullptr) send_message(path_index, message);

@@ -54,6 +54,9 @@ class SecureConnection final : public Connection {
   void send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) override;
   void send_unsplit_message(size_t path_index, Bytes message) override;
   void probe_mtu(size_t path_index) override;
+  bool has_small_mtu(size_t path_index) const override {
+    return paths_[path_index].mtu.get_limit() < kFullDatagramBytes;
+  }
   void send_tickets(std::span<const std::string> node_names) override;
   void set_bundling(bool is_enabled) override { is_bundling_ = is_enabled; }
   void allow_tag_lists(Instant now) override { may_list_packets_ = now >= list_pause_end_ && network_.has_zero_copy(); }

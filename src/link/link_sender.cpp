@@ -279,6 +279,8 @@ void LinkSender::handle_timers(Instant now) {
 
 // The end of a batch is what a full queue drops, so progress goes there only while it is seen to arrive.
 bool LinkSender::can_append_progress() const {
+  // Split media would hide the small MTU, which only the padded messages of send_progress show to the peer.
+  if (connection_.has_small_mtu(0)) return false;
   const Path& path = paths_.get_best_path();
   const Duration echo_timeout = path.get_round_trip() + load_.interval + get_relaxed_keepalive_interval(load_.slack);
   return is_single_stream() && last_progress_time_ - path.get_confirmed_time() < echo_timeout &&
@@ -344,7 +346,7 @@ void LinkSender::send_progress(Instant now) {
     };
     // On a single busy path the media itself shows that full-size packets pass.
     const bool checks_mtu = paths_.get_count() > 1 || now - path.get_last_media_time() > kMediaSilence ||
-                            path.get_state() != PathState::kHealthy;
+                            path.get_state() != PathState::kHealthy || connection_.has_small_mtu(index);
     // Only the edges of a large region are probed this rarely, and their padding would be most of a gateway's idle
     // traffic.
     const bool pads_rarely = load_.interval > kRareProbeInterval && connection_.get_peer().is_node &&

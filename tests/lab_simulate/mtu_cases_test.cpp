@@ -30,6 +30,18 @@ TEST_P(SmallMtuTest, DeliversEveryPacketOnTheOnlyChain) {
                   .simulate());
 }
 
+TEST(SmallMtuStatusTest, ABusyLinkNamesItsSmallMtu) {
+  const Plan plan = SmallNetwork{.topology = "ingests_per_venue = 1, gateways_per_region = 1, edges_per_region = 1",
+                                 .events = R"({at_s = 4, action = "impair", target = "publisher:*", mtu_bytes = 1280})"}
+                        .make_plan();
+  Simulation simulation(plan);
+  simulation.run_until(9s);
+  const std::vector<LinkStatus> links = simulation.get_status(find_node(plan, "ingest:0:0")).links;
+  const auto publisher = std::ranges::find_if(links, &LinkStatus::is_upstream);
+  ASSERT_NE(publisher, links.end());
+  EXPECT_EQ(publisher->paths.at(0).state, PathState::kSmallMtu);
+}
+
 TEST(SmallMtuArchiveTest, SavesAndReplaysEveryPacket) {
   SmallNetwork network{.duration_s = 10,
                        .events = R"({at_s = 0, action = "impair", target = "archive:0", mtu_bytes = 1280},
