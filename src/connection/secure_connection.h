@@ -46,6 +46,7 @@ class SecureConnection final : public Connection {
   const Environment& get_environment() const override { return table_.get_environment(); }
   bool is_established() const override { return phase_ == Phase::kEstablished; }
   const Identity& get_peer() const override { return peer_; }
+  size_t get_path_count() const override { return paths_.size(); }
   const Route* find_route(size_t path_index) const override;
   Duration get_message_wait() const override { return message_wait_; }
   bool is_address_pending(size_t path_index) const override { return paths_[path_index].challenge != nullptr; }

@@ -7,7 +7,7 @@ namespace {
 
 bool is_usable(const LinkStatus& link, size_t path_index) {
   const PathState state = link.paths[path_index].state;
-  return link.is_healthy && state != PathState::kDown && state != PathState::kSmallMtu;
+  return state != PathState::kDown && state != PathState::kSmallMtu;
 }
 
 void write_interface(std::span<const LinkStatus> links, std::span<const std::string> interfaces, size_t interface_index,
@@ -33,7 +33,7 @@ void write_uplink_status(std::span<const LinkStatus> links, std::span<const std:
   for (size_t index = 0; index < interfaces.size(); ++index) write_interface(links, interfaces, index, report);
   if (!interfaces.empty()) return;
   for (const LinkStatus& link : links) {
-    for (size_t index = 0; link.is_healthy && index < link.paths.size(); ++index) {
+    for (size_t index = 0; index < link.paths.size(); ++index) {
       if (!is_usable(link, index)) report.add_problem(fmt::format("path {} to {} is down", index, link.peer));
     }
   }
