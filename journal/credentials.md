@@ -22,3 +22,13 @@ were not timed apart. Decoding one PEM certificate takes 165 µs, so much of wha
 whole connection layer, the acceptor went from 948, 758 and 906 µs to 782, 568 and 608 µs for a certificate that recurs.
 
 **Cost.** There are no intermediate authorities and no rotation of the authority: replacing it means new keys for all.
+
+## The default start of a grant
+
+With `--not-before` as an option only, a grant that was issued after a recording still replayed all 1,000 of its packets.
+
+| Default | Problem |
+|---|---|
+| No start | An operator who forgets the option gives away the whole archive, and nothing shows it |
+| `--not-before now` | A new profile is refused for one delay, and for longer if the operator's clock is ahead of the edges' |
+| **The time of issue, for replay only** | Chosen. A renewal needs the option, but its omission is visible and can be undone |

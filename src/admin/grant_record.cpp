@@ -53,7 +53,10 @@ std::string describe_identity(const Identity& identity) {
   const Grant& grant = identity.grant;
   std::string text = fmt::format("{}: {}\nserial: {}\nexpires: {}\n", identity.is_node ? "node" : "client",
                                  identity.name, identity.serial, format_record_time(identity.expiry));
-  if (grant.not_before != WallTime{}) text += fmt::format("not_before: {}\n", format_record_time(grant.not_before));
+  if (grant.not_before != WallTime{}) {
+    text += fmt::format("{}: {}\n", grant.is_start_implicit ? "replay_from" : "not_before",
+                        format_record_time(grant.not_before));
+  }
   if (!grant.region.empty()) text += fmt::format("region: {}\n", grant.region);
   if (!grant.venue.empty()) text += fmt::format("venue: {}\n", grant.venue);
   text += describe_feeds("publish", grant.publish_feeds);

@@ -64,7 +64,7 @@ Denial check_grant(const NetworkConfig& config, const Identity& client, std::str
   if (!client.grant.covers_region(region)) return Denial::kWrongRegion;
   if (config.find_feed(feed) == nullptr) return Denial::kUnknownFeed;
   // An edge holds packets for one delay, so until then it could send some that were stamped before the start.
-  const bool has_start = client.grant.not_before != WallTime{};
+  const bool has_start = client.grant.not_before != WallTime{} && !client.grant.is_start_implicit;
   return has_start && time < client.grant.not_before + config.delay ? Denial::kGrantNotStarted : Denial::kNone;
 }
 

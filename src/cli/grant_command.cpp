@@ -119,7 +119,8 @@ Result<Profile> issue_profile(const GrantOptions& options) {
   if (!expiry) return tl::unexpected(expiry.error());
   const Result<WallTime> start_time = get_start_time(options, *expiry);
   if (!start_time) return tl::unexpected(start_time.error());
-  grant->not_before = *start_time;
+  grant->is_start_implicit = !options.not_before && !grant->replay_feeds.empty();
+  grant->not_before = grant->is_start_implicit ? WallTime{std::chrono::system_clock::now()} : *start_time;
   const Identity identity{.name = options.name, .grant = *grant, .expiry = *expiry};
   return load_authority(options.config_path)
       .and_then([&](const Authority& authority) { return authority.issue(identity); })
@@ -163,7 +164,7 @@ CommandAction define_command(CLI::App& command) {
   command.add_option("--expires", options->expiry, "Such as 2030-07-20T18:00:00Z (default: in 365 days)");
   command.add_option("--not-before", options->not_before,
                      "The start of the rights, live and recorded: such as 2030-06-11T18:00:00Z, or now "
-                     "(default: none, so earlier recordings are included)");
+                     "(default: live at once, and no earlier recording; 0 includes all)");
 
   CLI::App* kind = command.add_option_group("Kind of client")->require_option(1);
   kind->set_help_all_flag();

@@ -27,9 +27,10 @@ void visit_certificate_time(Visitor& visit, WallTime& time) {
 template <class Visitor>
 void visit_identity(Visitor& visit, Identity& identity) {
   auto& [name, is_node, grant, serial, expiry] = identity;
-  auto& [publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region, venue, not_before] = grant;
-  visit(name, is_node, serial, publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region,
-        venue);
+  auto& [publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region, venue, not_before,
+         is_start_implicit] = grant;
+  visit(name, is_node, serial, publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region, venue,
+        is_start_implicit);
   visit_certificate_time(visit, expiry);
   visit_certificate_time(visit, not_before);
 }

@@ -33,7 +33,7 @@ struct VersionedGrantMessage {
   void visit_fields(Visitor& visit) {
     visit(is_node, grant.publish_feeds, grant.subscribe_feeds, grant.replay_feeds, grant.priority,
           grant.max_subscriptions);
-    if constexpr (FormatVersion >= 2) visit(grant.region, grant.venue, grant.not_before);
+    if constexpr (FormatVersion >= 2) visit(grant.region, grant.venue, grant.not_before, grant.is_start_implicit);
   }
 };
 using GrantMessage = VersionedGrantMessage<2>;

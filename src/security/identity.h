@@ -31,6 +31,8 @@ struct Grant {
   std::string venue;
   // The client gets no packet, live or recorded, with an earlier timestamp, and may not publish earlier.
   WallTime not_before;
+  // `not_before` is only the time of issue, and limits replay alone: a new profile must work at once for live delivery.
+  bool is_start_implicit = false;
 
   bool covers_region(std::string_view name) const { return region.empty() || region == name; }
   bool covers_venue(std::string_view name) const { return venue.empty() || venue == name; }

@@ -91,6 +91,24 @@ def test_clients_wait_for_the_start_of_their_rights(network):
         assert "grant_not_started" in {event["reason"] for event in read_events(events_path, "refused")}
 
 
+def test_new_grant_is_live_at_once_and_replays_only_what_follows_it(network, live_feed):
+    def replay_numbers(profile_path):
+        output_path = network.directory / "replay.bin"
+        run_feedrelay("replay", "--profile", profile_path, "--feed", "feed-0", "--output", output_path)
+        data = output_path.read_bytes()
+        return [int(data[start : start + PACKET_BYTES]) for start in range(0, len(data), PACKET_BYTES)]
+
+    network.start_nodes()
+    live_feed.start()
+    live_feed.wait_for_packets(100)
+    last_earlier_number = live_feed.read_numbers()[-1]
+    subscription = Subscription(network, "new").start_subscriber()
+    subscription.wait_for_packets(500)
+    assert read_events(subscription.events_path, "refused") == []
+    assert replay_numbers(subscription.profile_path)[0] > last_earlier_number
+    assert replay_numbers(network.grant_profile("all", *HOLDER_OPTIONS, "--not-before", "0"))[0] < last_earlier_number
+
+
 def test_suspension_reaches_every_node_without_a_file_and_outlasts_restarts(network, live_feed, tmp_path):
     profile_path = network.grant_profile("debtor", *HOLDER_OPTIONS)
     operator_config_path = copy_operator_directory(network, tmp_path)

@@ -50,7 +50,7 @@ def test_the_stored_recording_spool_keys_and_profiles_work(stored_network):
     wait_until(lambda: any(e["last_sequence"] == 149 for e in read_events(events_path, "saved")), "the spool is saved")
     assert replay_feed(network) == make_payloads(10, 150)
 
-    network.grant_profile("new", "--region", "west", "--feeds", "*")
+    network.grant_profile("new", "--region", "west", "--feeds", "*", "--not-before", "0")
     run_feedrelay("delete", "--config", network.config_path, "--feed", "feed-0", "--last-sequence", 19, "--yes")
     for name in ("archive-east", "archive-west"):
         network.stop_process(name)
