@@ -20,4 +20,8 @@ A publisher that starts cut off has no votes. Its timestamps are provisional unt
 that. The correction is applied when the spool is read, and is synced before the first offer. Rewriting the spool instead would
 have needed twice its space, and a protocol for a crash in the middle.
 
-Not solved: a spool whose publisher never learned the time. Its successor cannot tell it from one that is really 40 days old.
+A publisher that exits before it has any vote left a spool that looked 40 days old, and `delete --to now-720h` erased all 1,000
+packets of a test as soon as its successor had saved them. The spool now records the unconfirmed clock as an offset from the
+monotonic clock, which a successor in the same boot shares. A suspension stops that clock and would pass for a step, so it counts as
+a reboot. After a reboot only a wall clock that is still behind is evidence. One that is ahead is not used: a wrong guess would age
+the packets, which is the fault itself. A spool with the wrong time on a host that has rebooted with the right one remains unsolved.

@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "security/identity.h"
+#include "storage/deferred_file_system.h"
 #include "storage/posix_file_system.h"
 #include "storage/threaded_disk.h"
 
@@ -19,6 +20,8 @@ constexpr size_t kSpoolReaderCount = 3;  // Two of them may be busy with syncs.
 // Nothing waits for a spool's write but the next one, and the next packet causes a poll anyway.
 constexpr Duration kSpoolWritePollInterval = 25ms;
 constexpr int kSpoolsPerFeed = 8;
+// Then the feed starts without waiting for its spool, whose errors become alarms. The input's socket buffers this long.
+constexpr Duration kSpoolOpenTimeout = 300ms;
 
 Result<fs::path> find_default_spool_root() {
   const char* const state_home = std::getenv("XDG_STATE_HOME");
@@ -32,6 +35,21 @@ Result<fs::path> find_default_spool_root() {
 std::string compute_network_id(std::string trust_anchor) {
   std::erase_if(trust_anchor, [](unsigned char character) { return std::isspace(character) != 0; });
   return fmt::format("{:016x}", hash_text(trust_anchor));
+}
+
+Result<std::unique_ptr<FileSystem>> open_first_unlocked_directory(std::vector<fs::path> directories) {
+  std::stable_partition(directories.begin(), directories.end(), has_segments);
+  for (const fs::path& directory : directories) {
+    Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(directory, PageCache::kUse);
+    if (!file_system || *file_system != nullptr) return file_system;
+  }
+  return make_error("all {} spools in {} are in use by other publishers", kSpoolsPerFeed,
+                    directories.front().parent_path().string());
+}
+
+std::unique_ptr<Disk> make_spool_disk(std::unique_ptr<FileSystem> file_system) {
+  if (file_system == nullptr) return nullptr;
+  return make_threaded_disk(std::move(file_system), kSpoolReaderCount, kSpoolWritePollInterval);
 }
 
 }  // namespace
@@ -64,24 +82,15 @@ bool has_segments(const fs::path& directory) {
 }
 
 Result<std::unique_ptr<Disk>> open_spool_directory(const fs::path& directory) {
-  return open_posix_file_system(directory, PageCache::kUse).map([](std::unique_ptr<FileSystem> file_system) {
-    return file_system != nullptr
-               ? make_threaded_disk(std::move(file_system), kSpoolReaderCount, kSpoolWritePollInterval)
-               : nullptr;
-  });
+  return open_posix_file_system(directory, PageCache::kUse).map(make_spool_disk);
 }
 
 Result<std::unique_ptr<Disk>> open_spool_disk(const fs::path& root, const std::string& trust_anchor,
                                               const std::string& feed) {
-  Result<std::vector<fs::path>> directories = list_spool_directories(root, trust_anchor, feed);
+  const Result<std::vector<fs::path>> directories = list_spool_directories(root, trust_anchor, feed);
   if (!directories) return tl::unexpected(directories.error());
-  std::stable_partition(directories->begin(), directories->end(), has_segments);
-  for (const fs::path& directory : *directories) {
-    Result<std::unique_ptr<Disk>> disk = open_spool_directory(directory);
-    if (!disk || *disk != nullptr) return disk;
-  }
-  return make_error("all {} spools in {} are in use by other publishers", kSpoolsPerFeed,
-                    directories->front().parent_path().string());
+  return open_deferred_file_system([=] { return open_first_unlocked_directory(*directories); }, kSpoolOpenTimeout)
+      .map(make_spool_disk);
 }
 
 }  // namespace feedrelay

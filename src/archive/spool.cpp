@@ -1,5 +1,7 @@
 #include "archive/spool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace feedrelay {
@@ -21,6 +23,8 @@ constexpr Duration kStallTimeout = 2s;
 constexpr Duration kArrivalInterval = 100ms;
 constexpr size_t kMaxOfferedEpochs = 32;
 constexpr size_t kMaxOfferedRanges = 256;
+// A smaller change of the host's clock is not worth a write of the epoch records.
+constexpr Duration kMinClockStep = 100ms;
 
 }  // namespace
 
@@ -81,6 +85,11 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
 void Spool::run_completions(Instant now, WallTime wall_time) {
   disk_.run_completions(now);
   if (log_.is_open() && !std::exchange(has_adopted_, true)) adopt_recovered_epochs(now, wall_time);
+  if (publication_ != nullptr) {
+    const Duration host_offset = wall_time.time_since_epoch() - now.time_since_epoch();
+    update_provisional_clock(host_offset);
+    if (has_adopted_) finalize_leftover_epochs(host_offset, wall_time);
+  }
   // A packet can be released while its write is still under way.
   for (const StreamKey& stream : log_.take_changed_streams()) {
     if (stream.feed != feed_) continue;
@@ -100,19 +109,62 @@ void Spool::adopt_recovered_epochs(Instant now, WallTime wall_time) {
   std::ranges::stable_sort(arrivals_, {}, &Arrival::time);
 }
 
-const EpochRecord& Spool::get_record(EpochId epoch) const {
-  static const EpochRecord empty_record;
-  if (publication_ != nullptr && publication_->epochs.contains(epoch)) return publication_->epochs.at(epoch);
-  return record_file_.get_records().contains(epoch) ? record_file_.get_records().at(epoch) : empty_record;
+// Until its timestamps are final, the publisher corrects them to follow the host's clock.
+void Spool::update_provisional_clock(Duration host_offset) {
+  if (publication_->are_timestamps_final) {
+    provisional_clock_.reset();
+  } else if (!provisional_clock_ ||
+             std::chrono::abs(host_offset - Duration{provisional_clock_->offset_ns}) > kMinClockStep) {
+    provisional_clock_ = {publication_->monotonic_clock_id, host_offset.count()};
+  }
 }
 
-// Air time changes continuously, and is written only together with a sync. A correction is written at once.
+// Corrects the timestamps of publishers that exited before any node had told them the time.
+void Spool::finalize_leftover_epochs(Duration host_offset, WallTime host_time) {
+  for (const auto& [epoch, stored] : record_file_.get_records()) {
+    if (!stored.provisional_clock || publication_->epochs.contains(epoch) || finalized_records_.contains(epoch))
+      continue;
+    const ReferenceClock::Selection clock = ReferenceClock(publication_->clock).select_clock(host_offset);
+    if (!clock.is_verified) return;
+    const uint64_t clock_id = stored.provisional_clock->monotonic_clock_id;
+    const IndexEntry* const first_entry = get_stream(epoch).find_entry(0);
+    Duration step{};
+    if (clock_id != 0 && clock_id == publication_->monotonic_clock_id) {
+      step = clock.offset - Duration{stored.provisional_clock->offset_ns};
+    } else if (first_entry != nullptr && first_entry->first_timestamp + stored.timestamp_correction < host_time) {
+      // After a reboot, the only evidence is a host clock that is still behind. A step back on a guess would expose
+      // the packets to a routine deletion.
+      step = std::max(clock.offset - host_offset, Duration{});
+    }
+    EpochRecord& record = finalized_records_[epoch] = stored;
+    record.provisional_clock.reset();
+    if (std::chrono::abs(step) <= ReferenceClock::kTolerance) continue;
+    record.timestamp_correction += step;
+    spdlog::warn("timestamps that an earlier publisher of feed {} left in the spool are corrected by {:+.3f} s", feed_,
+                 to_seconds(step));
+  }
+}
+
+EpochRecord Spool::get_record(EpochId epoch) const {
+  if (publication_ != nullptr && publication_->epochs.contains(epoch)) {
+    EpochRecord record = publication_->epochs.at(epoch);
+    record.provisional_clock = provisional_clock_;
+    return record;
+  }
+  if (finalized_records_.contains(epoch)) return finalized_records_.at(epoch);
+  if (!record_file_.get_records().contains(epoch)) return {};
+  EpochRecord record = record_file_.get_records().at(epoch);
+  if (publication_ == nullptr) record.provisional_clock.reset();  // No clock could finalize it.
+  return record;
+}
+
+// Air time changes continuously, and is written only together with a sync. A change of clock is written at once.
 void Spool::write_records(bool needs_air_time) {
   if (!has_adopted_) return;
   const auto is_saved = [&](const auto& entry) { return !unsaved_.contains(entry.first); };
-  const auto is_correction_stale = [&](const auto& entry) { return !is_correction_stored(entry.first); };
+  const auto is_clock_stale = [&](const auto& entry) { return !is_clock_stored(entry.first); };
   if (!needs_air_time && std::ranges::none_of(record_file_.get_records(), is_saved) &&
-      std::ranges::none_of(unsaved_, is_correction_stale)) {
+      std::ranges::none_of(unsaved_, is_clock_stale)) {
     return;
   }
   EpochRecords records;
@@ -122,10 +174,13 @@ void Spool::write_records(bool needs_air_time) {
   record_file_.start_write(std::move(records));
 }
 
-bool Spool::is_correction_stored(EpochId epoch) const {
+bool Spool::is_clock_stored(EpochId epoch) const {
+  const auto get_clock = [](const EpochRecord& record) {
+    return std::pair(record.timestamp_correction, record.provisional_clock);
+  };
   const auto stored = record_file_.get_records().find(epoch);
-  return get_timestamp_correction(epoch) ==
-         (stored == record_file_.get_records().end() ? Duration{} : stored->second.timestamp_correction);
+  return get_clock(get_record(epoch)) ==
+         get_clock(stored == record_file_.get_records().end() ? EpochRecord{} : stored->second);
 }
 
 // A packet that only waits for the archives' disks survives this host's power loss without a sync. Where the spool
@@ -170,9 +225,7 @@ OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
                        .epoch_start = epoch == current_epoch_ ? epoch_start_ : get_stream(epoch).get_epoch_start(),
                        .first_unsaved = unsaved == unsaved_.end() ? next_sequence_ : unsaved->second.get_bounds().begin,
                        .air_time = get_record(epoch).air_time};
-  const bool is_provisional =
-      publication_ != nullptr && !publication_->are_timestamps_final && publication_->epochs.contains(epoch);
-  if (is_provisional || !is_correction_stored(epoch)) return offered;
+  if (get_record(epoch).provisional_clock || !is_clock_stored(epoch)) return offered;
   offered.overdue = get_stream(epoch).get_held().get_intersection({{0, overdue_end}});
   const std::vector<SequenceRange>& ranges = offered.overdue.get_ranges();
   if (ranges.size() > kMaxOfferedRanges)

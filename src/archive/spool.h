@@ -59,13 +59,15 @@ class Spool {
     SequenceRange range;
   };
 
-  const EpochRecord& get_record(EpochId epoch) const;
+  EpochRecord get_record(EpochId epoch) const;
   OfferedEpoch describe_epoch(EpochId epoch, Sequence overdue_end) const;
   bool needs_sync(Instant now) const;
-  bool is_correction_stored(EpochId epoch) const;
+  bool is_clock_stored(EpochId epoch) const;
   void write_records(bool needs_air_time);
   const StreamIndex& get_stream(EpochId epoch) const { return log_.get_index().get_stream({feed_, epoch}); }
   void adopt_recovered_epochs(Instant now, WallTime wall_time);
+  void update_provisional_clock(Duration host_offset);
+  void finalize_leftover_epochs(Duration host_offset, WallTime host_time);
   void append_batch(Instant now);
   void abandon_lost_packets(Instant now);
 
@@ -76,6 +78,8 @@ class Spool {
   EpochRecordFile record_file_;  // Loaded before the log opens.
   SegmentLog log_;
   bool has_adopted_ = false;
+  std::optional<ProvisionalClock> provisional_clock_;  // Of the epochs of `publication_`.
+  EpochRecords finalized_records_;                     // Replace the provisional ones that the file held at first.
 
   std::map<EpochId, RangeSet> unsaved_;
   std::deque<Arrival> arrivals_;  // From the oldest that has an unsaved packet.

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <thread>
 
 #include "runtime/file_descriptor.h"
 #include "runtime/signal_watcher.h"
@@ -31,6 +32,13 @@ void exit_on_stop_signals() {
 void prepare_node_signals() {
   exit_on_stop_signals();
   SignalWatcher::queue_signal(SIGHUP);
+}
+
+void schedule_exit(Duration timeout, int exit_status) {
+  std::thread([=] {
+    std::this_thread::sleep_for(timeout);
+    _exit(exit_status);
+  }).detach();
 }
 
 Result<> flush_standard_output() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/error.h"
+#include "base/units.h"
 
 namespace feedrelay {
 
@@ -11,6 +12,8 @@ void prepare_process();
 void exit_on_stop_signals();
 // The same, and a SIGHUP is kept for the node's SignalWatcher, so that a reload during start-up does not kill it.
 void prepare_node_signals();
+// Ends the process with `exit_status` if it still runs after `timeout`, for instance in a join of a hung disk's thread.
+void schedule_exit(Duration timeout, int exit_status);
 // Fails if anything that was printed to the standard output could not be written.
 Result<> flush_standard_output();
 

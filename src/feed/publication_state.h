@@ -2,21 +2,36 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/air_time.h"
 #include "feed/reference_clock.h"
 
 namespace feedrelay {
 
+// A host's wall clock that no node has confirmed.
+struct ProvisionalClock {
+  uint64_t monotonic_clock_id = 0;
+  int64_t offset_ns = 0;  // The wall clock minus that monotonic clock. It may exceed the codec's range for a Duration.
+
+  bool operator==(const ProvisionalClock&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(monotonic_clock_id, offset_ns);
+  }
+};
+
 struct EpochRecord {
   AirTime air_time;
   // Archives get the spooled timestamps plus this. Not zero if the epoch was stamped by a wrong, unverified clock.
   Duration timestamp_correction{};
+  // Set by the spool while the corrected timestamps follow that clock, so that a later publisher can finalize them.
+  std::optional<ProvisionalClock> provisional_clock;
 
   bool operator==(const EpochRecord&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(air_time, timestamp_correction);
+    visit(air_time, timestamp_correction, provisional_clock);
   }
 };
 
@@ -24,6 +39,7 @@ using EpochRecords = std::map<EpochId, EpochRecord>;
 
 // Both add samples to `clock`. Only the Publisher writes the rest.
 struct PublicationState {
+  uint64_t monotonic_clock_id = 0;  // Equal in processes whose monotonic clocks are comparable. Zero if unknown.
   ReferenceClock clock;
   EpochRecords epochs;
   // Until this is set no packet leaves the host, and afterwards no timestamp_correction changes.

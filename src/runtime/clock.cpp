@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <ctime>
+#include <fstream>
+
+#include "base/random.h"
 
 namespace feedrelay {
 namespace {
@@ -58,6 +61,13 @@ HostClock read_host_clock() {
   const Duration offset = now.wall_time.time_since_epoch() - now.monotonic_time.time_since_epoch();
   return {offset,
           std::min(kernel_clock.max_error + std::chrono::abs(offset - kernel_clock.offset), kUnsynchronizedClockError)};
+}
+
+uint64_t read_monotonic_clock_id() {
+  std::string boot_id;
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id)) return 0;
+  const Duration suspended_time = read_clock(CLOCK_BOOTTIME) - read_clock(CLOCK_MONOTONIC);
+  return hash_text(boot_id + std::to_string(std::chrono::round<std::chrono::seconds>(suspended_time).count()));
 }
 
 }  // namespace feedrelay

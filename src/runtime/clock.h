@@ -23,4 +23,7 @@ ClockPair read_clock_pair();
 // second.
 HostClock read_host_clock();
 
+// Changes when the host reboots or is suspended, which resets or stops its monotonic clock. Zero if it is unknown.
+uint64_t read_monotonic_clock_id();
+
 }  // namespace feedrelay

@@ -4,10 +4,11 @@
 
 #include <array>
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <mutex>
 #include <thread>
+
+#include "storage/disk_thread.h"
 
 namespace feedrelay {
 namespace {
@@ -18,14 +19,9 @@ class ThreadedDisk final : public Disk {
  public:
   ThreadedDisk(std::unique_ptr<FileSystem> file_system, size_t reader_count, Duration write_poll_interval)
       : file_system_(std::move(file_system)), write_poll_interval_(write_poll_interval) {
-    // The threads inherit a full signal mask, so that signals reach the host's threads.
-    sigset_t all_signals;
-    sigset_t host_signals;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_SETMASK, &all_signals, &host_signals);
-    threads_.emplace_back([this] { run_jobs(get_queue(DiskQueue::kWrite)); });
-    while (threads_.size() <= reader_count) threads_.emplace_back([this] { run_jobs(get_queue(DiskQueue::kRead)); });
-    pthread_sigmask(SIG_SETMASK, &host_signals, nullptr);
+    threads_.push_back(start_disk_thread([this] { run_jobs(get_queue(DiskQueue::kWrite)); }));
+    while (threads_.size() <= reader_count)
+      threads_.push_back(start_disk_thread([this] { run_jobs(get_queue(DiskQueue::kRead)); }));
   }
 
   ~ThreadedDisk() override {

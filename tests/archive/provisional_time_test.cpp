@@ -1,0 +1,70 @@
+// The spool of a publisher that exited before any node had told it the time.
+#include "tests/archive/test_cluster.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kFortyDays = 40 * 24h;
+constexpr EpochId kEpoch{7};
+
+struct HostState {
+  uint64_t monotonic_clock_id = 0;
+  Duration clock_error{};
+};
+
+// Returns the archived timestamp of a packet minus its true time, in whole seconds.
+Duration measure_timestamp_error(const HostState& recorder, const HostState& successor) {
+  TestCluster cluster;
+  TestNetwork::Host& host = cluster.network.add_host({make_test_address(110)});
+  const auto disk = std::make_shared<SimulatedFileSystem>(1);
+  const auto create_environment = [&](uint64_t seed, Duration clock_error) {
+    Environment environment = make_environment(host, issue_credentials(make_client_identity("venue")), seed);
+    environment.start_wall_time += clock_error;
+    return environment;
+  };
+  const auto create_saver = [&](uint64_t seed, const HostState& state, bool has_epoch) {
+    const auto publication = std::make_shared<PublicationState>();
+    publication->monotonic_clock_id = state.monotonic_clock_id;
+    if (has_epoch) publication->epochs[kEpoch] = {};
+    auto saver = std::make_unique<Saver>(
+        create_environment(seed, state.clock_error),
+        SaverOptions{.feed = TestCluster::kFeed, .archives = cluster.get_contacts(), .publication = publication},
+        make_simulated_disk(disk));
+    host.node = saver.get();
+    return saver;
+  };
+
+  std::unique_ptr<Saver> saver = create_saver(1, recorder, true);
+  const Instant now = cluster.network.get_time();
+  const WallTime true_time = create_environment(1, 0s).get_wall_time(now);
+  saver->add_packet(now, {kEpoch, 0, true_time + recorder.clock_error, true}, Buffer{1});
+  cluster.run_for(4s);
+  saver.reset();
+  disk->lose_power();
+  saver = create_saver(2, successor, false);
+  EXPECT_TRUE(cluster.run_until([&] { return saver->is_drained(); }, 10s));
+  host.node = nullptr;
+
+  ReplayRecord record;
+  cluster.replay(record, {.selection = {TestCluster::kFeed}, .is_listing_only = true});
+  return std::chrono::round<std::chrono::seconds>(record.listing.epochs.at(0).first_timestamp - true_time);
+}
+
+TEST(ProvisionalTime, IsCorrectedByTheNextPublisherOfTheSameBoot) {
+  for (const Duration error : {-kFortyDays, Duration{}, kFortyDays}) {
+    for (const Duration later_error : {-kFortyDays, Duration{}, kFortyDays})
+      EXPECT_EQ(measure_timestamp_error({1, error}, {1, later_error}), 0s);
+  }
+}
+
+TEST(ProvisionalTime, IsCorrectedAfterARebootIfTheClockIsStillBehind) {
+  EXPECT_EQ(measure_timestamp_error({1, -kFortyDays}, {2, -kFortyDays}), 0s);
+}
+
+TEST(ProvisionalTime, StaysRightIfTheClockIsWrongOnlyAfterAReboot) {
+  for (const Duration later_error : {-kFortyDays, Duration{}, kFortyDays})
+    EXPECT_EQ(measure_timestamp_error({1, 0s}, {2, later_error}), 0s);
+}
+
+}  // namespace
+}  // namespace feedrelay
