@@ -68,6 +68,7 @@ void Socket::deliver_batch(SimulatedBatch& batch) {
 void Socket::receive_batch(const SimulatedBatch& batch) {
   thread_local std::vector<Datagram> datagrams;
   batch.list_datagrams(datagrams);
+  if (unpolled_datagram_count_ == 0) unpolled_since_ = machine_.get_now();
   unpolled_datagram_count_ += datagrams.size();
   cpu_.charge_receive(machine_.get_now(), datagrams);
   node_->receive(machine_.enter(), batch.route, datagrams);
@@ -84,7 +85,9 @@ void Socket::run_pending_work() {
     backlog_.pop_front();
     if (!backlog_.empty() && !is_ready()) break;
   }
-  if (backlog_.empty() || unpolled_datagram_count_ >= kDatagramsPerIteration) poll_node();
+  if (backlog_.empty() || unpolled_datagram_count_ >= kDatagramsPerIteration ||
+      machine_.get_now() - unpolled_since_ >= kMaxReceiveTime)
+    poll_node();
   if (!backlog_.empty()) wake_at(cpu_.get_ready_time());
 }
 

@@ -37,6 +37,7 @@ class Socket final : public Network, private VirtualTime::Handler {
 
   void send(const Route& route, std::span<const Datagram> datagrams) override;
   bool has_zero_copy() const override { return true; }
+  bool has_unread_input() const override { return !backlog_.empty(); }
 
  private:
   friend class Machine;
@@ -60,6 +61,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   std::deque<SimulatedBatch> backlog_;  // The socket's buffer: received while the worker was paused or busy.
   size_t backlog_bytes_ = 0;
   size_t unpolled_datagram_count_ = 0;  // Taken from `backlog_` since the last poll.
+  Duration unpolled_since_{};
   WorkerCpu cpu_;
 };
 

@@ -5,6 +5,8 @@
 #include "admission/admission_service.h"
 #include "admission/admission_ticket.h"
 #include "admission/edge_reporter.h"
+#include "admission/load_shedder.h"
+#include "admission/region_clock.h"
 
 namespace feedrelay {
 namespace {
@@ -16,13 +18,16 @@ constexpr Duration kLeaseScanInterval = 1s;
 constexpr Duration kBudgetRequestTimeout = 1s;
 constexpr Duration kRequestBatchTime = 5ms;
 constexpr Duration kLoadChangeReportDelay = 50ms;
-// Long, so that edges with wrong clocks accept each other's tickets.
-constexpr Duration kTicketLifetime = 6h;
-constexpr Duration kTicketRenewalAge = 1h;
+// On the region's clock. A ticket outlasts an outage of minutes, but cannot be kept for another match.
+constexpr Duration kTicketLifetime = 5min;
+constexpr Duration kTicketRenewalAge = 1min;
 constexpr Duration kInvalidTicketPause = 1s;
-constexpr double kRecoveredUtilization = 0.89;
-constexpr double kExhaustedUtilization = 0.97;
-constexpr Duration kSaturationTime = 600ms;
+constexpr Duration kRenewalTimeout = 2500ms;
+constexpr Duration kLoadSampleInterval = 100ms;
+// An unasked reply is not acknowledged. Its copies are a sample apart, which is longer than a burst of loss.
+constexpr int kNoticeCount = 3;
+// For this long after a denied move, a standby claim is told whether a move would succeed.
+constexpr Duration kMoveDenialMemory = 2s;
 
 template <class Key>
 void add_to_count(std::map<Key, uint32_t>& counts, const Key& key, int change) {
@@ -36,6 +41,7 @@ class AdmissionControl final : public RelayAdmissionService {
       : environment_(environment),
         host_(host),
         random_(environment.seed ^ hash_text("admission control")),
+        clock_(environment),
         tickets_(environment.credentials),
         reporter_(host, environment.seed ^ hash_text("edge reporter")) {
     node_.name = environment.credentials.get_identity().name;
@@ -48,6 +54,9 @@ class AdmissionControl final : public RelayAdmissionService {
     const NodeConfig* own = config_->find_node(node_.name);
     if (own != nullptr) node_ = *own;
     node_.is_draining |= own == nullptr;
+    DataRate max_bitrate{1};
+    for (const FeedConfig& feed : config_->feeds) max_bitrate = std::max(max_bitrate, feed.bitrate);
+    shedder_.set_typical_bitrate(max_bitrate);
     for (const auto& [peer, identity] : nodes_) update_gateway(peer, identity);
     for (auto& [peer, client] : clients_) {
       if (!client.claim.feed.empty() && config_->find_feed(client.claim.feed) == nullptr) release_claim(client);
@@ -83,6 +92,7 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (std::optional<EdgeReportReply> reply = decode_message<EdgeReportReply>(message);
                reply && reporter_.is_gateway(peer)) {
       const std::vector<BudgetDecision> decisions = std::move(reply->decisions);
+      clock_.merge_time(now, reply->region_time);
       reporter_.receive_reply(now, peer, std::move(*reply));
       for (const BudgetDecision& decision : decisions) resolve_request(now, decision);
       return;
@@ -96,13 +106,12 @@ class AdmissionControl final : public RelayAdmissionService {
   void review_gateways() override { reporter_.schedule_report(kEdgeReportInterval); }
 
   Instant poll(Instant now) override {
-    if (now >= get_deadline()) {
-      sample_time_ = now + kEdgeReportInterval;
-      sample_utilization(now);
+    if (now >= get_deadline() || (now - sample_time_ >= kLoadSampleInterval && !clients_.empty())) {
+      sample_load(now);
       expire_claims(now);
     }
     if (now >= reporter_.get_report_time()) {
-      reporter_.send_report(now, build_report(), holder_counts_);
+      reporter_.send_report(now, build_report(now), holder_counts_);
       for (auto& [id, request] : requests_) request.is_due = true;
     }
     return get_deadline();
@@ -110,8 +119,8 @@ class AdmissionControl final : public RelayAdmissionService {
 
   AdmissionStatus get_status(Instant now) const override {
     AdmissionStatus status = status_;
-    status.edges.push_back({node_.name, reporter_.has_gateway(now), node_.is_draining, is_saturated_, node_.uplink_rate,
-                            load_, subscription_count_, feed_counts_.size()});
+    status.edges.push_back({node_.name, reporter_.has_gateway(now), node_.is_draining, shedder_.is_saturated(),
+                            node_.uplink_rate, load_, subscription_count_, feed_counts_.size()});
     status.queue_length = requests_.size();
     return status;
   }
@@ -122,10 +131,13 @@ class AdmissionControl final : public RelayAdmissionService {
     Identity identity;
     Claim claim;
     Instant claim_time;
-    ClaimKind held_kind = ClaimKind::kStandby;  // Never kMove.
-    bool is_overflow = false;                   // It took the edge above kTargetFill.
-    uint64_t request_id = 0;                    // Nonzero while a gateway decides.
-    WallTime admitted_until;                    // The expiry of the newest ticket that was verified or issued.
+    ClaimKind held_kind = ClaimKind::kStandby;    // Never kMove.
+    bool is_overflow = false;                     // It took the edge above kTargetFill.
+    uint64_t request_id = 0;                      // Nonzero while a gateway decides.
+    WallTime admitted_until;                      // The expiry of the newest ticket that was verified or issued.
+    std::optional<WallTime> admission_time;       // From its first ticket.
+    std::optional<LoadShedder::Key> service_key;  // While it holds a primary claim.
+    Instant move_denial_time = kLongAgo;
     Instant next_verification_time = kLongAgo;
     Buffer issued_ticket;  // Until the subscriber has it.
   };
@@ -165,24 +177,43 @@ class AdmissionControl final : public RelayAdmissionService {
     }
   }
 
-  // An idle edge wakes up only for its reports.
+  // An idle edge wakes up only for its reports. One that sends media is polled often enough for its samples.
   Instant get_deadline() const {
-    return std::min(reporter_.get_report_time(), clients_.empty() && busy_since_ == kNever ? kNever : sample_time_);
+    const bool is_active = was_saturated_ || !notice_counts_.empty();
+    const Instant next_sample_time = sample_time_ + (is_active ? kLoadSampleInterval : kEdgeReportInterval);
+    return std::min(reporter_.get_report_time(), clients_.empty() && !is_active ? kNever : next_sample_time);
   }
 
   DataRate get_bitrate(const Client& client) const { return config_->find_feed(client.claim.feed)->bitrate; }
-  bool is_admitted(Instant now, const Client& client) const {
-    return client.admitted_until > environment_.get_wall_time(now);
-  }
+  bool is_admitted(Instant now, const Client& client) const { return client.admitted_until > clock_.get_time(now); }
   bool has_room(DataRate added_load, double fill) const { return load_ + added_load <= node_.uplink_rate * fill; }
   // Saturation does not count: sending subscribers to look for other edges would add their handshakes to the load.
   bool is_attractive(DataRate added_load) const { return !node_.is_draining && has_room(added_load, kTargetFill); }
+
+  static ServiceRank get_rank(const Client& client) {
+    return {-int64_t{client.identity.grant.priority}, *client.admission_time};
+  }
+  ServiceState get_service_state(const Client& client) const {
+    return client.service_key ? shedder_.get_state(*client.service_key) : ServiceState::kServed;
+  }
+  DataRate get_cost(const Client& client) const {
+    return shedder_.get_cost(get_feed_key(client.claim.feed), get_bitrate(client));
+  }
+  bool opens_feed(const Client& client) const { return get_cost(client) > get_bitrate(client); }
+  // The region suspends its newest subscriptions, not those of one edge, so a suspended one may displace a newer one.
+  // It does not open another feed for that, which would displace several.
+  bool has_capacity_for_move(const Client& client) const {
+    return (!shedder_.is_busy() && get_cost(client) <= shedder_.get_room()) ||
+           (!opens_feed(client) && client.claim.is_suspended && client.admission_time &&
+            shedder_.can_displace(get_rank(client)));
+  }
 
   void handle_claim(Instant now, Client& client, Claim claim) {
     if (claim.sequence < client.claim.sequence) return;
     const Buffer ticket = std::move(claim.ticket);
     client.claim = std::move(claim);
     client.claim_time = now;
+    silent_bitrates_.erase(client.peer);
     if (const Denial denial =
             check_grant(*config_, client.identity, client.claim.feed, node_.region, environment_.get_wall_time(now));
         denial != Denial::kNone) {
@@ -206,7 +237,8 @@ class AdmissionControl final : public RelayAdmissionService {
   void verify_ticket(Instant now, Client& client, const Buffer& ticket) {
     const WallTime expiry = client.claim.ticket_expiry;
     if (ticket.empty() || expiry <= client.admitted_until || now < client.next_verification_time) return;
-    if (tickets_.verify_ticket(ticket, get_ticket_terms(client, expiry), *config_)) {
+    if (const auto admission_time = tickets_.verify_ticket(ticket, get_ticket_terms(client, expiry), *config_)) {
+      client.admission_time = admission_time;
       client.admitted_until = expiry;
     } else {
       ++status_.invalid_tickets;
@@ -219,9 +251,8 @@ class AdmissionControl final : public RelayAdmissionService {
     const ClaimKind kind = client.claim.kind;
     const bool was_primary = client.held_kind == ClaimKind::kPrimary;
     if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
-    // When CPU time has run out, every subscriber lags, and second copies of their feeds would only make that worse.
-    const bool is_postponed =
-        kind == ClaimKind::kRepair && is_saturated_ && host_.get_load().cpu_utilization >= kExhaustedUtilization;
+    // Sending has the lowest priority under a repair claim, but receiving the feed would have the highest.
+    const bool is_postponed = kind == ClaimKind::kRepair && opens_feed(client) && shedder_.is_saturated();
     if (kind == ClaimKind::kStandby || is_postponed) release_claim(client);
     if (is_postponed) return Denial::kNone;
     if (blocked_holders_.contains(get_count_key(client, kind))) {
@@ -237,6 +268,10 @@ class AdmissionControl final : public RelayAdmissionService {
     if (client.held_kind != kind && !was_primary && !has_room(bitrate, kMaxFill)) return Denial::kEdgeFull;
     if (kind == ClaimKind::kMove && !is_attractive(bitrate))
       return node_.is_draining ? Denial::kEdgeDraining : Denial::kEdgeFull;
+    if (kind == ClaimKind::kMove && !has_capacity_for_move(client)) {
+      client.move_denial_time = now;
+      return shedder_.get_bottleneck();
+    }
     if (kind >= ClaimKind::kMove) {
       client.is_overflow = !is_attractive(bitrate);
       ++status_.failover_requests;
@@ -248,15 +283,16 @@ class AdmissionControl final : public RelayAdmissionService {
     return Denial::kNone;
   }
 
-  Denial get_local_denial(Denial otherwise) const {
+  Denial get_local_denial(DataRate bitrate) const {
     if (node_.is_draining) return Denial::kEdgeDraining;
-    return is_saturated_ ? Denial::kCpuSaturated : otherwise;
+    if (!has_room(bitrate, kMaxFill)) return Denial::kEdgeFull;
+    return bitrate <= shedder_.get_room() ? Denial::kNone : shedder_.get_bottleneck();
   }
 
   void request_budget(Instant now, Client& client) {
     if (client.held_kind != ClaimKind::kStandby) release_claim(client);
     if (client.request_id != 0) return;
-    Denial denial = get_local_denial(has_room(get_bitrate(client), kMaxFill) ? Denial::kNone : Denial::kEdgeFull);
+    Denial denial = get_local_denial(get_bitrate(client));
     if (denial == Denial::kNone && !reporter_.has_gateway(now)) denial = Denial::kEdgeIsolated;
     if (denial != Denial::kNone) return send_reply(now, client, denial);
     open_request(now, client, false);
@@ -285,6 +321,7 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     if (decision.denial == Denial::kNone) {
       client.is_overflow = false;
+      client.admission_time = client.admission_time.value_or(clock_.get_time(now));
       hold_claim(client, ClaimKind::kPrimary);
       ++status_.accepted_requests;
     }
@@ -303,11 +340,16 @@ class AdmissionControl final : public RelayAdmissionService {
     if (kind == ClaimKind::kStandby) {
       const auto entry = subscriptions_.find(get_subscription_key(client));
       if (entry != subscriptions_.end() && entry->second == &client) subscriptions_.erase(entry);
-      host_.set_service_terms(client.peer, {});
     } else if (previous_kind == ClaimKind::kStandby) {
       subscriptions_[get_subscription_key(client)] = &client;
-      host_.set_service_terms(client.peer, {client.claim.feed});
     }
+    silent_bitrates_.erase(client.peer);
+    if (client.service_key) shedder_.remove_subscription(*std::exchange(client.service_key, std::nullopt));
+    if (kind == ClaimKind::kPrimary) {
+      client.service_key = {get_rank(client), client.peer};
+      shedder_.add_subscription(*client.service_key, get_feed_key(client.claim.feed), get_bitrate(client));
+    }
+    update_service_terms(client);
     if (client.identity.grant.max_subscriptions > 0) {
       if (previous_kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, previous_kind), -1);
       if (kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, kind), 1);
@@ -315,6 +357,17 @@ class AdmissionControl final : public RelayAdmissionService {
     if (kind != ClaimKind::kPrimary && previous_kind != ClaimKind::kPrimary) return;
     add_to_count(feed_counts_, client.claim.feed, kind == ClaimKind::kPrimary ? 1 : -1);
     update_load();
+  }
+
+  // A repair claim is outside every budget, so it gets only spare capacity.
+  void update_service_terms(const Client& client) {
+    if (client.held_kind == ClaimKind::kStandby) return host_.set_service_terms(client.peer, {});
+    const ServiceState state = get_service_state(client);
+    const bool is_suspended = state == ServiceState::kSuspended;
+    host_.set_service_terms(client.peer, {.feed = is_suspended ? "" : client.claim.feed,
+                                          .rank = get_rank(client),
+                                          .is_guaranteed = client.service_key && state == ServiceState::kServed,
+                                          .is_suspended = is_suspended});
   }
 
   void update_load() {
@@ -332,41 +385,55 @@ class AdmissionControl final : public RelayAdmissionService {
 
   void send_reply(Instant now, Client& client, Denial denial) {
     ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now), node_.is_draining};
-    reply.is_saturated = is_saturated_;
+    reply.is_saturated = shedder_.is_saturated();
+    const ServiceState state = get_service_state(client);
+    const bool seeks_capacity = state != ServiceState::kServed || client.claim.is_suspended ||
+                                now - client.move_denial_time < kMoveDenialMemory;
     if (client.held_kind == ClaimKind::kPrimary) {
       client.is_overflow &= !is_attractive({});
-      reply.prefers_move = node_.is_draining || client.is_overflow;
+      reply.prefers_move = node_.is_draining || client.is_overflow || state != ServiceState::kServed;
+      if (state == ServiceState::kSuspended) reply.suspension = shedder_.get_bottleneck();
       attach_ticket(now, client, reply);
     } else if (denial == Denial::kNone) {
-      reply.prefers_move = !is_attractive(get_bitrate(client));
+      reply.prefers_move = !is_attractive(get_bitrate(client)) || (seeks_capacity && !has_capacity_for_move(client));
     } else if (client.claim.kind != ClaimKind::kStandby) {
       ++status_.refusals[std::string(get_reason_name(denial))];
     }
-    if (!is_final(denial) && (reply.prefers_move || client.claim.needs_alternatives)) {
+    // Handshakes with other saturated edges would only add to their load.
+    const bool has_alternatives = !seeks_capacity || reporter_.has_region_room(now);
+    if (!is_final(denial) && has_alternatives && (reply.prefers_move || client.claim.needs_alternatives)) {
       reply.edges = reporter_.draw_alternatives(now, random_);
     }
     host_.send_message(client.peer, encode_reply(std::move(reply)));
   }
 
   void attach_ticket(Instant now, Client& client, ClaimReply& reply) {
-    const WallTime expiry = environment_.get_wall_time(now) + kTicketLifetime;
+    const WallTime expiry = clock_.get_time(now) + kTicketLifetime;
     if (client.admitted_until < expiry - kTicketRenewalAge) {
       client.admitted_until = expiry;
-      client.issued_ticket = tickets_.issue_ticket(get_ticket_terms(client, expiry));
+      client.issued_ticket = tickets_.issue_ticket(get_ticket_terms(client, expiry), *client.admission_time);
     }
     if (client.claim.ticket_expiry == client.admitted_until) client.issued_ticket = Buffer{};
     reply.ticket = client.issued_ticket;
     reply.ticket_expiry = client.admitted_until;
   }
 
-  void sample_utilization(Instant now) {
-    if (host_.get_load().cpu_utilization < (is_saturated_ ? kRecoveredUtilization : kSaturatedUtilization)) {
-      busy_since_ = kNever;
-    } else {
-      busy_since_ = std::min(busy_since_, now);
+  void sample_load(Instant now) {
+    if (now - sample_time_ < kLoadSampleInterval) return;
+    sample_time_ = now;
+    const Duration move_timeout = reporter_.has_region_room(now) ? config_->delay / 4 : 0s;
+    for (const PeerId peer : shedder_.update(now, host_.get_load(), move_timeout)) {
+      update_service_terms(clients_.at(peer));
+      notice_counts_[peer] = kNoticeCount;
     }
-    const bool was_saturated = std::exchange(is_saturated_, now - busy_since_ >= kSaturationTime);
-    if (is_saturated_ != was_saturated) reporter_.schedule_report(0s);
+    for (auto notice = notice_counts_.begin(); notice != notice_counts_.end();) {
+      const auto client = clients_.find(notice->first);
+      const bool is_held = client != clients_.end() && client->second.service_key;
+      if (is_held) send_reply(now, client->second, Denial::kNone);
+      notice = is_held && --notice->second > 0 ? std::next(notice) : notice_counts_.erase(notice);
+    }
+    if (std::exchange(was_saturated_, shedder_.is_saturated()) != shedder_.is_saturated())
+      reporter_.schedule_report(0s);
   }
 
   void expire_claims(Instant now) {
@@ -378,12 +445,18 @@ class AdmissionControl final : public RelayAdmissionService {
     std::erase_if(blocked_holders_, [now](const auto& entry) { return entry.second <= now; });
     for (auto& [peer, client] : clients_) {
       if (now - client.claim_time >= kClaimLease) release_claim(client);
+      if (client.service_key && now - client.claim_time >= kRenewalTimeout)
+        silent_bitrates_[peer] = get_bitrate(client);
     }
   }
 
-  EdgeReport build_report() const {
-    EdgeReport report{0, node_.uplink_rate, load_, feed_load_, subscription_count_, node_.is_draining, is_saturated_};
-    report.utilization_percent = static_cast<uint8_t>(100 * std::clamp(host_.get_load().cpu_utilization, 0.0, 1.0));
+  EdgeReport build_report(Instant now) const {
+    EdgeReport report{
+        0, node_.uplink_rate, load_, feed_load_, subscription_count_, node_.is_draining, shedder_.is_saturated()};
+    report.room = shedder_.get_room();
+    report.bottleneck = shedder_.get_bottleneck();
+    for (const auto& [peer, bitrate] : silent_bitrates_) report.silent_load += bitrate;
+    report.region_time = clock_.get_time(now);
     for (const auto& [feed, count] : feed_counts_) {
       if (report.feeds.size() < EdgeReport::kMaxFeeds) report.feeds.push_back(get_feed_key(feed));
     }
@@ -401,7 +474,9 @@ class AdmissionControl final : public RelayAdmissionService {
   const Environment environment_;
   RelayAdmissionHost& host_;
   Random random_;
+  RegionClock clock_;
   TicketAuthority tickets_;
+  LoadShedder shedder_;
   EdgeReporter reporter_;
   std::shared_ptr<const NetworkConfig> config_;
   NodeConfig node_;
@@ -417,10 +492,11 @@ class AdmissionControl final : public RelayAdmissionService {
   uint32_t subscription_count_ = 0;
   DataRate load_;
   DataRate feed_load_;
+  std::map<PeerId, DataRate> silent_bitrates_;  // Of those that have missed a renewal.
   Instant lease_scan_time_ = kLongAgo;
   Instant sample_time_ = kLongAgo;
-  Instant busy_since_ = kNever;
-  bool is_saturated_ = false;
+  bool was_saturated_ = false;           // At sample_time_.
+  std::map<PeerId, int> notice_counts_;  // The unasked replies that are still to be sent.
   AdmissionStatus status_;
 };
 

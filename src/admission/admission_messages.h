@@ -129,18 +129,19 @@ struct EdgeReport {
   uint32_t subscription_count = 0;
   bool is_draining = false;
   bool is_saturated = false;
-  uint32_t waiting_priority = 0;        // The highest that any gateway has reported to this edge.
-  std::vector<FeedKey> feeds;           // Ascending.
-  std::vector<BudgetRequest> requests;  // Undecided, so not part of `load`. Sent to one gateway only.
-  uint8_t utilization_percent = 0;
-  Duration interval{};  // Until the next report, at most. Zero from an edge that knows no ReportRequest.
+  uint32_t waiting_priority = 0;              // The highest that any gateway has reported to this edge.
+  std::vector<FeedKey> feeds;                 // Ascending.
+  std::vector<BudgetRequest> requests;        // Undecided, so not part of `load`. Sent to one gateway only.
+  Duration interval{};                        // Until the next report, at most.
+  DataRate room = kUnlimitedRate;             // What its measured capacity lets it add to `load` at once.
+  Denial bottleneck = Denial::kCpuSaturated;  // What limits `room`.
+  DataRate silent_load;                       // The part of `load` whose subscribers have missed a renewal.
+  WallTime region_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, uplink_rate, load, feed_load, subscription_count, is_draining, is_saturated, waiting_priority,
-          feeds, requests);
-    if (!has_ended(visit)) visit(utilization_percent);
-    if (!has_ended(visit)) visit(interval);
+          feeds, requests, interval, room, bottleneck, silent_load, region_time);
   }
 };
 
@@ -152,11 +153,12 @@ struct EdgeReportReply {
   std::vector<BudgetDecision> decisions;
   std::vector<NodeContact> edges;                  // Alternatives with room, for the edge to pass on.
   Duration report_interval = kEdgeReportInterval;  // The longest that this gateway permits.
+  bool has_room = false;                           // One of `edges` is not saturated.
+  WallTime region_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sequence, live_edge_count, waiting_priority, decisions, edges);
-    if (!has_ended(visit)) visit(report_interval);
+    visit(sequence, live_edge_count, waiting_priority, decisions, edges, report_interval, has_room, region_time);
   }
 };
 

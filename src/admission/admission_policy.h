@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "admission/verdict.h"
+#include "link/worker_load.h"
 #include "routing/network_config.h"
 #include "security/identity.h"
 
@@ -15,8 +16,7 @@ inline constexpr double kBudgetFill = 0.8;   // Of a region, after the loss of i
 inline constexpr double kTargetFill = 0.81;  // Of an edge; above kBudgetFill, since subscriptions are indivisible.
 inline constexpr double kMaxFill = 0.85;     // Of an edge, when no other has room below kTargetFill.
 
-// Of an edge's busiest worker or its host. Batches grow with the load, so the last tenth holds more than a tenth of the
-// subscriptions, and failovers need it.
+// Of an edge's busiest worker or its measured uplink. The rest is for keyframes and catch-up.
 inline constexpr double kSaturatedUtilization = 0.9;
 
 // An edge reports to each gateway of its region this often, unless all of them permit a longer interval.

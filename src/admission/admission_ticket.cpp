@@ -20,19 +20,20 @@ struct Ticket {
   static constexpr uint8_t kType = 1;
   Buffer certificate_der;
   Buffer signature;
+  WallTime admission_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(certificate_der, signature);
+    visit(certificate_der, signature, admission_time);
   }
 };
 
 using DigestContext = OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
 
 // The label separates these signatures from those that the same key makes in TLS, whose input starts with 64 spaces.
-Buffer encode_signed_bytes(const TicketTerms& terms) {
+Buffer encode_signed_bytes(const TicketTerms& terms, WallTime admission_time) {
   Buffer bytes;
-  MessageWriter{bytes}(std::string("feedrelay admission ticket"), terms);
+  MessageWriter{bytes}(std::string("feedrelay admission ticket"), terms, admission_time);
   return bytes;
 }
 
@@ -45,34 +46,35 @@ TicketAuthority::TicketAuthority(Credentials credentials) : credentials_(std::mo
   i2d_X509(certificate, &output);
 }
 
-Buffer TicketAuthority::issue_ticket(const TicketTerms& terms) const {
+Buffer TicketAuthority::issue_ticket(const TicketTerms& terms, WallTime admission_time) const {
   EVP_PKEY* key = SSL_CTX_get0_privatekey(credentials_.get_tls_context());
-  const Buffer bytes = encode_signed_bytes(terms);
+  const Buffer bytes = encode_signed_bytes(terms, admission_time);
   const DigestContext context(EVP_MD_CTX_new());
   size_t size = static_cast<size_t>(EVP_PKEY_get_size(key));
-  Ticket ticket{certificate_der_, Buffer(size)};
+  Ticket ticket{certificate_der_, Buffer(size), admission_time};
   FEEDRELAY_CHECK(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key) == 1);
   FEEDRELAY_CHECK(EVP_DigestSign(context.get(), ticket.signature.data(), &size, bytes.data(), bytes.size()) == 1);
   ticket.signature.resize(size);
   return encode_message(ticket);
 }
 
-bool TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms, const NetworkConfig& config) {
+std::optional<WallTime> TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms,
+                                                       const NetworkConfig& config) {
   const std::optional<Ticket> ticket = decode_message<Ticket>(encoded);
   const Issuer* issuer = ticket ? find_issuer(ticket->certificate_der) : nullptr;
-  if (issuer == nullptr || std::ranges::count(config.revoked_serials, issuer->identity.serial) > 0) return false;
-  if (credentials_.get_revocations().is_denied(issuer->identity.serial)) return false;
+  if (issuer == nullptr || std::ranges::count(config.revoked_serials, issuer->identity.serial) > 0) return std::nullopt;
+  if (credentials_.get_revocations().is_denied(issuer->identity.serial)) return std::nullopt;
   const NodeConfig* node = config.find_node(issuer->identity.name);
-  if (node != nullptr && (node->role != Role::kEdge || node->region != terms.region)) return false;
+  if (node != nullptr && (node->role != Role::kEdge || node->region != terms.region)) return std::nullopt;
 
-  const Buffer bytes = encode_signed_bytes(terms);
+  const Buffer bytes = encode_signed_bytes(terms, ticket->admission_time);
   const Buffer& signature = ticket->signature;
   const DigestContext context(EVP_MD_CTX_new());
   const bool is_valid =
       EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, issuer->key.get()) == 1 &&
       EVP_DigestVerify(context.get(), signature.data(), signature.size(), bytes.data(), bytes.size()) == 1;
   ERR_clear_error();  // SSL_get_error, on this thread's handshakes, would report the leftover errors.
-  return is_valid;
+  return is_valid ? std::optional(ticket->admission_time) : std::nullopt;
 }
 
 std::optional<TicketAuthority::Issuer> TicketAuthority::load_issuer(const Buffer& certificate_der) const {

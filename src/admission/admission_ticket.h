@@ -33,10 +33,10 @@ class TicketAuthority {
  public:
   explicit TicketAuthority(Credentials credentials);
 
-  Buffer issue_ticket(const TicketTerms& terms) const;
-  // True if an edge whose certificate is not revoked has signed `terms`. The caller checks terms.expiry. The issuer
-  // may have been removed from `config`: its subscribers need their tickets at just that time.
-  bool verify_ticket(Bytes ticket, const TicketTerms& terms, const NetworkConfig& config);
+  Buffer issue_ticket(const TicketTerms& terms, WallTime admission_time = {}) const;
+  // The admission time, if an edge whose certificate is not revoked has signed `terms`. The caller checks terms.expiry.
+  // The issuer may have been removed from `config`: its subscribers need their tickets at just that time.
+  std::optional<WallTime> verify_ticket(Bytes ticket, const TicketTerms& terms, const NetworkConfig& config);
 
  private:
   struct Issuer {

@@ -6,6 +6,7 @@
 
 #include "admission/admission_service.h"
 #include "admission/placement.h"
+#include "admission/region_clock.h"
 #include "admission/report_schedule.h"
 
 namespace feedrelay {
@@ -24,19 +25,6 @@ constexpr Duration kQueueScanInterval = 100ms;
 constexpr Duration kQueuedSilenceTimeout = 3500ms;
 // After leaving the queue, a request keeps lower priorities waiting until it has reached its edge.
 constexpr Duration kPriorityHoldTime = 1s;
-// For this long after most edges have been saturated, and then until the queue is empty, the region's growth is
-// limited. The edges then measure each step before the next, where the whole queue at once would overload them.
-constexpr Duration kSaturationMemory = 5s;
-constexpr Duration kUtilizationWindow = 2s;
-constexpr double kMinPlacementsPerSecond = 2;
-// Below this, the limit on growth may delay a request, but is no reason to refuse it.
-constexpr double kMinRefusalUtilization = 0.7;
-
-// As a fraction of the region's subscriptions: 1.5% at a utilization of 0.85, 4.5% at 0.8 and 36% at 0.6.
-double compute_growth_per_second(double utilization) {
-  const double headroom = std::max(0.0, kSaturatedUtilization - utilization);
-  return 0.005 + 4 * headroom * headroom;
-}
 
 class Directory final : public RelayAdmissionService {
  public:
@@ -44,6 +32,7 @@ class Directory final : public RelayAdmissionService {
       : environment_(environment),
         name_(environment.credentials.get_identity().name),
         host_(host),
+        clock_(environment),
         random_(environment.seed ^ hash_text("directory")) {
     Directory::set_config(environment.start_time, std::move(config));
   }
@@ -150,7 +139,7 @@ class Directory final : public RelayAdmissionService {
     schedule_.expect_report(edge, now + reply.report_interval);
     for (const BudgetRequest& request : report.requests) {
       const bool is_granted = std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0;
-      const Denial denial = is_granted ? Denial::kNone : region_.check_budget(now, totals_, request);
+      const Denial denial = is_granted ? Denial::kNone : region_.check_budget(now, totals_, request, true);
       if (!is_granted && !request.is_failover && denial == Denial::kNone) {
         edge.report.requests.push_back(request);
         totals_.load += request.bitrate;
@@ -160,17 +149,17 @@ class Directory final : public RelayAdmissionService {
     }
     const PlacementQuery query{.now = now, .excluded_edges = {&edge.contact.name, 1}};
     reply.edges = sample_roomy_edges(region_, query, kAlternativeEdgeCount, random_);
+    reply.has_room = std::ranges::any_of(
+        reply.edges, [&](const NodeContact& contact) { return !region_.find_edge(contact.name)->report.is_saturated; });
+    clock_.merge_time(now, report.region_time);
+    reply.region_time = clock_.get_time(now);
     host_.send_message(peer, encode_reply(std::move(reply)));
   }
 
   void update_totals(Instant now) {
     totals_ = region_.compute_totals(now);
+    totals_time_ = now;
     totals_.waiting_priority = std::max(totals_.waiting_priority, get_waiting_priority(now));
-    const double weight =
-        std::min(1.0, to_seconds(now - std::exchange(totals_time_, now)) / to_seconds(kUtilizationWindow));
-    utilization_ = static_cast<double>(totals_.utilization_percent_sum) / 100 / std::max(totals_.live_edge_count, 1U);
-    mean_utilization_ += weight * (utilization_ - mean_utilization_);
-    if (2 * totals_.saturated_edge_count > totals_.live_edge_count) pacing_end_ = now + kSaturationMemory;
   }
 
   uint32_t get_waiting_priority(Instant now) const {
@@ -211,7 +200,8 @@ class Directory final : public RelayAdmissionService {
     client.reply = {};
     client.reply.edges = draw_failover_edges(region_, {now, 0, client.bitrate, client.request.excluded_edges},
                                              kPlacedEdgeCount, random_);
-    if (client.reply.edges.empty()) return refuse_request(client, explain_missing_edge(region_, now));
+    if (client.reply.edges.empty())
+      return refuse_request(client, explain_missing_edge(region_, {now, 0, client.bitrate}));
     send_reply(client);
   }
 
@@ -219,9 +209,12 @@ class Directory final : public RelayAdmissionService {
     const Grant& grant = client.identity.grant;
     const BudgetRequest request{0, client.bitrate, get_holder_key(client.identity), grant.max_subscriptions,
                                 grant.priority};
-    const Denial denial = region_.check_budget(now, totals_, request);
+    // A request waits for the departures to be reported, but is not refused because of them.
+    const bool is_last_attempt = has_timed_out(now, client);
+    const Denial denial = region_.check_budget(now, totals_, request, is_last_attempt);
     const DataRate possible_load = totals_.load + totals_.unaccounted_load + totals_.placed_load + client.bitrate;
-    const bool is_contested = totals_.placed_load > DataRate{} && possible_load > totals_.budget;
+    const DataRate budget = totals_.budget + (is_last_attempt ? totals_.departing_load : DataRate{});
+    const bool is_contested = totals_.placed_load > DataRate{} && possible_load > budget;
     return denial == Denial::kNone && is_contested ? Denial::kCapacityUnconfirmed : denial;
   }
 
@@ -234,11 +227,7 @@ class Directory final : public RelayAdmissionService {
       query.excluded_edges = {};
       edge = select_primary_edge(region_, query);
     }
-    if (edge == nullptr) return explain_missing_edge(region_, now);
-    if (!consume_placement_token(now)) {
-      if (!has_timed_out(now, client)) return Denial::kCapacityUnconfirmed;
-      if (utilization_ >= kMinRefusalUtilization) return Denial::kCpuSaturated;
-    }
+    if (edge == nullptr) return explain_missing_edge(region_, query);
     // However often a connection asks, it counts once.
     if (now - client.placement_time >= kPlacementLifetime) {
       edge->placements.push_back({now + kPlacementLifetime, query.feed, client.bitrate});
@@ -257,19 +246,6 @@ class Directory final : public RelayAdmissionService {
 
   static bool has_timed_out(Instant now, const Client& client) {
     return client.queue_key && now - std::get<Instant>(*client.queue_key) >= kQueueTimeout;
-  }
-
-  bool consume_placement_token(Instant now) {
-    if (now >= pacing_end_) return true;
-    if (now < next_placement_time_) {
-      pacing_end_ = std::max(pacing_end_, now + 2 * kQueueScanInterval);
-      return false;
-    }
-    const double region_rate =
-        compute_growth_per_second(mean_utilization_) * static_cast<double>(totals_.subscription_count);
-    const double rate = std::max(region_rate / region_.get_gateway_count(), kMinPlacementsPerSecond);
-    next_placement_time_ = std::max(next_placement_time_, now - kQueueScanInterval) + scale_duration(1s, 1 / rate);
-    return true;
   }
 
   // With kNone, the scan that is due answers the request.
@@ -295,7 +271,7 @@ class Directory final : public RelayAdmissionService {
   }
 
   void scan_queue(Instant now) {
-    // The reports carry the waiting priority to the other gateways, and the edges' utilization.
+    // The reports carry the waiting priority to the other gateways, and the edges' room.
     schedule_.raise_alert(now);
     update_totals(now);
     for (auto entry = queue_.begin(); entry != queue_.end();) {
@@ -340,6 +316,7 @@ class Directory final : public RelayAdmissionService {
   const Environment environment_;
   const std::string name_;
   RelayAdmissionHost& host_;
+  RegionClock clock_;
   Random random_;
   std::map<FeedKey, uint64_t> placement_counts_;
   std::shared_ptr<const NetworkConfig> config_;
@@ -351,10 +328,6 @@ class Directory final : public RelayAdmissionService {
   std::map<PeerId, Client> clients_;
   std::map<QueueKey, Client*> queue_;
   Instant scan_time_ = kLongAgo;
-  double utilization_ = 0;       // The mean of the live edges.
-  double mean_utilization_ = 0;  // The same over kUtilizationWindow.
-  Instant pacing_end_ = kLongAgo;
-  Instant next_placement_time_ = kLongAgo;
   uint32_t held_priority_ = 0;
   Instant held_priority_expiry_ = kLongAgo;
   AdmissionStatus status_;

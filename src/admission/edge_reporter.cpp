@@ -45,6 +45,11 @@ bool EdgeReporter::has_gateway(Instant now) const {
   return std::ranges::any_of(gateways_, [now](const Gateway& gateway) { return gateway.is_live(now); });
 }
 
+bool EdgeReporter::has_region_room(Instant now) const {
+  return std::ranges::any_of(gateways_,
+                             [now](const Gateway& gateway) { return gateway.is_live(now) && gateway.reply.has_room; });
+}
+
 void EdgeReporter::schedule_report(Duration delay) {
   next_report_time_ = std::min(next_report_time_, last_report_time_ + delay);
 }

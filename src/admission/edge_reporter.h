@@ -29,6 +29,8 @@ class EdgeReporter {
   void receive_reply(Instant now, PeerId peer, EdgeReportReply reply);
   void receive_request(Instant now, const ReportRequest& request);
 
+  // True if a gateway knows another edge that is not saturated.
+  bool has_region_room(Instant now) const;
   // Other edges that had room in a recent reply, in random order.
   std::vector<NodeContact> draw_alternatives(Instant now, Random& random) const;
 

@@ -8,8 +8,6 @@
 namespace feedrelay {
 namespace {
 
-// Receiving a feed costs an edge about as much CPU time as sending it to this many subscribers.
-constexpr double kFeedCost = 7;
 // An edge keeps attracting a feed that it carries until its cost exceeds its share by this factor plus
 // kToleratedSubscriptions, so that a small imbalance does not open the feed on another edge.
 constexpr double kToleratedImbalance = 1.1;
@@ -30,6 +28,11 @@ bool can_serve(const EdgeView& edge, const PlacementQuery& query) {
   return edge.is_live(query.now) && !edge.is_draining() &&
          edge.get_load() + query.bitrate <= edge.report.uplink_rate * kMaxFill &&
          std::ranges::count(query.excluded_edges, edge.contact.name) == 0;
+}
+
+// The placements that no report shows yet may have taken the measured room.
+bool has_measured_room(const EdgeView& edge, const PlacementQuery& query, uint32_t gateway_count) {
+  return edge.get_placed_load(query.now) * gateway_count + query.bitrate <= edge.report.room;
 }
 
 Option evaluate_edge(EdgeView& edge, const PlacementQuery& query, uint32_t gateway_count) {
@@ -86,7 +89,7 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
   DataRate total_cost;
   DataRate total_rate;
   for (EdgeView& edge : region.get_edges()) {
-    if (!can_serve(edge, query) || edge.report.is_saturated) continue;
+    if (!can_serve(edge, query) || !has_measured_room(edge, query, region.get_gateway_count())) continue;
     total_cost += options.emplace_back(evaluate_edge(edge, query, region.get_gateway_count())).cost;
     total_rate += edge.report.uplink_rate;
   }
@@ -95,12 +98,17 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
   return std::ranges::min(options, {}, get_rank).edge;
 }
 
-Denial explain_missing_edge(const RegionView& region, Instant now) {
+Denial explain_missing_edge(const RegionView& region, const PlacementQuery& query) {
   Denial denial = Denial::kNoEdgeAvailable;
   for (const EdgeView& edge : region.get_edges()) {
-    if (!edge.is_live(now) || edge.is_overdue(now) || edge.is_draining()) continue;
-    if (edge.report.is_saturated) return Denial::kCpuSaturated;
-    denial = Denial::kEdgeFull;
+    if (!edge.is_live(query.now) || edge.is_overdue(query.now) || edge.is_draining()) continue;
+    if (!can_serve(edge, query)) {
+      if (denial == Denial::kNoEdgeAvailable) denial = Denial::kEdgeFull;
+    } else if (query.bitrate <= edge.report.room) {
+      return Denial::kCapacityUnconfirmed;
+    } else {
+      denial = edge.report.bottleneck == Denial::kUplinkSaturated ? Denial::kUplinkSaturated : Denial::kCpuSaturated;
+    }
   }
   return denial;
 }

@@ -21,7 +21,7 @@ struct PlacementQuery {
 // unless that edge is well above the region's mean load. Linear in the number of edges.
 EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query);
 // Why select_primary_edge has returned null.
-Denial explain_missing_edge(const RegionView& region, Instant now);
+Denial explain_missing_edge(const RegionView& region, const PlacementQuery& query);
 
 // Draws up to `count` distinct edges with a probability proportional to their room, so that the subscribers of a failed
 // edge spread. A few consecutive placements of a feed, counted by `placement_index`, get the same result at every

@@ -10,6 +10,7 @@ constexpr Duration kFailoverTime = 3s;
 constexpr Duration kOverdueFailoverTime = kFailoverTime - kEdgeReportInterval;
 // Until then, a failed edge is the one for which the reserve was kept. Afterwards the region reserves another.
 constexpr Duration kReserveRenewalTime = 120s;
+constexpr Duration kDepartureMemory = 1s;
 // A subscription that fails over repeatedly stays counted on each edge that it could not tell.
 constexpr uint64_t kMaxClaimsPerSubscription = 4;
 
@@ -73,6 +74,10 @@ bool RegionView::apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeRepo
     edge.report.requests.clear();
     edge.holder_counts.clear();
   }
+  if (edge.peer == peer && report.load < edge.report.load) {
+    if (now - std::exchange(edge.departure_time, now) >= kDepartureMemory) edge.departed_load = {};
+    edge.departed_load += edge.report.load - report.load;
+  }
   for (const BudgetRequest& granted : edge.report.requests) {
     // The request has become a subscription. The next HolderReport confirms that.
     if (granted.max_subscriptions > 0 && !contains_request(report.requests, granted.id)) {
@@ -107,6 +112,7 @@ RegionTotals RegionView::compute_totals(Instant now) const {
   DataRate installed_rate;
   DataRate largest_rate;
   DataRate serving_rate;
+  DataRate departed_load;
   for (const EdgeView& edge : edges_) {
     const DataRate uplink_rate = edge.report.uplink_rate;
     if (now - edge.report_time < kReserveRenewalTime) {
@@ -115,9 +121,8 @@ RegionTotals RegionView::compute_totals(Instant now) const {
     }
     if (edge.is_live(now)) {
       ++totals.live_edge_count;
-      totals.saturated_edge_count += edge.report.is_saturated ? 1 : 0;
-      totals.utilization_percent_sum += edge.report.utilization_percent;
-      totals.subscription_count += edge.report.subscription_count;
+      totals.departing_load += edge.report.silent_load;
+      if (now - edge.departure_time < kDepartureMemory) departed_load += edge.departed_load;
       totals.load += edge.get_load();
       totals.placed_load += edge.get_placed_load(now);
       totals.waiting_priority = std::max(totals.waiting_priority, edge.report.waiting_priority);
@@ -133,10 +138,13 @@ RegionTotals RegionView::compute_totals(Instant now) const {
   // A single edge has no other to keep a reserve on.
   const DataRate surviving_rate = installed_rate > largest_rate ? installed_rate - largest_rate : installed_rate;
   totals.budget = std::min(surviving_rate, serving_rate) * kBudgetFill;
+  // As many as have just left may be on their way out. The difference to kTargetFill absorbs a wrong guess.
+  totals.departing_load += std::min(departed_load, totals.budget * (kTargetFill / kBudgetFill - 1));
   return totals;
 }
 
-Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request) const {
+Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request,
+                                bool counts_departures) const {
   if (request.is_failover) {
     const uint64_t count = count_subscriptions(now - kEdgeReportTimeout, request.holder);
     return count > kMaxClaimsPerSubscription * request.max_subscriptions ? Denial::kSubscriptionLimit : Denial::kNone;
@@ -147,7 +155,8 @@ Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const B
   }
   if (totals.live_edge_count == 0 || totals.budget == DataRate{}) return Denial::kNoEdgeAvailable;
   // One byte per second absorbs the rounding of a load that fills the budget exactly.
-  const DataRate room = totals.budget - totals.load + DataRate{1};
+  const DataRate room =
+      totals.budget - totals.load + DataRate{1} + (counts_departures ? totals.departing_load : DataRate{});
   if (request.bitrate > room) return Denial::kRegionFull;
   if (request.priority < totals.waiting_priority) return Denial::kHigherPriorityWaiting;
   if (request.bitrate > room - totals.unaccounted_load) return Denial::kCapacityUnconfirmed;

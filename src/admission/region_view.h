@@ -31,6 +31,9 @@ struct EdgeView {
   // Load that this edge had before it restarted, or may have before its first report.
   DataRate unaccounted_load;
   Instant unaccounted_until = kLongAgo;
+  // By how much its reports have recently shown subscribers leaving, and when last.
+  DataRate departed_load;
+  Instant departure_time = kLongAgo;
   std::map<HolderKey, uint32_t> holder_counts;
   std::vector<RecentPlacement> placements;  // Oldest first.
 
@@ -47,10 +50,8 @@ struct RegionTotals {
   DataRate load;              // Of live edges.
   DataRate unaccounted_load;  // Of edges that have just failed: their subscribers are moving.
   DataRate placed_load;
+  DataRate departing_load;  // An estimate of the part of `load` whose subscribers have left already.
   uint32_t live_edge_count = 0;
-  uint32_t saturated_edge_count = 0;
-  uint64_t subscription_count = 0;
-  uint64_t utilization_percent_sum = 0;
   uint32_t waiting_priority = 0;  // The highest in the queues of the region's gateways.
 };
 
@@ -70,8 +71,10 @@ class RegionView {
 
   // Linear in the number of edges.
   RegionTotals compute_totals(Instant now) const;
-  // Whether the region, whose current totals are `totals`, can take `request`.
-  Denial check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request) const;
+  // Whether the region, whose current totals are `totals`, can take `request`. With `counts_departures`, the
+  // departing load counts as room.
+  Denial check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request,
+                      bool counts_departures) const;
 
  private:
   uint64_t count_subscriptions(Instant oldest_due_time, HolderKey holder) const;

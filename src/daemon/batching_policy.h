@@ -2,6 +2,7 @@
 #pragma once
 
 #include "routing/network_config.h"
+#include "runtime/udp_socket.h"
 
 namespace feedrelay {
 
@@ -10,7 +11,7 @@ struct WorkerConditions {
   size_t worker_index = 0;
   Duration delay{};
   double received_per_second = 0;  // Datagrams.
-  bool has_recent_drops = false;   // At its sockets.
+  size_t receive_buffer_bytes = kDefaultSocketBufferBytes;  // Of each of its sockets.
   bool waits_for_cores = false;
 };
 

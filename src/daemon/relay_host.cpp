@@ -109,7 +109,7 @@ Result<> RelayHost::run(RelayHooks hooks) {
   std::vector<Node*> nodes;
   for (size_t index = 0; index < workers_->get_size(); ++index) {
     nodes.push_back(&relay_.get_worker(index));
-    WorkerTuner& tuner = tuners_.emplace_back(relay_, index, workers_->get_loop(index), setup_.node.role);
+    WorkerTuner& tuner = tuners_.emplace_back(relay_, index, workers_->get_loop(index), workers_->get_network(index), setup_.node.role);
     monitor_.add_worker(
         workers_->get_loop(index), workers_->get_network(index),
         [this, index](Instant now) { return relay_.get_status(now, index); },

@@ -1,18 +1,17 @@
-// Tells a relay how busy one of its workers and the host are, and adapts that worker's wake-ups to its load.
+// Tells a relay how busy one of its workers is, and adapts that worker's wake-ups to its load.
 #pragma once
 
 #include "daemon/batching_policy.h"
 #include "monitoring/node_monitor.h"
 #include "node/relay.h"
-#include "runtime/host_load.h"
 
 namespace feedrelay {
 
 // Used on the thread of its worker.
 class WorkerTuner {
  public:
-  WorkerTuner(Relay& relay, size_t worker_index, EventLoop& loop, Role role)
-      : relay_(relay), loop_(loop), worker_{role, worker_index} {}
+  WorkerTuner(Relay& relay, size_t worker_index, EventLoop& loop, const UdpNetwork& network, Role role)
+      : relay_(relay), loop_(loop), worker_{.role = role, .worker_index = worker_index, .receive_buffer_bytes = network.get_sockets().front().read_receive_buffer_bytes()} {}
 
   void set_delay(Duration delay);
   // `sample` is of this worker alone.
@@ -25,10 +24,9 @@ class WorkerTuner {
   EventLoop& loop_;
   WorkerConditions worker_;
   Instant sample_time_ = kLongAgo;
-  UdpCounters udp_counters_;  // At sample_time_.
-  Instant drop_time_ = kLongAgo;
-  HostLoadMeter host_load_;
-  Instant host_sample_time_ = kLongAgo;
+  // At sample_time_.
+  uint64_t received_count_ = 0;
+  Duration run_queue_time_{};
   Instant contention_time_ = kLongAgo;
 };
 

@@ -75,12 +75,11 @@ bool FeedOutput::advance(Instant now) {
 
 FeedOutput::BatchRule FeedOutput::select_batch_rule(const Epoch& epoch, bool has_fresh_packets, Duration margin,
                                                     DataRate rate) const {
-  const Duration delay = feed_.get_parameters().delay;
-  const bool has_time = delay > kLongDelay && margin > delay / 5;
+  const bool has_time = feed_.get_parameters().delay > kLongDelay;
   // A send and a wake-up cost as much as 20 more packets, and an edge makes one for each subscriber. So its feeds, and
   // the slow ones of other nodes, wait longer and all leave at the same ticks.
   const double tick_bytes = rate.get_bytes(get_tick_period());
-  if (has_time && margin > kShortSlack && (is_last_hop_ || tick_bytes < kPacketsPerSend * kFullPacketBytes)) {
+  if (has_time && (is_last_hop_ || tick_bytes < kPacketsPerSend * kFullPacketBytes)) {
     const size_t packet_count = limit_packet_count(tick_bytes / epoch.get_mean_wire_size() + 2, kMaxBurstPackets);
     // A keyframe can wait for further ticks, but a feed that exceeds a burst per tick cannot.
     const bool keeps_ticks = is_last_hop_ && packet_count < kMaxBurstPackets;
@@ -112,10 +111,10 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   Duration margin = begin < end ? epoch.get_slot(*ring.find(begin)) - now : epoch.get_arrival_margin();
   margin -= feed_.demand.reserve;
   const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin, feed_.get_parameters().delay);
-  const Duration timer_slack = feed_.get_parameters().delay > kLongDelay ? kLongDelayBatchingInterval : 0ms;
-  bucket_.refill(now, rate,
-                 std::max(std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes),
-                          epoch.get_wire_rate().get_bytes(2 * timer_slack) - kMaxBatchPackets * kFullPacketBytes));
+  // With a long delay, a batch lasts about as long as the bucket, so a worker that wakes late loses no rate.
+  const Duration delay = feed_.get_parameters().delay;
+  bucket_.refill(now, rate, delay > kLongDelay ? epoch.get_wire_rate().get_bytes(kMaxCompensatedLateness) : std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));
+  margin = get_planned_margin(margin, delay);
   const BatchRule rule = select_batch_rule(epoch, begin < end, margin, rate);
   // A stream sends the late arrivals in the same batch.
   const size_t late_packets = std::min(epoch.late_arrivals.size(), rule.packet_count / 2);

@@ -20,7 +20,7 @@ constexpr Duration kLongestBatch = 90ms;
 constexpr Duration kMinProbeInterval = 6ms;
 // From this rate on, a link's media shows that it is alive between two progress messages.
 constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
-// In case a link that follows the ticks waits in the queue of a full uplink.
+// In case the feed of a link that follows the ticks has none.
 constexpr Duration kTickTimeout = 1s;
 constexpr Duration kProgressLossMemory = 3s;
 constexpr Duration kMediaSilence = 300ms;
@@ -33,6 +33,11 @@ constexpr Duration kDegradedAfter = 300ms;
 constexpr size_t kProgressHeaderBytes = 80;
 // Feeds are described on this many paths. The other paths are only probed.
 constexpr size_t kDescribingPathCount = 2;
+
+Duration get_planned_time_left(const SendStream& stream, Duration margin) {
+  return get_planned_margin(margin - stream.get_demand().reserve, stream.get_feed().get_parameters().delay);
+}
+
 }  // namespace
 
 LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection)
@@ -45,9 +50,15 @@ LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection
                     send_packets(time, path_index, packets, false);
                   }),
       last_report_time_(now),
-      id_(scheduler.add_link(*this)) {}
+      id_(scheduler.add_link(*this)),
+      is_guaranteed_(connection.get_peer().is_node) {}
 
 LinkSender::~LinkSender() { scheduler_.remove_link(*this); }
+
+void LinkSender::set_service_terms(Instant now, const ServiceTerms& terms) {
+  set_permitted_feed(terms.feed);
+  scheduler_.set_rank(now, *this, terms.rank, terms.is_guaranteed);
+}
 
 void LinkSender::prefetch_members() const {
   __builtin_prefetch(&connection_);
@@ -69,8 +80,8 @@ void LinkSender::update_load(Instant now) {
     const Feed& feed = stream->get_feed();
     // A feed that is catching up has little margin, but must not make the link frantic.
     const Duration delay = feed.get_parameters().delay;
-    const Duration slack = std::max(feed.get_arrival_margin() - stream->get_demand().reserve,
-                                    delay > kLongDelay ? delay * 2 / 3 : delay / 4);
+    const Duration slack =
+        std::max(get_planned_margin(feed.get_arrival_margin() - stream->get_demand().reserve, delay), delay / 4);
     load_.slack = std::min(load_.slack, slack);
     load_.margin = std::min(load_.margin, std::max(slack, feed.get_arrival_margin()));
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
@@ -110,18 +121,17 @@ void LinkSender::update_interval() {
 
   const SendStream& stream = *streams_.front();
   const Duration tick_period = stream.get_output().get_tick_period();
-  const Duration peer_margin = stream.get_demand().first_slot - stream.get_request_time();
-  // Timers cost CPU time, and give a peer that lags more repair rounds.
-  const Duration min_margin =
-      scheduler_.is_saturated() ? kShortSlack : std::min(stream.get_feed().get_parameters().delay / 2, kLongDelay);
-  has_time_for_ticks_ = stream.get_output().has_regular_ticks() && stream.is_live() &&
-                        load_.interval > tick_period / 2 &&
-                        std::min(peer_margin, stream.get_feed().get_arrival_margin()) > min_margin;
+  has_time_for_ticks_ = stream.get_output().has_regular_ticks() && stream.is_live() && load_.interval > tick_period / 2;
   if (follows_ticks()) load_.interval = tick_period;
 }
 
 bool LinkSender::is_within_guarantee(Instant now) {
-  guarantee_bucket_.refill(now, load_.demand * kGuaranteeFactor, load_.demand.get_bytes(250ms) + kBatchBytes);
+  // On a late worker, what one link takes to catch up is missing entirely from the last ones.
+  if (scheduler_.is_late()) {
+    guarantee_bucket_.refill(now, load_.demand * kRepairFactor, load_.demand.get_bytes(scheduler_.get_tick_period()));
+  } else {
+    guarantee_bucket_.refill(now, load_.demand * kGuaranteeFactor, load_.demand.get_bytes(250ms) + kBatchBytes);
+  }
   return guarantee_bucket_.get_balance() >= 0;
 }
 
@@ -148,7 +158,9 @@ bool LinkSender::is_rate_available(Instant now, const SendStream& stream, Instan
   const Duration margin = slot - now - stream.get_demand().reserve;
   const Duration delay = stream.get_feed().get_parameters().delay;
   const DataRate rate = load_.demand * (get_pacing_factor(margin, delay) * kPacingHeadroom);
-  pacing_bucket_.refill(now, rate, std::max(std::min(rate.get_bytes(40ms), kBatchBytes), rate.get_bytes(5ms)));
+  pacing_bucket_.refill(now, rate,
+                        std::max(std::min(rate.get_bytes(40ms), kBatchBytes), rate.get_bytes(5ms)) +
+                            rate.get_bytes(scheduler_.get_lateness()));
   // A backlog sent at once would overflow a narrow last mile. Only a short delay justifies that, for keyframes.
   // After a blackout all feeds have a backlog, which would overflow any link.
   const bool may_burst =
@@ -166,10 +178,9 @@ size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index,
   const Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
   const auto feed_limit =
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
-  const size_t path_limit = paths_.get_batch_limit(path_index, scheduler_.is_saturated());
+  const size_t path_limit = paths_.get_batch_limit(path_index);
   const BurstProbe& probe = paths_.get_path(path_index).burst_probe;
-  const bool may_burst = path_limit == kMaxBatchPackets && scheduler_.has_fast_uplink() &&
-                         (scheduler_.is_saturated() ? probe.has_ever_passed() : probe.has_passed());
+  const bool may_burst = path_limit == kMaxBatchPackets && scheduler_.has_fast_uplink() && probe.has_passed();
   return std::min(feed_limit, may_burst ? kMaxBurstPackets : path_limit);
 }
 
@@ -187,6 +198,7 @@ bool LinkSender::send_batch(Instant now) {
   if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due(now)) send_progress(now);
   if (stream == nullptr || is_suspended(now) || !is_rate_available(now, *stream, slot)) return false;
   const bool has_backlog = stream->has_backlog();
+  paths_.set_lateness(scheduler_.get_lateness());
   const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_, has_backlog);
   if (!path_index) {
     scheduler_.extend_pacing(send_deadline_);
@@ -196,7 +208,7 @@ bool LinkSender::send_batch(Instant now) {
 
   const size_t batch_limit = get_batch_limit(*stream, *path_index, slot - now);
   // A send costs as much as 20 packets do, so repairs and the packets that they displace wait for the next batch.
-  const Duration time_left = slot - now - stream->get_demand().reserve;
+  const Duration time_left = get_planned_time_left(*stream, slot - now);
   const Instant hold_end =
       follows_ticks() && time_left > kShortSlack ? kNever : last_batch_time_ + get_hold_timeout(time_left);
   if (is_single_stream() && now < hold_end && !stream->is_batch_due(batch_limit)) {
@@ -214,7 +226,7 @@ bool LinkSender::send_batch(Instant now) {
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
-  guarantee_bucket_.consume(std::min(bytes, guarantee_bucket_.get_balance() + kBatchBytes));
+  if (is_within_guarantee(now)) guarantee_bucket_.consume(bytes);
   is_paced_ = pacing_bucket_.get_balance() < 0 || paths_.is_paced(*path_index, has_backlog);
   if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) update_load(now);
@@ -234,7 +246,7 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
   const size_t wire_bytes = sum_wire_sizes(packets);
   Path& path = paths_.get_path(path_index);
   path.record_media(now, packets.size(), wire_bytes);
-  scheduler_.charge_uplink(wire_bytes);
+  scheduler_.charge_uplink(wire_bytes, packets.size());
   Buffer message;
   if (adds_progress) {
     last_progress_time_ = now;
@@ -267,7 +279,7 @@ void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batc
     redundancy_.protect_packets(now, {.packets = part,
                                       .path_index = path_index,
                                       .is_repair = is_repair,
-                                      .time_left = batch.epoch->get_slot(*oldest) - now - stream.get_demand().reserve,
+                                      .time_left = get_planned_time_left(stream, batch.epoch->get_slot(*oldest) - now),
                                       .is_behind = pacing_bucket_.get_balance() < 0});
   }
 }
@@ -315,9 +327,12 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
                                       : std::min<Duration>(kDegradedAfter, load_.slack / 8);
   const bool is_degraded =
       now - degraded_since_ > degraded_after || paths_.get_best_path().get_state() == PathState::kSmallMtu;
+  // A subscriber with a guarantee has been admitted here, and is notified if it is shed.
+  const bool is_overloaded = scheduler_.lacks_capacity() && (connection_.get_peer().is_node || !is_guaranteed_);
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
           .interval = load_.interval,
           .condition = scheduler_.is_draining() ? LinkCondition::kDraining
+                       : is_overloaded          ? LinkCondition::kOverloaded
                        : is_degraded            ? LinkCondition::kDegraded
                                                 : LinkCondition::kGood,
           .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),

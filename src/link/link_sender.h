@@ -10,6 +10,7 @@
 #include "link/redundancy.h"
 #include "link/request_state.h"
 #include "link/send_stream.h"
+#include "link/service_terms.h"
 
 namespace feedrelay {
 
@@ -26,6 +27,8 @@ class LinkSender {
   // Returns false if `message` is no valid LinkReport.
   bool receive_message(Instant now, size_t path_index, Bytes message);
   void set_permitted_feed(const std::string& feed);
+  // As set_permitted_feed, and sets the link's position in the scheduler's order.
+  void set_service_terms(Instant now, const ServiceTerms& terms);
   void set_shared_rates(const std::vector<DataRate>& path_rates, DataRate other_demand) {
     paths_.set_shared_rates(path_rates, other_demand);
   }
@@ -112,6 +115,8 @@ class LinkSender {
 
   // The scheduler's bookkeeping.
   uint64_t id_;
+  ServiceRank rank_ = kRelayRank;
+  bool is_guaranteed_;
   bool is_queued_ = false;
   bool is_paced_ = false;  // The last batch was cut short by a rate limit, and more packets wait.
   Instant timer_deadline_ = kNever;

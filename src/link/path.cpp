@@ -19,8 +19,6 @@ constexpr Duration kPaddingInterval = 500ms;
 constexpr uint64_t kMaxUnconfirmedPadding = 4;
 
 constexpr double kHealthyLoss = 0.05;
-// Above what a healthy path may lose: the sender may be causing it, and stops raising its rate.
-constexpr double kCongestionLoss = 0.08;
 constexpr Duration kShortQueueDelay = 9ms;
 // Congestion even without loss.
 constexpr Duration kCongestionQueueDelay = 25ms;
@@ -121,6 +119,7 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
   if (!follows_outage) {
     const auto sent = static_cast<double>(report.counts.sent_count - last_counts_.sent_count);
     const double lost = sent - static_cast<double>(report.counts.received_count - last_counts_.received_count);
+    unsampled_loss_.add(1, sent, lost);
     recent_loss_.add(std::exp(-to_seconds(elapsed) / to_seconds(kRecentLossWindow)), sent, lost);
     // A path that is left after heavy loss carries only probes, which must be able to outweigh that history.
     const double history_limit = 100 * std::max(sent, 1.0) * std::max(1.0, 0.08 / std::max(to_seconds(elapsed), 0.001));
@@ -175,6 +174,13 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
     // The limit of a standby link would be 0, and take a second to grow once the link is needed.
     capacity_ = has_overflowed() && load.demand.bytes_per_second > 0 ? load.demand * kRecoveredFactor : kUnlimitedRate;
   }
+}
+
+void Path::forget_congestion() {
+  capacity_ = kUnlimitedRate;
+  overflow_end_ = kLongAgo;
+  recent_loss_.lost = 0;
+  long_loss_.lost = std::min(long_loss_.lost, long_loss_.sent * kHealthyLoss);
 }
 
 // True if the recent samples are far too good for the long-term estimate to hold.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/token_bucket.h"
 #include "link/burst_probe.h"
@@ -11,6 +12,9 @@
 #include "wire/link_messages.h"
 
 namespace feedrelay {
+
+// Above what a healthy path may lose: the sender may be causing it, and stops raising its rate.
+inline constexpr double kCongestionLoss = 0.08;
 
 // What a link's streams ask of its paths.
 struct LinkLoad {
@@ -23,12 +27,26 @@ struct LinkLoad {
 
 class Path {
  public:
+  // Packet counts, which may decay exponentially.
+  struct LossWindow {
+    double sent = 0;
+    double lost = 0;
+
+    void add(double decay, double sent_count, double lost_count);
+    // The pseudo-count keeps a few samples from giving an extreme estimate.
+    double get_fraction() const { return std::max(lost, 0.0) / (sent + 40); }
+  };
+
   // Fills in the fields of `progress` that describe this path, and counts the message as sent.
   void stamp_progress(Instant now, LinkProgress& progress);
   void record_media(Instant now, size_t packet_count, size_t wire_bytes);
   void receive_report(Instant now, const LinkReport& report, const LinkLoad& load);
   // `hold_down_jitter` is nullopt if damping is off.
   void update_state(Instant now, const LinkLoad& load, std::optional<double> hold_down_jitter);
+  // What the reports since the previous call have covered.
+  LossWindow take_loss_sample() { return std::exchange(unsampled_loss_, {}); }
+  // The recent loss was that of the sender's own uplink.
+  void forget_congestion();
 
   PathState get_state() const { return state_; }
   bool is_usable() const { return state_ != PathState::kDown && state_ != PathState::kSmallMtu; }
@@ -57,16 +75,6 @@ class Path {
   BurstProbe burst_probe;
 
  private:
-  // Exponentially decaying counts.
-  struct LossWindow {
-    double sent = 0;
-    double lost = 0;
-
-    void add(double decay, double sent_count, double lost_count);
-    // The pseudo-count keeps a few samples from giving an extreme estimate.
-    double get_fraction() const { return std::max(lost, 0.0) / (sent + 40); }
-  };
-
   void measure_delay(Instant now, const LinkReport& report);
   void measure_delivery(const LinkReport& report, const LinkLoad& load);
   void record_overflow(Instant now);
@@ -99,6 +107,7 @@ class Path {
   PathCounts last_counts_;
   LossWindow recent_loss_;
   LossWindow long_loss_;
+  LossWindow unsampled_loss_;
   LossBurstEstimator loss_bursts_;
 
   Instant last_padding_time_ = kLongAgo;

@@ -18,8 +18,6 @@ constexpr Duration kBurstDuration = 6ms;
 // For a path whose queue has overflowed, and may be very short.
 constexpr Duration kMinBurstDuration = 1ms;
 constexpr size_t kMinBatchPackets = 3;
-// A worker that is short of CPU time cannot afford smaller batches. Larger ones overflow common last miles.
-constexpr size_t kMinSaturatedBatchPackets = 16;
 constexpr Duration kLongestCongestedBatch = 20ms;
 constexpr int kImpairedTier = 2;
 
@@ -145,8 +143,8 @@ bool PathSet::has_capacity(Instant now, uint8_t index, bool has_backlog) {
   TokenBucket& bucket = paths_[index].bucket;
   const double burst_bytes = rates_[index].get_bytes(get_burst_duration(index));
   const bool has_waited = bucket.get_balance() < 0 || bucket.get_balance() > burst_bytes;
-  bucket.refill(now, rates_[index],
-                burst_bytes + (has_waited && has_backlog ? rates_[index].get_bytes(max_lateness_) : 0));
+  const Duration lateness = std::max(has_waited && has_backlog ? max_lateness_ : 0ms, paths_[index].has_overflowed() ? 0ms : lateness_);
+  bucket.refill(now, rates_[index], burst_bytes + rates_[index].get_bytes(lateness));
   return bucket.get_balance() >= 0;
 }
 
@@ -165,14 +163,14 @@ bool PathSet::is_paced(uint8_t index, bool has_backlog) const {
          (has_backlog && max_lateness_ > 0ms && paths_[index].has_overflowed());
 }
 
-size_t PathSet::get_batch_limit(uint8_t index, bool is_saturated) const {
+size_t PathSet::get_batch_limit(uint8_t index) const {
   // Delay without loss shows a queue that is long enough, or a peer that is short of CPU time.
   const DataRate rate = paths_[index].has_overflowed() ? rates_[index] : get_rate_limit(index);
   double packet_count = rate.get_bytes(get_burst_duration(index)) / kFullPacketBytes;
-  if (has_congested_last_mile_ && !is_saturated)
+  if (has_congested_last_mile_)
     packet_count = std::min(packet_count, rates_[index].get_bytes(kLongestCongestedBatch) / kFullPacketBytes + 4);
   return static_cast<size_t>(
-      std::clamp<double>(packet_count, is_saturated ? kMinSaturatedBatchPackets : kMinBatchPackets, kMaxBatchPackets));
+      std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
 }
 
 Duration PathSet::get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const {

@@ -56,15 +56,16 @@ class PathSet {
 
   // The best path that carries load and is within its rate. Otherwise nullopt, with `ready_time` set.
   std::optional<uint8_t> choose_path(Instant now, Instant& ready_time, bool has_backlog);
+  // How late the sender is running. Paths make up for that, unless their queues have overflowed.
+  void set_lateness(Duration lateness) { lateness_ = lateness; }
   DataRate get_rate(uint8_t index) const { return rates_[index]; }
   // On the last hop, a sender with a backlog that has waited for the rate and returns late may make up for that at
   // once.
   bool has_capacity(Instant now, uint8_t index, bool has_backlog = false);
   // True if the next batch on the path is limited by its rate or its short queue.
   bool is_paced(uint8_t index, bool has_backlog) const;
-  // How many packets one burst on the path may have without overflowing a short queue. `is_saturated`: the worker is
-  // short of CPU time.
-  size_t get_batch_limit(uint8_t index, bool is_saturated) const;
+  // How many packets one burst on the path may have without overflowing a short queue.
+  size_t get_batch_limit(uint8_t index) const;
   // How long before a message on path `index` a packet must have been sent, on any path, to arrive before it.
   Duration get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const;
 
@@ -83,6 +84,7 @@ class PathSet {
   PathList ranking_{0};
   size_t active_count_ = 1;  // The first paths of ranking_ carry the load.
   Duration max_lateness_{};  // That a sender with a backlog may make up for.
+  Duration lateness_{};
   bool has_congested_last_mile_ = false;
   bool is_constrained_ = false;
   bool is_slow_to_catch_up_ = false;

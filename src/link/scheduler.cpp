@@ -9,9 +9,13 @@ namespace {
 
 // Bounds the time between two looks at the socket, and the age of `now`, to about a millisecond.
 constexpr size_t kMaxBatchesPerPoll = 32;
+// The first links get their next turn before the last ones, however few there are.
+constexpr size_t kMaxBatchesPerLatePoll = 8;
 constexpr uint64_t kMaxPacketsPerPoll = 2048;
 // A slow uplink sends for up to three times kUplinkBurst, because each burst costs a wake-up.
 constexpr double kSlowUplinkBurstBytes = 48e3;
+// A host's queue holds at least this.
+constexpr Duration kMaxUplinkLateness = 10ms;
 constexpr Duration kReviewInterval = 100ms;
 // A peer that fails over, or a subscriber that is about to join, often requests a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
@@ -25,8 +29,21 @@ uint64_t Scheduler::add_link(LinkSender& link) {
 
 void Scheduler::remove_link(LinkSender& link) {
   links_.erase(link.id_);
-  if (!link.is_queued_) return;
-  for (LinkQueue* queue : {&paced_queue_, &guaranteed_queue_, &excess_queue_}) std::erase(*queue, &link);
+  dequeue_link(link);
+}
+
+void Scheduler::dequeue_link(LinkSender& link) {
+  if (!std::exchange(link.is_queued_, false)) return;
+  for (LinkQueue* queue : {&paced_queue_, &guaranteed_queue_, &excess_queue_, &best_effort_queue_})
+    std::erase(*queue, &link);
+}
+
+void Scheduler::set_rank(Instant now, LinkSender& link, ServiceRank rank, bool is_guaranteed) {
+  const bool was_queued = link.is_queued_;
+  dequeue_link(link);
+  link.rank_ = rank;
+  link.is_guaranteed_ = is_guaranteed;
+  if (was_queued) wake_link(now, link);
 }
 
 LinkSender* Scheduler::find_link(uint64_t id) const {
@@ -34,20 +51,28 @@ LinkSender* Scheduler::find_link(uint64_t id) const {
   return entry != links_.end() ? entry->second : nullptr;
 }
 
-Scheduler::LinkQueue& Scheduler::select_queue(Instant now, LinkSender& link) {
-  if (!link.is_within_guarantee(now)) return excess_queue_;
-  return link.is_paced_ ? paced_queue_ : guaranteed_queue_;
+void Scheduler::enqueue_link(Instant now, LinkSender& link) {
+  if (!link.is_guaranteed_) {
+    best_effort_queue_.push_back(&link);
+  } else if (!link.is_within_guarantee(now)) {
+    excess_queue_.push_back(&link);
+  } else if (detector_.is_late()) {
+    guaranteed_queue_.insert(std::ranges::upper_bound(guaranteed_queue_, link.rank_, {}, &LinkSender::rank_), &link);
+  } else {
+    (link.is_paced_ ? paced_queue_ : guaranteed_queue_).push_back(&link);
+  }
 }
 
 Scheduler::LinkQueue& Scheduler::get_first_queue() {
   if (!paced_queue_.empty()) return paced_queue_;
-  return guaranteed_queue_.empty() ? excess_queue_ : guaranteed_queue_;
+  if (!guaranteed_queue_.empty()) return guaranteed_queue_;
+  return excess_queue_.empty() ? best_effort_queue_ : excess_queue_;
 }
 
 void Scheduler::wake_link(Instant now, LinkSender& link) {
   if (link.is_queued_) return;
   link.is_queued_ = true;
-  select_queue(now, link).push_back(&link);
+  enqueue_link(now, link);
 }
 
 void Scheduler::schedule_timer(LinkSender& link) {
@@ -78,15 +103,43 @@ void Scheduler::close_output(Instant now, const std::string& name) {
   provider_.close_feed(now, feed);
 }
 
-Instant Scheduler::poll(Instant now) {
+Instant Scheduler::poll(Instant now, Input input) {
+  const bool is_overdue = utilization_ >= kFullUtilization && now - deadline_ > kLongDelayBatchingInterval;
+  lateness_ = std::clamp(now - deadline_, is_running_ ? lateness_ : 0ms, kMaxCompensatedLateness);
+  deadline_ =
+      std::max(now, run_poll(now, input.is_partial ? std::max<size_t>(input.datagram_count, 1) : kMaxPacketsPerPoll));
+  is_running_ = deadline_ == now;
+  detect_overload(now, input, is_overdue);
+  return deadline_;
+}
+
+void Scheduler::detect_overload(Instant now, Input input, bool is_overdue) {
+  using Backlog = OverloadDetector::Backlog;
+  Backlog backlog = input.is_partial ? Backlog::kInput : Backlog::kNone;
+  if (!guaranteed_queue_.empty() || !paced_queue_.empty() || is_advance_pending_)
+    backlog = uplink_bucket_.get_balance() < 0 ? Backlog::kUplink : Backlog::kOutput;
+  const bool was_late = detector_.is_late();
+  detector_.record_poll(now, {backlog, sent_bytes_, uplink_sample_.demand, tick_period_, is_overdue,
+                              static_cast<double>(input.datagram_count) * kFullPacketBytes, input_demand_});
+  if (was_late || !detector_.is_late()) return;
+  guaranteed_queue_.insert(guaranteed_queue_.end(), paced_queue_.begin(), paced_queue_.end());
+  paced_queue_.clear();
+  std::ranges::stable_sort(guaranteed_queue_, {}, &LinkSender::rank_);
+}
+
+Instant Scheduler::run_poll(Instant now, size_t max_packets) {
   if (now >= pacing_end_) pacing_end_ = kLongAgo;
   if (now >= review_time_) review_outputs(now);
   run_timers(now);
-  // A feed's next batch waits until the last one has left, so that all peers get the same runs.
-  Instant deadline = guaranteed_queue_.size() < kMaxBatchesPerPoll ? advance_outputs(now) : kNever;
-  const bool was_backlogged = guaranteed_queue_.size() >= kMaxBatchesPerPoll;
-  deadline = std::min(deadline, serve_links(now));
-  if (was_backlogged && guaranteed_queue_.empty()) deadline = now;
+  if (now >= probe_time_) probe_waiting_links(now);
+  // A feed's next batch waits until the last one has left, so that all peers get the same runs. A late worker may never
+  // reach its last links.
+  const auto is_backlogged = [this] { return guaranteed_queue_.size() >= kMaxBatchesPerPoll && !detector_.is_late(); };
+  Instant deadline = is_backlogged() ? kNever : advance_outputs(now);
+  const bool was_backlogged = is_backlogged();
+  deadline = std::min(deadline, serve_links(now, max_packets));
+  is_advance_pending_ = was_backlogged && guaranteed_queue_.empty();
+  if (is_advance_pending_) deadline = now;
   while (has_few_links() && !timers_.empty() && find_timer_link(timers_.top()) == nullptr) timers_.pop();
   if (!timers_.empty()) deadline = std::min(deadline, timers_.top().first);
   // A packet usually wakes the worker before the review is overdue.
@@ -125,11 +178,12 @@ void Scheduler::run_timers(Instant now) {
   }
 }
 
-Instant Scheduler::serve_links(Instant now) {
+Instant Scheduler::serve_links(Instant now, size_t max_packets) {
   const double burst_bytes =
       std::clamp(kSlowUplinkBurstBytes, uplink_rate_.get_bytes(kUplinkBurst), uplink_rate_.get_bytes(3 * kUplinkBurst));
-  uplink_bucket_.refill(now, uplink_rate_, burst_bytes);
-  const uint64_t packet_limit = counters_.fresh_packets + counters_.repair_packets + kMaxPacketsPerPoll;
+  uplink_bucket_.refill(now, uplink_rate_,
+                        burst_bytes + uplink_rate_.get_bytes(std::min(lateness_, kMaxUplinkLateness)));
+  const uint64_t packet_limit = counters_.fresh_packets + counters_.repair_packets + max_packets;
   for (size_t batch_count = 0; !get_first_queue().empty();) {
     // A paced link does not wait until the uplink has sent another link's burst.
     if (uplink_bucket_.get_balance() < (paced_queue_.empty() ? 0 : -uplink_rate_.get_bytes(kUplinkBurst))) {
@@ -137,13 +191,14 @@ Instant Scheduler::serve_links(Instant now) {
       extend_pacing(ready_time);
       return align_deadline(ready_time, kUplinkBurst / 2);
     }
-    if (batch_count == kMaxBatchesPerPoll || counters_.fresh_packets + counters_.repair_packets >= packet_limit)
+    if (batch_count == (detector_.is_late() ? kMaxBatchesPerLatePoll : kMaxBatchesPerPoll) ||
+        counters_.fresh_packets + counters_.repair_packets >= packet_limit)
       return now;
     // A link that waits in the excess queue earns its guarantee again meanwhile.
     if (!guaranteed_queue_.empty() && !excess_queue_.empty()) {
       LinkSender* waiting = excess_queue_.front();
-      select_queue(now, *waiting).push_back(waiting);
       excess_queue_.pop_front();
+      enqueue_link(now, *waiting);
     }
     LinkQueue& queue = get_first_queue();
     LinkSender* link = queue.front();
@@ -166,19 +221,56 @@ Instant Scheduler::serve_links(Instant now) {
 
 void Scheduler::review_outputs(Instant now) {
   review_time_ = align_deadline(now + kReviewInterval, kReviewInterval);
-  demand_ = {};
+  demand_ = input_demand_ = uplink_sample_.demand = {};
+  uplink_sample_.time = now;
+  uplink_sample_.sent_packets = static_cast<double>(sent_packets_);
+  uplink_sample_.sent_bytes = static_cast<double>(sent_bytes_);
   std::vector<std::string> unused_feeds;
+  size_t link_count = 0;
+  size_t lossy_link_count = 0;
   for (Output& entry : outputs_) {
     Feed& feed = entry.output->get_feed();
     for (const auto& [stream, link] : entry.output->get_readers()) {
       entry.last_stream_time = now;
-      if (stream->is_live()) demand_ += feed.get_wire_rate();
+      if (!stream->is_live()) continue;
+      demand_ += feed.get_wire_rate();
+      if (link->is_guaranteed_) uplink_sample_.demand += feed.get_wire_rate();
+      if (!policy_.is_last_hop) continue;
+      ++link_count;
+      lossy_link_count += sample_loss(*link) ? 1 : 0;
     }
+    if (entry.last_stream_time == now) input_demand_ += feed.get_wire_rate();
+    tick_period_ = get_edge_tick_period(feed.get_parameters().delay);
     if (now - entry.last_stream_time > kOutputLinger) unused_feeds.push_back(feed.get_name());
     review_demand(now, entry);
     feed.expire(now);
   }
+  uplink_sample_.add_review(link_count, lossy_link_count);
   for (const std::string& name : unused_feeds) close_output(now, name);
+}
+
+bool Scheduler::sample_loss(LinkSender& link) {
+  Path& path = link.paths_.get_path(link.paths_.get_ranking().front());
+  const Path::LossWindow loss = path.take_loss_sample();
+  uplink_sample_.lost_packets += loss.lost;
+  uplink_sample_.round_trip_seconds += to_seconds(path.get_round_trip());
+  return loss.lost > kCongestionLoss * loss.sent;
+}
+
+// The peer of a link that gets no turn must not take the worker for dead.
+void Scheduler::probe_waiting_links(Instant now) {
+  probe_time_ = now + tick_period_ / 4;
+  for (const LinkQueue* queue : {&guaranteed_queue_, &excess_queue_, &best_effort_queue_}) {
+    for (LinkSender* link : *queue) {
+      if (link->follows_ticks() && now - link->last_progress_time_ > tick_period_ * 9 / 8) link->send_progress(now);
+    }
+  }
+}
+
+void Scheduler::forget_congestion() {
+  for (const auto& [id, link] : links_) {
+    for (size_t index = 0; index < link->paths_.get_count(); ++index) link->paths_.get_path(index).forget_congestion();
+  }
 }
 
 }  // namespace feedrelay

@@ -11,6 +11,9 @@
 
 #include "base/random.h"
 #include "link/link_sender.h"
+#include "link/overload_detector.h"
+#include "link/uplink_meter.h"
+#include "link/worker_load.h"
 
 namespace feedrelay {
 
@@ -24,24 +27,36 @@ class FeedProvider {
   virtual void close_feed(Instant now, Feed& feed) = 0;
 };
 
-// Links take turns of one batch. When the uplink is full, links within their guaranteed rate go first, so that
-// repairs and catch-up of one peer cannot starve another. Among those, paced links go first: their batches are small,
-// and their rate limit does not let them make up for a wait behind the bursts of the others.
+// Links take turns of one batch, in these classes:
+// 1. Links within their guaranteed rate, so that the catch-up of one peer cannot starve another. Paced links go first:
+//    their batches are small, and their rate limit does not let them make up for a wait behind the bursts of the
+//    others. Once the worker is late, the order is strictly by ServiceRank instead, so that the last links bear all the
+//    shortage.
+// 2. Links above that rate.
+// 3. Links without a guarantee.
 class Scheduler {
  public:
-  static constexpr double kSaturatedFraction = 0.85;
-
   Scheduler(FeedProvider& provider, uint64_t seed)
       : provider_(provider), random_(seed), tick_phase_(random_.draw_duration(0s, 1s)) {}
 
   void set_policy(const LinkPolicy& policy) { policy_ = policy; }
   void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
-  void set_utilization(double busy_fraction) { is_saturated_ = busy_fraction > kSaturatedFraction; }
+  void set_utilization(double busy_fraction) { utilization_ = busy_fraction; }
+  void set_node_full(bool is_node_full) { is_node_full_ = is_node_full; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Ends every stream of the feed `name`.
   void close_output(Instant now, const std::string& name);
 
-  Instant poll(Instant now);
+  // The recent loss on all links was that of the uplink.
+  void forget_congestion();
+
+  struct Input {
+    size_t datagram_count;  // Since the last poll.
+    bool is_partial;        // See Network::has_unread_input.
+  };
+  // After partial input it sends no more packets than were read. They cost less, so input has priority, and output
+  // never stops.
+  Instant poll(Instant now, Input input = {});
   // True if the last poll has left a link waiting for the rate of the uplink or of its paths.
   bool is_pacing() const { return pacing_end_ != kLongAgo; }
 
@@ -50,10 +65,21 @@ class Scheduler {
   // The sum of the live streams' rates, a few times a second.
   DataRate get_demand() const { return demand_; }
   bool is_draining() const { return is_draining_; }
+  bool is_overloaded() const { return get_load().is_overloaded(); }
+  // True already while the overload is being measured, and for as long as the node is full.
+  bool lacks_capacity() const { return is_node_full_ || is_overloaded() || (is_late() && !is_pacing()); }
+  // Without the utilizations.
+  WorkerLoad get_load() const {
+    return {.served_fraction = detector_.get_served_fraction(), .is_uplink_limited = detector_.is_uplink_limited()};
+  }
+  // A few times a second. Counts loss on the last hop only.
+  const UplinkSample& get_uplink_sample() const { return uplink_sample_; }
 
  private:
   friend class LinkSender;
 
+  // Below this, a late poll is one that the host has batched with others.
+  static constexpr double kFullUtilization = 0.97;
   static constexpr Duration kUplinkBurst = 4ms;
 
   struct Output {
@@ -68,31 +94,44 @@ class Scheduler {
   uint64_t add_link(LinkSender& link);
   void remove_link(LinkSender& link);
   void wake_link(Instant now, LinkSender& link);
+  void set_rank(Instant now, LinkSender& link, ServiceRank rank, bool is_guaranteed);
   void schedule_timer(LinkSender& link);
   FeedOutput* open_output(Instant now, const std::string& name);
   void extend_demand(Instant now, FeedOutput& output, const Demand& demand);
-  void charge_uplink(size_t bytes) { uplink_bucket_.consume(static_cast<double>(bytes)); }
+  void charge_uplink(size_t bytes, size_t packet_count = 0) {
+    uplink_bucket_.consume(static_cast<double>(bytes));
+    sent_packets_ += packet_count;
+    sent_bytes_ += bytes;
+  }
   void extend_pacing(Instant deadline) { pacing_end_ = std::max(pacing_end_, deadline); }
   uint64_t draw_seed() { return random_.draw_bits(); }
-  // A worker without CPU time to spare causes the delay that its links take for congestion.
-  bool is_saturated() const { return is_saturated_; }
+  bool is_late() const { return detector_.is_late(); }
+  Duration get_tick_period() const { return tick_period_; }
+  // By how much the worker has missed its deadline, at the start of its current run of polls or since.
+  Duration get_lateness() const { return lateness_; }
   // True if a burst is short on the uplink.
   bool has_fast_uplink() const { return uplink_rate_.get_bytes(kUplinkBurst) > kMaxBurstPackets * kFullPacketBytes; }
   bool has_spare_uplink() const { return demand_ < uplink_rate_ * 0.8; }
   const LinkPolicy& get_policy() const { return policy_; }
 
   LinkSender* find_link(uint64_t id) const;
-  LinkQueue& select_queue(Instant now, LinkSender& link);
+  void enqueue_link(Instant now, LinkSender& link);
+  void dequeue_link(LinkSender& link);
   // The queue to serve next, which is empty only if all are.
   LinkQueue& get_first_queue();
   // Null if `timer` is stale.
   LinkSender* find_timer_link(const Timer& timer) const;
   // Such a worker mostly sleeps, so waking up for an outdated timer costs more than replacing the timer.
   bool has_few_links() const { return links_.size() <= 8; }
+  Instant run_poll(Instant now, size_t max_packets);
+  void detect_overload(Instant now, Input input, bool is_overdue);
   Instant advance_outputs(Instant now);
   void run_timers(Instant now);
-  Instant serve_links(Instant now);
+  Instant serve_links(Instant now, size_t max_packets);
   void review_outputs(Instant now);
+  // Returns true if the link has reported more than kCongestionLoss since the last call.
+  bool sample_loss(LinkSender& link);
+  void probe_waiting_links(Instant now);
   // Lowers the demand for the feed of `entry` to what its streams still need.
   void review_demand(Instant now, Output& entry);
   // Tells the peers that wait for it when the supply of the feed of `entry` has changed.
@@ -103,18 +142,31 @@ class Scheduler {
   Duration tick_phase_;  // Random, so that the workers of one host do not all wake up at once.
   LinkPolicy policy_;
   bool is_draining_ = false;
-  bool is_saturated_ = false;
+  bool is_node_full_ = false;
   SendCounters counters_;
+  uint64_t sent_packets_ = 0;
+  uint64_t sent_bytes_ = 0;
+  OverloadDetector detector_;
+  UplinkSample uplink_sample_;
+  Duration tick_period_ = get_edge_tick_period(kLongDelay);
+  Instant deadline_ = kNever;  // What the last poll returned.
+  bool is_running_ = false;    // That deadline had passed already.
+  Duration lateness_{};
+  double utilization_ = 0;
+  bool is_advance_pending_ = false;  // The last poll has left the feeds' next batches to the following one.
 
   std::vector<Output> outputs_;
   DataRate demand_;
   Instant review_time_ = kLongAgo;
+  Instant probe_time_ = kLongAgo;
+  DataRate input_demand_;  // Of the feeds with streams.
 
   uint64_t last_link_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkSender*> links_;
   LinkQueue paced_queue_;
   LinkQueue guaranteed_queue_;
   LinkQueue excess_queue_;
+  LinkQueue best_effort_queue_;
   // An entry is stale unless it equals its link's timer_deadline_.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
 

@@ -24,6 +24,7 @@ struct ServiceTerms {
   std::string feed;  // Empty if the peer may pull none.
   ServiceRank rank;
   bool is_guaranteed = false;  // Otherwise the link gets only what all others leave.
+  bool is_suspended = false;   // The subscription waits for capacity.
 
   bool operator==(const ServiceTerms&) const = default;
 };

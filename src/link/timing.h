@@ -19,6 +19,14 @@ inline constexpr Duration kShortSlack = 800ms;
 // messages would then cost more time than they save.
 inline constexpr Duration kLongDelay = 1500ms;
 
+// The margin on which a sender bases whatever costs it CPU time. With a long delay, a lag does not change it.
+constexpr Duration get_planned_margin(Duration margin, Duration delay) {
+  return delay > kLongDelay ? std::max(margin, delay * 2 / 3) : margin;
+}
+
+// A sender that is polled late makes up for at most this much of the time in which its rate limits allowed it to send.
+inline constexpr Duration kMaxCompensatedLateness = 40ms;
+
 // With a long delay, a busy worker wakes up this often, and its timers may be as late unless it waits for a rate limit.
 inline constexpr Duration kLongDelayBatchingInterval = 4ms;
 

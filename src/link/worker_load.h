@@ -5,12 +5,20 @@
 
 namespace feedrelay {
 
+// A load with the repairs of a healthy path, as a multiple of that load.
+inline constexpr double kRepairFactor = 1.05;
+
+// Receiving a feed costs an edge about as much CPU time as sending it to this many subscribers.
+inline constexpr double kFeedCost = 7;
+
 struct WorkerLoad {
   double cpu_utilization = 0;     // The fraction of the time in which it ran or waited for a core.
-  double uplink_utilization = 0;  // Its demand as a fraction of the uplink's measured rate, or 0 without one.
+  double uplink_utilization = 0;  // The node's demand as a fraction of its uplink's configured or measured rate.
   // Below 1 while it is overloaded: the fraction of its guaranteed load that it can serve.
   double served_fraction = 1;
   bool is_uplink_limited = false;  // The cause of the overload is not CPU time.
+  // What the node has recently sent, as a multiple of its guaranteed load. Above 1 while links catch up.
+  double send_ratio = 1;
 
   bool is_overloaded() const { return served_fraction < 1; }
   // Keeps the worse of each value.

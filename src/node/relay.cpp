@@ -6,8 +6,16 @@
 #include "connection/resumption.h"
 #include "node/feed_providers.h"
 #include "node/relay_core.h"
+#include "node/update_queue.h"
 
 namespace feedrelay {
+namespace {
+
+// Bounds the time for which control waits behind media. An insertion costs a tenth of a send.
+constexpr size_t kMaxReplicatedPacketsPerPoll = 8192;
+constexpr size_t kMaxPendingMessages = 8192;
+
+}  // namespace
 
 // Joins the core and the workers, and carries each call to the thread that must run it.
 class Relay::State final : public WorkerOwner, public DownstreamPeers {
@@ -16,7 +24,8 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
    public:
     Shard(State& state, size_t index, const Environment& environment)
         : replicas(index > 0 ? std::make_unique<ReplicaFeedProvider>(state.feeds, *state.executor_, index) : nullptr),
-          worker(index, environment, replicas ? *replicas : static_cast<FeedProvider&>(state.table_provider_), state),
+          worker(index, environment, replicas ? *replicas : static_cast<FeedProvider&>(state.table_provider_), state,
+                 state.loads),
           state_(state) {}
 
     void set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config) {
@@ -25,11 +34,18 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
     }
 
     void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override {
-      worker.get_endpoint().receive(now, route, datagrams);
+      if (!replicas) state_.core_time_ = now;
+      worker.receive(now, route, datagrams);
     }
 
     Instant poll(Instant now) override {
-      if (replicas) return worker.poll(now);
+      if (replicas) {
+        apply_updates(now);
+        const Instant deadline = worker.poll(now);
+        return updates.is_empty() ? deadline : now;
+      }
+      state_.core_time_ = now;
+      state_.feeds.set_saturated(worker.is_overloaded());
       // The core passes new packets to the other workers before this one starts to send. It runs again for the demand
       // that this worker's peers have added.
       state_.core->poll(now);
@@ -40,23 +56,33 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
 
     std::unique_ptr<ReplicaFeedProvider> replicas;
     RelayWorker worker;
-    std::atomic<double> utilization = 0;
+    UpdateQueue<std::shared_ptr<const FeedUpdate>> updates;
 
    private:
+    void apply_updates(Instant now) {
+      for (size_t packet_count = 0; packet_count < kMaxReplicatedPacketsPerPoll;) {
+        const auto update = updates.pop();
+        if (!update) return;
+        replicas->apply_update(now, **update);
+        packet_count += (*update)->packets.size() + 1;
+      }
+    }
+
     State& state_;
   };
 
   State(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config, Executor* executor)
       : feeds(config->find_node(environments.front().credentials.get_identity().name)->role, environments.size(),
               [this](size_t index, std::shared_ptr<const FeedUpdate> update) {
-                executor_->post(index, [this, index, update = std::move(update)](Instant now) {
-                  shards[index]->replicas->apply_update(now, *update);
-                });
+                if (shards[index]->updates.push(core_time_, config_->delay, std::move(update)))
+                  executor_->post(index, [](Instant /*now*/) {});
               }),
+        loads(environments.size()),
         name_(environments.front().credentials.get_identity().name),
         executor_(executor),
         config_(std::move(config)),
-        table_provider_(feeds) {
+        table_provider_(feeds),
+        core_time_(environments.front().start_time) {
     const Instant now = environments.front().start_time;
     const Role role = config_->find_node(name_)->role;
     const auto delegated_keys = role == Role::kGateway ? std::make_shared<DelegatedKeys>() : nullptr;
@@ -91,12 +117,12 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
     set_config(now, config_);
   }
 
-  bool is_drained() const { return config_->find_node(name_)->is_draining && get_total_demand().bytes_per_second == 0; }
+  bool is_drained() const { return config_->find_node(name_)->is_draining && loads.get_stream_rate() == DataRate{}; }
 
   FeedTable feeds;
+  LoadBoard loads;
   std::vector<std::unique_ptr<Shard>> shards;
   std::optional<RelayCore> core;
-  std::atomic<double> host_load = 0;
 
  private:
   // A node that the configuration no longer lists keeps its old entry, and drains.
@@ -113,12 +139,12 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
     executor_->post(0, std::move(task));
   }
 
-  // Runs task(worker), which the core has made, on the worker of `peer`.
+  // Runs task(now, worker), which the core has made, on the worker of `peer`.
   template <class Task>
   void run_on_worker(PeerId peer, Task task) {
     RelayWorker& worker = shards[get_worker_index(peer)]->worker;
-    if (get_worker_index(peer) == 0) return task(worker);
-    executor_->post(get_worker_index(peer), [&worker, task = std::move(task)](Instant /*now*/) { task(worker); });
+    if (get_worker_index(peer) == 0) return task(core_time_, worker);
+    executor_->post(get_worker_index(peer), [&worker, task = std::move(task)](Instant now) { task(now, worker); });
   }
 
   void on_peer_added(Instant now, PeerId peer, const Identity& identity) override {
@@ -128,42 +154,39 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
     run_on_core(now, peer, [this, peer, reason](Instant later) { core->remove_peer(later, peer, reason); });
   }
   void on_peer_message(Instant now, PeerId peer, Bytes message) override {
+    // Like a full socket buffer, a full queue drops the message, and its sender repeats it.
+    if (get_worker_index(peer) != 0 && pending_message_count_ >= kMaxPendingMessages) return;
+    ++pending_message_count_;
     run_on_core(now, peer, [this, peer, copy = Buffer(message.begin(), message.end())](Instant later) {
+      --pending_message_count_;
       core->receive_message(later, peer, copy);
     });
   }
   ConnectionHandler* accept_publisher(Connection& connection) override { return core->accept_publisher(connection); }
-  DataRate get_total_demand() const override {
-    DataRate total;
-    for (const auto& shard : shards) total += shard->worker.get_demand();
-    return total;
-  }
 
   void send_on_all_paths(PeerId peer, Bytes message) override {
-    run_on_worker(peer, [peer, copy = Buffer(message.begin(), message.end())](RelayWorker& worker) {
+    run_on_worker(peer, [peer, copy = Buffer(message.begin(), message.end())](Instant /*now*/, RelayWorker& worker) {
       worker.send_on_all_paths(peer, copy);
     });
   }
   void send_on_best_path(PeerId peer, Bytes message) override {
-    run_on_worker(peer, [peer, copy = Buffer(message.begin(), message.end())](RelayWorker& worker) {
+    run_on_worker(peer, [peer, copy = Buffer(message.begin(), message.end())](Instant /*now*/, RelayWorker& worker) {
       worker.send_on_best_path(peer, copy);
     });
   }
   void set_service_terms(PeerId peer, const ServiceTerms& terms) override {
-    run_on_worker(peer, [peer, terms](RelayWorker& worker) { worker.set_permitted_feed(peer, terms.feed); });
+    run_on_worker(peer,
+                  [peer, terms](Instant now, RelayWorker& worker) { worker.set_service_terms(now, peer, terms); });
   }
-  WorkerLoad get_load() const override {
-    double utilization = 0;
-    for (const auto& shard : shards)
-      utilization = std::max(utilization, shard->utilization.load(std::memory_order_relaxed));
-    return {utilization};
-  }
+  WorkerLoad get_load() const override { return loads.get_load(); }
 
   std::string name_;
   Executor* executor_;
   std::shared_ptr<const NetworkConfig> config_;
   TableFeedProvider table_provider_;
   bool is_stopping_ = false;
+  Instant core_time_;  // Of the last call on worker 0.
+  std::atomic<size_t> pending_message_count_ = 0;
 };
 
 Relay::Relay(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config,
@@ -181,15 +204,10 @@ NodeStatus Relay::get_status(Instant now, size_t worker_index) const {
 }
 
 void Relay::set_utilization(size_t worker_index, double busy_fraction) {
-  busy_fraction = std::max(busy_fraction, state_->host_load.load());
-  state_->shards.at(worker_index)->utilization.store(busy_fraction, std::memory_order_relaxed);
-  state_->shards[worker_index]->worker.set_utilization(busy_fraction);
-  if (worker_index == 0) state_->feeds.set_saturated(busy_fraction > Scheduler::kSaturatedFraction);
+  state_->shards.at(worker_index)->worker.set_utilization(busy_fraction);
 }
 
 bool Relay::is_pacing(size_t worker_index) const { return state_->shards.at(worker_index)->worker.is_pacing(); }
-
-void Relay::set_host_load(double busy_fraction) { state_->host_load = busy_fraction; }
 
 void Relay::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
   state_->set_config(now, std::move(config));

@@ -49,8 +49,6 @@ class Relay {
   bool is_pacing(size_t worker_index) const;
 
   // The rest are called on the thread of worker 0.
-  // The busy fraction of the host's cores while the workers wait for them, and otherwise 0.
-  void set_host_load(double busy_fraction);
   // Applies new feeds, nodes, routes, rates, revocations and draining. The node's own role and addresses must not
   // change.
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);

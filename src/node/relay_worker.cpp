@@ -7,8 +7,6 @@
 namespace feedrelay {
 namespace {
 
-// Of a configured uplink. The rest is for control messages and handshakes.
-constexpr double kMediaShare = 0.975;
 // Admission messages are queued for worker 0, which also pulls every feed. A subscriber sends a few a second.
 constexpr DataRate kMaxClientMessageRate{500};
 // An edge that has been removed from the configuration needs its feeds until its subscribers have moved.
@@ -26,6 +24,7 @@ class RelayWorker::Peer final : public ConnectionHandler {
   std::string node_name;               // Empty for a client.
   Instant unlisted_deadline = kNever;  // When a node that has left the configuration is disconnected.
   std::optional<LinkSender> link;      // A gateway's clients have none.
+  bool is_suspended = false;
 
  private:
   void on_message(Instant now, size_t path_index, Bytes message) override {
@@ -48,10 +47,13 @@ class RelayWorker::Peer final : public ConnectionHandler {
   TokenBucket message_bucket_;
 };
 
-RelayWorker::RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner)
+RelayWorker::RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner,
+                         LoadBoard& loads)
     : index_(index),
       name_(environment.credentials.get_identity().name),
       owner_(owner),
+      loads_(loads),
+      network_(*environment.network),
       endpoint_(environment, [this](Instant now, Connection& connection) { return accept(now, connection); }),
       scheduler_(feeds, mix_bits(environment.seed + index)) {}
 
@@ -106,6 +108,7 @@ ConnectionHandler* RelayWorker::accept(Instant now, Connection& connection) {
 
 void RelayWorker::remove_peer(Instant now, Peer& peer, CloseReason reason) {
   peer.link.reset();
+  suspended_count_ -= peer.is_suspended ? 1 : 0;
   node_peers_.erase(peer.node_name);
   removed_peers_.push_back(std::move(peers_.extract(peer.id).mapped()));
   owner_.on_peer_removed(now, peer.id, reason);
@@ -146,9 +149,12 @@ void RelayWorker::send_on_best_path(PeerId peer, Bytes message) {
   if (found != nullptr && found->link) found->link->send_message(message);
 }
 
-void RelayWorker::set_permitted_feed(PeerId peer, const std::string& feed) {
+void RelayWorker::set_service_terms(Instant now, PeerId peer, const ServiceTerms& terms) {
   Peer* found = find_peer(peer);
-  if (found != nullptr && found->link) found->link->set_permitted_feed(feed);
+  if (found == nullptr || !found->link) return;
+  found->link->set_service_terms(now, terms);
+  suspended_count_ -= std::exchange(found->is_suspended, terms.is_suspended) ? 1 : 0;
+  suspended_count_ += terms.is_suspended ? 1 : 0;
 }
 
 LinkSender* RelayWorker::find_node_link(const std::string& name) const {
@@ -156,21 +162,29 @@ LinkSender* RelayWorker::find_node_link(const std::string& name) const {
   return entry != node_peers_.end() ? &*entry->second->link : nullptr;
 }
 
-// Workers divide the uplink by their demand. The small constant lets an idle worker start.
-void RelayWorker::share_uplink() {
-  demand_bytes_per_second_.store(scheduler_.get_demand().bytes_per_second, std::memory_order_relaxed);
-  if (self_->uplink_rate >= kUnlimitedRate) return;
-  const DataRate minimum = self_->uplink_rate * 0.01;
-  scheduler_.set_uplink_rate(self_->uplink_rate *
-                             (kMediaShare * ((get_demand() + minimum) / (owner_.get_total_demand() + minimum))));
+void RelayWorker::publish_load(Instant now) {
+  LoadBoard::Entry entry{scheduler_.get_load(), scheduler_.get_uplink_sample(), scheduler_.get_demand()};
+  entry.uplink.waiting_count = suspended_count_;
+  sample_time_ = entry.uplink.time;
+  served_fraction_ = entry.load.served_fraction;
+  const LoadBoard::Totals totals = loads_.publish(now, index_, entry, self_->uplink_rate);
+  if (std::exchange(confirmation_count_, totals.confirmation_count) != totals.confirmation_count)
+    scheduler_.forget_congestion();
+  scheduler_.set_node_full(totals.is_full);
+  // Workers divide the uplink by their demand. The small constant lets an idle worker start.
+  const DataRate minimum = totals.uplink_rate * 0.01;
+  scheduler_.set_uplink_rate(totals.uplink_rate * ((entry.stream_rate + minimum) / (totals.stream_rate + minimum)));
 }
 
 Instant RelayWorker::poll(Instant now) {
   if (now >= unlisted_deadline_) close_unlisted_nodes(now);
   removed_peers_.clear();
-  share_uplink();
   const Instant endpoint_deadline = endpoint_.poll(now);
-  return std::min({endpoint_deadline, scheduler_.poll(now), unlisted_deadline_});
+  const Instant scheduler_deadline =
+      scheduler_.poll(now, {std::exchange(received_count_, 0), network_.has_unread_input()});
+  if (scheduler_.get_uplink_sample().time != sample_time_ || scheduler_.get_load().served_fraction != served_fraction_)
+    publish_load(now);
+  return std::min({endpoint_deadline, scheduler_deadline, unlisted_deadline_});
 }
 
 void RelayWorker::append_status(NodeStatus& status) const {

@@ -3,12 +3,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
 
 #include "link/scheduler.h"
+#include "node/load_board.h"
 #include "node/status.h"
 #include "routing/network_config.h"
 
@@ -24,8 +24,6 @@ class WorkerOwner {
   virtual void on_peer_message(Instant now, PeerId peer, Bytes message) = 0;
   // Only on worker 0 of an ingest.
   virtual ConnectionHandler* accept_publisher(Connection& connection) = 0;
-  // The sum of all workers' get_demand().
-  virtual DataRate get_total_demand() const = 0;
 };
 
 // The low byte of a downstream peer's ID is the index of its worker.
@@ -33,7 +31,7 @@ constexpr size_t get_worker_index(PeerId peer) { return static_cast<uint64_t>(pe
 
 class RelayWorker {
  public:
-  RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner);
+  RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner, LoadBoard& loads);
   ~RelayWorker();
 
   Endpoint& get_endpoint() { return endpoint_; }
@@ -41,19 +39,22 @@ class RelayWorker {
   void set_utilization(double busy_fraction) {
     endpoint_.set_utilization(busy_fraction);
     scheduler_.set_utilization(busy_fraction);
+    loads_.set_utilization(index_, busy_fraction);
   }
+  bool is_overloaded() const { return scheduler_.is_overloaded(); }
   bool is_pacing() const { return scheduler_.is_pacing(); }
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+    received_count_ += datagrams.size();
+    endpoint_.receive(now, route, datagrams);
+  }
   Instant poll(Instant now);
 
   void send_on_all_paths(PeerId peer, Bytes message);
   void send_on_best_path(PeerId peer, Bytes message);
-  void set_permitted_feed(PeerId peer, const std::string& feed);
+  void set_service_terms(Instant now, PeerId peer, const ServiceTerms& terms);
   // The link to the node `name`, if this worker serves it.
   LinkSender* find_node_link(const std::string& name) const;
   void append_status(NodeStatus& status) const;
-
-  // Callable from any thread. The rate of the live streams, a few times a second.
-  DataRate get_demand() const { return {demand_bytes_per_second_.load(std::memory_order_relaxed)}; }
 
  private:
   class Peer;
@@ -62,11 +63,13 @@ class RelayWorker {
   Peer* find_peer(PeerId id) const;
   void remove_peer(Instant now, Peer& peer, CloseReason reason);
   void close_unlisted_nodes(Instant now);
-  void share_uplink();
+  void publish_load(Instant now);
 
   size_t index_;
   std::string name_;
   WorkerOwner& owner_;
+  LoadBoard& loads_;
+  const Network& network_;
   std::shared_ptr<const NetworkConfig> config_;
   const NodeConfig* self_ = nullptr;
   Endpoint endpoint_;
@@ -78,7 +81,12 @@ class RelayWorker {
   std::vector<std::unique_ptr<Peer>> removed_peers_;  // Destroyed once no callback of theirs is running.
   Instant unlisted_deadline_ = kNever;                // The earliest of the peers.
   uint64_t invalid_message_count_ = 0;
-  std::atomic<double> demand_bytes_per_second_ = 0;
+  size_t received_count_ = 0;  // Datagrams since the last poll.
+  size_t suspended_count_ = 0;
+  // As last published.
+  Instant sample_time_ = kLongAgo;
+  double served_fraction_ = 1;
+  uint64_t confirmation_count_ = 0;
 };
 
 }  // namespace feedrelay

@@ -36,6 +36,7 @@ class Subscriber::State final : public SubscriberHost {
   State(const Environment& environment, SubscriberOptions options, SubscriberListener& listener)
       : listener_(listener),
         random_(environment.seed),
+        uplinks_(environment.uplinks),
         feed_(options.feed, kDefaultParameters),
         suspension_(listener),
         release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity),
@@ -157,7 +158,7 @@ class Subscriber::State final : public SubscriberHost {
 
   PeerId dial_node(Instant now, const NodeContact& node, Role role, bool is_probe) {
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(*this, PeerId{++last_peer_id_}));
-    DialOptions options = make_dial_options(node, static_cast<uint8_t>(random_.draw_bits()));
+    DialOptions options = make_dial_options(node, static_cast<uint8_t>(random_.draw_bits()), uplinks_);
     if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
     options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
     options.is_probe = is_probe;
@@ -254,7 +255,8 @@ class Subscriber::State final : public SubscriberHost {
   Instant update_suspension(Instant now) {
     const std::string_view reason = selector_->get_suspension_reason();
     if (reason.empty()) {
-      suspension_.end(now + get_join_margin());
+      suspension_.end(now + get_join_margin(),
+                      feed_.get_first_missing_slot(now) - now > feed_.get_arrival_margin() * 2 / 3);
       return kNever;
     }
     suspension_.begin(reason);
@@ -291,6 +293,7 @@ class Subscriber::State final : public SubscriberHost {
 
   SubscriberListener& listener_;
   Random random_;
+  std::vector<SocketAddress> uplinks_;
   Feed feed_;
   Suspension suspension_;
   ReleaseBuffer release_buffer_;

@@ -12,8 +12,10 @@ void Suspension::begin(std::string_view reason) {
   resume_slot_ = kNever;
 }
 
-void Suspension::end(Instant first_slot) {
+void Suspension::end(Instant first_slot, bool has_margin) {
+  is_catching_up_ = (is_active() || is_catching_up_) && (is_stopped_ || !has_margin);
   if (is_active()) resume_slot_ = first_slot;
+  next_resume_slot_ = first_slot;
 }
 
 Instant Suspension::poll(Instant now, Instant first_missing_slot) {
@@ -45,7 +47,7 @@ void Suspension::on_release(Instant now, Instant deadline, std::span<const Packe
 }
 
 void Suspension::on_gap(Instant now, EpochId epoch, SequenceRange range) {
-  if (now < resume_slot_) stop_delivery(now);
+  if (now < resume_slot_ || is_catching_up_) stop_delivery(now);
   if (is_stopped_) return extend_gap(epoch, range);
   listener_.on_gap(now, epoch, range);
 }
@@ -60,14 +62,15 @@ void Suspension::on_epoch_changed(Instant now, EpochId epoch) {
 }
 
 void Suspension::on_signal_changed(Instant now, bool has_signal) {
-  if (!has_signal && now < resume_slot_) stop_delivery(now);
+  if (!has_signal && (now < resume_slot_ || is_catching_up_)) stop_delivery(now);
   if (!is_stopped_) report_signal(now, has_signal);
 }
 
 void Suspension::stop_delivery(Instant now) {
   if (std::exchange(is_stopped_, true)) return;
+  resume_slot_ = std::max(resume_slot_, next_resume_slot_);
   listener_.on_suspended(now, reason_);
-  if (has_released_) report_signal(now, false);
+  report_signal(now, false);
 }
 
 // Nothing is owed before the first release.

@@ -25,8 +25,9 @@ class Suspension final : public ReleaseListener {
 
   // The edge has stopped serving the subscription.
   void begin(std::string_view reason);
-  // An edge serves it again, and owes it the packets from `first_slot` on.
-  void end(Instant first_slot);
+  // An edge serves it, and owes it the packets from `first_slot` on. Call it repeatedly: until `has_margin`, a gap is
+  // still the consequence of the suspension.
+  void end(Instant first_slot, bool has_margin);
   // True from begin to end. The subscriber then requests no packets.
   bool is_active() const { return resume_slot_ == kNever; }
   // Packets with earlier slots would not be released.
@@ -53,7 +54,9 @@ class Suspension final : public ReleaseListener {
 
   SuspensionListener& listener_;
   Instant resume_slot_ = kLongAgo;
-  bool is_stopped_ = false;  // From on_suspended to on_resumed.
+  Instant next_resume_slot_ = kLongAgo;  // Should delivery stop now.
+  bool is_stopped_ = false;              // From on_suspended to on_resumed.
+  bool is_catching_up_ = false;
   bool has_released_ = false;
   bool has_signal_ = true;  // As last reported.
   std::optional<Gap> gap_;

@@ -9,6 +9,12 @@
 #include "runtime/clock.h"
 
 namespace feedrelay {
+namespace {
+
+// How late an idle host may end a wait.
+constexpr Duration kTimerLatency = 200us;
+
+}  // namespace
 
 EventLoop::EventLoop()
     : epoll_(epoll_create1(EPOLL_CLOEXEC)),
@@ -55,17 +61,21 @@ void EventLoop::wait_for_events(Instant deadline) {
   if (deadline <= start) return read_events(0ns);
   sleep_state_.begin_sleep(deadline);
   Instant event_wait_start = start;
+  Duration sleep_time{};
   if (mean_event_wait_ < batching_interval_ / 2) {
     // A watcher may have left input for this iteration.
     read_events(0ns);
     if (!ready_events_.empty()) return sleep_state_.end_sleep();
-    std::this_thread::sleep_for(std::min(batching_interval_, deadline - start + get_timer_slack_()));
+    sleep_time = std::min(batching_interval_, deadline - start + get_timer_slack_());
+    std::this_thread::sleep_for(sleep_time);
     event_wait_start = read_monotonic_clock();
   }
-  read_events(std::clamp<Duration>(deadline - event_wait_start, 0ns, 1h));
+  const Duration timeout = std::clamp<Duration>(deadline - event_wait_start, 0ns, 1h);
+  read_events(timeout);
   sleep_state_.end_sleep();
   const Instant end = read_monotonic_clock();
-  wait_time_ += end - start;
+  wait_time_ += std::min(event_wait_start - start, sleep_time + kTimerLatency) +
+                std::min(end - event_wait_start, timeout + kTimerLatency);
   mean_event_wait_ += (std::min(end - event_wait_start, 4 * batching_interval_) - mean_event_wait_) / 8;
 }
 

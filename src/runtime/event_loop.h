@@ -49,7 +49,8 @@ class EventLoop {
 
   const SleepState& get_sleep_state() const { return sleep_state_; }
 
-  // The fraction of the time since the previous call that the loop did not spend waiting.
+  // The fraction of the time since the previous call that the loop did not choose to wait. A wait for a core after
+  // its deadline counts as busy, because the loop could not have worked in it.
   double measure_busy_fraction(Instant now);
 
  private:

@@ -62,10 +62,14 @@ HostedNode::HostedNode(EventLoop& loop, UdpNetwork& network, Node& node)
     : on_receive_([&node](Instant now, const Route& route, std::span<const Datagram> datagrams) {
         node.receive(now, route, datagrams);
       }),
-      poller_(loop, [&node](Instant now) { return node.poll(now); }) {
+      poller_(loop, [&node, &network](Instant now) {
+        const Instant deadline = node.poll(now);
+        network.has_unread_input_ = false;
+        return deadline;
+      }) {
   for (const UdpSocket& socket : network.sockets_) {
     watchers_.emplace_back(loop, socket.get_descriptor(), [this, &network, &socket](Instant) {
-      network.counters_.received_datagrams += socket.receive(on_receive_, kDatagramsPerIteration);
+      network.counters_.received_datagrams += socket.receive(on_receive_, kDatagramsPerIteration, &network.has_unread_input_);
     });
   }
 }

@@ -31,6 +31,7 @@ class UdpNetwork final : public Network {
   // Uses the socket bound to route.local; failing that one with its port, or the first that can reach route.remote.
   void send(const Route& route, std::span<const Datagram> datagrams) override;
   bool has_zero_copy() const override { return can_splice_packets(); }
+  bool has_unread_input() const override { return has_unread_input_; }
 
   const std::vector<UdpSocket>& get_sockets() const { return sockets_; }
   UdpCounters read_counters() const;
@@ -41,6 +42,7 @@ class UdpNetwork final : public Network {
 
   std::vector<UdpSocket> sockets_;
   UdpCounters counters_;
+  bool has_unread_input_ = false;  // Since the last poll.
 };
 
 // Runs `node` on `loop`: passes it what `network` receives, and polls it at its deadlines and at the end of every

@@ -24,14 +24,18 @@ bool set_option(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
 }
 
-// Returns the size that the host has granted.
-int set_buffer_size(int descriptor, int privileged_name, int name, int bytes) {
-  if (set_option(descriptor, SOL_SOCKET, privileged_name, bytes)) return bytes;
-  set_option(descriptor, SOL_SOCKET, name, bytes);
+int read_buffer_size(int descriptor, int name) {
   int doubled_bytes = 0;  // socket(7): the kernel doubles the value, to allow for its own overhead.
   socklen_t size = sizeof doubled_bytes;
   getsockopt(descriptor, SOL_SOCKET, name, &doubled_bytes, &size);
   return doubled_bytes / 2;
+}
+
+// Returns the size that the host has granted.
+int set_buffer_size(int descriptor, int privileged_name, int name, int bytes) {
+  if (set_option(descriptor, SOL_SOCKET, privileged_name, bytes)) return bytes;
+  set_option(descriptor, SOL_SOCKET, name, bytes);
+  return read_buffer_size(descriptor, name);
 }
 
 void set_buffer_sizes(int descriptor, const UdpSocketOptions& options) {
@@ -202,6 +206,10 @@ Result<std::vector<UdpSocket>> UdpSocket::open_group(const SocketAddress& addres
   return group;
 }
 
+size_t UdpSocket::read_receive_buffer_bytes() const {
+  return static_cast<size_t>(read_buffer_size(get_descriptor(), SO_RCVBUF));
+}
+
 uint64_t UdpSocket::read_drop_count() const {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof values;
@@ -209,15 +217,18 @@ uint64_t UdpSocket::read_drop_count() const {
   return values[SK_MEMINFO_DROPS];
 }
 
-size_t UdpSocket::receive(const ReceiveCallback& on_receive, size_t datagram_limit) const {
+size_t UdpSocket::receive(const ReceiveCallback& on_receive, size_t datagram_limit, bool* has_stopped_early) const {
   thread_local ReceiveBatch batch;
   const SocketAddress local = reports_local_address_ ? address_ : SocketAddress{};
+  const Instant deadline = read_monotonic_clock() + kMaxReceiveTime;
   size_t datagram_count = 0;
   for (size_t message_count = 0; message_count < kReadsPerCall; message_count += batch.get_message_count()) {
     const bool has_more = batch.read_messages(get_descriptor());
     datagram_count += batch.deliver_messages(local, on_receive);
-    if (!has_more || datagram_count >= datagram_limit) break;
+    if (!has_more) return datagram_count;
+    if (datagram_count >= datagram_limit || read_monotonic_clock() >= deadline) break;
   }
+  if (has_stopped_early != nullptr) *has_stopped_early = true;
   return datagram_count;
 }
 

@@ -46,8 +46,12 @@ class UdpSocket {
 
   // Passes queued datagrams to `on_receive`, in runs that share a route, and returns their count. The body and the tag
   // of each are adjacent in memory. So that the caller's timers stay on time, it stops once it has passed
-  // `datagram_limit` datagrams, or has read kReadsPerCall single datagrams and GRO batches.
-  size_t receive(const ReceiveCallback& on_receive, size_t datagram_limit = kReadsPerCall) const;
+  // `datagram_limit` datagrams, has read kReadsPerCall single datagrams and GRO batches, or after kMaxReceiveTime. It
+  // then sets *has_stopped_early.
+  size_t receive(const ReceiveCallback& on_receive, size_t datagram_limit = kReadsPerCall,
+                 bool* has_stopped_early = nullptr) const;
+  // The size of the receive buffer that the host has granted.
+  size_t read_receive_buffer_bytes() const;
 
  private:
   static Result<UdpSocket> create(const SocketAddress& address, const UdpSocketOptions& options, bool joins_group);

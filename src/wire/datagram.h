@@ -65,7 +65,12 @@ class Network {
   virtual void send(const Route& route, std::span<const Datagram> datagrams) = 0;
   // True if datagrams that are in the packet memory cost less to send than tagged ones.
   virtual bool has_zero_copy() const { return false; }
+  // During a poll: true if the host has left datagrams unread, so that the node could be polled.
+  virtual bool has_unread_input() const { return false; }
 };
+
+// A host that is still receiving after this long polls its node, so that timers and control stay responsive.
+inline constexpr Duration kMaxReceiveTime = 20ms;
 
 // A single-threaded state machine. `now` never decreases.
 class Node {

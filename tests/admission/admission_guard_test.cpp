@@ -71,16 +71,19 @@ TEST(AdmissionGuard, RepairClaimNeedsATicket) {
   EXPECT_TRUE(fixture.edge_host.permitted_feeds.empty());
 }
 
-TEST(AdmissionGuard, EdgeWithoutCpuTimeServesFailoversButNoRepairs) {
+TEST(AdmissionGuard, RepairClaimGetsOnlySpareCapacityAndOpensNoFeedOnASaturatedEdge) {
   Claim claim = make_claim(7, obtain_ticket());
-  EdgeFixture fixture(100);
-  fixture.edge_host.utilization = 1;
-  for (int step = 0; step < 20; ++step) fixture.advance_time(100ms);
-  const PeerId peer = fixture.connect_peer(make_holder("alice"));
-  for (const ClaimKind kind : {ClaimKind::kRepair, ClaimKind::kPrimary}) {
-    claim.kind = kind;
-    EXPECT_EQ(send_claim(fixture, peer, claim).denial, Denial::kNone);
-    EXPECT_EQ(fixture.edge_host.permitted_feeds[peer], kind == ClaimKind::kPrimary ? "a" : "");
+  for (const bool is_saturated : {false, true}) {
+    EdgeFixture fixture(100);
+    fixture.edge_host.utilization = is_saturated ? 1 : 0;
+    for (int step = 0; step < 20; ++step) fixture.advance_time(100ms);
+    const PeerId peer = fixture.connect_peer(make_holder("alice"));
+    for (const ClaimKind kind : {ClaimKind::kRepair, ClaimKind::kPrimary}) {
+      claim.kind = kind;
+      EXPECT_EQ(send_claim(fixture, peer, claim).denial, Denial::kNone);
+      EXPECT_EQ(fixture.edge_host.permitted_feeds[peer], kind == ClaimKind::kRepair && is_saturated ? "" : "a");
+      EXPECT_EQ(fixture.edge_host.service_terms[peer].is_guaranteed, kind == ClaimKind::kPrimary);
+    }
   }
 }
 
@@ -93,7 +96,7 @@ TEST(AdmissionGuard, TicketIsBoundToCertificateFeedSubscriptionAndExpiry) {
   };
   EXPECT_EQ(get_denial("alice", claim), Denial::kNone);
   EXPECT_EQ(get_denial("bob", claim), Denial::kRegionFull);
-  EXPECT_EQ(get_denial("alice", claim, 7h), Denial::kRegionFull);
+  EXPECT_EQ(get_denial("alice", claim, 6min), Denial::kRegionFull);
   std::vector<Claim> altered(3, claim);
   altered[0].feed = "b";
   altered[1].subscription_id = 8;
@@ -236,13 +239,6 @@ RC_GTEST_PROP(AdmissionGuard, LoadStaysWithinTheUplinkAndMatchesThePermissions,
   RC_ASSERT(count_subscriptions(fixture) == 0U);
 }
 
-TEST(AdmissionMessages, EdgeReportMayEndBeforeItsUtilization) {
-  Buffer message = encode_message(EdgeReport{.sequence = 5, .utilization_percent = 80});
-  EXPECT_EQ(decode_message<EdgeReport>(message).value().utilization_percent, 80);
-  message.pop_back();
-  EXPECT_EQ(decode_message<EdgeReport>(message).value().sequence, 5);
-}
-
 TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
   const BudgetRequest request{1ULL << 40, DataRate::from_mbps(1e5), UINT64_MAX, UINT32_MAX, UINT32_MAX, true};
   const EdgeReport report{1ULL << 40,
@@ -255,8 +251,11 @@ TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
                           UINT32_MAX,
                           std::vector<FeedKey>(EdgeReport::kMaxFeeds, UINT32_MAX),
                           std::vector(EdgeReport::kMaxRequests, request),
-                          100,
-                          kMaxEdgeReportInterval};
+                          kMaxEdgeReportInterval,
+                          kUnlimitedRate,
+                          Denial::kUplinkSaturated,
+                          kUnlimitedRate,
+                          WallTime::max()};
   EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
   const HolderReport holders{UINT64_MAX, UINT64_MAX, UINT64_MAX,
                              std::vector(HolderReport::kMaxCounts, HolderCount{UINT64_MAX, UINT32_MAX})};

@@ -175,20 +175,55 @@ TEST(Admission, SaturatedEdgesTakeFailoversAndStandbys) {
   for (const FakeHost* subscriber : region.get_subscribers()) EXPECT_EQ(subscriber->count_links(Role::kEdge), 2);
 }
 
-TEST(Admission, QueueIsReleasedGraduallyAfterSaturation) {
+// Each subscription takes `cost` of its edge's CPU time, which is measured four times a second. Returns the peak.
+double run_with_cpu_cost(FakeRegion& region, double cost, Duration duration) {
+  double peak_utilization = 0;
+  for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
+    for (size_t index = 0; index < RegionOptions{}.edge_count; ++index) {
+      FakeHost& edge = region.get_edge(index);
+      edge.utilization = 0.3 + cost * static_cast<double>(edge.get_status().edges[0].subscription_count);
+      peak_utilization = std::max(peak_utilization, edge.utilization);
+    }
+    region.run_for(250ms);
+  }
+  return peak_utilization;
+}
+
+TEST(Admission, QueueIsReleasedOnlyAsFarAsTheCpusAllow) {
   FakeRegion region({});
   set_edge_utilization(region, 1);
   region.run_for(4s);
-  region.add_subscribers(100, 1s, 8);
+  region.add_subscribers(200, 1s, 8);
   region.run_for(1s);
   EXPECT_EQ(region.count_accepted(), 0);
-  set_edge_utilization(region, 0.85);
+  EXPECT_LT(run_with_cpu_cost(region, 0.02, 10s), 0.95);
+  EXPECT_GE(region.count_accepted(), 110);  // Of the 120 that make the utilization 0.9.
+  run_with_cpu_cost(region, 0, 2s);
+  EXPECT_EQ(region.count_accepted(), 200);
+}
+
+TEST(Admission, IdleEdgesAdmitTheQueueAtOnceAfterAStarvation) {
+  FakeRegion region({});
+  set_edge_utilization(region, 1);
   region.run_for(4s);
-  EXPECT_GT(region.count_accepted(), 10);
-  EXPECT_LT(region.count_accepted(), 25);
-  set_edge_utilization(region, 0.3);
-  region.run_for(5s);
-  EXPECT_EQ(region.count_accepted(), 100);
+  region.add_subscribers(200, 1s, 8);
+  region.run_for(1s);
+  set_edge_utilization(region, 0.02);
+  region.run_for(2500ms);
+  EXPECT_EQ(region.count_accepted(), 200);
+}
+
+TEST(Budget, QueuedRequestIsNotRefusedForSubscribersThatHaveLeftSilently) {
+  FakeRegion region({.edge_count = 2, .uplink_mbps = 100});
+  region.add_subscribers(8, 1s, 8);
+  region.run_for(3s);
+  const FakeHost& queued = region.add_subscriber("feed-0");
+  region.run_for(16s);
+  ASSERT_EQ(get_last_verdict(queued).reason, "region_full");
+  region.kill_host(*region.get_subscribers()[0]);
+  region.run_for(6s);
+  EXPECT_TRUE(queued.is_accepted());
+  for (const auto& [time, verdict] : queued.verdicts) EXPECT_NE(verdict.decision, Decision::kRefused);
 }
 
 TEST(Admission, AQueueThatOutlastsTheSaturationIsNotRefused) {

@@ -21,13 +21,18 @@ class EdgeFixture {
       Buffer& copy = peer == kNodePeer ? node_messages.emplace_back() : last_messages[peer];
       copy.assign(message.begin(), message.end());
     }
-    void set_service_terms(PeerId peer, const ServiceTerms& terms) override { permitted_feeds[peer] = terms.feed; }
-    WorkerLoad get_load() const override { return {utilization}; }
+    void set_service_terms(PeerId peer, const ServiceTerms& terms) override {
+      permitted_feeds[peer] = terms.feed;
+      service_terms[peer] = terms;
+    }
+    WorkerLoad get_load() const override { return {utilization, 0, served_fraction}; }
 
     double utilization = 0;
+    double served_fraction = 1;
     std::deque<Buffer> node_messages;
     std::map<PeerId, Buffer> last_messages;
     std::map<PeerId, std::string> permitted_feeds;
+    std::map<PeerId, ServiceTerms> service_terms;
   };
 
   // Feeds "a" and "b" have 10 Mbit/s each.

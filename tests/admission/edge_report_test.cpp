@@ -68,21 +68,5 @@ TEST_F(CalmRegionTest, EdgeThatResumesIsLiveAgainWithinASecond) {
   EXPECT_EQ(count_live_edges(region.get_gateway(0)), kEdgeCount);
 }
 
-// Zero takes one byte, so removing it gives the message of a version without the field.
-TEST(EdgeReports, MessagesWithoutAnIntervalMeanTheShortOne) {
-  Buffer reply = encode_message(EdgeReportReply{.sequence = 1, .report_interval = 0s});
-  reply.pop_back();
-  EXPECT_EQ(decode_message<EdgeReportReply>(reply).value().report_interval, kEdgeReportInterval);
-
-  EdgeFixture fixture(100);
-  Buffer report = encode_message(EdgeReport{.sequence = 100});
-  report.pop_back();
-  fixture.directory->receive_message(fixture.now, EdgeFixture::kNodePeer, report);
-  fixture.directory->poll(fixture.now + 1s);
-  EXPECT_EQ(fixture.directory_host.node_messages.size(), 1);  // The reply, and no ReportRequest.
-  EXPECT_TRUE(fixture.directory->get_status(fixture.now + 1s).edges[0].is_live);
-  EXPECT_FALSE(fixture.directory->get_status(fixture.now + 1100ms).edges[0].is_live);
-}
-
 }  // namespace
 }  // namespace feedrelay

@@ -14,9 +14,9 @@ TEST(BatchingPolicy, AShortDelayShortensTheInterval) {
   EXPECT_EQ(choose_batching_policy(worker).interval, 500us);
 }
 
-TEST(BatchingPolicy, ASocketOverflowShortensTheInterval) {
+TEST(BatchingPolicy, ASmallSocketBufferShortensTheInterval) {
   WorkerConditions worker = kBusyGateway;
-  worker.has_recent_drops = true;
+  worker.receive_buffer_bytes = 212'992;
   EXPECT_EQ(choose_batching_policy(worker).interval, 1ms);
 }
 

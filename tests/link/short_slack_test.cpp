@@ -58,8 +58,7 @@ TEST_F(ShortSlackTest, ALateArrivalWaitsForTheNextFrameWhileItHasTime) {
   EXPECT_EQ(subscriber.connection.packets.back()->get_header().sequence, first_hole + 1);
 }
 
-TEST_F(ShortSlackTest, PacketsWithoutARepairRoundGetParityOnABusyHost) {
-  scheduler.set_utilization(1);
+TEST_F(ShortSlackTest, PacketsWithoutARepairRoundGetParity) {
   for (int index = 0; index < 20; ++index) receive_packet(published_end++, get_wall_time());
   now += 280ms;
   receive_report(subscriber, make_report());

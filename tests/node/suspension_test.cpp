@@ -40,11 +40,22 @@ TEST_F(SuspensionTest, HasNoEffectIfItEndsBeforeTheHeldPacketsRunOut) {
   suspension_.begin("cpu_saturated");
   EXPECT_EQ(suspension_.poll(Instant{1s}, Instant{3s}), Instant{3s});
   release_pair(1s, 0);
-  suspension_.end(Instant{3s});
+  suspension_.end(Instant{3s}, true);
   EXPECT_EQ(suspension_.get_first_slot(), kLongAgo);
   release_pair(4s, 2);
   suspension_.on_gap(Instant{5s}, kEpoch, {4, 6});
   EXPECT_THAT(events_, ElementsAre("release 0", "release 1", "release 2", "release 3", "gap 4-6"));
+}
+
+TEST_F(SuspensionTest, CoversAGapUntilTheMarginIsRegained) {
+  release_pair(1s, 0);
+  suspension_.begin("cpu_saturated");
+  suspension_.end(Instant{3s}, false);
+  suspension_.end(Instant{5s}, false);
+  suspension_.on_gap(Instant{4s}, kEpoch, {2, 4});
+  suspension_.end(Instant{6s}, false);
+  EXPECT_EQ(suspension_.get_first_slot(), Instant{5s});
+  EXPECT_THAT(events_, ElementsAre("release 0", "release 1", "suspended cpu_saturated", "lost"));
 }
 
 TEST_F(SuspensionTest, ReportsOneGapAndResumesAtAKeyframeThatIsOwed) {
@@ -52,7 +63,7 @@ TEST_F(SuspensionTest, ReportsOneGapAndResumesAtAKeyframeThatIsOwed) {
   suspension_.begin("cpu_saturated");
   suspension_.on_gap(Instant{2s}, kEpoch, {2, 4});
   release_pair(2s, 4, true);
-  suspension_.end(Instant{9s});
+  suspension_.end(Instant{9s}, true);
   EXPECT_EQ(suspension_.get_first_slot(), Instant{9s});
   suspension_.on_gap(Instant{8s}, kEpoch, {6, 90});
   release_pair(8s, 90, true);
@@ -65,11 +76,11 @@ TEST_F(SuspensionTest, ReportsOneGapAndResumesAtAKeyframeThatIsOwed) {
 TEST_F(SuspensionTest, IsReportedAtTheFirstEmptySlotAndOwesNothingBeforeTheFirstRelease) {
   suspension_.begin("uplink_saturated");
   EXPECT_EQ(suspension_.poll(Instant{3s}, Instant{3s}), kNever);
-  EXPECT_THAT(events_, ElementsAre("suspended uplink_saturated"));
+  EXPECT_THAT(events_, ElementsAre("suspended uplink_saturated", "lost"));
   release_pair(4s, 0, true);
-  suspension_.end(Instant{5s});
+  suspension_.end(Instant{5s}, true);
   release_pair(6s, 2, true);
-  EXPECT_THAT(events_, ElementsAre("suspended uplink_saturated", "resumed", "release 3"));
+  EXPECT_THAT(events_, ElementsAre("suspended uplink_saturated", "lost", "resumed", "restored", "release 3"));
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ class TestRelay : public FeedProvider {
 
   Downstream& add_downstream(bool is_node) {
     Downstream& downstream = downstreams_.emplace_back(now, scheduler, is_node);
-    downstream.link.set_permitted_feed(feed.get_name());
+    downstream.link.set_service_terms(now, {.feed = feed.get_name(), .is_guaranteed = true});
     return downstream;
   }
 

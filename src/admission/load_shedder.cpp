@@ -1,0 +1,170 @@
+#include "admission/load_shedder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "link/overload_detector.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kAveragingTime = 300ms;
+// Keyframes make the cost swing. A larger fall is a change of the capacity, and counts at once.
+constexpr Duration kPeakCostMemory = 1s;
+constexpr double kMaxCostSwing = 1.25;
+// A pseudo-sample, so that an edge without load has an estimate: what receiving one feed costs.
+constexpr double kPriorUtilization = 0.02;
+// Of what an overloaded worker has served. The rest lets the remaining subscriptions catch up.
+constexpr double kRetainedFraction = 0.95;
+// A burst of input also keeps a worker from sending, so each cut is at most this, doubled while the overload lasts.
+constexpr double kFirstCut = 0.45;
+// Until a worker has measured the effect of a new limit.
+constexpr Duration kSettleTime = OverloadDetector::kOverloadTime + 100ms;
+// An uplink's limit rises until it is too high again. Newcomers wait until it has stood for longer than that takes.
+constexpr Duration kUplinkProbeTime = 3s;
+// Subscriptions of nearly the same rank do not displace each other, so that noise in two edges' limits moves none.
+constexpr double kDisplaceableFraction = 0.1;
+// Nor does any, until the limit has recovered from the last cut.
+constexpr Duration kDisplacementDelay = 1s;
+
+}  // namespace
+
+void LoadShedder::set_typical_bitrate(DataRate bitrate) { prior_load_ = bitrate * kFeedCost; }
+
+void LoadShedder::add_subscription(const Key& key, FeedKey feed, DataRate bitrate) {
+  const auto entry = subscriptions_.emplace(key, Subscription{feed, bitrate}).first;
+  served_load_ += bitrate;
+  ++served_counts_[feed];
+  if (entry != subscriptions_.begin() && std::prev(entry)->second.state != ServiceState::kServed)
+    set_state(entry->second, ServiceState::kSuspended);
+}
+
+void LoadShedder::remove_subscription(const Key& key) {
+  const auto entry = subscriptions_.find(key);
+  set_state(entry->second, ServiceState::kSuspended);
+  --shed_count_;
+  subscriptions_.erase(entry);
+}
+
+void LoadShedder::set_state(Subscription& subscription, ServiceState state) {
+  const bool was_served = std::exchange(subscription.state, state) == ServiceState::kServed;
+  if (was_served == (state == ServiceState::kServed)) return;
+  served_load_ = std::max(DataRate{}, served_load_ + subscription.bitrate * (was_served ? -1 : 1));
+  shed_count_ = was_served ? shed_count_ + 1 : shed_count_ - 1;
+  if (!was_served) {
+    ++served_counts_[subscription.feed];
+  } else if (--served_counts_[subscription.feed] == 0) {
+    served_counts_.erase(subscription.feed);
+  }
+}
+
+// A feed starts with a backlog, which arrives at about twice its rate.
+DataRate LoadShedder::get_cost(FeedKey feed, DataRate bitrate) const {
+  return bitrate * (bottleneck_ == Denial::kCpuSaturated && !served_counts_.contains(feed) ? 1 + 2 * kFeedCost : 1);
+}
+
+DataRate LoadShedder::get_room() const {
+  const bool is_probing = sample_time_ - uplink_overload_time_ < kUplinkProbeTime;
+  return shed_count_ > 0 || is_probing ? DataRate{} : std::max(DataRate{}, capacity_ - served_load_);
+}
+
+std::vector<PeerId> LoadShedder::update(Instant now, const WorkerLoad& load, Duration move_timeout) {
+  estimate_capacity(now, load);
+  adjust_limit(now, load);
+  spdlog::log(
+      is_saturated() ? spdlog::level::debug : spdlog::level::trace,
+      "CPU {:.2f}, uplink {:.2f}, served fraction {:.2f}; serves {:.1f} of {:.1f} Mbit/s, and has shed {} of {}",
+      load.cpu_utilization, load.uplink_utilization, load.served_fraction, served_load_.to_mbps(), capacity_.to_mbps(),
+      shed_count_, subscriptions_.size());
+  displaceable_rank_.reset();
+  if (limit_ >= kUnlimitedRate) return {};
+  return apply_limit(now, move_timeout);
+}
+
+// Fixed costs are extrapolated too, so the estimate is too low until the load is near it.
+void LoadShedder::estimate_capacity(Instant now, const WorkerLoad& load) {
+  const double elapsed = to_seconds(std::min<Duration>(now - std::exchange(sample_time_, now), kEdgeReportInterval));
+  const double weight = 1 - std::exp(-elapsed / to_seconds(kAveragingTime));
+  is_busy_ = load.cpu_utilization >= kSaturatedUtilization;
+  mean_utilization_ += (load.cpu_utilization - mean_utilization_) * weight;
+  mean_load_ += (served_load_ - mean_load_) * weight;
+  mean_sent_load_ += (served_load_ * load.send_ratio - mean_sent_load_) * weight;
+  // Catch-up takes whatever CPU time is left, and ends. So does an interruption of the feeds, which must resume nobody.
+  const DataRate measured_load = std::clamp(mean_load_, mean_sent_load_ * (1 / kRepairFactor),
+                                            shed_count_ > 0 ? mean_sent_load_ * kRepairFactor : kUnlimitedRate);
+  const double cost = (mean_utilization_ + kPriorUtilization) / (measured_load + prior_load_).bytes_per_second;
+  peak_cost_ = std::clamp(cost + (peak_cost_ - cost) * std::exp(-elapsed / to_seconds(kPeakCostMemory)), cost,
+                          cost * kMaxCostSwing);
+  const DataRate cpu_capacity = DataRate{(kSaturatedUtilization + kPriorUtilization) / peak_cost_} - prior_load_;
+  const bool has_uplink_sample = load.uplink_utilization > 0 && served_load_ > DataRate{};
+  const DataRate uplink_capacity =
+      has_uplink_sample ? served_load_ * (kSaturatedUtilization / load.uplink_utilization) : kUnlimitedRate;
+  capacity_ = load.is_overloaded() ? DataRate{} : std::min(cpu_capacity, uplink_capacity);
+  const bool is_uplink_limited = load.is_overloaded() ? load.is_uplink_limited : uplink_capacity < cpu_capacity;
+  if (load.is_overloaded()) overload_time_ = now;
+  if (load.is_overloaded() && is_uplink_limited) uplink_overload_time_ = now;
+  bottleneck_ = is_uplink_limited || now - uplink_overload_time_ < kUplinkProbeTime ? Denial::kUplinkSaturated
+                                                                                    : Denial::kCpuSaturated;
+}
+
+void LoadShedder::adjust_limit(Instant now, const WorkerLoad& load) {
+  if (!load.is_overloaded()) max_cut_ = kFirstCut;
+  if (now < (load.is_overloaded() ? cut_time_ + kSettleTime : std::max(cut_time_, raise_time_) + kAveragingTime / 2))
+    return;
+  if (load.is_overloaded()) {
+    const double fraction = std::max(load.served_fraction * kRetainedFraction, 1 - max_cut_);
+    limit_ = served_load_ * fraction;
+    max_cut_ *= 2;
+    // A worker that is always busy has measured the cost of what it served, and not of what it was asked for.
+    if (!load.is_uplink_limited) {
+      mean_utilization_ = 1;
+      mean_sent_load_ = mean_load_ = served_load_ * (fraction / kRetainedFraction);
+    }
+    cut_time_ = now;
+  } else if (shed_count_ == 0) {
+    limit_ = kUnlimitedRate;
+  } else if (capacity_ > limit_) {
+    raise_limit();
+    raise_time_ = now;
+  }
+}
+
+void LoadShedder::raise_limit() {
+  DataRate room = capacity_ - served_load_;
+  DataRate load = served_load_;
+  std::set<FeedKey> opened_feeds;
+  for (const auto& [key, subscription] : subscriptions_) {
+    if (subscription.state == ServiceState::kServed) continue;
+    room -= opened_feeds.insert(subscription.feed).second ? get_cost(subscription.feed, subscription.bitrate)
+                                                          : subscription.bitrate;
+    // An idle edge has no estimate, and has to try.
+    if (room < DataRate{} && load >= subscription.bitrate * 0.5) break;
+    load += subscription.bitrate;
+  }
+  // One byte per second absorbs rounding.
+  limit_ = std::max(limit_, load + DataRate{1});
+}
+
+std::vector<PeerId> LoadShedder::apply_limit(Instant now, Duration move_timeout) {
+  std::vector<PeerId> changed_peers;
+  const DataRate displaceable_load = std::min(limit_, served_load_) * (1 - kDisplaceableFraction);
+  const bool is_settled = now - overload_time_ > kDisplacementDelay;
+  DataRate load;
+  for (auto& [key, subscription] : subscriptions_) {
+    load += subscription.bitrate;
+    if (is_settled && load <= displaceable_load) displaceable_rank_ = key.rank;
+    if (subscription.state == ServiceState::kServed) subscription.move_deadline = now + move_timeout;
+    const ServiceState state = load <= limit_                     ? ServiceState::kServed
+                               : now < subscription.move_deadline ? ServiceState::kMoving
+                                                                  : ServiceState::kSuspended;
+    if (state == subscription.state) continue;
+    set_state(subscription, state);
+    changed_peers.push_back(key.peer);
+  }
+  return changed_peers;
+}
+
+}  // namespace feedrelay

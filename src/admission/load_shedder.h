@@ -1,0 +1,94 @@
+// Decides how much load an edge can take, and which of its subscriptions it serves when it has taken more.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "admission/admission_messages.h"
+#include "base/ids.h"
+#include "link/service_terms.h"
+#include "link/worker_load.h"
+
+namespace feedrelay {
+
+enum class ServiceState : uint8_t {
+  kServed,
+  kMoving,     // Asked to move to another edge, and served with spare capacity meanwhile.
+  kSuspended,  // Gets no media, and keeps its claim.
+};
+
+// The served subscriptions are always the first ones by rank, up to a limit on their declared bitrates. Only an
+// overloaded worker lowers that limit, to what it was seen to serve. Utilization raises it again, in the same steps in
+// which it admits newcomers. journal/overload.md has the measurements.
+class LoadShedder {
+ public:
+  struct Key {
+    ServiceRank rank;
+    PeerId peer{};
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  // Call it before update. `bitrate` is positive.
+  void set_typical_bitrate(DataRate bitrate);
+  // While the edge sheds load, a subscription that ranks behind the served ones starts suspended.
+  void add_subscription(const Key& key, FeedKey feed, DataRate bitrate);
+  void remove_subscription(const Key& key);
+  ServiceState get_state(const Key& key) const { return subscriptions_.at(key).state; }
+
+  // Call it a few times a second. A subscription that is shed gets `move_timeout` to leave before it is suspended.
+  // Returns the subscriptions whose state has changed.
+  std::vector<PeerId> update(Instant now, const WorkerLoad& load, Duration move_timeout);
+
+  // The declared bitrate that the edge can add before its next measurement.
+  DataRate get_room() const;
+  // What serving another subscription takes of the room. Where CPU time is short, that includes opening its feed.
+  DataRate get_cost(FeedKey feed, DataRate bitrate) const;
+  bool is_saturated() const { return get_room() == DataRate{}; }
+  // True if the latest sample alone shows no room. Siblings often lose their capacity together.
+  bool is_busy() const { return is_busy_; }
+  // kCpuSaturated or kUplinkSaturated: the resource that limits the room.
+  Denial get_bottleneck() const { return bottleneck_; }
+  // True if a subscription with `rank` would still be served after it has displaced later ones.
+  bool can_displace(ServiceRank rank) const { return displaceable_rank_ && rank < *displaceable_rank_; }
+
+ private:
+  struct Subscription {
+    FeedKey feed = 0;
+    DataRate bitrate;
+    ServiceState state = ServiceState::kServed;
+    Instant move_deadline = kLongAgo;
+  };
+
+  void estimate_capacity(Instant now, const WorkerLoad& load);
+  void adjust_limit(Instant now, const WorkerLoad& load);
+  void raise_limit();
+  std::vector<PeerId> apply_limit(Instant now, Duration move_timeout);
+  void set_state(Subscription& subscription, ServiceState state);
+
+  std::map<Key, Subscription> subscriptions_;
+  DataRate served_load_;
+  std::map<FeedKey, size_t> served_counts_;  // Without zeros.
+  size_t shed_count_ = 0;
+  DataRate limit_ = kUnlimitedRate;
+  Instant cut_time_ = kLongAgo;
+  Instant raise_time_ = kLongAgo;
+  double max_cut_ = 1;
+  std::optional<ServiceRank> displaceable_rank_;
+
+  Instant sample_time_ = kLongAgo;
+  bool is_busy_ = false;
+  DataRate prior_load_;
+  // Averages over the same time.
+  double mean_utilization_ = 0;
+  DataRate mean_load_;
+  DataRate mean_sent_load_;
+  double peak_cost_ = 0;  // Utilization per byte per second. A maximum that decays.
+  DataRate capacity_ = kUnlimitedRate;
+  Instant overload_time_ = kLongAgo;
+  Instant uplink_overload_time_ = kLongAgo;
+  Denial bottleneck_ = Denial::kCpuSaturated;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,75 @@
+// Measures the real rate of an edge's uplink, from the loss that its subscribers report together.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/units.h"
+
+namespace feedrelay {
+
+// Of one worker.
+struct UplinkSample {
+  Instant time;
+  // Cumulative.
+  double sent_packets = 0;
+  double sent_bytes = 0;
+  double lost_packets = 0;
+  double reviewed_links = 0;      // Each link that carries a feed counts at every review.
+  double lossy_links = 0;         // Those of them that had reported more than kCongestionLoss.
+  double round_trip_seconds = 0;  // The sum over reviewed_links.
+  // Current.
+  DataRate demand;
+  size_t waiting_count = 0;    // Suspended subscriptions.
+  int lossy_review_count = 0;  // Consecutive reviews at which many links were lossy.
+
+  void add_review(size_t link_count, size_t lossy_link_count);
+};
+
+// Loss on many links at once is either the uplink's, or has another common cause. An experiment tells them apart: the
+// meter limits the edge to the rate that arrives. A full uplink then stops losing packets, and other loss goes on.
+// Afterwards the limit rises again, quickly while subscriptions wait for it.
+class UplinkMeter {
+ public:
+  // `samples` has the latest one of each worker.
+  void update(Instant now, const std::vector<UplinkSample>& samples);
+
+  // What the edge may send, or kUnlimitedRate.
+  DataRate get_limit() const { return limit_; }
+  // True from the first experiment that has ended the loss, until the limit is lifted.
+  bool is_confirmed() const { return confirmed_rate_ > DataRate{}; }
+  // Changes whenever loss has turned out to be the uplink's.
+  uint64_t get_confirmation_count() const { return confirmation_count_; }
+
+ private:
+  struct Measurement {
+    DataRate send_rate;
+    DataRate demand;
+    double loss = 0;
+    bool is_common = false;  // Many links share the loss, and it lasts. An interruption is reported all at once.
+    bool has_waiting_subscriptions = false;
+    Duration round_trip{};
+
+    DataRate get_delivery_rate() const { return send_rate * (1 - loss); }
+  };
+
+  static Measurement measure_window(const std::vector<UplinkSample>& starts, const std::vector<UplinkSample>& ends);
+  void handle_loss(Instant now, const Measurement& measurement);
+  void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
+  void lift_limit();
+
+  std::vector<UplinkSample> starts_;  // Of the current window.
+  Instant start_time_ = kLongAgo;
+  Duration settle_time_{};  // Until the reports show a new limit. The window is discarded then.
+  DataRate limit_ = kUnlimitedRate;
+  double last_loss_ = 0;  // At the last cut.
+  int cut_count_ = 0;     // In the current experiment.
+  Instant cut_time_ = kLongAgo;
+  DataRate confirmed_rate_;  // The limit that last ended the loss.
+  uint64_t confirmation_count_ = 0;
+  double foreign_loss_ = 0;  // That an experiment has not ended.
+  Duration foreign_loss_memory_{};
+  Instant foreign_loss_expiry_ = kLongAgo;
+};
+
+}  // namespace feedrelay

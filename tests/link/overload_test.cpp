@@ -1,0 +1,116 @@
+#include <gtest/gtest.h>
+
+#include "link/overload_detector.h"
+#include "link/uplink_meter.h"
+
+namespace feedrelay {
+namespace {
+
+using Backlog = OverloadDetector::Backlog;
+constexpr DataRate kDemand = DataRate::from_mbps(1000);
+
+class OverloadDetectorTest : public testing::Test {
+ protected:
+  // Polls every millisecond, and sends `fraction` of the demand.
+  void run_for(Duration duration, Backlog backlog, double fraction) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
+      sent_bytes_ += static_cast<uint64_t>(kDemand.get_bytes(1ms) * fraction);
+      detector_.record_poll(now_, {backlog, sent_bytes_, kDemand, 86ms});
+    }
+  }
+
+  OverloadDetector detector_;
+  Instant now_{1h};
+  uint64_t sent_bytes_ = 0;
+};
+
+TEST_F(OverloadDetectorTest, MeasuresTheServedFractionAfterATickAnd300Milliseconds) {
+  run_for(380ms, Backlog::kOutput, 0.63);
+  EXPECT_TRUE(detector_.is_late());
+  EXPECT_EQ(detector_.get_served_fraction(), 1);
+  run_for(10ms, Backlog::kOutput, 0.63);
+  EXPECT_NEAR(detector_.get_served_fraction(), 0.6, 0.01);
+  EXPECT_FALSE(detector_.is_uplink_limited());
+  run_for(2ms, Backlog::kNone, 1);
+  EXPECT_EQ(detector_.get_served_fraction(), 1);
+}
+
+TEST_F(OverloadDetectorTest, NeitherAStallNorItsCatchUpIsAnOverload) {
+  run_for(10ms, Backlog::kOutput, 1);
+  now_ += 2s;
+  for (int step = 0; step < 20; ++step) {
+    run_for(100ms, Backlog::kOutput, 1.1);
+    EXPECT_EQ(detector_.get_served_fraction(), 1);
+  }
+}
+
+TEST_F(OverloadDetectorTest, InputThatStaysUnreadIsAnOverloadEvenIfAllIsSent) {
+  run_for(400ms, Backlog::kInput, 1.1);
+  EXPECT_LT(detector_.get_served_fraction(), 1);
+}
+
+// 40 subscribers whose repairs raise the send rate to `kDemand / (1 - loss)`, as far as the meter allows.
+class UplinkMeterTest : public testing::Test {
+ protected:
+  void run_for(Duration duration) {
+    for (const Instant end = sample_.time + duration; sample_.time < end;) {
+      const DataRate send_rate = std::min(meter_.get_limit(), kDemand * std::min(1.4, 1 / (1 - loss_)));
+      loss_ = std::max(random_loss_, 1 - uplink_rate_ / send_rate);
+      sample_.time += 100ms;
+      sample_.sent_bytes += send_rate.get_bytes(100ms);
+      sample_.sent_packets += send_rate.get_bytes(100ms) / 1400;
+      sample_.lost_packets += send_rate.get_bytes(100ms) / 1400 * loss_;
+      sample_.add_review(40, loss_ > 0.08 ? lossy_link_count_ : 0);
+      sample_.round_trip_seconds += 40 * 0.03;
+      meter_.update(sample_.time, {sample_});
+      min_limit_ = std::min(min_limit_, meter_.get_limit());
+    }
+  }
+
+  UplinkMeter meter_;
+  UplinkSample sample_{.time = Instant{1h}, .demand = kDemand};
+  DataRate uplink_rate_ = kUnlimitedRate;
+  double random_loss_ = 0;
+  size_t lossy_link_count_ = 40;
+  double loss_ = 0;
+  DataRate min_limit_ = kUnlimitedRate;
+};
+
+TEST_F(UplinkMeterTest, FindsTheRateOfAFullUplinkAndNoticesItsReturn) {
+  uplink_rate_ = kDemand * 0.5;
+  run_for(1s);
+  EXPECT_TRUE(meter_.is_confirmed());
+  EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.05);
+  uplink_rate_ = kUnlimitedRate;
+  sample_.waiting_count = 1;
+  run_for(1500ms);
+  EXPECT_GT(meter_.get_limit(), kDemand * 1.1);
+}
+
+TEST_F(UplinkMeterTest, LossThatDoesNotDependOnTheRateIsNotTheUplinks) {
+  random_loss_ = 0.2;
+  run_for(3s);
+  EXPECT_EQ(meter_.get_limit(), kUnlimitedRate);
+  EXPECT_EQ(meter_.get_confirmation_count(), 0);
+  EXPECT_GT(min_limit_, kDemand * 0.5);
+}
+
+TEST_F(UplinkMeterTest, InterruptionsStartNoExperiment) {
+  for (int count = 0; count < 10; ++count) {
+    random_loss_ = 0.7;
+    run_for(200ms);
+    random_loss_ = 0;
+    run_for(100ms);
+  }
+  EXPECT_EQ(min_limit_, kUnlimitedRate);
+}
+
+TEST_F(UplinkMeterTest, LossOnAFewLinksStartsNoExperiment) {
+  random_loss_ = 0.1;
+  lossy_link_count_ = 7;
+  run_for(5s);
+  EXPECT_EQ(min_limit_, kUnlimitedRate);
+}
+
+}  // namespace
+}  // namespace feedrelay
