@@ -22,7 +22,7 @@ bool touches_saving(const Plan& plan, const PlannedEvent& event, size_t feed_ind
   const Target& target = event.target;
   const size_t venue = plan.feeds[feed_index].venue;
   return target.kind == TargetKind::kPath || target.kind == TargetKind::kArchive ||
-         event.targets_publisher(feed_index) ||
+         plan.count_targeted_publishers(event, feed_index) > 0 ||
          (target.kind == TargetKind::kVenueLink && target.group.value_or(venue) == venue);
 }
 
@@ -43,7 +43,7 @@ bool has_two_archives(const Plan& plan, size_t feed_index, const std::vector<con
     return false;
   };
   const PlannedFeed& feed = plan.feeds[feed_index];
-  if (is_hit([&](const auto& event) { return event.targets_publisher(feed_index); }) ||
+  if (is_hit([&](const auto& event) { return plan.count_targeted_publishers(event, feed_index) > 0; }) ||
       !has_link(TargetKind::kVenueLink, feed.venue, plan.scenario.topology.ingests_per_venue, feed.region)) {
     return false;
   }
@@ -61,15 +61,23 @@ bool has_two_archives(const Plan& plan, size_t feed_index, const std::vector<con
 
 ArchiveChecker::ArchiveChecker(const Plan& plan, const PublicationRecord& record)
     : plan_(plan), record_(record), feeds_(plan.scenario.feeds.count) {
-  for (size_t index = 0; index < feeds_.size(); ++index) feeds_[index].outages = find_outages(index);
+  for (size_t index = 0; index < feeds_.size(); ++index) {
+    Feed& feed = feeds_[index];
+    feed.outages = find_outages(index, true);
+    feed.live_outages = find_outages(index, false);
+    for (const PlannedEvent& event : plan.events) {
+      if (event.gaps_allowed && !event.targets_subscriptions())
+        feed.live_outages.push_back(get_excuse_window(plan, event));
+    }
+  }
 }
 
 // The times at which fewer than two archives are reachable.
-std::vector<ExcuseWindow> ArchiveChecker::find_outages(size_t feed_index) const {
+std::vector<ExcuseWindow> ArchiveChecker::find_outages(size_t feed_index, bool includes_publishers) const {
   std::vector<const PlannedEvent*> faults;
   std::vector<Duration> times;
   for (const PlannedEvent& event : plan_.events) {
-    if (!touches_saving(plan_, event, feed_index)) continue;
+    if (!touches_saving(plan_, event, feed_index) || (!includes_publishers && !event.publishers.empty())) continue;
     faults.push_back(&event);
     times.insert(times.end(), {event.time, get_recovery_time(event)});
   }
@@ -87,9 +95,8 @@ std::vector<ExcuseWindow> ArchiveChecker::find_outages(size_t feed_index) const 
 
 void ArchiveChecker::on_saved(Duration now, size_t feed_index, EpochId epoch_id, SequenceRange range) {
   const FeedRecord& record = record_.get_feed(feed_index);
-  const PublishedEpoch* epoch = record.find_epoch(epoch_id);
-  const std::optional<PacketIndex> first = record.find_index(epoch, range.begin);
-  const std::optional<PacketIndex> last = record.find_index(epoch, range.end - 1);
+  const std::optional<PacketIndex> first = record.find_packet(epoch_id, range.begin);
+  const std::optional<PacketIndex> last = record.find_packet(epoch_id, range.end - 1);
   if (range.is_empty() || !first || !last) {
     return totals_.failures.add_failure("invalid_save", now,
                                         fmt::format("{}: sequences [{}, {}) were never published",
@@ -99,7 +106,8 @@ void ArchiveChecker::on_saved(Duration now, size_t feed_index, EpochId epoch_id,
   const std::span packets = record.get_packets();
   feed.save_times.resize(packets.size(), kForever);
   bool is_overdue = false;
-  for (PacketIndex index = *first; index <= *last; ++index) {
+  for (Sequence sequence = range.begin; sequence != range.end; ++sequence) {
+    const PacketIndex index = *record.find_packet(epoch_id, sequence);
     if (feed.save_times[index] != kForever) continue;
     feed.save_times[index] = now;
     ++totals_.saved_packets;
@@ -134,7 +142,17 @@ SequenceRange ArchiveChecker::find_unsaved_packets(size_t feed_index) const {
     exempt.push_back({begin - kSaveLimit, kForever});
   }
   for (const PlannedEvent& event : plan_.events) {
-    if (!event.stops_process() || !event.targets_publisher(feed_index)) continue;
+    if (plan_.count_targeted_publishers(event, feed_index) == 0) continue;
+    // A shared encoder goes on while neither publisher can take its output.
+    const ExcuseWindow fault = get_excuse_window(plan_, event);
+    for (const PlannedEvent& blackout : plan_.events) {
+      const ExcuseWindow window = get_excuse_window(plan_, blackout);
+      if (plan_.has_standbys() && blackout.gaps_allowed && !blackout.targets_subscriptions() &&
+          overlaps_window({window}, fault.begin, fault.end)) {
+        exempt.push_back(window);
+      }
+    }
+    if (!event.stops_process()) continue;
     exempt.push_back({event.action == Action::kWipeDisk ? Duration{} : event.time - kSaveLimit, event.time});
   }
   SequenceRange unsaved{packets.size(), 0};
@@ -154,8 +172,7 @@ size_t ArchiveChecker::begin_replay(Duration now, size_t feed_index) {
 void ArchiveChecker::on_replay_packet(Duration now, size_t replay_id, const PacketHeader& header, Bytes payload) {
   Replay& replay = replays_[replay_id];
   const FeedRecord& record = record_.get_feed(replay.feed_index);
-  const PacketIndex index =
-      record.find_index(record.find_epoch(header.epoch), header.sequence).value_or(~PacketIndex{0});
+  const PacketIndex index = record.find_packet(header.epoch, header.sequence).value_or(~PacketIndex{0});
   std::string error;
   if (index >= record.get_packets().size()) {
     error = "returned a packet that was never published";
@@ -171,6 +188,14 @@ void ArchiveChecker::on_replay_packet(Duration now, size_t replay_id, const Pack
     return;
   }
   if (replay.error_count++ == 0) replay.first_error = error;
+}
+
+// With a standby, a packet that aired is owed even if its publisher died before it could report it as saved.
+Duration ArchiveChecker::get_replay_due_time(size_t feed_index, PacketIndex index) const {
+  const Feed& feed = feeds_[feed_index];
+  const Duration time = record_.get_feed(feed_index).get_packets()[index].time;
+  const bool has_aired = plan_.has_standbys() && !overlaps_window(feed.live_outages, time, time + kSaveLimit);
+  return std::min(feed.get_save_time(index), has_aired ? time + kSaveLimit : kForever);
 }
 
 void ArchiveChecker::end_replay(Duration now, size_t replay_id, const std::string& error) {
@@ -191,7 +216,7 @@ void ArchiveChecker::end_replay(Duration now, size_t replay_id, const std::strin
   feed.is_lost.resize(packets.size());
   for (const SequenceRange& range : replay.skipped_ranges) {
     for (PacketIndex index = range.begin; index < range.end; ++index) {
-      if (feed.get_save_time(index) > replay.begin_time) continue;
+      if (get_replay_due_time(replay.feed_index, index) > replay.begin_time) continue;
       omitted = {std::min(omitted.begin, index), index + 1};
       if (is_final) feed.is_lost[index] = true;
     }

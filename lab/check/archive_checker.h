@@ -55,11 +55,13 @@ class ArchiveChecker {
     std::vector<Duration> save_times;  // By packet index.
     std::vector<bool> is_lost;
     std::vector<ExcuseWindow> outages;
+    std::vector<ExcuseWindow> live_outages;  // In which the live path may not reach two archives.
 
     Duration get_save_time(PacketIndex index) const { return index < save_times.size() ? save_times[index] : kForever; }
   };
 
-  std::vector<ExcuseWindow> find_outages(size_t feed_index) const;
+  std::vector<ExcuseWindow> find_outages(size_t feed_index, bool includes_publishers) const;
+  Duration get_replay_due_time(size_t feed_index, PacketIndex index) const;
   SequenceRange find_unsaved_packets(size_t feed_index) const;
   void add_failure(const std::string& kind, Duration now, size_t feed_index, SequenceRange packets,
                    std::string_view message);

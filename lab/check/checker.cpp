@@ -108,11 +108,10 @@ void SubscriptionChecker::on_release(Duration now, std::span<const Packet* const
 
 void SubscriptionChecker::check_packet(Duration now, const Packet& packet, const MediaKey& key) {
   const PacketHeader& header = packet.get_header();
-  const PublishedEpoch* epoch =
-      epoch_ != nullptr && epoch_->id == header.epoch ? epoch_ : record_.find_epoch(header.epoch);
-  const std::optional<PacketIndex> index = record_.find_index(epoch, header.sequence);
+  const std::optional<PacketIndex> index = record_.find_packet(header.epoch, header.sequence);
   if (!index) return count_unknown(now, fmt::format("sequence {}", header.sequence));
   if (!begin_release(now, *index)) return;
+  if (record_.has_standby()) check_takeover(now, header.epoch, *index);
 
   Checker::VerifiedPacket& entry = checker_.verified_packets_[feed_index_][*index % kVerifiedRingSize];
   if (!entry.matches(packet, key, *index)) {
@@ -123,6 +122,12 @@ void SubscriptionChecker::check_packet(Duration now, const Packet& packet, const
   }
   checker_.totals_.delivered_payload_bytes += entry.payload_bytes;
   count_released(now, entry.time, 1);
+}
+
+void SubscriptionChecker::check_takeover(Duration now, EpochId epoch, PacketIndex index) {
+  if (std::exchange(released_epoch_, epoch).value_or(epoch) == epoch) return;
+  if (std::exchange(unmatched_epoch_changes_, 0) == 0)
+    add_failure("epoch", now, {index, index + 1}, "a new epoch without epoch_changed");
 }
 
 void SubscriptionChecker::on_payload(Duration now, Bytes payload) {
@@ -205,9 +210,8 @@ void SubscriptionChecker::count_unknown(Duration now, std::string_view descripti
 }
 
 void SubscriptionChecker::on_gap(Duration now, EpochId epoch_id, SequenceRange range) {
-  const PublishedEpoch* epoch = record_.find_epoch(epoch_id);
-  const std::optional<PacketIndex> first = record_.find_index(epoch, range.begin);
-  const std::optional<PacketIndex> last = record_.find_index(epoch, range.end - 1);
+  const std::optional<PacketIndex> first = record_.find_packet(epoch_id, range.begin);
+  const std::optional<PacketIndex> last = record_.find_packet(epoch_id, range.end - 1);
   if (range.is_empty() || !first || !last) {
     return add_failure("invalid_gap", now, {},
                        fmt::format("sequences [{}, {}) were never published", range.begin, range.end));
@@ -222,7 +226,8 @@ void SubscriptionChecker::on_gap(Duration now, EpochId epoch_id, SequenceRange r
 void SubscriptionChecker::on_epoch_changed(Duration now) {
   const std::span epochs = record_.get_epochs();
   const PublishedEpoch* const current = epoch_ != nullptr ? epoch_ : epochs.data();
-  if (static_cast<size_t>(current - epochs.data()) + ++unmatched_epoch_changes_ >= epochs.size()) {
+  if (static_cast<size_t>(current - epochs.data()) + ++unmatched_epoch_changes_ >=
+      std::max(epochs.size(), record_.count_runs())) {
     add_failure("epoch", now, {}, "epoch_changed without a publisher restart");
   }
 }
@@ -302,7 +307,8 @@ void SubscriptionChecker::skip_to(Duration now, PacketIndex index) {
     count_absent(now, epoch_->first_index, unmatched_epoch_changes_ > 0 ? Absence::kImplied : Absence::kUnreported);
     unmatched_epoch_changes_ = 0;
   }
-  if (index > next_index_) count_absent(now, index, Absence::kUnreported);
+  const bool is_takeover = record_.has_standby() && unmatched_epoch_changes_ > 0;
+  if (index > next_index_) count_absent(now, index, is_takeover ? Absence::kImplied : Absence::kUnreported);
 }
 
 void SubscriptionChecker::count_absent(Duration now, PacketIndex end, Absence absence) {

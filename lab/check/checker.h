@@ -84,6 +84,7 @@ class SubscriptionChecker {
   };
 
   void check_packet(Duration now, const Packet& packet, const MediaKey& key);
+  void check_takeover(Duration now, EpochId epoch, PacketIndex index);
   // Prepares for the release of packet `index`. False if it repeats or goes back.
   bool begin_release(Duration now, PacketIndex index);
   void count_released(Duration now, Duration publish_time, uint64_t count);
@@ -110,6 +111,7 @@ class SubscriptionChecker {
   Duration delay_;
   PacketIndex next_index_ = 0;             // Every owed packet before it is counted.
   const PublishedEpoch* epoch_ = nullptr;  // Of the last packet that was released or reported. Null before the start.
+  std::optional<EpochId> released_epoch_;  // Of the last packet, with a standby.
   size_t unmatched_epoch_changes_ = 0;
   std::optional<PacketIndex> absence_begin_;  // The packets from here to `next_index_` were not released.
   std::deque<SequenceRange> absent_ranges_;   // Packet indexes of the most recent absences.

@@ -120,9 +120,13 @@ class ChainFinder {
       });
       best_ms = std::min(best_ms, get_node_round_trip(index) + get_round_trip(link, required_mbps));
     }
-    const Condition publisher =
-        get_condition({}, [&](const auto& event) { return event.targets_publisher(feed_index_); });
-    return best_ms + get_round_trip(publisher, kCapacityFactor * feed_.bitrate.to_mbps());
+    double publisher_ms = kUnusable;
+    for (size_t position = 0; position < plan_.scenario.feeds.publishers_per_feed; ++position) {
+      const size_t index = plan_.get_publisher_index(feed_index_, position);
+      const Condition publisher = get_condition({}, [&](const auto& event) { return event.targets_publisher(index); });
+      publisher_ms = std::min(publisher_ms, get_round_trip(publisher, kCapacityFactor * feed_.bitrate.to_mbps()));
+    }
+    return best_ms + publisher_ms;
   }
 
   // The paths of a pair of regions share the load.
@@ -167,6 +171,8 @@ class ChainFinder {
 bool is_network_fault(const Plan& plan, const PlannedEvent& event) {
   if (event.targets_subscriptions()) return false;
   if (event.stops_process() || event.action == Action::kThrottleCpu) return true;
+  // The encoder goes on, and one of its two publishers does not get its output.
+  if (event.action == Action::kMute) return plan.has_standbys() && event.target.publisher_index.has_value();
   const bool is_brief = event.get_end_time() - event.time <= plan.scenario.delay / 5;
   return (event.is_link_fault() || event.pauses_process()) && (event.gaps_allowed || !is_brief);
 }

@@ -25,6 +25,15 @@ size_t count_max_packets(const Plan& plan, size_t feed_index) {
   return static_cast<size_t>(bytes / std::max(sizes.minimum, sizes.maximum / 3) + frame_count) + 1000;
 }
 
+// An event can end a run, and a takeover can stamp the first frames with one time.
+size_t count_max_runs(const Plan& plan) {
+  return plan.has_standbys() ? 64 * (plan.events.size() + 1) + static_cast<size_t>(plan.scenario.duration / 10ms) : 0;
+}
+
+uint64_t load_packet_count(const PublishedRun& run) {
+  return std::atomic_ref(const_cast<uint64_t&>(run.packet_count)).load(std::memory_order_acquire);
+}
+
 size_t align_size(size_t bytes) { return (bytes + kAlignmentBytes - 1) / kAlignmentBytes * kAlignmentBytes; }
 
 template <class Item>
@@ -49,6 +58,42 @@ void FeedRecord::begin_epoch(EpochId id, Sequence first_sequence) {
 }
 
 void FeedRecord::append_packet(const PublishedPacket& packet) { append_item(packets_, counts_->packets, packet); }
+
+void FeedRecord::add_stamp(size_t position, const PacketHeader& header, PacketIndex index) {
+  const WallTime zero_timestamp = header.timestamp - packets_[index].time;
+  if (const uint64_t count = counts_->runs[position]; count > 0) {
+    PublishedRun& run = runs_[position][count - 1];
+    if (run.epoch == header.epoch && run.first_sequence + run.packet_count == header.sequence &&
+        run.first_index + run.packet_count == index && run.zero_timestamp == zero_timestamp) {
+      return std::atomic_ref(run.packet_count).store(run.packet_count + 1, std::memory_order_release);
+    }
+  }
+  append_item(runs_[position], counts_->runs[position], {header.epoch, header.sequence, index, zero_timestamp, 1});
+}
+
+const PublishedRun* FeedRecord::find_run(EpochId epoch, Sequence sequence) const {
+  const PublishedRun* found = nullptr;
+  for (size_t position = 0; position < runs_.size(); ++position) {
+    for (const PublishedRun& run : runs_[position].first(counts_->runs[position].load(std::memory_order_acquire))) {
+      if (run.epoch != epoch) continue;
+      if (sequence - run.first_sequence < load_packet_count(run)) return &run;
+      found = &run;
+    }
+  }
+  return found;
+}
+
+std::optional<PacketIndex> FeedRecord::find_packet(EpochId epoch, Sequence sequence) const {
+  if (!has_standby()) return find_index(find_epoch(epoch), sequence);
+  const PublishedRun* run = find_run(epoch, sequence);
+  if (run == nullptr || sequence - run->first_sequence >= load_packet_count(*run)) return {};
+  return run->first_index + (sequence - run->first_sequence);
+}
+
+WallTime FeedRecord::get_timestamp(EpochId epoch, Sequence sequence, PacketIndex index) const {
+  const PublishedRun* run = has_standby() ? find_run(epoch, sequence) : nullptr;
+  return run != nullptr ? run->zero_timestamp + packets_[index].time : packets_[index].timestamp;
+}
 
 const PublishedEpoch* FeedRecord::find_epoch(EpochId id) const {
   for (const PublishedEpoch& epoch : get_epochs()) {
@@ -91,7 +136,8 @@ size_t PublicationRecord::get_required_bytes(const Plan& plan) {
   size_t bytes = kAlignmentBytes;
   for (size_t index = 0; index < plan.scenario.feeds.count; ++index) {
     bytes += sizeof(FeedRecord::Counts) + align_size(count_max_epochs(plan, index) * sizeof(PublishedEpoch)) +
-             align_size(count_max_packets(plan, index) * sizeof(PublishedPacket));
+             align_size(count_max_packets(plan, index) * sizeof(PublishedPacket)) +
+             2 * align_size(count_max_runs(plan) * sizeof(PublishedRun));
   }
   return bytes;
 }
@@ -102,6 +148,7 @@ PublicationRecord::PublicationRecord(const Plan& plan, void* memory) : feeds_(pl
     feeds_[index].counts_ = take_items<FeedRecord::Counts>(next, 1).data();
     feeds_[index].epochs_ = take_items<PublishedEpoch>(next, count_max_epochs(plan, index));
     feeds_[index].packets_ = take_items<PublishedPacket>(next, count_max_packets(plan, index));
+    for (auto& runs : feeds_[index].runs_) runs = take_items<PublishedRun>(next, count_max_runs(plan));
   }
 }
 

@@ -1,11 +1,13 @@
 // The lab's own record of what was published. It holds no pointers, so processes may share its memory.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <span>
 #include <vector>
 
 #include "lab/scenario/plan.h"
+#include "wire/packet.h"
 
 namespace feedrelay::lab {
 
@@ -28,11 +30,35 @@ struct PublishedEpoch {
   Sequence get_sequence(PacketIndex index) const { return first_sequence + (index - first_index); }
 };
 
+// Packets of a shared encoder that one of its publishers has stamped with consecutive sequence numbers.
+struct PublishedRun {
+  EpochId epoch{};
+  Sequence first_sequence = 0;
+  PacketIndex first_index = 0;
+  WallTime zero_timestamp;  // A packet's timestamp minus its time.
+  uint64_t packet_count = 0;
+};
+
+// A feed with a standby has its encoder's whole output recorded in advance, as one epoch without an ID or timestamps.
+// Each publisher then records its own runs.
+//
 // A view of one feed's record: one writer at a time, which may be killed at any moment, and any number of readers.
 class FeedRecord {
  public:
   void begin_epoch(EpochId id, Sequence first_sequence);
   void append_packet(const PublishedPacket& packet);
+
+  // Publisher `position` of a feed with a standby has stamped packet `index`.
+  void add_stamp(size_t position, const PacketHeader& header, PacketIndex index);
+
+  bool has_standby() const { return !runs_.front().empty(); }
+  // Empty if that packet was never published.
+  std::optional<PacketIndex> find_packet(EpochId epoch, Sequence sequence) const;
+  // The timestamp with which packet `index` was published as `sequence` of `epoch`.
+  WallTime get_timestamp(EpochId epoch, Sequence sequence, PacketIndex index) const;
+  // With a standby: the run that holds `sequence` of `epoch`, or else the epoch's last one. Null for an unknown epoch.
+  const PublishedRun* find_run(EpochId epoch, Sequence sequence) const;
+  size_t count_runs() const { return counts_->runs[0] + counts_->runs[1]; }
 
   std::span<const PublishedPacket> get_packets() const {
     return packets_.first(counts_->packets.load(std::memory_order_acquire));
@@ -57,11 +83,13 @@ class FeedRecord {
   struct alignas(64) Counts {
     std::atomic<uint64_t> packets;
     std::atomic<uint64_t> epochs;
+    std::array<std::atomic<uint64_t>, 2> runs;
   };
 
   Counts* counts_ = nullptr;
   std::span<PublishedEpoch> epochs_;
   std::span<PublishedPacket> packets_;
+  std::array<std::span<PublishedRun>, 2> runs_;  // By publisher.
 };
 
 class PublicationRecord {

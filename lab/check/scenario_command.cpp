@@ -20,7 +20,6 @@ struct Arguments {
 
 Result<> check_supported(const Scenario& scenario) {
   if (scenario.shared_sites) return make_error("shared_sites = true is not implemented");
-  if (scenario.feeds.publishers_per_feed > 1) return make_error("publishers_per_feed = 2 is not implemented");
   return {};
 }
 

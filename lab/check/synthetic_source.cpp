@@ -26,7 +26,8 @@ bool is_packet_intact(const Plan& plan, size_t feed_index, const FeedRecord& rec
                       const PacketHeader* header, Bytes payload) {
   const PublishedPacket& packet = record.get_packets()[index];
   if (payload.size() != packet.payload_bytes) return false;
-  if (header != nullptr && (header->timestamp != packet.timestamp || header->is_keyframe != packet.is_keyframe))
+  if (header != nullptr && (header->timestamp != record.get_timestamp(header->epoch, header->sequence, index) ||
+                            header->is_keyframe != packet.is_keyframe))
     return false;
   std::array<uint8_t, kMaxPayloadBytes> expected;
   fill_payload(plan.scenario.seed, feed_index, index, {expected.data(), payload.size()});
@@ -46,7 +47,9 @@ SyntheticSource::SyntheticSource(const Plan& plan, size_t feed_index, FeedRecord
   if (!plan.scenario.feeds.keyframes_aligned) frame_time_ += random_.draw_duration(0s, kFrameInterval);
   record.begin_epoch(epoch, plan.feeds[feed_index].start_sequence);
   for (const PlannedEvent& event : plan.events) {
-    if (event.targets_publisher(feed_index)) events_.push_back(&event);
+    // EncoderTap mutes a single publisher's input.
+    const size_t min_count = event.action == Action::kMute ? plan.scenario.feeds.publishers_per_feed : 1;
+    if (plan.count_targeted_publishers(event, feed_index) >= min_count) events_.push_back(&event);
   }
 }
 

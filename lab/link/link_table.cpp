@@ -166,7 +166,7 @@ std::optional<LinkTable::Hop> LinkTable::find_local_hop(Host host, Host peer, si
   }
   if (host.kind == Host::Kind::kPublisher && !has_role(peer, Role::kIngest)) {
     const size_t path_count = plan_.get_path_count();
-    hop.group = plan_.feeds[host.index].venue;
+    hop.group = plan_.feeds[plan_.get_publisher_feed(host.index)].venue;
     hop.index = (path_index / path_count + path_index % path_count) % plan_.scenario.topology.ingests_per_venue;
     return hop;
   }

@@ -25,7 +25,7 @@ Cluster::Cluster(RunContext& context, SavedCallback on_saved)
     : context_(context),
       on_saved_(std::move(on_saved)),
       notice_watcher_(context.loop, notice_pipe_.read_end.get(), [this](Instant) { read_notices(); }),
-      is_accepted_(context.plan.scenario.feeds.count) {
+      is_accepted_(context.plan.get_publisher_count()) {
   fcntl(notice_pipe_.read_end.get(), F_SETFL, O_NONBLOCK);
   fcntl(notice_pipe_.read_end.get(), F_SETPIPE_SZ, kNoticePipeBytes);
   for (size_t index = 0; index < context.plan.nodes.size(); ++index) {
@@ -94,7 +94,7 @@ void Cluster::read_notices() {
     if (notice.kind == PublisherNotice::Kind::kSaved) {
       on_saved_(notice);
     } else {
-      is_accepted_[notice.feed_index] = true;
+      is_accepted_[notice.publisher_index] = true;
     }
   }
 }

@@ -58,7 +58,7 @@ void add_publisher_command(CLI::App& app, int& exit_status) {
   CLI::App* command = app.add_subcommand(kSyntheticPublisherCommand, "Internal to run")->group("");
   command->add_option("SCENARIO", options->scenario_path)->required();
   command->add_option("SEED", options->seed)->required();
-  command->add_option("FEED_INDEX", options->feed_index)->required();
+  command->add_option("PUBLISHER_INDEX", options->publisher_index)->required();
   command->add_option("PROFILE", options->profile_path)->required();
   command->add_option("SPOOL_DIRECTORY", options->spool_directory)->required();
   command->add_option("MEMORY_DESCRIPTOR", options->memory_descriptor)->required();

@@ -32,8 +32,8 @@ class DeploymentWriter {
       result = write_profile(workspace_.get_public_profile_path(identity.name),
                              wiring_.connect_publisher(venue, std::nullopt), venues.back());
     }
-    for (size_t index = 0; result && index < plan_.scenario.feeds.count; ++index) {
-      const size_t venue = plan_.feeds[index].venue;
+    for (size_t index = 0; result && index < plan_.get_publisher_count(); ++index) {
+      const size_t venue = plan_.feeds[plan_.get_publisher_feed(index)].venue;
       result = write_profile(workspace_.get_profile_path(get_publisher_name(index)),
                              wiring_.connect_publisher(venue, index), venues[venue]);
     }
@@ -86,7 +86,7 @@ class DeploymentWriter {
 
 }  // namespace
 
-std::string get_publisher_name(size_t feed_index) { return fmt::format("publisher-{}", feed_index); }
+std::string get_publisher_name(size_t publisher_index) { return fmt::format("publisher-{}", publisher_index); }
 std::string get_subscriber_name(size_t subscription_index) { return fmt::format("subscriber-{}", subscription_index); }
 
 Result<Deployment> write_deployment(const Plan& plan, const Sizing& sizing,

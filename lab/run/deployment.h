@@ -14,7 +14,7 @@ struct Deployment {
 };
 
 // The names of the files of a synthetic publisher and of a subscriber process.
-std::string get_publisher_name(size_t feed_index);
+std::string get_publisher_name(size_t publisher_index);
 std::string get_subscriber_name(size_t subscription_index);
 
 // Each of `process_subscriptions` gets a profile of its own.

@@ -10,7 +10,9 @@
 namespace feedrelay::lab {
 namespace {
 
-size_t count_clocks(const Plan& plan) { return plan.nodes.size() + plan.subscriptions.size() + plan.feeds.size(); }
+size_t count_clocks(const Plan& plan) {
+  return plan.nodes.size() + plan.subscriptions.size() + plan.get_publisher_count();
+}
 
 void initialize_skew(ClockSkew& skew, const ClockError& error, Instant now) {
   skew.anchor_ns = now.time_since_epoch().count();

@@ -27,9 +27,10 @@ struct PublicationMemory {
 
 // Publishers write these to their standard output, which is one pipe for all of them. Such a write is atomic.
 struct PublisherNotice {
-  enum class Kind : uint64_t { kAccepted, kSaved };
+  enum class Kind : uint64_t { kAccepted, kSaved };  // The first also for a standby.
 
   Kind kind = Kind::kAccepted;
+  size_t publisher_index = 0;
   size_t feed_index = 0;
   Duration time{};
   EpochId epoch{};

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "lab/check/encoder_tap.h"
 #include "lab/check/totals.h"
 #include "lab/run/address_block.h"
 #include "lab/run/preload.h"
@@ -26,7 +27,7 @@ struct RunContext {
         addresses(run_addresses),
         publication_memory(PublicationMemory::get_required_bytes(plan)),
         clock(*new (publication_memory.get_data()) ScenarioClock),
-        record(PublicationMemory(plan, publication_memory).record),
+        record(record_shared_encoders(plan, PublicationMemory(plan, publication_memory).record)),
         preload(plan) {}
 
   // Makes the run fail if `result` is an error.

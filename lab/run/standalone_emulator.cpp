@@ -21,7 +21,8 @@ Result<Host> find_host(const Plan& plan, const std::string& name) {
     if (plan.nodes[index].target_name == name) return Host{Host::Kind::kNode, index};
   }
   for (size_t index = 0; index < plan.feeds.size(); ++index) {
-    if (fmt::format("publisher:{}", index) == name) return Host{Host::Kind::kPublisher, index};
+    if (fmt::format("publisher:{}", index) == name)
+      return Host{Host::Kind::kPublisher, plan.get_publisher_index(index)};
   }
   for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
     if (fmt::format("subscriber:{}", index) == name) return Host{Host::Kind::kSubscriber, index};

@@ -13,7 +13,7 @@ inline constexpr const char* kSyntheticPublisherCommand = "publish-synthetic";
 struct SyntheticPublisherOptions {
   std::string scenario_path;
   uint64_t seed = 0;
-  size_t feed_index = 0;
+  size_t publisher_index = 0;
   std::string profile_path;
   std::string spool_directory;
   int memory_descriptor = -1;  // Of the PublicationMemory.

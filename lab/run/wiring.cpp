@@ -37,17 +37,17 @@ Result<NetworkConfig> Wiring::connect_nodes(const Sizing& sizing) {
   return check_forwardings(config_);
 }
 
-Result<Profile> Wiring::connect_publisher(size_t venue, std::optional<size_t> feed_index) {
+Result<Profile> Wiring::connect_publisher(size_t venue, std::optional<size_t> publisher_index) {
   const size_t region = venue % plan_.scenario.topology.regions;
   Profile profile = make_profile(plan_, config_, region, venue);
   profile.gateways.clear();
   // External feeds come last, and no event targets their publishers.
-  for (size_t index = plan_.feeds.size(); !feed_index && index-- > 0;) {
-    if (plan_.feeds[index].venue == venue) feed_index = index;
+  for (size_t index = plan_.feeds.size(); !publisher_index && index-- > 0;) {
+    if (plan_.feeds[index].venue == venue) publisher_index = plan_.get_publisher_index(index);
   }
-  if (!feed_index) return profile;
-  connect_contacts({Host::Kind::kPublisher, *feed_index}, profile.ingests);
-  connect_contacts({Host::Kind::kPublisher, *feed_index}, profile.archives);
+  if (!publisher_index) return profile;
+  connect_contacts({Host::Kind::kPublisher, *publisher_index}, profile.ingests);
+  connect_contacts({Host::Kind::kPublisher, *publisher_index}, profile.archives);
   return check_forwardings(profile);
 }
 

@@ -19,8 +19,8 @@ class Wiring {
 
   Result<NetworkConfig> connect_nodes(const Sizing& sizing);
   // The rest are valid after connect_nodes.
-  // Without `feed_index`, the profile is for an outside publisher at the venue.
-  Result<Profile> connect_publisher(size_t venue, std::optional<size_t> feed_index);
+  // Without `publisher_index`, the profile is for an outside publisher at the venue.
+  Result<Profile> connect_publisher(size_t venue, std::optional<size_t> publisher_index);
   // For outside subscribers, and for replay.
   Result<Profile> connect_viewer(size_t region);
   // For a `feedrelay subscribe` process.

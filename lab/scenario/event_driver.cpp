@@ -17,7 +17,7 @@ size_t get_region(const Plan& plan, Host host) {
     case Host::Kind::kNode:
       return plan.nodes[host.index].region;
     case Host::Kind::kPublisher:
-      return plan.feeds[host.index].region;
+      return plan.feeds[plan.get_publisher_feed(host.index)].region;
     case Host::Kind::kSubscriber:
       return plan.subscriptions[host.index].region;
     case Host::Kind::kViewer:

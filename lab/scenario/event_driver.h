@@ -11,7 +11,7 @@ namespace feedrelay::lab {
 struct Host {
   enum class Kind : uint8_t {
     kNode,        // `index` is into Plan::nodes.
-    kPublisher,   // `index` is into Plan::feeds.
+    kPublisher,   // `index` is from Plan::get_publisher_index.
     kSubscriber,  // `index` is into Plan::subscriptions.
     kViewer,      // A replay or outside client without an access link; `index` is its region.
   };

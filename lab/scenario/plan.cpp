@@ -154,8 +154,12 @@ void resolve_target(const Plan& plan, PlannedEvent& event) {
     event.nodes.insert(event.nodes.end(), members.begin(), members.end());
   }
   std::sort(event.nodes.begin(), event.nodes.end());
-  for (size_t index = 0; index < plan.scenario.feeds.count; ++index) {
-    if (event.target.matches(TargetKind::kPublisher, 0, index)) event.publishers.push_back(index);
+  for (size_t index = 0; index < plan.get_publisher_count(); ++index) {
+    const size_t position = index / plan.scenario.feeds.count;
+    if (event.target.matches(TargetKind::kPublisher, 0, plan.get_publisher_feed(index)) &&
+        event.target.publisher_index.value_or(position) == position) {
+      event.publishers.push_back(index);
+    }
   }
 }
 
@@ -189,8 +193,26 @@ bool PlannedEvent::targets_node(size_t node_index) const {
   return std::binary_search(nodes.begin(), nodes.end(), node_index);
 }
 
-bool PlannedEvent::targets_publisher(size_t feed_index) const {
-  return std::binary_search(publishers.begin(), publishers.end(), feed_index);
+bool PlannedEvent::targets_publisher(size_t publisher_index) const {
+  return std::binary_search(publishers.begin(), publishers.end(), publisher_index);
+}
+
+size_t Plan::get_publisher_index(size_t feed_index, size_t position) const {
+  const size_t count = scenario.feeds.count;
+  return feed_index < count ? feed_index + position * count : feed_index - count + get_publisher_count();
+}
+
+size_t Plan::get_publisher_feed(size_t publisher_index) const {
+  const size_t count = scenario.feeds.count;
+  return publisher_index < get_publisher_count() ? publisher_index % count
+                                                 : publisher_index - get_publisher_count() + count;
+}
+
+size_t Plan::count_targeted_publishers(const PlannedEvent& event, size_t feed_index) const {
+  size_t count = 0;
+  for (size_t position = 0; position < scenario.feeds.publishers_per_feed; ++position)
+    count += event.targets_publisher(get_publisher_index(feed_index, position)) ? 1 : 0;
+  return count;
 }
 
 size_t Plan::get_bulk_address_count() const {

@@ -64,10 +64,10 @@ struct PlannedReplay {
 struct PlannedEvent : Event {
   size_t id = 0;                   // The index in Plan::events.
   std::vector<size_t> nodes;       // Indexes into Plan::nodes.
-  std::vector<size_t> publishers;  // Indexes into Plan::feeds.
+  std::vector<size_t> publishers;  // See Plan::get_publisher_index.
 
   bool targets_node(size_t node_index) const;
-  bool targets_publisher(size_t feed_index) const;
+  bool targets_publisher(size_t publisher_index) const;
   // If true, the members are known only at `time`: see Plan::select_subscriptions.
   bool targets_subscriptions() const {
     return action == Action::kLeave || target.kind == TargetKind::kAccess || target.kind == TargetKind::kSubscribers;
@@ -88,6 +88,13 @@ struct Plan {
   size_t get_path_count() const { return std::max<size_t>(1, scenario.paths.size()); }
   // Of an archive: enough for a publisher to combine different venue links with different paths.
   size_t get_bulk_address_count() const;
+  bool has_standbys() const { return scenario.feeds.publishers_per_feed > 1; }
+  // Of the synthetic feeds. Their main publishers come first, then their standbys, then those of the external feeds.
+  size_t get_publisher_count() const { return scenario.feeds.count * scenario.feeds.publishers_per_feed; }
+  size_t get_publisher_index(size_t feed_index, size_t position = 0) const;
+  size_t get_publisher_feed(size_t publisher_index) const;
+  // How many publishers of a synthetic feed `event` targets.
+  size_t count_targeted_publishers(const PlannedEvent& event, size_t feed_index) const;
   // A generator that depends only on the seed and the arguments.
   Random make_random(std::string_view purpose, uint64_t index = 0) const;
 

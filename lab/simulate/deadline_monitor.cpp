@@ -9,10 +9,22 @@ void DeadlineMonitor::add_epoch(EpochId epoch, size_t feed_index, WallTime zero_
   epochs_[epoch] = {feed_index, zero_timestamp};
 }
 
+// A standby starts its epochs while shards run, so only the record has them. Empty for one without packets.
+std::optional<DeadlineMonitor::Epoch> DeadlineMonitor::find_epoch(EpochId epoch, Sequence sequence) const {
+  if (!plan_.has_standbys()) return epochs_.at(epoch);
+  for (size_t feed_index = 0; feed_index < plan_.scenario.feeds.count; ++feed_index) {
+    if (const PublishedRun* run = record_.get_feed(feed_index).find_run(epoch, sequence))
+      return Epoch{feed_index, run->zero_timestamp};
+  }
+  return {};
+}
+
 void DeadlineMonitor::check_request(const Machine& requester, EpochId epoch, Sequence sequence) const {
-  const size_t feed_index = epochs_.at(epoch).feed_index;
+  const std::optional<Epoch> found = find_epoch(epoch, sequence);
+  if (!found) return;
+  const size_t feed_index = found->feed_index;
   const FeedRecord& record = record_.get_feed(feed_index);
-  if (const auto index = record.find_index(record.find_epoch(epoch), sequence)) {
+  if (const auto index = record.find_packet(epoch, sequence)) {
     check_time("requested_after_slot", requester, feed_index, sequence, record.get_packets()[*index].time);
   }
 }
@@ -26,7 +38,7 @@ void DeadlineMonitor::check_datagrams(const Machine& sender, std::span<const Dat
         datagram.packet != nullptr ? datagram.packet->get_header() : Packet::read_header(datagram.body);
     if (checked && checked->epoch == header.epoch && checked->timestamp <= header.timestamp) continue;
     checked = header;
-    const Epoch& epoch = epochs_.at(header.epoch);
+    const Epoch epoch = find_epoch(header.epoch, header.sequence).value();
     check_time("sent_after_slot", sender, epoch.feed_index, header.sequence, header.timestamp - epoch.zero_timestamp);
   }
 }

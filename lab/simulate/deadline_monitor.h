@@ -23,6 +23,7 @@ class DeadlineMonitor {
     WallTime zero_timestamp;
   };
 
+  std::optional<Epoch> find_epoch(EpochId epoch, Sequence sequence) const;
   void check_time(const char* kind, const Machine& machine, size_t feed_index, Sequence sequence,
                   Duration publish_time) const;
 

@@ -2,10 +2,12 @@
 
 namespace feedrelay::lab {
 
-PublisherProcess::PublisherProcess(World& world, size_t feed_index)
-    : Process(world.cluster.add_machine({Host::Kind::kPublisher, feed_index}, fmt::format("publisher-{}", feed_index))),
+PublisherProcess::PublisherProcess(World& world, size_t publisher_index)
+    : Process(world.cluster.add_machine({Host::Kind::kPublisher, publisher_index},
+                                        fmt::format("publisher-{}", publisher_index))),
       world_(world),
-      feed_index_(feed_index),
+      publisher_index_(publisher_index),
+      feed_index_(world.plan.get_publisher_feed(publisher_index)),
       spool_(machine_.get_shard().draw_seed()) {}
 
 void PublisherProcess::start() {
@@ -20,14 +22,23 @@ void PublisherProcess::start() {
   const auto check_verdict = [this](Instant, const Verdict& verdict) {
     if (verdict.is_final_refusal()) machine_.add_failure("publisher_refused", verdict.reason);
   };
-  publisher_ = std::make_unique<Publisher>(environment_, PublisherOptions{.feed = feed.name,
-                                                                          .ingests = profile.ingests,
-                                                                          .first_sequence = feed.start_sequence,
-                                                                          .on_verdict = check_verdict});
+  if (world_.plan.has_standbys()) publication_ = std::make_shared<PublicationState>();
+  publisher_ = std::make_unique<Publisher>(
+      environment_, PublisherOptions{.feed = feed.name,
+                                     .ingests = profile.ingests,
+                                     .first_sequence = feed.start_sequence,
+                                     .on_verdict = check_verdict,
+                                     .publication = publication_,
+                                     .is_standby = publisher_index_ != feed_index_,
+                                     .on_published = std::bind_front(&PublisherProcess::record_packet, this)});
   socket_->attach_node(*publisher_);
   if (!profile.archives.empty()) start_saver(profile, identity);
 
   const Duration now = machine_.get_now();
+  if (world_.plan.has_standbys()) {
+    tap_.emplace(world_.plan, publisher_index_, world_.record, now);
+    return schedule_frame();
+  }
   world_.cluster.get_deadline_monitor().add_epoch(publisher_->get_epoch(), feed_index_,
                                                   environment_.start_wall_time - now);
   source_.emplace(world_.plan, feed_index_, world_.record.get_feed(feed_index_), publisher_->get_epoch(),
@@ -41,10 +52,12 @@ void PublisherProcess::start_saver(const Profile& profile, const Identity& ident
     world_.archive_checker.on_saved(machine_.get_now(), feed_index_, epoch, range);
   };
   saver_socket_ = &machine_.open_socket();
-  saver_ = std::make_unique<Saver>(
-      world_.make_environment(machine_, *saver_socket_, identity),
-      SaverOptions{.feed = world_.plan.feeds[feed_index_].name, .archives = profile.archives, .on_saved = record_saved},
-      spool_.open_disk());
+  saver_ = std::make_unique<Saver>(world_.make_environment(machine_, *saver_socket_, identity),
+                                   SaverOptions{.feed = world_.plan.feeds[feed_index_].name,
+                                                .archives = profile.archives,
+                                                .on_saved = record_saved,
+                                                .publication = publication_},
+                                   spool_.open_disk());
   saver_socket_->attach_node(*saver_);
 }
 
@@ -54,30 +67,41 @@ void PublisherProcess::stop(const Event& event) {
 }
 
 void PublisherProcess::kill_publisher() {
+  frame_time_ = kForever;
   source_.reset();
+  tap_.reset();
   saver_.reset();
   publisher_.reset();
   machine_.close_sockets();
 }
 
 void PublisherProcess::schedule_frame() {
-  machine_.get_shard().get_time().schedule(source_->get_next_frame_time(), *this);
+  const Duration earliest = machine_.get_now() + (machine_.is_paused() ? kFrameInterval : 0ms);
+  frame_time_ = tap_ ? std::max(tap_->get_next_time(), earliest) : source_->get_next_frame_time();
+  machine_.get_shard().get_time().schedule(frame_time_, *this);
+}
+
+void PublisherProcess::record_packet(Instant now, const PacketHeader& header, Bytes payload) {
+  if (tap_)
+    tap_->record_stamp(header, payload, machine_.get_now() - (publisher_->get_timestamp(now) - header.timestamp));
+  if (saver_) saver_->add_packet(now, header, payload);
 }
 
 void PublisherProcess::on_time() {
   const Duration time = machine_.get_now();
   // The event may belong to an instance that was killed.
-  if (!source_ || source_->get_next_frame_time() != time) return;
+  if (frame_time_ != time) return;
   if (machine_.is_paused()) {
-    source_->skip_frames(time + 1ns);
+    if (source_) source_->skip_frames(time + 1ns);
     return schedule_frame();
   }
   const Instant now = machine_.enter();
-  source_->emit_frame(time, publisher_->get_timestamp(now), [&](Bytes payload, bool is_keyframe) {
-    const Result<PacketHeader> header = publisher_->publish(now, now, payload, is_keyframe);
-    if (!header) return machine_.add_failure("publish_error", header.error().message);
-    if (saver_) saver_->add_packet(now, *header, payload);
-  });
+  const auto add_input = [&](Bytes payload, bool is_keyframe, Duration age = {}) {
+    const Result<> added = publisher_->add_input(now, {now - age, payload, is_keyframe});
+    if (!added) machine_.add_failure("publish_error", added.error().message);
+  };
+  if (tap_) tap_->read_packets(time, add_input);
+  if (source_) source_->emit_frame(time, publisher_->get_timestamp(now), add_input);
   socket_->poll_node();
   if (saver_) saver_socket_->poll_node();
   schedule_frame();

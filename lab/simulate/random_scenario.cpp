@@ -13,7 +13,7 @@ constexpr double kRestartGraceS = 2;
 constexpr double kJoinDurationS = 4;
 
 // A set of interchangeable members, of which a healthy chain needs one.
-enum class Tier : uint8_t { kIngest, kGateway, kEdge, kPath, kInterruption };
+enum class Tier : uint8_t { kIngest, kGateway, kEdge, kPath, kInterruption, kPublisher };
 
 // A member that is unhealthy for the packets stamped from `begin_s` to `end_s`.
 struct Outage {
@@ -46,10 +46,13 @@ class FaultGenerator {
     for (size_t attempt = chooser_.draw_count(4, 30); attempt > 0; --attempt) {
       Draft draft{.time_s = chooser_.draw_number(0.5, network_.duration_s - 1)};
       draft.duration_s = chooser_.draw_number(0.05, chooser_.draw_item({1.0, 4.0, 10.0}));
-      if (!draw_event(draft, allows_blackouts)) continue;
-      std::string text = fmt::format("\n[[events]]\nat_s = {}\n{}", draft.time_s, draft.keys);
-      if (draft.duration_s > 0) append_key(text, "duration_s", draft.duration_s);
-      events_.emplace_back(draft.time_s, std::move(text));
+      if (draw_event(draft, allows_blackouts)) add_event(draft);
+    }
+    has_standbys_ = chooser_.draw_chance(0.25);
+    for (size_t attempt = has_standbys_ ? chooser_.draw_count(1, 8) : 0; attempt > 0; --attempt) {
+      Draft draft{.time_s = chooser_.draw_number(0.5, network_.duration_s - 1)};
+      draft.duration_s = chooser_.draw_number(0.05, chooser_.draw_item({1.0, 4.0}));
+      if (draw_publisher_fault(draft)) add_event(draft);
     }
     std::sort(events_.begin(), events_.end());
     std::vector<std::string> texts;
@@ -58,9 +61,16 @@ class FaultGenerator {
   }
 
   bool has_blackout() const { return has_blackout_; }
+  bool has_standbys() const { return has_standbys_; }
   double get_duration_s() const { return duration_s_; }
 
  private:
+  void add_event(const Draft& draft) {
+    std::string text = fmt::format("\n[[events]]\nat_s = {}\n{}", draft.time_s, draft.keys);
+    if (draft.duration_s > 0) append_key(text, "duration_s", draft.duration_s);
+    events_.emplace_back(draft.time_s, std::move(text));
+  }
+
   bool draw_event(Draft& draft, bool allows_blackouts) {
     const size_t choice = chooser_.draw_count(0, 99);
     if (choice < 15) return draw_relay_fault(draft, Tier::kIngest, topology_.venues, topology_.ingests_per_venue);
@@ -126,6 +136,20 @@ class FaultGenerator {
       }
       return true;
     });
+  }
+
+  bool draw_publisher_fault(Draft& draft) {
+    Outage outage = make_outage(draft, Tier::kPublisher, 2);
+    const std::string target = fmt::format("publisher:*:{}", outage.index);
+    if (chooser_.draw_chance(0.4)) {
+      draw_link_fault(draft, target);
+    } else {
+      const std::string_view action = chooser_.draw_item({"kill", "kill", "pause", "mute"});
+      set_action(draft, action, target);
+      if (action == "kill") append_key(draft.keys, "power_loss", chooser_.draw_chance(0.5));
+    }
+    outage.end_s += kRestartGraceS;
+    return add_outage(outage, [&](double time_s) { return count_healthy(Tier::kPublisher, 0, 2, time_s) > 0; });
   }
 
   bool draw_path_fault(Draft& draft) {
@@ -274,6 +298,7 @@ class FaultGenerator {
   size_t joins_left_;
   double duration_s_;
   bool has_blackout_ = false;
+  bool has_standbys_ = false;
   bool has_muted_ = false;
   bool has_lost_disk_ = false;
   std::vector<Outage> outages_;
@@ -289,6 +314,9 @@ RandomScenario generate_scenario(uint64_t seed) {
   const RandomTopology network = generate_topology(chooser);
   FaultGenerator generator(network, chooser);
   RandomScenario scenario{.tables = network.text, .events = generator.generate_events()};
+  const std::string_view feeds_header = "[feeds]\n";
+  if (generator.has_standbys())
+    scenario.tables.insert(scenario.tables.find(feeds_header) + feeds_header.size(), "publishers_per_feed = 2\n");
   scenario.tables.insert(
       0, fmt::format("name = \"random-{0}\"\nseed = {0}\nduration_s = {1}\n", seed, generator.get_duration_s()));
   scenario.tables += "\n[expect]\nmax_missed_packets = 0\n";

@@ -48,7 +48,7 @@ Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
                                                               : std::make_unique<RelayProcess>(*world_, index));
     schedule_start(*nodes_.back(), -kWarmUp);
   }
-  for (size_t index = 0; index < plan.scenario.feeds.count; ++index) {
+  for (size_t index = 0; index < plan.get_publisher_count(); ++index) {
     publishers_.push_back(std::make_unique<PublisherProcess>(*world_, index));
     schedule_start(*publishers_.back(), -3 * kStartSpread);
   }
@@ -149,7 +149,7 @@ void Simulation::verify_archives() {
   }
   wait_until([&] { return world_->archive_checker.is_saving_complete(); }, timeout);
   for (const auto& publisher : publishers_) publisher->stop({.action = Action::kWipeDisk});
-  for (size_t feed = 0; feed < publishers_.size(); ++feed)
+  for (size_t feed = 0; feed < plan_.scenario.feeds.count; ++feed)
     start_replay({.feed = feed, .region = plan_.feeds[feed].region});
   wait_until([&] { return std::all_of(replays_.begin(), replays_.end(), std::mem_fn(&ReplayProcess::is_finished)); },
              timeout);

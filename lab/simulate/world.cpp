@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include "lab/check/encoder_tap.h"
+
 namespace feedrelay::lab {
 namespace {
 
@@ -22,7 +24,7 @@ std::vector<SocketAddress> list_addresses(const Machine& machine, size_t count, 
 World::World(const Plan& plan, Duration start_time, const SimulationOptions& options)
     : plan(plan),
       record_memory(map_zeroed_memory(PublicationRecord::get_required_bytes(plan))),
-      record(plan, record_memory.get()),
+      record(record_shared_encoders(plan, {plan, record_memory.get()})),
       archive_checker(plan, record),
       cluster(plan, record, start_time, options) {
   NetworkConfig network_config = plan.make_network_config();

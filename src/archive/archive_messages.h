@@ -83,7 +83,7 @@ struct SaveOffer {
 struct ReportedEpoch {
   EpochId epoch{};
   RangeSet synced;
-  RangeSet deleted;
+  RangeSet deleted;  // Or not needed, because the archive has synced the same payloads from a standby.
 
   bool operator==(const ReportedEpoch&) const = default;
   template <class Visitor>

@@ -112,6 +112,8 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
     // An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.
     if (!context_.store.get_held(stream).is_empty())
       context_.store.merge_knowledge(stream, {.epoch_start = epoch.epoch_start, .air_time = epoch.air_time});
+    // A publisher that was cut off would otherwise send everything again that its standby has aired.
+    if (!epoch.overdue.is_empty()) epoch.overdue.remove(context_.store.find_replaced_packets(stream));
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
@@ -131,8 +133,10 @@ void ArchiveSession::send_report(Instant now) {
   for (const OfferedEpoch& offered : offer_->epochs) {
     const StreamKey stream{offer_->feed, offered.epoch};
     const RangeSet unsaved{{offered.first_unsaved, kEndOfSequences}};
-    epochs.push_back({offered.epoch, store.get_held(stream).get_intersection(unsaved),
-                      store.get_knowledge(stream).deleted.get_intersection(unsaved)});
+    RangeSet unneeded = store.find_replaced_packets(stream);
+    unneeded.add(store.get_knowledge(stream).deleted);
+    epochs.push_back(
+        {offered.epoch, store.get_held(stream).get_intersection(unsaved), unneeded.get_intersection(unsaved)});
   }
   if (store.get_log().get_write_error()) epochs.clear();
   if (!is_due && epochs == report_.epochs) return;

@@ -88,6 +88,21 @@ bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run) {
   return store_packets(stream, std::move(run));
 }
 
+RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream) const {
+  RangeSet replaced;
+  for (auto other = streams_.lower_bound({stream.feed}); other != streams_.end() && other->first.feed == stream.feed;
+       ++other) {
+    const StreamKnowledge& knowledge = other->second.knowledge;
+    const std::optional<EpochCut>& cut = knowledge.air_time.get_cut();
+    if (!cut || !cut->is_seamless || cut->epoch != stream.epoch || other->first == stream || !knowledge.epoch_start)
+      continue;
+    const Sequence offset = cut->end - *knowledge.epoch_start;
+    for (const SequenceRange& range : get_held(other->first).get_ranges())
+      replaced.add(intersect_ranges({range.begin + offset, range.end + offset}, {cut->end, kEndOfSequences}));
+  }
+  return replaced;
+}
+
 void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge) {
   StreamState& state = find_or_add_stream(stream);
   const RangeSet new_claims = std::exchange(knowledge.deleted, {}).get_difference(state.claimed_deleted);

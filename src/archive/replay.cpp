@@ -79,12 +79,14 @@ class ReplayClient::State {
   }
 
   std::string describe_empty_result() const {
-    return fmt::format("nothing of feed {} is recorded in the selected range", options_.selection.feed);
+    return fmt::format("nothing of feed {} is recorded in the selected range and the period of the grant",
+                       options_.selection.feed);
   }
 
   // True if the part at `index` and the next one are of two publishers that ran at the same time.
   bool is_cut_by_time(size_t index) const {
     return index + 1 < parts_.size() && parts_[index].stream != parts_[index + 1].stream &&
+           !parts_[index + 1].starts_at_cut &&
            !(parts_[index].superseded_times.is_empty() && parts_[index + 1].superseded_times.is_empty());
   }
 

@@ -21,15 +21,53 @@ std::map<StreamKey, std::vector<SupersededSpan>> collect_spans(const ListReplies
   return spans;
 }
 
-void append_parts(const RecordedEpoch& epoch, std::vector<SupersededSpan> spans, std::vector<ReplayPart>& parts) {
+// The replaced epoch was on air for a moment after the cut, and its air time may be known only until a moment before.
+// The spans that the successor has caused therefore begin exactly at the cut.
+void apply_cut(const EpochCut& cut, WallTime successor_start, std::vector<SupersededSpan>& spans) {
+  const Sequence cut_time = AirTime::to_position(cut.timestamp) + 1;
+  SupersededSpan rest{{cut_time, cut_time}, {cut.end, kEndOfSequences}};
+  for (SupersededSpan& span : spans) {
+    if (span.times.end <= AirTime::to_position(successor_start)) continue;
+    span = {{std::max(span.times.begin, cut_time), std::max(span.times.end, cut_time)},
+            {std::max(span.packets.begin, cut.end), std::max(span.packets.end, cut.end)}};
+    if (span.packets.begin < rest.packets.end) rest = {{cut_time, span.times.begin}, {cut.end, span.packets.begin}};
+  }
+  if (!rest.packets.is_empty()) spans.push_back(rest);
+}
+
+// The cuts that count, by successor. One that began after the replaced epoch's end leaves the time between to that
+// epoch.
+std::map<StreamKey, EpochCut> apply_cuts(const ListReplies& replies,
+                                         std::map<StreamKey, std::vector<SupersededSpan>>& spans) {
+  std::map<StreamKey, EpochCut> cuts;
+  const std::map<StreamKey, MergedEpoch> epochs = merge_replies(replies);
+  for (const auto& [stream, successor] : epochs) {
+    const std::optional<EpochCut>& cut = successor.knowledge.air_time.get_cut();
+    const auto replaced = cut ? epochs.find({stream.feed, cut->epoch}) : epochs.end();
+    if (replaced == epochs.end() || replaced->first == stream || successor.knowledge.known.is_empty()) continue;
+    const WallTime air_end = AirTime::to_time(replaced->second.knowledge.air_time.get_ranges().get_bounds().end);
+    if (!cut->is_seamless && successor.knowledge.first_timestamp > air_end) continue;
+    apply_cut(*cut, successor.knowledge.first_timestamp, spans[replaced->first]);
+    // Archives do not fetch these from the replaced publisher, so no search by time could find their end.
+    if (cut->is_seamless) {
+      const SequenceRange known = successor.knowledge.known.get_bounds();
+      const uint64_t packet_count = known.end - successor.knowledge.epoch_start.value_or(known.begin);
+      spans[replaced->first].push_back({{}, {cut->end, cut->end + packet_count}});
+    }
+    cuts[stream] = *cut;
+  }
+  return cuts;
+}
+
+void append_parts(ReplayPart rest, std::vector<SupersededSpan> spans, std::vector<ReplayPart>& parts) {
   std::ranges::sort(spans, {}, [](const SupersededSpan& span) { return span.packets.begin; });
-  ReplayPart rest{{epoch.feed, epoch.epoch}, epoch.range, epoch.first_timestamp};
   for (const SupersededSpan& span : spans) rest.superseded_times.add(span.times);
   for (const SupersededSpan& span : spans) {
     ReplayPart part = rest;
     part.range = intersect_ranges(rest.range, {0, span.packets.begin});
     if (!part.range.is_empty()) parts.push_back(std::move(part));
     rest.range = intersect_ranges(rest.range, {span.packets.end, kEndOfSequences});
+    rest.starts_at_cut = false;
     rest.start_time = std::max(rest.start_time, AirTime::to_time(span.times.end));
   }
   if (!rest.range.is_empty()) parts.push_back(std::move(rest));
@@ -73,9 +111,23 @@ void SupersededSearch::search_stream(ListedStream stream, const std::function<vo
 std::vector<ReplayPart> select_replay_parts(const Selection& selection, const Listing& listing,
                                             const ListReplies& replies) {
   auto spans = collect_spans(replies);
+  const std::map<StreamKey, EpochCut> cuts = apply_cuts(replies, spans);
   if (selection.epoch) spans.clear();
   std::vector<ReplayPart> parts;
-  for (const RecordedEpoch& epoch : listing.epochs) append_parts(epoch, spans[{epoch.feed, epoch.epoch}], parts);
+  for (const RecordedEpoch& epoch : listing.epochs) {
+    ReplayPart part{{epoch.feed, epoch.epoch}, epoch.range, epoch.first_timestamp};
+    for (const auto& [successor, cut] : cuts) {
+      if (successor == part.stream) {
+        part.starts_at_cut = true;
+        part.start_time = std::max(part.start_time, cut.timestamp + 1ns);
+      }
+      // Packets before the cut that no archive knows of are a gap.
+      const bool is_open_ended = !selection.to && !selection.epoch && !selection.last_sequence;
+      if (is_open_ended && successor.feed == epoch.feed && cut.epoch == epoch.epoch)
+        part.range.end = std::max(part.range.end, cut.end);
+    }
+    append_parts(part, spans[part.stream], parts);
+  }
   std::ranges::stable_sort(parts, {}, &ReplayPart::start_time);
   return parts;
 }

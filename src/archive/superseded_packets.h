@@ -1,5 +1,6 @@
 // A packet is superseded if it did not air, and another epoch of its feed was on air at its timestamp: the backlog of a
-// publisher that was replaced, or the input of one that was refused. It stays saved, and only replay leaves it out.
+// publisher that was replaced, or the input of one that was refused. So is a packet after the cut at which a
+// standby took over. It stays saved, and only replay leaves it out.
 #pragma once
 
 #include <functional>
@@ -27,7 +28,8 @@ struct ReplayPart {
   StreamKey stream;
   SequenceRange range;
   WallTime start_time;
-  RangeSet superseded_times;  // Of the whole epoch. A hole at an end of `range` may be filled with such packets.
+  RangeSet superseded_times;   // Of the whole epoch. A hole at an end of `range` may be filled with such packets.
+  bool starts_at_cut = false;  // The part before it ends exactly where this one takes over.
 };
 
 // The client's side: the listed epochs without their superseded packets, in the order in which they aired. A selection

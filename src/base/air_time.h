@@ -1,6 +1,9 @@
-// The timestamps at which one epoch was its feed's source on the live path.
+// The timestamps at which one epoch was its feed's source on the live path, and where it took over.
 #pragma once
 
+#include <optional>
+
+#include "base/epoch_cut.h"
 #include "base/range_set.h"
 #include "base/units.h"
 
@@ -23,13 +26,20 @@ class AirTime {
   void add(WallTime first, WallTime last) {
     if (first <= last) add_ranges({make_range(first, last)});
   }
-  void merge(const AirTime& other) { add_ranges(other.ranges_); }
+  void set_cut(const std::optional<EpochCut>& cut) {
+    if (!cut_) cut_ = cut;
+  }
+  void merge(const AirTime& other) {
+    add_ranges(other.ranges_);
+    set_cut(other.cut_);
+  }
+  const std::optional<EpochCut>& get_cut() const { return cut_; }
   const RangeSet& get_ranges() const { return ranges_; }
 
   bool operator==(const AirTime&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ranges_);
+    visit(ranges_, cut_);
   }
 
  private:
@@ -42,6 +52,7 @@ class AirTime {
   }
 
   RangeSet ranges_;
+  std::optional<EpochCut> cut_;
 };
 
 }  // namespace feedrelay

@@ -15,6 +15,7 @@ struct PublishArguments : ClientArguments {
   std::vector<std::string> urls;
   std::string input_mode = "switch";
   std::string input_return = "auto";
+  bool is_standby = false;
   std::string spool_directory;
   double spool_gigabytes = static_cast<double>(SaverOptions{}.max_spool_bytes) / 1e9;
 };
@@ -49,7 +50,7 @@ ExitStatus run_publish(const PublishArguments& arguments) {
     return report_failure(ExitStatus::kFailure, live_network ? bulk_network.error() : live_network.error());
   }
 
-  PublishSession session(*setup, *inputs, **live_network);
+  PublishSession session(*setup, *inputs, **live_network, arguments.is_standby);
   if (const Result<> opened = session.open_inputs(); !opened)
     return report_failure(ExitStatus::kBadUsage, opened.error());
   if (!setup->profile.archives.empty()) {
@@ -81,6 +82,8 @@ CommandAction define_command(CLI::App& command) {
                   "manual: after a failover, stay until SIGUSR1 selects the main encoder or SIGUSR2 the backup")
       ->check(CLI::IsMember({"auto", "manual"}))
       ->capture_default_str();
+  command.add_flag("--standby", arguments->is_standby,
+                   "Wait beside the feed's active publisher, and take over when it or its encoder fails");
   command
       .add_option("--spool-dir", arguments->spool_directory,
                   "Keeps packets until they are saved; the default is ~/.local/state/feedrelay/spool")

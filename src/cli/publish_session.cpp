@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/directories.h"
+#include "cli/process_setup.h"
 #include "monitoring/node_monitor.h"
 #include "monitoring/uplink_report.h"
+#include "node/publish_messages.h"
+#include "runtime/clock.h"
 #include "runtime/signal_watcher.h"
 
 namespace feedrelay {
@@ -57,14 +60,17 @@ void write_input_status(const InputGroupStatus& status, const StatusSection& sec
 
 }  // namespace
 
-PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network)
+PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network,
+                               bool starts_as_standby)
     : setup_(setup),
       network_(network.get_udp_network()),
       publisher_(network.create_environment(setup.credentials),
                  {.feed = setup.feed,
                   .ingests = setup.profile.ingests,
                   .on_verdict = [this](Instant, const Verdict& verdict) { handle_verdict(verdict); },
-                  .publication = publication_}),
+                  .publication = publication_,
+                  .is_standby = starts_as_standby,
+                  .on_published = std::bind_front(&PublishSession::save_packet, this)}),
       input_start_timer_(loop_, [this](Instant) { return start_unaccepted_input(); }),
       drain_timer_(loop_, [this](Instant now) { return check_drain(now); }),
       inputs_(std::move(inputs), setup.events,
@@ -92,9 +98,12 @@ Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesys
   const auto post_saved = [this, on_saved](Instant, EpochId epoch, SequenceRange range) {
     loop_.post([=](Instant now) { on_saved(now, epoch, range); });
   };
-  abandoned_spool_saver_.emplace(list_spool_directories(spool_root, trust_anchor, setup_.feed).value(),
-                                 setup_.credentials, setup_.interfaces,
-                                 SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, post_saved});
+  publication_->monotonic_clock_id = read_monotonic_clock_id();
+  // A copy, because it runs on another thread and collects the archives' clocks by itself.
+  const auto clock_state = std::make_shared<PublicationState>(PublicationState{publication_->monotonic_clock_id});
+  abandoned_spool_saver_.emplace(
+      list_spool_directories(spool_root, trust_anchor, setup_.feed).value(), setup_.credentials, setup_.interfaces,
+      SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, post_saved, {}, clock_state});
   return {};
 }
 
@@ -117,10 +126,12 @@ ExitStatus PublishSession::run() {
                           }});
   if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
   loop_.run();
+  const ExitStatus status = finish();
+  schedule_exit(kSavingTimeout, static_cast<int>(status));  // What follows waits for the spool's disk, which may hang.
   abandoned_spool_saver_.reset();
   loop_.run_once(kLongAgo);  // Writes its last events.
   if (saver_) saver_->close();
-  return finish();
+  return status;
 }
 
 void PublishSession::handle_input_end(Instant now, const Result<>& result) {
@@ -139,7 +150,9 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) {
   input.add_counter("discarded_packets", "Packets of a second sender, invalid ones, and those that the kernel dropped.",
                     sample.inputs.losses.discarded_packets);
   write_input_status(sample.inputs, input, report);
-  if (sample.verdict.decision != Decision::kAccepted) {
+  report.get_root().add_flag("standby", "Whether the publisher waits beside the active one.",
+                             is_standby(sample.verdict));
+  if (sample.verdict.decision != Decision::kAccepted && !is_standby(sample.verdict)) {
     report.add_problem(fmt::format("the feed is not accepted: {}", sample.verdict.reason));
   }
   if (!sample.saving) return;
@@ -166,7 +179,8 @@ void PublishSession::handle_verdict(const Verdict& verdict) {
   setup_.events.write_verdict(setup_.feed, verdict);
   // Not at once: this runs inside a call on the publisher.
   if (verdict.is_final_refusal()) loop_.post([this](Instant now) { end_input(now); });
-  if (verdict.decision != Decision::kAccepted || std::exchange(was_accepted_, true) || !inputs_.is_open()) return;
+  const bool is_ready = verdict.decision == Decision::kAccepted || is_standby(verdict);
+  if (!is_ready || std::exchange(was_accepted_, true) || !inputs_.is_open()) return;
   inputs_.start(publisher_.get_bitrate());
   setup_.events.write_event("ready", {{"epoch", static_cast<uint64_t>(publisher_.get_epoch())}});
 }
@@ -194,18 +208,19 @@ Instant PublishSession::publish_packets(Instant now) {
   if (is_publisher_finished_) marked_packets_.clear();
   for (const InputPacket& packet : marked_packets_) {
     if (packet.payload.size() > kMaxUnsplitPayloadBytes) warn_of_splitting(packet.payload.size());
-    const Result<PacketHeader> header =
-        publisher_.publish(now, packet.arrival_time, packet.payload, packet.is_keyframe);
-    if (!header) {
-      reject_packet(now, header.error().message);
-      continue;
-    }
-    ++sample_.published_packets;
-    sample_.keyframes += packet.is_keyframe ? 1 : 0;
-    if (saver_) saver_->add_packet(now, *header, packet.payload);
+    const bool is_content = packet.arrival_time <= inputs_.get_content_time();
+    const Result<> added =
+        publisher_.add_input(now, {packet.arrival_time, packet.payload, packet.is_keyframe, is_content});
+    if (!added) reject_packet(now, added.error().message);
   }
   marked_packets_.clear();
   return deadline;
+}
+
+void PublishSession::save_packet(Instant now, const PacketHeader& header, Bytes payload) {
+  ++sample_.published_packets;
+  sample_.keyframes += header.is_keyframe ? 1 : 0;
+  if (saver_) saver_->add_packet(now, header, payload);
 }
 
 void PublishSession::warn_of_splitting(size_t payload_size) {

@@ -16,7 +16,7 @@ namespace feedrelay {
 
 class PublishSession {
  public:
-  PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network);
+  PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network, bool starts_as_standby);
 
   // Both precede run. The saver needs a network of its own.
   Result<> open_inputs() { return inputs_.open_inputs(loop_); }
@@ -42,6 +42,7 @@ class PublishSession {
   void handle_input_end(Instant now, const Result<>& result);
   void end_input(Instant now);
   Instant publish_packets(Instant now);
+  void save_packet(Instant now, const PacketHeader& header, Bytes payload);
   void warn_of_splitting(size_t payload_size);
   void reject_oversized_packet(Instant now, size_t payload_size);
   void reject_packet(Instant now, const std::string& cause);
@@ -60,7 +61,7 @@ class PublishSession {
   std::optional<AbandonedSpoolSaver> abandoned_spool_saver_;
   InputPackets marked_packets_;
   Sample sample_;
-  bool was_accepted_ = false;
+  bool was_accepted_ = false;  // As the active publisher or as the standby.
   bool has_signal_arrived_ = false;
   bool has_warned_of_splitting_ = false;
   bool is_publisher_finished_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "base/range_set.h"
 
 namespace feedrelay {
 namespace {
@@ -36,7 +37,8 @@ Epoch::Epoch(const EpochInfo& info, const FeedParameters& parameters)
     : info_{.id = info.id,
             .first_sequence = info.first_sequence,
             .published_end = info.first_sequence,
-            .clock_offset = info.clock_offset},
+            .clock_offset = info.clock_offset,
+            .cut = info.cut},
       clock_(info.clock_offset, info.clock_round_trip),
       arrival_margin_(parameters.delay) {
   set_parameters(parameters);
@@ -75,7 +77,8 @@ void Epoch::discard_after_clock_setback(Instant now) {
 
 void Epoch::merge_info(Instant now, const EpochInfo& info) {
   discard_after_clock_setback(now);
-  if (info.heartbeat > info_.heartbeat && get_slot(info.heartbeat) <= now + parameters_.delay + kMaxClockError) {
+  if (cut_end_ == kNoCut && info.heartbeat > info_.heartbeat &&
+      get_slot(info.heartbeat) <= now + parameters_.delay + kMaxClockError) {
     info_.heartbeat = info.heartbeat;
     info_.published_end = info.published_end;
     info_.clock_error = info.clock_error;
@@ -123,8 +126,8 @@ Instant Epoch::find_first_missing_slot(Instant slot) const {
 
 bool Epoch::is_insertable(Instant now, const Packet& packet) const {
   const Duration time_left = get_slot(packet) - now;
-  return time_left >= -kLateRepairTimeout && time_left <= parameters_.delay + kMaxClockError &&
-         ring_.get_payload_bytes() <= max_payload_bytes_;
+  return packet.get_header().sequence < cut_end_ && time_left >= -kLateRepairTimeout &&
+         time_left <= parameters_.delay + kMaxClockError && ring_.get_payload_bytes() <= max_payload_bytes_;
 }
 
 std::span<const Packet* const> Epoch::append_run(Instant now, std::span<const Packet* const> packets) {
@@ -181,6 +184,23 @@ void Epoch::measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t pay
 double Epoch::get_header_factor() const {
   return 1 + static_cast<double>(rate_window_packets_ * kMediaOverheadBytes) /
                  static_cast<double>(std::max<uint64_t>(rate_window_payload_bytes_, 1));
+}
+
+void Epoch::truncate(const EpochCut& cut) {
+  if (cut.end >= cut_end_ || cut.end < info_.first_sequence || cut.end > kEndOfSequences ||
+      get_slot(cut.timestamp) > get_last_slot() + parameters_.delay + kMaxClockError) {
+    return;
+  }
+  cut_end_ = info_.published_end = cut.end;
+  info_.heartbeat = cut.timestamp;
+  sendable_end = std::min(sendable_end, cut.end);
+  std::erase_if(late_arrivals, [&](Sequence sequence) { return sequence >= cut.end; });
+  const Sequence end = std::min(cut.end, ring_.get_span().end);
+  std::vector<PacketRef> kept;
+  for (Sequence sequence = ring_.find_held(0); sequence < end; sequence = ring_.find_held(sequence + 1))
+    kept.emplace_back(ring_.find(sequence));
+  ring_.clear();
+  for (const PacketRef& packet : kept) ring_.insert(*packet);
 }
 
 void Epoch::expire(Instant now) {

@@ -67,6 +67,8 @@ class Epoch {
   // As insert, but faster, for the prefix of `packets` that continues the ring without a hole. Returns that prefix.
   std::span<const Packet* const> append_run(Instant now, std::span<const Packet* const> packets);
   void expire(Instant now);
+  // A standby has taken over. The epoch ends at `cut`, whatever its publisher has sent or still sends.
+  void truncate(const EpochCut& cut);
   // Unlike expire, keeps no packet with a timestamp before `time`.
   void discard_before(WallTime time) {
     if (const Packet* last = ring_.find_last_before(time))
@@ -79,6 +81,8 @@ class Epoch {
   std::vector<Sequence> late_arrivals;
 
  private:
+  static constexpr Sequence kNoCut = ~Sequence{0};
+
   void discard_after_clock_setback(Instant now);
   void measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t payload_bytes);
   // Wire bytes per payload byte in the current rate window.
@@ -89,6 +93,7 @@ class Epoch {
   FeedParameters parameters_;
   PacketRing ring_;
   SourceClock clock_;
+  Sequence cut_end_ = kNoCut;
   Duration slot_offset_{};
   Duration arrival_margin_{};
   uint64_t max_payload_bytes_ = 0;

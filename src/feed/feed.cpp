@@ -82,6 +82,12 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock, c
   }
   if (updates_clock) epoch->update_clock(now, info, host_clock);
   epoch->merge_info(now, info);
+  for (const auto& successor : epochs_) {
+    const std::optional<EpochCut>& cut = successor->get_info().cut;
+    // A successor that has ended keeps no publisher off the air.
+    if (!cut || cut->epoch == successor->get_id() || successor->get_last_slot() < now) continue;
+    if (Epoch* replaced = find_epoch(cut->epoch)) replaced->truncate(*cut);
+  }
 }
 
 size_t Feed::insert(Instant now, std::span<const Packet* const> packets) {

@@ -49,7 +49,7 @@ Instant ReleaseBuffer::find_next_epoch(Instant now) {
     const PacketRing& ring = epoch->get_ring();
     const auto left = std::find_if(left_positions_.begin(), left_positions_.end(),
                                    [&](const Position& position) { return position.epoch == epoch->get_id(); });
-    const Sequence resume_sequence = left != left_positions_.end() ? left->next : epoch->get_info().first_sequence;
+    const Sequence resume_sequence = left != left_positions_.end() ? left->next : get_first_sequence(*epoch);
     const Packet* expired = ring.find_last_before(epoch->get_timestamp(std::max(first_start_slot, first_timely_slot_)));
     const Sequence first = std::max(resume_sequence, expired != nullptr ? expired->get_header().sequence + 1 : 0);
     for (Sequence sequence = ring.find_held(first); sequence < ring.get_span().end;
@@ -67,6 +67,14 @@ Instant ReleaseBuffer::find_next_epoch(Instant now) {
     }
   }
   return deadline;
+}
+
+// If the news of a takeover comes late, the first payloads of `epoch` have been released or reported already.
+Sequence ReleaseBuffer::get_first_sequence(const Epoch& epoch) const {
+  const EpochInfo& info = epoch.get_info();
+  const bool is_past_cut = current_ && info.cut && info.cut->is_seamless && info.cut->epoch == current_->epoch &&
+                           current_->next > info.cut->end;
+  return info.first_sequence + (is_past_cut ? current_->next - info.cut->end : 0);
 }
 
 void ReleaseBuffer::enter_epoch(Instant now, Epoch& epoch, Sequence next) {
@@ -127,6 +135,8 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
 // Reports packets that heartbeats have announced and whose slots have passed, without waiting for a later packet.
 Instant ReleaseBuffer::report_lost_tail(Instant now, const Epoch& epoch) {
   const Checkpoint newest{epoch.get_last_slot(), epoch.get_info().published_end};
+  // A takeover has shortened the epoch.
+  if (newest.end < published_end_) checkpoints_.clear();
   const bool has_news = std::exchange(published_end_, newest.end) != newest.end;
   if (!has_news && epoch.get_ring().find(current_->next) != nullptr) return kNever;
   if (newest.end > (checkpoints_.empty() ? current_->next : checkpoints_.back().end)) {

@@ -34,6 +34,7 @@ class ReleaseBuffer {
   };
 
   Instant find_next_epoch(Instant now);
+  Sequence get_first_sequence(const Epoch& epoch) const;
   void enter_epoch(Instant now, Epoch& epoch, Sequence next);
   Instant release_due_packets(Instant now, const Epoch& epoch);
   Instant report_lost_tail(Instant now, const Epoch& epoch);

@@ -356,6 +356,7 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     entry.info = {info.id,        info.first_sequence, info.published_end,
                   info.heartbeat, info.clock_offset,   info.clock_round_trip};
     entry.info.clock_error = info.clock_error;
+    entry.info.cut = info.cut;
     for (const KeyGeneration& key : info.keys) {
       if (key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
         entry.info.keys.push_back(key);

@@ -49,6 +49,11 @@ void FeedTable::set_demand(const std::string& name, size_t worker_index, const D
   update_users(entry);
 }
 
+const Feed* FeedTable::find_feed(const std::string& name) const {
+  const auto found = entries_.find(name);
+  return found != entries_.end() ? &found->second.feed : nullptr;
+}
+
 void FeedTable::close_feed(Instant now, const std::string& name, size_t worker_index) {
   const auto found = entries_.find(name);
   if (found == entries_.end()) return;

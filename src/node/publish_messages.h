@@ -2,10 +2,14 @@
 // connected: each acceptance proves that no other publisher had replaced it at that ingest when it sent the request.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
+#include <tuple>
+#include <vector>
 
 #include "admission/verdict.h"
+#include "connection/failure_timeout.h"
 #include "wire/link_messages.h"
 
 namespace feedrelay {
@@ -17,19 +21,93 @@ inline constexpr double kMaxInputBurstBytes = 16 << 20;
 // It also rejects more packets than this within one delay. The rest of a packet ring covers packets that expire late.
 inline constexpr uint64_t kMaxPacketsPerDelay = 1'500'000;
 
+// The reason with which a publisher is queued as the feed's standby.
+inline constexpr const char* kStandbyReason = "standby";
+inline bool is_standby(const Verdict& verdict) {
+  return verdict.decision == Decision::kQueued && verdict.reason == kStandbyReason;
+}
+
+// After which a standby with the same stream takes over. That is before relays count the packets as overdue.
+constexpr Duration get_standby_timeout(Duration delay) { return get_failure_timeout(delay) * 5 / 3; }
+
+// The local time of `time`, from a message that was sent at `send_time` of the same clock. It is late by the transit.
+constexpr Instant to_local_time(Instant time, Instant send_time, Instant receive_time) {
+  return receive_time - std::clamp<Duration>(send_time - time, 0s, 24h);
+}
+
+// A position in the active publisher's stream, which a standby can find in its own input.
+struct Checkpoint {
+  EpochId epoch{};
+  Sequence end = 0;  // The next packet. The other fields describe the one before it.
+  WallTime timestamp;
+  Instant time;  // Of its arrival.
+  uint64_t fingerprint = 0;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(epoch, end, timestamp, time, fingerprint);
+  }
+};
+
+struct ActivePublisher {
+  uint64_t term = 0;
+  EpochId epoch{};
+  Instant heard_time;
+  std::vector<Checkpoint> checkpoints;
+
+  // The epoch decides between two standbys that took over at the same moment.
+  bool outranks(uint64_t other_term, EpochId other_epoch) const {
+    return term > 0 && std::tie(term, epoch) > std::tie(other_term, other_epoch);
+  }
+  bool is_newer_than(const ActivePublisher& other) const {
+    return std::tie(term, heard_time) > std::tie(other.term, other.heard_time);
+  }
+  void convert_times(Instant send_time, Instant receive_time) {
+    heard_time = to_local_time(heard_time, send_time, receive_time);
+    for (Checkpoint& checkpoint : checkpoints)
+      checkpoint.time = to_local_time(checkpoint.time, send_time, receive_time);
+  }
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(term, epoch, heard_time, checkpoints);
+  }
+};
+
+struct PublisherView {
+  bool has_standby = false;
+  std::optional<ActivePublisher> active;
+  // A lower bound for when the oldest packet was stamped that an ingest lacks and a gateway has requested.
+  std::optional<Instant> missing_time;
+
+  void convert_times(Instant send_time, Instant receive_time) {
+    if (active) active->convert_times(send_time, receive_time);
+    if (missing_time) missing_time = to_local_time(*missing_time, send_time, receive_time);
+  }
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(has_standby, active, missing_time);
+  }
+};
+
 struct PublishRequest {
+  static constexpr size_t kMaxCheckpointCount = 2;
   static constexpr uint8_t kType = kFirstPublishMessageType;
 
   std::string feed;
   EpochId epoch{};
   std::optional<EpochId> previous_epoch;  // Of the same publisher, which may still repair its packets.
   Instant send_time;
+  bool is_standby = false;  // It asks only for the ingest's view.
+  // Zero unless the publisher has taken over as a standby. Then one more than the highest that it knew.
+  uint64_t term = 0;
+  std::optional<EpochId> replaced_epoch;
+  std::vector<Checkpoint> checkpoints;  // The epoch's start, and the newest packet with content.
 
   bool has_epoch(EpochId id) const { return id == epoch || id == previous_epoch; }
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, epoch, previous_epoch, send_time);
+    visit(feed, epoch, previous_epoch, send_time, is_standby, term, replaced_epoch, checkpoints);
   }
 };
 
@@ -42,10 +120,27 @@ struct PublishReply {
   WallTime wall_time;    // The ingest's clock.
   // In an acceptance: the age of the last packet that another publisher of the feed sent to this ingest.
   std::optional<Duration> predecessor_age;
+  Instant send_time;
+  PublisherView view;  // The active publisher gets only `has_standby`.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(verdict, parameters, request_time, wall_time, predecessor_age);
+    visit(verdict, parameters, request_time, wall_time, predecessor_age, send_time, view);
+  }
+};
+
+// From an ingest to its gateways, which pass it on to the venue's other ingests.
+struct IngestReport {
+  static constexpr uint8_t kType = kFirstArchiveMessageType - 1;  // The last one of admission.
+
+  std::string ingest_name;
+  std::string feed;
+  Instant send_time;
+  PublisherView view;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(ingest_name, feed, send_time, view);
   }
 };
 

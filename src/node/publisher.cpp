@@ -7,6 +7,7 @@
 #include "node/dial_options.h"
 #include "node/publisher_session.h"
 #include "node/source_epoch.h"
+#include "node/standby_monitor.h"
 
 namespace feedrelay {
 namespace {
@@ -23,6 +24,13 @@ WallTime to_timestamp(const Epoch& epoch, Instant time) {
   return WallTime{time.time_since_epoch() + epoch.get_info().clock_offset};
 }
 
+// RTP outputs add the top 16 bits of the epoch's ID to its sequence numbers. These make them continue across `cut`.
+uint64_t align_epoch_bits(uint64_t random_bits, const EpochCut& cut, Sequence first_sequence) {
+  constexpr int kShift = 48;
+  return (((static_cast<uint64_t>(cut.epoch) >> kShift) + cut.end - first_sequence) << kShift) |
+         (random_bits >> (64 - kShift));
+}
+
 }  // namespace
 
 class Publisher::State final : public FeedProvider {
@@ -37,16 +45,15 @@ class Publisher::State final : public FeedProvider {
                environment.get_start_offset()),
         endpoint_(environment),
         scheduler_(*this, random_.draw_bits()) {
-    ReferenceClock* const clock = options_.publication != nullptr ? &publication_->clock : nullptr;
-    publication_->are_timestamps_final = clock == nullptr;
-    for (const NodeContact& ingest : options_.ingests) {
-      sessions_.push_back(std::make_unique<PublisherSession>(endpoint_, scheduler_,
-                                                             make_dial_options(ingest, 0, environment.uplinks), clock));
-    }
+    publication_->are_timestamps_final = options_.publication == nullptr;
+    if (options_.is_standby) standby_.emplace(environment.start_time, false);
+    open_sessions();
     announce_epoch(environment.start_time, std::nullopt);
   }
 
-  Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe) {
+  // The header is empty at a standby.
+  Result<std::optional<PacketHeader>> add_input(Instant now, PublisherInput input) {
+    const Bytes payload = input.payload;
     if (payload.size() > kMaxPayloadBytes) {
       return make_error("a packet of {} bytes exceeds the limit of {} bytes", payload.size(), kMaxPayloadBytes);
     }
@@ -62,13 +69,11 @@ class Publisher::State final : public FeedProvider {
     }
     input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
 
-    last_arrival_time_ = std::max(last_arrival_time_, std::min(arrival_time, now));
-    if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_))) update_epoch(now);
-    const PacketHeader header = epoch_.make_header(last_arrival_time_, is_keyframe);
-    // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
-    const MediaKey* key = get_epoch().find_key(header.timestamp);
-    if (key != nullptr && last_arrival_time_ >= live_start_time_) new_packets_.add_sealed(header, payload, *key);
-    return header;
+    input.arrival_time = input_time_ = std::max(input_time_, std::min(input.arrival_time, now));
+    input_fingerprint_ = fingerprint_.add_payload(payload);
+    if (is_paired_) history_.add_packet(now, input, input_fingerprint_);
+    if (standby_) return std::nullopt;
+    return stamp_packet(now, input, input_fingerprint_);
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
@@ -85,9 +90,12 @@ class Publisher::State final : public FeedProvider {
     Instant deadline = endpoint_.poll(now);
     if (now >= review_time_) {
       review_time_ = align_deadline(now + (is_accepted_ ? 5 : 1) * kReviewInterval, kReviewInterval);
-      review_clock(now);
-      for (const auto& session : sessions_)
-        review_time_ = std::min(review_time_, session->poll(now, feed_.get_parameters().delay));
+      if (!claim_) review_clock(now);
+      review_role(now);
+      for (const auto& session : sessions_) {
+        session->set_checkpoints({first_checkpoint_, checkpoint_});
+        review_time_ = std::min(review_time_, session->poll(now, feed_.get_parameters().delay, is_paired_));
+      }
       review_replies(now);
       if (is_accepted_) record_air_time();
       feed_.expire(now);
@@ -115,11 +123,40 @@ class Publisher::State final : public FeedProvider {
   }
 
  private:
+  // A takeover that no ingest has accepted yet. Nothing is stamped before one has.
+  struct Claim {
+    ptrdiff_t first_index = 0;  // Into `history_`.
+    Instant min_arrival_time;
+    Instant deadline;
+    const char* reason = "";
+  };
+
   Feed* open_feed(Instant /*now*/, const std::string& name) override {
     return is_accepted_ && name == feed_.get_name() ? &feed_ : nullptr;
   }
   void set_demand(Instant /*now*/, Feed& feed, const Demand& demand) override { feed.demand = demand; }
   void close_feed(Instant /*now*/, Feed& feed) override { feed.demand = {}; }
+
+  void open_sessions() {
+    ReferenceClock* const clock = options_.publication != nullptr ? &publication_->clock : nullptr;
+    for (const NodeContact& ingest : options_.ingests) {
+      sessions_.push_back(std::make_unique<PublisherSession>(
+          endpoint_, scheduler_, make_dial_options(ingest, 0, environment_.uplinks), clock));
+    }
+  }
+
+  PacketHeader stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint) {
+    last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
+    if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_))) update_epoch(now);
+    const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe);
+    // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
+    const MediaKey* key = get_epoch().find_key(header.timestamp);
+    if (key != nullptr && last_arrival_time_ >= live_start_time_) new_packets_.add_sealed(header, input.payload, *key);
+    if (input.is_content)
+      checkpoint_ = {header.epoch, header.sequence + 1, header.timestamp, last_arrival_time_, fingerprint};
+    if (options_.on_published) options_.on_published(now, header, input.payload);
+    return header;
+  }
 
   void insert_new_packets(Instant now) {
     for (const PacketRef& packet : new_packets_.finish_packets()) feed_.insert(now, *packet);
@@ -133,7 +170,101 @@ class Publisher::State final : public FeedProvider {
   void announce_epoch(Instant now, std::optional<EpochId> previous_epoch) {
     publication_->epochs.try_emplace(epoch_.get_id());
     update_epoch(now);
-    for (const auto& session : sessions_) session->set_request({options_.feed, epoch_.get_id(), previous_epoch});
+    reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
+    request_.feed = options_.feed;
+    request_.epoch = epoch_.get_id();
+    request_.previous_epoch = previous_epoch;
+    request_.is_standby = standby_ && !claim_;
+    for (const auto& session : sessions_) session->set_request(request_);
+  }
+
+  void reset_checkpoints(Instant time, uint64_t fingerprint) {
+    first_checkpoint_ =
+        checkpoint_ = {epoch_.get_id(), options_.first_sequence, epoch_.get_timestamp(time), time, fingerprint};
+  }
+
+  // No ingest pulls the feed at this moment.
+  void replace_epoch(Instant now, const std::optional<EpochCut>& cut) {
+    const uint64_t bits =
+        cut ? align_epoch_bits(random_.draw_bits(), *cut, options_.first_sequence) : random_.draw_bits();
+    feed_ = Feed(options_.feed, feed_.get_parameters());
+    epoch_ = {make_epoch_id(options_.feed, bits), options_.first_sequence, epoch_.get_clock_offset(), cut};
+    announce_epoch(now, std::nullopt);
+  }
+
+  // Any ingest can make this publisher the standby, and any one can accept its claim.
+  void review_role(Instant now) {
+    std::optional<PublishReply> standby_reply;
+    bool has_acceptance = false;
+    for (const auto& session : sessions_) {
+      const std::optional<PublishReply> reply = session->get_reply();
+      if (!reply || !session->is_reply_current()) continue;
+      is_paired_ |= reply->view.has_standby;
+      has_acceptance |= reply->verdict.decision == Decision::kAccepted;
+      if (!is_standby(reply->verdict)) continue;
+      standby_reply = reply;
+      if (standby_)
+        standby_->add_view(reply->request_time, session->get_reply_time(), reply->view, reply->parameters.delay);
+    }
+    if (standby_reply) {
+      if (!standby_ || claim_) stand_by(now);
+      feed_.set_parameters(standby_reply->parameters);
+      report_verdict(now, standby_reply->verdict);
+    } else if (claim_ && has_acceptance) {
+      take_over(now);
+    } else if (claim_ && now > claim_->deadline) {
+      // The cut would be out of date if the claim arrived later.
+      stand_by(now);
+    }
+    if (claim_) return;
+    history_.discard_before(now - feed_.get_parameters().delay * 3 / 2);
+    if (!standby_ || scheduler_.is_draining()) return;
+    if (const auto takeover = standby_->find_takeover(now, history_, feed_.get_parameters().delay))
+      claim_feed(now, *takeover);
+  }
+
+  void stand_by(Instant now) {
+    if (!standby_) standby_.emplace(now, is_accepted_);
+    claim_.reset();
+    is_paired_ = true;
+    if (std::exchange(is_accepted_, false)) {
+      spdlog::warn("another publisher has taken over feed {}; this one is now its standby", options_.feed);
+      close();
+      open_sessions();
+    }
+    replace_epoch(now, std::nullopt);
+  }
+
+  void claim_feed(Instant now, const Takeover& takeover) {
+    claim_ = {takeover.first_packet - history_.begin(), takeover.min_arrival_time,
+              now + 2 * get_standby_timeout(feed_.get_parameters().delay), takeover.reason};
+    request_.term = std::max(request_.term, standby_->get_term()) + 1;
+    request_.replaced_epoch = takeover.cut ? std::optional(takeover.cut->epoch) : std::nullopt;
+    replace_epoch(now, takeover.cut);
+    // If this publisher fails before it airs, the next one cuts the same epoch.
+    if (takeover.cut) first_checkpoint_ = checkpoint_ = takeover.checkpoint;
+  }
+
+  void take_over(Instant now) {
+    const Claim claim = *std::exchange(claim_, std::nullopt);
+    const std::optional<EpochCut>& cut = epoch_.get_cut();
+    spdlog::warn("taking over feed {} ({}) {}", options_.feed, claim.reason,
+                 cut && cut->is_seamless ? "in the same stream" : "at a keyframe");
+    standby_.reset();
+    is_accepted_ = publication_->are_timestamps_final = true;
+    const InputHistory::Iterator first = history_.begin() + claim.first_index;
+    const bool has_previous = first != history_.begin();
+    last_arrival_time_ =
+        std::max(claim.min_arrival_time, has_previous ? (first - 1)->arrival_time : first->arrival_time - 1ns);
+    reset_checkpoints(last_arrival_time_, has_previous ? (first - 1)->fingerprint : 0);
+    AirTime& air_time = publication_->epochs[epoch_.get_id()].air_time;
+    air_time.set_cut(cut);
+    air_time.add(epoch_.get_timestamp(last_arrival_time_), epoch_.get_timestamp(now));
+    for (auto entry = first; entry != history_.end(); ++entry)
+      stamp_packet(now, {entry->arrival_time, entry->payload, entry->is_keyframe, entry->is_content},
+                   entry->fingerprint);
+    insert_new_packets(now);
+    update_epoch(now);
   }
 
   // Slots are computed from timestamps, so the offset of an epoch must never change.
@@ -199,15 +330,15 @@ class Publisher::State final : public FeedProvider {
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
       const Decision decision = reply ? reply->verdict.decision : Decision::kQueued;
-      if (decision == Decision::kAccepted) acceptance = reply;
+      if (decision == Decision::kAccepted && !standby_) acceptance = reply;
       if (decision == Decision::kRefused) refusal = reply->verdict;
       is_awaiting_reply |= !reply;
       has_unrefusing_ingest |= decision != Decision::kRefused && session->is_connected();
       // A queued request waits to see whether a rival is alive.
-      if (reply && decision == Decision::kQueued && !is_accepted_) return;
+      if (reply && decision == Decision::kQueued && !is_accepted_ && !standby_) return;
     }
     // Any ingest can keep a rival out. Other refusals may come from an ingest that has yet to reload its configuration.
-    const bool is_rival = refusal && refusal->reason == "feed_in_use";
+    const bool is_rival = refusal && !standby_ && refusal->reason == "feed_in_use";
     if (refusal && (is_accepted_ ? !has_unrefusing_ingest : is_rival || !has_unrefusing_ingest)) {
       report_verdict(now, *refusal);
       if (refusal->is_final_refusal()) close();
@@ -242,6 +373,17 @@ class Publisher::State final : public FeedProvider {
   TokenBucket input_bucket_;
   PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
 
+  Instant input_time_ = kLongAgo;  // Of the last packet, stamped or not.
+  StreamFingerprint fingerprint_;
+  uint64_t input_fingerprint_ = 0;
+  Checkpoint first_checkpoint_;
+  Checkpoint checkpoint_;
+  bool is_paired_ = options_.is_standby;  // The feed has had a standby.
+  InputHistory history_;                  // Empty unless paired.
+  std::optional<StandbyMonitor> standby_;
+  std::optional<Claim> claim_;
+
+  PublishRequest request_;
   bool is_accepted_ = false;
   std::optional<Verdict> verdict_;
   Instant first_acceptance_time_ = kNever;
@@ -256,8 +398,14 @@ Publisher::Publisher(const Environment& environment, PublisherOptions options)
     : state_(std::make_unique<State>(environment, std::move(options))) {}
 Publisher::~Publisher() = default;
 
+Result<> Publisher::add_input(Instant now, const PublisherInput& input) {
+  return state_->add_input(now, input).map([](const auto&) {});
+}
 Result<PacketHeader> Publisher::publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe) {
-  return state_->publish(now, arrival_time, payload, is_keyframe);
+  const Result<std::optional<PacketHeader>> header = state_->add_input(now, {arrival_time, payload, is_keyframe});
+  if (!header) return tl::unexpected(header.error());
+  if (!*header) return make_error("a standby publishes nothing before it takes over");
+  return **header;
 }
 EpochId Publisher::get_epoch() const { return state_->get_epoch().get_id(); }
 WallTime Publisher::get_timestamp(Instant arrival_time) const {

@@ -9,6 +9,7 @@
 #include "admission/verdict.h"
 #include "connection/environment.h"
 #include "feed/publication_state.h"
+#include "node/input_history.h"
 #include "node/status.h"
 #include "routing/network_config.h"
 
@@ -22,6 +23,10 @@ struct PublisherOptions {
   std::function<void(Instant now, const Verdict& verdict)> on_verdict;
   // Shared with the Saver. If it is null, timestamps follow the host's clock, whatever the network's time.
   std::shared_ptr<PublicationState> publication;
+  // Waits beside the active publisher, with the verdict kStandbyReason. So does any publisher that a standby replaces.
+  bool is_standby = false;
+  // Called for each packet that gets a sequence number, in order.
+  std::function<void(Instant now, const PacketHeader& header, Bytes payload)> on_published;
 };
 
 // Within an epoch, timestamps advance with the monotonic clock. A step of the wall clock starts the next epoch.
@@ -30,10 +35,12 @@ class Publisher final : public Node {
   Publisher(const Environment& environment, PublisherOptions options);
   ~Publisher() override;
 
-  // Publishes `payload` with the timestamp `arrival_time`, which is not after `now`. Those of an epoch never
-  // decrease.
-  // Packets published before the feed is accepted are kept until their slots. Fails, without using a sequence number,
-  // if the payload exceeds kMaxPayloadBytes or the input exceeds a limit in publish_messages.h.
+  // Publishes `input`, or as a standby keeps it for a takeover. Its timestamp is `arrival_time`, which is not after
+  // `now`. Those of an epoch never decrease. Packets published before the feed is accepted are kept until their slots.
+  // Fails, without using a sequence number, if the payload exceeds kMaxPayloadBytes or the input exceeds a limit in
+  // publish_messages.h.
+  Result<> add_input(Instant now, const PublisherInput& input);
+  // As add_input, but fails at a standby.
   Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe);
 
   // The current one.

@@ -56,10 +56,14 @@ class PublisherGate::Session final : public ConnectionHandler {
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (link && link->receive_message(now, path_index, message)) return;
     const auto new_request = decode_message<PublishRequest>(message);
-    if (!new_request) {
+    if (!new_request || new_request->checkpoints.size() > PublishRequest::kMaxCheckpointCount) {
       ++gate_.invalid_message_count_;
       return;
     }
+    // A request that was overtaken must not undo a takeover, or repeat one that was given up.
+    if (new_request->send_time < request_time_) return;
+    request_time_ = new_request->send_time;
+    if (link && (new_request->is_standby || new_request->term != request.term)) return close();
     if (link) {
       change_epoch(now, *new_request);
     } else {
@@ -67,9 +71,15 @@ class PublisherGate::Session final : public ConnectionHandler {
     }
     PublishReply reply{.verdict = link ? Verdict{} : gate_.decide(now, *this, request),
                        .request_time = new_request->send_time,
-                       .wall_time = connection->get_environment().get_wall_time(now)};
-    if (reply.verdict.decision == Decision::kAccepted) {
+                       .wall_time = connection->get_environment().get_wall_time(now),
+                       .send_time = now};
+    if (link || is_standby(reply.verdict)) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
+      reply.view = gate_.views_.get_view(now, request.feed);
+    }
+    if (link) {
+      if (new_request->feed == request.feed) gate_.views_.record_active(now, *new_request);
+      reply.view = {.has_standby = reply.view.has_standby};
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
     }
     connection->send_message(path_index, encode_message(reply));
@@ -84,10 +94,12 @@ class PublisherGate::Session final : public ConnectionHandler {
 
   PublisherGate& gate_;
   Instant epoch_change_time_ = kLongAgo;
+  Instant request_time_ = kLongAgo;
 };
 
-PublisherGate::PublisherGate(std::string venue, std::function<void(const LinkReceiver*)> on_change)
-    : venue_(std::move(venue)), on_change_(std::move(on_change)) {}
+PublisherGate::PublisherGate(std::string venue, std::function<void(const LinkReceiver*)> on_change,
+                             PublisherViews::Host host)
+    : venue_(std::move(venue)), on_change_(std::move(on_change)), views_(std::move(host)) {}
 
 PublisherGate::~PublisherGate() = default;
 
@@ -101,6 +113,7 @@ void PublisherGate::set_config(std::shared_ptr<const NetworkConfig> config) {
     if (!is_unchanged) session->close();
   }
   config_ = std::move(config);
+  views_.set_delay(config_->delay);
 }
 
 ConnectionHandler* PublisherGate::accept(Connection& connection) {
@@ -118,6 +131,31 @@ LinkReceiver* PublisherGate::find_link(const std::string& feed) const {
   return session != nullptr ? &*session->link : nullptr;
 }
 
+// A publisher that reaches only this ingest may have been replaced at another one.
+void PublisherGate::receive_report(Instant now, const IngestReport& report) {
+  if (config_->find_feed(report.feed) == nullptr) return;
+  views_.record_peer(now, report);
+  Session* const incumbent = find_publisher(report.feed);
+  const std::optional<ActivePublisher>& active = report.view.active;
+  if (incumbent != nullptr && active && !incumbent->request.has_epoch(active->epoch) &&
+      active->outranks(incumbent->request.term, incumbent->request.epoch)) {
+    incumbent->close();
+  }
+}
+
+bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) const {
+  if (request.is_standby) return true;
+  const PublisherView view = views_.get_view(now, request.feed);
+  const std::optional<ActivePublisher>& active = view.active;
+  if (!active || request.has_epoch(active->epoch)) return false;
+  if (active->outranks(request.term, request.epoch)) return true;
+  // Only a standby can continue where a failed publisher ended, so a restarted one must not take the feed from it.
+  if (request.term == 0) return view.has_standby;
+  // The takeover was from an earlier publisher, and this one has started since.
+  return active->term == 0 && request.replaced_epoch != active->epoch &&
+         now - active->heard_time < get_standby_timeout(config_->delay);
+}
+
 Verdict PublisherGate::decide(Instant now, Session& session, const PublishRequest& request) {
   const Identity& identity = session.connection->get_peer();
   if (!matches_feed(identity.grant.publish_feeds, request.feed)) return {Decision::kRefused, "forbidden"};
@@ -127,11 +165,15 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   const Duration time_to_start = identity.grant.not_before - session.connection->get_environment().get_wall_time(now);
   if (time_to_start > 0s) return {Decision::kRefused, "grant_not_started", time_to_start};
 
+  if (must_stand_by(now, request)) {
+    views_.record_standby(now, request.feed);
+    return {Decision::kQueued, kStandbyReason};
+  }
   session.first_request_time = std::min(session.first_request_time, now);
   if (Session* incumbent = find_publisher(request.feed)) {
     const LinkReceiver& link = *incumbent->link;
-    const bool is_rival =
-        !request.has_epoch(incumbent->request.epoch) && link.get_condition() != LinkCondition::kDraining;
+    const bool is_rival = request.term == 0 && !request.has_epoch(incumbent->request.epoch) &&
+                          link.get_condition() != LinkCondition::kDraining;
     if (is_rival && now - link.get_last_heard_time() < kTakeoverTimeout) {
       const bool is_alive = link.get_last_heard_time() > session.first_request_time + kInFlightAllowance;
       return {is_alive ? Decision::kRefused : Decision::kQueued, "feed_in_use"};
@@ -139,10 +181,11 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
     incumbent->close();
   }
   spdlog::info("{} publishes {} in epoch {:016x}", identity.name, request.feed, static_cast<uint64_t>(request.epoch));
-  session.link.emplace(identity.name, 1, config_->delay, get_idle_interval(config_->delay));
+  session.link.emplace(identity.name, session.connection->get_path_count(), config_->delay,
+                       get_idle_interval(config_->delay));
   session.permit_epochs();
   const auto last = last_packets_.find(request.feed);
-  if (last != last_packets_.end() && !request.has_epoch(last->second.epoch))
+  if (request.term == 0 && last != last_packets_.end() && !request.has_epoch(last->second.epoch))
     session.predecessor_end = last->second.time;
   session.link->attach(now, session.connection);
   session.connection->extend_idle_timeout();
@@ -195,7 +238,7 @@ void PublisherGate::append_status(Instant now, NodeStatus& status) const {
 
 Instant PublisherGate::poll(Instant now) {
   std::erase_if(sessions_, [](const auto& session) { return session->connection == nullptr; });
-  Instant deadline = kNever;
+  Instant deadline = views_.poll(now);
   for (const auto& session : sessions_) {
     if (session->link) deadline = std::min(deadline, session->link->poll(now));
   }

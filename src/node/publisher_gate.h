@@ -1,4 +1,4 @@
-// The part of an ingest that admits publishers: one per feed, within its grant.
+// The part of an ingest that admits publishers: one per feed, within its grant, and any number of standbys.
 #pragma once
 
 #include <functional>
@@ -9,6 +9,7 @@
 #include "base/token_bucket.h"
 #include "link/link_receiver.h"
 #include "node/publish_messages.h"
+#include "node/publisher_views.h"
 #include "node/status.h"
 #include "routing/network_config.h"
 
@@ -17,13 +18,15 @@ namespace feedrelay {
 class PublisherGate {
  public:
   // `on_change` is called when a feed's publisher changes, with the link that is about to be destroyed, if any.
-  PublisherGate(std::string venue, std::function<void(const LinkReceiver* removed_link)> on_change);
+  PublisherGate(std::string venue, std::function<void(const LinkReceiver* removed_link)> on_change,
+                PublisherViews::Host host = {});
   ~PublisherGate();
 
   // Drops the publishers of feeds that `config` no longer has.
   void set_config(std::shared_ptr<const NetworkConfig> config);
   ConnectionHandler* accept(Connection& connection);
   LinkReceiver* find_link(const std::string& feed) const;
+  void receive_report(Instant now, const IngestReport& report);
   void append_status(Instant now, NodeStatus& status) const;
   Instant poll(Instant now);
 
@@ -43,12 +46,14 @@ class PublisherGate {
   void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;
   void receive_media(Instant now, Session& session, size_t path_index, std::span<const Packet* const> packets);
+  bool must_stand_by(Instant now, const PublishRequest& request) const;
   Verdict decide(Instant now, Session& session, const PublishRequest& request);
 
   std::string venue_;
   std::function<void(const LinkReceiver*)> on_change_;
   std::shared_ptr<const NetworkConfig> config_;
   std::vector<std::unique_ptr<Session>> sessions_;
+  PublisherViews views_;
   std::map<std::string, RateLimit> rate_limits_;    // By feed, so that reconnecting does not renew the burst.
   std::map<std::string, LastPacket> last_packets_;  // By feed.
   uint64_t invalid_message_count_ = 0;

@@ -52,6 +52,8 @@ void PublisherSession::on_message(Instant now, size_t path_index, Bytes message)
       if (reply->predecessor_age)
         predecessor_end_ = reply->request_time - std::clamp<Duration>(*reply->predecessor_age, 0s, 24h);
     }
+    reply->view.convert_times(reply->send_time, now);
+    reply_time_ = now;
     reply_ = std::move(reply);
   } else {
     sender_->receive_message(now, path_index, message);
@@ -63,7 +65,7 @@ void PublisherSession::on_closed(Instant /*now*/, CloseReason /*reason*/) {
   reply_.reset();
 }
 
-Instant PublisherSession::poll(Instant now, Duration delay) {
+Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
   const bool is_accepted = reply_ && reply_->verdict.decision == Decision::kAccepted;
   const bool is_refused = reply_ && reply_->verdict.decision == Decision::kRefused;
   failure_time_ = last_heard_time_ + 2 * (is_accepted ? get_keepalive_interval(delay) : kRefusedRequestInterval);
@@ -73,12 +75,14 @@ Instant PublisherSession::poll(Instant now, Duration delay) {
   if (!is_accepted && !is_refused && now - last_heard_time_ > kQueuedReplyTimeout) reply_.reset();
   if (now >= next_request_time_) {
     change_time_ = std::min(change_time_, now);
-    const bool is_confirmed = is_accepted && reply_->request_time >= change_time_;
+    const bool is_confirmed = is_accepted && is_reply_current();
     request_.send_time = now;
     dialer_.get_connection()->send_on_all_paths(encode_message(request_));
     next_request_time_ = now + (is_refused     ? kRefusedRequestInterval
                                 : is_confirmed ? kAcceptedRequestInterval
                                                : kRequestInterval);
+    if (is_paired && !is_refused)
+      next_request_time_ = std::min(next_request_time_, now + get_standby_timeout(delay) / 8);
   }
   return std::min(deadline, next_request_time_);
 }
@@ -86,6 +90,8 @@ Instant PublisherSession::poll(Instant now, Duration delay) {
 LinkStatus PublisherSession::get_status(Instant now) const {
   LinkStatus status = sender_ ? sender_->get_status() : LinkStatus{.peer = dialer_.get_options().peer_name};
   status.is_healthy = status.is_healthy && now < failure_time_;
+  // A path that has never worked is listed as down.
+  if (sender_) status.paths.resize(dialer_.get_options().routes.size());
   return status;
 }
 

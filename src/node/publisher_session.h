@@ -18,16 +18,21 @@ class PublisherSession final : public ConnectionHandler {
 
   // Precedes the first poll.
   void set_request(PublishRequest request);
+  void set_checkpoints(std::vector<Checkpoint> checkpoints) { request_.checkpoints = std::move(checkpoints); }
 
   // The ingest's latest answer. A certificate that it rejects counts as a final refusal.
   std::optional<PublishReply> get_reply() const;
+  // Whether the reply answers the request that was set last.
+  bool is_reply_current() const { return reply_ && reply_->request_time >= change_time_; }
+  Instant get_reply_time() const { return reply_time_; }
   // While the reply is an acceptance: the send time of the first request that was accepted on this connection.
   Instant get_acceptance_time() const { return acceptance_time_; }
   // The local time of the last packet that another publisher sent to this ingest before the acceptance, or kLongAgo.
   Instant get_predecessor_end() const { return predecessor_end_; }
   bool is_connected() const { return sender_.has_value(); }
   LinkStatus get_status(Instant now) const;
-  Instant poll(Instant now, Duration delay);
+  // `is_paired`: the feed has a standby, which needs frequent requests from both publishers.
+  Instant poll(Instant now, Duration delay, bool is_paired);
   void close() { dialer_.close(); }
 
  private:
@@ -42,6 +47,7 @@ class PublisherSession final : public ConnectionHandler {
   Instant predecessor_end_ = kLongAgo;
   Instant acceptance_time_ = kNever;
   std::optional<PublishReply> reply_;
+  Instant reply_time_;
   Instant next_request_time_;
   Instant failure_time_ = kLongAgo;
   Instant last_heard_time_ = kLongAgo;

@@ -20,8 +20,13 @@ RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const
       router_(environment, worker.get_endpoint(), *this,
               [&worker](const std::string& name) { return worker.find_node_link(name); }) {
   if (role_ == Role::kIngest) {
-    gate_.emplace(config->find_node(environment.credentials.get_identity().name)->venue,
-                  [this](const LinkReceiver* removed_link) { feeds_.forget_link(removed_link); });
+    gate_.emplace(
+        config->find_node(environment.credentials.get_identity().name)->venue,
+        [this](const LinkReceiver* removed_link) { feeds_.forget_link(removed_link); },
+        PublisherViews::Host{environment.credentials.get_identity().name,
+                             std::bind_front(&FeedTable::find_feed, &feeds_), [this](Bytes message) {
+                               for (const auto& [name, peer] : node_peers_) peers_.send_on_best_path(peer, message);
+                             }});
   }
   if (role_ == Role::kGateway) feeds_.set_own_key(make_node_key(environment.credentials.get_identity().name));
   if (role_ == Role::kGateway) admission_ = create_directory(environment, config, *this);
@@ -29,6 +34,7 @@ RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const
 }
 
 void RelayCore::set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config) {
+  config_ = config;
   feeds_.set_config(config);
   router_.set_config(config, [&](Upstream& upstream) {
     on_connection_changed(now, upstream, nullptr);
@@ -106,10 +112,27 @@ void RelayCore::dispatch_message(Instant now, std::optional<PeerId> peer, const 
   const uint8_t type = message.front();
   if (type >= kFirstTelemetryMessageType && node_name != nullptr) {
     if (telemetry_handler_) telemetry_handler_(now, *node_name, message);
+  } else if (type == IngestReport::kType && node_name != nullptr) {
+    route_ingest_report(now, *node_name, message);
   } else if (type >= kFirstAdmissionMessageType && type < kFirstArchiveMessageType && admission_ && peer) {
     admission_->receive_message(now, *peer, message);
   } else {
     ++invalid_message_count_;
+  }
+}
+
+void RelayCore::route_ingest_report(Instant now, const std::string& sender, Bytes message) {
+  const std::optional<IngestReport> report = decode_message<IngestReport>(message);
+  const NodeConfig* const ingest = report ? config_->find_node(report->ingest_name) : nullptr;
+  if (ingest == nullptr || ingest->role != Role::kIngest || (!gate_ && sender != ingest->name)) {
+    ++invalid_message_count_;
+  } else if (gate_) {
+    gate_->receive_report(now, *report);
+  } else {
+    for (const NodeConfig& node : config_->nodes) {
+      if (node.role != Role::kIngest || node.venue != ingest->venue || &node == ingest) continue;
+      if (Upstream* upstream = router_.find_upstream(node.name)) upstream->get_link().send_message(message);
+    }
   }
 }
 

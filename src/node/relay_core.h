@@ -51,9 +51,11 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   WorkerLoad get_load() const override { return peers_.get_load(); }
 
   void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
+  void route_ingest_report(Instant now, const std::string& sender, Bytes message);
   void review(Instant now);
 
   Role role_;
+  std::shared_ptr<const NetworkConfig> config_;
   FeedTable& feeds_;
   DownstreamPeers& peers_;
   UpstreamRouter router_;

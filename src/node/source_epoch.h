@@ -9,13 +9,15 @@ namespace feedrelay {
 class SourceEpoch {
  public:
   // Timestamps are the monotonic clock plus `clock_offset`.
-  SourceEpoch(EpochId id, Sequence first_sequence, Duration clock_offset)
+  SourceEpoch(EpochId id, Sequence first_sequence, Duration clock_offset, const std::optional<EpochCut>& cut = {})
       : info_{.id = id,
               .first_sequence = first_sequence,
               .published_end = first_sequence,
-              .clock_offset = clock_offset} {}
+              .clock_offset = clock_offset,
+              .cut = cut} {}
 
   EpochId get_id() const { return info_.id; }
+  const std::optional<EpochCut>& get_cut() const { return info_.cut; }
   Duration get_clock_offset() const { return info_.clock_offset; }
   WallTime get_timestamp(Instant time) const { return WallTime{time.time_since_epoch() + info_.clock_offset}; }
   // kLongAgo without packets.

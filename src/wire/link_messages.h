@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/epoch_cut.h"
 #include "base/host_clock.h"
 #include "base/ids.h"
 #include "base/random.h"
@@ -64,10 +65,11 @@ struct EpochInfo {
   Duration clock_round_trip{};  // The sum of the round trips over which the offset was measured.
   std::vector<KeyGeneration> keys;
   Duration clock_error = kUnsynchronizedClockError;  // How far the publisher's clock may be from true time.
+  std::optional<EpochCut> cut;                       // If its publisher has taken over as a standby.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys, clock_error);
+    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys, clock_error, cut);
   }
 };
 

@@ -8,6 +8,9 @@ import subprocess
 import threading
 import time
 
+from host_stalls import skip_if_host_stalled_at
+
+DELAY_S = 2.5
 FRAME_RATE = 50
 DATAGRAM_BYTES = 1316
 TS_PACKET_BYTES = 188
@@ -65,6 +68,16 @@ def find_run(items, source_items):
     raise AssertionError(f"the {len(items)} received items are not a contiguous part of the source's")
 
 
+def assert_on_time(send_times, release_times):
+    late_release_times = []
+    for (earliest_time, latest_time), (release_time, _) in zip(send_times, release_times):
+        assert release_time - DELAY_S >= earliest_time - 0.02
+        if release_time - DELAY_S > latest_time + 0.02:
+            late_release_times.append(release_time)
+    skip_if_host_stalled_at(late_release_times)
+    assert late_release_times == []
+
+
 def find_free_port():
     """Returns a UDP port that is free on every IPv4 address, and that this process has not returned before."""
     while True:
@@ -95,14 +108,14 @@ class BackgroundTask:
 class UdpRecorder(BackgroundTask):
     """Records datagrams with the kernel's receive times, or, if it forwards them, with the times of that."""
 
-    def __init__(self, forward_port=None):
+    def __init__(self, *forward_ports):
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8 << 20)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.socket.settimeout(0.1)
         self.socket.bind(("127.0.0.1", 0))
         self.port = self.socket.getsockname()[1]
-        self.forward_port = forward_port
+        self.forward_ports = forward_ports
         self.datagrams = []
         self.times = []  # The earliest and latest time that each can have passed.
 
@@ -113,9 +126,10 @@ class UdpRecorder(BackgroundTask):
             return
         seconds, nanoseconds = struct.unpack("ll", timestamp)
         earliest_time = latest_time = seconds + nanoseconds / 1e9
-        if self.forward_port:
+        if self.forward_ports:
             earliest_time = time.time()
-            self.socket.sendto(datagram, ("127.0.0.1", self.forward_port))
+            for port in self.forward_ports:
+                self.socket.sendto(datagram, ("127.0.0.1", port))
             latest_time = time.time()
         self.times.append((earliest_time, latest_time))
         self.datagrams.append(datagram)

@@ -5,15 +5,17 @@ import subprocess
 import time
 
 import pytest
-from host_stalls import assert_no_gap, skip_if_host_stalled_at
+from host_stalls import assert_no_gap
 from local_network import BIN_DIRECTORY, FEEDRELAY, read_events, wait_until
 from media_tools import (
+    DELAY_S,
     FFMPEG,
     FRAME_RATE,
     NULL_PACKET,
     TS_PACKET_BYTES,
     UdpPlayer,
     UdpRecorder,
+    assert_on_time,
     decode_frames,
     encode_clip,
     find_free_port,
@@ -25,7 +27,6 @@ from media_tools import (
     split_bytes,
 )
 
-DELAY_S = 2.5
 CLIP_DURATION_S = 4
 # Each path is cut once in every period, so a stream that lasts this long meets a cut of each.
 CUT_PERIOD_S = 6
@@ -105,16 +106,6 @@ def run_clients(lab, tmp_path):
 
     yield run
     print((tmp_path / "clients.log").read_text()[-5000:])
-
-
-def assert_on_time(send_times, release_times):
-    late_release_times = []
-    for (earliest_time, latest_time), (release_time, _) in zip(send_times, release_times):
-        assert release_time - DELAY_S >= earliest_time - 0.02
-        if release_time - DELAY_S > latest_time + 0.02:
-            late_release_times.append(release_time)
-    skip_if_host_stalled_at(late_release_times)
-    assert late_release_times == []
 
 
 @pytest.mark.parametrize("datagram_bytes", [1316, 1472], ids=["aligned", "ffmpeg_default"])

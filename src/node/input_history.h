@@ -1,0 +1,58 @@
+// A publisher's recent input, from which it takes over the feed, and the fingerprints by which two publishers recognize
+// the same position in one stream.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace feedrelay {
+
+struct PublisherInput {
+  Instant arrival_time;
+  Bytes payload;
+  bool is_keyframe = false;
+  bool is_content = true;  // False while the encoder sends only stuffing or damaged packets.
+};
+
+// Covers the last runs of identical payloads and their lengths, so that null packets have distinct fingerprints too.
+class StreamFingerprint {
+ public:
+  // Returns the fingerprint of the position after `payload`.
+  uint64_t add_payload(Bytes payload);
+
+ private:
+  std::array<uint64_t, 4> run_hashes_{};  // The newest first.
+  uint64_t payload_hash_ = 0;
+};
+
+class InputHistory {
+ public:
+  struct Entry {
+    Instant add_time;
+    Instant arrival_time;
+    Buffer payload;
+    bool is_keyframe = false;
+    bool is_content = false;
+    uint64_t fingerprint = 0;
+  };
+  using Iterator = std::deque<Entry>::const_iterator;
+
+  void add_packet(Instant now, const PublisherInput& input, uint64_t fingerprint);
+  void discard_before(Instant arrival_time);
+
+  Iterator begin() const { return entries_.begin(); }
+  Iterator end() const { return entries_.end(); }
+  // The first entry that arrived after `time`.
+  Iterator find_after(Instant time) const;
+  // The position after the entry that has `fingerprint`. Of several, the one that arrived nearest to `time`.
+  std::optional<Iterator> find_position(uint64_t fingerprint, Instant time) const;
+
+ private:
+  std::deque<Entry> entries_;
+};
+
+}  // namespace feedrelay

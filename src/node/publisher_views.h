@@ -1,0 +1,56 @@
+// What an ingest knows of the active publishers of its venue, at first hand and from the venue's other ingests.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "feed/feed.h"
+#include "node/publish_messages.h"
+
+namespace feedrelay {
+
+// Ingests exchange views through the gateways, and only of feeds that have a standby. A publisher that reaches any one
+// ingest therefore hears of a rival at another, unless no gateway reaches both.
+class PublisherViews {
+ public:
+  struct Host {
+    std::string ingest_name;
+    std::function<const Feed*(const std::string& name)> find_feed;  // Null if it was never requested.
+    std::function<void(Bytes message)> send_to_gateways;
+  };
+
+  explicit PublisherViews(Host host) : host_(std::move(host)) {}
+
+  void set_delay(Duration delay) { delay_ = delay; }
+  // `request` is accepted at this ingest.
+  void record_active(Instant now, const PublishRequest& request);
+  void record_standby(Instant now, const std::string& feed);
+  void record_peer(Instant now, const IngestReport& report);
+
+  // All views of `feed` merged, with the highest-ranking publisher as the active one.
+  PublisherView get_view(Instant now, const std::string& feed) const;
+  Instant poll(Instant now);
+
+ private:
+  struct PeerView {
+    Instant send_time;  // By the peer's clock.
+    Instant receive_time = kLongAgo;
+    PublisherView view;
+  };
+  struct FeedViews {
+    std::optional<ActivePublisher> active;
+    Instant standby_time = kLongAgo;
+    std::map<std::string, PeerView> peers;  // By ingest.
+  };
+
+  PublisherView get_own_view(Instant now, const std::string& feed, const FeedViews& views) const;
+
+  Host host_;
+  Duration delay_{};
+  std::map<std::string, FeedViews> feeds_;
+  Instant report_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay
