@@ -1,5 +1,6 @@
 """Publishers that are refused, replaced or not accepted, and hosts whose wall clock is wrong."""
 
+import fcntl
 import os
 import signal
 import socket
@@ -154,6 +155,34 @@ def test_a_publisher_with_a_wrong_clock_records_the_networks_time(network, venue
     assert venue.replay_numbers("--from", start_time, "--to", "now") == list(range(200))
     assert venue.replay_numbers("--to", outage_end_time + 0.1) == list(range(100))
     assert "clock_wrong" in [event["name"] for event in venue.read_events("first", "alarm")]
+
+
+def test_the_next_publisher_corrects_a_spool_that_never_learned_the_time(network, venue, tmp_path):
+    start_time = time.time()
+    with WallClock(tmp_path / "clock", -40 * DAY_S):
+        venue.start_publisher("first", expected_event="queued")
+    venue.send_packets(100, "first")
+    wait_until(lambda: venue.read_events("first", "alarm"), "saving lags")
+    network.stop_process("first", signal.SIGKILL)
+    network.start_nodes()
+    venue.start_publisher("second")
+    venue.wait_until_saved("second", 100)
+    assert venue.replay_numbers("--from", start_time) == list(range(100))
+
+
+def test_a_publisher_with_a_hung_spool_raises_an_alarm_and_obeys_a_signal(network, venue):
+    venue.start_publisher("first", expected_event="queued")
+    venue.send_packets(10, "first")
+    segment_path = wait_until(lambda: list(venue.directory.glob("spool/**/*.log")), "the spool has a segment")[0]
+    network.stop_process("first", signal.SIGKILL)
+    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with open(segment_path, "r+b") as segment:
+        fcntl.fcntl(segment, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Blocks every other open for 45 s.
+        venue.start_publisher("second", expected_event="alarm")
+        assert venue.read_events("second", "alarm")[0]["name"] == "spool_stalled"
+        network.processes["second"].terminate()
+        assert network.processes["second"].wait(timeout=25) == 0
+    signal.signal(signal.SIGIO, previous_handler)
 
 
 @pytest.mark.parametrize("offset_s", [-4, 2])
