@@ -14,6 +14,9 @@ arrival, never at release, which depends on the latency. The options below were 
 | Drop others until the first has been silent for 500 ms | Every restart with a new port or SSRC loses up to 500 ms |
 | Queue others; discard the queue when the first sends, and release it with its timestamps when it does not | Chosen. Lossless, and costs up to 500 ms of repair time once |
 
+Two adjacent wrong RTP numbers confirm each other, and the real stream then looked like stragglers for 500 ms: 249 of 1,000 packets
+were lost. Stragglers therefore wait too, and are followed if nothing else arrives.
+
 RTP's sequence numbers follow the same idea with the reorder timeout: packets that do not continue the sequence wait as a
 possible next run. RFC 3550's probation would drop the first of them. A hash of each released packet tells a late run of
 duplicates from a restart.

@@ -57,8 +57,9 @@ void RtpReorderBuffer::add_packet(Instant arrival_time, const RtpPacket& packet,
     expire_holes(kNever, output);
     source_id_ = packet.source_id;
     next_sequence_ = packet.sequence;
-  } else if (is_repeated(entry)) {
-    return;
+  } else if (const HistoryEntry* const previous = find_recent_history(entry)) {
+    if (previous->fingerprint == entry.fingerprint) return;
+    entry.is_straggler = !previous->fingerprint;
   }
   const int64_t distance = get_distance(entry.sequence);
   // A sender that has restarted a little lower soon reaches the expected number.
@@ -75,7 +76,8 @@ void RtpReorderBuffer::expire_holes(Instant now, InputPackets& output) {
            (waiting_packets_.begin()->first == next_sequence_ || get_hole_deadline() <= now))
       release_first_packet(output);
     if (next_run_.empty() || get_run_deadline(next_run_.front(), next_run_.size()) > now) return;
-    start_next_run(output);
+    // A lone straggler before a pause is no stream.
+    next_run_.size() == 1 && next_run_.front().is_straggler ? discard_next_run() : start_next_run(output);
   }
 }
 
@@ -90,11 +92,11 @@ int64_t RtpReorderBuffer::get_distance(uint16_t sequence) const {
   return static_cast<int16_t>(sequence - static_cast<uint16_t>(next_sequence_));
 }
 
-// A duplicate of a packet that was released, or a straggler whose hole was skipped.
-bool RtpReorderBuffer::is_repeated(const Entry& entry) const {
+// Null unless the entry's sequence number was recently released or skipped.
+const RtpReorderBuffer::HistoryEntry* RtpReorderBuffer::find_recent_history(const Entry& entry) const {
   const HistoryEntry& previous = history_[entry.sequence];
-  return get_distance(entry.sequence) < 0 && previous.time + kHistoryTime > entry.packet.arrival_time &&
-         previous.fingerprint.value_or(entry.fingerprint) == entry.fingerprint;
+  const bool is_recent = get_distance(entry.sequence) < 0 && previous.time + kHistoryTime > entry.packet.arrival_time;
+  return is_recent ? &previous : nullptr;
 }
 
 void RtpReorderBuffer::add_to_current_run(Entry entry, InputPackets& output) {
@@ -128,12 +130,13 @@ void RtpReorderBuffer::start_next_run(InputPackets& output) {
 }
 
 void RtpReorderBuffer::discard_next_run() {
-  stray_count_ += next_run_.size();
+  stray_count_ += static_cast<uint64_t>(std::ranges::count(next_run_, false, &Entry::is_straggler));
   next_run_.clear();
 }
 
 Instant RtpReorderBuffer::get_run_deadline(const Entry& first, size_t packet_count) const {
-  return first.packet.arrival_time + (packet_count > 1 ? timeout_ : std::max(timeout_, kConfirmationTimeout));
+  const bool is_confirmed = packet_count > 1 && !first.is_straggler;
+  return first.packet.arrival_time + (is_confirmed ? timeout_ : std::max(timeout_, kConfirmationTimeout));
 }
 
 Instant RtpReorderBuffer::get_hole_deadline() const {

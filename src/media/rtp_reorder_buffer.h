@@ -28,7 +28,8 @@ bool is_rtcp_packet(Bytes datagram);
 
 // Takes the packets of one sender at a time. No single packet moves the expected sequence number while the stream goes
 // on without it: a hole is skipped, and a restart is followed, only once a second packet confirms it or the sender
-// pauses. The packets wait meanwhile, so a restart loses none.
+// pauses. The packets wait meanwhile, so a restart loses none. Stragglers wait in the same way: if only they follow,
+// the hole was skipped for wrong numbers, and the stream returns to it.
 class RtpReorderBuffer {
  public:
   // Packets behind a hole wait `timeout` for it.
@@ -48,6 +49,7 @@ class RtpReorderBuffer {
     uint16_t sequence = 0;
     size_t fingerprint = 0;
     InputPacket packet;
+    bool is_straggler = false;  // Its sequence number was recently skipped as lost.
   };
   struct HistoryEntry {
     Instant time = kLongAgo;
@@ -55,7 +57,7 @@ class RtpReorderBuffer {
   };
 
   int64_t get_distance(uint16_t sequence) const;
-  bool is_repeated(const Entry& entry) const;
+  const HistoryEntry* find_recent_history(const Entry& entry) const;
   void add_to_current_run(Entry entry, InputPackets& output);
   void add_to_next_run(Entry entry);
   void start_next_run(InputPackets& output);

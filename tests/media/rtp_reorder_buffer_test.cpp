@@ -97,6 +97,34 @@ TEST(RtpReorderBuffer, DropsOnlyThePacketWithAStraySequenceNumber) {
   }
 }
 
+TEST(RtpReorderBuffer, LosesNothingOfTheStreamAfterARunOfStraySequenceNumbers) {
+  for (const Duration interval : {1ms, 40ms}) {
+    for (const int step : {-1000, 50, 1000, 20'000}) {
+      for (const int stray_count : {2, 10}) {
+        std::vector<int> sequences = create_range(20'000, 1500);
+        const std::vector<int> strays = create_range(sequences[200] + step, stray_count);
+        sequences.insert(sequences.begin() + 200, strays.begin(), strays.end());
+        const auto remove_strays = [&](std::vector<int> indexes) {
+          std::erase_if(indexes, [&](int index) { return index >= 200 && index < 200 + stray_count; });
+          return indexes;
+        };
+        EXPECT_EQ(remove_strays(reorder_sequences(sequences, interval)),
+                  remove_strays(create_range(0, sequences.size())))
+            << stray_count << " at " << step << ", every " << interval / 1ms << " ms";
+      }
+    }
+  }
+}
+
+TEST_F(RtpReorderBufferTest, DropsARunOfStragglersBetweenTwoFramesAndALoneOneAtTheEnd) {
+  add_packets(0ms, {10, 15, 16});
+  add_packets(35ms, {11, 12, 13});
+  add_packets(200ms, {17, 14});
+  buffer_.expire_holes(kNever, output_);
+  EXPECT_THAT(get_sequences(), ElementsAre(10, 15, 16, 17));
+  EXPECT_EQ(buffer_.take_stray_count(), 0);
+}
+
 TEST_F(RtpReorderBufferTest, DoesNotMistakeARunOfDuplicatesForARestart) {
   add_packets(0ms, {1, 2, 3, 4});
   add_packets(100ms, {1, 2, 3, 4});
