@@ -14,6 +14,8 @@ constexpr double kBatchBytes = kPacketsPerSend * kFullPacketBytes;
 // a peer can obtain with loss reports.
 constexpr double kGuaranteeFactor = 1.1;
 constexpr double kCapFactor = 2.5;
+constexpr double kRescueFactor = 0.05;
+constexpr Duration kRescueBurst = 500ms;
 // Above the feed's own pacing, so that a stream that keeps up is not paced twice.
 constexpr double kPacingHeadroom = 1.1;
 constexpr Duration kLongestBatch = 90ms;
@@ -47,6 +49,8 @@ LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection
       redundancy_(paths_, load_, scheduler.get_policy(),
                   [this](Instant time, uint8_t path_index, std::span<const Packet* const> packets) {
                     scheduler_.get_counters().redundant_packets += packets.size();
+                    if (scheduler_.get_policy().bonding != BondingMode::kBroadcast)
+                      rescue_bucket_.consume(static_cast<double>(sum_wire_sizes(packets)));
                     send_packets(time, path_index, packets, false);
                   }),
       last_report_time_(now),
@@ -268,6 +272,9 @@ bool LinkSender::may_protect(const SendStream& stream, const Batch& batch, uint8
 }
 
 void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) {
+  // With a long delay, only a lag calls for copies and parity. They must not prolong one that lasts.
+  rescue_bucket_.refill(now, load_.demand * kRescueFactor, load_.demand.get_bytes(kRescueBurst));
+  const bool may_rescue = rescue_bucket_.get_balance() > 0 && !scheduler_.is_late();
   const auto packets = batch.get_packets();
   for (const bool is_repair : {true, false}) {
     const auto part = is_repair ? packets.first(batch.repair_count) : packets.subspan(batch.repair_count);
@@ -276,11 +283,13 @@ void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batc
       return left->get_header().sequence < right->get_header().sequence;
     };
     const Packet* oldest = is_repair ? *std::min_element(part.begin(), part.end(), is_older) : part.front();
-    redundancy_.protect_packets(now, {.packets = part,
-                                      .path_index = path_index,
-                                      .is_repair = is_repair,
-                                      .time_left = get_planned_time_left(stream, batch.epoch->get_slot(*oldest) - now),
-                                      .is_behind = pacing_bucket_.get_balance() < 0});
+    const Duration margin = batch.epoch->get_slot(*oldest) - now;
+    redundancy_.protect_packets(
+        now, {.packets = part,
+              .path_index = path_index,
+              .is_repair = is_repair,
+              .time_left = may_rescue ? margin - stream.get_demand().reserve : get_planned_time_left(stream, margin),
+              .is_behind = pacing_bucket_.get_balance() < 0});
   }
 }
 

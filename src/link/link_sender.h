@@ -100,6 +100,7 @@ class LinkSender {
   TokenBucket pacing_bucket_;
   TokenBucket guarantee_bucket_;
   TokenBucket cap_bucket_;
+  TokenBucket rescue_bucket_;
 
   Duration idle_interval_ = 1s;
   Instant last_report_time_;

@@ -18,13 +18,6 @@ namespace feedrelay {
 // Larger rates saturate, because converting a double of 2^64 or more to an integer is undefined.
 inline constexpr double kMaxEncodedRate = 0x1p63;
 
-// True if a message ends before `visit` has reached its appended fields, as that of an earlier version does.
-template <class Visitor>
-bool has_ended(const Visitor& visit) {
-  if constexpr (requires { visit.get_remaining(); }) return visit.get_remaining().empty();
-  return false;
-}
-
 class MessageWriter {
  public:
   explicit MessageWriter(Buffer& output) : output_(output) {}
