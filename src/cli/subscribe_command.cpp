@@ -44,6 +44,7 @@ void write_subscription_status(const SubscriptionSample& sample, StatusReport& r
                       counters.late_packets);
   section.add_counter("unread_packets", "Packets that no receiver was connected for.", counters.unread_packets);
   section.add_counter("signal_losses", "Times that the signal was lost.", counters.signal_loss_count);
+  section.add_counter("source_silences", "Times that the feed's encoder fell silent.", counters.source_silence_count);
   if (sample.verdict.decision != Decision::kAccepted) {
     report.add_problem(fmt::format("the subscription is not accepted: {}", sample.verdict.reason));
   }
@@ -99,6 +100,7 @@ class SubscribeSession final : public SubscriberListener {
   void on_late_packet(Duration lateness) override { delivery_.on_late_packet(lateness); }
   void on_epoch_changed(Instant now, EpochId epoch) override { delivery_.on_epoch_changed(now, epoch); }
   void on_signal_changed(Instant now, bool has_signal) override { delivery_.on_signal_changed(now, has_signal); }
+  void on_source_changed(Instant now, bool is_silent) override { delivery_.on_source_changed(now, is_silent); }
   void on_suspended(Instant now, const std::string& reason) override {
     suspension_reason_ = reason;
     delivery_.report_suspension(now, reason);

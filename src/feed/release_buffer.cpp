@@ -18,6 +18,8 @@ constexpr Duration kCheckpointInterval = 200ms;
 constexpr Duration kSignalTimeout = 400ms;
 // Well below kMaxLateness, so that a shrinking delay makes no packet late.
 constexpr Duration kMaxDelayStep = 8ms;
+// Longer than any pause between the frames of a running encoder.
+constexpr Duration kSourceTimeout = 500ms;
 constexpr size_t kMaxRunPackets = 256;
 
 }  // namespace
@@ -35,7 +37,7 @@ Instant ReleaseBuffer::poll(Instant now) {
     epoch = find_current();
   }
   if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
-  deadline_ = std::min(deadline, update_signal(now, epoch));
+  deadline_ = std::min({deadline, update_signal(now, epoch), detect_silent_source(now, epoch)});
   return deadline_;
 }
 
@@ -113,6 +115,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     }
     report_gap(now, sequence);
     set_signal(now, true);
+    record_source_packet(now);
 
     const WallTime key_end{kKeyPeriod * static_cast<int64_t>(get_key_generation(first.get_header().timestamp) + 1)};
     const WallTime last_due = std::min(epoch.get_timestamp(now + lookahead_), key_end - 1ns);
@@ -175,8 +178,35 @@ Instant ReleaseBuffer::update_signal(Instant now, const Epoch* epoch) {
   return has_signal_ ? timeout : kNever;
 }
 
+// The encoder is blamed only on proof: the publisher ran at this slot, and its next packet, if any, has a later one.
+Instant ReleaseBuffer::detect_silent_source(Instant now, const Epoch* epoch) {
+  Duration timeout = kSourceTimeout;
+  if (!current_) {
+    epoch = feed_.find_newest_epoch();
+    if (epoch == nullptr) return kNever;
+    const Sequence end = epoch->get_info().published_end;
+    if (std::exchange(published_end_, end) != end || source_packet_time_ == kNever) record_source_packet(now);
+    // Until then, the slot of a published packet may be ahead.
+    timeout += feed_.get_parameters().delay;
+  }
+  if (is_source_silent_ || epoch == nullptr) return kNever;
+  if (now < source_packet_time_ + timeout) return source_packet_time_ + timeout;
+  const Sequence next = current_ ? current_->next : published_end_;
+  const Packet* next_packet = epoch->get_ring().find(next);
+  is_source_silent_ = next_packet != nullptr ? epoch->get_slot(*next_packet) > now + lookahead_
+                                             : epoch->get_info().published_end <= next && epoch->get_last_slot() > now;
+  if (is_source_silent_) listener_.on_source_changed(now, true);
+  return kNever;
+}
+
+void ReleaseBuffer::record_source_packet(Instant now) {
+  source_packet_time_ = now;
+  if (std::exchange(is_source_silent_, false)) listener_.on_source_changed(now, false);
+}
+
 void ReleaseBuffer::report_gap(Instant now, Sequence end) {
   if (end <= current_->next) return;
+  record_source_packet(now);
   listener_.on_gap(now, current_->epoch, {current_->next, end});
   current_->next = end;
   is_in_gap_ = true;

@@ -39,6 +39,8 @@ class ReleaseBuffer {
   Instant release_due_packets(Instant now, const Epoch& epoch);
   Instant report_lost_tail(Instant now, const Epoch& epoch);
   Instant update_signal(Instant now, const Epoch* epoch);
+  Instant detect_silent_source(Instant now, const Epoch* epoch);
+  void record_source_packet(Instant now);
   void report_gap(Instant now, Sequence end);
   void set_signal(Instant now, bool has_signal);
 
@@ -55,6 +57,9 @@ class ReleaseBuffer {
   Instant deadline_ = kNever;  // What poll last returned.
   Instant first_timely_slot_ = kLongAgo;
   Instant gap_time_ = kLongAgo;
+  // When a packet was last released or reported. Before the start: when the publisher was last seen to publish one.
+  Instant source_packet_time_ = kNever;
+  bool is_source_silent_ = false;
   bool is_in_gap_ = false;
   bool has_signal_ = true;
 };

@@ -23,6 +23,8 @@ class ReleaseListener {
   // Not called for the first epoch of a subscription.
   virtual void on_epoch_changed(Instant now, EpochId epoch) = 0;
   virtual void on_signal_changed(Instant now, bool has_signal) = 0;
+  // The publisher runs, but has had no packet from its encoder for the recent slots; or it has one again.
+  virtual void on_source_changed(Instant /*now*/, bool /*is_silent*/) {}
 };
 
 }  // namespace feedrelay

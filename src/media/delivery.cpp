@@ -70,6 +70,13 @@ void Delivery::on_signal_changed(Instant /*now*/, bool has_signal) {
   events_.write_event(has_signal ? "signal_restored" : "signal_lost");
 }
 
+void Delivery::on_source_changed(Instant /*now*/, bool is_silent) {
+  counters_.source_silence_count += is_silent ? 1 : 0;
+  spdlog::log(is_silent ? spdlog::level::warn : spdlog::level::info, "the feed's encoder {}",
+              is_silent ? "is silent; the network and the publisher work" : "sends again");
+  events_.write_event(is_silent ? "source_silent" : "source_restored");
+}
+
 void Delivery::report_suspension(Instant now, const std::string& reason) {
   flush_queue(now);
   spdlog::warn("the subscription is suspended: {}", reason);

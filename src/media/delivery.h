@@ -22,6 +22,7 @@ struct DeliveryCounters {
   uint64_t unread_packets = 0;   // No receiver was connected, or it was waiting for its first keyframe.
   uint64_t dropped_packets = 0;  // Released, and then given up for one of the output's receivers.
   uint64_t signal_loss_count = 0;
+  uint64_t source_silence_count = 0;
 };
 
 // A packet that the output does not take on time is never written later: it is reported as a gap.
@@ -35,6 +36,7 @@ class Delivery final : public ReleaseListener {
   void on_late_packet(Duration lateness) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
+  void on_source_changed(Instant now, bool is_silent) override;
   // The edge has suspended the subscription, and has resumed it.
   void report_suspension(Instant now, const std::string& reason);
   void report_resumption();

@@ -40,6 +40,7 @@ class Suspension final : public ReleaseListener {
   void on_late_packet(Duration lateness) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
+  void on_source_changed(Instant now, bool is_silent) override { listener_.on_source_changed(now, is_silent); }
 
  private:
   struct Gap {

@@ -43,6 +43,16 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
   void on_late_packet(Duration lateness) override { latenesses.push_back(lateness); }
   void on_epoch_changed(Instant time, EpochId /*epoch*/) override { record(time, "epoch"); }
   void on_signal_changed(Instant time, bool has_signal) override { record(time, has_signal ? "restored" : "lost"); }
+  void on_source_changed(Instant time, bool is_silent) override {
+    source_log.push_back(
+        fmt::format("{:.0f} {}", to_milliseconds(time.time_since_epoch()), is_silent ? "silent" : "restored"));
+  }
+  void run_heartbeats(Duration begin, Duration end, Sequence published_end) {
+    for (Duration time = begin; time <= end; time += 100ms) {
+      run_until(time);
+      merge_test_heartbeat(feed, kFirstEpoch, time, published_end);
+    }
+  }
   void record(Instant time, const std::string& event) {
     log.push_back(fmt::format("{:.0f} {}", to_milliseconds(time.time_since_epoch()), event));
   }
@@ -52,6 +62,7 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
   Feed feed{"feed", kTestFeedParameters};
   ReleaseBuffer buffer{feed, *this, 0s, 0s};
   Log log;
+  Log source_log;
   std::vector<Duration> latenesses;
 };
 
@@ -134,16 +145,29 @@ TEST_F(ReleaseBufferTest, ReportsALostTailThatAHeartbeatAnnounced) {
   EXPECT_EQ(log, (Log{"1000 packet 0", "1118 gap 1-4", "1500 lost"}));
 }
 
-TEST_F(ReleaseBufferTest, KeepsTheSignalOfASilentEncoder) {
+TEST_F(ReleaseBufferTest, KeepsTheSignalOfASilentEncoderAndReportsItsSilence) {
   receive(0, 0ms, true);
-  for (Duration time = 100ms; time <= 5s; time += 100ms) {
-    run_until(time);
-    merge_test_heartbeat(feed, kFirstEpoch, time, 1);
-  }
+  run_heartbeats(100ms, 5s, 1);
   receive(1, 5s);
   merge_test_heartbeat(feed, kFirstEpoch, 5001ms, 2);
   run_until(6100ms);
   EXPECT_EQ(log, (Log{"1000 packet 0", "6000 packet 1"}));
+  EXPECT_EQ(source_log, (Log{"1500 silent", "6000 restored"}));
+}
+
+TEST_F(ReleaseBufferTest, ReportsAnEncoderThatIsSilentBeforeTheFirstKeyframe) {
+  run_heartbeats(100ms, 3s, 0);
+  receive(0, 3s, true);
+  run_heartbeats(3100ms, 4200ms, 1);
+  EXPECT_EQ(source_log, (Log{"1500 silent", "3100 restored"}));
+}
+
+TEST_F(ReleaseBufferTest, DoesNotBlameTheEncoderForMissingPacketsOrHeartbeats) {
+  receive(0, 0ms, true);
+  for (Sequence end = 2; end < 30; ++end)
+    run_heartbeats(static_cast<int>(end) * 100ms, static_cast<int>(end) * 100ms, end);
+  run_until(10s);
+  EXPECT_EQ(source_log, Log{});
 }
 
 TEST_F(ReleaseBufferTest, DrainsAnEpochAndThenSignalsItsSuccessor) {
