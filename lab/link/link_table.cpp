@@ -7,14 +7,15 @@
 namespace feedrelay::lab {
 namespace {
 
-// Queues come in pairs, one per direction: the LAN's, then those of paths, venue links, uplinks, access links and host
-// interfaces.
+// Queues come in pairs, one per direction: the LAN's, then those of paths, venue links, edges' uplinks, access links,
+// host interfaces and clients' uplinks.
 struct LinkLayout {
   size_t first_path = 1;
   size_t first_venue_link;
   size_t first_uplink;
   size_t first_access_link;
   size_t first_host_interface;
+  size_t first_client_uplink;
   size_t link_count;
 
   explicit LinkLayout(const Plan& plan) {
@@ -23,7 +24,9 @@ struct LinkLayout {
     first_uplink = first_venue_link + topology.venues * topology.ingests_per_venue;
     first_access_link = first_uplink + plan.nodes.size();
     first_host_interface = first_access_link + plan.subscriptions.size();
-    link_count = first_host_interface + plan.nodes.size();
+    first_client_uplink = first_host_interface + plan.nodes.size();
+    link_count =
+        first_client_uplink + (plan.get_publisher_count() + plan.subscriptions.size()) * plan.scenario.uplinks.size();
   }
 };
 
@@ -101,14 +104,14 @@ LinkTable::LinkTable(const Plan& plan, std::span<RateQueue> queues, TrafficMeter
   }
 }
 
-EmulatedRoute LinkTable::make_route(Host from, Host to, size_t path_index) {
+EmulatedRoute LinkTable::make_route(Host from, Host to, size_t path_index, size_t uplink_index) {
   EmulatedRoute route;
   route.meter_ = meter_;
   route.is_bulk_ = (has_role(from, Role::kArchive) || from.kind == Host::Kind::kViewer) &&
                    (has_role(to, Role::kArchive) || to.kind == Host::Kind::kViewer);
   route.is_from_relay_ = is_ingest_or_gateway(from);
   route.is_to_subscriber_ = to.kind == Host::Kind::kSubscriber;
-  for (const Hop& hop : list_hops(from, to, path_index)) {
+  for (const Hop& hop : list_hops(from, to, path_index, uplink_index)) {
     route.channels_.push_back(&get_channel(hop));
     if (hop.kind == TargetKind::kPath) route.backbone_channel_ = route.channels_.back();
   }
@@ -118,7 +121,7 @@ EmulatedRoute LinkTable::make_route(Host from, Host to, size_t path_index) {
 bool LinkTable::is_direct(Host from, Host to) const {
   if (plan_.scenario.expect.max_relay_amplification && (is_ingest_or_gateway(from) || is_ingest_or_gateway(to)))
     return false;
-  return list_hops(from, to, 0).empty();
+  return list_hops(from, to, 0, 0).empty();
 }
 
 void LinkTable::add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
@@ -129,8 +132,9 @@ void LinkTable::add_subscription_fault(const PlannedEvent& event, size_t subscri
   }
 }
 
-std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path_index) const {
+std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path_index, size_t uplink_index) const {
   std::vector<Hop> hops;
+  if (has_uplinks(from)) hops.push_back(make_uplink_hop(from, uplink_index, true));
   if (const auto hop = find_local_hop(from, to, path_index, true)) hops.push_back(*hop);
   if (const size_t source = get_region(plan_, from), destination = get_region(plan_, to); source != destination) {
     hops.push_back({.kind = TargetKind::kPath,
@@ -140,6 +144,7 @@ std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path
                     .is_forward = source < destination});
   }
   if (const auto hop = find_local_hop(to, from, path_index, false)) hops.push_back(*hop);
+  if (has_uplinks(to)) hops.push_back(make_uplink_hop(to, uplink_index, false));
 
   if (hops.empty() && (has_faults(from) || has_faults(to))) hops.emplace_back();
   if (has_faults(from)) hops.front().faulty_sender = from;
@@ -173,6 +178,20 @@ std::optional<LinkTable::Hop> LinkTable::find_local_hop(Host host, Host peer, si
   return std::nullopt;
 }
 
+bool LinkTable::has_uplinks(Host host) const {
+  return !plan_.scenario.uplinks.empty() &&
+         (host.kind == Host::Kind::kPublisher || host.kind == Host::Kind::kSubscriber);
+}
+
+// Forward is the way that media flows: from a publisher, and to a subscriber.
+LinkTable::Hop LinkTable::make_uplink_hop(Host client, size_t uplink_index, bool is_sending) const {
+  const bool is_publisher = client.kind == Host::Kind::kPublisher;
+  return {.kind = TargetKind::kUplink,
+          .group = client.index + (is_publisher ? 0 : plan_.get_publisher_count()),
+          .index = uplink_index,
+          .is_forward = is_sending == is_publisher};
+}
+
 bool LinkTable::has_role(Host host, Role role) const {
   return host.kind == Host::Kind::kNode && plan_.nodes[host.index].role == role;
 }
@@ -196,6 +215,8 @@ size_t LinkTable::get_queue_index(const Hop& hop) const {
     link_index = layout.first_uplink + hop.index;
   } else if (hop.kind == TargetKind::kAccess) {
     link_index = layout.first_access_link + hop.index;
+  } else if (hop.kind == TargetKind::kUplink) {
+    link_index = layout.first_client_uplink + hop.group * plan_.scenario.uplinks.size() + hop.index;
   }
   return 2 * link_index + (hop.is_forward ? 0 : 1);
 }
@@ -207,6 +228,8 @@ LinkValues LinkTable::draw_values(const Hop& hop, size_t link_index) const {
     settings = plan_.scenario.venue_links;
   } else if (hop.kind == TargetKind::kAccess) {
     settings = plan_.scenario.access_links;
+  } else if (hop.kind == TargetKind::kUplink) {
+    settings = plan_.scenario.uplinks[hop.index];
   } else {
     settings[kMtuBytes] = 65'535;
   }
@@ -236,7 +259,7 @@ Channel& LinkTable::get_channel(const Hop& hop) {
   const uint64_t identity = queue_index + hash_host(hop.faulty_sender) + 3 * hash_host(hop.faulty_receiver);
   channel = std::make_unique<Channel>(draw_values(hop, link_index), plan_.make_random("channel", identity),
                                       queues_[queue_index]);
-  if (hop.kind == TargetKind::kPath || hop.kind == TargetKind::kVenueLink) {
+  if (hop.kind == TargetKind::kPath || hop.kind == TargetKind::kVenueLink || hop.kind == TargetKind::kUplink) {
     for (const PlannedEvent* event : link_faults_) {
       if (event->target.matches(hop.kind, hop.group, hop.index) && event->covers_regions(hop.group, hop.far_region) &&
           covers_direction(*event, hop.is_forward)) {

@@ -44,7 +44,9 @@ class LinkTable {
 
   // `path_index` selects the backbone path between regions, and the venue link between a publisher and an archive.
   // A route from an edge to a subscriber includes the edge's uplink. The route is valid for as long as the table.
-  EmulatedRoute make_route(Host from, Host to, size_t path_index);
+  // `uplink_index` selects the uplink of a publisher or a subscriber, if the scenario has any.
+  EmulatedRoute make_route(Host from, Host to, size_t path_index, size_t uplink_index = 0);
+  bool has_uplinks(Host host) const;
   // True if the route has no link at all and no expectation depends on its bytes, so that a real host needs no emulator
   // on it.
   bool is_direct(Host from, Host to) const;
@@ -54,8 +56,8 @@ class LinkTable {
  private:
   // One direction of one link.
   struct Hop {
-    TargetKind kind = TargetKind::kNone;  // kPath, kVenueLink, kAccess, kEdge for an uplink, or kNone for a LAN.
-    size_t group = 0;                     // The venue, or the lower-numbered region.
+    TargetKind kind = TargetKind::kNone;  // kPath, kVenueLink, kAccess, kUplink, kEdge for its uplink, or kNone (LAN).
+    size_t group = 0;                     // The venue, the lower-numbered region, or an uplink's client.
     size_t far_region = 0;
     size_t index = 0;
     bool is_forward = true;
@@ -66,8 +68,9 @@ class LinkTable {
   // The link's queue index, and the two hosts if their own faults apply to it.
   using ChannelKey = std::tuple<size_t, std::optional<Host>, std::optional<Host>>;
 
-  std::vector<Hop> list_hops(Host from, Host to, size_t path_index) const;
+  std::vector<Hop> list_hops(Host from, Host to, size_t path_index, size_t uplink_index) const;
   std::optional<Hop> find_local_hop(Host host, Host peer, size_t path_index, bool is_sending) const;
+  Hop make_uplink_hop(Host client, size_t uplink_index, bool is_sending) const;
   bool has_role(Host host, Role role) const;
   size_t get_queue_index(const Hop& hop) const;
   LinkValues draw_values(const Hop& hop, size_t link_index) const;

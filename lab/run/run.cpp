@@ -299,6 +299,7 @@ CommandResult<Report> run_plan(const Plan& plan, const RunOptions& options) {
   for (const PlannedEvent& event : plan.events) {
     if (event.action == Action::kDamageDisk) return make_usage_error({"the action damage_disk works only in simulate"});
   }
+  if (!plan.scenario.uplinks.empty()) return make_usage_error({"[[uplinks]] works only in simulate"});
   if (plan.scenario.topology.media_cost_factor != 1)
     return make_usage_error({"media_cost_factor works only in simulate"});
   // The progress output may be a pipe whose reader has left.

@@ -30,6 +30,7 @@ std::vector<TargetForm> list_target_forms(const Scenario& scenario) {
   return {
       {"path", TargetKind::kPath, "path:N", {}, scenario.paths.size()},
       {"venue_link", TargetKind::kVenueLink, "venue_link:VENUE:N", topology.venues, topology.ingests_per_venue},
+      {"uplink", TargetKind::kUplink, "uplink:N", {}, scenario.uplinks.size()},
       {"ingest", TargetKind::kIngest, "ingest:VENUE:N", topology.venues, topology.ingests_per_venue},
       {"gateway", TargetKind::kGateway, "gateway:REGION:N", topology.regions, topology.gateways_per_region},
       {"edge", TargetKind::kEdge, "edge:REGION:N or edge:REGION:P%", topology.regions, topology.edges_per_region, true},
@@ -210,6 +211,8 @@ void parse_targeted_keys(TomlValue table, const Scenario& scenario, Event& event
   }
   if (const auto value = table["duration_s"]) event.duration = parse_seconds(value, 0);
   if (const auto value = table["gaps_allowed"]) event.gaps_allowed = value.get_bool();
+  if (event.gaps_allowed && event.target.kind == TargetKind::kUplink)
+    table["gaps_allowed"].reject("an uplink fault excuses no gap; target the publisher or the subscribers");
   parse_action_keys(table, event);
 }
 

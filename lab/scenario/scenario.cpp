@@ -94,6 +94,9 @@ void parse_external_feeds(TomlValue array, Scenario& scenario) {
 void parse_links(TomlValue root, Scenario& scenario) {
   for (const TomlValue table : root["paths"].get_elements()) scenario.paths.push_back(parse_link_settings(table));
   if (scenario.paths.size() > kMaxPaths) root["paths"].reject(fmt::format("at most {} paths are supported", kMaxPaths));
+  for (const TomlValue table : root["uplinks"].get_elements()) scenario.uplinks.push_back(parse_link_settings(table));
+  if (scenario.uplinks.size() > kMaxPaths)
+    root["uplinks"].reject(fmt::format("at most {} uplinks are supported", kMaxPaths));
   if (scenario.paths.empty() && scenario.topology.regions > 1) root["paths"].reject("several regions need a path");
   scenario.venue_links = parse_link_settings(root["venue_links"]);
   scenario.access_links = parse_link_settings(root["access_links"]);

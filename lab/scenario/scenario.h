@@ -113,6 +113,7 @@ enum class TargetKind : uint8_t {
   kPublisher,
   kAccess,
   kSubscribers,
+  kUplink,
 };
 
 // An empty position is `*`.
@@ -185,6 +186,7 @@ struct Scenario {
   FeedSettings feeds;
   std::vector<ExternalFeed> external_feeds;
   std::vector<LinkSettings> paths;
+  std::vector<LinkSettings> uplinks;  // Each publisher and each subscriber has its own instance of each.
   LinkSettings venue_links;
   LinkSettings access_links;
   NumberRange clock_offset_ms;

@@ -13,7 +13,7 @@ constexpr double kRestartGraceS = 2;
 constexpr double kJoinDurationS = 4;
 
 // A set of interchangeable members, of which a healthy chain needs one.
-enum class Tier : uint8_t { kIngest, kGateway, kEdge, kPath, kInterruption, kPublisher };
+enum class Tier : uint8_t { kIngest, kGateway, kEdge, kPath, kInterruption, kPublisher, kUplink };
 
 // A member that is unhealthy for the packets stamped from `begin_s` to `end_s`.
 struct Outage {
@@ -54,6 +54,12 @@ class FaultGenerator {
       draft.duration_s = chooser_.draw_number(0.05, chooser_.draw_item({1.0, 4.0}));
       if (draw_publisher_fault(draft)) add_event(draft);
     }
+    const size_t uplink_count = chooser_.draw_chance(0.3) ? append_uplinks(uplink_tables_, network_, chooser_) : 0;
+    for (size_t attempt = uplink_count > 0 ? chooser_.draw_count(1, 8) : 0; attempt > 0; --attempt) {
+      Draft draft{.time_s = chooser_.draw_number(0.5, network_.duration_s - 1)};
+      draft.duration_s = chooser_.draw_number(0.05, chooser_.draw_item({1.0, 4.0, 10.0}));
+      if (draw_uplink_fault(draft, uplink_count)) add_event(draft);
+    }
     std::sort(events_.begin(), events_.end());
     std::vector<std::string> texts;
     for (const auto& event : events_) texts.push_back(event.second);
@@ -62,6 +68,7 @@ class FaultGenerator {
 
   bool has_blackout() const { return has_blackout_; }
   bool has_standbys() const { return has_standbys_; }
+  const std::string& get_uplink_tables() const { return uplink_tables_; }
   double get_duration_s() const { return duration_s_; }
 
  private:
@@ -150,6 +157,12 @@ class FaultGenerator {
     }
     outage.end_s += kRestartGraceS;
     return add_outage(outage, [&](double time_s) { return count_healthy(Tier::kPublisher, 0, 2, time_s) > 0; });
+  }
+
+  bool draw_uplink_fault(Draft& draft, size_t uplink_count) {
+    const Outage outage = make_outage(draft, Tier::kUplink, uplink_count);
+    draw_link_fault(draft, fmt::format("uplink:{}", outage.index));
+    return add_outage(outage, [&](double time_s) { return count_healthy(Tier::kUplink, 0, uplink_count, time_s) > 0; });
   }
 
   bool draw_path_fault(Draft& draft) {
@@ -301,6 +314,7 @@ class FaultGenerator {
   bool has_standbys_ = false;
   bool has_muted_ = false;
   bool has_lost_disk_ = false;
+  std::string uplink_tables_;
   std::vector<Outage> outages_;
   std::vector<std::pair<double, std::string>> events_;
 };
@@ -319,6 +333,7 @@ RandomScenario generate_scenario(uint64_t seed) {
     scenario.tables.insert(scenario.tables.find(feeds_header) + feeds_header.size(), "publishers_per_feed = 2\n");
   scenario.tables.insert(
       0, fmt::format("name = \"random-{0}\"\nseed = {0}\nduration_s = {1}\n", seed, generator.get_duration_s()));
+  scenario.tables += generator.get_uplink_tables();
   scenario.tables += "\n[expect]\nmax_missed_packets = 0\n";
   // A region that has lost an edge may refuse for capacity, and a subscription may be unable to start within 10 s.
   if (!generator.has_blackout() && !network.topology.edge_uplink_mbps)

@@ -12,6 +12,7 @@ namespace {
 constexpr double kDelayPerRoundTrip = 6 / 0.8;
 // What reordering and the hosts may add to a link's round trip.
 constexpr double kRoundTripSlackMs = 2;
+constexpr double kMaxJitterMs = 8;
 constexpr double kMinRateMbps = 4;
 
 // A rate with at least the headroom of a healthy path.
@@ -23,7 +24,7 @@ double draw_rate(Chooser& chooser, double required_mbps) {
 double append_link_keys(std::string& text, Chooser& chooser, double max_rtt_ms, double required_mbps,
                         double rate_chance) {
   const double rtt_ms = chooser.draw_number(1, max_rtt_ms);
-  const double jitter_ms = chooser.draw_chance(0.7) ? chooser.draw_number(0, 8) : 0;
+  const double jitter_ms = chooser.draw_chance(0.7) ? chooser.draw_number(0, kMaxJitterMs) : 0;
   append_key(text, "rtt_ms", fmt::format("[{:.3f}, {}]", rtt_ms * chooser.draw_number(0.5, 0.99), rtt_ms));
   append_key(text, "jitter_ms", jitter_ms);
   append_key(text, "loss_percent", chooser.draw_item({0.0, 0.2, 1.0, 3.0, 5.0}));
@@ -107,6 +108,8 @@ RandomTopology generate_topology(Chooser& chooser) {
   const double min_delay_ms = std::ceil(kDelayPerRoundTrip * append_links(result, chooser, feed_mbps));
   const double delay_ms = std::max(min_delay_ms, chooser.draw_item({400.0, 1000.0, 2500.0, 2500.0, 4000.0}));
   result.delay_s = delay_ms / 1000;
+  result.feed_mbps = feed_mbps;
+  result.spare_round_trip_ms = (delay_ms - min_delay_ms) / kDelayPerRoundTrip;
   result.duration_s = static_cast<double>(chooser.draw_count(12, 24));
   if (chooser.draw_chance(0.6)) result.text += "\n[clocks]\noffset_ms = [-5000, 5000]\ndrift_ppm = [-100, 100]\n";
   result.text +=
@@ -114,6 +117,19 @@ RandomTopology generate_topology(Chooser& chooser) {
   result.text.insert(0, fmt::format("delay_ms = {}\nbonding = \"{}\"\n", delay_ms,
                                     chooser.draw_item({"auto", "auto", "auto", "broadcast", "backup"})));
   return result;
+}
+
+size_t append_uplinks(std::string& text, const RandomTopology& network, Chooser& chooser) {
+  // A chain has an uplink at each end.
+  const double max_rtt_ms = std::min(network.spare_round_trip_ms / 2 - 2 * kMaxJitterMs - kRoundTripSlackMs, 120.0);
+  if (max_rtt_ms < 2) return 0;
+  const size_t count = chooser.draw_item({2, 2, 3, 4});
+  const double required_mbps = network.feed_mbps * static_cast<double>(1 + network.topology.archives);
+  for (size_t index = 0; index < count; ++index) {
+    text += "\n[[uplinks]]\n";
+    append_link_keys(text, chooser, max_rtt_ms, required_mbps, 0.5);
+  }
+  return count;
 }
 
 }  // namespace feedrelay::lab

@@ -44,11 +44,15 @@ struct RandomTopology {
   size_t feed_count = 0;
   double duration_s = 0;
   double delay_s = 0;
-  size_t max_joins = 0;        // The edges have room for this many more subscriptions.
-  bool allows_detour = false;  // A chain through a third region is short enough to be healthy.
+  double feed_mbps = 0;            // The highest rate of a feed on the wire.
+  double spare_round_trip_ms = 0;  // What further links may add to a chain that is to stay healthy.
+  size_t max_joins = 0;            // The edges have room for this many more subscriptions.
+  bool allows_detour = false;      // A chain through a third region is short enough to be healthy.
 };
 
 // Every chain is healthy, even when it is interrupted for a fifth of the delay.
 RandomTopology generate_topology(Chooser& chooser);
+// Appends [[uplinks]] tables to `text`, each of which keeps every chain of `network` healthy. Returns their count.
+size_t append_uplinks(std::string& text, const RandomTopology& network, Chooser& chooser);
 
 }  // namespace feedrelay::lab

@@ -53,8 +53,7 @@ void Shard::send_datagrams(const Socket& socket, const Route& route, std::span<c
   }
   trace_digest_ = mix_bits(trace_digest_ + get_now().count() + (sender.index_ << 40) + (total_bytes << 20));
   Machine& destination = context_.machines[remote.machine_index];
-  // An end with one address has index 0 on every path.
-  get_route(sender, destination, std::max(local.path_index, remote.path_index)).transmit(get_now(), transits_);
+  get_route(local, remote).transmit(get_now(), transits_);
 
   const Duration send_delay = std::max(socket.cpu_.get_ready_time(), get_now()) - get_now();
   for (auto transit = transits_.begin(); transit != transits_.end();) {
@@ -100,9 +99,17 @@ void Shard::run_until(Duration time) {
   time_.run_until(time);
 }
 
-EmulatedRoute& Shard::get_route(Machine& sender, const Machine& destination, size_t path_index) {
-  const auto [entry, is_new] = sender.routes_.try_emplace((destination.index_ << 8) + path_index);
-  if (is_new) entry->second = links_.make_route(sender.host_, destination.host_, path_index);
+EmulatedRoute& Shard::get_route(Interface local, Interface remote) {
+  Machine& sender = context_.machines[local.machine_index];
+  const Host destination = context_.machines[remote.machine_index].host_;
+  // A client's addresses are its uplinks. An end with one address has index 0 on every path.
+  const size_t uplink_index = links_.has_uplinks(sender.host_)  ? std::exchange(local.path_index, 0)
+                              : links_.has_uplinks(destination) ? std::exchange(remote.path_index, 0)
+                                                                : 0;
+  const size_t path_index = std::max(local.path_index, remote.path_index);
+  const auto [entry, is_new] =
+      sender.routes_.try_emplace((remote.machine_index << 8) + (uplink_index << 4) + path_index);
+  if (is_new) entry->second = links_.make_route(sender.host_, destination, path_index, uplink_index);
   return entry->second;
 }
 

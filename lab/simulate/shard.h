@@ -65,7 +65,7 @@ class Shard {
     Delivery* delivery;
   };
 
-  EmulatedRoute& get_route(Machine& sender, const Machine& destination, size_t path_index);
+  EmulatedRoute& get_route(Interface local, Interface remote);
   Delivery& take_delivery();
 
   ShardContext& context_;

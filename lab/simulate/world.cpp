@@ -55,6 +55,9 @@ Environment World::make_environment(Machine& machine, Socket& socket, const Iden
                                                                                            SequenceRange range) {
     monitor.check_request(machine, epoch, range.begin);
   };
+  if (const Host::Kind kind = machine.get_host().kind;
+      kind == Host::Kind::kPublisher || kind == Host::Kind::kSubscriber)
+    environment.uplinks = list_addresses(machine, plan.scenario.uplinks.size(), 0);
   return environment;
 }
 

@@ -1,0 +1,58 @@
+// Publishers and subscribers that bond several uplinks.
+#include "node/dial_options.h"
+#include "tests/lab_simulate/test_simulation.h"
+
+namespace feedrelay::lab {
+namespace {
+
+constexpr const char* kFiberAndCellular = "uplinks = [{rtt_ms = 4}, {rtt_ms = 70, jitter_ms = 15, loss_percent = 1}]";
+
+std::string format_cut(size_t uplink_index, double start_s, double duration_s) {
+  return fmt::format(R"({{at_s = {}, action = "cut", target = "uplink:{}", duration_s = {}}})", start_s, uplink_index,
+                     duration_s);
+}
+
+TEST(UplinkTest, MissesNothingWhileTheUplinksFailInTurn) {
+  expect_pass(SmallNetwork{.top_level = kFiberAndCellular, .events = format_cut(0, 3, 5) + "," + format_cut(1, 12, 5)}
+                  .simulate());
+}
+
+TEST(UplinkTest, MissesPacketsWhileBothUplinksAreCut) {
+  const Report report =
+      SmallNetwork{.top_level = kFiberAndCellular, .events = format_cut(0, 3, 5) + "," + format_cut(1, 3, 5)}
+          .simulate();
+  EXPECT_GT(report["packets"]["missed"], 0);
+}
+
+TEST(UplinkTest, AddsUpUplinksThatAreEachTooSlow) {
+  for (const char* uplinks : {"{rtt_ms = 10, rate_mbps = 7}, {rtt_ms = 60, rate_mbps = 6, queue_ms = 200}",
+                              "{rtt_ms = 10, rate_mbps = 4}, {rtt_ms = 20, rate_mbps = 3}, "
+                              "{rtt_ms = 50, rate_mbps = 4}, {rtt_ms = 60, rate_mbps = 4.5}"}) {
+    SCOPED_TRACE(uplinks);
+    SmallNetwork network{.top_level = fmt::format("uplinks = [{}]", uplinks),
+                         .feed = "bitrate_mbps = 8, gop_ms = 1000, keyframe_ratio = 4"};
+    network.topology += ", archives = 2";
+    expect_pass(network.simulate());
+  }
+}
+
+TEST(DialOptionsTest, PairsEachUplinkWithDistinctAddresses) {
+  for (uint16_t uplink_count = 1; uplink_count <= kMaxPaths; ++uplink_count) {
+    for (uint16_t address_count = 1; address_count <= kMaxPaths; ++address_count) {
+      std::vector<SocketAddress> uplinks;
+      for (uint16_t index = 0; index < uplink_count; ++index) uplinks.push_back({.port = index});
+      NodeContact node;
+      for (uint16_t index = 0; index < address_count; ++index) node.addresses.push_back({.port = index});
+      const std::vector<Route> routes = make_dial_options(node, 0, uplinks).routes;
+      EXPECT_EQ(std::set(routes.begin(), routes.end()).size(),
+                std::min<size_t>(kMaxPaths, uplink_count * address_count));
+      for (size_t index = 0; index < routes.size(); ++index)
+        EXPECT_EQ(routes[index].local, uplinks[index % uplink_count]);
+      for (const SocketAddress& address : node.addresses)
+        EXPECT_GT(std::ranges::count(routes, address, &Route::remote), 0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace feedrelay::lab
