@@ -307,8 +307,12 @@ void SubscriptionChecker::skip_to(Duration now, PacketIndex index) {
     count_absent(now, epoch_->first_index, unmatched_epoch_changes_ > 0 ? Absence::kImplied : Absence::kUnreported);
     unmatched_epoch_changes_ = 0;
   }
-  const bool is_takeover = record_.has_standby() && unmatched_epoch_changes_ > 0;
-  if (index > next_index_) count_absent(now, index, is_takeover ? Absence::kImplied : Absence::kUnreported);
+  if (index <= next_index_) return;
+  // No gap report can name input that neither publisher has numbered.
+  const bool is_implied =
+      record_.has_standby() &&
+      (unmatched_epoch_changes_ > 0 || (!record_.is_stamped(next_index_) && !record_.is_stamped(index - 1)));
+  count_absent(now, index, is_implied ? Absence::kImplied : Absence::kUnreported);
 }
 
 void SubscriptionChecker::count_absent(Duration now, PacketIndex end, Absence absence) {

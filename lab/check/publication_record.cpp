@@ -74,13 +74,18 @@ void FeedRecord::add_stamp(size_t position, const PacketHeader& header, PacketIn
 const PublishedRun* FeedRecord::find_run(EpochId epoch, Sequence sequence) const {
   const PublishedRun* found = nullptr;
   for (size_t position = 0; position < runs_.size(); ++position) {
-    for (const PublishedRun& run : runs_[position].first(counts_->runs[position].load(std::memory_order_acquire))) {
+    for (const PublishedRun& run : get_runs(position)) {
       if (run.epoch != epoch) continue;
       if (sequence - run.first_sequence < load_packet_count(run)) return &run;
       found = &run;
     }
   }
   return found;
+}
+
+bool FeedRecord::is_stamped(PacketIndex index) const {
+  const auto has_packet = [&](const PublishedRun& run) { return index - run.first_index < load_packet_count(run); };
+  return std::ranges::any_of(get_runs(0), has_packet) || std::ranges::any_of(get_runs(1), has_packet);
 }
 
 std::optional<PacketIndex> FeedRecord::find_packet(EpochId epoch, Sequence sequence) const {

@@ -58,6 +58,8 @@ class FeedRecord {
   WallTime get_timestamp(EpochId epoch, Sequence sequence, PacketIndex index) const;
   // With a standby: the run that holds `sequence` of `epoch`, or else the epoch's last one. Null for an unknown epoch.
   const PublishedRun* find_run(EpochId epoch, Sequence sequence) const;
+  // With a standby: whether either publisher has given packet `index` a sequence number.
+  bool is_stamped(PacketIndex index) const;
   size_t count_runs() const { return counts_->runs[0] + counts_->runs[1]; }
 
   std::span<const PublishedPacket> get_packets() const {
@@ -85,6 +87,10 @@ class FeedRecord {
     std::atomic<uint64_t> epochs;
     std::array<std::atomic<uint64_t>, 2> runs;
   };
+
+  std::span<const PublishedRun> get_runs(size_t position) const {
+    return runs_[position].first(counts_->runs[position].load(std::memory_order_acquire));
+  }
 
   Counts* counts_ = nullptr;
   std::span<PublishedEpoch> epochs_;

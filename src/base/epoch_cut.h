@@ -12,11 +12,14 @@ struct EpochCut {
   WallTime timestamp;  // Of its packet before `end`.
   // True if both carry the same stream: the successor's first payload is that of packet `end`.
   bool is_seamless = false;
+  // By the successor's clock: a lower bound of its first timestamp, and when it claimed the feed.
+  WallTime successor_start;
+  WallTime takeover_time;
 
   bool operator==(const EpochCut&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, end, timestamp, is_seamless);
+    visit(epoch, end, timestamp, is_seamless, successor_start, takeover_time);
   }
 };
 

@@ -111,7 +111,13 @@ const Packet* Epoch::find_start(Instant slot) const {
   return last_before != nullptr ? last_before : ring_.find(ring_.get_span().begin);
 }
 
+Instant Epoch::extend_to_cut(Instant slot) const {
+  if (!info_.cut || slot > get_slot(info_.cut->takeover_time)) return slot;
+  return std::min(slot, get_slot(info_.cut->successor_start) - kClockNoise);
+}
+
 Instant Epoch::find_first_missing_slot(Instant slot) const {
+  if (info_.cut) slot = std::max(slot, get_slot(info_.cut->successor_start) - kClockNoise);
   if (ring_.is_empty()) return info_.published_end > info_.first_sequence && get_last_slot() >= slot ? slot : kNever;
   const Sequence begin = ring_.get_span().begin;
   if (begin > info_.first_sequence && get_slot(*ring_.find(begin)) >= slot) return slot;

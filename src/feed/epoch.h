@@ -54,6 +54,8 @@ class Epoch {
   // The oldest packet that is needed for every slot from `slot` on: the last one before it, which proves that none in
   // between is missing. If there is none, the first packet. Null if the ring is empty.
   const Packet* find_start(Instant slot) const;
+  // Whoever has the replaced epoch up to `slot` loses its packets after the cut, and needs this one from the result on.
+  Instant extend_to_cut(Instant slot) const;
   // A lower bound for the slot of the first missing packet from `slot` on, or kNever if none is missing.
   Instant find_first_missing_slot(Instant slot) const;
 

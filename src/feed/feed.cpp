@@ -36,8 +36,10 @@ Instant Feed::get_first_missing_slot(Instant now) const {
     slot = std::max(slot, newest->get_slot(*last));
   }
   slot -= kClockNoise;
-  for (const auto& epoch : epochs_) slot = std::min(slot, epoch->find_first_missing_slot(first_slot));
-  return std::max(slot, first_slot);
+  slot = std::max(slot, first_slot);
+  for (const auto& epoch : epochs_)
+    slot = std::min(slot, epoch->find_first_missing_slot(std::max(epoch->extend_to_cut(demand.first_slot), now)));
+  return slot;
 }
 
 Duration Feed::get_arrival_margin() const {

@@ -168,8 +168,9 @@ bool SendStream::open_new_epochs(Instant now, Duration one_way_delay) {
     const Sequence claimed_end = std::min(state.cursor, epoch->get_ring().get_span().end + PacketRing::kMaxSpan);
     // A packet before the first slot proves that none is missing, and has to stay before it when the peer's clock
     // offset is corrected.
-    state.start = state.cursor =
-        std::max(claimed_end, find_first_useful(*epoch, demand_.first_slot - kClockNoise, now + one_way_delay));
+    state.start = state.cursor = std::max(
+        claimed_end,
+        find_first_useful(*epoch, epoch->extend_to_cut(demand_.first_slot) - kClockNoise, now + one_way_delay));
     has_opened = true;
   }
   return has_opened;

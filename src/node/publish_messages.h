@@ -21,6 +21,9 @@ inline constexpr double kMaxInputBurstBytes = 16 << 20;
 // It also rejects more packets than this within one delay. The rest of a packet ring covers packets that expire late.
 inline constexpr uint64_t kMaxPacketsPerDelay = 1'500'000;
 
+// Far above any oscillator's drift.
+inline constexpr double kMaxClockRate = 1.001;
+
 // The reason with which a publisher is queued as the feed's standby.
 inline constexpr const char* kStandbyReason = "standby";
 inline bool is_standby(const Verdict& verdict) {

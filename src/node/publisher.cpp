@@ -126,7 +126,7 @@ class Publisher::State final : public FeedProvider {
   // A takeover that no ingest has accepted yet. Nothing is stamped before one has.
   struct Claim {
     ptrdiff_t first_index = 0;  // Into `history_`.
-    Instant min_arrival_time;
+    Instant start_time;
     Instant deadline;
     const char* reason = "";
   };
@@ -236,11 +236,16 @@ class Publisher::State final : public FeedProvider {
   }
 
   void claim_feed(Instant now, const Takeover& takeover) {
-    claim_ = {takeover.first_packet - history_.begin(), takeover.min_arrival_time,
+    claim_ = {takeover.first_packet - history_.begin(), takeover.start_time,
               now + 2 * get_standby_timeout(feed_.get_parameters().delay), takeover.reason};
     request_.term = std::max(request_.term, standby_->get_term()) + 1;
     request_.replaced_epoch = takeover.cut ? std::optional(takeover.cut->epoch) : std::nullopt;
-    replace_epoch(now, takeover.cut);
+    std::optional<EpochCut> cut = takeover.cut;
+    if (cut) {
+      cut->successor_start = epoch_.get_timestamp(takeover.start_time);
+      cut->takeover_time = epoch_.get_timestamp(now);
+    }
+    replace_epoch(now, cut);
     // If this publisher fails before it airs, the next one cuts the same epoch.
     if (takeover.cut) first_checkpoint_ = checkpoint_ = takeover.checkpoint;
   }
@@ -253,10 +258,8 @@ class Publisher::State final : public FeedProvider {
     standby_.reset();
     is_accepted_ = publication_->are_timestamps_final = true;
     const InputHistory::Iterator first = history_.begin() + claim.first_index;
-    const bool has_previous = first != history_.begin();
-    last_arrival_time_ =
-        std::max(claim.min_arrival_time, has_previous ? (first - 1)->arrival_time : first->arrival_time - 1ns);
-    reset_checkpoints(last_arrival_time_, has_previous ? (first - 1)->fingerprint : 0);
+    last_arrival_time_ = claim.start_time;
+    reset_checkpoints(last_arrival_time_, first != history_.begin() ? (first - 1)->fingerprint : 0);
     AirTime& air_time = publication_->epochs[epoch_.get_id()].air_time;
     air_time.set_cut(cut);
     air_time.add(epoch_.get_timestamp(last_arrival_time_), epoch_.get_timestamp(now));

@@ -17,8 +17,6 @@ constexpr Duration kInFlightAllowance = 200ms;
 
 // Each epoch costs every node memory. A publisher's own epochs last at least this long.
 constexpr Duration kMinEpochDuration = 1s;
-// Far above any oscillator's drift.
-constexpr double kMaxClockRate = 1.001;
 
 Duration get_idle_interval(Duration delay) { return get_failure_timeout(delay) / 2; }
 
@@ -187,6 +185,12 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   const auto last = last_packets_.find(request.feed);
   if (request.term == 0 && last != last_packets_.end() && !request.has_epoch(last->second.epoch))
     session.predecessor_end = last->second.time;
+  // An ingest that no gateway has pulled from knows the predecessor only by its requests.
+  const std::optional<ActivePublisher> active = views_.get_view(now, request.feed).active;
+  if (request.term == 0 && active && !request.has_epoch(active->epoch) && !active->checkpoints.empty() &&
+      active->checkpoints.back().end > active->checkpoints.front().end) {
+    session.predecessor_end = std::max(session.predecessor_end.value_or(kLongAgo), active->checkpoints.back().time);
+  }
   session.link->attach(now, session.connection);
   session.connection->extend_idle_timeout();
   on_change_(nullptr);

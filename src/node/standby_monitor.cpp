@@ -33,10 +33,15 @@ void StandbyMonitor::add_view(Instant request_time, Instant reply_time, const Pu
   if (request_time > view_time_) {
     view_time_ = request_time;
     round_trip_ = reply_time - request_time;
-    previous_missing_time_ = std::exchange(missing_time_, request_time);
+    previous_missing_time_ = missing_time_;
+    // Gateways leave an ingest whose publisher is silent, and still lack the same packets.
+    const bool has_been_heard = !active_ || active_->heard_time > demand_time_ + timeout / 2;
+    if (has_been_heard || view.missing_time) missing_time_ = request_time;
   }
-  if (view.missing_time && request_time > view_time_ - timeout / 2)
+  if (view.missing_time && request_time > view_time_ - timeout / 2) {
     missing_time_ = std::min(missing_time_, *view.missing_time - (reply_time - request_time));
+    demand_time_ = view_time_;
+  }
   if (missing_time_ < previous_missing_time_ - timeout) backlog_request_time_ = view_time_;
   if (!view.active) return;
   term_ = std::max(term_, view.active->term);
@@ -45,8 +50,14 @@ void StandbyMonitor::add_view(Instant request_time, Instant reply_time, const Pu
   for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
 }
 
-void StandbyMonitor::add_checkpoint(const Checkpoint& checkpoint, Duration delay) {
+void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
   if (!checkpoints_.empty() && checkpoints_.back().epoch != checkpoint.epoch) checkpoints_.clear();
+  // A queue on the way makes a checkpoint seem newer than it is.
+  if (!checkpoints_.empty()) {
+    const Checkpoint& previous = checkpoints_.back();
+    const Duration elapsed = std::clamp<Duration>(checkpoint.timestamp - previous.timestamp, 0s, 24h);
+    checkpoint.time = std::min(checkpoint.time, previous.time + scale_duration(elapsed, kMaxClockRate));
+  }
   if (checkpoints_.empty() || checkpoints_.back().end < checkpoint.end) checkpoints_.push_back(checkpoint);
   while (checkpoints_.size() > 1 && checkpoints_.front().time < view_time_ - delay) checkpoints_.pop_front();
 }
@@ -65,7 +76,7 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay)
   for (auto checkpoint = chosen; checkpoint != checkpoints_.rend() && checkpoint->time >= oldest_time; ++checkpoint) {
     if (const auto position = history.find_position(checkpoint->fingerprint, checkpoint->time)) {
       return {EpochCut{checkpoint->epoch, checkpoint->end, checkpoint->timestamp, true}, *checkpoint, *position,
-              checkpoint->time - round_trip_ - kMaxBackdating};
+              std::max((*position - 1)->arrival_time, checkpoint->time - round_trip_ - kMaxBackdating)};
     }
   }
   return {EpochCut{chosen->epoch, chosen->end, chosen->timestamp}, *chosen, find_keyframe(history, chosen->time)};
@@ -81,7 +92,8 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   if (checkpoints_.empty()) {
     const auto first_packet = find_keyframe(history, now - delay / 2);
     if (observation_time < kRedialTimeout || first_packet == history.end()) return {};
-    return Takeover{.first_packet = first_packet, .reason = "no_publisher"};
+    return Takeover{
+        .first_packet = first_packet, .start_time = first_packet->arrival_time - 1ns, .reason = "no_publisher"};
   }
 
   const auto get_wait = [&](InputHistory::Iterator begin) {
@@ -102,8 +114,14 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   if (!position && find_content(later_input) == history.end()) return {};
 
   Takeover takeover = choose_cut(history, delay);
-  if (!takeover.cut->is_seamless && takeover.first_packet == history.end()) return {};
-  const Duration wait = std::max(silence, get_wait(position.value_or(later_input)));
+  if (!takeover.cut->is_seamless) {
+    if (takeover.first_packet == history.end()) return {};
+    takeover.start_time = takeover.first_packet->arrival_time - 1ns;
+  }
+  // Without a match, input that arrived soon after the checkpoint may be a late copy of what that covers.
+  const Duration input_wait =
+      position ? get_wait(*position) : get_wait(history.find_after(newest.time + timeout / 2)) + timeout / 2;
+  const Duration wait = std::max(silence, input_wait);
   // A change of stream costs packets, so it waits out the interruption that a healthy path may have.
   const Duration required_wait = takeover.cut->is_seamless ? timeout : std::max(timeout * 3 / 2, delay / 4);
   if (std::max(wait, stall) < required_wait) return {};

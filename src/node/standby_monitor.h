@@ -14,7 +14,8 @@ struct Takeover {
   std::optional<EpochCut> cut;          // Empty if no ingest knows of another publisher.
   Checkpoint checkpoint;                // At the cut.
   InputHistory::Iterator first_packet;  // A keyframe, unless the cut is seamless.
-  Instant min_arrival_time = kLongAgo;  // Earlier packets are stamped with it, so that no slot precedes the cut.
+  // The arrival time of the packet before it. Earlier ones are stamped with this, so that no slot precedes the cut.
+  Instant start_time;
   const char* reason = "";
 };
 
@@ -33,7 +34,7 @@ class StandbyMonitor {
   uint64_t get_term() const { return term_; }
 
  private:
-  void add_checkpoint(const Checkpoint& checkpoint, Duration delay);
+  void add_checkpoint(Checkpoint checkpoint, Duration delay);
   bool is_catching_up(Duration delay) const { return view_time_ < backlog_request_time_ + delay; }
   Takeover choose_cut(const InputHistory& history, Duration delay) const;
 
@@ -48,6 +49,7 @@ class StandbyMonitor {
   // The network has every requested packet before this time, as of the last view and of the one before.
   Instant missing_time_ = kLongAgo;
   Instant previous_missing_time_ = kLongAgo;
+  Instant demand_time_ = kLongAgo;           // Of the last view in which a gateway requested the feed.
   Instant backlog_request_time_ = kLongAgo;  // When it last jumped back.
 };
 
