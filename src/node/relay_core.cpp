@@ -15,6 +15,7 @@ constexpr Duration kMinReviewInterval = 3ms;
 RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const NetworkConfig>& config,
                      FeedTable& feeds, RelayWorker& worker, DownstreamPeers& peers)
     : role_(config->find_node(environment.credentials.get_identity().name)->role),
+      region_(config->find_node(environment.credentials.get_identity().name)->region),
       feeds_(feeds),
       peers_(peers),
       router_(environment, worker.get_endpoint(), *this,
@@ -42,6 +43,10 @@ void RelayCore::set_config(Instant now, const std::shared_ptr<const NetworkConfi
   });
   if (gate_) gate_->set_config(config);
   if (admission_) admission_->set_config(now, config);
+  gateway_names_.clear();
+  for (const NodeConfig& node : config->nodes) {
+    if (node.role == Role::kGateway && node.region == region_) gateway_names_.push_back(node.name);
+  }
   review_time_ = kLongAgo;
 }
 
@@ -50,7 +55,7 @@ Instant RelayCore::poll(Instant now) {
   feeds_.forward_arrivals(now);
   poll_time_ = now;
   const Instant admission_deadline = admission_ ? admission_->poll(now) : kNever;
-  return std::min(review_time_, admission_deadline);
+  return std::min({review_time_, admission_deadline, report_forwarder_.poll(now)});
 }
 
 void RelayCore::review(Instant now) {
@@ -72,12 +77,15 @@ void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
   if (identity.is_node) {
     node_names_[peer] = identity.name;
     node_peers_[identity.name] = peer;
+  } else if (role_ == Role::kEdge) {
+    report_forwarder_.add_client(peer, identity.name);
   }
   if (admission_) admission_->add_peer(now, peer, identity);
 }
 
 void RelayCore::remove_peer(Instant now, PeerId peer, CloseReason reason) {
   if (const auto name = node_names_.extract(peer)) node_peers_.erase(name.mapped());
+  report_forwarder_.remove_client(peer);
   if (admission_) admission_->remove_peer(now, peer, reason);
 }
 
@@ -110,7 +118,11 @@ void RelayCore::on_upstream_message(Instant now, Upstream& upstream, Bytes messa
 // `node_name` is null for a client.
 void RelayCore::dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message) {
   const uint8_t type = message.front();
-  if (type >= kFirstTelemetryMessageType && node_name != nullptr) {
+  if (type == DeliveryReport::kType && peer) {
+    if (!report_forwarder_.add_report(now, *peer, message)) ++invalid_message_count_;
+  } else if (type == DeliveryAcknowledgement::kType && node_name != nullptr) {
+    forward_acknowledgement(message);
+  } else if (type >= kFirstTelemetryMessageType && node_name != nullptr) {
     if (telemetry_handler_) telemetry_handler_(now, *node_name, message);
   } else if (type == IngestReport::kType && node_name != nullptr) {
     route_ingest_report(now, *node_name, message);
@@ -134,6 +146,12 @@ void RelayCore::route_ingest_report(Instant now, const std::string& sender, Byte
       if (Upstream* upstream = router_.find_upstream(node.name)) upstream->get_link().send_message(message);
     }
   }
+}
+
+void RelayCore::forward_acknowledgement(Bytes message) {
+  const auto acknowledgement = decode_message<DeliveryAcknowledgement>(message);
+  if (acknowledgement && report_forwarder_.has_client(acknowledgement->peer))
+    peers_.send_on_all_paths(acknowledgement->peer, message);
 }
 
 void RelayCore::send_message(PeerId peer, Bytes message) {

@@ -10,6 +10,7 @@
 #include "node/feed_table.h"
 #include "node/publisher_gate.h"
 #include "node/relay_worker.h"
+#include "node/report_forwarder.h"
 #include "node/upstream_router.h"
 
 namespace feedrelay {
@@ -52,9 +53,11 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
 
   void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
   void route_ingest_report(Instant now, const std::string& sender, Bytes message);
+  void forward_acknowledgement(Bytes message);
   void review(Instant now);
 
   Role role_;
+  std::string region_;
   std::shared_ptr<const NetworkConfig> config_;
   FeedTable& feeds_;
   DownstreamPeers& peers_;
@@ -62,6 +65,10 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   std::optional<PublisherGate> gate_;
   std::unique_ptr<RelayAdmissionService> admission_;
   Relay::TelemetryHandler telemetry_handler_;
+  std::vector<std::string> gateway_names_;  // Of the region.
+  ReportForwarder report_forwarder_{[this](Bytes message) {
+    for (const std::string& name : gateway_names_) send_telemetry(name, message);
+  }};
 
   absl::flat_hash_map<PeerId, std::string> node_names_;
   std::map<std::string, PeerId> node_peers_;

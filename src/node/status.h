@@ -31,6 +31,22 @@ class RangeScheduler;
 // `scheduler` is null at the publisher.
 FeedStatus describe_feed(Instant now, const Feed& feed, const RangeScheduler* scheduler);
 
+// Ascending, so that the maximum over a venue's ingests is the feed's state.
+enum class PublisherState : uint8_t {
+  kNone,
+  kLost,       // It fell silent without closing its connection.
+  kStopped,    // It closed its connection.
+  kConnected,  // Nobody requests the feed from this ingest, which therefore cannot tell more.
+  kWaiting,    // Its encoder has not started.
+  kEncoderSilent,
+  kSending,
+};
+
+struct PublisherStatus {
+  std::string feed;
+  PublisherState state = PublisherState::kNone;
+};
+
 // One worker's view. Only worker 0 has feeds and upstream links.
 struct NodeStatus {
   std::vector<FeedStatus> feeds;
@@ -39,6 +55,7 @@ struct NodeStatus {
   SendCounters sent;
   EndpointCounters endpoint;
   uint64_t invalid_messages = 0;
+  std::vector<PublisherStatus> publishers;   // Worker 0 of an ingest.
   std::optional<AdmissionStatus> admission;  // Worker 0 of a gateway or an edge.
 };
 

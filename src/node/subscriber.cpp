@@ -28,6 +28,7 @@ constexpr Duration kStandbyProbeInterval = 1s;
 constexpr Duration kReleaseLead = 1500us;
 constexpr Duration kMaxReviewLateness = 10ms;
 constexpr int kRestartCount = 3;
+constexpr int kFinalReportCount = 3;
 
 }  // namespace
 
@@ -38,7 +39,8 @@ class Subscriber::State final : public SubscriberHost {
         random_(environment.seed),
         uplinks_(environment.uplinks),
         feed_(options.feed, kDefaultParameters),
-        suspension_(listener),
+        reporter_(feed_, mix_bits(environment.seed), listener),
+        suspension_(reporter_),
         release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity),
         scheduler_(feed_, {}),
         endpoint_(environment),
@@ -51,6 +53,7 @@ class Subscriber::State final : public SubscriberHost {
 
   Instant poll(Instant now) {
     if (is_closed_) return kNever;
+    reporter_.note_lateness(now, now - planned_review_time_);
     const Instant release_deadline = release_buffer_.poll(now);
     if (now >= endpoint_deadline_) endpoint_deadline_ = endpoint_.poll(now);
     if (now >= review_time_) {
@@ -64,6 +67,12 @@ class Subscriber::State final : public SubscriberHost {
 
   void close() {
     is_closed_ = true;
+    // Nothing acknowledges the last report, so every edge gets copies.
+    if (const std::optional<Buffer> report = reporter_.finish()) {
+      for (const auto& peer : peers_) {
+        for (int copy = 0; copy < kFinalReportCount && peer->link; ++copy) send_message(peer->id, *report);
+      }
+    }
     for (const auto& peer : peers_) disconnect(peer->id);
   }
 
@@ -96,7 +105,9 @@ class Subscriber::State final : public SubscriberHost {
       state.selector_->add_peer(now, id, connection->get_peer());
     }
     void on_message(Instant now, size_t path_index, Bytes message) override {
-      if (message.front() >= kFirstAdmissionMessageType) {
+      if (message.front() >= kFirstDeliveryMessageType) {
+        if (!state.reporter_.receive_message(message)) ++state.invalid_message_count_;
+      } else if (message.front() >= kFirstAdmissionMessageType) {
         state.review_time_ = now;
         state.selector_->receive_message(now, id, message);
         if (link) detect_outage_end(now);
@@ -228,6 +239,7 @@ class Subscriber::State final : public SubscriberHost {
     update_pulls(now, lateness > get_failure_timeout(get_delay()));
     if (needs_candidates() != needed_candidates) review_edges(now);
 
+    if (acceptance_time_) report_delivery(now);
     const Instant selector_deadline = selector_->poll(now);
     std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
     const Duration interval = scheduler_.get_update_interval();
@@ -239,6 +251,18 @@ class Subscriber::State final : public SubscriberHost {
       if (peer->link->is_healthy(now)) review_time_ = std::min(review_time_, peer->link->get_failure_time());
     }
     planned_review_time_ = review_time_;
+  }
+
+  void report_delivery(Instant now) {
+    LinkReceiver* target = nullptr;
+    for (const auto& peer : peers_) {
+      if (!peer->link || peer->connection == nullptr || !peer->connection->is_established()) continue;
+      const bool is_current = scheduler_.get_current_source() == &*peer->link;
+      reporter_.note_link(now, *peer->link, is_current);
+      if (peer->link->is_healthy(now) && (target == nullptr || is_current)) target = &*peer->link;
+    }
+    const std::optional<Buffer> report = reporter_.poll(now, listener_.get_output_losses());
+    if (report && target != nullptr) target->send_message(*report);
   }
 
   // Standbys are probed rarely. One that has failed may be back together with another edge, or be needed now.
@@ -295,6 +319,7 @@ class Subscriber::State final : public SubscriberHost {
   Random random_;
   std::vector<SocketAddress> uplinks_;
   Feed feed_;
+  DeliveryReporter reporter_;
   Suspension suspension_;
   ReleaseBuffer release_buffer_;
   RangeScheduler scheduler_;

@@ -7,8 +7,8 @@
 
 #include "admission/verdict.h"
 #include "connection/environment.h"
+#include "node/delivery_reporter.h"
 #include "node/status.h"
-#include "node/suspension.h"
 #include "routing/network_config.h"
 
 namespace feedrelay {
@@ -17,6 +17,7 @@ class SubscriberListener : public SuspensionListener {
  public:
   // The subscriber retries by itself, unless the refusal is final. Failover reports nothing.
   virtual void on_verdict(Instant now, const Verdict& verdict) = 0;
+  virtual OutputLosses get_output_losses() const { return {}; }
 };
 
 struct SubscriberOptions {

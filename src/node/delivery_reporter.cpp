@@ -1,0 +1,181 @@
+#include "node/delivery_reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace feedrelay {
+namespace {
+
+// Gaps that are closer together form one span.
+constexpr Duration kRecoveryTime = 1s;
+constexpr Duration kMinReportInterval = 250ms;
+// An encoder that sends nothing for this long has failed.
+constexpr Duration kEncoderTimeout = 1s;
+// The first keyframe is due this long after the delay.
+constexpr Duration kStartTimeout = 7500ms;
+// With names of the maximum length, these and the current span fit a ReportBatch.
+constexpr size_t kMaxClosedSpansPerReport = 6;
+// Without acknowledgements the oldest span is then dropped, and the records show its time as unreported.
+constexpr size_t kMaxClosedSpanCount = 1024;
+
+}  // namespace
+
+void DeliveryReporter::note_link(Instant now, const FeedSource& link, bool is_current) {
+  if (is_current && edge_ != link.get_peer_name()) edge_ = link.get_peer_name();
+  if (working_link_time_ == now) return;
+  const SourceState state = link.get_state(now, feed_);
+  const bool is_working =
+      !state.is_down && !state.is_failing && !state.has_failed && state.train != TestResult::kFailed;
+  if (is_working || state.condition == LinkCondition::kOverloaded) working_link_time_ = now;
+}
+
+std::optional<Buffer> DeliveryReporter::poll(Instant now, const OutputLosses& losses) {
+  event_time_ = now;
+  if (acceptance_time_ == kNever) {
+    acceptance_time_ = working_link_time_ = now;
+    current_.edge = edge_;
+  }
+  // A shorter interruption leaves the path healthy.
+  if (now - working_link_time_ > feed_.get_parameters().delay / 5) last_mile_time_ = now;
+  add_output_losses(now, losses);
+  update_state(now);
+  if (now - report_time_ < (has_news_ ? kMinReportInterval : kDeliveryReportInterval)) return std::nullopt;
+  report_time_ = now;
+  has_news_ = false;
+  return encode_report(false);
+}
+
+bool DeliveryReporter::receive_message(Bytes message) {
+  const auto acknowledgement = decode_message<DeliveryAcknowledgement>(message);
+  if (!acknowledgement || acknowledgement->subscription_id != subscription_id_) return false;
+  std::erase_if(closed_, [&](const DeliverySpan& span) { return span.index < acknowledgement->end_index; });
+  has_news_ |= acknowledgement->end_index == 0 || !closed_.empty();
+  return true;
+}
+
+std::optional<Buffer> DeliveryReporter::finish() {
+  if (acceptance_time_ == kNever) return std::nullopt;
+  if (pending_packets_ > 0 && current_.state != DeliveryState::kDelivering)
+    start_span(first_pending_time_, DeliveryState::kDelivering);
+  // The newest spans are the ones that have not been sent yet.
+  if (closed_.size() > kMaxClosedSpansPerReport)
+    closed_.erase(closed_.begin(), closed_.end() - kMaxClosedSpansPerReport);
+  return encode_report(true);
+}
+
+void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
+                                  const MediaKey& key) {
+  if (pending_packets_ == 0) {
+    first_pending_time_ = now;
+    // Gaps precede the next release. If there was none, the publisher had stopped.
+    if (current_.state == DeliveryState::kNetwork && current_.gap_packets == 0 && release_time_ != kLongAgo)
+      current_.state = DeliveryState::kVenue;
+  }
+  pending_packets_ += packets.size();
+  for (const Packet* packet : packets) pending_bytes_ += packet->get_payload_size();
+  event_time_ = release_time_ = now;
+  listener_.on_release(now, deadline, packets, key);
+}
+
+void DeliveryReporter::on_gap(Instant now, EpochId epoch, SequenceRange range) {
+  event_time_ = now;
+  const bool had_arrived = std::exchange(unattributed_late_count_, 0) >= range.get_size();
+  enter_gap(now, had_arrived ? DeliveryState::kHost : find_cause(now), range.get_size());
+  listener_.on_gap(now, epoch, range);
+}
+
+void DeliveryReporter::on_late_packet(Duration lateness) {
+  ++unattributed_late_count_;
+  ++counted_losses_.late_packets;
+  listener_.on_late_packet(lateness);
+}
+
+void DeliveryReporter::on_signal_changed(Instant now, bool has_signal) {
+  has_signal_ = has_signal;
+  listener_.on_signal_changed(now, has_signal);
+}
+
+void DeliveryReporter::on_suspended(Instant now, const std::string& reason) {
+  is_suspended_ = true;
+  listener_.on_suspended(now, reason);
+}
+
+void DeliveryReporter::on_resumed(Instant now) {
+  is_suspended_ = false;
+  listener_.on_resumed(now);
+}
+
+// The publisher has run until now, and has stamped no packet that is due or overdue.
+bool DeliveryReporter::is_encoder_silent(Instant now) const {
+  const Epoch* epoch = feed_.find_newest_epoch();
+  return epoch != nullptr && epoch->get_last_slot() > now && feed_.get_first_missing_slot(now) > now;
+}
+
+// A packet is missed up to one delay after the fault. The network is at fault unless there is evidence to the contrary.
+DeliveryState DeliveryReporter::find_cause(Instant now) const {
+  const Duration memory = feed_.get_parameters().delay + kRecoveryTime;
+  if (now - stall_time_ < memory) return DeliveryState::kHost;
+  return !is_suspended_ && now - last_mile_time_ < memory ? DeliveryState::kLastMile : DeliveryState::kNetwork;
+}
+
+void DeliveryReporter::add_output_losses(Instant now, const OutputLosses& losses) {
+  const auto add_increase = [&](uint64_t total, uint64_t& counted, DeliveryState cause) {
+    if (total > counted) enter_gap(now, cause, total - std::exchange(counted, total));
+  };
+  add_increase(losses.late_packets, counted_losses_.late_packets, DeliveryState::kHost);
+  add_increase(losses.blocked_packets, counted_losses_.blocked_packets, DeliveryState::kOutput);
+}
+
+void DeliveryReporter::update_state(Instant now) {
+  const bool is_starting = release_time_ == kLongAgo;
+  const bool is_idle = is_starting ? now - acceptance_time_ > feed_.get_parameters().delay + kStartTimeout
+                                   : now - release_time_ > kEncoderTimeout;
+  if (!has_signal_ || is_idle) {
+    // The first packets after an outage arrive one delay before their slots, and do not change its cause.
+    const bool is_complete = !is_suspended_ && is_encoder_silent(now);
+    const bool is_recovering = is_complete && current_.state > DeliveryState::kVenue &&
+                               feed_.find_newest_epoch()->get_ring().get_span().get_size() > 1;
+    enter_gap(now, is_recovering ? current_.state : is_complete ? DeliveryState::kVenue : find_cause(now), 0);
+  } else if (current_.state != DeliveryState::kDelivering && pending_packets_ > 0) {
+    if (current_.state == DeliveryState::kStarting || now - first_pending_time_ >= kRecoveryTime)
+      start_span(first_pending_time_, DeliveryState::kDelivering);
+    return;
+  }
+  add_pending_releases();
+  // A gap keeps the edge at which it began.
+  const bool has_moved = current_.state <= DeliveryState::kVenue && current_.edge != edge_;
+  if (has_moved || now - acceptance_time_ - current_.start >= kMaxSpanDuration) start_span(now, current_.state);
+}
+
+void DeliveryReporter::enter_gap(Instant now, DeliveryState cause, uint64_t packet_count) {
+  if (acceptance_time_ == kNever) return;
+  const bool was_releasing = current_.state == DeliveryState::kDelivering || pending_packets_ > 0;
+  add_pending_releases();
+  if (current_.state != cause) start_span(was_releasing ? release_time_ : now, cause);
+  current_.gap_packets += packet_count;
+}
+
+void DeliveryReporter::start_span(Instant time, DeliveryState state) {
+  current_.end = std::max(current_.start, time - acceptance_time_);
+  if (closed_.size() == kMaxClosedSpanCount) closed_.erase(closed_.begin());
+  closed_.push_back(current_);
+  current_ = {.index = current_.index + 1, .state = state, .start = current_.end, .edge = edge_};
+  has_news_ = true;
+}
+
+void DeliveryReporter::add_pending_releases() {
+  current_.released_packets += std::exchange(pending_packets_, 0);
+  current_.released_bytes += std::exchange(pending_bytes_, 0);
+}
+
+Buffer DeliveryReporter::encode_report(bool is_final) {
+  if (current_.state == DeliveryState::kDelivering) add_pending_releases();
+  current_.end = event_time_ - acceptance_time_;
+  DeliveryReport report{subscription_id_, feed_.get_name(), current_.end, is_final};
+  report.spans.assign(closed_.begin(),
+                      closed_.begin() + static_cast<ptrdiff_t>(std::min(closed_.size(), kMaxClosedSpansPerReport)));
+  report.spans.push_back(current_);
+  return encode_message(report);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,87 @@
+// Divides one subscription's time into spans of delivery and of gaps, finds each gap's cause, and encodes the reports.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "feed/feed.h"
+#include "link/feed_source.h"
+#include "node/delivery_messages.h"
+#include "node/suspension.h"
+
+namespace feedrelay {
+
+// Totals of the packets that a subscription's outputs did not get.
+struct OutputLosses {
+  uint64_t blocked_packets = 0;
+  uint64_t late_packets = 0;  // Including those of on_late_packet.
+};
+
+// A filter in front of the subscription's listener. It changes no event.
+class DeliveryReporter final : public SuspensionListener {
+ public:
+  // `subscription_id` is random.
+  DeliveryReporter(const Feed& feed, uint64_t subscription_id, SuspensionListener& listener)
+      : feed_(feed), subscription_id_(subscription_id), listener_(listener) {}
+
+  // The subscriber runs `lateness` after its deadline. Call it before any release at `now`.
+  void note_lateness(Instant now, Duration lateness) {
+    if (lateness > feed_.get_parameters().delay / 5) stall_time_ = now;
+  }
+  // Call it for each established link to an edge, before each call of poll.
+  void note_link(Instant now, const FeedSource& link, bool is_current);
+  // Call it several times a second from the acceptance on. Returns a message for the current edge, or for any edge if
+  // there is none.
+  std::optional<Buffer> poll(Instant now, const OutputLosses& losses);
+  // Returns false unless `message` is an acknowledgement for this subscription.
+  bool receive_message(Bytes message);
+  // Returns the last message, if the subscription was accepted.
+  std::optional<Buffer> finish();
+
+  void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
+  void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
+  void on_late_packet(Duration lateness) override;
+  void on_epoch_changed(Instant now, EpochId epoch) override { listener_.on_epoch_changed(now, epoch); }
+  void on_signal_changed(Instant now, bool has_signal) override;
+  void on_suspended(Instant now, const std::string& reason) override;
+  void on_resumed(Instant now) override;
+
+ private:
+  bool is_encoder_silent(Instant now) const;
+  DeliveryState find_cause(Instant now) const;
+  void add_output_losses(Instant now, const OutputLosses& losses);
+  void update_state(Instant now);
+  void enter_gap(Instant now, DeliveryState cause, uint64_t packet_count);
+  void start_span(Instant time, DeliveryState state);
+  void add_pending_releases();
+  Buffer encode_report(bool is_final);
+
+  const Feed& feed_;
+  uint64_t subscription_id_;
+  SuspensionListener& listener_;
+
+  // The releases that no span has yet. After a gap they wait here until it is clear that the gap has ended.
+  uint64_t pending_packets_ = 0;
+  uint64_t pending_bytes_ = 0;
+  Instant first_pending_time_;
+  Instant release_time_ = kLongAgo;
+
+  Instant acceptance_time_ = kNever;
+  Instant event_time_ = kLongAgo;  // The latest `now`.
+  DeliverySpan current_;
+  std::vector<DeliverySpan> closed_;  // Unacknowledged.
+  std::string edge_;
+  Instant report_time_ = kLongAgo;
+  bool has_news_ = true;
+
+  bool has_signal_ = true;
+  bool is_suspended_ = false;
+  uint64_t unattributed_late_count_ = 0;  // Calls of on_late_packet since the last gap.
+  OutputLosses counted_losses_;
+  Instant stall_time_ = kLongAgo;
+  Instant working_link_time_ = kLongAgo;
+  Instant last_mile_time_ = kLongAgo;  // When no link had worked for long enough to explain a gap.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,35 @@
+// Passes the delivery reports of an edge's subscribers on to the gateways, in batches and without decoding them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <string>
+
+#include "node/delivery_messages.h"
+
+namespace feedrelay {
+
+class ReportForwarder {
+ public:
+  // `send_batch` sends its argument to every gateway of the region.
+  explicit ReportForwarder(std::function<void(Bytes message)> send_batch) : send_batch_(std::move(send_batch)) {}
+
+  void add_client(PeerId peer, const std::string& name) { client_names_[peer] = name; }
+  void remove_client(PeerId peer) { client_names_.erase(peer); }
+  bool has_client(PeerId peer) const { return client_names_.contains(peer); }
+  // Returns false if `peer` is no client, or `message` is too long for a batch.
+  bool add_report(Instant now, PeerId peer, Bytes message);
+  Instant poll(Instant now);
+
+ private:
+  void flush(Instant now);
+
+  std::function<void(Bytes message)> send_batch_;
+  absl::flat_hash_map<PeerId, std::string> client_names_;
+  ReportBatch batch_;  // Until the flush, each `wait` holds the time of arrival.
+  size_t batch_bytes_ = 0;
+  Instant flush_time_ = kNever;
+};
+
+}  // namespace feedrelay
