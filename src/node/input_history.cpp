@@ -27,7 +27,7 @@ void InputHistory::add_packet(Instant now, const PublisherInput& input, uint64_t
 }
 
 void InputHistory::discard_before(Instant arrival_time) {
-  while (!entries_.empty() && entries_.front().arrival_time < arrival_time) entries_.pop_front();
+  for (; entries_.size() > 1 && entries_[1].arrival_time < arrival_time; ++discarded_count_) entries_.pop_front();
 }
 
 InputHistory::Iterator InputHistory::find_after(Instant time) const {
@@ -44,6 +44,11 @@ std::optional<InputHistory::Iterator> InputHistory::find_position(uint64_t finge
     position = entry + 1;
   }
   return position;
+}
+
+std::optional<uint64_t> InputHistory::find_unique_index(uint64_t fingerprint) const {
+  if (std::ranges::count(entries_, fingerprint, &Entry::fingerprint) != 1) return {};
+  return discarded_count_ + (std::ranges::find(entries_, fingerprint, &Entry::fingerprint) - begin());
 }
 
 }  // namespace feedrelay

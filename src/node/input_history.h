@@ -42,6 +42,7 @@ class InputHistory {
   using Iterator = std::deque<Entry>::const_iterator;
 
   void add_packet(Instant now, const PublisherInput& input, uint64_t fingerprint);
+  // Keeps the last of them, which may be the position of a silent encoder.
   void discard_before(Instant arrival_time);
 
   Iterator begin() const { return entries_.begin(); }
@@ -50,9 +51,12 @@ class InputHistory {
   Iterator find_after(Instant time) const;
   // The position after the entry that has `fingerprint`. Of several, the one that arrived nearest to `time`.
   std::optional<Iterator> find_position(uint64_t fingerprint, Instant time) const;
+  // The index of the only entry that has `fingerprint`, among all that were ever added.
+  std::optional<uint64_t> find_unique_index(uint64_t fingerprint) const;
 
  private:
   std::deque<Entry> entries_;
+  uint64_t discarded_count_ = 0;
 };
 
 }  // namespace feedrelay

@@ -76,19 +76,31 @@ struct ActivePublisher {
   }
 };
 
+// Each ingest that a gateway pulls from has a lower bound for when the first packet that it lacks was stamped.
+struct MissingTimes {
+  Instant earliest;
+  Instant latest;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(earliest, latest);
+  }
+};
+
 struct PublisherView {
   bool has_standby = false;
   std::optional<ActivePublisher> active;
-  // A lower bound for when the oldest packet was stamped that an ingest lacks and a gateway has requested.
-  std::optional<Instant> missing_time;
+  std::optional<MissingTimes> missing;
 
   void convert_times(Instant send_time, Instant receive_time) {
     if (active) active->convert_times(send_time, receive_time);
-    if (missing_time) missing_time = to_local_time(*missing_time, send_time, receive_time);
+    if (missing)
+      missing = {to_local_time(missing->earliest, send_time, receive_time),
+                 to_local_time(missing->latest, send_time, receive_time)};
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(has_standby, active, missing_time);
+    visit(has_standby, active, missing);
   }
 };
 

@@ -17,6 +17,10 @@ constexpr FeedParameters kDefaultParameters{2500ms, DataRate::from_mbps(100)};
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kUnreachableTimeout = 1500ms;
 constexpr Duration kReviewInterval = 20ms;
+// A publisher that is replaced again and again waits ever longer before it replaces one that works in part.
+constexpr Duration kMinDampingTime = 500ms;
+constexpr Duration kMaxDampingTime = 10min;
+constexpr Duration kDampingMemory = 1min;
 // A smaller step of the host's clock is not worth a new epoch. Time services correct such errors by slewing.
 constexpr Duration kMaxTimestampError = 100ms;
 
@@ -46,7 +50,7 @@ class Publisher::State final : public FeedProvider {
         endpoint_(environment),
         scheduler_(*this, random_.draw_bits()) {
     publication_->are_timestamps_final = options_.publication == nullptr;
-    if (options_.is_standby) standby_.emplace(environment.start_time, false);
+    if (options_.is_standby) standby_.emplace();
     open_sessions();
     announce_epoch(environment.start_time, std::nullopt);
   }
@@ -127,7 +131,6 @@ class Publisher::State final : public FeedProvider {
   struct Claim {
     ptrdiff_t first_index = 0;  // Into `history_`.
     Instant start_time;
-    Instant deadline;
     const char* reason = "";
   };
 
@@ -192,12 +195,15 @@ class Publisher::State final : public FeedProvider {
     announce_epoch(now, std::nullopt);
   }
 
-  // Any ingest can make this publisher the standby, and any one can accept its claim.
+  // Any ingest can make this publisher the standby, and any one can accept its claim. Two standbys whose claims cross
+  // both withdraw, and try again after a random time.
   void review_role(Instant now) {
     std::optional<PublishReply> standby_reply;
     bool has_acceptance = false;
+    bool is_awaiting_reply = false;
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
+      is_awaiting_reply |= reply && !session->is_reply_current();
       if (!reply || !session->is_reply_current()) continue;
       is_paired_ |= reply->view.has_standby;
       has_acceptance |= reply->verdict.decision == Decision::kAccepted;
@@ -206,25 +212,31 @@ class Publisher::State final : public FeedProvider {
       if (standby_)
         standby_->add_view(reply->request_time, session->get_reply_time(), reply->view, reply->parameters.delay);
     }
+    const Duration timeout = get_standby_timeout(feed_.get_parameters().delay);
     if (standby_reply) {
       if (!standby_ || claim_) stand_by(now);
       feed_.set_parameters(standby_reply->parameters);
       report_verdict(now, standby_reply->verdict);
-    } else if (claim_ && has_acceptance) {
+    } else if (claim_ && has_acceptance && (!is_awaiting_reply || now > claim_time_ + timeout / 4)) {
       take_over(now);
-    } else if (claim_ && now > claim_->deadline) {
+    } else if (claim_ && now > claim_time_ + 2 * timeout) {
       // The cut would be out of date if the claim arrived later.
       stand_by(now);
     }
     if (claim_) return;
     history_.discard_before(now - feed_.get_parameters().delay * 3 / 2);
-    if (!standby_ || scheduler_.is_draining()) return;
+    if (!standby_ || now < claim_time_ || scheduler_.is_draining()) return;
     if (const auto takeover = standby_->find_takeover(now, history_, feed_.get_parameters().delay))
       claim_feed(now, *takeover);
   }
 
   void stand_by(Instant now) {
-    if (!standby_) standby_.emplace(now, is_accepted_);
+    if (is_accepted_) {
+      const bool is_repeated = now - std::exchange(replacement_time_, now) < 2 * damping_time_ + kDampingMemory;
+      damping_time_ = is_repeated ? std::min(2 * damping_time_, kMaxDampingTime) : kMinDampingTime;
+    }
+    if (!standby_) standby_.emplace(replacement_time_ + damping_time_);
+    if (claim_) claim_time_ = now + random_.draw_duration(0s, get_standby_timeout(feed_.get_parameters().delay));
     claim_.reset();
     is_paired_ = true;
     if (std::exchange(is_accepted_, false)) {
@@ -236,8 +248,8 @@ class Publisher::State final : public FeedProvider {
   }
 
   void claim_feed(Instant now, const Takeover& takeover) {
-    claim_ = {takeover.first_packet - history_.begin(), takeover.start_time,
-              now + 2 * get_standby_timeout(feed_.get_parameters().delay), takeover.reason};
+    claim_ = {takeover.first_packet - history_.begin(), takeover.start_time, takeover.reason};
+    claim_time_ = now;
     request_.term = std::max(request_.term, standby_->get_term()) + 1;
     request_.replaced_epoch = takeover.cut ? std::optional(takeover.cut->epoch) : std::nullopt;
     std::optional<EpochCut> cut = takeover.cut;
@@ -385,6 +397,9 @@ class Publisher::State final : public FeedProvider {
   InputHistory history_;                  // Empty unless paired.
   std::optional<StandbyMonitor> standby_;
   std::optional<Claim> claim_;
+  Instant claim_time_ = kLongAgo;  // Of the pending claim, or else the earliest of the next one.
+  Instant replacement_time_ = kLongAgo;
+  Duration damping_time_{};
 
   PublishRequest request_;
   bool is_accepted_ = false;

@@ -146,6 +146,10 @@ bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) co
   const PublisherView view = views_.get_view(now, request.feed);
   const std::optional<ActivePublisher>& active = view.active;
   if (!active || request.has_epoch(active->epoch)) return false;
+  // Of two claims, the first one counts. Ranks decide only between publishers that are on the air.
+  const bool has_aired =
+      !request.checkpoints.empty() && request.checkpoints.back().epoch == request.epoch && request.replaced_epoch;
+  if (request.term > 0 && request.term == active->term && !has_aired) return true;
   if (active->outranks(request.term, request.epoch)) return true;
   // Only a standby can continue where a failed publisher ended, so a restarted one must not take the feed from it.
   if (request.term == 0) return view.has_standby;

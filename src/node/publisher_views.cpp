@@ -10,7 +10,11 @@ constexpr Duration kPairTimeout = 5s;
 
 void merge_view(PublisherView& view, const PublisherView& other) {
   view.has_standby |= other.has_standby;
-  if (other.missing_time) view.missing_time = std::min(view.missing_time.value_or(kNever), *other.missing_time);
+  if (other.missing) {
+    const MissingTimes missing = view.missing.value_or(*other.missing);
+    view.missing = {std::min(missing.earliest, other.missing->earliest),
+                    std::max(missing.latest, other.missing->latest)};
+  }
   if (!other.active) return;
   if (!view.active || other.active->is_newer_than(*view.active)) view.active = other.active;
 }
@@ -43,16 +47,18 @@ void PublisherViews::record_peer(Instant now, const IngestReport& report) {
   peer = {report.send_time, now, report.view};
   peer.view.convert_times(report.send_time, now);
   // The report's transit must not make the missing packet seem newer than a checkpoint after it.
-  if (peer.view.missing_time)
-    *peer.view.missing_time -=
-        measure_transit(views.active, peer.view.active).value_or(get_standby_timeout(delay_) / 4);
+  const Duration transit = measure_transit(views.active, peer.view.active).value_or(get_standby_timeout(delay_) / 4);
+  if (peer.view.missing)
+    peer.view.missing = {peer.view.missing->earliest - transit, peer.view.missing->latest - transit};
 }
 
 PublisherView PublisherViews::get_own_view(Instant now, const std::string& feed, const FeedViews& views) const {
   PublisherView view{.has_standby = now - views.standby_time < kPairTimeout, .active = views.active};
   const Feed* packets = host_.find_feed ? host_.find_feed(feed) : nullptr;
-  if (packets != nullptr && packets->demand.first_slot != kNever)
-    view.missing_time = packets->get_first_missing_slot(now) - delay_;
+  if (packets != nullptr && packets->demand.first_slot != kNever) {
+    const Instant time = packets->get_first_missing_slot(now) - delay_;
+    view.missing = {time, time};
+  }
   return view;
 }
 

@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kMinObservationTime = 600ms;
 // Ingests that have just started know of no publisher until it has redialled.
 constexpr Duration kRedialTimeout = 1500ms;
-// If both publishers share a congested uplink, a takeover helps neither. They must not alternate quickly.
-constexpr Duration kStallDampingTime = 5s;
+// An input that has lost packets this recently is no better than the active publisher's.
+constexpr Duration kInputLossMemory = 2s;
 // Subscribers release a packet that is this much late.
 constexpr Duration kMaxBackdating = 10ms;
 
@@ -26,23 +26,16 @@ void StandbyMonitor::add_view(Instant request_time, Instant reply_time, const Pu
   const Duration timeout = get_standby_timeout(delay);
   if (reply_time - request_time > timeout) return;
   if (request_time > view_time_ + 2 * timeout) {
-    first_view_time_ = missing_time_ = request_time;
+    first_view_time_ = request_time;
+    delivery_ = DeliveryProgress(request_time);
     active_.reset();
     checkpoints_.clear();
   }
   if (request_time > view_time_) {
     view_time_ = request_time;
     round_trip_ = reply_time - request_time;
-    previous_missing_time_ = missing_time_;
-    // Gateways leave an ingest whose publisher is silent, and still lack the same packets.
-    const bool has_been_heard = !active_ || active_->heard_time > demand_time_ + timeout / 2;
-    if (has_been_heard || view.missing_time) missing_time_ = request_time;
+    delivery_.add_view(view_time_, round_trip_, view, delay);
   }
-  if (view.missing_time && request_time > view_time_ - timeout / 2) {
-    missing_time_ = std::min(missing_time_, *view.missing_time - (reply_time - request_time));
-    demand_time_ = view_time_;
-  }
-  if (missing_time_ < previous_missing_time_ - timeout) backlog_request_time_ = view_time_;
   if (!view.active) return;
   term_ = std::max(term_, view.active->term);
   if (active_ && !view.active->is_newer_than(*active_)) return;
@@ -52,8 +45,12 @@ void StandbyMonitor::add_view(Instant request_time, Instant reply_time, const Pu
 
 void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
   if (!checkpoints_.empty() && checkpoints_.back().epoch != checkpoint.epoch) checkpoints_.clear();
-  // A queue on the way makes a checkpoint seem newer than it is.
-  if (!checkpoints_.empty()) {
+  if (checkpoints_.empty()) {
+    compared_end_ = 0;
+    last_match_.reset();
+    input_loss_time_.reset();
+  } else {
+    // A queue on the way makes a checkpoint seem newer than it is.
     const Checkpoint& previous = checkpoints_.back();
     const Duration elapsed = std::clamp<Duration>(checkpoint.timestamp - previous.timestamp, 0s, 24h);
     checkpoint.time = std::min(checkpoint.time, previous.time + scale_duration(elapsed, kMaxClockRate));
@@ -62,15 +59,27 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
   while (checkpoints_.size() > 1 && checkpoints_.front().time < view_time_ - delay) checkpoints_.pop_front();
 }
 
-// Cuts at the newest checkpoint before the first packet that the network lacks. Each packet after the cut is sent
-// again, which a gateway's request for a backlog is not worth beyond half the delay.
-Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay) const {
-  const Duration max_age = is_catching_up(delay) ? delay / 2 : delay;
-  auto chosen = checkpoints_.rbegin();
-  while (chosen + 1 != checkpoints_.rend() && chosen->time >= missing_time_ &&
-         (chosen + 1)->time > view_time_ - max_age) {
-    ++chosen;
+// Counts the packets between checkpoints in both inputs. A checkpoint waits until this publisher may have its packet.
+void StandbyMonitor::compare_inputs(const InputHistory& history, Duration delay) {
+  if (input_loss_time_ && *input_loss_time_ < view_time_ - delay / 2) input_loss_time_.reset();
+  for (const Checkpoint& checkpoint : checkpoints_) {
+    if (checkpoint.end < compared_end_ || checkpoint.time > view_time_ - get_standby_timeout(delay) / 4) continue;
+    compared_end_ = checkpoint.end + 1;
+    const std::optional<uint64_t> index = history.find_unique_index(checkpoint.fingerprint);
+    if (!index) continue;
+    const std::optional<Match> previous = std::exchange(last_match_, Match{checkpoint, *index});
+    if (!previous || *index <= previous->input_index) continue;
+    const uint64_t own_count = *index - previous->input_index;
+    const uint64_t active_count = checkpoint.end - previous->checkpoint.end;
+    if (own_count < active_count) own_loss_time_ = view_time_;
+    if (own_count > active_count && !input_loss_time_ && previous->checkpoint.time > view_time_ - delay / 2)
+      input_loss_time_ = previous->checkpoint.time + 1ns;
   }
+}
+
+Takeover StandbyMonitor::choose_cut(const InputHistory& history, Instant time, Duration delay) const {
+  auto chosen = checkpoints_.rbegin();
+  while (chosen + 1 != checkpoints_.rend() && chosen->time >= time) ++chosen;
   // A datagram that only one publisher has received spoils the fingerprints after it.
   const Instant oldest_time = chosen->time - get_standby_timeout(delay);
   for (auto checkpoint = chosen; checkpoint != checkpoints_.rend() && checkpoint->time >= oldest_time; ++checkpoint) {
@@ -82,7 +91,7 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay)
   return {EpochCut{chosen->epoch, chosen->end, chosen->timestamp}, *chosen, find_keyframe(history, chosen->time)};
 }
 
-std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) const {
+std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
   const Duration observation_time = view_time_ - first_view_time_;
   if (now - view_time_ > timeout || observation_time < kMinObservationTime) return {};
@@ -103,17 +112,22 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   const Checkpoint& newest = checkpoints_.back();
   const Duration silence = view_time_ - active_->heard_time;
   const auto later_input = history.find_after(newest.time);
-  // A publisher's small messages may pass a link that its packets do not. A gateway needs part of this time to try
+  const bool is_damped = view_time_ < damping_end_;
+  // A publisher's small messages may pass a link that its packets do not. A gateway needs half of this time to try
   // another ingest.
-  const bool may_be_stalled = !is_catching_up(delay) && view_time_ > replacement_time_ + kStallDampingTime;
-  const Duration stall = may_be_stalled ? (view_time_ - missing_time_) * 2 / 3 : Duration{};
+  const Duration stall = is_damped ? Duration{} : delivery_.get_stall(view_time_) / 2;
+  compare_inputs(history, delay);
+  const bool can_fill_loss = input_loss_time_ && !is_damped && view_time_ > own_loss_time_ + kInputLossMemory;
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
-  if (std::max({silence, stall, get_wait(later_input)}) < timeout) return {};
+  if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};
   const auto position = history.find_position(newest.fingerprint, newest.time);
   // This publisher's input has failed too, and earlier.
   if (!position && find_content(later_input) == history.end()) return {};
 
-  Takeover takeover = choose_cut(history, delay);
+  const Instant cut_time = std::min(delivery_.get_cut_time(view_time_, delay), input_loss_time_.value_or(kNever));
+  Takeover takeover = choose_cut(history, cut_time, delay);
+  takeover.reason = "input_incomplete";
+  if (can_fill_loss && takeover.cut->is_seamless) return takeover;
   if (!takeover.cut->is_seamless) {
     if (takeover.first_packet == history.end()) return {};
     takeover.start_time = takeover.first_packet->arrival_time - 1ns;

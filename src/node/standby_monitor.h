@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/epoch_cut.h"
+#include "node/delivery_progress.h"
 #include "node/input_history.h"
 #include "node/publish_messages.h"
 
@@ -19,26 +20,31 @@ struct Takeover {
   const char* reason = "";
 };
 
-// One rule covers a publisher that dies, freezes or is cut off, and its encoder: the standby has input that no
-// checkpoint has covered for a timeout. Only the ingests' replies advance its time, so a standby that was itself frozen
-// or cut off concludes nothing from that.
+// A standby takes over when it has input that the network does not get from the active publisher. Only the ingests'
+// replies advance its time, so a standby that was itself frozen or cut off concludes nothing from that.
 class StandbyMonitor {
  public:
-  // `was_replaced`: this publisher has just been the active one.
-  StandbyMonitor(Instant now, bool was_replaced) : replacement_time_(was_replaced ? now : kLongAgo) {}
+  // Before `damping_end`, it does not take over from a publisher that works in part. Both may be failing alike.
+  explicit StandbyMonitor(Instant damping_end = kLongAgo) : damping_end_(damping_end) {}
 
   // `view` has local times, and answers the request of `request_time`. It may have been added before.
   void add_view(Instant request_time, Instant reply_time, const PublisherView& view, Duration delay);
   // The result is valid until `history` changes.
-  std::optional<Takeover> find_takeover(Instant now, const InputHistory& history, Duration delay) const;
+  std::optional<Takeover> find_takeover(Instant now, const InputHistory& history, Duration delay);
   uint64_t get_term() const { return term_; }
 
  private:
-  void add_checkpoint(Checkpoint checkpoint, Duration delay);
-  bool is_catching_up(Duration delay) const { return view_time_ < backlog_request_time_ + delay; }
-  Takeover choose_cut(const InputHistory& history, Duration delay) const;
+  struct Match {
+    Checkpoint checkpoint;
+    uint64_t input_index = 0;
+  };
 
-  Instant replacement_time_;
+  void add_checkpoint(Checkpoint checkpoint, Duration delay);
+  void compare_inputs(const InputHistory& history, Duration delay);
+  // At the newest checkpoint before `time`.
+  Takeover choose_cut(const InputHistory& history, Instant time, Duration delay) const;
+
+  Instant damping_end_;
   uint64_t term_ = 0;  // The highest one so far.
   // The ingests have answered without interruption from the first of these request times to the second.
   Instant first_view_time_ = kLongAgo;
@@ -46,11 +52,12 @@ class StandbyMonitor {
   Duration round_trip_{};
   std::optional<ActivePublisher> active_;
   std::deque<Checkpoint> checkpoints_;  // Of one epoch, in order.
-  // The network has every requested packet before this time, as of the last view and of the one before.
-  Instant missing_time_ = kLongAgo;
-  Instant previous_missing_time_ = kLongAgo;
-  Instant demand_time_ = kLongAgo;           // Of the last view in which a gateway requested the feed.
-  Instant backlog_request_time_ = kLongAgo;  // When it last jumped back.
+  DeliveryProgress delivery_;
+
+  Sequence compared_end_ = 0;
+  std::optional<Match> last_match_;
+  std::optional<Instant> input_loss_time_;  // After it, the active publisher's input lacks packets that this one has.
+  Instant own_loss_time_ = kLongAgo;        // The reverse.
 };
 
 }  // namespace feedrelay

@@ -239,6 +239,26 @@ TEST_F(StandbyTest, LosesNothingIfTheStandbyGetsTheStreamMuchEarlier) {
   expect_whole_stream(220ms);
 }
 
+TEST_F(StandbyTest, SuppliesADatagramThatOnlyTheActivePublisherHasLost) {
+  main_.encoder.get_payload = [](uint64_t number) { return number == 500 ? std::nullopt : std::optional(number); };
+  encode_for(4s);
+  expect_whole_stream();
+}
+
+TEST_F(StandbyTest, PublishersWithEquallyLossyInputsAlternateEverMoreRarely) {
+  main_.encoder.get_payload = [](uint64_t number) {
+    return number % 1000 == 500 ? std::nullopt : std::optional(number);
+  };
+  standby_.encoder.get_payload = [](uint64_t number) {
+    return number % 1000 == 999 ? std::nullopt : std::optional(number);
+  };
+  encode_for(120s);
+  // Without damping there would be 24.
+  EXPECT_LE(standby_.acceptance_count, 10);
+  EXPECT_EQ(gap_count_, 0);
+  EXPECT_EQ(std::ranges::adjacent_find(releases_, std::greater_equal{}, &Release::payload), releases_.end());
+}
+
 TEST_F(StandbyTest, DoesNotTakeOverWhileTheSharedEncoderPauses) {
   main_.encoder.get_payload = standby_.encoder.get_payload = [](uint64_t number) {
     return number >= 400 && number < 1400 ? std::nullopt : std::optional(number);

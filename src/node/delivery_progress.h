@@ -1,0 +1,45 @@
+// How far the ingests have the active publisher's packets, as a standby learns it from their views.
+#pragma once
+
+#include "node/publish_messages.h"
+
+namespace feedrelay {
+
+class DeliveryProgress {
+ public:
+  DeliveryProgress() = default;
+  explicit DeliveryProgress(Instant start_time) : missing_{start_time, start_time} {}
+
+  // `view` answers the newest request so far, that of `view_time`.
+  void add_view(Instant view_time, Duration round_trip, const PublisherView& view, Duration delay) {
+    const Duration timeout = get_standby_timeout(delay);
+    const Instant previous_time = missing_.latest;
+    if (view.missing) {
+      missing_ = {view.missing->earliest - round_trip, view.missing->latest - round_trip};
+      demand_time_ = view_time;
+    } else if (!view.active || view.active->heard_time > demand_time_ + timeout / 2) {
+      // Otherwise the gateways have left an ingest whose publisher is silent, and still lack the same packets.
+      missing_ = {view_time, view_time};
+    }
+    // A jump back is a gateway's request for a backlog.
+    if (missing_.latest < previous_time - timeout) catch_up_end_ = view_time + delay;
+  }
+
+  // How long no ingest has received the next packet.
+  Duration get_stall(Instant view_time) const {
+    return view_time < catch_up_end_ ? Duration{} : view_time - missing_.latest;
+  }
+  // A cut before this time loses no packet. Each packet after the cut is sent again, which neither a backlog is worth
+  // nor an ingest that lags far behind another.
+  Instant get_cut_time(Instant view_time, Duration delay) const {
+    return std::max(
+        {missing_.earliest, missing_.latest - delay / 8, view_time < catch_up_end_ ? view_time - delay / 2 : kLongAgo});
+  }
+
+ private:
+  MissingTimes missing_{kLongAgo, kLongAgo};
+  Instant demand_time_ = kLongAgo;  // Of the last view in which a gateway requested the feed.
+  Instant catch_up_end_ = kLongAgo;
+};
+
+}  // namespace feedrelay
