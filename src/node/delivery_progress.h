@@ -22,8 +22,9 @@ class DeliveryProgress {
       missing_ = {view_time, view_time};
     }
     // A jump back is a gateway's request for a backlog.
-    if (missing_.latest < previous_time - timeout) catch_up_end_ = view_time + delay;
+    if (missing_.latest < previous_time - timeout) start_catch_up(view_time, delay);
   }
+  void start_catch_up(Instant view_time, Duration delay) { catch_up_end_ = view_time + delay; }
 
   // How long no ingest has received the next packet.
   Duration get_stall(Instant view_time) const {

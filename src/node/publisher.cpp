@@ -280,6 +280,8 @@ class Publisher::State final : public FeedProvider {
                    entry->fingerprint);
     insert_new_packets(now);
     update_epoch(now);
+    // The next standby must cut this epoch, so the ingests need its checkpoints before its packets.
+    for (const auto& session : sessions_) session->set_request(request_);
   }
 
   // Slots are computed from timestamps, so the offset of an epoch must never change.

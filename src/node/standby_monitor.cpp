@@ -37,7 +37,11 @@ void StandbyMonitor::add_view(Instant request_time, Instant reply_time, const Pu
     delivery_.add_view(view_time_, round_trip_, view, delay);
   }
   if (!view.active) return;
-  term_ = std::max(term_, view.active->term);
+  if (view.active->term > term_) {
+    term_ = view.active->term;
+    term_time_ = view_time_;
+    delivery_.start_catch_up(view_time_, delay);
+  }
   if (active_ && !view.active->is_newer_than(*active_)) return;
   active_ = view.active;
   for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
@@ -95,6 +99,8 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   const Duration timeout = get_standby_timeout(delay);
   const Duration observation_time = view_time_ - first_view_time_;
   if (now - view_time_ > timeout || observation_time < kMinObservationTime) return {};
+  // Another standby has just claimed the feed, and is about to cover the same input.
+  if (view_time_ < term_time_ + timeout) return {};
   const auto find_content = [&](InputHistory::Iterator begin) {
     return std::find_if(begin, history.end(), [](const InputHistory::Entry& entry) { return entry.is_content; });
   };

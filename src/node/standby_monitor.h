@@ -45,7 +45,8 @@ class StandbyMonitor {
   Takeover choose_cut(const InputHistory& history, Instant time, Duration delay) const;
 
   Instant damping_end_;
-  uint64_t term_ = 0;  // The highest one so far.
+  uint64_t term_ = 0;  // The highest one so far, and when it was first seen.
+  Instant term_time_ = kLongAgo;
   // The ingests have answered without interruption from the first of these request times to the second.
   Instant first_view_time_ = kLongAgo;
   Instant view_time_ = kLongAgo;
