@@ -25,7 +25,8 @@ Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending,
   const Duration timeout = get_input_timeout(delay);
   const std::optional<size_t> alternative = find_alternative();
   if (!alternative) {
-    is_off_air_ = false;
+    // What was withheld since the failure would miss its slots.
+    if (std::exchange(is_off_air_, false)) discard_packets(active_index_, now - timeout);
   } else if (!is_off_air_ && !healths_[active_index_].is_healthy()) {
     // Encoders that start or recover together do so in any order.
     const Instant failover_time = healths_[*alternative].get_recovery_time() + timeout;
@@ -41,9 +42,7 @@ Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending,
   }
 
   for (size_t index = 0; index < inputs_.size(); ++index) {
-    if (index == active_index_ && !is_off_air_) continue;
-    std::deque<InputPacket>& packets = inputs_[index].packets;
-    while (!packets.empty() && packets.front().arrival_time < now - std::max(delay, 2 * timeout)) packets.pop_front();
+    if (index != active_index_ || is_off_air_) discard_packets(index, now - std::max(delay, 2 * timeout));
   }
   return deadline;
 }
@@ -117,6 +116,11 @@ void InputSwitcher::activate_input(size_t input_index, Instant keyframe_time, Sw
   if (std::exchange(active_index_, input_index) != input_index) switch_ = {input_index, reason};
   has_command_ &= input_index != preferred_index_;
   is_off_air_ = false;
+}
+
+void InputSwitcher::discard_packets(size_t input_index, Instant end_time) {
+  std::deque<InputPacket>& packets = inputs_[input_index].packets;
+  while (!packets.empty() && packets.front().arrival_time < end_time) packets.pop_front();
 }
 
 void InputSwitcher::air_packets(Instant latest_time, InputPackets& output) {

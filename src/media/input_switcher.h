@@ -60,6 +60,7 @@ class InputSwitcher final : public InputCombiner {
   void fail_over();
   Instant approach_preferred_input(Instant now, InputPackets& output);
   void activate_input(size_t input_index, Instant keyframe_time, SwitchReason reason);
+  void discard_packets(size_t input_index, Instant end_time);
   void air_packets(Instant latest_time, InputPackets& output);
 
   std::span<const InputHealth> healths_;

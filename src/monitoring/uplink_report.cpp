@@ -33,9 +33,13 @@ void write_uplink_status(std::span<const LinkStatus> links, std::span<const std:
   for (size_t index = 0; index < interfaces.size(); ++index) write_interface(links, interfaces, index, report);
   if (!interfaces.empty()) return;
   for (const LinkStatus& link : links) {
+    std::vector<size_t> dead_indexes;
     for (size_t index = 0; index < link.paths.size(); ++index) {
-      if (!is_usable(link, index)) report.add_problem(fmt::format("path {} to {} is down", index, link.peer));
+      if (!is_usable(link, index)) dead_indexes.push_back(index);
     }
+    // If no path works, the node may be at fault, and another one replaces it.
+    if (dead_indexes.size() == link.paths.size()) continue;
+    for (const size_t index : dead_indexes) report.add_problem(fmt::format("path {} to {} is down", index, link.peer));
   }
 }
 

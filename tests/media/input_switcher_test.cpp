@@ -130,6 +130,16 @@ TEST_F(InputSwitcherTest, PassesOnStuffingWhileNoInputHasContent) {
   EXPECT_EQ(aired_.size(), 6s / kFrameInterval);
 }
 
+TEST_F(InputSwitcherTest, AirsNoStalePacketsIfTheBackupFailsBeforeItsKeyframe) {
+  run_until(3400ms);
+  faults_[0] = Fault::kNullPackets;
+  run_until(4200ms);
+  faults_[1] = Fault::kSilence;
+  run_until(6s);
+  EXPECT_EQ(aired_.back().arrival_time, 6s - kFrameInterval);
+  for (const AiredPacket& packet : aired_) ASSERT_LE(packet.air_time - packet.arrival_time, get_input_timeout(delay_));
+}
+
 TEST_F(InputSwitcherTest, AirsTheMainEncoderIfItStartsJustAfterTheBackup) {
   backup_phase_ = 700ms;
   faults_ = {Fault::kSilence, Fault::kSilence};
