@@ -1,0 +1,39 @@
+# Bonding a client's uplinks
+
+With two uplinks, losing the first cost 4,500 packets while the status said healthy.
+
+## Two faults in finding paths
+
+A sender learns a path from the receiver's reports, and the receiver from the sender's progress messages.
+
+- An ingest began with one path, so neither end ever used the publisher's second. It now takes the count from the connection.
+- Reports went to all paths only on the keepalive timer, and renewals in answer to progress kept that timer from firing. A path
+  that was dead or slow during the first second stayed unknown, on any link. A trace showed a publisher losing 30% on two of its
+  four uplinks, with the others idle. A renewal now also reports on each silent path.
+
+## Selecting the interface
+
+| Option | Verdict |
+|---|---|
+| Bind the interface's address | Linux still routes by destination, so it needs a rule for each uplink |
+| `SO_BINDTODEVICE` | Changing it needs `CAP_NET_RAW`, and a modem that is plugged in again has a new index |
+| `IP_UNICAST_IF`, set again every 500 ms | Chosen: no rule and no privilege, and replies may arrive on any interface |
+
+## Uplinks that add up
+
+Simulated: one feed of 3, 8 or 20 Mbit/s for 20 s, over two to four uplinks at the publisher and at each of two subscribers, each
+too slow alone, with round trips of 5 to 100 ms, queues of 30 to 600 ms, up to 1% loss, and archives in a third of the cases.
+`docs/redundancy.md` has the results. In the failures that we traced, packets were missed for three reasons:
+
+- The first second or two, while each path's capacity is found by overloading it.
+- The lag makes a second gateway pull from the other ingest, through the same uplinks.
+- The lag makes the archives fetch the overdue packets, which prolongs it.
+
+| Tried, on totals of 1.3 to 1.8 times the feed | Failed scenarios | Packets missed | Verdict |
+|---|---|---|---|
+| Once one path is full, measure all others together | 83 to 82 of 500 | 45,626 to 44,345 | No gain |
+| No copies or parity while the paths cannot carry them | 36 to 40 of 300 | 34,594 to 30,476 | No gain |
+| Wait half the slack, not an eighth, for a slow path before a repair | 38 to 45 of 300 | 24,634 to 31,686 | Worse |
+| Archives fetch after 3 s, not 1.5 s | 82 to 79 of 500 | 55,921 to 40,790 | Helps, but leaves 2 s to save without the live path. It should apply only while the live link lags |
+
+Not built: marking a publisher's idle link as narrow when its busy one is, so that no second copy is fetched.
