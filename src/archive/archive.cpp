@@ -21,6 +21,9 @@ constexpr Duration kAssumedSaveLag = 1s;
 // hole delays saving; waiting for one then cuts the save lag by 100 ms, and nearly doubles the index entries.
 constexpr int kHoleWaitCount = 2;
 constexpr int kShortHoleWaitCount = 1;
+// Longer than the other two replicas take to save a packet, and the publisher to say so. Whichever archive is this far
+// ahead of another then takes over a part of its work.
+constexpr Duration kThirdCopyDelay = 1500ms;
 
 bool is_loopback(const SocketAddress& address) {
   return address.is_ipv4() ? address.ip[12] == 127 : address.ip == SocketAddress::parse("[::1]:1")->ip;
@@ -39,7 +42,8 @@ class Archive::State {
   State(const Environment& environment, ArchiveOptions options, std::unique_ptr<Disk> disk)
       : endpoint(environment,
                  [this](Instant now, Connection& connection) { return accept_connection(now, connection); }),
-        store(std::move(disk), options.segment_bytes, environment.seed, options.max_epochs_per_feed),
+        store(std::move(disk), options.segment_bytes, environment.seed, options.max_epochs_per_feed,
+              [this](const StreamKey& stream) { return get_write_priority(stream); }),
         environment_(environment),
         name_(environment.credentials.get_identity().name),
         options_(std::move(options)),
@@ -120,8 +124,7 @@ class Archive::State {
     for (auto& [stream, run] : recorder.take_runs(max_wait_count)) {
       const uint64_t packet_count = run.get_range().get_size();
       const size_t byte_count = run.get_byte_size();
-      const bool is_stored = !replicas_->is_deferring(now, stream.feed) && store.admits_stream(stream) &&
-                             store.store_live_packets(stream, std::move(run));
+      const bool is_stored = store.admits_stream(stream) && store.store_live_packets(stream, std::move(run));
       (is_stored ? live_count_ : dropped_live_count_) += packet_count;
       if (is_stored) ledger_.quotas.charge_bytes(now, stream.feed, byte_count);
     }
@@ -136,6 +139,21 @@ class Archive::State {
     }
     if (std::exchange(recorded_feeds_, feeds) != feeds && options_.on_recorded_feeds)
       options_.on_recorded_feeds(now, feeds);
+  }
+
+  WritePriority get_write_priority(const StreamKey& stream) const {
+    WritePriority priority{.delay = replicas_->holds_third_copy(stream.feed) ? kThirdCopyDelay : Duration{}};
+    bool is_offered = false;
+    for (const ArchiveSession& session : sessions_) {
+      if (!session.get_offer() || session.get_offer()->feed != stream.feed) continue;
+      for (const OfferedEpoch& epoch : session.get_offer()->epochs) {
+        if (epoch.epoch != stream.epoch) continue;
+        is_offered = true;
+        priority.unsaved.add(RangeSet{{epoch.first_unsaved, kEndOfSequences}}.get_difference(epoch.saved));
+      }
+    }
+    if (!is_offered) priority.unsaved.add(SequenceRange{recorder.find_first_sequence(stream), kEndOfSequences});
+    return priority;
   }
 
   std::optional<Duration> find_save_lag(const StreamKey& stream) const {

@@ -59,10 +59,11 @@ struct OfferedEpoch {
   Sequence first_unsaved = 0;
   RangeSet overdue;  // Spooled packets that the live path should have delivered, for the archive to fetch.
   AirTime air_time;
+  RangeSet saved;  // Packets after `first_unsaved` that need no further copy to be saved. It may omit some.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, epoch_start, first_unsaved, overdue, air_time);
+    visit(epoch, epoch_start, first_unsaved, overdue, air_time, saved);
   }
 };
 

@@ -35,6 +35,7 @@ Instant ArchiveSession::poll(Instant now) {
     is_deleting_ = false;
     channel_.send(DeleteReply{});
   }
+  server_.set_throttled(now, context_.store.get_log().is_congested(now));
   context_.served_packet_count += server_.serve_requests(
       channel_, context_.store.get_log(), [&](const StreamKey& stream) { return get_fetch_limits(now, stream); });
   return channel_.poll(now);

@@ -7,6 +7,8 @@ namespace {
 
 // Live packets come in batches at longer intervals. This bounds the syncs that fetched packets add.
 constexpr Duration kCommitInterval = 40ms;
+// Five seconds of a tournament, so that no packet is dropped that could still be saved in time.
+constexpr size_t kMaxPendingBytes = size_t{1} << 30;
 // Rewriting replaces a copy that has been damaged.
 constexpr Duration kManifestInterval = 10min;
 constexpr Duration kManifestRetryDelay = 1s;
@@ -18,9 +20,14 @@ constexpr Duration kMaxAirTimePause = 500ms;
 }  // namespace
 
 ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed,
-                           size_t max_epochs_per_feed)
+                           size_t max_epochs_per_feed, WritePolicy write_policy)
     : disk_(std::move(disk)),
-      log_(*disk_, {segment_bytes, kCommitInterval}, seed),
+      log_(*disk_,
+           {.segment_bytes = segment_bytes,
+            .commit_interval = kCommitInterval,
+            .max_pending_bytes = kMaxPendingBytes,
+            .write_policy = std::move(write_policy)},
+           seed),
       max_epochs_per_feed_(max_epochs_per_feed) {
   disk_->submit(DiskQueue::kWrite, [this](FileSystem& file_system) {
     return [this, loaded = load_manifest(file_system)](Instant /*now*/) { adopt_manifest(loaded); };
@@ -71,8 +78,8 @@ void ArchiveStore::note_held_packets(const StreamKey& stream) {
   log_.remove(stream, state.knowledge.deleted);
 }
 
-bool ArchiveStore::store_packets(const StreamKey& stream, PacketRun run) {
-  return log_.append(stream, get_knowledge(stream).epoch_start, std::move(run));
+bool ArchiveStore::store_packets(const StreamKey& stream, PacketRun run, Duration age) {
+  return log_.append(stream, get_knowledge(stream).epoch_start, std::move(run), age);
 }
 
 // The live path carries only what an ingest has accepted.
@@ -212,7 +219,9 @@ void ArchiveStore::start_manifest_write(Instant now) {
   for (const auto& [stream, state] : streams_) {
     if (state.knowledge.air_time != AirTime{}) manifest.air_times.push_back({stream, state.knowledge.air_time});
   }
-  disk_->submit(DiskQueue::kWrite, [this, manifest = std::move(manifest)](FileSystem& file_system) {
+  // Commits do not wait for the two syncs. Only a new deletion is ordered after the freeing of its space.
+  const DiskQueue queue = are_deletions_synced() ? DiskQueue::kRead : DiskQueue::kWrite;
+  disk_->submit(queue, [this, manifest = std::move(manifest)](FileSystem& file_system) {
     return [this, count = manifest.orders.size(), saved = save_manifest(file_system, manifest)](Instant now) {
       is_writing_manifest_ = false;
       manifest_error_.reset();

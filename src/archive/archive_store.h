@@ -20,7 +20,7 @@ struct DeletedSpan {
 class ArchiveStore {
  public:
   ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed,
-               size_t max_epochs_per_feed = std::numeric_limits<size_t>::max());
+               size_t max_epochs_per_feed = std::numeric_limits<size_t>::max(), WritePolicy write_policy = {});
 
   // Call the first before using the store, and the second after.
   void run_completions(Instant now);
@@ -30,8 +30,8 @@ class ArchiveStore {
   bool is_open() const { return is_open_; }
   const std::optional<Error>& get_open_error() const { return open_error_ ? open_error_ : log_.get_open_error(); }
 
-  // Returns false if the log is not accepting packets.
-  bool store_packets(const StreamKey& stream, PacketRun run);
+  // Returns false if the log is not accepting packets. `age` is that of SegmentLog::append.
+  bool store_packets(const StreamKey& stream, PacketRun run, Duration age = {});
   // Also records that the packets have aired. `run` is not empty.
   bool store_live_packets(const StreamKey& stream, PacketRun run);
   // `knowledge.deleted` is a peer's claim without a signature, and deletes nothing.

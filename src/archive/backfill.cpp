@@ -5,6 +5,8 @@ namespace {
 
 // Fetched packets share commits with live ones, whose acknowledgements wait for them.
 constexpr size_t kMaxPendingBytes = size_t{96} << 20;
+// A packet from a spool was overdue before it was offered, so it is written ahead of live packets of up to this age.
+constexpr Duration kSpooledPacketAge = 2s;
 constexpr size_t kReservedUrgentRequests = 12;
 constexpr Duration kScanInterval = 20ms;
 // 1 Gbit/s of full packets. After a blackout every publisher has a backlog, and all of them at full speed would take
@@ -41,7 +43,7 @@ bool BackfillSource::process_reply(Instant now, Bytes message) {
   availability.ranges.remove(result->absent);
   if (!result->runs.empty()) store_.merge_knowledge(stream, {availability.epoch_start});
   for (const PacketRun& run : result->runs) {
-    if (!store_.store_packets(stream, run)) continue;
+    if (!store_.store_packets(stream, run, live_stream_ ? kSpooledPacketAge : Duration{})) continue;
     ledger_.fetched_packet_count += run.get_range().get_size();
     if (live_stream_) ledger_.quotas.charge_bytes(now, stream.feed, run.get_byte_size());
   }
@@ -49,17 +51,19 @@ bool BackfillSource::process_reply(Instant now, Bytes message) {
   return true;
 }
 
-size_t BackfillSource::get_request_limit() const {
+size_t BackfillSource::get_request_limit(Instant now, bool is_urgent) const {
   const SegmentLog& log = store_.get_log();
-  if (!log.is_accepting() || log.get_pending_bytes() > kMaxPendingBytes) return 0;
+  if (!log.is_accepting()) return 0;
+  // Only a publisher has a live stream. Copies from peers leave a congested disk to packets that are not saved yet.
+  if (!live_stream_ && (log.is_congested(now) || log.get_pending_bytes() > kMaxPendingBytes)) return 0;
+  if (!is_urgent && log.get_foreground_bytes() > kMaxPendingBytes) return 0;
   return log.get_write_error() ? 1 : kMaxOutstandingFetches;
 }
 
 void BackfillSource::request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
                                      bool is_urgent) {
-  size_t limit = std::min(get_request_limit(), kMaxOutstandingFetches - (is_urgent ? 0 : kReservedUrgentRequests));
-  // Only a publisher has a live stream. Copies from peers leave a congested disk to packets that are not saved yet.
-  if (!live_stream_ && store_.get_log().is_congested(now)) limit = 0;
+  const size_t limit =
+      std::min(get_request_limit(now, is_urgent), kMaxOutstandingFetches - (is_urgent ? 0 : kReservedUrgentRequests));
   RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream));
   if (ledger_.requested.contains(stream)) needed.remove(ledger_.requested[stream]);
   const bool is_backlog = live_stream_ && !is_urgent;

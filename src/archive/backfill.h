@@ -44,7 +44,7 @@ class BackfillSource {
   };
 
   void release_request(const FetchRequest& request);
-  size_t get_request_limit() const;
+  size_t get_request_limit(Instant now, bool is_urgent) const;
   void request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
                        bool is_urgent);
   void request_live_packets(Instant now, BulkChannel& channel);

@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kMaxReplyBytes = kMaxFetchPackets * (kMaxPayloadBytes + 16);
 constexpr size_t kReadAheadBytes = 8 * kMaxReplyBytes;
 constexpr size_t kRunOverheadBytes = 32;
+// 50 Mbit/s of full packets.
+constexpr DataRate kThrottledPacketRate{4'750};
 
 Buffer encode_reply(const FetchReply& reply) {
   size_t size = kRunOverheadBytes;
@@ -49,6 +51,12 @@ void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
   requests_.insert(request.is_urgent ? requests_.begin() : requests_.end(), std::move(request));
 }
 
+void FetchServer::set_throttled(Instant now, bool is_throttled) {
+  if (!is_throttled) return throttle_.reset();
+  if (!throttle_) throttle_.emplace();
+  throttle_->refill(now, kThrottledPacketRate, kMaxFetchPackets);
+}
+
 uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
                                      const std::function<FetchLimits(const StreamKey& stream)>& get_limits) {
   if (read_count_ == 0 && requests_.empty()) return 0;
@@ -61,7 +69,8 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
   while (!requests_.empty()) {
     const FetchRequest& request = requests_.front();
     const size_t queued_bytes = (request.is_urgent ? 0 : channel.get_unsent_bytes()) + read_count_ * kMaxReplyBytes;
-    if (queued_bytes >= kReadAheadBytes) break;
+    if (queued_bytes >= kReadAheadBytes || (throttle_ && throttle_->get_balance() < 0)) break;
+    if (throttle_) throttle_->consume(static_cast<double>(request.range.get_size()));
     const BulkPriority priority = request.is_urgent ? BulkPriority::kUrgentData : BulkPriority::kData;
     const FetchLimits limits = get_limits ? get_limits(request.stream) : FetchLimits{};
     const SequenceRange range = intersect_ranges(request.range, {0, limits.withheld_begin});

@@ -8,6 +8,7 @@
 
 #include "archive/archive_messages.h"
 #include "archive/bulk_channel.h"
+#include "base/token_bucket.h"
 #include "storage/segment_log.h"
 
 namespace feedrelay {
@@ -26,6 +27,8 @@ class FetchServer {
  public:
   // Closes `channel` if the request is invalid, or exceeds the peer's request window.
   void add_request(BulkChannel& channel, FetchRequest request);
+  // While throttled, it reads only a little faster than a feed's real time. Call it before each serve_requests.
+  void set_throttled(Instant now, bool is_throttled);
   // Returns the number of packets that it has passed to `channel`. Without `get_limits`, there are no limits.
   uint64_t serve_requests(BulkChannel& channel, SegmentLog& log,
                           const std::function<FetchLimits(const StreamKey& stream)>& get_limits = {});
@@ -39,6 +42,7 @@ class FetchServer {
 
   std::deque<FetchRequest> requests_;  // Urgent ones first.
   size_t read_count_ = 0;
+  std::optional<TokenBucket> throttle_;  // In packets.
   // Shared with the reads, which may outlive the server.
   std::shared_ptr<std::vector<ReadResult>> replies_ = std::make_shared<std::vector<ReadResult>>();
 };

@@ -16,6 +16,7 @@ void LiveRecorder::on_packet(Instant /*now*/, const std::string& feed, const Pac
     return;
   }
   Stream& stream = feeds_[feed][header.epoch];
+  stream.first_sequence = std::min(stream.first_sequence, header.sequence);
   std::map<Sequence, Piece>& pieces = stream.pieces;
   const auto next = pieces.upper_bound(header.sequence);
   PacketRun* run = next == pieces.begin() ? nullptr : &std::prev(next)->second.run;
@@ -56,9 +57,14 @@ std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs(int max_wait_count)
 }
 
 bool LiveRecorder::is_receiving(const StreamKey& stream) const {
+  return find_first_sequence(stream) != kEndOfSequences;
+}
+
+Sequence LiveRecorder::find_first_sequence(const StreamKey& stream) const {
   const std::lock_guard lock(mutex_);
   const auto epochs = feeds_.find(stream.feed);
-  return epochs != feeds_.end() && epochs->second.contains(stream.epoch);
+  if (epochs == feeds_.end() || !epochs->second.contains(stream.epoch)) return kEndOfSequences;
+  return epochs->second.at(stream.epoch).first_sequence;
 }
 
 uint64_t LiveRecorder::get_dropped_count() const {

@@ -27,6 +27,8 @@ class LiveRecorder final : public FeedTap {
   std::vector<StreamRun> take_runs(int max_wait_count);
   // True if a packet of `stream` has arrived in the last 1.5 s.
   bool is_receiving(const StreamKey& stream) const;
+  // Where it began to receive `stream`, or kEndOfSequences unless is_receiving.
+  Sequence find_first_sequence(const StreamKey& stream) const;
   uint64_t get_dropped_count() const;
 
  private:
@@ -36,6 +38,7 @@ class LiveRecorder final : public FeedTap {
   };
   struct Stream {
     std::map<Sequence, Piece> pieces;  // By first sequence number.
+    Sequence first_sequence = kEndOfSequences;
     Sequence next_sequence = 0;
     int idle_count = 0;
     size_t taken_bytes = 0;  // By the last take_runs.

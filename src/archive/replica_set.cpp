@@ -65,7 +65,10 @@ bool ReplicaSet::is_replica(const std::string& feed) const {
 }
 
 bool ReplicaSet::is_deferring(Instant now, const std::string& feed) const {
-  if (!store_.get_log().is_congested(now)) return false;
+  return store_.get_log().is_congested(now) && holds_third_copy(feed);
+}
+
+bool ReplicaSet::holds_third_copy(const std::string& feed) const {
   const std::vector<const NodeConfig*> replicas = select_replicas(feed, candidates_);
   return replicas.size() == kReplicaCount && replicas.back() == candidates_.front() &&
          count_working_peers() + 1 == candidates_.size();

@@ -22,7 +22,9 @@ class ReplicaSet {
 
   // A feed need not be in the configuration: the recordings of removed feeds stay replicated.
   bool is_replica(const std::string& feed) const;
-  // A congested disk writes the two copies that saving needs. True if this archive leaves those of `feed` to its peers.
+  // True if working peers hold the two copies of `feed` that saving needs, and this archive the third.
+  bool holds_third_copy(const std::string& feed) const;
+  // True if it does, and its disk is congested.
   bool is_deferring(Instant now, const std::string& feed) const;
   // Rises whenever is_replica may have changed.
   uint64_t get_placement_version() const { return placement_version_; }

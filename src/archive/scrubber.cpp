@@ -4,6 +4,7 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kPauseBetweenPasses = 30s;
+constexpr Duration kCongestionPause = 1s;
 // One read covers blocks until it has this size, counting each as at least kMinBlockCost.
 constexpr size_t kReadBytes = size_t{1} << 20;
 constexpr size_t kMinBlockCost = size_t{32} << 10;
@@ -12,6 +13,7 @@ constexpr size_t kMinBlockCost = size_t{32} << 10;
 
 Instant Scrubber::poll(Instant now) {
   if (now < read_time_) return read_time_;
+  if (log_.is_congested(now)) return read_time_ = now + kCongestionPause;
   const auto& streams = log_.get_index().get_streams();
   auto stream = streams.lower_bound(stream_);
   if (stream != streams.end() && stream->first == stream_ && stream->second.find_entry(sequence_) == nullptr) ++stream;

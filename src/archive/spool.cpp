@@ -23,6 +23,7 @@ constexpr Duration kStallTimeout = 2s;
 constexpr Duration kArrivalInterval = 100ms;
 constexpr size_t kMaxOfferedEpochs = 32;
 constexpr size_t kMaxOfferedRanges = 256;
+constexpr size_t kMaxOfferedSavedRanges = 8;
 // A smaller change of the host's clock is not worth a write of the epoch records.
 constexpr Duration kMinClockStep = 100ms;
 
@@ -226,6 +227,13 @@ OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
                        .first_unsaved = unsaved == unsaved_.end() ? next_sequence_ : unsaved->second.get_bounds().begin,
                        .air_time = get_record(epoch).air_time};
   if (get_record(epoch).provisional_clock || !is_clock_stored(epoch)) return offered;
+  if (unsaved != unsaved_.end()) {
+    const RangeSet saved = RangeSet{unsaved->second.get_bounds()}.get_difference(unsaved->second);
+    // The newest, which archives may still have queued.
+    for (const SequenceRange& range :
+         std::span(saved.get_ranges()).last(std::min(saved.get_ranges().size(), kMaxOfferedSavedRanges)))
+      offered.saved.add(range);
+  }
   offered.overdue = get_stream(epoch).get_held().get_intersection({{0, overdue_end}});
   const std::vector<SequenceRange>& ranges = offered.overdue.get_ranges();
   if (ranges.size() > kMaxOfferedRanges)

@@ -7,14 +7,14 @@
 namespace feedrelay {
 namespace {
 
-// Two seconds of a tournament. With the segment size, it must keep offsets within 32 bits.
-constexpr size_t kMaxPendingBytes = size_t{512} << 20;
+// Above this, queued copies of saved packets are dropped.
+constexpr size_t kEvictionBytes = size_t{384} << 20;
+// Together, these two keep offsets within 32 bits.
+constexpr size_t kMaxPendingBytes = size_t{1} << 30;
 constexpr uint64_t kMaxSegmentBytes = uint64_t{2} << 30;
-// 100 ms at 40 Mbit/s. A fetch reads the whole blocks at its two ends, so larger ones would waste the disk's time.
-constexpr size_t kMaxWholeRunBytes = size_t{500} << 10;
 constexpr Duration kPauseAfterFailure = 1s;
 constexpr Duration kStallTime = 2s;
-// Each write takes what arrived during the previous one, so writes keep growing on a disk that is slower than its load.
+// Above the duration to which background writes extend a commit.
 constexpr Duration kSlowWriteTime = 500ms;
 constexpr Duration kCongestionHoldTime = 1s;
 
@@ -48,8 +48,9 @@ void punch_blocks(FileSystem& file_system, SegmentId segment, const std::vector<
 
 }  // namespace
 
-SegmentLog::SegmentLog(Disk& disk, LogOptions options, uint64_t seed) : disk_(disk), options_(options) {
-  FEEDRELAY_CHECK(options.segment_bytes <= kMaxSegmentBytes);
+SegmentLog::SegmentLog(Disk& disk, LogOptions options, uint64_t seed)
+    : disk_(disk), options_(options), queue_(options.write_policy) {
+  FEEDRELAY_CHECK(options.segment_bytes <= kMaxSegmentBytes && options.max_pending_bytes <= kMaxPendingBytes);
   disk_.submit(DiskQueue::kWrite, [this, seed](FileSystem& file_system) -> Disk::Completion {
     return [this, seed, recovered = recover_log(file_system)](Instant /*now*/) mutable {
       if (!recovered) {
@@ -78,52 +79,19 @@ bool SegmentLog::is_congested(Instant now) const {
 }
 
 bool SegmentLog::is_accepting() const {
-  return !open_error_ && !is_pausing_ && get_pending_bytes() < kMaxPendingBytes &&
+  return !open_error_ && !is_pausing_ && get_pending_bytes() < options_.max_pending_bytes &&
          index_.get_file_bytes() + get_pending_bytes() < options_.max_bytes;
 }
 
-bool SegmentLog::append(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun run) {
+bool SegmentLog::append(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun run, Duration age) {
   if (!is_accepting()) return false;
   const RangeSet ranges = RangeSet{run.get_range()}
                               .get_difference(index_.get_stream(stream).get_held())
                               .get_difference(get_pending(stream));
   if (ranges.is_empty()) return true;
   pending_[stream].add(ranges);
-  if (ranges != RangeSet{run.get_range()} || !queue_whole_run(stream, epoch_start, run))
-    queue_packets(stream, epoch_start, run, ranges);
+  queue_.add_packets(stream, epoch_start, std::move(run), ranges, age);
   return true;
-}
-
-// The usual case of live packets. Returns false if `run` is too large for one block.
-bool SegmentLog::queue_whole_run(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun& run) {
-  const size_t size = run.get_byte_size();
-  if (size > kMaxWholeRunBytes) return false;
-  queued_bytes_ += size;
-  StoredBlock* const last = queued_blocks_.empty() ? nullptr : &queued_blocks_.back();
-  if (last != nullptr && last->stream == stream && last->run.get_range().end == run.get_range().begin &&
-      last->run.get_byte_size() + size <= kMaxWholeRunBytes) {
-    last->run.append(run);
-  } else {
-    queued_blocks_.push_back({stream, epoch_start, std::move(run)});
-  }
-  return true;
-}
-
-void SegmentLog::queue_packets(const StreamKey& stream, std::optional<Sequence> epoch_start, const PacketRun& run,
-                               const RangeSet& ranges) {
-  PacketRun* block =
-      !queued_blocks_.empty() && queued_blocks_.back().stream == stream ? &queued_blocks_.back().run : nullptr;
-  for (const PacketRecord record : run) {
-    if (!ranges.contains(record.sequence)) continue;
-    if (block == nullptr || block->get_range().end != record.sequence || block->get_byte_size() >= kTargetBlockBytes) {
-      block = &queued_blocks_.emplace_back(StoredBlock{stream, epoch_start}).run;
-      if (ranges.get_ranges().size() == 1)
-        block->reserve_bytes(std::min(run.get_byte_size(), kTargetBlockBytes + kSectorBytes));
-    }
-    queued_bytes_ -= block->get_byte_size();
-    block->append(record);
-    queued_bytes_ += block->get_byte_size();
-  }
 }
 
 const RangeSet& SegmentLog::get_pending(const StreamKey& stream) const {
@@ -134,42 +102,63 @@ const RangeSet& SegmentLog::get_pending(const StreamKey& stream) const {
 
 Instant SegmentLog::poll(Instant now) {
   if (!is_open()) return kNever;
-  if (write_start_time_) return !queued_blocks_.empty() && now < next_commit_time_ ? next_commit_time_ : kNever;
-  free_removed_blocks();
-  if (now < next_commit_time_) return is_pausing_ || !queued_blocks_.empty() ? next_commit_time_ : kNever;
-  is_pausing_ = false;
-  if (!queued_blocks_.empty()) {
-    next_commit_time_ = now + options_.commit_interval;
-    write_start_time_ = now;
-    start_commit();
+  queue_.stamp_blocks(now);
+  if (get_pending_bytes() > kEvictionBytes && now >= eviction_time_) {
+    eviction_time_ = now + options_.commit_interval;
+    forget_pending(queue_.evict_saved_blocks(now, kEvictionBytes - std::min(kEvictionBytes, writing_bytes_)));
   }
+  if (write_start_time_) return !queue_.is_empty() && now < next_commit_time_ ? next_commit_time_ : kNever;
+  free_removed_blocks();
+  if (now < next_commit_time_) return is_pausing_ || !queue_.is_empty() ? next_commit_time_ : kNever;
+  is_pausing_ = false;
+  if (!queue_.is_empty()) start_commit(now);
   return kNever;
 }
 
-void SegmentLog::start_commit() {
-  writing_bytes_ = std::exchange(queued_bytes_, 0);
+void SegmentLog::start_commit(Instant now) {
+  next_commit_time_ = now + options_.commit_interval;
+  write_start_time_ = now;
+  const size_t queued_bytes = queue_.get_byte_size();
+  std::vector<StoredBlock> blocks = queue_.take_commit(now);
+  writing_bytes_ = queued_bytes - queue_.get_byte_size();
   disk_.submit(DiskQueue::kWrite,
-               [this, writer = writer_, blocks = std::exchange(queued_blocks_, {})](FileSystem& file_system) mutable {
+               [this, writer = writer_, blocks = std::move(blocks)](FileSystem& file_system) mutable {
                  Result<Commit> commit = writer->write_blocks(file_system, blocks);
-                 return [this, blocks = std::move(blocks), commit = std::move(commit)](Instant now) {
-                   finish_commit(now, blocks, commit);
+                 return [this, blocks = std::move(blocks), commit = std::move(commit)](Instant finish_time) {
+                   finish_commit(finish_time, blocks, commit);
                  };
                });
 }
 
-void SegmentLog::finish_commit(Instant now, const std::vector<StoredBlock>& blocks, const Result<Commit>& commit) {
-  if (now - *write_start_time_ > kSlowWriteTime) slow_write_time_ = now;
-  write_start_time_.reset();
-  writing_bytes_ = 0;
+// Returns the number of packets.
+uint64_t SegmentLog::forget_pending(const std::vector<StoredBlock>& blocks) {
+  uint64_t packet_count = 0;
   for (const StoredBlock& block : blocks) {
     const auto pending = pending_.find(block.stream);
     pending->second.remove(block.run.get_range());
     if (pending->second.is_empty()) pending_.erase(pending);
-    if (!commit) counters_.dropped_packets += block.run.get_range().get_size();
+    packet_count += block.run.get_range().get_size();
   }
+  return packet_count;
+}
+
+void SegmentLog::finish_commit(Instant now, const std::vector<StoredBlock>& blocks, const Result<Commit>& commit) {
+  if (now - *write_start_time_ > kSlowWriteTime || queue_.is_behind()) slow_write_time_ = now;
+  queue_.record_write_time(now - *write_start_time_);
+  write_start_time_.reset();
+  writing_bytes_ = 0;
+  const uint64_t packet_count = forget_pending(blocks);
+  if (!commit) counters_.dropped_packets += packet_count;
   if (!commit) return record_failure(now, commit.error());
   write_error_.reset();
   ++counters_.commits;
+  // No acknowledgement depends on an index file, so commits do not wait for its sync.
+  if (commit->closed_segment && options_.durability == Durability::kSynced) {
+    disk_.submit(DiskQueue::kRead, [name = commit->closed_segment->get_index_name()](FileSystem& file_system) {
+      file_system.sync(name);
+      return nullptr;
+    });
+  }
   index_.set_segment_size(commit->segment, commit->segment_size);
   for (const BlockSummary& block : commit->blocks) {
     index_.add_block(commit->segment.number, block);

@@ -9,6 +9,7 @@
 #include "storage/disk.h"
 #include "storage/log_index.h"
 #include "storage/segment_writer.h"
+#include "storage/write_queue.h"
 
 namespace feedrelay {
 
@@ -19,6 +20,8 @@ struct LogOptions {
   // kBuffered: the index holds what survives SIGKILL, and only whole segments are freed.
   Durability durability = Durability::kSynced;
   uint64_t max_bytes = std::numeric_limits<uint64_t>::max();
+  size_t max_pending_bytes = size_t{512} << 20;
+  WritePolicy write_policy;  // With one, a log that is far behind drops queued copies of saved packets.
 };
 
 struct LogCounters {
@@ -44,13 +47,14 @@ class SegmentLog {
   // Set while a write has taken so long that the disk counts as failing.
   std::optional<Error> find_stall(Instant now) const;
 
-  // True while writes, the current one or one of the last second, take several times the usual time.
+  // True while commits, the current one or one of the last second, are slow or leave unsaved packets in the queue.
   bool is_congested(Instant now) const;
 
   // False while the log is full, too far behind, or pausing after a failure.
   bool is_accepting() const;
   // Queues the packets of `run` that are neither held nor queued. Returns false, and drops them, unless is_accepting.
-  bool append(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun run);
+  // They are written ahead of packets that have been queued for less than `age`.
+  bool append(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun run, Duration age = {});
   // Passes the held packets of `range` to `callback`, in order, from a completion. Damaged blocks leave the index.
   void read(const StreamKey& stream, SequenceRange range, ReadCallback callback);
   // The same, but `process` runs on the disk's thread, and returns the completion.
@@ -66,16 +70,16 @@ class SegmentLog {
   const LogIndex& get_index() const { return index_; }
   // The packets that are queued or being written.
   const RangeSet& get_pending(const StreamKey& stream) const;
-  size_t get_pending_bytes() const { return queued_bytes_ + writing_bytes_; }
+  size_t get_pending_bytes() const { return queue_.get_byte_size() + writing_bytes_; }
+  // The same without the queued background writes.
+  size_t get_foreground_bytes() const { return get_pending_bytes() - queue_.get_background_bytes(); }
   // The streams whose held packets have changed since the last call, other than by remove.
   std::set<StreamKey> take_changed_streams() { return std::exchange(changed_streams_, {}); }
   const LogCounters& get_counters() const { return counters_; }
 
  private:
-  void queue_packets(const StreamKey& stream, std::optional<Sequence> epoch_start, const PacketRun& run,
-                     const RangeSet& ranges);
-  bool queue_whole_run(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun& run);
-  void start_commit();
+  void start_commit(Instant now);
+  uint64_t forget_pending(const std::vector<StoredBlock>& blocks);
   void finish_commit(Instant now, const std::vector<StoredBlock>& blocks, const Result<Commit>& commit);
   void record_failure(Instant now, const Error& error);
   void drop_damaged_entry(const StreamKey& stream, const IndexEntry& entry);
@@ -88,15 +92,15 @@ class SegmentLog {
   std::optional<Error> open_error_;
   std::optional<Error> write_error_;
 
-  std::vector<StoredBlock> queued_blocks_;
+  WriteQueue queue_;
   std::map<StreamKey, RangeSet> pending_;
-  size_t queued_bytes_ = 0;
   size_t writing_bytes_ = 0;
   std::optional<Instant> write_start_time_;  // Set during a write.
   Instant slow_write_time_ = kLongAgo;       // When the last slow write finished.
   bool is_syncing_ = false;
   bool is_pausing_ = false;
   Instant next_commit_time_ = kLongAgo;
+  Instant eviction_time_ = kLongAgo;
 
   std::map<uint64_t, std::vector<Extent>> removed_blocks_;  // By segment number.
   uint64_t first_unsynced_segment_ = 0;

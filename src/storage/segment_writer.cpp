@@ -22,8 +22,12 @@ SegmentWriter::SegmentWriter(uint64_t first_segment_number, uint64_t segment_byt
       segment_{first_segment_number, random_.draw_bits()} {}
 
 Result<Commit> SegmentWriter::write_blocks(FileSystem& file_system, const std::vector<StoredBlock>& blocks) {
-  if (segment_size_ >= segment_bytes_) close_segment(file_system);
-  Commit commit{.segment = segment_};
+  Commit commit;
+  if (segment_size_ >= segment_bytes_) {
+    commit.closed_segment = segment_;
+    close_segment(file_system, Durability::kBuffered);
+  }
+  commit.segment = segment_;
   const size_t base = reset_buffer(blocks);
   for (const StoredBlock& block : blocks) {
     const size_t start = buffer_.size();
@@ -65,11 +69,11 @@ void SegmentWriter::remove_segment(FileSystem& file_system, SegmentId segment) {
   file_system.remove(segment.get_log_name());
   if (segment.number != segment_.number) return;
   segment_blocks_.clear();
-  close_segment(file_system);
+  close_segment(file_system, durability_);
 }
 
-void SegmentWriter::close_segment(FileSystem& file_system) {
-  if (!segment_blocks_.empty()) write_index_file(file_system, segment_, segment_blocks_, durability_);
+void SegmentWriter::close_segment(FileSystem& file_system, Durability index_durability) {
+  if (!segment_blocks_.empty()) write_index_file(file_system, segment_, segment_blocks_, index_durability);
   segment_ = {segment_.number + 1, random_.draw_bits()};
   segment_size_ = 0;
   segment_blocks_.clear();
@@ -80,7 +84,7 @@ void SegmentWriter::close_segment(FileSystem& file_system) {
 void SegmentWriter::abandon_segment(FileSystem& file_system) {
   if (segment_size_ == 0) return remove_segment(file_system, segment_);
   file_system.truncate(segment_.get_log_name(), segment_size_);
-  close_segment(file_system);
+  close_segment(file_system, durability_);
 }
 
 }  // namespace feedrelay

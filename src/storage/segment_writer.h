@@ -17,6 +17,7 @@ struct Commit {
   SegmentId segment;
   uint64_t segment_size = 0;
   std::vector<BlockSummary> blocks;
+  std::optional<SegmentId> closed_segment;  // Its index file is written, and not synced.
 };
 
 class SegmentWriter {
@@ -30,7 +31,7 @@ class SegmentWriter {
 
  private:
   size_t reset_buffer(const std::vector<StoredBlock>& blocks);
-  void close_segment(FileSystem& file_system);
+  void close_segment(FileSystem& file_system, Durability index_durability);
   void abandon_segment(FileSystem& file_system);
 
   const uint64_t segment_bytes_;

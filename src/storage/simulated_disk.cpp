@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <list>
 #include <set>
 
 namespace feedrelay {
@@ -9,6 +10,8 @@ namespace {
 
 // A journal commits old directory changes by itself.
 constexpr size_t kMaxUnsyncedDirectoryChanges = 8;
+// The jobs on one device take turns of this length.
+constexpr Duration kTransferSlice = 5ms;
 
 void fill_extent(Buffer& bytes, Extent extent, uint8_t value) {
   if (extent.offset >= bytes.size()) return;
@@ -20,7 +23,7 @@ class SimulatedDisk final : public Disk {
   explicit SimulatedDisk(std::shared_ptr<SimulatedFileSystem> file_system) : file_system_(std::move(file_system)) {}
 
   ~SimulatedDisk() override {
-    if (writes_.empty()) return;
+    if (writes_.empty() || is_writing_) return;
     file_system_->set_remaining_calls(file_system_->get_random().draw_index(5));
     writes_.front().job(*file_system_);
     file_system_->set_remaining_calls(std::numeric_limits<uint64_t>::max());
@@ -35,13 +38,20 @@ class SimulatedDisk final : public Disk {
       while (!queue->empty() && queue->front().finish_time <= now) {
         const Job job = std::move(queue->front().job);
         queue->pop_front();
-        if (const Completion completion = job(*file_system_)) completion(now);
+        file_system_->take_usage();
+        Completion completion = job(*file_system_);
+        transfers_.push_back({std::move(completion), file_system_->take_usage(), now, queue == &writes_});
+        is_writing_ |= queue == &writes_;
+        advance_transfers(now);
       }
     }
+    advance_transfers(now);
   }
 
   Instant get_deadline(Instant now) override {
-    return std::min(start_jobs(now, writes_, 1), start_jobs(now, reads_, 16));
+    Instant deadline = std::min(is_writing_ ? kNever : start_jobs(now, writes_, 1), start_jobs(now, reads_, 16));
+    for (const Transfer& transfer : transfers_) deadline = std::min(deadline, transfer.ready_time);
+    return deadline;
   }
 
  private:
@@ -49,6 +59,38 @@ class SimulatedDisk final : public Disk {
     Job job;
     Instant finish_time = kNever;
   };
+
+  // A job that has had its effect, and completes once the device has spent the time for it.
+  struct Transfer {
+    Completion completion;
+    DiskUsage remaining;
+    Instant ready_time;
+    bool is_write = false;
+  };
+
+  void advance_transfers(Instant now) {
+    const DiskConditions& conditions = file_system_->conditions;
+    for (auto next = transfers_.begin(); next != transfers_.end();) {
+      const auto transfer = next++;
+      if (transfer->ready_time > now) continue;
+      DiskUsage& remaining = transfer->remaining;
+      if (SimulatedDevice* const device = conditions.device.get();
+          device != nullptr && remaining.transferred_bytes > 0) {
+        const auto slice_bytes = static_cast<uint64_t>(device->bandwidth.get_bytes(kTransferSlice));
+        const uint64_t size = std::min(remaining.transferred_bytes, slice_bytes + 1);
+        remaining.transferred_bytes -= size;
+        device->idle_time =
+            std::max(now, device->idle_time) + device->bandwidth.get_duration(static_cast<double>(size));
+        transfer->ready_time = device->idle_time;
+      } else if (remaining.sync_count > 0 && conditions.sync_latency > 0s) {
+        transfer->ready_time = now + std::exchange(remaining.sync_count, 0) * conditions.sync_latency;
+      } else {
+        if (transfer->is_write) is_writing_ = false;
+        if (transfer->completion) transfer->completion(now);
+        transfers_.erase(transfer);
+      }
+    }
+  }
 
   Instant start_jobs(Instant now, std::deque<PendingJob>& queue, size_t concurrency) {
     const DiskConditions& conditions = file_system_->conditions;
@@ -63,6 +105,8 @@ class SimulatedDisk final : public Disk {
   const std::shared_ptr<SimulatedFileSystem> file_system_;
   std::deque<PendingJob> writes_;
   std::deque<PendingJob> reads_;
+  std::list<Transfer> transfers_;
+  bool is_writing_ = false;  // A write job is among `transfers_`.
 };
 
 }  // namespace
@@ -149,6 +193,7 @@ Result<Buffer> SimulatedFileSystem::read(const std::string& name, Extent extent)
     }
     const Bytes tail = Bytes(file->bytes).subspan(std::min<uint64_t>(extent.offset, file->bytes.size()));
     const Bytes bytes = tail.first(std::min<uint64_t>(extent.size, tail.size()));
+    usage_.transferred_bytes += bytes.size();
     return Buffer(bytes.begin(), bytes.end());
   });
 }
@@ -173,6 +218,8 @@ Result<> SimulatedFileSystem::sync(const std::string& name) {
     if (conditions.ignores_syncs) return {};
     const Extent unsynced{file->synced_size, file->bytes.size() - file->synced_size};
     file->synced_size = file->bytes.size();
+    usage_.transferred_bytes += unsynced.size;
+    ++usage_.sync_count;
     if (random_.draw_fraction() >= conditions.sync_failure_fraction) return {};
     file->volatile_extents.push_back(unsynced);
     return make_error("cannot sync {}: Input/output error", name);
@@ -182,6 +229,7 @@ Result<> SimulatedFileSystem::sync(const std::string& name) {
 Result<> SimulatedFileSystem::sync_directory() {
   return begin_call().map([&] {
     if (conditions.ignores_syncs) return;
+    ++usage_.sync_count;
     directory_history_ = {directory_};
     release_unlinked_files();
   });

@@ -10,6 +10,12 @@
 
 namespace feedrelay {
 
+// Hardware whose bandwidth the jobs of one or more file systems share equally. All must run on one thread.
+struct SimulatedDevice {
+  DataRate bandwidth;  // Of reads and syncs together. Buffered writes take none.
+  Instant idle_time = kLongAgo;
+};
+
 // May be changed at any time.
 struct DiskConditions {
   Duration minimum_latency = 1ms;  // Of one job.
@@ -20,6 +26,13 @@ struct DiskConditions {
   double read_failure_fraction = 0;
   // Syncs succeed without effect. Shows that a power loss test can fail.
   bool ignores_syncs = false;
+  Duration sync_latency{};                  // Added to a job for each of its syncs.
+  std::shared_ptr<SimulatedDevice> device;  // Null for unlimited bandwidth.
+};
+
+struct DiskUsage {
+  uint64_t transferred_bytes = 0;
+  int sync_count = 0;
 };
 
 // The state that outlives a process. To wipe the disk, make a new one; to keep an old state for later, copy it.
@@ -37,6 +50,8 @@ class SimulatedFileSystem final : public FileSystem {
   // After `count` more calls, every call fails without effect, as if the process had died.
   void set_remaining_calls(uint64_t count) { remaining_calls_ = count; }
   uint64_t get_used_bytes() const;
+  // Since the last call.
+  DiskUsage take_usage() { return std::exchange(usage_, {}); }
   Random& get_random() { return random_; }
 
   Result<std::vector<FileInfo>> list_files() override;
@@ -65,6 +80,7 @@ class SimulatedFileSystem final : public FileSystem {
   void tear_file(File& file);
 
   Random random_;
+  DiskUsage usage_;
   uint64_t remaining_calls_ = std::numeric_limits<uint64_t>::max();
   uint64_t next_inode_ = 0;
   std::map<uint64_t, File> files_;

@@ -8,6 +8,15 @@ void set_archive_latency(TestCluster& cluster, Duration latency) {
   for (const TestCluster::ArchiveHost& host : cluster.archives) host.file_system->conditions = {latency, latency};
 }
 
+Duration measure_max_lag(TestCluster& cluster, Duration duration) {
+  Duration max_lag{};
+  for (; duration > 0s; duration -= 200ms) {
+    cluster.publish_for(200ms);
+    max_lag = std::max(max_lag, cluster.get_saver_status().save_lag);
+  }
+  return max_lag;
+}
+
 TEST(SlowDisk, ASpoolThatHangsRaisesAlarmsFromItsStartOrLater) {
   for (const Duration working_time : {0s, 2s}) {
     TestCluster cluster;
@@ -64,14 +73,45 @@ TEST(SlowDisk, CongestedArchivesWriteTheThirdCopyAfterwards) {
   cluster.start_publisher();
   cluster.publish_for(1s);
   set_archive_latency(cluster, 700ms);
-  for (int step = 0; step < 100; ++step) {
-    cluster.publish_for(200ms);
-    ASSERT_LT(cluster.get_saver_status().save_lag, 5s);
-  }
+  EXPECT_LT(measure_max_lag(cluster, 20s), 5s);
   EXPECT_LT(count_copies(), 4200U * 27 / 10);
   set_archive_latency(cluster, 5ms);
   ASSERT_TRUE(cluster.wait_until_saved());
   EXPECT_TRUE(cluster.run_until([&] { return count_copies() == 4200U * 3; }, 10s));
+}
+
+TEST(SlowDisk, CommitsDoNotWaitForTheSyncsOfIndexAndManifest) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  cluster.publish_for(1s);
+  for (const TestCluster::ArchiveHost& host : cluster.archives) host.file_system->conditions.sync_latency = 1s;
+  // A packet waits for two commits, of which one also syncs the name of a new segment.
+  EXPECT_LT(measure_max_lag(cluster, 25s), 3s + 1s);
+}
+
+TEST(SlowDisk, ARebuildLeavesASlowDiskToUnsavedPackets) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  cluster.publish_for(20s);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.wipe_archive(0);
+  cluster.run_for(4s);
+  cluster.archives[0].file_system->conditions.device =
+      std::make_shared<SimulatedDevice>(SimulatedDevice{DataRate::from_mbps(3)});
+  cluster.start_archive(0);
+  EXPECT_LT(measure_max_lag(cluster, 25s), 5s);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.count_stored_packets(0) == 9000; }, 5s));
+}
+
+TEST(SlowDisk, ScrubbingPausesWhileCommitsAreSlow) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  set_archive_latency(cluster, 700ms);
+  cluster.publish_for(35s);
+  EXPECT_EQ(cluster.get_status(0).scrubbed_bytes, 0U);
+  set_archive_latency(cluster, 5ms);
+  cluster.publish_for(4s);
+  EXPECT_GT(cluster.get_status(0).scrubbed_bytes, 0U);
 }
 
 }  // namespace
