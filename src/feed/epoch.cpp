@@ -201,12 +201,7 @@ void Epoch::truncate(const EpochCut& cut) {
   info_.heartbeat = cut.timestamp;
   sendable_end = std::min(sendable_end, cut.end);
   std::erase_if(late_arrivals, [&](Sequence sequence) { return sequence >= cut.end; });
-  const Sequence end = std::min(cut.end, ring_.get_span().end);
-  std::vector<PacketRef> kept;
-  for (Sequence sequence = ring_.find_held(0); sequence < end; sequence = ring_.find_held(sequence + 1))
-    kept.emplace_back(ring_.find(sequence));
-  ring_.clear();
-  for (const PacketRef& packet : kept) ring_.insert(*packet);
+  ring_.remove_from(cut.end);
 }
 
 void Epoch::expire(Instant now) {

@@ -148,6 +148,18 @@ void PacketRing::remove_before(Sequence end) {
   payload_bytes_ -= payload_bytes;
 }
 
+void PacketRing::remove_from(Sequence begin) {
+  while (!is_empty() && (span_.end > begin || find(span_.end - 1) == nullptr)) {
+    const Sequence sequence = --span_.end;
+    const Packet* packet = std::exchange(slots_[sequence & mask_], nullptr);
+    if (packet == nullptr) continue;
+    held_bits_[(sequence & mask_) / kWordBits] &= ~get_bit(sequence);
+    --packet_count_;
+    payload_bytes_ -= packet->get_payload_size();
+    if (!is_in_chunk_of(sequence - 1, *packet)) release_packet_memory(packet);
+  }
+}
+
 // It steps through blocks of packets, whose memory can be loaded in parallel, unlike the probes of a search.
 void PacketRing::expire(WallTime time) {
   constexpr size_t kBlockSize = 32;

@@ -47,6 +47,8 @@ class PacketRing {
   void expire(WallTime time);
   // Removes the packets before `end`, which is held or is the end of the span.
   void remove_before(Sequence end);
+  // Removes the packets from `begin` on.
+  void remove_from(Sequence begin);
   void clear();
 
  private:

@@ -199,5 +199,39 @@ TEST_F(ReleaseBufferTest, ReleasesEveryPacketWhileTheDelayChanges) {
   EXPECT_TRUE(latenesses.empty());
 }
 
+// The first epoch lacks packet 2 and has packets 3 and 5. A standby replaces it from packet 2 on.
+class TakeoverTest : public ReleaseBufferTest {
+ protected:
+  TakeoverTest() {
+    merge_test_heartbeat(feed, kFirstEpoch, 500ms, 6);
+    for (const int sequence : {0, 1, 3, 5}) receive(sequence, sequence * 100ms + 50ms, sequence == 0);
+  }
+  void take_over(Duration time) {
+    run_until(time);
+    const EpochCut cut{kFirstEpoch, 2, WallTime{150ms}, true, WallTime{150ms}, WallTime{time}};
+    feed.merge_epoch(
+        now, {.id = kSecondEpoch, .published_end = 5, .heartbeat = WallTime{time}, .keys = {{0}}, .cut = cut}, true);
+    for (const int sequence : {0, 1, 2, 3, 4}) receive(sequence, sequence * 100ms + 250ms, false, kSecondEpoch);
+  }
+};
+
+TEST_F(TakeoverTest, TheSuccessorReplacesThePacketsAfterTheCut) {
+  take_over(900ms);
+  merge_test_heartbeat(feed, kFirstEpoch, 950ms, 7);
+  receive(2, 250ms);
+  EXPECT_EQ(feed.find_epoch(kFirstEpoch)->get_ring().get_span(), (SequenceRange{0, 2}));
+  EXPECT_EQ(feed.find_newest_epoch()->get_id(), kSecondEpoch);
+  run_until(1700ms);
+  EXPECT_EQ(log, (Log{"1050 packet 0", "1150 packet 1", "1250 epoch", "1250 packet 0", "1350 packet 1", "1450 packet 2",
+                      "1550 packet 3", "1650 packet 4"}));
+}
+
+TEST_F(TakeoverTest, ALateSuccessorRepeatsNoPayload) {
+  take_over(1360ms);
+  run_until(1700ms);
+  EXPECT_EQ(log, (Log{"1050 packet 0", "1150 packet 1", "1358 gap 2-2", "1358 packet 3", "1450 epoch", "1450 packet 2",
+                      "1550 packet 3", "1650 packet 4"}));
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -1,0 +1,39 @@
+# Standby publisher
+
+With the main encoder dead, a second publisher was refused 44 times. A successor could also not repair the dead publisher's
+last packets, and did not know which of its own to send.
+
+## Where the standby continues
+
+| Option | Problem |
+|---|---|
+| Continue the same epoch | If one input lacks a datagram, one sequence number gets two payloads: a reused nonce, and archives that differ |
+| A new epoch after the ingest's last packet | Holes before that packet stay, because only the dead publisher could repair them |
+| The standby subscribes to the feed and compares payloads | A full copy on the venue's downlink. An ingest that no gateway pulls from has no packets |
+| **A new epoch that names a cut in the old one, found by checkpoints** | Chosen. 20 small messages a second, and up to 100 ms of packets sent twice |
+
+RTP sequence numbers are not used for matching. Content works for every input protocol, and the length of a run of identical
+payloads is part of the fingerprint.
+
+## Who decides
+
+Two ingests have no majority, and do not dial each other. The gateways reach both, so they forward each ingest's view. The first
+version sent that message with a type that relays drop. The lab and the video test still passed, because they cannot cut a single
+link between a publisher and an ingest; `tests/node/standby_test.cpp` can, and failed.
+
+## What failed on the way
+
+Simulated, with `standby-publisher.toml` at 4 feeds and 12 subscriptions, and with the random seeds that have a standby.
+
+| Fault | Cause | Change |
+|---|---|---|
+| Backbone overhead of 1.33, against 1.08 without faults | The publisher that was cut off for 8 s uploaded its backlog, which alone cost about 0.11 | Archives decline what they hold from the successor: 1.18 |
+| 242 packets missed after a pause | Gateways had left the silent ingest, so no view showed what was missing, and the cut was too new | The standby keeps the last report. Links also open the new epoch at its cut. Together: 0 missed, overhead 1.12 |
+| A publisher with 70% loss was replaced too late | The lag was sampled once per timeout | It is the age of the missing packet. A jump back is a join, and does not count |
+| A choked ingest caused takeovers | It never heard that the gateway had left | A stall is judged by the ingest that is furthest ahead |
+| Releases 21 ms late | A queue of 800 ms made a checkpoint seem new, and the first packets were stamped after it | A checkpoint's time follows the shortest transit |
+| An input that failed for less than the timeout lost packets that the standby had | Only silence caused a takeover | The standby counts packets between checkpoints |
+| After both restarted, they replaced each other within 6 ms | The second saw the first one's claim, and its input was still not covered | A new term restarts the timeout |
+
+With another stream, cutting at the newest checkpoint keeps up to 100 ms more of the old one. It also reports the dead
+publisher's unsent packets as a gap, so both cases use the same cut.
