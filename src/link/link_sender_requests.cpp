@@ -54,7 +54,9 @@ void LinkSender::announce_offer(Instant now, const SendStream& stream) {
   requests_.sent_train_id = requests_.train.id;
   Buffer message = encode_message(LinkProgress{.send_time = now, .train_id = requests_.train.id, .is_train = true});
   message.resize(kMaxMessageBytes);
-  const std::vector<Bytes> messages(std::min<size_t>(requests_.train.length, kPacketsPerSend), message);
+  // All subscribers of a slow sibling ask at once. An edge that reports kOverloaded is not chosen for its train.
+  const size_t max_length = !is_guaranteed_ && scheduler_.lacks_capacity() ? 1 : kPacketsPerSend;
+  const std::vector<Bytes> messages(std::min<size_t>(requests_.train.length, max_length), message);
   for (size_t rank = 0; rank < std::min(kTrainPathCount, paths_.get_ranking().size()); ++rank) {
     const uint8_t path_index = paths_.get_ranking()[rank];
     connection_.send_messages(path_index, messages);
