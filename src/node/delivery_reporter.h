@@ -44,6 +44,7 @@ class DeliveryReporter final : public SuspensionListener {
   void on_late_packet(Duration lateness) override;
   void on_epoch_changed(Instant now, EpochId epoch) override { listener_.on_epoch_changed(now, epoch); }
   void on_signal_changed(Instant now, bool has_signal) override;
+  void on_source_changed(Instant now, bool is_silent) override { listener_.on_source_changed(now, is_silent); }
   void on_suspended(Instant now, const std::string& reason) override;
   void on_resumed(Instant now) override;
 
