@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a lab scenario on real processes, takes a third of the cores away for a while, and prints when delivery recovered.
+"""Runs a scenario on real processes, takes a third of the cores away for a while, and prints when it recovered.
 
 Delivery has recovered after the last slot that any subscription missed. The exit status is 0 if that is
 within two delays of the cores' return.

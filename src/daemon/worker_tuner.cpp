@@ -22,7 +22,8 @@ void WorkerTuner::apply_sample(const NodeSample& sample) {
   worker_.received_per_second = static_cast<double>(received_count_ - previous_count) / to_seconds(elapsed);
   if (worker_.role == Role::kEdge && worker_.worker_index == 0) {
     const Duration previous_time = std::exchange(run_queue_time_, read_run_queue_time());
-    if (run_queue_time_ - previous_time > scale_duration(elapsed, kSharedHostRunQueueFraction)) contention_time_ = sample.time;
+    if (run_queue_time_ - previous_time > scale_duration(elapsed, kSharedHostRunQueueFraction))
+      contention_time_ = sample.time;
   }
   worker_.waits_for_cores = sample.time - contention_time_ < kSharedHostMemory;
   update_batching_interval();
