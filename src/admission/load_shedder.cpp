@@ -19,8 +19,10 @@ constexpr double kMaxCostSwing = 1.25;
 constexpr double kPriorUtilization = 0.02;
 // Of what an overloaded worker has served. The rest lets the remaining subscriptions catch up.
 constexpr double kRetainedFraction = 0.95;
-// A burst of input also keeps a worker from sending, so each cut is at most this, doubled while the overload lasts.
-constexpr double kFirstCut = 0.45;
+// Receiving takes a fixed share of the CPU time, so what is left for sending varies widely over one measurement. Each
+// cut is therefore bounded. After the first, the bound starts small and doubles while the overload lasts.
+constexpr double kMaxFirstCut = 0.45;
+constexpr double kMaxLaterCut = 0.15;
 // Until a worker has measured the effect of a new limit.
 constexpr Duration kSettleTime = OverloadDetector::kOverloadTime + 100ms;
 // An uplink's limit rises until it is too high again. Newcomers wait until it has stood for longer than that takes.
@@ -111,13 +113,15 @@ void LoadShedder::estimate_capacity(Instant now, const WorkerLoad& load) {
 }
 
 void LoadShedder::adjust_limit(Instant now, const WorkerLoad& load) {
-  if (!load.is_overloaded()) max_cut_ = kFirstCut;
+  if (!load.is_overloaded()) max_cut_ = kMaxLaterCut;
   if (now < (load.is_overloaded() ? cut_time_ + kSettleTime : std::max(cut_time_, raise_time_) + kAveragingTime / 2))
     return;
   if (load.is_overloaded()) {
-    const double fraction = std::max(load.served_fraction * kRetainedFraction, 1 - max_cut_);
+    const bool is_bounded = !load.is_uplink_limited && shed_count_ > 0;
+    const double max_cut = is_bounded ? max_cut_ : std::max(max_cut_, kMaxFirstCut);
+    const double fraction = std::max(load.served_fraction * kRetainedFraction, 1 - max_cut);
     limit_ = served_load_ * fraction;
-    max_cut_ *= 2;
+    max_cut_ = shed_count_ > 0 || load.is_uplink_limited ? 2 * max_cut : kMaxLaterCut;
     // A worker that is always busy has measured the cost of what it served, and not of what it was asked for.
     if (!load.is_uplink_limited) {
       mean_utilization_ = 1;
