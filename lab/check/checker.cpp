@@ -365,6 +365,8 @@ void SubscriptionChecker::end_absence(Duration now) {
   absent_ranges_.push_back(range);
   if (absent_ranges_.size() > kMaxAbsentRanges) absent_ranges_.pop_front();
 
+  // Input that neither publisher has received looks like a silent encoder.
+  if (record_.has_standby() && !record_.is_stamped(range.begin)) return;
   const std::span packets = record_.get_packets();
   const Duration first_slot = packets[range.begin].time + delay_;
   const Duration deadline = first_slot + kSignalLimit + kReleaseTolerance;

@@ -83,7 +83,7 @@ bool ArchiveStore::store_packets(const StreamKey& stream, PacketRun run, Duratio
 }
 
 // The live path carries only what an ingest has accepted.
-bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run) {
+bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, const std::optional<EpochCut>& cut) {
   WallTime first = (*run.begin()).timestamp;
   WallTime last = first;
   for (const PacketRecord record : run) last = record.timestamp;
@@ -91,6 +91,7 @@ bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run) {
   if (first - previous_end < kMaxAirTimePause) first = std::min(first, previous_end);
   StreamKnowledge knowledge;
   knowledge.air_time.add(first, last);
+  knowledge.air_time.set_cut(cut);
   merge_knowledge(stream, std::move(knowledge));
   return store_packets(stream, std::move(run));
 }

@@ -33,7 +33,7 @@ class ArchiveStore {
   // Returns false if the log is not accepting packets. `age` is that of SegmentLog::append.
   bool store_packets(const StreamKey& stream, PacketRun run, Duration age = {});
   // Also records that the packets have aired. `run` is not empty.
-  bool store_live_packets(const StreamKey& stream, PacketRun run);
+  bool store_live_packets(const StreamKey& stream, PacketRun run, const std::optional<EpochCut>& cut = {});
   // `knowledge.deleted` is a peer's claim without a signature, and deletes nothing.
   void merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge);
   // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced

@@ -32,6 +32,11 @@ void LiveRecorder::on_packet(Instant /*now*/, const std::string& feed, const Pac
   buffered_bytes_ += run->get_byte_size();
 }
 
+void LiveRecorder::on_cut(const std::string& feed, EpochId epoch, const EpochCut& cut) {
+  const std::lock_guard lock(mutex_);
+  if (const auto stream = feeds_[feed].find(epoch); stream != feeds_[feed].end()) stream->second.cut = cut;
+}
+
 std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs(int max_wait_count) {
   std::vector<StreamRun> runs;
   const std::lock_guard lock(mutex_);
@@ -47,7 +52,7 @@ std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs(int max_wait_count)
         PacketRun run = std::move(stream.pieces.extract(stream.pieces.begin()).mapped().run);
         stream.next_sequence = std::max(stream.next_sequence, run.get_range().end);
         buffered_bytes_ -= run.get_byte_size();
-        runs.push_back({{feed, epoch}, std::move(run)});
+        runs.push_back({{feed, epoch}, std::move(run), stream.cut});
       }
       if (buffered_bytes_ < previous_bytes) stream.taken_bytes = previous_bytes - buffered_bytes_;
     }

@@ -19,9 +19,11 @@ class LiveRecorder final : public FeedTap {
   struct StreamRun {
     StreamKey stream;
     PacketRun run;
+    std::optional<EpochCut> cut;
   };
 
   void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) override;
+  void on_cut(const std::string& feed, EpochId epoch, const EpochCut& cut) override;
   // Returns the runs that follow the earlier ones without a hole, or that `max_wait_count` earlier calls have held back
   // for its repair.
   std::vector<StreamRun> take_runs(int max_wait_count);
@@ -38,6 +40,7 @@ class LiveRecorder final : public FeedTap {
   };
   struct Stream {
     std::map<Sequence, Piece> pieces;  // By first sequence number.
+    std::optional<EpochCut> cut;
     Sequence first_sequence = kEndOfSequences;
     Sequence next_sequence = 0;
     int idle_count = 0;

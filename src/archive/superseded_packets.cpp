@@ -1,6 +1,7 @@
 #include "archive/superseded_packets.h"
 
 #include <algorithm>
+#include <set>
 
 #include "archive/time_search.h"
 
@@ -23,14 +24,17 @@ std::map<StreamKey, std::vector<SupersededSpan>> collect_spans(const ListReplies
 
 // The replaced epoch was on air for a moment after the cut, and its air time may be known only until a moment before.
 // The spans that the successor has caused therefore begin exactly at the cut.
-void apply_cut(const EpochCut& cut, WallTime successor_start, std::vector<SupersededSpan>& spans) {
+// Of the packets between the cut and those spans, the ones before `end` are superseded too.
+void apply_cut(const EpochCut& cut, WallTime successor_start, Sequence end, std::vector<SupersededSpan>& spans) {
   const Sequence cut_time = AirTime::to_position(cut.timestamp) + 1;
-  SupersededSpan rest{{cut_time, cut_time}, {cut.end, kEndOfSequences}};
+  // What follows them sorts after the successor.
+  const Sequence resume_time = std::max(cut_time, AirTime::to_position(successor_start)) + 1;
+  SupersededSpan rest{{resume_time, resume_time}, {cut.end, end}};
   for (SupersededSpan& span : spans) {
     if (span.times.end <= AirTime::to_position(successor_start)) continue;
     span = {{std::max(span.times.begin, cut_time), std::max(span.times.end, cut_time)},
             {std::max(span.packets.begin, cut.end), std::max(span.packets.end, cut.end)}};
-    if (span.packets.begin < rest.packets.end) rest = {{cut_time, span.times.begin}, {cut.end, span.packets.begin}};
+    if (end == kEndOfSequences) rest.packets.end = std::min(rest.packets.end, span.packets.begin);
   }
   if (!rest.packets.is_empty()) spans.push_back(rest);
 }
@@ -41,19 +45,25 @@ std::map<StreamKey, EpochCut> apply_cuts(const ListReplies& replies,
                                          std::map<StreamKey, std::vector<SupersededSpan>>& spans) {
   std::map<StreamKey, EpochCut> cuts;
   const std::map<StreamKey, MergedEpoch> epochs = merge_replies(replies);
+  std::set<StreamKey> replaced_streams;
+  for (const auto& [stream, epoch] : epochs) {
+    if (const std::optional<EpochCut>& cut = epoch.knowledge.air_time.get_cut())
+      replaced_streams.insert({stream.feed, cut->epoch});
+  }
   for (const auto& [stream, successor] : epochs) {
     const std::optional<EpochCut>& cut = successor.knowledge.air_time.get_cut();
     const auto replaced = cut ? epochs.find({stream.feed, cut->epoch}) : epochs.end();
     if (replaced == epochs.end() || replaced->first == stream || successor.knowledge.known.is_empty()) continue;
     const WallTime air_end = AirTime::to_time(replaced->second.knowledge.air_time.get_ranges().get_bounds().end);
     if (!cut->is_seamless && successor.knowledge.first_timestamp > air_end) continue;
-    apply_cut(*cut, successor.knowledge.first_timestamp, spans[replaced->first]);
-    // Archives do not fetch these from the replaced publisher, so no search by time could find their end.
-    if (cut->is_seamless) {
-      const SequenceRange known = successor.knowledge.known.get_bounds();
-      const uint64_t packet_count = known.end - successor.knowledge.epoch_start.value_or(known.begin);
-      spans[replaced->first].push_back({{}, {cut->end, cut->end + packet_count}});
-    }
+    // Archives do not fetch the same payloads from the replaced publisher, so no search by time could find their end.
+    // Its later packets continue a successor that is still being stored, or that has died.
+    const SequenceRange known = successor.knowledge.known.get_bounds();
+    const Sequence end = cut->end + known.end - successor.knowledge.epoch_start.value_or(known.begin);
+    const WallTime start = successor.knowledge.first_timestamp;
+    if (cut->is_seamless) apply_cut(*cut, start, end, spans[replaced->first]);
+    if (!cut->is_seamless || replaced_streams.contains(stream))
+      apply_cut(*cut, start, kEndOfSequences, spans[replaced->first]);
     cuts[stream] = *cut;
   }
   return cuts;

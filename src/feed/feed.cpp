@@ -36,9 +36,21 @@ Instant Feed::get_first_missing_slot(Instant now) const {
     slot = std::max(slot, newest->get_slot(*last));
   }
   slot -= kClockNoise;
-  slot = std::max(slot, first_slot);
+  slot = std::min(std::max(slot, first_slot), find_missing_before_cut(now));
   for (const auto& epoch : epochs_)
     slot = std::min(slot, epoch->find_first_missing_slot(std::max(epoch->extend_to_cut(demand.first_slot), now)));
+  return slot;
+}
+
+Instant Feed::find_missing_before_cut(Instant now) const {
+  const Instant first_slot = std::max(demand.first_slot, now);
+  Instant slot = kNever;
+  for (const auto& epoch : epochs_) {
+    const std::optional<EpochCut>& cut = epoch->get_info().cut;
+    if (!cut || !cut->is_seamless || first_slot >= epoch->get_slot(cut->successor_start) - kClockNoise) continue;
+    const Epoch* replaced = find_epoch(cut->epoch);
+    slot = std::min(slot, replaced != nullptr ? replaced->find_first_missing_slot(first_slot) : first_slot);
+  }
   return slot;
 }
 

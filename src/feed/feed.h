@@ -53,6 +53,8 @@ class Feed {
 
   // A lower bound for the slot of the oldest packet that `demand` covers and the feed lacks, published or not.
   Instant get_first_missing_slot(Instant now) const;
+  // The same among the packets before a standby's cut, which the standby cannot supply. kNever if none is missing.
+  Instant find_missing_before_cut(Instant now) const;
   // As those of the newest epoch, or of the declared parameters without one.
   Duration get_arrival_margin() const;
   DataRate get_wire_rate() const;

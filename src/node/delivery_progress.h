@@ -8,14 +8,14 @@ namespace feedrelay {
 class DeliveryProgress {
  public:
   DeliveryProgress() = default;
-  explicit DeliveryProgress(Instant start_time) : missing_{start_time, start_time} {}
+  explicit DeliveryProgress(Instant start_time) : missing_{start_time, start_time}, demand_time_(start_time) {}
 
   // `view` answers the newest request so far, that of `view_time`.
-  void add_view(Instant view_time, Duration round_trip, const PublisherView& view, Duration delay) {
+  void add_view(Instant view_time, const PublisherView& view, Duration delay) {
     const Duration timeout = get_standby_timeout(delay);
     const Instant previous_time = missing_.latest;
     if (view.missing) {
-      missing_ = {view.missing->earliest - round_trip, view.missing->latest - round_trip};
+      missing_ = *view.missing;
       demand_time_ = view_time;
     } else if (!view.active || view.active->heard_time > demand_time_ + timeout / 2) {
       // Otherwise the gateways have left an ingest whose publisher is silent, and still lack the same packets.
@@ -30,11 +30,11 @@ class DeliveryProgress {
   Duration get_stall(Instant view_time) const {
     return view_time < catch_up_end_ ? Duration{} : view_time - missing_.latest;
   }
-  // A cut before this time loses no packet. Each packet after the cut is sent again, which neither a backlog is worth
-  // nor an ingest that lags far behind another.
+  // A cut before this time loses no packet. An ingest that lags far behind another has been left by its gateways.
   Instant get_cut_time(Instant view_time, Duration delay) const {
-    return std::max(
-        {missing_.earliest, missing_.latest - delay / 8, view_time < catch_up_end_ ? view_time - delay / 2 : kLongAgo});
+    // No ingest has any packet, and a subscription may still start with an old keyframe.
+    if (view_time > demand_time_ + delay) return view_time - delay;
+    return std::max(missing_.earliest, missing_.latest - delay / 8);
   }
 
  private:

@@ -102,6 +102,12 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
     const Epoch* epoch = entry.feed.find_newest_epoch();
     if (entry.is_requested()) {
       entry.scheduler.update(now, find_candidates(name), is_saturated_);
+      // Only another ingest can have them, so the gateways must search.
+      if (is_ingest_ && entry.feed.find_missing_before_cut(now) != kNever) {
+        Offer offer = entry.feed.get_offer();
+        offer.penalty = std::max(offer.penalty, kFailingPenalty);
+        entry.feed.set_offer(offer);
+      }
       const Duration interval = entry.scheduler.get_update_interval();
       deadline = std::min(deadline, align_deadline(now + interval, interval));
     } else if (epoch != nullptr && epoch->get_last_slot() + 1s > now) {
@@ -151,6 +157,9 @@ void FeedTable::send_to_tap(Instant now, const Feed& feed) {
     const Epoch* epoch = feed.find_epoch(header.epoch);
     const MediaKey* key = epoch != nullptr ? epoch->find_key(header.timestamp) : nullptr;
     if (key != nullptr) tap_->on_packet(now, feed.get_name(), header, packet->decrypt(*key, payload));
+  }
+  for (const auto& epoch : feed.get_epochs()) {
+    if (epoch->get_info().cut) tap_->on_cut(feed.get_name(), epoch->get_id(), *epoch->get_info().cut);
   }
 }
 

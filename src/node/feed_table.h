@@ -27,7 +27,8 @@ class FeedTable {
   using CandidateFinder = std::function<std::span<const RangeScheduler::Candidate>(const std::string& feed)>;
 
   FeedTable(Role role, size_t worker_count, UpdateSender send_update)
-      : policy_{.hides_shared_faults = role == Role::kEdge},
+      : is_ingest_(role == Role::kIngest),
+        policy_{.hides_shared_faults = role == Role::kEdge},
         worker_count_(worker_count),
         send_update_(std::move(send_update)) {}
 
@@ -75,6 +76,7 @@ class FeedTable {
   std::shared_ptr<FeedUpdate> make_update(const Feed& feed) const;
   void send_to_tap(Instant now, const Feed& feed);
 
+  bool is_ingest_;
   RangeScheduler::Policy policy_;
   size_t worker_count_;
   UpdateSender send_update_;

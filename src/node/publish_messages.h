@@ -55,6 +55,7 @@ struct Checkpoint {
 struct ActivePublisher {
   uint64_t term = 0;
   EpochId epoch{};
+  Instant request_time;  // By the publisher's clock. It orders views that took different times to arrive.
   Instant heard_time;
   std::vector<Checkpoint> checkpoints;
 
@@ -63,6 +64,7 @@ struct ActivePublisher {
     return term > 0 && std::tie(term, epoch) > std::tie(other_term, other_epoch);
   }
   bool is_newer_than(const ActivePublisher& other) const {
+    if (epoch == other.epoch) return request_time > other.request_time;
     return std::tie(term, heard_time) > std::tie(other.term, other.heard_time);
   }
   void convert_times(Instant send_time, Instant receive_time) {
@@ -72,7 +74,7 @@ struct ActivePublisher {
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(term, epoch, heard_time, checkpoints);
+    visit(term, epoch, request_time, heard_time, checkpoints);
   }
 };
 
@@ -92,6 +94,13 @@ struct PublisherView {
   std::optional<ActivePublisher> active;
   std::optional<MissingTimes> missing;
 
+  void merge(const PublisherView& other) {
+    has_standby |= other.has_standby;
+    if (other.active && (!active || other.active->is_newer_than(*active))) active = other.active;
+    if (!other.missing) return;
+    const MissingTimes own = missing.value_or(*other.missing);
+    missing = {std::min(own.earliest, other.missing->earliest), std::max(own.latest, other.missing->latest)};
+  }
   void convert_times(Instant send_time, Instant receive_time) {
     if (active) active->convert_times(send_time, receive_time);
     if (missing)

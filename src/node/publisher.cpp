@@ -199,6 +199,7 @@ class Publisher::State final : public FeedProvider {
   // both withdraw, and try again after a random time.
   void review_role(Instant now) {
     std::optional<PublishReply> standby_reply;
+    std::vector<StandbyReply> standby_replies;
     bool has_acceptance = false;
     bool is_awaiting_reply = false;
     for (const auto& session : sessions_) {
@@ -209,13 +210,13 @@ class Publisher::State final : public FeedProvider {
       has_acceptance |= reply->verdict.decision == Decision::kAccepted;
       if (!is_standby(reply->verdict)) continue;
       standby_reply = reply;
-      if (standby_)
-        standby_->add_view(reply->request_time, session->get_reply_time(), reply->view, reply->parameters.delay);
+      standby_replies.push_back({reply->request_time, session->get_reply_time() - reply->request_time, reply->view});
     }
     const Duration timeout = get_standby_timeout(feed_.get_parameters().delay);
     if (standby_reply) {
       if (!standby_ || claim_) stand_by(now);
       feed_.set_parameters(standby_reply->parameters);
+      standby_->add_replies(standby_replies, standby_reply->parameters.delay);
       report_verdict(now, standby_reply->verdict);
     } else if (claim_ && has_acceptance && (!is_awaiting_reply || now > claim_time_ + timeout / 4)) {
       take_over(now);

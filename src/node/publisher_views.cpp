@@ -8,17 +8,6 @@ namespace {
 // After this long without either publisher, the next one starts as if the feed had never had a standby.
 constexpr Duration kPairTimeout = 5s;
 
-void merge_view(PublisherView& view, const PublisherView& other) {
-  view.has_standby |= other.has_standby;
-  if (other.missing) {
-    const MissingTimes missing = view.missing.value_or(*other.missing);
-    view.missing = {std::min(missing.earliest, other.missing->earliest),
-                    std::max(missing.latest, other.missing->latest)};
-  }
-  if (!other.active) return;
-  if (!view.active || other.active->is_newer_than(*view.active)) view.active = other.active;
-}
-
 // How much later `relayed` dates the same publisher's timestamps than `own` does.
 std::optional<Duration> measure_transit(const std::optional<ActivePublisher>& own,
                                         const std::optional<ActivePublisher>& relayed) {
@@ -32,7 +21,7 @@ std::optional<Duration> measure_transit(const std::optional<ActivePublisher>& ow
 }  // namespace
 
 void PublisherViews::record_active(Instant now, const PublishRequest& request) {
-  ActivePublisher active{request.term, request.epoch, request.send_time, request.checkpoints};
+  ActivePublisher active{request.term, request.epoch, request.send_time, request.send_time, request.checkpoints};
   active.convert_times(request.send_time, now);
   feeds_[request.feed].active = std::move(active);
 }
@@ -67,7 +56,7 @@ PublisherView PublisherViews::get_view(Instant now, const std::string& feed) con
   if (views == feeds_.end()) return {};
   PublisherView view = get_own_view(now, feed, views->second);
   for (const auto& [name, peer] : views->second.peers) {
-    if (now - peer.receive_time < get_standby_timeout(delay_)) merge_view(view, peer.view);
+    if (now - peer.receive_time < get_standby_timeout(delay_)) view.merge(peer.view);
   }
   return view;
 }

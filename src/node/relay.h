@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/epoch_cut.h"
 #include "connection/environment.h"
 #include "node/status.h"
 #include "routing/network_config.h"
@@ -28,6 +29,8 @@ class FeedTap {
   virtual ~FeedTap() = default;
   // Packets come in arrival order. Those that miss their slots never come.
   virtual void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) = 0;
+  // Repeated with the packets of a standby's epoch.
+  virtual void on_cut(const std::string& feed, EpochId epoch, const EpochCut& cut) = 0;
 };
 
 // Worker 0 pulls feeds from upstream and runs routing and admission. Every worker serves its share of the downstream

@@ -22,20 +22,31 @@ InputHistory::Iterator find_keyframe(const InputHistory& history, Instant time) 
 
 }  // namespace
 
-void StandbyMonitor::add_view(Instant request_time, Instant reply_time, const PublisherView& view, Duration delay) {
+void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
-  if (reply_time - request_time > timeout) return;
+  Instant request_time = kLongAgo;
+  for (const StandbyReply& reply : replies) {
+    if (reply.round_trip <= timeout) request_time = std::max(request_time, reply.request_time);
+  }
+  if (request_time == kLongAgo || request_time < view_time_) return;
+  PublisherView view;
+  round_trip_ = timeout;
+  for (StandbyReply reply : replies) {
+    if (reply.round_trip > timeout || reply.request_time < request_time - timeout / 2) continue;
+    round_trip_ = std::min(round_trip_, reply.round_trip);
+    // These must stay lower bounds.
+    if (auto& missing = reply.view.missing)
+      missing = {missing->earliest - reply.round_trip, missing->latest - reply.round_trip};
+    view.merge(reply.view);
+  }
   if (request_time > view_time_ + 2 * timeout) {
     first_view_time_ = request_time;
     delivery_ = DeliveryProgress(request_time);
     active_.reset();
     checkpoints_.clear();
   }
-  if (request_time > view_time_) {
-    view_time_ = request_time;
-    round_trip_ = reply_time - request_time;
-    delivery_.add_view(view_time_, round_trip_, view, delay);
-  }
+  view_time_ = request_time;
+  delivery_.add_view(view_time_, view, delay);
   if (!view.active) return;
   if (view.active->term > term_) {
     term_ = view.active->term;

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 
 #include "base/epoch_cut.h"
 #include "node/delivery_progress.h"
@@ -10,6 +11,12 @@
 #include "node/publish_messages.h"
 
 namespace feedrelay {
+
+struct StandbyReply {
+  Instant request_time;
+  Duration round_trip{};
+  PublisherView view;  // With local times.
+};
 
 struct Takeover {
   std::optional<EpochCut> cut;          // Empty if no ingest knows of another publisher.
@@ -27,8 +34,8 @@ class StandbyMonitor {
   // Before `damping_end`, it does not take over from a publisher that works in part. Both may be failing alike.
   explicit StandbyMonitor(Instant damping_end = kLongAgo) : damping_end_(damping_end) {}
 
-  // `view` has local times, and answers the request of `request_time`. It may have been added before.
-  void add_view(Instant request_time, Instant reply_time, const PublisherView& view, Duration delay);
+  // Each ingest's latest reply. They may have been added before.
+  void add_replies(std::span<const StandbyReply> replies, Duration delay);
   // The result is valid until `history` changes.
   std::optional<Takeover> find_takeover(Instant now, const InputHistory& history, Duration delay);
   uint64_t get_term() const { return term_; }
