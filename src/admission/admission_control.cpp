@@ -251,8 +251,10 @@ class AdmissionControl final : public RelayAdmissionService {
     const ClaimKind kind = client.claim.kind;
     const bool was_primary = client.held_kind == ClaimKind::kPrimary;
     if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
-    // Sending has the lowest priority under a repair claim, but receiving the feed would have the highest.
-    const bool is_postponed = kind == ClaimKind::kRepair && opens_feed(client) && shedder_.is_saturated();
+    // Sending has the lowest priority under a repair claim, but receiving the feed would have the highest. A
+    // subscriber that is leaving still needs the repairs of what it was sent.
+    const bool is_postponed = kind == ClaimKind::kRepair && client.held_kind == ClaimKind::kStandby &&
+                              opens_feed(client) && shedder_.is_saturated();
     if (kind == ClaimKind::kStandby || is_postponed) release_claim(client);
     if (is_postponed) return Denial::kNone;
     if (blocked_holders_.contains(get_count_key(client, kind))) {
