@@ -1,0 +1,69 @@
+# Shedding load
+
+## Problem
+
+Every reaction to a lag added load: smaller batches, more timers, copies, and more wake-ups after one socket overflow. Links were
+served in turn, so a shortage of 20% made all subscribers of an edge miss packets. `scenarios/small/small-cpu-shortage.toml`
+missed 411,771 packets. [simulated-cpu.md](simulated-cpu.md) describes the cost model that shows this.
+
+[Admission](../docs/admission.md#overload) and [the protocol](../docs/protocol.md#overload) state the result.
+
+## CPU time
+
+Each row adds to those above it, on `small-cpu-shortage.toml`, which allows 50% of the subscriptions to be suspended. The rows from
+the third on include the range scheduler.
+
+| Change | Missed | Most suspended |
+|---|---|---|
+| Constant cost, strict priority, and shedding what a late worker does not serve | 37,656 | 80% |
+| A worker reads for at most 20 ms, and then sends as many packets as it has read | 0 | 85% |
+| A poll that is overdue on a busy worker continues a busy period | 0 | 83% |
+| Overloaded edges are no target for a failover, and a suspended subscriber stays with an edge that answers | 0 to 55 (5 seeds) | 76 to 84% |
+| Moves, resumptions and repair claims pay for opening a feed | 0 to 222 (5 seeds) | 38 to 66% |
+| A late worker guarantees no catch-up, discounts bursts of input, and probes waiting links every tick | 0 to 204 (10 seeds) | 37 to 63% |
+| Cuts after the first start at 15% | 0 to 26 (20 seeds) | 35 to 60%; 17 seeds below 50% |
+
+What went wrong on the way:
+
+- Lateness was first defined as a queue that never empties. With few links, each poll empties the queue and the next tick is
+  simply overdue, so an overload of 20% went unnoticed for a second.
+- The main loss was never the output, but the input. A received packet costs about as much as eight sent ones. Subscribers that swapped
+  between two overloaded edges opened every feed on both, and left a third of the time for sending.
+- A guarantee with 250 ms of burst credit is fair in turn-taking, and not in strict priority: the credit of all links comes out of the last
+  few, which starved for over a second while the worker sent more than its load. A late worker therefore guarantees 1.05 times
+  the rate with one tick of credit, and not 1.25 times.
+- An interruption of the feeds halves the utilization, and resumed everybody. Resumption now uses the rate that is really sent.
+- The estimate of the room extrapolates through the origin, fixed costs included. It is too low, and converges in a few steps. A model with
+  a cost per feed would be faster, but overshoots eightfold on a host without segmentation offload.
+
+On real processes, `throttle_cpu` leaves less than the model predicts: at 80% of its CPU time an edge sustains 42 to 48% of its
+subscriptions, against about 65% in the simulator. The cause is not known. That host was shared with compilers.
+
+## Uplink
+
+| Rule for starting an experiment | Result |
+|---|---|
+| Over 8% loss on 30% of the links, in one window | An edge that flaps is taken for a full uplink, because the loss "ends" after the cut: 22 of 40 seeds failed |
+| The loss must last for three reviews | 0 of 40 |
+| At least four links | One joiner on a narrow last mile no longer suspends the other three subscribers of its edge |
+
+Loss is reported late, because a full queue drops the progress messages too. The first measurement once said 15% where 60% were lost, and
+comparing it with the second dismissed a full uplink as random loss. So only the third is compared with the second.
+
+Only load can show that capacity has returned, so suspended subscriptions are the probe. When newcomers could be too, every
+probe admitted more of them, and up to 58% were suspended. They now wait 3 s. Returning to the last confirmed rate after a probe, and not to
+an estimate from loss, raised the packets on time at 300% load from 79–83% to 80–92% of the capacity.
+
+Probing with duplicates, and measuring the dispersion of a tick's burst, were considered and not built: the first loads narrow last miles,
+and the second depends on the receivers' scheduling.
+
+## Copies for lagging packets
+
+Without any, `join-behind-restarted-gateway.toml` missed packets in 12 of 60 seeds. Ending a relay's ticks at a low margin made that 8, copies of small
+repairs 11, and both 6. Unbounded copies and parity without ticks made it 0. Copies within 5% of the link's load, with ticks (chosen), make it 5.
+
+## Not solved
+
+- Control messages still share worker 0's socket with the media from upstream.
+- When one machine runs every tier and has too few cores, gateways and ingests starve too, and suspending subscriptions relieves them
+  only once a feed has none left.
