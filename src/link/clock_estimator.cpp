@@ -11,11 +11,18 @@ constexpr Duration kWindow = 3s;
 constexpr Duration kRouteChangeThreshold = 2ms;
 // 1,500 ppm. A larger shift is delay that has moved from one direction to the other.
 constexpr Duration kMaxWindowDrift = 4500us;
+// Above the jitter of a path without a queue, and below that of a queue that bursts of media pass through.
+constexpr Duration kSteadyTolerance = 5ms;
+constexpr size_t kMinSteadyCount = 3;
 constexpr Duration kNoSample = kNever.time_since_epoch();
 
 }  // namespace
 
-void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound) {
+bool ClockEstimator::Minima::is_steady() const {
+  return steady_count >= std::max(kMinSteadyCount, sample_count * 3 / 4);
+}
+
+void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound, bool is_lossy) {
   if (now >= window_end_) {
     close_window();
     window_end_ = now + kWindow;
@@ -27,6 +34,9 @@ void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound
       path.current.get_round_trip() < path.best_round_trip - kRouteChangeThreshold)
     update_asymmetry(path);
   path.best_round_trip = std::min(path.best_round_trip, path.current.get_round_trip());
+  if (path.asymmetry == 0s) path.symmetric_round_trip = path.best_round_trip;
+  ++path.current.sample_count;
+  path.current.steady_count += !is_lossy && inbound + outbound < path.best_round_trip + kSteadyTolerance ? 1 : 0;
 
   // Paths differ in asymmetry, so only the one with the shortest round trip is followed.
   const bool is_best = std::none_of(paths_.begin(), paths_.end(), [&](const PathWindows& other) {
@@ -47,7 +57,8 @@ void ClockEstimator::update_asymmetry(PathWindows& path) {
     return &other != &path && other.asymmetry == 0s && confirms_offset(other.previous) &&
            (other.current.inbound == kNoSample || confirms_offset(other.current));
   });
-  if (is_confirmed) {
+  const bool is_step = path.best_round_trip - path.current.get_round_trip() > kSteadyTolerance;
+  if (is_confirmed || (is_step ? path.previous.is_steady() : path.asymmetry != 0s)) {
     path.asymmetry = path.current.get_midpoint() - *offset_;
   } else {
     for (PathWindows& other : paths_) other.asymmetry = 0s;
@@ -56,7 +67,7 @@ void ClockEstimator::update_asymmetry(PathWindows& path) {
 
 Duration ClockEstimator::get_round_trip() const {
   Duration round_trip = kNoSample;
-  for (const PathWindows& path : paths_) round_trip = std::min(round_trip, path.best_round_trip);
+  for (const PathWindows& path : paths_) round_trip = std::min(round_trip, path.symmetric_round_trip);
   return std::clamp<Duration>(round_trip, 0s, 1h);
 }
 

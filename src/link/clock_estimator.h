@@ -14,25 +14,29 @@ namespace feedrelay {
 // and so move nothing. While the bounds are loose, drift is followed through the changes that leave the round trip
 // equal.
 //
-// If a path's round trip gets shorter while another path still confirms the estimate, no queue that they share has
-// drained: one direction has a new route. That path then keeps its asymmetry.
+// A round trip gets shorter because a queue has drained, or because one direction has a new route. It was no queue if
+// the round trip was steady before, or if another path still confirms the estimate. The path then keeps its asymmetry.
 class ClockEstimator {
  public:
   // `inbound` is the local arrival time of a message minus the peer's send time; `outbound` is the same for a message
-  // to the peer.
-  void add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound);
+  // to the peer. `is_lossy` says that the path may have a full queue, whose delay is steady too.
+  void add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound, bool is_lossy = false);
 
   // The local clock minus the peer's.
   std::optional<Duration> get_offset() const { return offset_; }
 
-  // The shortest round trip so far. The offset is wrong by at most half of what a later one is shorter.
+  // The shortest round trip that was taken to be symmetric. The offset is wrong by at most half of what a later one is
+  // shorter.
   Duration get_round_trip() const;
 
  private:
   struct Minima {
     Duration inbound = kNever.time_since_epoch();
     Duration outbound = kNever.time_since_epoch();
+    size_t sample_count = 0;
+    size_t steady_count = 0;  // Of the samples, those close to the best round trip.
 
+    bool is_steady() const;
     Duration get_round_trip() const { return inbound + outbound; }
     Duration get_midpoint() const { return (inbound - outbound) / 2; }
   };
@@ -40,7 +44,8 @@ class ClockEstimator {
     Minima current;
     Minima previous;
     Duration best_round_trip = kNever.time_since_epoch();
-    Duration asymmetry{};  // The midpoint at best_round_trip minus the offset.
+    Duration symmetric_round_trip = kNever.time_since_epoch();  // best_round_trip, until a route has changed.
+    Duration asymmetry{};                                       // The midpoint at best_round_trip minus the offset.
 
     Duration get_lower_bound() const { return best_round_trip / 2 - current.outbound - asymmetry; }
     Duration get_upper_bound() const { return current.inbound - best_round_trip / 2 - asymmetry; }

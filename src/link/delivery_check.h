@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/ids.h"
 #include "base/units.h"
@@ -13,10 +14,12 @@ namespace feedrelay {
 // or to catch-up, so a node never blames its link for a fault further upstream.
 class DeliveryCheck {
  public:
-  // During `elapsed`, the link has delivered `delivered` of the feed's playing time. `backlog` is the playing time that
-  // still waits at the upstream, or in the link's queue.
-  void add_rate_sample(Duration elapsed, Duration delivered, Duration backlog) {
-    deficit_ = std::clamp<Duration>(deficit_ + elapsed - delivered, 0s, backlog);
+  // The link has delivered `delivered` of the feed's playing time, in place of `required`. `backlog` is the playing
+  // time that still waits at the upstream, or in the link's queue.
+  void add_rate_sample(Duration required, Duration delivered, Duration backlog, Duration max_deficit) {
+    // No more was required than has been waiting.
+    deficit_ += std::min(required, std::exchange(backlog_, backlog) + delivered) - delivered;
+    deficit_ = std::clamp<Duration>(deficit_, 0s, std::min(backlog, 2 * max_deficit));
   }
 
   // `missing` are the packets that the upstream has sent and that should have arrived, in ascending order. `now`
@@ -29,6 +32,7 @@ class DeliveryCheck {
     repair_time_ = now - watch_start_;
   }
 
+  Duration get_deficit() const { return deficit_; }
   // True if the link has fallen behind the feed's rate by `max_deficit`, or has not filled a hole in `repair_timeout`.
   bool is_failing(Duration max_deficit, Duration repair_timeout) const {
     return deficit_ > max_deficit || repair_time_ > repair_timeout;
@@ -36,6 +40,7 @@ class DeliveryCheck {
 
  private:
   Duration deficit_{};
+  Duration backlog_{};
   Sequence watched_end_ = 0;  // The holes before it were reported at watch_start_.
   Duration watch_start_{};
   Duration repair_time_{};

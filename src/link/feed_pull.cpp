@@ -10,6 +10,9 @@ namespace {
 
 // At six bytes each, these fit one message together with the other fields.
 constexpr size_t kMaxMissingRanges = 160;
+// A healthy link has 1.25 times the rate of its feeds, less its loss. Narrow paths give that surplus to other links
+// too.
+constexpr double kCatchUpFactor = 1.1;
 
 std::vector<SequenceRange> find_missing(const Epoch& epoch, const EpochProgress& progress, Instant reachable_slot) {
   const PacketRing& ring = epoch.get_ring();
@@ -33,6 +36,14 @@ std::vector<SequenceRange> find_missing(const Epoch& epoch, const EpochProgress&
     missing = requested.get_ranges();
   }
   return missing;
+}
+
+// The part of `missing` that the upstream is known to hold. It advertises only its oldest holes.
+std::span<const SequenceRange> find_lost(std::span<const SequenceRange> missing, const EpochProgress& progress) {
+  if (missing.empty() || progress.holes.empty()) return missing;
+  const auto holes = decode_ranges(progress.holes);
+  const Sequence end = holes && !holes->empty() ? holes->back().end : 0;
+  return {missing.begin(), std::ranges::lower_bound(missing, end, {}, &SequenceRange::begin)};
 }
 
 void set_missing_ranges(FeedRequest& request, EpochId epoch, const std::vector<SequenceRange>& missing,
@@ -77,14 +88,15 @@ bool FeedPull::set_offer(Instant send_time, const Offer& offer) {
 }
 
 bool FeedPull::has_backlog() const {
-  return is_live() && backlog_ > get_failure_timeout(feed_->get_parameters().delay);
+  const Duration tolerance = get_failure_timeout(feed_->get_parameters().delay);
+  return is_live() && backlog_ > tolerance && check_.get_deficit() < tolerance / 2;
 }
 
 bool FeedPull::is_failing(Instant now, Duration round_trip, Duration progress_interval) const {
   // At 5% loss, four repairs in a row fail for one packet in three million.
   const Duration repair_timeout =
-      std::max(std::min(4 * (round_trip + 2 * progress_interval), feed_->get_parameters().delay / 3),
-               2 * round_trip + progress_interval);
+      std::max(std::min(4 * (round_trip + 2 * progress_interval), (feed_->get_first_missing_slot(now) - now) / 2),
+               3 * (round_trip + progress_interval));
   const Duration tolerance = get_failure_timeout(feed_->get_parameters().delay);
   return is_live() && (is_answered_ ? check_.is_failing(tolerance, std::max(repair_timeout, tolerance))
                                     : now - start_time_ > 2 * round_trip + tolerance);
@@ -101,8 +113,10 @@ void FeedPull::check_rate(size_t missing_count, const LinkContext& link) {
       std::max(link.demand, rate)
           .get_duration(static_cast<double>(link.media_bytes - std::exchange(checked_bytes_, link.media_bytes))));
   check_.add_rate_sample(
-      link.active_time - std::exchange(checked_time_, link.active_time), delivered,
-      backlog_ + link.queue_delay + rate.get_duration(static_cast<double>(missing_count) * packet_bytes));
+      scale_duration(link.active_time - std::exchange(checked_time_, link.active_time),
+                     link.is_narrow ? 1 : kCatchUpFactor),
+      delivered, backlog_ + link.queue_delay + rate.get_duration(static_cast<double>(missing_count) * packet_bytes),
+      get_failure_timeout(feed_->get_parameters().delay));
 }
 
 std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgress& progress, bool is_renewing,
@@ -126,10 +140,11 @@ std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgr
     const Epoch* epoch = feed_->find_epoch(entry.info.id);
     if (epoch == nullptr) continue;
     std::vector<SequenceRange> missing = find_missing(*epoch, entry, now + link.round_trip / 2 + 1ms);
-    // Behind a backlog, holes wait for their turn.
+    const std::span<const SequenceRange> lost = find_lost(missing, entry);
+    // An upstream that catches up defers packets in a gap, and overflows a narrow link.
     if (epoch == feed_->find_newest_epoch())
-      check_.add_loss_sample(link.active_time, has_backlog() ? std::span<const SequenceRange>{} : missing);
-    for (const SequenceRange range : missing) missing_count += std::min(range.get_size(), PacketRing::kMaxSpan);
+      check_.add_loss_sample(link.active_time, has_backlog() ? lost.first(0) : lost);
+    for (const SequenceRange range : lost) missing_count += std::min(range.get_size(), PacketRing::kMaxSpan);
     limit_ranges(now, missing, kMaxMissingRanges / progress.epochs.size(), link.round_trip);
     if (missing.empty()) continue;
     if (!request) request = build_request(now);

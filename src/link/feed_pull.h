@@ -22,6 +22,7 @@ class FeedPull {
     Duration active_time;  // A clock that stops while the link is silent.
     uint64_t media_bytes;  // Of all feeds.
     DataRate demand;
+    bool is_narrow;
   };
 
   explicit FeedPull(Feed& feed) : feed_(&feed) {}
@@ -41,8 +42,11 @@ class FeedPull {
   bool set_offer(Instant send_time, const Offer& offer);
   // True while the upstream is catching up.
   bool has_backlog() const;
+  Instant get_start_time() const { return start_time_; }
   // True if the pull is live, and the link does not deliver what its upstream holds.
   bool is_failing(Instant now, Duration round_trip, Duration progress_interval) const;
+  // What the previous link still delivers is no fault of this one.
+  bool is_starting(Instant now, Duration round_trip) const { return now - start_time_ < 3 * round_trip; }
   void add_received_bytes(size_t count) { received_bytes_ += count; }
 
   // Returns the request that answers `progress`, if one is needed.

@@ -93,6 +93,8 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, const Pull& new_pull) {
     first_unechoed_time_ = kNever;
   }
   if (pull == nullptr) pull = &pulls_.emplace_back(feed);
+  if (new_pull.mode == PullMode::kQuery && train_.get_result(now, feed.get_wire_rate(), delay_) == TestResult::kPassed)
+    train_.repeat_if_before(now - get_failure_timeout(delay_));
   pull->set_pull(now, new_pull, ++pull_count_);
   // The pull is repeated quickly until it is answered.
   pull_change_time_ = now;
@@ -115,9 +117,12 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
   const bool is_slow = round_trip_ > delay_ / 6 && round_trip_ - min_round_trip_ > timeout &&
                        std::ranges::none_of(pulls_, &FeedPull::has_backlog);
   // Links that share narrow paths overflow them until link state has told each its share.
-  const bool is_narrow = last_heard_time_ - narrow_time_ < delay_;
-  const bool is_lossy =
-      loss_check_.get_lossy_duration() > 2 * round_trip + timeout && now - loss_check_.get_lossy_time() < delay_;
+  TestResult train = train_.get_result(now, feed.get_wire_rate(), delay_);
+  if (train == TestResult::kPassed && (pull == nullptr || train_.get_result_time() < pull->get_start_time() - timeout))
+    train = TestResult::kPending;
+  const bool has_live_pull = pull != nullptr && pull->is_live();
+  const bool is_lossy = loss_check_.get_lossy_duration() > 2 * round_trip + timeout &&
+                        now - loss_check_.get_lossy_time() < (has_live_pull ? 2 * timeout : delay_);
   int lossy_probe_count = std::numeric_limits<uint16_t>::digits;
   for (const InboundPath& path : paths_) {
     if (last_heard_time_ - path.arrival_time <= 4 * progress_interval_)
@@ -128,16 +133,16 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .heard_time = last_heard_time_,
           .round_trip = round_trip,
           .condition = condition_,
-          .train = train_.get_result(now, feed.get_wire_rate(), delay_),
+          .train = train,
           .is_silent = is_silent,
           .is_failing = is_silent || is_slow || is_lossy ||
                         (pull != nullptr && pull->is_failing(now, round_trip, progress_interval_)),
           .has_failed = now - delivery_failure_time_ < delay_,
-          .is_suspect = has_small_mtu() || (!is_narrow && now - loss_check_.get_lossy_time() < 3 * delay_) ||
+          .is_suspect = has_small_mtu() || (!is_narrow() && now - loss_check_.get_lossy_time() < 3 * delay_) ||
                         (is_held_down && damper_.get_penalty(now) > kFlappingFailureCount),
           .lossy_probe_count = lossy_probe_count,
           .is_held_down = is_held_down,
-          .has_spare_capacity = !is_narrow && train_.has_spare_capacity(feed.get_wire_rate()),
+          .has_spare_capacity = !is_narrow() && train_.has_spare_capacity(feed.get_wire_rate()),
           .has_backlog = pull != nullptr && pull->has_backlog()};
 }
 
@@ -209,7 +214,8 @@ void LinkReceiver::mark_heard(Instant now) {
   // A healthy link may be interrupted now and then.
   const Duration silence = now - std::exchange(last_heard_time_, now);
   const bool is_excused = silence > 2 * progress_interval_ && now - std::exchange(interruption_time_, now) > delay_ / 2;
-  active_time_ += is_excused ? progress_interval_ : std::min(silence, delay_);
+  // After an outage, the upstream resumes once it has heard this end again.
+  if (now - recovery_time_ >= round_trip_) active_time_ += is_excused ? progress_interval_ : std::min(silence, delay_);
   // An upstream that may not hear this end stays failed until it echoes a report.
   if (first_unechoed_time_ >= known_failure_time_) known_failure_time_ = kNever;
 }
@@ -230,7 +236,8 @@ std::span<const Datagram> LinkReceiver::filter_media(Instant now, size_t path_in
   paths_[path_index].counts.received_count += datagrams.size() - media.kept.size();
   paths_[path_index].counts.received_bytes += media.dropped_wire_bytes;
   load_window_bytes_ += media.dropped_wire_bytes;
-  media_bytes_ += media.dropped_wire_bytes;
+  if (std::ranges::any_of(pulls_, [&](const FeedPull& pull) { return pull.is_starting(now, round_trip_); }))
+    media_bytes_ += media.dropped_wire_bytes;
   return media.kept;
 }
 
@@ -247,11 +254,13 @@ size_t LinkReceiver::receive_media(Instant now, size_t path_index, std::span<con
       wire_bytes += packets[run_size]->get_wire_size();
     path.counts.received_bytes += wire_bytes;
     load_window_bytes_ += wire_bytes;
-    media_bytes_ += wire_bytes;
     if (const auto feed = feeds_by_epoch_.find(epoch); feed != feeds_by_epoch_.end()) {
-      total_new_count += insert_packets(now, *feed->second, packets.first(run_size));
+      const size_t new_count = insert_packets(now, *feed->second, packets.first(run_size));
+      const size_t new_bytes = wire_bytes * new_count / run_size;
+      total_new_count += new_count;
+      media_bytes_ += new_bytes;
       if (const size_t index = find_pull_index(*feed->second); index < pulls_.size())
-        pulls_[index].add_received_bytes(wire_bytes);
+        pulls_[index].add_received_bytes(new_bytes);
     }
     packets = packets.subspan(run_size);
   }
@@ -284,8 +293,9 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   if (path.last_progress && std::ranges::none_of(pulls_, &FeedPull::has_backlog)) {
     const uint64_t received_count = path.counts.received_count - path.echoed_counts.received_count;
     loss_check_.add_packets(now, sent_count, received_count);
-    path.loss_history =
-        static_cast<uint16_t>(path.loss_history << 1 | (received_count < sent_count - sent_count / 5 ? 1 : 0));
+    const bool has_loss = received_count < sent_count - sent_count / 5;
+    const int bit_count = has_loss && now - path.last_progress->receive_time > progress_interval_ * 9 / 4 ? 2 : 1;
+    path.loss_history = static_cast<uint16_t>(path.loss_history << bit_count | (has_loss ? 2 * bit_count - 1 : 0));
   }
   // Reported as loss, a single interruption would lower the sender's rate just when it has to catch up.
   if (path.last_progress && path.interruption_time > path.last_progress->receive_time)
@@ -310,7 +320,7 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   // An old echo would mix samples from before and after some drift.
   if (now - path.last_echoed_time > 5s) return;
   const Duration inbound_transit = now - progress.send_time;
-  clock_.add_sample(now, path_index, inbound_transit, path.outbound_transit);
+  clock_.add_sample(now, path_index, inbound_transit, path.outbound_transit, std::popcount(path.loss_history) > 2);
   const Duration sample = std::clamp<Duration>(inbound_transit + path.outbound_transit, 1us, 10s);
   Duration& round_trip = path.status.round_trip;
   round_trip = round_trip == 0s ? sample : round_trip + std::min<Duration>(sample - round_trip, 50ms) / 4;
@@ -367,6 +377,11 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
     keepalive_time_ = now;
   const bool needs_echo = (progress->requests_report || is_unechoed) && is_first_part;
   if (!requests.empty() || is_renewing || needs_echo) send_report(now, path_index, std::move(requests));
+  // The upstream probes only the paths that it has heard a report on, and at the address that the report came from.
+  for (size_t index = 0; is_renewing && index < paths_.size(); ++index) {
+    const std::optional<Echo>& last = paths_[index].last_progress;
+    if (!last || now - last->receive_time > get_keepalive_period()) send_report(now, index, {});
+  }
   return impossible_epoch_count == 0;
 }
 
@@ -410,7 +425,14 @@ FeedPull::LinkContext LinkReceiver::get_pull_context() const {
     if (last_heard_time_ - path.media_time < get_failure_timeout(delay_))
       queue_delay = std::max(queue_delay, path.queue_delay);
   }
-  return {connection_->get_environment(), clock_, round_trip_, queue_delay, active_time_, media_bytes_, demand_};
+  return {connection_->get_environment(),
+          clock_,
+          round_trip_,
+          queue_delay,
+          active_time_,
+          media_bytes_,
+          demand_,
+          is_narrow()};
 }
 
 void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries) {

@@ -13,19 +13,23 @@ constexpr double kMinTrainLength = 5;
 // A healthy path has 1.25 times the feed's rate. The difference is for the error of the measurement.
 constexpr double kRequiredRateFactor = 1.12;
 
+constexpr Duration kFailureMemory = 10s;
+
 Duration get_result_lifetime(Duration delay) { return std::max<Duration>(delay / 2, 500ms); }
 
 }  // namespace
 
 bool TrainMeter::needs_request(Instant now, Duration delay) const {
-  return !is_pending_ && now - result_time_ >= get_result_lifetime(delay);
+  return !is_pending_ && (needs_repeat_ || now - result_time_ >= get_result_lifetime(delay));
 }
 
 TrainRequest TrainMeter::request_train(Instant now, DataRate feed_rate, Duration delay) {
   if (needs_request(now, delay)) {
     ++train_id_;
     is_pending_ = true;
+    needs_repeat_ = false;
     paths_.clear();
+    required_rate_ = feed_rate * kRequiredRateFactor;
   }
   const double length = feed_rate.get_bytes(kTrainDuration) / kFullPacketBytes;
   return {train_id_,
@@ -42,7 +46,10 @@ bool TrainMeter::receive_progress(Instant now, size_t path_index, const LinkProg
   }
   // A slower path adds its part after the first one has completed the measurement.
   if (progress.is_train && is_pending_) return false;
-  if (is_pending_) first_result_time_ = now;
+  if (is_pending_) {
+    first_result_time_ = now;
+    if (!has_lost_train_) had_failed_ = now - result_time_ < kFailureMemory && rate_ < required_rate_;
+  }
   rate_ = {};
   for (const Arrivals& path : paths_) {
     if (path.count < 2) continue;
@@ -62,6 +69,8 @@ bool TrainMeter::receive_progress(Instant now, size_t path_index, const LinkProg
 TestResult TrainMeter::get_result(Instant now, DataRate feed_rate, Duration delay) const {
   // The last result stands while the next train is on its way.
   if (now - result_time_ >= get_result_lifetime(delay) * 3 / 2) return TestResult::kPending;
+  // If this end's own line has recovered, so has the link that carries the feed, which needs time to show it.
+  if (had_failed_ && now - first_result_time_ < 4 * get_failure_timeout(delay)) return TestResult::kFailed;
   if (rate_ >= feed_rate * kRequiredRateFactor) return TestResult::kPassed;
   // The trains of slower paths may still be on their way.
   return now - first_result_time_ < get_failure_timeout(delay) / 4 ? TestResult::kPending : TestResult::kFailed;

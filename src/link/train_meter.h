@@ -17,6 +17,9 @@ class TrainMeter {
   TestResult get_result(Instant now, DataRate feed_rate, Duration delay) const;
   // False if the last train has shown that the link has no room for two copies of a feed.
   bool has_spare_capacity(DataRate feed_rate) const { return result_time_ == kLongAgo || rate_ > feed_rate * 2.2; }
+  // A new search needs a train that has passed after its fault began.
+  void repeat_if_before(Instant time) { needs_repeat_ |= result_time_ < time && !is_pending_; }
+  Instant get_result_time() const { return result_time_; }
   // The link has a new connection.
   void reset() {
     is_pending_ = false;
@@ -33,10 +36,13 @@ class TrainMeter {
 
   uint32_t train_id_ = 0;
   bool is_pending_ = false;
+  bool needs_repeat_ = false;
   absl::InlinedVector<Arrivals, 1> paths_;
   DataRate rate_;  // Of all paths together.
   Instant result_time_ = kLongAgo;
   Instant first_result_time_;
+  DataRate required_rate_;   // For the feed of the last request.
+  bool had_failed_ = false;  // The result before this one.
   bool has_lost_train_ = false;
 };
 

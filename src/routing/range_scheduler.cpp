@@ -34,13 +34,14 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
   return ratings;
 }
 
-// A fault further upstream counts only once packets are overdue, because the node next to it is searching too. Age is
-// the same at every node, so from then on the nodes of a chain search together, and not one after another.
+// A suspect link further upstream counts only once packets are overdue, because the node next to it is searching too.
+// Age is the same at every node, so from then on the nodes of a chain search together, and not one after another.
 bool RangeScheduler::has_fault(const Review& review, const SourceRating& current) const {
   if (!current.has_supply()) return true;
   // A chain that is only starting, or whose upper part has just moved, is untested but not suspect.
   const uint32_t penalty = is_guess_ ? current.penalty : current.penalty % Offer::kUntested;
-  return !review.is_overloaded && (current.link_penalty > 0 || (review.is_overdue && penalty >= kSuspectPenalty));
+  return !review.is_overloaded &&
+         (current.link_penalty > 0 || penalty >= (review.is_overdue ? kSuspectPenalty : kFailingPenalty));
 }
 
 // A move for preference alone must cost no margin that a fault may need.
@@ -55,7 +56,7 @@ bool RangeScheduler::is_preferred(const Review& review, const SourceRating& curr
 bool RangeScheduler::is_safe_guess(Instant now, const SourceRating* current, const SourceRating& other) const {
   const bool is_near = other.state.round_trip < get_timeout() / 4;
   if (current == nullptr) return (other.has_supply() || other.candidate->has_route) && (!is_guess_ || is_near);
-  if (current->has_supply()) return false;
+  if (current->has_supply() || other.penalty % Offer::kUntested >= kFailingPenalty) return false;
   const bool is_peer = other.candidate->group == current->candidate->group;
   if (other.state.offer != nullptr)
     return other.has_supply() ? is_peer || is_near
@@ -87,6 +88,7 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
   if (current != nullptr && current->penalty == kLoopPenalty) {
     current = nullptr;
     is_guess_ = true;
+    search_end_ = review.now + get_delay() / 4;
   }
   fault_since_ = current == nullptr || has_fault(review, *current) ? std::min(fault_since_, review.now) : kNever;
   const SourceRating* best = current;
@@ -96,8 +98,14 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
   outbid_since_ = best != current ? std::min(outbid_since_, review.now) : kNever;
   // The offers that follow a fault arrive together, and the current upstream's own recovery may be the last of them.
   // A move for preference alone waits until link state has settled.
-  const Duration wait = fault_since_ != kNever ? get_timeout() / 4 : 3 * get_timeout();
-  return current != nullptr && review.now - outbid_since_ < wait ? current : best;
+  // After a common outage, the links return one after another.
+  if (best == current || current == nullptr) return best;
+  const bool is_returning = best->penalty % kDrainingPenalty == kHeldDownPenalty;
+  const Duration wait = fault_since_ == kNever   ? 3 * get_timeout()
+                        : is_returning           ? get_timeout() / 2
+                        : current->state.is_down ? 0s
+                                                 : get_timeout() / 4;
+  return review.now - outbid_since_ < wait ? current : best;
 }
 
 void RangeScheduler::move_to(const Review& review, FeedSource* source) {
@@ -111,6 +119,7 @@ void RangeScheduler::move_to(const Review& review, FeedSource* source) {
   second_ = second_ == nullptr && source != nullptr && previous != nullptr ? current_ : nullptr;
   current_ = source;
   assignment_time_ = review.now;
+  first_slot_ = resume_slot_;
   outbid_since_ = kNever;
   // The previous link keeps what it will have sent when the next one can start.
   if (second_ != nullptr)
@@ -132,7 +141,7 @@ void RangeScheduler::review_second_source(const Review& review, const SourceRati
       current != nullptr && (current->penalty % Offer::kUntested > 0 ||
                              (policy_.own_key && current->cost == 0 && current->state.has_spare_capacity &&
                               !current->state.has_backlog && review.now - assignment_time_ > get_delay() / 3));
-  if (!may_help || review.is_overloaded || review.margin > last_rounds * 3 / 2) return;
+  if (!may_help || review.is_overloaded || review.margin > last_rounds + feed_.get_arrival_margin() / 5) return;
   search_end_ = std::max(search_end_, review.now + get_timeout());
   // A link that is catching up would only share its capacity with the hedge.
   if (second_ != nullptr || review.margin > last_rounds || current->state.has_backlog) return;
@@ -180,6 +189,9 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
     if (pulls_.empty()) assignment_time_ = now;
   }
   const Duration margin = is_live ? feed_.get_first_missing_slot(now) - now : get_delay();
+  if (std::exchange(feed_version_, feed_.get_version()) != feed_.get_version()) {
+    if (now - std::exchange(arrival_time_, now) > get_delay() && margin == 0s) resume_slot_ = now + get_delay() / 2;
+  }
   Review review{now, margin, !is_live || margin < get_delay() * 3 / 4, is_overloaded, rate_candidates(now, candidates)};
   const SourceRating* chosen = choose_source(review);
   PullList pulls;
@@ -191,7 +203,8 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
     }
     review_second_source(review, chosen);
     if (second_ != nullptr) pulls.emplace_back(second_, Pull{.mode = PullMode::kLive, .end = second_end_});
-    if (current_ != nullptr) pulls.emplace_back(current_, Pull{.mode = PullMode::kLive, .begin = current_begin_});
+    if (current_ != nullptr)
+      pulls.emplace_back(current_, Pull{.mode = PullMode::kLive, .begin = std::max(current_begin_, first_slot_)});
   }
   // A fault that comes and goes must not start the search over each time.
   if (chosen != nullptr && has_fault(review, *chosen)) search_end_ = now + get_delay() / 4;
@@ -237,11 +250,13 @@ void RangeScheduler::log_review(const Review& review, const SourceRating* chosen
 void RangeScheduler::update_offer(const Review& review, const SourceRating* chosen) {
   Offer offer{Offer::kNoSupply};
   if (chosen != nullptr) {
-    offer.penalty = std::min(chosen->penalty, Offer::kNoSupply);
+    // A silent link may share the fault of the peer that asks.
+    offer.penalty = std::min(chosen->penalty | (chosen->state.is_silent ? Offer::kUntested : 0), Offer::kNoSupply);
     offer.round_trip_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->round_trip_ms, UINT16_MAX));
     if (current_ == nullptr)
       offer.fetch_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->fetch_ms, Offer::kNoRoom));
-    if (policy_.own_key && chosen->state.offer != nullptr) offer.path = chosen->state.offer->path;
+    if (policy_.own_key && chosen->state.offer != nullptr && (current_ != nullptr || chosen->has_supply()))
+      offer.path = chosen->state.offer->path;
     const auto is_healthy = [](const SourceRating& rating) { return rating.link_penalty < kSuspectPenalty; };
     const bool is_link_tested =
         current_ != nullptr || chosen->state.train != TestResult::kPending || !chosen->has_supply();

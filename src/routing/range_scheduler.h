@@ -88,6 +88,12 @@ class RangeScheduler {
   // Has the slots before second_end_: as the previous source during a handover, or else as a hedge.
   FeedSource* second_ = nullptr;
   Instant second_end_;
+  // A sender that resumes in a gap starts with newer packets. The next one must not skip ahead a second time, so it is
+  // not asked for the slots before this.
+  Instant resume_slot_ = kLongAgo;
+  Instant first_slot_ = kLongAgo;  // resume_slot_ at the last move.
+  uint64_t feed_version_ = 0;
+  Instant arrival_time_ = kNever;
   PullList pulls_;
   Instant fault_since_ = kNever;
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.

@@ -12,15 +12,15 @@ constexpr int kSuspectProbeCount = 3;
 uint32_t get_link_penalty(const SourceState& state, bool is_spare) {
   if (state.is_down) return Offer::kNoSupply;
   uint32_t penalty = state.is_suspect ? kSuspectPenalty : 0;
-  if (state.train == TestResult::kFailed || state.lossy_probe_count >= 2 * kSuspectProbeCount) penalty = kFailedPenalty;
+  if (state.train == TestResult::kFailed) penalty = kFailedPenalty;
   if (is_spare) {
-    if (state.is_held_down && state.train != TestResult::kPending) penalty = std::max(penalty, kHeldDownPenalty);
+    if (state.is_held_down) penalty = std::max(penalty, kHeldDownPenalty);
     if (state.condition == LinkCondition::kDegraded || state.lossy_probe_count >= kSuspectProbeCount)
       penalty = std::max(penalty, kSuspectPenalty);
     if (state.has_failed) penalty = kFailedPenalty;
     if (state.train == TestResult::kFailed || state.condition == LinkCondition::kOverloaded) penalty = kFailingPenalty;
   }
-  if (state.is_failing) penalty = kFailingPenalty;
+  if (state.is_failing || state.lossy_probe_count >= 2 * kSuspectProbeCount) penalty = kFailingPenalty;
   return penalty + (state.condition == LinkCondition::kDraining ? kDrainingPenalty : 0);
 }
 
@@ -59,8 +59,8 @@ SourceRating rate_source(Instant now, const SourceCandidate& candidate, const Fe
   if (is_spare && state.train == TestResult::kPending) offer_penalty = std::max(offer_penalty, Offer::kUntested);
   rating.cost = rating.penalty += offer_penalty;
   // Among untested sources, a mere suspicion does not outweigh the order of preference.
-  if (is_spare && !rating.is_tested() && rating.link_penalty >= kSuspectPenalty && rating.link_penalty < kFailedPenalty)
-    rating.cost -= kSuspectPenalty;
+  if (is_spare && !rating.is_tested() && rating.link_penalty < kFailedPenalty)
+    rating.cost -= rating.link_penalty & ~kDrainingPenalty;
   if (role == SourceRole::kStarting && rating.has_supply()) rating.cost %= Offer::kUntested;
   if (rating.cost < Offer::kUntested) rating.cost += get_length_cost(rating.round_trip_ms, feed.get_parameters().delay);
   return rating;
