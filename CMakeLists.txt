@@ -34,6 +34,6 @@ include(cmake/modules.cmake)
 foreach(directory
     src/base src/wire src/security src/connection src/feed src/link src/storage src/routing src/admission
     src/node src/archive
-    src/runtime src/media src/admin src/monitoring src/daemon src/cli lab tests bench packaging)
+    src/runtime src/media src/admin src/records src/monitoring src/daemon src/cli lab tests bench packaging)
   add_subdirectory(${directory})
 endforeach()

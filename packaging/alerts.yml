@@ -9,25 +9,52 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
+      # Unlike a node, a client cannot tell that its feed is off air.
       - alert: FeedrelayUnhealthy
-        expr: feedrelay_healthy == 0 unless feedrelay_draining == 1
+        expr: >
+          feedrelay_healthy == 0 unless feedrelay_draining == 1 unless on (instance) (
+            feedrelay_feed_flowing == 0
+            and on (feed) feedrelay_feed_off_air == 1
+            and on (instance) feedrelay_role{role=~"publisher|subscriber"}
+          )
         for: 30s
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is unhealthy; its /health names the cause"
 
       - alert: FeedrelayFeedNotFlowing
-        expr: count by (feed) (feedrelay_feed_flowing == 0)
+        expr: count by (feed) (feedrelay_feed_flowing == 0 unless on (feed) feedrelay_feed_off_air == 1)
         for: 15s
         labels: { severity: critical }
         annotations:
           summary: "Feed {{ $labels.feed }} does not reach {{ $value }} processes that request it"
 
+      - alert: FeedrelayHoldersAffected
+        expr: max by (cause) (feedrelay_network_cause_affected_subscriptions) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} subscriptions lack packets ({{ $labels.cause }}); feedrelay status names the holders"
+
+      # For subscribers that are scraped themselves. It also counts a gap that ends between two scrapes.
       - alert: FeedrelayGaps
         expr: increase(feedrelay_delivery_gap_packets_total[1m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "Subscriber {{ $labels.instance }} has missed packets"
+
+      - alert: FeedrelayDeliveryUnknown
+        expr: feedrelay_network_records_current == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Gateway {{ $labels.instance }} lacks the current delivery records"
+
+      - alert: FeedrelayFeedFailed
+        expr: max(feedrelay_network_failed_feeds) > 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} feeds have lost their encoder, publisher or venue; feedrelay status names them"
 
       # A fifth of the default delay. Scale it with delay_ms.
       - alert: FeedrelayLowMargin

@@ -31,8 +31,9 @@ ExitStatus run_archive_command(const ArchiveArguments& arguments) {
   if (!disk) return report_failure(ExitStatus::kBadUsage, {"--data-dir: " + disk.error().message});
   const Result<uint64_t> device_id = read_device_id(arguments.data_directory);
   if (!device_id) return report_failure(ExitStatus::kFailure, device_id.error());
-  const Result<> result = run_archive(
-      *setup, {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps), .device_id = *device_id}, std::move(*disk));
+  const Result<> result =
+      run_archive(*setup, {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps), .device_id = *device_id},
+                  std::move(*disk), std::filesystem::path(arguments.data_directory) / "delivery");
   return result ? ExitStatus::kSuccess : report_failure(ExitStatus::kFailure, result.error());
 }
 

@@ -1,6 +1,5 @@
 // feedrelay status: prints the state of the network, or of one node or client.
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
@@ -8,6 +7,7 @@
 #include <thread>
 
 #include "admin/config_file.h"
+#include "cli/admin_client.h"
 #include "cli/command.h"
 #include "monitoring/admin_server.h"
 #include "monitoring/status_text.h"
@@ -17,7 +17,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kViewPollInterval = 200ms;
 constexpr int kMaxViewPollCount = 30;
 
@@ -29,13 +28,9 @@ struct StatusArguments {
 };
 
 Result<json> fetch_document(const std::string& url, const std::string& path) {
-  httplib::Client client(url);
-  client.set_connection_timeout(kRequestTimeout);
-  client.set_read_timeout(kRequestTimeout);
-  const httplib::Result response = client.Get(path);
-  if (!response) return make_error("no answer from {} ({})", url, httplib::to_string(response.error()));
-  if (response->status != 200) return make_error("{}{} returned HTTP status {}", url, path, response->status);
-  json document = json::parse(response->body, nullptr, false);
+  const Result<std::string> body = fetch_admin_page(url, path);
+  if (!body) return tl::unexpected(body.error());
+  json document = json::parse(*body, nullptr, false);
   if (!document.is_object()) return make_error("{}{} did not return a JSON object", url, path);
   return document;
 }
@@ -43,7 +38,8 @@ Result<json> fetch_document(const std::string& url, const std::string& path) {
 // A gateway begins to collect its view at the first request.
 Result<json> fetch_network_view(const std::string& url) {
   Result<json> view = fetch_document(url, "/network");
-  for (int count = 0; count < kMaxViewPollCount && view && !view->value("settled", true); ++count) {
+  const auto is_complete = [&] { return view->value("settled", true) && view->value("state", "") != "unknown"; };
+  for (int count = 0; count < kMaxViewPollCount && view && !is_complete(); ++count) {
     std::this_thread::sleep_for(kViewPollInterval);
     view = fetch_document(url, "/network");
   }

@@ -25,10 +25,14 @@ struct SubscribeArguments : ClientArguments {
   double granularity_ms = 2;
 };
 
+// A subscriber is unhealthy for this long after it has missed a packet.
+constexpr Duration kGapMemory = 3s;
+
 struct SubscriptionSample {
   DeliveryCounters counters;
   Verdict verdict;
   std::string suspension_reason;
+  bool has_recent_gap = false;
 };
 
 void write_subscription_status(const SubscriptionSample& sample, StatusReport& report) {
@@ -48,6 +52,7 @@ void write_subscription_status(const SubscriptionSample& sample, StatusReport& r
   if (sample.verdict.decision != Decision::kAccepted) {
     report.add_problem(fmt::format("the subscription is not accepted: {}", sample.verdict.reason));
   }
+  if (sample.has_recent_gap) report.add_problem("the output has just missed packets");
   if (!sample.suspension_reason.empty()) {
     report.add_problem(fmt::format("the subscription is suspended: {}", sample.suspension_reason));
   }
@@ -70,9 +75,7 @@ class SubscribeSession final : public SubscriberListener {
     const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [this](Instant, int) { loop_.stop(); });
     NodeMonitor monitor;
     monitor.add_worker(loop_, network_, [this](Instant now) { return subscriber_.get_status(now); });
-    const Sampler<SubscriptionSample> sampler(loop_, [this](Instant) {
-      return SubscriptionSample{delivery_.get_counters(), verdict_, suspension_reason_};
-    });
+    const Sampler<SubscriptionSample> sampler(loop_, [this](Instant now) { return create_sample(now); });
     const auto admin_server =
         AdminServer::start({setup_.admin_address, setup_.feed, "subscriber", [&](StatusReport& report) {
                               monitor.write_status(report);
@@ -109,8 +112,19 @@ class SubscribeSession final : public SubscriberListener {
     suspension_reason_.clear();
     delivery_.report_resumption();
   }
+  OutputLosses get_output_losses() const override {
+    const DeliveryCounters& counters = delivery_.get_counters();
+    return {counters.blocked_packets + counters.dropped_packets, counters.late_packets};
+  }
 
  private:
+  SubscriptionSample create_sample(Instant now) {
+    const DeliveryCounters& counters = delivery_.get_counters();
+    const uint64_t missed_count = counters.gap_packets + counters.dropped_packets;
+    if (std::exchange(missed_count_, missed_count) != missed_count) gap_time_ = now;
+    return {counters, verdict_, suspension_reason_, now - gap_time_ < kGapMemory};
+  }
+
   Instant poll_delivery(Instant now) {
     const Instant deadline = delivery_.poll(now);
     if (!delivery_.get_result()) loop_.stop();
@@ -132,6 +146,8 @@ class SubscribeSession final : public SubscriberListener {
   EventLoop loop_;
   Verdict verdict_{Decision::kQueued, "no answer yet"};
   std::string suspension_reason_;
+  uint64_t missed_count_ = 0;  // At the last sample.
+  Instant gap_time_ = kLongAgo;
   Delivery delivery_;
   Subscriber subscriber_;
 };

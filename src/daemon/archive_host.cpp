@@ -57,7 +57,8 @@ SaveLags collect_save_lags(const ArchiveStatus& status) {
 
 }  // namespace
 
-Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique_ptr<Disk> disk) {
+Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique_ptr<Disk> disk,
+                     const std::filesystem::path& record_directory) {
   retain_freed_buffers();
   const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open(setup.node.get_bulk_listen_addresses());
   if (!network) return tl::unexpected(network.error());
@@ -91,7 +92,8 @@ Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique
                 .on_reload =
                     [&](Instant, const std::shared_ptr<const NetworkConfig>& config) {
                       loop.post([&archive, config](Instant now) { archive.set_config(now, config); });
-                    }});
+                    },
+                .record_directory = record_directory});
   loop.stop();
   thread.join();
   if (const std::optional<Error> error = archive.get_open_error())

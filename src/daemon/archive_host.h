@@ -7,6 +7,7 @@
 namespace feedrelay {
 
 // Returns after SIGINT or SIGTERM, or with an error if the addresses or the disk's contents cannot be used.
-Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique_ptr<Disk> disk);
+Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique_ptr<Disk> disk,
+                     const std::filesystem::path& record_directory);
 
 }  // namespace feedrelay

@@ -109,12 +109,14 @@ Result<> RelayHost::run(RelayHooks hooks) {
   std::vector<Node*> nodes;
   for (size_t index = 0; index < workers_->get_size(); ++index) {
     nodes.push_back(&relay_.get_worker(index));
-    WorkerTuner& tuner = tuners_.emplace_back(relay_, index, workers_->get_loop(index), workers_->get_network(index), setup_.node.role);
+    WorkerTuner& tuner =
+        tuners_.emplace_back(relay_, index, workers_->get_loop(index), workers_->get_network(index), setup_.node.role);
     monitor_.add_worker(
         workers_->get_loop(index), workers_->get_network(index),
         [this, index](Instant now) { return relay_.get_status(now, index); },
         [&tuner](const NodeSample& sample) { tuner.apply_sample(sample); });
   }
+  telemetry_.get_records().start(control_loop_, monitor_, hooks_.record_directory);
   const Result<std::unique_ptr<AdminServer>> admin_server = start_admin_server();
   if (!admin_server && setup_.node.admin_address) return tl::unexpected(admin_server.error());
   if (!admin_server) spdlog::warn("{}; set admin_address to monitor this node", admin_server.error().message);
@@ -134,10 +136,14 @@ Result<std::unique_ptr<AdminServer>> RelayHost::start_admin_server() {
                        [this](StatusReport& report) { write_status(report); }};
   if (setup_.node.role == Role::kGateway)
     options.format_network_view = [this] { return telemetry_.format_network_view(); };
+  if (setup_.node.role == Role::kGateway || setup_.node.role == Role::kArchive) {
+    options.encode_records = std::bind_front(&RecordService::encode_records, &telemetry_.get_records());
+    options.format_report = std::bind_front(&RecordService::format_report, &telemetry_.get_records());
+  }
   return AdminServer::start(std::move(options));
 }
 
-void RelayHost::write_status(StatusReport& report) const {
+void RelayHost::write_status(StatusReport& report) {
   const StatusSection root = report.get_root();
   const bool is_draining = is_stopping_ || is_draining_by_config_;
   root.add_text("region", setup_.node.region);
@@ -145,15 +151,18 @@ void RelayHost::write_status(StatusReport& report) const {
   root.add_flag("config_current", "Whether the last reload of the configuration succeeded.", is_config_current_);
   if (is_draining) report.add_problem("the node is draining");
   monitor_.write_status(report);
+  telemetry_.get_records().write_status(report);
   if (hooks_.write_status) hooks_.write_status(report);
 }
 
-NodeSummary RelayHost::create_summary() const {
+NodeSummary RelayHost::create_summary() {
   StatusReport hook_report;
   if (hooks_.write_status) hooks_.write_status(hook_report);
+  if (setup_.node.role == Role::kArchive) telemetry_.get_records().write_status(hook_report);
   const NodeSample sample = monitor_.get_sample();
   std::vector<std::string> problems = hook_report.get_problems();
-  for (std::string& problem : find_problems(read_monotonic_clock(), sample)) problems.push_back(std::move(problem));
+  // The network view shows a feed that does not flow once, and not at each node.
+  for (std::string& problem : find_own_problems(read_monotonic_clock(), sample)) problems.push_back(std::move(problem));
   NodeConfig node = setup_.node;
   node.is_draining = is_stopping_ || is_draining_by_config_;
   return summarize_node(node, sample, problems, hooks_.get_save_lags ? hooks_.get_save_lags() : SaveLags{});

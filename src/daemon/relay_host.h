@@ -36,6 +36,7 @@ struct RelayHooks {
   std::function<SaveLags()> get_save_lags;
   // Called on the thread of worker 0, after Relay::set_config.
   std::function<void(Instant now, const std::shared_ptr<const NetworkConfig>& config)> on_reload;
+  std::filesystem::path record_directory;  // Where the delivery records are kept.
 };
 
 class RelayHost {
@@ -59,8 +60,8 @@ class RelayHost {
   RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers);
 
   Result<std::unique_ptr<AdminServer>> start_admin_server();
-  void write_status(StatusReport& report) const;
-  NodeSummary create_summary() const;
+  void write_status(StatusReport& report);
+  NodeSummary create_summary();
   void reload_config();
   void post_delay();
   void start_draining(Instant now);

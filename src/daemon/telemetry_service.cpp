@@ -7,23 +7,29 @@
 #include "runtime/clock.h"
 
 namespace feedrelay {
+namespace {
+
+SendToNode make_sender(Relay& relay, Executor& workers) {
+  return [&relay, &workers](const std::string& peer, Buffer message) {
+    workers.post(0, [&relay, peer, message = std::move(message)](Instant) { relay.send_telemetry(peer, message); });
+  };
+}
+
+}  // namespace
 
 TelemetryService::TelemetryService(std::string node_name, std::shared_ptr<const NetworkConfig> config, Relay& relay,
                                    Executor& workers, EventLoop& control_loop, std::function<NodeSummary()> summarize)
     : node_name_(std::move(node_name)),
       config_(std::move(config)),
-      telemetry_(node_name_, config_, std::move(summarize),
-                 [&relay, &workers](const std::string& peer, Buffer message) {
-                   workers.post(0, [&relay, peer, message = std::move(message)](Instant) {
-                     relay.send_telemetry(peer, message);
-                   });
-                 }),
+      telemetry_(node_name_, config_, std::move(summarize), make_sender(relay, workers)),
+      records_(node_name_, config_, make_sender(relay, workers)),
       poller_(control_loop, [this](Instant now) {
         const std::lock_guard lock(mutex_);
         return telemetry_.poll(now);
       }) {
   relay.set_telemetry_handler([this, &control_loop](Instant, const std::string& peer, Bytes message) {
     control_loop.post([this, peer, copy = Buffer(message.begin(), message.end())](Instant) {
+      if (copy.front() >= kFirstDeliveryMessageType) return records_.receive_message(peer, copy);
       const std::lock_guard lock(mutex_);
       telemetry_.receive_message(read_monotonic_clock(), peer, copy);
     });
@@ -34,14 +40,17 @@ void TelemetryService::set_config(std::shared_ptr<const NetworkConfig> config) {
   const std::lock_guard lock(mutex_);
   config_ = std::move(config);
   telemetry_.set_config(config_);
+  records_.set_config(config_);
 }
 
 std::string TelemetryService::format_network_view() {
+  const DeliveryView delivery = records_.create_view();
   const std::lock_guard lock(mutex_);
   const Instant now = read_monotonic_clock();
   telemetry_.request_summaries(now);
-  nlohmann::json view = create_network_view(*config_, telemetry_.get_summaries(now));
+  nlohmann::json view = create_network_view(*config_, telemetry_.get_summaries(now), delivery);
   view["gateway"] = node_name_;
+  view["unix_time"] = read_wall_clock().time_since_epoch() / 1s;
   view["settled"] = telemetry_.is_settled(now);
   return format_json_text(view);
 }

@@ -1,10 +1,11 @@
-// Connects Telemetry to a running relay and to the admin server.
+// Connects Telemetry and the delivery records to a running relay and to the admin server.
 #pragma once
 
 #include <memory>
 #include <mutex>
 #include <string>
 
+#include "daemon/record_service.h"
 #include "monitoring/telemetry.h"
 #include "node/relay.h"
 #include "runtime/event_loop.h"
@@ -21,12 +22,14 @@ class TelemetryService {
   void set_config(std::shared_ptr<const NetworkConfig> config);
   // Returns the latest view as JSON, and requests the next. Callable from any thread.
   std::string format_network_view();
+  RecordService& get_records() { return records_; }
 
  private:
   std::string node_name_;
   std::mutex mutex_;  // Guards config_ and telemetry_.
   std::shared_ptr<const NetworkConfig> config_;
   Telemetry telemetry_;
+  RecordService records_;
   Poller poller_;
 };
 

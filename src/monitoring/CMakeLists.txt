@@ -1,5 +1,5 @@
 pkg_check_modules(microhttpd REQUIRED IMPORTED_TARGET libmicrohttpd)
-add_module(monitoring feedrelay_runtime feedrelay_admission PkgConfig::microhttpd prometheus-cpp-core)
+add_module(monitoring feedrelay_records PkgConfig::microhttpd prometheus-cpp-core)
 target_compile_definitions(feedrelay_monitoring PRIVATE FEEDRELAY_VERSION="${PROJECT_VERSION}")
 
 # Embeds each file of dashboard/ as {"/NAME", R"asset(TEXT)asset"}.

@@ -1,5 +1,6 @@
 #include "monitoring/admin_server.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <microhttpd.h>
 #include <spdlog/spdlog.h>
@@ -35,23 +36,49 @@ Response create_report_response(const AdminOptions& options, std::string_view pa
   return {MHD_HTTP_SERVICE_UNAVAILABLE, kPlainText, fmt::format("{}\n", fmt::join(report.get_problems(), "\n"))};
 }
 
-Response create_response(const AdminOptions& options, std::string_view method, std::string_view path) {
+Response create_record_response(MHD_Connection* connection, const AdminOptions::RecordFunction& create_body,
+                                const char* content_type) {
+  const auto get_parameter = [&](const char* name) {
+    const char* value = MHD_lookup_connection_value(connection, MHD_GET_ARGUMENT_KIND, name);
+    return std::string(value != nullptr ? value : "");
+  };
+  RecordQuery query{.client = get_parameter("client"), .feed = get_parameter("feed")};
+  for (const auto& [name, time] : {std::pair{"from", &query.from}, {"to", &query.to}}) {
+    const std::string text = get_parameter(name);
+    uint32_t seconds = 0;
+    if (text.empty()) continue;
+    if (!absl::SimpleAtoi(text, &seconds))
+      return {MHD_HTTP_BAD_REQUEST, kPlainText, fmt::format("{}={} is not in Unix seconds\n", name, quote_text(text))};
+    *time = WallTime{std::chrono::seconds{seconds}};
+  }
+  Result<std::string> body = create_body(query);
+  if (!body) return {MHD_HTTP_INTERNAL_SERVER_ERROR, kPlainText, body.error().message};
+  return {MHD_HTTP_OK, content_type, std::move(*body)};
+}
+
+Response create_response(const AdminOptions& options, MHD_Connection* connection, std::string_view method,
+                         std::string_view path) {
   if (method != "GET" && method != "HEAD") {
     return {MHD_HTTP_METHOD_NOT_ALLOWED, kPlainText, "only GET and HEAD are allowed\n"};
   }
   if (path == "/metrics" || path == "/status" || path == "/health") return create_report_response(options, path);
+  if (path == "/records" && options.encode_records)
+    return create_record_response(connection, options.encode_records, "application/octet-stream");
+  if (path == "/report" && options.format_report)
+    return create_record_response(connection, options.format_report, kJson);
   if (options.format_network_view) {
     if (path == "/network") return {MHD_HTTP_OK, kJson, options.format_network_view()};
     if (const auto asset = find_dashboard_asset(path))
       return {MHD_HTTP_OK, asset->content_type, std::string(asset->body)};
   }
-  return {MHD_HTTP_NOT_FOUND, kPlainText,
-          "not found; every process serves /metrics, /status and /health, and a gateway also / and /network\n"};
+  return {
+      MHD_HTTP_NOT_FOUND, kPlainText,
+      "not found; every process serves /metrics, /status and /health, and a gateway also /, /network and /report\n"};
 }
 
 MHD_Result handle_request(void* options, MHD_Connection* connection, const char* path, const char* method,
                           const char* /*version*/, const char* /*upload*/, size_t* /*upload_size*/, void** /*state*/) {
-  Response response = create_response(*static_cast<const AdminOptions*>(options), method, path);
+  Response response = create_response(*static_cast<const AdminOptions*>(options), connection, method, path);
   MHD_Response* reply =
       MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY);
   MHD_add_response_header(reply, "Content-Type", response.content_type);

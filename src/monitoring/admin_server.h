@@ -1,5 +1,5 @@
-// The read-only HTTP interface of a node or client: /metrics, /status and /health, and on a gateway /network and the
-// dashboard. docs/monitoring.md describes them.
+// The read-only HTTP interface of a node or client: /metrics, /status and /health, on a gateway or archive /records and
+// /report, and on a gateway /network and the dashboard. docs/monitoring.md describes them.
 #pragma once
 
 #include <functional>
@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "base/error.h"
 #include "monitoring/status_report.h"
+#include "records/record.h"
 #include "routing/network_config.h"
 
 struct MHD_Daemon;
@@ -22,6 +23,10 @@ struct AdminOptions {
   std::string role;  // A node's role, or "publisher", "subscriber" or "replay".
   std::function<void(StatusReport& report)> write_status;
   std::function<std::string()> format_network_view;  // Gateways only.
+  // Gateways and archives only.
+  using RecordFunction = std::function<Result<std::string>(const RecordQuery& query)>;
+  RecordFunction encode_records;
+  RecordFunction format_report;
 };
 
 // The node's admin_address. By default, loopback with the port number of its first UDP address.

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "monitoring/network_health.h"
 #include "monitoring/node_report.h"
 
 namespace feedrelay {
@@ -30,6 +31,16 @@ json format_refusals(const std::vector<RefusalSummary>& refusals) {
   return counts;
 }
 
+json format_counts(const SubscriptionCounts& counts) {
+  return {{"subscriptions", counts.total},
+          {"on_air_subscriptions", counts.get_count(Outcome::kOnAir)},
+          {"affected_subscriptions", counts.affected}};
+}
+
+json format_counts(const std::map<std::string, SubscriptionCounts>& counts, const std::string& name) {
+  return format_counts(counts.contains(name) ? counts.at(name) : SubscriptionCounts{});
+}
+
 json create_node(const NodeConfig& node, const NodeSummary* summary) {
   json view{{"name", node.name}, {"role", get_role_name(node.role)}, {"region", node.region}, {"state", "unreachable"}};
   if (summary == nullptr) return view;
@@ -51,7 +62,6 @@ json create_node(const NodeConfig& node, const NodeSummary* summary) {
 struct RegionTotals {
   size_t node_count = 0;
   size_t healthy_node_count = 0;
-  uint64_t subscription_count = 0;
   uint64_t queue_length = 0;
   DataRate send_rate;  // Of the edges, like admitted_rate.
   DataRate admitted_rate;
@@ -60,7 +70,6 @@ struct RegionTotals {
 
   void add_load(Role role, const LoadSummary& load) {
     healthy_node_count += load.problem_count == 0 ? 1 : 0;
-    subscription_count += load.subscription_count;
     queue_length += load.queue_length;
     budget_rate = std::max(budget_rate, load.budget_rate);
     for (const RefusalSummary& refusal : load.refusals) refusals[refusal.reason] += refusal.count;
@@ -70,7 +79,7 @@ struct RegionTotals {
   }
 };
 
-json create_regions(const NetworkConfig& config, const NodeSummaries& summaries) {
+json create_regions(const NetworkConfig& config, const NodeSummaries& summaries, const DeliveryView& delivery) {
   std::map<std::string, RegionTotals> regions;
   for (const NodeConfig& node : config.nodes) {
     RegionTotals& totals = regions[node.region];
@@ -85,12 +94,12 @@ json create_regions(const NetworkConfig& config, const NodeSummaries& summaries)
     views.push_back({{"name", name},
                      {"nodes", totals.node_count},
                      {"healthy_nodes", totals.healthy_node_count},
-                     {"subscriptions", totals.subscription_count},
                      {"queue_length", totals.queue_length},
                      {"sent_bytes_per_second", format_rate(totals.send_rate)},
                      {"admitted_bytes_per_second", format_rate(totals.admitted_rate)},
                      {"budget_bytes_per_second", format_rate(has_budget ? totals.budget_rate : kUnlimitedRate)},
                      {"refusals", totals.refusals}});
+    views.back().update(format_counts(delivery.counts_by_region, name));
   }
   return views;
 }
@@ -195,13 +204,14 @@ struct FeedTotals {
     if (node.role == Role::kGateway) regions.insert(node.region);
   }
 
-  const char* get_state_name() const {
+  std::string_view get_state_name(EventKind event) const {
+    if (event != EventKind::kNone) return get_event_name(event);
     if (stalled_nodes.empty()) return is_flowing ? "flowing" : "idle";
     return is_flowing ? "degraded" : "no_signal";
   }
 };
 
-json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries) {
+json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries, const DeliveryView& delivery) {
   std::map<std::string, FeedTotals> feeds;
   for (const NodeConfig& node : config.nodes) {
     const NodeSummary* summary = find_summary(summaries, node.name);
@@ -211,30 +221,36 @@ json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries) {
   json views = json::array();
   for (const FeedConfig& feed : config.feeds) {
     const FeedTotals& totals = feeds[feed.name];
-    views.push_back({{"name", feed.name},
-                     {"venue", feed.venue},
-                     {"state", totals.get_state_name()},
-                     {"stalled_nodes", totals.stalled_nodes},
-                     {"regions", totals.regions},
-                     {"bytes_per_second", format_rate(totals.bitrate)},
-                     {"declared_bytes_per_second", format_rate(feed.bitrate)},
-                     {"margin_seconds", format_duration(totals.margin)},
-                     {"save_lag_seconds", format_duration(totals.save_lag)}});
+    const auto event = delivery.feed_events.find(feed.name);
+    views.push_back(
+        {{"name", feed.name},
+         {"venue", feed.venue},
+         {"state", totals.get_state_name(event != delivery.feed_events.end() ? event->second : EventKind::kNone)},
+         {"stalled_nodes", totals.stalled_nodes},
+         {"regions", totals.regions},
+         {"bytes_per_second", format_rate(totals.bitrate)},
+         {"declared_bytes_per_second", format_rate(feed.bitrate)},
+         {"margin_seconds", format_duration(totals.margin)},
+         {"save_lag_seconds", format_duration(totals.save_lag)}});
+    views.back().update(format_counts(delivery.counts_by_feed, feed.name));
   }
   return views;
 }
 
 }  // namespace
 
-json create_network_view(const NetworkConfig& config, const NodeSummaries& summaries) {
+json create_network_view(const NetworkConfig& config, const NodeSummaries& summaries, const DeliveryView& delivery) {
   json nodes = json::array();
   for (const NodeConfig& node : config.nodes) nodes.push_back(create_node(node, find_summary(summaries, node.name)));
-  return {{"delay_seconds", format_duration(config.delay)},
-          {"regions", create_regions(config, summaries)},
-          {"paths", create_paths(config, summaries, Role::kGateway)},
-          {"venue_links", create_paths(config, summaries, Role::kIngest)},
-          {"feeds", create_feeds(config, summaries)},
-          {"nodes", std::move(nodes)}};
+  json view{{"delay_seconds", format_duration(config.delay)},
+            {"regions", create_regions(config, summaries, delivery)},
+            {"paths", create_paths(config, summaries, Role::kGateway)},
+            {"venue_links", create_paths(config, summaries, Role::kIngest)},
+            {"feeds", create_feeds(config, summaries, delivery)},
+            {"nodes", std::move(nodes)}};
+  view.update(format_counts(delivery.counts));
+  view.update(assess_network(view, delivery));
+  return view;
 }
 
 }  // namespace feedrelay

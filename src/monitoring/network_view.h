@@ -3,12 +3,14 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "monitoring/delivery_view.h"
 #include "monitoring/telemetry.h"
 #include "routing/network_config.h"
 
 namespace feedrelay {
 
 // Lists every configured node, feed and path between regions, whether or not a summary mentions it.
-nlohmann::json create_network_view(const NetworkConfig& config, const NodeSummaries& summaries);
+nlohmann::json create_network_view(const NetworkConfig& config, const NodeSummaries& summaries,
+                                   const DeliveryView& delivery);
 
 }  // namespace feedrelay

@@ -77,7 +77,7 @@ void merge_sample(NodeSample& total, const NodeSample& worker) {
 
 }  // namespace
 
-std::vector<std::string> find_problems(Instant now, const NodeSample& sample) {
+std::vector<std::string> find_own_problems(Instant now, const NodeSample& sample) {
   std::vector<std::string> problems;
   if (now - sample.time > kMaxSampleAge) {
     problems.push_back(fmt::format("a worker has not run for {:.0f} s", to_seconds(now - sample.time)));
@@ -87,8 +87,14 @@ std::vector<std::string> find_problems(Instant now, const NodeSample& sample) {
   if (!sample.upstream_path_rates.empty() && std::none_of(links.begin(), links.end(), is_healthy_upstream)) {
     problems.emplace_back("no upstream link is healthy");
   }
+  return problems;
+}
+
+std::vector<std::string> find_problems(Instant now, const NodeSample& sample) {
+  std::vector<std::string> problems = find_own_problems(now, sample);
   for (const FeedStatus& feed : sample.status.feeds) {
-    if (sample.feed_flows.at(feed.name).is_flowing) continue;
+    const FeedFlow& flow = sample.feed_flows.at(feed.name);
+    if (flow.is_flowing || flow.is_off_air) continue;
     problems.push_back(
         fmt::format("feed {} has {}", feed.name, feed.has_signal ? "a signal but no packets" : "no signal"));
   }
@@ -114,7 +120,14 @@ NodeSample NodeMonitor::get_sample() const {
   for (auto worker = std::next(workers_.begin()); worker != workers_.end(); ++worker) {
     merge_sample(total, *worker->get_latest());
   }
+  const std::lock_guard lock(off_air_mutex_);
+  for (auto& [name, flow] : total.feed_flows) flow.is_off_air = !flow.is_flowing && off_air_feeds_.contains(name);
   return total;
+}
+
+void NodeMonitor::set_off_air_feeds(std::set<std::string> feeds) {
+  const std::lock_guard lock(off_air_mutex_);
+  off_air_feeds_ = std::move(feeds);
 }
 
 void NodeMonitor::write_status(StatusReport& report) const {

@@ -4,6 +4,8 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +19,7 @@ namespace feedrelay {
 struct FeedFlow {
   DataRate bitrate;
   bool is_flowing = false;  // The feed has a signal, and packets have arrived recently.
+  bool is_off_air = false;  // It does not flow, and its venue has not begun or has ended it.
 };
 
 // The state of all workers. Rates cover the last two seconds.
@@ -30,7 +33,8 @@ struct NodeSample {
   std::map<std::string, std::vector<DataRate>> upstream_path_rates;  // By peer.
 };
 
-// The reasons why a node in this state is not healthy at `now`.
+// The reasons why a node in this state is not healthy at `now`: its own, and with those the feeds that do not flow.
+std::vector<std::string> find_own_problems(Instant now, const NodeSample& sample);
 std::vector<std::string> find_problems(Instant now, const NodeSample& sample);
 
 class NodeMonitor {
@@ -42,13 +46,16 @@ class NodeMonitor {
   void add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
                   std::function<void(const NodeSample& sample)> on_sample = {});
 
-  // These two are callable from any thread.
+  // These three are callable from any thread.
+  void set_off_air_feeds(std::set<std::string> feeds);
   NodeSample get_sample() const;
   // Adds the feeds, links, counters and problems.
   void write_status(StatusReport& report) const;
 
  private:
   std::list<Sampler<NodeSample>> workers_;
+  mutable std::mutex off_air_mutex_;
+  std::set<std::string> off_air_feeds_;
 };
 
 }  // namespace feedrelay

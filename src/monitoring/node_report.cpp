@@ -13,6 +13,7 @@ void write_feed(const StatusSection& section, const FeedStatus& feed, const Feed
   section.add_text("upstream", feed.upstream);
   section.add_flag("has_signal", "Whether the publisher's heartbeats arrive.", feed.has_signal);
   section.add_flag("flowing", "Whether the feed has a signal and packets arrived in the last 2 s.", flow.is_flowing);
+  section.add_flag("off_air", "Whether a node knows that the venue has not begun or has ended it.", flow.is_off_air);
   section.add_gauge("bytes_per_second", "Payload rate over the last 2 s.", flow.bitrate.bytes_per_second);
   section.add_gauge("margin_seconds", "Time until the slot of the oldest missing packet.", to_seconds(feed.margin));
   section.add_counter("received_packets", "Distinct packets received.", feed.received_packets);

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "monitoring/text_table.h"
 
 namespace feedrelay {
 namespace {
@@ -15,41 +16,13 @@ using nlohmann::json;
 // Lists the edges of a large network only where they need attention.
 constexpr size_t kMaxNodeRowCount = 40;
 
-std::string format_text(const json& value) {
-  std::string text = value.is_string() ? value.get<std::string>() : value.dump();
-  std::replace_if(
-      text.begin(), text.end(), [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
-  return text;
-}
 std::string format_rate(const json& value) { return fmt::format("{:.1f}", DataRate{value.get<double>()}.to_mbps()); }
 std::string format_milliseconds(const json& value) { return fmt::format("{:.0f} ms", value.get<double>() * 1000); }
 std::string format_percent(const json& value) { return fmt::format("{:.1f}%", value.get<double>() * 100); }
 std::string format_counts(const json& counts) {
   std::vector<std::string> entries;
-  for (const auto& entry : counts.items()) entries.push_back(format_text(entry.key()) + "=" + entry.value().dump());
+  for (const auto& entry : counts.items()) entries.push_back(format_cell(entry.key()) + "=" + entry.value().dump());
   return fmt::format("{}", fmt::join(entries, " "));
-}
-
-struct Column {
-  const char* title;
-  const char* key;
-  std::string (*format)(const json& value) = format_text;
-};
-
-std::string format_table(const std::vector<Column>& columns, const json& items) {
-  if (items.empty()) return "";
-  std::vector<std::string> lines(items.size() + 1);
-  for (const Column& column : columns) {
-    std::vector<std::string> cells{column.title};
-    size_t width = cells[0].size();
-    for (const json& item : items) {
-      const json value = item.value(column.key, json());
-      width = std::max(width, cells.emplace_back(value.is_null() ? "-" : column.format(value)).size());
-    }
-    for (size_t row = 0; row < lines.size(); ++row) lines[row] += fmt::format("{:{}}", cells[row], width + 2);
-  }
-  for (std::string& line : lines) line.erase(line.find_last_not_of(' ') + 1);
-  return fmt::format("\n{}\n", fmt::join(lines, "\n"));
 }
 
 std::string format_paths(const char* sender_title, const json& paths) {
@@ -98,12 +71,27 @@ std::string format_nodes(const json& nodes) {
          fmt::format("\n{} of {} nodes are healthy.\n", nodes.size() - unhealthy_nodes.size(), nodes.size());
 }
 
+std::string format_health(const json& view) {
+  std::string text = fmt::format("State: {}. Of {} subscriptions, {} are on air and {} lack packets.\n",
+                                 format_cell(view.at("state")), view.at("subscriptions").dump(),
+                                 view.at("on_air_subscriptions").dump(), view.at("affected_subscriptions").dump());
+  for (const json& problem : view.at("problems")) {
+    const std::string subject = format_cell(problem.at("subject"));
+    text += fmt::format("  {}: {}{}{}\n", format_cell(problem.value("cause", problem.at("severity"))), subject,
+                        subject.empty() ? "" : ": ", format_cell(problem.at("detail")));
+    if (!problem.contains("clients")) continue;
+    text += fmt::format("    since {}, affecting {}\n", format_cell(problem.at("start")),
+                        format_cell(problem.at("clients")));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_process_status(const json& status) {
-  std::string text = fmt::format("{} {} is {}\n", format_text(status.at("role")), format_text(status.at("name")),
+  std::string text = fmt::format("{} {} is {}\n", format_cell(status.at("role")), format_cell(status.at("name")),
                                  status.at("healthy").get<bool>() ? "healthy" : "unhealthy");
-  for (const json& problem : status.at("problems")) text += fmt::format("  {}\n", format_text(problem));
+  for (const json& problem : status.at("problems")) text += fmt::format("  {}\n", format_cell(problem));
   text += format_table({{"FEED", "name"},
                         {"FLOWING", "flowing"},
                         {"MBIT/S", "bytes_per_second", format_rate},
@@ -120,11 +108,13 @@ std::string format_process_status(const json& status) {
 }
 
 std::string format_network_status(const json& view) {
-  std::string text = fmt::format("The network as gateway {} sees it\n", format_text(view.at("gateway")));
+  std::string text = fmt::format("The network as gateway {} sees it\n\n", format_cell(view.at("gateway")));
+  text += format_health(view);
   text += format_table({{"REGION", "name"},
                         {"NODES", "nodes"},
                         {"HEALTHY", "healthy_nodes"},
                         {"SUBSCRIPTIONS", "subscriptions"},
+                        {"AFFECTED", "affected_subscriptions"},
                         {"MBIT/S", "sent_bytes_per_second", format_rate},
                         {"QUEUED", "queue_length"},
                         {"REFUSALS", "refusals", format_counts}},
@@ -136,21 +126,17 @@ std::string format_network_status(const json& view) {
                         {"STATE", "state"},
                         {"MBIT/S", "bytes_per_second", format_rate},
                         {"MARGIN", "margin_seconds", format_milliseconds},
-                        {"SAVE LAG", "save_lag_seconds", format_milliseconds}},
+                        {"SAVE LAG", "save_lag_seconds", format_milliseconds},
+                        {"SUBSCRIPTIONS", "subscriptions"},
+                        {"AFFECTED", "affected_subscriptions"}},
                        view.at("feeds"));
   return text + format_nodes(view.at("nodes"));
 }
 
 bool is_network_healthy(const json& view) {
-  const auto is_failed = [](const json& item) {
-    const json& state = item.at("state");
-    return state == "unhealthy" || state == "unreachable" || state == "down" || state == "small_mtu" ||
-           state == "too_slow";
-  };
-  const auto has_failure = [&](const char* key) {
-    return std::any_of(view.at(key).begin(), view.at(key).end(), is_failed);
-  };
-  return !has_failure("nodes") && !has_failure("paths") && !has_failure("venue_links");
+  const json& problems = view.at("problems");
+  return std::all_of(problems.begin(), problems.end(),
+                     [](const json& problem) { return problem.at("severity") == "warning"; });
 }
 
 }  // namespace feedrelay

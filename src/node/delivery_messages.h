@@ -11,7 +11,7 @@ namespace feedrelay {
 
 inline constexpr uint8_t kFirstDeliveryMessageType = kFirstTelemetryMessageType + 8;
 // While its state does not change, a subscriber reports this often.
-inline constexpr Duration kDeliveryReportInterval = 2s;
+inline constexpr Duration kDeliveryReportInterval = 1s;
 // A longer span is split, which bounds the error of prorating its bytes.
 inline constexpr Duration kMaxSpanDuration = 15min;
 

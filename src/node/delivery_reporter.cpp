@@ -9,8 +9,6 @@ namespace {
 // Gaps that are closer together form one span.
 constexpr Duration kRecoveryTime = 1s;
 constexpr Duration kMinReportInterval = 250ms;
-// An encoder that sends nothing for this long has failed.
-constexpr Duration kEncoderTimeout = 1s;
 // The first keyframe is due this long after the delay.
 constexpr Duration kStartTimeout = 7500ms;
 // With names of the maximum length, these and the current span fit a ReportBatch.
@@ -95,6 +93,11 @@ void DeliveryReporter::on_signal_changed(Instant now, bool has_signal) {
   listener_.on_signal_changed(now, has_signal);
 }
 
+void DeliveryReporter::on_source_changed(Instant now, bool is_silent) {
+  is_source_silent_ = is_silent;
+  listener_.on_source_changed(now, is_silent);
+}
+
 void DeliveryReporter::on_suspended(Instant now, const std::string& reason) {
   is_suspended_ = true;
   listener_.on_suspended(now, reason);
@@ -105,8 +108,8 @@ void DeliveryReporter::on_resumed(Instant now) {
   listener_.on_resumed(now);
 }
 
-// The publisher has run until now, and has stamped no packet that is due or overdue.
-bool DeliveryReporter::is_encoder_silent(Instant now) const {
+// The publisher has run until now, and no packet that is due is missing.
+bool DeliveryReporter::is_feed_complete(Instant now) const {
   const Epoch* epoch = feed_.find_newest_epoch();
   return epoch != nullptr && epoch->get_last_slot() > now && feed_.get_first_missing_slot(now) > now;
 }
@@ -127,15 +130,12 @@ void DeliveryReporter::add_output_losses(Instant now, const OutputLosses& losses
 }
 
 void DeliveryReporter::update_state(Instant now) {
-  const bool is_starting = release_time_ == kLongAgo;
-  const bool is_idle = is_starting ? now - acceptance_time_ > feed_.get_parameters().delay + kStartTimeout
-                                   : now - release_time_ > kEncoderTimeout;
-  if (!has_signal_ || is_idle) {
-    // The first packets after an outage arrive one delay before their slots, and do not change its cause.
-    const bool is_complete = !is_suspended_ && is_encoder_silent(now);
-    const bool is_recovering = is_complete && current_.state > DeliveryState::kVenue &&
-                               feed_.find_newest_epoch()->get_ring().get_span().get_size() > 1;
-    enter_gap(now, is_recovering ? current_.state : is_complete ? DeliveryState::kVenue : find_cause(now), 0);
+  const bool lacks_keyframe =
+      release_time_ == kLongAgo && now - acceptance_time_ > feed_.get_parameters().delay + kStartTimeout;
+  if (!has_signal_ || is_suspended_) {
+    enter_gap(now, find_cause(now), 0);
+  } else if (is_source_silent_ || lacks_keyframe) {
+    enter_gap(now, is_feed_complete(now) ? DeliveryState::kVenue : find_cause(now), 0);
   } else if (current_.state != DeliveryState::kDelivering && pending_packets_ > 0) {
     if (current_.state == DeliveryState::kStarting || now - first_pending_time_ >= kRecoveryTime)
       start_span(first_pending_time_, DeliveryState::kDelivering);

@@ -44,12 +44,12 @@ class DeliveryReporter final : public SuspensionListener {
   void on_late_packet(Duration lateness) override;
   void on_epoch_changed(Instant now, EpochId epoch) override { listener_.on_epoch_changed(now, epoch); }
   void on_signal_changed(Instant now, bool has_signal) override;
-  void on_source_changed(Instant now, bool is_silent) override { listener_.on_source_changed(now, is_silent); }
+  void on_source_changed(Instant now, bool is_silent) override;
   void on_suspended(Instant now, const std::string& reason) override;
   void on_resumed(Instant now) override;
 
  private:
-  bool is_encoder_silent(Instant now) const;
+  bool is_feed_complete(Instant now) const;
   DeliveryState find_cause(Instant now) const;
   void add_output_losses(Instant now, const OutputLosses& losses);
   void update_state(Instant now);
@@ -77,6 +77,7 @@ class DeliveryReporter final : public SuspensionListener {
   bool has_news_ = true;
 
   bool has_signal_ = true;
+  bool is_source_silent_ = false;
   bool is_suspended_ = false;
   uint64_t unattributed_late_count_ = 0;  // Calls of on_late_packet since the last gap.
   OutputLosses counted_losses_;

@@ -18,6 +18,9 @@ constexpr Duration kInFlightAllowance = 200ms;
 // Each epoch costs every node memory. A publisher's own epochs last at least this long.
 constexpr Duration kMinEpochDuration = 1s;
 
+// Longer than any pause between the frames of a running encoder.
+constexpr Duration kEncoderTimeout = 1s;
+
 Duration get_idle_interval(Duration delay) { return get_failure_timeout(delay) / 2; }
 
 }  // namespace
@@ -85,7 +88,8 @@ class PublisherGate::Session final : public ConnectionHandler {
   void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override {
     if (link) gate_.receive_media(now, *this, path_index, packets);
   }
-  void on_closed(Instant /*now*/, CloseReason /*reason*/) override {
+  void on_closed(Instant now, CloseReason reason) override {
+    if (link) gate_.departures_[request.feed] = {reason == CloseReason::kClosedByPeer, now};
     connection = nullptr;
     close();
   }
@@ -237,10 +241,33 @@ void PublisherGate::receive_media(Instant now, Session& session, size_t path_ind
                session.link->get_peer_name(), kMaxBitrateFactor);
 }
 
+PublisherState PublisherGate::get_publisher_state(Instant now, const Session& session,
+                                                  const std::vector<FeedStatus>& feeds) const {
+  if (now - session.link->get_last_heard_time() > kTakeoverTimeout) return PublisherState::kLost;
+  const auto feed = std::ranges::find(feeds, session.request.feed, &FeedStatus::name);
+  if (feed == feeds.end()) return PublisherState::kConnected;
+  if (!feed->has_signal) return feed->margin > 0s ? PublisherState::kConnected : PublisherState::kLost;
+  const auto last = last_packets_.find(feed->name);
+  const auto departure = departures_.find(feed->name);
+  if (last == last_packets_.end() ||
+      (departure != departures_.end() && departure->second.is_orderly && departure->second.time >= last->second.time)) {
+    return PublisherState::kWaiting;
+  }
+  // Packets that are known to be missing show that the encoder runs.
+  const bool is_silent = now - last->second.time > kEncoderTimeout && feed->margin > config_->delay / 2;
+  return is_silent ? PublisherState::kEncoderSilent : PublisherState::kSending;
+}
+
 void PublisherGate::append_status(Instant now, NodeStatus& status) const {
   status.invalid_messages += invalid_message_count_;
   for (const auto& session : sessions_) {
-    if (session->link) status.links.push_back(session->link->get_status(now));
+    if (!session->link) continue;
+    status.links.push_back(session->link->get_status(now));
+    status.publishers.push_back({session->request.feed, get_publisher_state(now, *session, status.feeds)});
+  }
+  for (const auto& [feed, departure] : departures_) {
+    if (find_publisher(feed) == nullptr)
+      status.publishers.push_back({feed, departure.is_orderly ? PublisherState::kStopped : PublisherState::kLost});
   }
 }
 

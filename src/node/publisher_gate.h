@@ -27,6 +27,7 @@ class PublisherGate {
   ConnectionHandler* accept(Connection& connection);
   LinkReceiver* find_link(const std::string& feed) const;
   void receive_report(Instant now, const IngestReport& report);
+  // `status` has the requested feeds.
   void append_status(Instant now, NodeStatus& status) const;
   Instant poll(Instant now);
 
@@ -43,6 +44,12 @@ class PublisherGate {
     Instant time;
   };
 
+  struct Departure {
+    bool is_orderly = false;
+    Instant time;
+  };
+
+  PublisherState get_publisher_state(Instant now, const Session& session, const std::vector<FeedStatus>& feeds) const;
   void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;
   void receive_media(Instant now, Session& session, size_t path_index, std::span<const Packet* const> packets);
@@ -56,6 +63,7 @@ class PublisherGate {
   PublisherViews views_;
   std::map<std::string, RateLimit> rate_limits_;    // By feed, so that reconnecting does not renew the burst.
   std::map<std::string, LastPacket> last_packets_;  // By feed.
+  std::map<std::string, Departure> departures_;     // Of each feed's last publisher that has left.
   uint64_t invalid_message_count_ = 0;
 };
 

@@ -23,6 +23,18 @@ tests:
         eval_time: 1m
         exp_samples: [{ labels: '{alertname="FeedrelayFeedNotFlowing"}', value: 1 }]
 
+  - name: a feed that is off air raises nothing, at a node or at a subscriber that waits for it
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_feed_flowing{instance="edge", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_feed_off_air{instance="edge", feed="match"}', values: 1x20 }
+      - { series: 'feedrelay_feed_flowing{instance="holder", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_feed_off_air{instance="holder", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_role{instance="holder", role="subscriber"}', values: 1x20 }
+      - { series: 'feedrelay_healthy{instance="holder"}', values: 0x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 4m, exp_samples: [] }
+
   - name: every other rule fires on its condition
     interval: 15s
     input_series:
@@ -41,7 +53,10 @@ tests:
       - { series: feedrelay_udp_receive_drops_total, values: 0+5x20 }
       - { series: feedrelay_udp_failed_datagrams_total, values: 0x20 }
       - { series: feedrelay_config_current, values: 0x20 }
+      - { series: 'feedrelay_network_cause_affected_subscriptions{cause="host"}', values: 1x20 }
+      - { series: feedrelay_network_records_current, values: 0x20 }
+      - { series: feedrelay_network_failed_feeds, values: 1x20 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 4m
-        exp_samples: [{ labels: "{}", value: 12 }]
+        exp_samples: [{ labels: "{}", value: 15 }]

@@ -1,4 +1,5 @@
 import pytest
+from dashboard_page import start_browser
 from host_stalls import start_stall_monitor
 from live_feed import LiveFeed
 from local_network import LocalNetwork
@@ -18,6 +19,12 @@ def network(tmp_path):
         log = path.read_text(errors="replace")
         print(f"--- {path.name}\n{log[-3000:]}")
         assert "Sanitizer" not in log and "runtime error:" not in log and "check failed:" not in log, path.name
+
+
+@pytest.fixture
+def browser():
+    with start_browser() as driver:
+        yield driver
 
 
 @pytest.fixture

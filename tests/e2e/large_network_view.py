@@ -37,12 +37,17 @@ def create_path(source, destination, index, generator):
     }
 
 
+def create_counts(count):
+    return {"subscriptions": count, "on_air_subscriptions": count, "affected_subscriptions": 0}
+
+
 def create_feed(index, generator):
     return {
         "name": f"feed-{index}",
         "venue": f"venue-{index % 16}",
         "state": "flowing",
         "stalled_nodes": [],
+        **create_counts(170),
         "regions": REGIONS,
         "bytes_per_second": generator.uniform(25, 30) * MBPS,
         "declared_bytes_per_second": 30 * MBPS,
@@ -58,7 +63,7 @@ def create_region(name, nodes):
         "name": name,
         "nodes": len(members),
         "healthy_nodes": len(members),
-        "subscriptions": sum(node["subscriptions"] for node in members),
+        **create_counts(sum(node["subscriptions"] for node in members)),
         "queue_length": 0,
         "sent_bytes_per_second": rate,
         "admitted_bytes_per_second": rate,
@@ -75,6 +80,11 @@ def create_large_view():
     return {
         "gateway": "gateway-0",
         "settled": True,
+        "unix_time": 1_800_000_000,
+        "state": "on_air",
+        "affected_clients": 0,
+        "problems": [],
+        **create_counts(10_880),
         "delay_seconds": 2.5,
         "regions": [create_region(name, nodes) for name in REGIONS],
         "paths": [create_path(*pair, index, generator) for pair in pairs for index in range(4)],

@@ -1,45 +1,13 @@
 """The dashboard in headless Chromium, served by a real gateway."""
 
-import os
 import re
-import shutil
 import signal
 
 import pytest
+from dashboard_page import open_dashboard, read_texts
 from large_network_view import create_large_view
 from local_network import wait_until
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
-
-CHROMIUM_FLAGS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--no-proxy-server",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--window-size=1440,1000",
-]
-
-
-@pytest.fixture
-def browser():
-    options = webdriver.ChromeOptions()
-    for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(flag)
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield driver
-
-
-def open_dashboard(browser, network):
-    browser.get(f"http://{network.get_nodes()['gateway-east']['admin_address']}/")
-
-
-def read_texts(browser, selector):
-    return browser.execute_script("return [...document.querySelectorAll(arguments[0])].map(e => e.innerText)", selector)
 
 
 def show_view(browser, network, view):
@@ -50,13 +18,19 @@ def show_view(browser, network, view):
     wait_until(lambda: len(read_texts(browser, ".cell")) == len(view["nodes"]), "the view is shown")
 
 
+def add_outage(view, clients, subject):
+    problem = {"severity": "outage", "cause": "network", "subject": subject, "detail": "320 edges are unreachable"}
+    problem.update(start="2027-06-11T18:00:00.000Z", subscriptions=3600, clients=clients, feeds=["feed-0"])
+    view.update(state="affected", affected_clients=len(clients), problems=[problem])
+
+
 def test_follows_a_live_network_through_failures(browser, network, live_feed):
     network.start_nodes()
     live_feed.start()
     open_dashboard(browser, network)
-    wait_until(lambda: read_texts(browser, "#verdict") == ["Healthy"], "the network is shown as healthy")
+    wait_until(lambda: read_texts(browser, "#verdict") == ["Everything on air"], "the network is shown as healthy")
     assert read_texts(browser, "#paths .badge") == ["healthy", "healthy"]
-    feed_pattern = r"feed-0\s+[\d.]+ Mbit/s\s+margin [\d.]+ m?s\s+save [\d.]+ m?s"
+    feed_pattern = r"feed-0\s+[\d.]+ Mbit/s\s+1 subscription\s+margin [\d.]+ m?s\s+save [\d.]+ m?s"
     wait_until(lambda: re.fullmatch(feed_pattern, read_texts(browser, ".feed")[0]), "the feed's figures are shown")
     resources = browser.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
     assert resources and all(url.startswith(browser.current_url) for url in resources)
@@ -64,6 +38,8 @@ def test_follows_a_live_network_through_failures(browser, network, live_feed):
 
     network.stop_process("edge-2", signal.SIGKILL)
     wait_until(lambda: "edge-2: unreachable" in read_texts(browser, "#problems li"), "the dead edge is listed")
+    wait_until(lambda: read_texts(browser, "#verdict") == ["At risk"], "the failover is no outage")
+    assert read_texts(browser, "#summary") == ["1 subscription: 1 on air, 0 without packets"]
     network.stop_process("gateway-east", signal.SIGKILL)
     wait_until(lambda: read_texts(browser, "#verdict") == ["The gateway does not answer"], "the page is marked stale")
 
@@ -71,6 +47,7 @@ def test_follows_a_live_network_through_failures(browser, network, live_feed):
 def test_stays_readable_with_1000_nodes_and_64_feeds(browser, network):
     view = create_large_view()
     view["nodes"][777].update(state="unhealthy", problem="no upstream link is healthy", problem_count=1)
+    view["problems"] = [{"severity": "failure", "subject": "edge-777", "detail": "no upstream link is healthy"}]
     view["regions"][0]["refusals"] = {"region_full": 1200}
     show_view(browser, network, view)
     assert read_texts(browser, "#problems li") == ["edge-777: no upstream link is healthy"]
@@ -89,11 +66,25 @@ def test_stays_readable_with_1000_nodes_and_64_feeds(browser, network):
     assert read_texts(browser, "#nodes td:first-child") == ["edge-50"]
 
 
+@pytest.mark.parametrize("width", [360, 1280, 3840])
+def test_fits_the_screen_and_shows_the_state_first(browser, network, width):
+    metrics = {"width": width, "height": max(640, width * 9 // 16), "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    view = create_large_view()
+    add_outage(view, [f"holder-{index}" for index in range(82)] + ["x" * 64], "europe")
+    show_view(browser, network, view)
+    assert read_texts(browser, "main > :first-child h2") == ["83 rights-holders affected"]
+    overflowing = "return [...document.querySelectorAll('html, .panel')].filter(e => e.scrollWidth > e.clientWidth)"
+    assert browser.execute_script(overflowing) == []
+
+
 def test_shows_markup_as_text(browser, network):
     markup = "<img id=injected src=x>"
     view = create_large_view()
     view["feeds"][0]["name"] = markup
     view["nodes"][0].update(state="unhealthy", problem=markup, refusals={markup: 1})
+    add_outage(view, [markup], markup)
     show_view(browser, network, view)
     assert read_texts(browser, ".feed b")[0] == markup
+    assert read_texts(browser, ".clients a") == [markup]
     assert read_texts(browser, "#injected") == []

@@ -18,7 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       [](const std::string&, const Buffer& message) { FEEDRELAY_CHECK(message.size() <= kMaxMessageBytes); });
   telemetry.receive_message(Instant{}, "b", {data, size});
   telemetry.poll(Instant{1s});
-  nlohmann::json view = create_network_view(*config, telemetry.get_summaries(Instant{1s}));
+  nlohmann::json view = create_network_view(*config, telemetry.get_summaries(Instant{1s}), {.is_current = true});
   view["gateway"] = "a";
   FEEDRELAY_CHECK(!format_network_status(nlohmann::json::parse(format_json_text(view))).empty());
   return 0;

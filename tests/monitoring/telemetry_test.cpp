@@ -91,7 +91,7 @@ class TelemetryTest : public testing::Test {
 
   Telemetry& get_viewer() { return nodes_.at("gateway:a:0"); }
   nlohmann::json get_view() {
-    nlohmann::json view = create_network_view(*config_, get_viewer().get_summaries(now_));
+    nlohmann::json view = create_network_view(*config_, get_viewer().get_summaries(now_), {.is_current = true});
     view["gateway"] = "gateway:a:0";
     return view;
   }
@@ -112,7 +112,8 @@ TEST_F(TelemetryTest, OneRequestCollectsEveryNodeWithLittleBackboneTraffic) {
   EXPECT_EQ(get_viewer().get_summaries(now_).size(), 1);
   run_seconds(1);
   EXPECT_TRUE(get_viewer().is_settled(now_));
-  EXPECT_EQ(create_network_view(*config_, get_viewer().get_summaries(now_)), create_network_view(*config_, summaries_));
+  EXPECT_EQ(create_network_view(*config_, get_viewer().get_summaries(now_), {.is_current = true}),
+            create_network_view(*config_, summaries_, {.is_current = true}));
   EXPECT_EQ(get_viewer().get_summaries(now_).at("gateway:c:1").feeds.size(), 64);
   EXPECT_TRUE(is_network_healthy(get_view()));
   EXPECT_LT(backbone_bytes_, 60'000);

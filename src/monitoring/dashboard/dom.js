@@ -33,7 +33,8 @@ function updateNode(existing, replacement) {
     return;
   }
   for (const name of existing.getAttributeNames()) {
-    if (!replacement.hasAttribute(name)) existing.removeAttribute(name);
+    // The reader, not the data, opens a <details>.
+    if (!replacement.hasAttribute(name) && name !== "open") existing.removeAttribute(name);
   }
   for (const { name, value } of replacement.attributes) setAttribute(existing, name, value);
   updateChildren(existing, [...replacement.childNodes]);

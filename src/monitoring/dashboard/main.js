@@ -1,13 +1,14 @@
 // Polls /network while the page is visible, and renders it.
 import { pairPaths, renderMap, renderPaths } from "./backbone.js";
 import { render } from "./dom.js";
+import { renderHealth, renderState } from "./health.js";
 import { History } from "./history.js";
+import { updateLookup } from "./lookup.js";
 import { renderNodes, renderRegions } from "./nodes.js";
-import { findProblems, renderFeeds, renderProblems, renderTotals } from "./overview.js";
-import { createBadge, formatCount } from "./widgets.js";
+import { renderFeeds, renderTotals } from "./overview.js";
+import { fetchDocument } from "./widgets.js";
 
 const REFRESH_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 3000;
 
 const history = new History();
 const feedFilter = document.getElementById("feed-filter");
@@ -21,12 +22,6 @@ function createMatcher(input) {
   return (...fields) => words.every((word) => fields.some((field) => matchesWord(field.toLowerCase(), word)));
 }
 
-function renderVerdict(text, tone, isStale) {
-  render("verdict", createBadge(text, tone));
-  document.title = `${text} · feedrelay`;
-  document.body.classList.toggle("stale", isStale);
-}
-
 function renderFilteredSections() {
   if (!view) return;
   renderFeeds(view, history, createMatcher(feedFilter));
@@ -36,33 +31,22 @@ function renderFilteredSections() {
 function renderView() {
   history.setTime(performance.now() / 1000);
   const paths = pairPaths(view);
-  const problems = findProblems(view, paths);
-  const problemText = `${formatCount(problems.length)} ${problems.length === 1 ? "problem" : "problems"}`;
-  renderVerdict(problems.length ? problemText : "Healthy", problems[0]?.tone ?? "good", false);
+  renderHealth(view);
+  updateLookup(view);
   render("source", `Seen from ${view.gateway} at ${new Date().toISOString().slice(11, 19)} UTC`);
   renderTotals(view, history);
   renderMap(view, paths);
-  renderProblems(problems);
   renderPaths(paths, history);
   renderRegions(view);
   renderFilteredSections();
 }
 
-async function fetchView() {
-  try {
-    const response = await fetch("network", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    return response.ok ? await response.json() : null;
-  } catch {
-    return null;
-  }
-}
-
 async function refreshView() {
   setTimeout(refreshView, REFRESH_INTERVAL_MS);
-  if (document.hidden) return renderVerdict("Paused", "neutral", true);
-  const fetched = await fetchView();
-  if (!fetched) return renderVerdict("The gateway does not answer", "bad", true);
-  if (!fetched.settled) return renderVerdict("Collecting reports", "neutral", true);
+  if (document.hidden) return renderState("Paused", "neutral");
+  const fetched = await fetchDocument("network");
+  if (!fetched) return renderState("The gateway does not answer", "bad", "Open the page of another gateway.");
+  if (!fetched.settled) return renderState("Collecting reports", "neutral");
   view = fetched;
   renderView();
 }

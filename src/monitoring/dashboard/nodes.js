@@ -40,8 +40,14 @@ function createRefusalBadges(item) {
 function createRegionPanel(region, nodes) {
   const { admitted_bytes_per_second: admitted, budget_bytes_per_second: budget, queue_length: queueLength } = region;
   const figures = [
-    widgets.createFigure("Subscriptions", widgets.formatCount(region.subscriptions)),
-    widgets.createFigure("Admitted", widgets.formatRate(admitted), budget ? `of ${widgets.formatRate(budget)}` : ""),
+    widgets.createFigure(
+      "On air",
+      widgets.formatCount(region.on_air_subscriptions),
+      `of ${widgets.formatCount(region.subscriptions)}`,
+      region.affected_subscriptions > 0 ? "bad" : "",
+    ),
+    widgets.createFigure("Admitted", widgets.formatRate(admitted)),
+    widgets.createFigure("Headroom", widgets.formatRate(budget == null ? null : Math.max(0, budget - admitted))),
     widgets.createFigure("Queued", widgets.formatCount(queueLength), "", queueLength > 0 ? "warning" : ""),
   ];
   return createElement(

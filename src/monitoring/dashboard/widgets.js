@@ -1,13 +1,27 @@
-// Number formats, badges, tables and charts. A tone is a CSS class that selects a colour.
+// Requests, number formats, badges, tables and charts. A tone is a CSS class that selects a colour.
 import { createElement } from "./dom.js";
 
 const TONES = {
-  good: ["healthy", "flowing"],
+  good: ["healthy", "flowing", "idle"],
   warning: ["lossy", "congested", "damped", "degraded", "draining"],
-  bad: ["down", "small_mtu", "too_slow", "unhealthy", "unreachable", "no_signal"],
+  bad: [
+    ...["down", "small_mtu", "too_slow", "unhealthy", "unreachable"],
+    ...["no_signal", "encoder_silent", "publisher_lost", "venue_unreachable"],
+  ],
 };
 const SEVERITIES = { good: 0, neutral: 1, warning: 2, bad: 3 };
 const MISSING = "–";
+const REQUEST_TIMEOUT_MS = 3000;
+
+// Returns null on any failure.
+export async function fetchDocument(url) {
+  try {
+    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    return response.ok ? await response.json() : null;
+  } catch {
+    return null;
+  }
+}
 
 export const getTone = (state) => Object.keys(TONES).find((tone) => TONES[tone].includes(state)) ?? "neutral";
 export const getSeverity = (state) => SEVERITIES[getTone(state)];
@@ -18,6 +32,8 @@ export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 export const formatState = (state) => state.replaceAll("_", " ").replace("mtu", "MTU");
 export const formatCount = (count) => count?.toLocaleString("en") ?? MISSING;
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatTime = (utcTime) => utcTime.slice(11, 19);
 export const formatPercent = (ratio, digits = 0) => (ratio == null ? MISSING : `${(ratio * 100).toFixed(digits)}%`);
 
 export function formatDuration(seconds) {

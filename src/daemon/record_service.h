@@ -1,0 +1,51 @@
+// Connects a RecordKeeper to a running relay, to the admin server and, on an archive, to the disk.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "monitoring/delivery_view.h"
+#include "monitoring/node_monitor.h"
+#include "records/record_files.h"
+#include "records/record_keeper.h"
+#include "runtime/event_loop.h"
+
+namespace feedrelay {
+
+// No function runs on a forwarding thread. All but `start` are callable from any other.
+class RecordService {
+ public:
+  RecordService(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, SendToNode send);
+
+  // Call it on the thread of `control_loop`, once `monitor` has its workers. `directory` is empty except on an archive.
+  void start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory);
+  void set_config(std::shared_ptr<const NetworkConfig> config);
+  void receive_message(const std::string& peer, Bytes message);
+
+  DeliveryView create_view();
+  // Adds a gateway's counts of subscriptions, and an archive's failure to write.
+  void write_status(StatusReport& report);
+  // The bodies of /records and /report.
+  Result<std::string> encode_records(const RecordQuery& query);
+  Result<std::string> format_report(const RecordQuery& query);
+
+ private:
+  Result<std::vector<Record>> select_records(const RecordQuery& query);
+  void run_writer(const std::stop_token& stop);
+  void write_changes();
+
+  Role role_;
+  std::mutex mutex_;  // Guards the next three.
+  std::shared_ptr<const NetworkConfig> config_;
+  RecordKeeper keeper_;
+  std::string disk_problem_;
+  std::optional<Timer> review_timer_;
+  std::optional<RecordFiles> files_;
+  uint64_t written_change_ = 0;  // Of the writer's thread.
+  std::jthread writer_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,186 @@
+#include "monitoring/delivery_report.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "records/attribution.h"
+
+namespace feedrelay {
+namespace {
+
+using nlohmann::json;
+
+// So that a single missed packet lowers the availability.
+constexpr Duration kMinGapDuration = 1ms;
+
+double format_seconds(Duration duration) { return static_cast<double>(duration / 1ms) / 1000; }
+
+struct Gap {
+  Interval interval;  // Within the period.
+  uint64_t packet_count = 0;
+};
+
+struct Totals {
+  std::map<Outcome, Duration> durations;
+  uint64_t subscription_count = 0;
+  uint64_t released_packets = 0;
+  uint64_t released_bytes = 0;
+  uint64_t gap_count = 0;
+  uint64_t gap_packets = 0;
+  std::set<std::string> edges;
+
+  void add_totals(const Totals& other) {
+    for (const auto& [outcome, duration] : other.durations) durations[outcome] += duration;
+    subscription_count += other.subscription_count;
+    released_packets += other.released_packets;
+    released_bytes += other.released_bytes;
+    gap_count += other.gap_count;
+    gap_packets += other.gap_packets;
+    edges.insert(other.edges.begin(), other.edges.end());
+  }
+
+  json create_view() {
+    Duration gap_duration{};
+    json causes = json::object();
+    for (const Outcome cause : kGapCauses) {
+      gap_duration += durations[cause];
+      causes[std::string(get_outcome_name(cause))] = format_seconds(durations[cause]);
+    }
+    const double on_air_seconds = to_seconds(durations[Outcome::kOnAir]);
+    const double owed_seconds = on_air_seconds + to_seconds(gap_duration);
+    // Rounded down, so that it is 1 only without any gap.
+    const json availability = owed_seconds > 0 ? json(std::floor(on_air_seconds / owed_seconds * 1e6) / 1e6) : json();
+    return {{"subscriptions", subscription_count},
+            {"on_air_seconds", format_seconds(durations[Outcome::kOnAir])},
+            {"off_air_seconds", format_seconds(durations[Outcome::kOffAir])},
+            {"released_packets", released_packets},
+            {"released_bytes", released_bytes},
+            {"gaps", gap_count},
+            {"gap_packets", gap_packets},
+            {"gap_seconds", format_seconds(gap_duration)},
+            {"gap_seconds_by_cause", std::move(causes)},
+            {"availability", availability},
+            {"edges", edges}};
+  }
+};
+
+// Adds the part of `timeline` that lies within the period. Counts are prorated by time.
+void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& query, Totals& totals,
+                  std::vector<Gap>& gaps) {
+  bool is_in_period = false;
+  Outcome previous_outcome = Outcome::kStarting;
+  for (const Interval& whole : timeline) {
+    if (whole.start >= query.to || (whole.end <= query.from && whole.start < query.from)) continue;
+    is_in_period = true;
+    Interval interval = whole;
+    interval.start = std::max(whole.start, query.from);
+    interval.end = std::min(whole.end, query.to);
+    const Duration duration = interval.end - interval.start;
+    const double share = whole.end > whole.start ? to_seconds(duration) / to_seconds(whole.end - whole.start) : 1;
+    const auto prorate = [&](uint64_t count) {
+      if (!whole.has_counts) return uint64_t{0};
+      return static_cast<uint64_t>(std::ceil(std::min(static_cast<double>(count), 0x1p62) * share));
+    };
+    const Record& record = *whole.record;
+    const Outcome outcome = whole.finding.outcome;
+    totals.durations[outcome] += is_gap(outcome) ? std::max(duration, kMinGapDuration) : duration;
+    totals.released_packets += prorate(record.released_packets);
+    totals.released_bytes += prorate(record.released_bytes);
+    totals.gap_packets += prorate(record.gap_packets);
+    totals.edges.insert(record.node);
+    const bool is_continued = std::exchange(previous_outcome, outcome) == outcome;
+    if (!is_gap(outcome)) continue;
+    if (!is_continued) {
+      gaps.push_back({interval});
+      ++totals.gap_count;
+    }
+    Gap& gap = gaps.back();
+    gap.interval.end = interval.end;
+    gap.interval.is_ongoing = interval.is_ongoing;
+    if (gap.interval.finding.event == nullptr) gap.interval.finding = interval.finding;
+    gap.packet_count += prorate(record.gap_packets);
+  }
+  totals.subscription_count += is_in_period ? 1 : 0;
+}
+
+json create_gap(const Gap& gap) {
+  const Interval& interval = gap.interval;
+  return {{"client", interval.record->series.client},
+          {"feed", interval.record->subject},
+          {"region", interval.record->region},
+          {"edge", interval.record->node},
+          {"start", format_utc_time(interval.start)},
+          {"end", format_utc_time(interval.end)},
+          {"ongoing", interval.is_ongoing},
+          {"seconds", format_seconds(std::max(interval.end - interval.start, kMinGapDuration))},
+          {"packets", gap.packet_count},
+          {"cause", get_outcome_name(interval.finding.outcome)},
+          {"detail", interval.finding.describe()}};
+}
+
+json create_event(const Event& event) {
+  return {{"event", get_event_name(event.kind)},
+          {"subject", event.subject},
+          {"start", format_utc_time(event.start)},
+          {"end", event.end == kOngoing ? json() : json(format_utc_time(event.end))},
+          {"detail", describe_event(event)}};
+}
+
+template <class Item>
+json create_newest(const std::vector<Item>& items, size_t max_count, json (*create)(const Item&)) {
+  json views = json::array();
+  for (const Item& item : std::span(items).last(std::min(items.size(), max_count))) views.push_back(create(item));
+  return views;
+}
+
+}  // namespace
+
+std::string format_utc_time(WallTime time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromChrono(time), absl::UTCTimeZone());
+}
+
+json create_delivery_report(const NetworkConfig& config, std::span<const Record> records, const RecordQuery& query,
+                            WallTime now, size_t max_row_count) {
+  const Attribution attribution(config, records, now);
+  std::map<std::string, std::map<std::string, Totals>> totals_by_client;
+  std::vector<Gap> gaps;
+  for (auto first = records.begin(), last = first; first != records.end(); first = last) {
+    last = std::find_if(first, records.end(), [&](const Record& record) { return record.series != first->series; });
+    if (first->is_event()) continue;
+    Totals totals;
+    add_timeline(attribution.build_timeline({first, last}), query, totals, gaps);
+    if (totals.subscription_count > 0) totals_by_client[first->series.client][first->subject].add_totals(totals);
+  }
+  std::ranges::stable_sort(gaps, {}, [](const Gap& gap) { return gap.interval.start; });
+
+  json clients = json::array();
+  std::set<std::string> feeds{query.feed};
+  for (auto& [client, totals_by_feed] : totals_by_client) {
+    Totals client_totals;
+    json feed_views = json::array();
+    for (auto& [feed, totals] : totals_by_feed) {
+      client_totals.add_totals(totals);
+      feed_views.emplace_back(totals.create_view())["feed"] = feed;
+      feeds.insert(feed);
+    }
+    clients.emplace_back(client_totals.create_view()).update({{"client", client}, {"feeds", std::move(feed_views)}});
+  }
+  std::vector<Event> events = attribution.get_events().list_events();
+  std::erase_if(events, [&](const Event& event) {
+    const bool is_of_other_feed = event.kind <= EventKind::kVenueUnreachable && !feeds.contains(event.subject) &&
+                                  !(query.client.empty() && query.feed.empty());
+    return is_of_other_feed || event.start >= query.to || event.end + config.delay < query.from;
+  });
+  return {{"from", query.from > WallTime{} ? json(format_utc_time(query.from)) : json()},
+          {"to", format_utc_time(std::min(query.to, now))},
+          {"clients", std::move(clients)},
+          {"gap_count", gaps.size()},
+          {"gaps", create_newest(gaps, max_row_count, create_gap)},
+          {"event_count", events.size()},
+          {"events", create_newest(events, max_row_count, create_event)}};
+}
+
+}  // namespace feedrelay

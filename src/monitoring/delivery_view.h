@@ -1,0 +1,47 @@
+// Who lacks packets now, and why.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "monitoring/status_report.h"
+#include "records/attribution.h"
+#include "records/ledger.h"
+
+namespace feedrelay {
+
+struct SubscriptionCounts {
+  std::map<Outcome, uint64_t> by_outcome;
+  uint64_t total = 0;
+  uint64_t affected = 0;
+
+  uint64_t get_count(Outcome outcome) const { return by_outcome.contains(outcome) ? by_outcome.at(outcome) : 0; }
+};
+
+// The subscriptions that one fault affects.
+struct Outage {
+  Outcome cause = Outcome::kNetwork;
+  std::string subject;  // A venue, a feed, a region, or empty if the fault is on the subscribers' side.
+  std::string detail;
+  WallTime start;
+  uint64_t subscription_count = 0;
+  std::set<std::string> clients;
+  std::set<std::string> feeds;
+  std::set<std::string> failed_nodes;
+};
+
+struct DeliveryView {
+  bool is_current = false;  // Otherwise there may be further subscriptions and outages.
+  SubscriptionCounts counts;
+  std::map<std::string, SubscriptionCounts> counts_by_region;
+  std::map<std::string, SubscriptionCounts> counts_by_feed;
+  std::map<std::string, EventKind> feed_events;  // Ongoing.
+  std::vector<Outage> outages;
+};
+
+DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& ledger, WallTime now, bool is_current);
+void write_delivery_status(const DeliveryView& view, StatusReport& report);
+
+}  // namespace feedrelay

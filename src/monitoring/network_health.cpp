@@ -1,0 +1,154 @@
+#include "monitoring/network_health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "monitoring/delivery_report.h"
+
+namespace feedrelay {
+namespace {
+
+using nlohmann::json;
+
+// A packet is due to be saved within this time.
+constexpr double kMaxSaveLagSeconds = 5;
+constexpr size_t kMaxListedNameCount = 8;
+
+std::string format_names(const std::vector<std::string>& names) {
+  const size_t count = std::min(names.size(), kMaxListedNameCount);
+  return fmt::format("{}{}", fmt::join(std::span(names).first(count), ", "),
+                     count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
+}
+
+class Assessment {
+ public:
+  Assessment(const json& view, const DeliveryView& delivery) : view_(view), delivery_(delivery) {
+    for (const json& node : view.at("nodes")) {
+      if (node.at("state") == "unreachable") {
+        unreachable_nodes_.insert(node.at("name"));
+      } else if (node.at("role") == "gateway") {
+        reachable_regions_.insert(node.at("region"));
+      }
+    }
+    add_outages();
+    if (!delivery.is_current)
+      add_risk(true, "delivery", "this gateway has not received the current records of every region");
+    add_nodes();
+    add_paths();
+    add_feeds();
+    for (const json& region : view.at("regions")) {
+      if (const uint64_t length = region.at("queue_length"); length > 0)
+        add_risk(false, region.at("name"), fmt::format("{} queued", length));
+    }
+    std::stable_partition(problems_.begin(), problems_.end(),
+                          [](const json& problem) { return problem.at("severity") != "warning"; });
+  }
+
+  json create_view() const {
+    const char* state = problems_.empty() ? "on_air" : "at_risk";
+    if (!delivery_.is_current) state = "unknown";
+    if (!delivery_.outages.empty()) state = "affected";
+    return {{"state", state}, {"affected_clients", affected_clients_.size()}, {"problems", problems_}};
+  }
+
+ private:
+  void add_risk(bool is_failure, const std::string& subject, const std::string& detail) {
+    problems_.push_back({{"severity", is_failure ? "failure" : "warning"}, {"subject", subject}, {"detail", detail}});
+  }
+
+  void add_outages() {
+    for (const Outage& outage : delivery_.outages) {
+      problems_.push_back({{"severity", "outage"},
+                           {"cause", get_outcome_name(outage.cause)},
+                           {"subject", outage.subject},
+                           {"detail", outage.detail},
+                           {"start", format_utc_time(outage.start)},
+                           {"subscriptions", outage.subscription_count},
+                           {"clients", outage.clients},
+                           {"feeds", outage.feeds}});
+      affected_clients_.insert(outage.clients.begin(), outage.clients.end());
+      explained_nodes_.insert(outage.failed_nodes.begin(), outage.failed_nodes.end());
+      if (outage.cause == Outcome::kVenue) explained_feeds_.insert(outage.feeds.begin(), outage.feeds.end());
+    }
+  }
+
+  // Nodes of one region with the same symptom are one problem.
+  void add_nodes() {
+    std::map<std::tuple<std::string, std::string, bool>, std::vector<std::string>> groups;
+    for (const json& node : view_.at("nodes")) {
+      const std::string state = node.at("state");
+      if (state == "healthy" || explained_nodes_.contains(node.at("name"))) continue;
+      const std::string problem = node.value("problem", "");
+      groups[{node.at("region"), problem.empty() ? state : problem, state != "draining"}].push_back(node.at("name"));
+    }
+    for (const auto& [key, names] : groups) {
+      const auto& [region, symptom, is_failure] = key;
+      const bool is_explained =
+          !reachable_regions_.contains(region) && std::ranges::count(delivery_.outages, region, &Outage::subject) > 0;
+      if (!is_explained) add_risk(is_failure, format_names(names), symptom);
+    }
+  }
+
+  void add_paths() {
+    std::map<std::string, std::string> states;
+    const auto is_failure = [](const std::string& state) {
+      return state == "down" || state == "small_mtu" || state == "too_slow";
+    };
+    const auto add_path = [&](const std::string& subject, const json& path) {
+      const std::string state = path.at("state");
+      if (state != "healthy" && state != "unknown" && !is_failure(states[subject])) states[subject] = state;
+    };
+    for (const json& path : view_.at("paths")) {
+      const std::string from = path.at("from");
+      const std::string to = path.at("to");
+      const size_t index = path.at("index");
+      if (reachable_regions_.contains(from) && reachable_regions_.contains(to))
+        add_path(fmt::format("{} ↔ {} path {}", std::min(from, to), std::max(from, to), index), path);
+    }
+    for (const json& link : view_.at("venue_links")) {
+      const std::string ingest = link.at("from");
+      const size_t index = link.at("index");
+      if (!unreachable_nodes_.contains(ingest))
+        add_path(fmt::format("{} → {} path {}", ingest, link.at("to").get<std::string>(), index), link);
+    }
+    for (const auto& [subject, state] : states) add_risk(is_failure(state), subject, state);
+  }
+
+  void add_feeds() {
+    for (const json& feed : view_.at("feeds")) {
+      const std::string name = feed.at("name");
+      const json& margin = feed.at("margin_seconds");
+      const json& save_lag = feed.at("save_lag_seconds");
+      const auto event = delivery_.feed_events.find(name);
+      if (explained_feeds_.contains(name) || feed.at("state") == "off_air") continue;
+      if (event != delivery_.feed_events.end()) {
+        add_risk(true, name, describe_event({event->second, name}));
+      } else if (feed.at("state") == "no_signal") {
+        add_risk(true, name, "no signal");
+      } else if (feed.at("state") == "degraded") {
+        add_risk(true, name, "not reaching " + format_names(feed.at("stalled_nodes")));
+      } else if (!margin.is_null() && margin.get<double>() < view_.at("delay_seconds").get<double>() / 4) {
+        add_risk(false, name, fmt::format("margin {:.0f} ms", margin.get<double>() * 1000));
+      } else if (!save_lag.is_null() && save_lag.get<double>() > kMaxSaveLagSeconds) {
+        add_risk(false, name, fmt::format("save lag {:.0f} s", save_lag.get<double>()));
+      }
+    }
+  }
+
+  const json& view_;
+  const DeliveryView& delivery_;
+  std::vector<json> problems_;
+  std::set<std::string> unreachable_nodes_;
+  std::set<std::string> reachable_regions_;
+  std::set<std::string> affected_clients_;
+  std::set<std::string> explained_nodes_;  // By an outage, like explained_feeds_.
+  std::set<std::string> explained_feeds_;
+};
+
+}  // namespace
+
+json assess_network(const json& view, const DeliveryView& delivery) { return Assessment(view, delivery).create_view(); }
+
+}  // namespace feedrelay

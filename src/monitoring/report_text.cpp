@@ -1,0 +1,86 @@
+#include "monitoring/report_text.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "monitoring/text_table.h"
+#include "records/attribution.h"
+
+namespace feedrelay {
+namespace {
+
+using nlohmann::json;
+
+std::string format_seconds(const json& value) { return fmt::format("{:.3f} s", value.get<double>()); }
+// The ratio has six decimals, so this does not round.
+std::string format_availability(const json& value) { return fmt::format("{:.4f}%", value.get<double>() * 100); }
+
+// One row for each client and feed.
+json list_rows(const json& report) {
+  json rows = json::array();
+  for (const json& client : report.at("clients")) {
+    for (const json& feed : client.at("feeds")) rows.emplace_back(feed)["client"] = client.at("client");
+  }
+  return rows;
+}
+
+std::string format_csv_field(const json& value) {
+  if (value.is_null()) return "";
+  if (!value.is_string()) return value.dump();
+  const std::string text = format_cell(value);
+  // Spreadsheets evaluate a formula even in quotation marks.
+  const bool is_formula = text.find_first_of("=+-@") == 0;
+  return fmt::format("\"{}{}\"", is_formula ? "'" : "", absl::StrReplaceAll(text, {{"\"", "\"\""}}));
+}
+
+}  // namespace
+
+std::string format_report_text(const json& report) {
+  const json& from = report.at("from");
+  std::string text = fmt::format("Delivery from {} to {}\n", from.is_null() ? "the first record" : format_cell(from),
+                                 format_cell(report.at("to")));
+  if (report.at("clients").empty()) text += "\nNo subscription is recorded.\n";
+  text += format_table({{"CLIENT", "client"},
+                        {"FEED", "feed"},
+                        {"ON AIR", "on_air_seconds", format_seconds},
+                        {"BYTES", "released_bytes"},
+                        {"GAPS", "gaps"},
+                        {"GAP TIME", "gap_seconds", format_seconds},
+                        {"GAP PACKETS", "gap_packets"},
+                        {"AVAILABILITY", "availability", format_availability}},
+                       list_rows(report));
+  json gaps = report.at("gaps");
+  for (json& gap : gaps) {
+    if (gap.at("ongoing").get<bool>()) gap["detail"] = format_cell(gap.at("detail")) + " (ongoing)";
+  }
+  text += format_table({{"GAP START", "start"},
+                        {"DURATION", "seconds", format_seconds},
+                        {"PACKETS", "packets"},
+                        {"CLIENT", "client"},
+                        {"FEED", "feed"},
+                        {"EDGE", "edge"},
+                        {"CAUSE", "cause"},
+                        {"DETAIL", "detail"}},
+                       gaps);
+  return text + format_table({{"EVENT START", "start"}, {"END", "end"}, {"EVENT", "detail"}}, report.at("events"));
+}
+
+std::string format_report_csv(const json& report) {
+  std::vector<std::string> keys{
+      "client",         "feed", "subscriptions", "on_air_seconds", "off_air_seconds", "released_packets",
+      "released_bytes", "gaps", "gap_packets",   "gap_seconds",    "availability"};
+  for (const Outcome cause : kGapCauses) keys.push_back(fmt::format("{}_gap_seconds", get_outcome_name(cause)));
+  std::string text = fmt::format("{}\r\n", fmt::join(keys, ","));
+  for (json& row : list_rows(report)) {
+    for (const auto& cause : row.at("gap_seconds_by_cause").items()) row[cause.key() + "_gap_seconds"] = cause.value();
+    std::vector<std::string> fields;
+    fields.reserve(keys.size());
+    for (const std::string& key : keys) fields.push_back(format_csv_field(row.at(key)));
+    text += fmt::format("{}\r\n", fmt::join(fields, ","));
+  }
+  return text;
+}
+
+}  // namespace feedrelay

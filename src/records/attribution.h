@@ -1,0 +1,84 @@
+// Decides what a subscription had at each moment, and who was at fault, from its own records and the network's events.
+// A subscriber cannot tell a dead edge from a cut access link, or a dead publisher from a cut backbone.
+#pragma once
+
+#include <array>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "records/event_index.h"
+#include "routing/network_config.h"
+
+namespace feedrelay {
+
+// From kVenue on, a gap and its cause.
+enum class Outcome : uint8_t {
+  kStarting,
+  kOnAir,
+  kOffAir,
+  kVenue,
+  kNetwork,
+  kLastMile,
+  kHost,
+  kOutput,
+  kUnreported,  // The subscriber did not report, although its edge worked.
+};
+inline constexpr std::array kGapCauses{Outcome::kVenue, Outcome::kNetwork, Outcome::kLastMile,
+                                       Outcome::kHost,  Outcome::kOutput,  Outcome::kUnreported};
+
+constexpr bool is_gap(Outcome outcome) { return outcome >= Outcome::kVenue; }
+// In snake_case.
+std::string_view get_outcome_name(Outcome outcome);
+
+struct Finding {
+  Outcome outcome = Outcome::kStarting;
+  const Event* event = nullptr;  // That explains it, if any.
+
+  bool operator==(const Finding&) const = default;
+  std::string describe() const;
+};
+
+struct Interval {
+  WallTime start;
+  WallTime end;
+  Finding finding;
+  const Record* record = nullptr;
+  bool has_counts = false;  // The counts of `record` belong to this interval.
+  bool is_ongoing = false;
+};
+
+class Attribution {
+ public:
+  // `events` are as for EventIndex.
+  Attribution(const NetworkConfig& config, std::span<const Record> events, WallTime now);
+
+  const EventIndex& get_events() const { return events_; }
+  // `series` are the records of one subscription, by index.
+  std::vector<Interval> build_timeline(std::span<const Record> series) const;
+  // `record` is the last of a subscription that has not ended.
+  Finding find_current(const Record& record) const;
+  // True if nothing is known of the time after the end of that record.
+  bool is_unreported(const Record& record) const;
+
+ private:
+  struct Window {
+    WallTime start;
+    WallTime end;
+    Finding finding;
+  };
+
+  // The first that contains a moment applies to it.
+  std::vector<Window> find_windows(const Record& record, Outcome reported, WallTime start) const;
+  void add_edge_windows(const Record& record, Outcome reported, WallTime start, std::vector<Window>& windows) const;
+  void add_intervals(const Record& record, Outcome reported, WallTime start, WallTime end,
+                     std::vector<Interval>& timeline) const;
+
+  EventIndex events_;
+  Duration delay_;
+  WallTime now_;
+  std::set<std::string> regions_;
+  std::map<std::string, WallTime> down_regions_;  // Since when.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,64 @@
+// Records which nodes, venues and regions a gateway cannot reach, and which of its region's feeds have no input.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/random.h"
+#include "records/subscription_recorder.h"
+
+namespace feedrelay {
+
+inline uint32_t hash_feed_name(const std::string& name) { return static_cast<uint32_t>(hash_text(name)); }
+
+class EventRecorder {
+ public:
+  EventRecorder(Ledger& ledger, const NodeConfig& gateway, uint64_t seed, Instant now, SendToNode send)
+      : ledger_(ledger),
+        name_(gateway.name),
+        region_(gateway.region),
+        random_(seed),
+        send_(std::move(send)),
+        listen_time_(now) {}
+
+  void receive_heartbeat(Instant now, const std::string& node, Heartbeat heartbeat);
+  // A gateway of `region` has answered.
+  void mark_region_heard(Instant now, const std::string& region) { region_times_[region] = now; }
+  // This node could not have received heartbeats until now.
+  void restart_timeouts(Instant now) { listen_time_ = now; }
+  // Call it several times a second. Only the region's leader writes records. It continues those of its predecessor.
+  void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
+
+  bool is_reachable(Instant now, const std::string& node) const;
+  // True if no node has been heard for the timeout. The fault is then likely to be this gateway's own.
+  bool is_isolated(Instant now) const;
+
+ private:
+  struct Node {
+    Heartbeat heartbeat;
+    Instant heard_time = kLongAgo;
+    std::optional<Instant> interruption_start;  // Of a restart that no review has seen yet.
+  };
+  using EventKey = std::pair<EventKind, std::string>;
+  using Conditions = std::map<EventKey, Instant>;  // With their start.
+
+  Instant get_heard_time(const std::string& node) const;
+  void find_node_conditions(Instant now, const NetworkConfig& config, Conditions& conditions);
+  void find_feed_conditions(Instant now, const NetworkConfig& config, const std::map<EventKey, Record>& open_events,
+                            Conditions& conditions) const;
+  void continue_event(const ClockReading& time, Record record, bool has_ended);
+
+  Ledger& ledger_;
+  std::string name_;
+  std::string region_;
+  Random random_;
+  SendToNode send_;
+  std::map<std::string, Node> nodes_;
+  std::map<std::string, Instant> region_times_;
+  Instant listen_time_;
+  Instant heard_time_ = kLongAgo;
+  bool is_leader_ = false;
+  Instant leadership_time_;
+};
+
+}  // namespace feedrelay

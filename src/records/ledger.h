@@ -1,0 +1,51 @@
+// The newest version of each record, and the order in which they changed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "records/record.h"
+
+namespace feedrelay {
+
+// Merging is idempotent and commutative, so ledgers that have seen the same records are equal.
+class Ledger {
+ public:
+  // `source` identifies who need not be sent the record. Returns false unless `record` is valid, and new or newer.
+  bool merge(const Record& record, uint64_t source = 0);
+  // As merge, but a record that has only grown longer is no change until `publish`.
+  void update(const Record& record);
+  void publish(const RecordKey& key);
+  // Removes the least recently changed records, while they ended before `time` or more than `max_count` remain.
+  void expire(WallTime time, size_t max_count);
+
+  const Record* find_record(const RecordKey& key) const;
+  // The last record of each series that has not ended.
+  const std::map<SeriesKey, const Record*>& get_current_records() const { return current_; }
+  // In the order of their keys.
+  std::vector<Record> select_records(const RecordQuery& query) const;
+  // The events that are open, or ended after `time`.
+  std::vector<Record> select_events(WallTime time) const;
+
+  uint64_t get_last_change() const { return last_change_; }
+  // Visits the records whose last change is after `change` and not from `excluded_source`, until `visit` returns false.
+  void visit_changes(uint64_t change, uint64_t excluded_source,
+                     const std::function<bool(uint64_t change, const Record& record)>& visit) const;
+
+ private:
+  struct Entry {
+    Record record;
+    uint64_t change = 0;
+    uint64_t source = 0;
+  };
+
+  void add_change(Entry& entry, uint64_t source);
+
+  std::map<RecordKey, Entry> entries_;
+  std::map<uint64_t, Entry*> changes_;
+  std::map<SeriesKey, const Record*> current_;
+  uint64_t last_change_ = 0;
+};
+
+}  // namespace feedrelay

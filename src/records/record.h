@@ -1,0 +1,112 @@
+// One span of a subscription's delivery, or of an event in the network. docs/formats/records.md describes its encoding.
+#pragma once
+
+#include <algorithm>
+#include <compare>
+#include <string>
+#include <tuple>
+
+#include "node/delivery_messages.h"
+#include "security/identity.h"
+
+namespace feedrelay {
+
+// A subscription that stays silent for this long counts as ended.
+inline constexpr Duration kMaxSilence = 1h;
+// Only a frozen subscriber or a step of a clock exceeds kMaxSpanDuration.
+inline constexpr Duration kMaxRecordDuration = 7 * 24h;
+// The `end` of an open record is at most this old at other nodes than the one that writes it.
+inline constexpr Duration kMaxCheckpointInterval = 60s;
+
+// The values are stored.
+enum class EventKind : uint8_t {
+  kNone,  // The record is a subscription's.
+  // Of a feed.
+  kOffAir,
+  kEncoderSilent,
+  kPublisherLost,
+  kVenueUnreachable,
+  // Of a node, and of all gateways of a region.
+  kNodeUnreachable,
+  kRegionUnreachable,
+};
+
+// The values are stored.
+enum class RecordStatus : uint8_t {
+  kOpen,
+  kSilent,     // The subscriber has not reported since `end`.
+  kAbandoned,  // It counts as ended after `silence`.
+  kClosed,     // The next index follows.
+  kFinal,
+};
+
+// A subscription or an event.
+struct SeriesKey {
+  std::string client;  // Empty for an event.
+  uint64_t id = 0;
+
+  auto operator<=>(const SeriesKey&) const = default;
+};
+
+using RecordKey = std::pair<SeriesKey, uint32_t>;
+
+struct Record {
+  SeriesKey series;
+  uint32_t index = 0;
+  RecordStatus status = RecordStatus::kOpen;
+  EventKind event = EventKind::kNone;
+  DeliveryState state = DeliveryState::kStarting;
+  std::string subject;  // A subscription's feed. An event's feed, node or region.
+  std::string region;   // Of the gateway that wrote the record.
+  std::string node;     // A subscription's edge. The gateway that observed an event.
+  WallTime start;
+  Duration duration{};
+  Duration silence{};
+  uint64_t released_packets = 0;
+  uint64_t released_bytes = 0;
+  uint64_t gap_packets = 0;
+
+  RecordKey get_key() const { return {series, index}; }
+  WallTime get_end() const { return start + duration; }
+  bool is_event() const { return event != EventKind::kNone; }
+  bool is_feed_event() const { return is_event() && event <= EventKind::kVenueUnreachable; }
+  bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
+  // A valid record fits a datagram, and sums of its times cannot overflow.
+  bool is_valid() const {
+    return status <= RecordStatus::kFinal && event <= EventKind::kRegionUnreachable &&
+           state <= DeliveryState::kOutput && is_event() == series.client.empty() &&
+           std::max({series.client.size(), subject.size(), region.size(), node.size()}) <= kMaxNameBytes &&
+           start >= WallTime{} && 0s <= duration && duration <= kMaxRecordDuration && 0s <= silence &&
+           silence <= kMaxSilence;
+  }
+  // A total order on the versions of one key that needs no clock, so that all nodes keep the same version.
+  bool supersedes(const Record& other) const { return get_version() > other.get_version(); }
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(series.client, series.id, index, status, event, state, subject, region, node, start, duration, silence,
+          released_packets, released_bytes, gap_packets);
+  }
+
+ private:
+  std::tuple<bool, Duration, RecordStatus> get_version() const {
+    return {status >= RecordStatus::kClosed, duration, status};
+  }
+};
+
+// Selects all events, and the records of `client` and `feed` (empty: any), that may concern the period.
+struct RecordQuery {
+  WallTime from;
+  WallTime to{kNever.time_since_epoch()};
+  std::string client;
+  std::string feed;
+
+  bool matches(const Record& record) const {
+    // The neighbours of an unreported interval, and the event that explains a gap, may lie outside the period.
+    if (record.get_end() + kMaxSilence < from || record.start - kMaxSilence > to) return false;
+    return record.is_event() ||
+           ((client.empty() || client == record.series.client) && (feed.empty() || feed == record.subject));
+  }
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,181 @@
+#include "records/record_keeper.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kPauseThreshold = 1250ms;
+// Between regions. Within one, each review asks.
+constexpr Duration kRequestInterval = 500ms;
+// Includes two requests and a round trip.
+constexpr Duration kOverdueTime = 1500ms;
+// These fit a datagram.
+constexpr size_t kMaxListedFeedCount = 200;
+
+}  // namespace
+
+RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, uint64_t seed,
+                           Instant now, SendToNode send)
+    : self_(*config->find_node(node_name)),
+      send_(std::move(send)),
+      replicator_(ledger_, mix_bits(seed) | 2, send_),
+      subscriptions_(ledger_, self_.region, send_),
+      events_(ledger_, self_, seed, now, send_),
+      heartbeat_{mix_bits(seed + 1)},
+      review_time_(now),
+      resume_time_(now) {
+  set_config(std::move(config));
+}
+
+void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
+  config_ = std::move(config);
+  nodes_.clear();
+  gateways_ = {{self_.region, {}}};
+  ledger_peers_.clear();
+  for (const NodeConfig& node : config_->nodes) {
+    nodes_[node.name] = &node;
+    if (node.role == Role::kGateway) gateways_[node.region].push_back(&node);
+    const bool is_peer = self_.role == Role::kGateway ? node.role == Role::kGateway || node.role == Role::kArchive
+                                                      : self_.role == Role::kArchive && node.role == Role::kGateway;
+    if (is_peer && node.region == self_.region && node.name != self_.name) ledger_peers_.push_back(&node);
+  }
+}
+
+void RecordKeeper::receive_message(const ClockReading& time, const std::string& peer, Bytes message) {
+  const auto found = nodes_.find(peer);
+  if (found == nodes_.end()) return;
+  const NodeConfig& sender = *found->second;
+  const bool is_local = sender.region == self_.region;
+  detect_pause(time.now);
+  if ((sender.role == Role::kGateway || sender.role == Role::kArchive) &&
+      replicator_.receive_message(time.now, peer, message)) {
+    if (!is_local) events_.mark_region_heard(time.now, sender.region);
+  } else if (const auto batch = decode_message<ReportBatch>(message); batch && sender.role == Role::kEdge) {
+    // The leader then depends on this gateway for the edge's reports.
+    const bool publishes_all = has_event(EventKind::kNodeUnreachable, peer);
+    subscriptions_.receive_batch(time, *config_, peer, *batch, publishes_all);
+  } else if (auto heartbeat = decode_message<Heartbeat>(message); heartbeat && is_local) {
+    receive_heartbeat(time.now, sender, std::move(*heartbeat));
+  } else if (decode_message<HeartbeatRequest>(message)) {
+    send_(peer, encode_message(heartbeat_));
+  } else if (const auto feeds = decode_message<OffAirFeeds>(message); feeds && sender.role == Role::kGateway) {
+    off_air_hashes_ = {feeds->feed_hashes.begin(), feeds->feed_hashes.end()};
+    off_air_time_ = time.now;
+  }
+}
+
+void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Heartbeat heartbeat) {
+  if (heartbeat.has_stalled_feeds && sender.role != Role::kGateway && find_leader(now).name == self_.name) {
+    OffAirFeeds reply;
+    for (const std::string& feed : find_off_air_feeds(now)) {
+      if (reply.feed_hashes.size() < kMaxListedFeedCount) reply.feed_hashes.push_back(hash_feed_name(feed));
+    }
+    send_(sender.name, encode_message(reply));
+  }
+  events_.receive_heartbeat(now, sender.name, std::move(heartbeat));
+}
+
+void RecordKeeper::detect_pause(Instant now) {
+  if (now - review_time_ <= kPauseThreshold) return;
+  ++heartbeat_.run_id;
+  resume_time_ = review_time_ = now;
+  events_.restart_timeouts(now);
+  subscriptions_.restart_timeouts(now);
+}
+
+void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherStatus>& publishers,
+                          bool has_stalled_feeds) {
+  detect_pause(time.now);
+  review_time_ = time.now;
+  Heartbeat heartbeat{heartbeat_.run_id, has_stalled_feeds};
+  for (const PublisherStatus& publisher : publishers) {
+    if (heartbeat.inputs.size() < kMaxListedFeedCount)
+      heartbeat.inputs.push_back({hash_feed_name(publisher.feed), publisher.state});
+  }
+  if (std::exchange(heartbeat_, heartbeat) != heartbeat || time.now - heartbeat_time_ >= kHeartbeatInterval)
+    send_heartbeat(time.now);
+  request_changes(time.now);
+  ledger_.expire(time.wall_time - kMaxRecordAge, kMaxRecordCount);
+  if (self_.role != Role::kGateway) return;
+
+  // What an isolated gateway sees is not true of the network. Nor is what it missed meanwhile.
+  const bool is_isolated = events_.is_isolated(time.now);
+  if (is_isolated) {
+    resume_time_ = time.now;
+    subscriptions_.restart_timeouts(time.now);
+  }
+  const bool is_leader = find_leader(time.now).name == self_.name && time.now - resume_time_ > kOverdueTime;
+  events_.review(time, *config_, is_leader);
+  subscriptions_.review(time, is_leader);
+}
+
+void RecordKeeper::send_heartbeat(Instant now) {
+  heartbeat_time_ = now;
+  for (const NodeConfig* gateway : gateways_.at(self_.region)) {
+    if (gateway->name != self_.name) send_(gateway->name, encode_message(heartbeat_));
+  }
+}
+
+void RecordKeeper::request_changes(Instant now) {
+  for (const NodeConfig* peer : ledger_peers_) replicator_.request_changes(peer->name);
+  if (self_.role != Role::kGateway || find_leader(now).name != self_.name) return;
+  const bool is_due = now - request_time_ >= kRequestInterval;
+  if (is_due) request_time_ = now;
+  for (const auto& [region, gateways] : gateways_) {
+    if (region == self_.region) continue;
+    size_t& index = source_indexes_[region];
+    const auto is_overdue = [&] {
+      return now - replicator_.get_reply_time(gateways[index % gateways.size()]->name) > kOverdueTime;
+    };
+    // Tries each gateway in turn, and stays with one that has answered.
+    for (size_t step = 0; step <= gateways.size() && is_overdue(); ++step) ++index;
+    if (is_due || is_overdue()) replicator_.request_changes(gateways[index % gateways.size()]->name);
+  }
+}
+
+const NodeConfig& RecordKeeper::find_leader(Instant now) const {
+  for (const NodeConfig* gateway : gateways_.at(self_.region)) {
+    if (gateway->name == self_.name || events_.is_reachable(now, gateway->name)) return *gateway;
+  }
+  return self_;
+}
+
+bool RecordKeeper::has_event(EventKind kind, const std::string& subject) const {
+  for (const auto& [series, record] : ledger_.get_current_records()) {
+    if (!record->is_event()) break;
+    if (record->event == kind && record->subject == subject && record->region == self_.region) return true;
+  }
+  return false;
+}
+
+bool RecordKeeper::is_current(Instant now) const {
+  const auto is_synchronized = [&](const NodeConfig* node) {
+    return now - replicator_.get_synchronized_time(node->name) <= 2 * kNodeTimeout;
+  };
+  // By then each subscriber has reported, or is known from other ledgers.
+  if (now - resume_time_ <= SubscriptionRecorder::kSilenceTimeout) return false;
+  const NodeConfig& leader = find_leader(now);
+  if (leader.name != self_.name) return is_synchronized(&leader);
+  return std::ranges::all_of(gateways_, [&](const auto& entry) {
+    return entry.first == self_.region || std::ranges::any_of(entry.second, is_synchronized) ||
+           has_event(EventKind::kRegionUnreachable, entry.first);
+  });
+}
+
+std::set<std::string> RecordKeeper::find_off_air_feeds(Instant now) const {
+  std::set<std::string> feeds;
+  if (self_.role == Role::kGateway) {
+    for (const auto& [series, record] : ledger_.get_current_records()) {
+      if (!record->is_event()) break;
+      if (record->event == EventKind::kOffAir) feeds.insert(record->subject);
+    }
+  } else if (now - off_air_time_ <= 2 * kNodeTimeout) {
+    for (const FeedConfig& feed : config_->feeds) {
+      if (off_air_hashes_.contains(hash_feed_name(feed.name))) feeds.insert(feed.name);
+    }
+  }
+  return feeds;
+}
+
+}  // namespace feedrelay

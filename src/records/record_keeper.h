@@ -1,0 +1,66 @@
+// One node's part in the delivery records. Every node sends heartbeats to its region's gateways. Gateways write the
+// records, and gateways and archives keep copies of all of them. Like other protocol code, this does no I/O.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "records/event_recorder.h"
+#include "records/replicator.h"
+
+namespace feedrelay {
+
+// The first reachable gateway of a region is its leader, and the only one that copies from other regions. Two leaders
+// at once do no harm, because their records merge.
+class RecordKeeper {
+ public:
+  static constexpr Duration kReviewInterval = 250ms;
+  // What a node keeps in memory.
+  static constexpr Duration kMaxRecordAge = 24h;
+  static constexpr size_t kMaxRecordCount = 250'000;
+
+  RecordKeeper(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, uint64_t seed, Instant now,
+               SendToNode send);
+
+  void set_config(std::shared_ptr<const NetworkConfig> config);
+  // `peer` is the name of an authenticated node.
+  void receive_message(const ClockReading& time, const std::string& peer, Bytes message);
+  // Call it every kReviewInterval.
+  void review(const ClockReading& time, const std::vector<PublisherStatus>& publishers, bool has_stalled_feeds);
+
+  Ledger& get_ledger() { return ledger_; }
+  // False while a gateway's ledger may lack the records of a region that is not known to be unreachable.
+  bool is_current(Instant now) const;
+  std::set<std::string> find_off_air_feeds(Instant now) const;
+
+ private:
+  void detect_pause(Instant now);
+  void send_heartbeat(Instant now);
+  void receive_heartbeat(Instant now, const NodeConfig& sender, Heartbeat heartbeat);
+  void request_changes(Instant now);
+  const NodeConfig& find_leader(Instant now) const;
+  bool has_event(EventKind kind, const std::string& subject) const;
+
+  NodeConfig self_;
+  std::shared_ptr<const NetworkConfig> config_;
+  std::map<std::string_view, const NodeConfig*> nodes_;
+  std::map<std::string, std::vector<const NodeConfig*>> gateways_;  // By region.
+  std::vector<const NodeConfig*> ledger_peers_;                     // In this region.
+  SendToNode send_;
+  Ledger ledger_;
+  Replicator replicator_;
+  SubscriptionRecorder subscriptions_;
+  EventRecorder events_;
+
+  Heartbeat heartbeat_;
+  Instant heartbeat_time_ = kLongAgo;
+  Instant review_time_;
+  Instant resume_time_;  // Of the start, or the end of the last pause or isolation.
+  Instant request_time_ = kLongAgo;
+  std::map<std::string, size_t> source_indexes_;  // By region: the gateway that the leader copies from.
+  std::set<uint32_t> off_air_hashes_;             // As a gateway last told them.
+  Instant off_air_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,93 @@
+// The messages with which nodes tell gateways their state, and gateways and archives copy each other's records.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "node/status.h"
+#include "records/record.h"
+
+namespace feedrelay {
+
+// Sends `message` once to the node `peer`, if it is connected.
+using SendToNode = std::function<void(const std::string& peer, Buffer message)>;
+
+inline constexpr Duration kHeartbeatInterval = 1s;
+// A silent node is probed several times before this.
+inline constexpr Duration kNodeTimeout = 3s;
+
+// Feeds travel as hashes of their names, so that hundreds fit into a datagram.
+struct FeedInput {
+  uint32_t feed_hash = 0;
+  PublisherState state = PublisherState::kNone;
+
+  bool operator==(const FeedInput&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(feed_hash, state);
+  }
+};
+
+// From a node to the gateways of its region.
+struct Heartbeat {
+  static constexpr uint8_t kType = kFirstRecordMessageType;
+  uint64_t run_id = 0;             // Changes when the node restarts or has been paused.
+  bool has_stalled_feeds = false;  // Requests OffAirFeeds.
+  std::vector<FeedInput> inputs;   // Ingests only.
+
+  bool operator==(const Heartbeat&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(run_id, has_stalled_feeds, inputs);
+  }
+};
+
+// Requests an overdue Heartbeat.
+struct HeartbeatRequest {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 1;
+
+  template <class Visitor>
+  void visit_fields(Visitor& /*visit*/) {}
+};
+
+struct OffAirFeeds {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 2;
+  std::vector<uint32_t> feed_hashes;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(feed_hashes);
+  }
+};
+
+// Requests the changes after `change` of the ledger `ledger_id`, or all changes if the peer now has another ledger.
+struct ChangeRequest {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 3;
+  uint64_t requester_ledger_id = 0;
+  uint64_t ledger_id = 0;
+  uint64_t change = 0;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(requester_ledger_id, ledger_id, change);
+  }
+};
+
+// The changes after `begin`, up to `end`.
+struct ChangeReply {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 4;
+  uint64_t ledger_id = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t last_change = 0;
+  bool is_last_part = false;
+  std::vector<Record> records;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(ledger_id, begin, end, last_change, is_last_part, records);
+  }
+};
+
+}  // namespace feedrelay

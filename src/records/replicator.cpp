@@ -1,0 +1,86 @@
+#include "records/replicator.h"
+
+#include <utility>
+
+#include "connection/connection.h"
+
+namespace feedrelay {
+namespace {
+
+// Per round trip, which paces a backlog.
+constexpr size_t kMaxPartCount = 16;
+// Leaves room for the other fields of a ChangeReply.
+constexpr size_t kMaxPartBytes = kMaxMessageBytes - 48;
+
+}  // namespace
+
+void Replicator::request_changes(const std::string& peer) {
+  Cursor& cursor = cursors_[peer];
+  cursor.has_request = true;
+  send_(peer, encode_message(ChangeRequest{ledger_id_, cursor.ledger_id, cursor.change}));
+}
+
+bool Replicator::receive_message(Instant now, const std::string& peer, Bytes message) {
+  if (const auto request = decode_message<ChangeRequest>(message)) {
+    send_changes(peer, *request);
+  } else if (const auto reply = decode_message<ChangeReply>(message)) {
+    apply_changes(now, peer, *reply);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Replicator::send_changes(const std::string& peer, const ChangeRequest& request) const {
+  const uint64_t first = request.ledger_id == ledger_id_ ? request.change : 0;
+  ChangeReply part{ledger_id_, first, first, ledger_.get_last_change()};
+  Buffer encoded;  // The records of `part`, and the next one.
+  size_t part_count = 1;
+  bool is_truncated = false;
+  ledger_.visit_changes(first, request.requester_ledger_id, [&](uint64_t change, const Record& record) {
+    const auto previous_size = static_cast<ptrdiff_t>(encoded.size());
+    MessageWriter{encoded}(record);
+    if (encoded.size() > kMaxPartBytes) {
+      is_truncated = ++part_count > kMaxPartCount;
+      if (is_truncated) return false;
+      send_(peer, encode_message(part));
+      part.begin = part.end;
+      part.records.clear();
+      encoded.erase(encoded.begin(), encoded.begin() + previous_size);
+    }
+    part.records.push_back(record);
+    part.end = change;
+    return true;
+  });
+  if (!is_truncated) part.end = part.last_change;
+  part.is_last_part = true;
+  send_(peer, encode_message(part));
+}
+
+void Replicator::apply_changes(Instant now, const std::string& peer, const ChangeReply& reply) {
+  Cursor& cursor = cursors_[peer];
+  if (std::exchange(cursor.ledger_id, reply.ledger_id) != reply.ledger_id) cursor.change = 0;
+  cursor.reply_time = now;
+  for (const Record& record : reply.records) {
+    if (ledger_.merge(record, reply.ledger_id) || record.status != RecordStatus::kSilent) continue;
+    // This node may have heard the subscriber later than the peer has.
+    const Record* own = ledger_.find_record(record.get_key());
+    if (own != nullptr && own->supersedes(record)) ledger_.publish(record.get_key());
+  }
+  if (reply.begin <= cursor.change) cursor.change = std::max(cursor.change, reply.end);
+  if (cursor.change >= reply.last_change) cursor.synchronized_time = now;
+  if (reply.is_last_part && std::exchange(cursor.has_request, false) && cursor.change < reply.last_change)
+    request_changes(peer);
+}
+
+Instant Replicator::get_reply_time(const std::string& peer) const {
+  const auto cursor = cursors_.find(peer);
+  return cursor != cursors_.end() ? cursor->second.reply_time : kLongAgo;
+}
+
+Instant Replicator::get_synchronized_time(const std::string& peer) const {
+  const auto cursor = cursors_.find(peer);
+  return cursor != cursors_.end() ? cursor->second.synchronized_time : kLongAgo;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,44 @@
+// Copies the changes of other nodes' ledgers into this node's. The receiver asks, so a lost message costs only time.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "records/ledger.h"
+#include "records/record_messages.h"
+
+namespace feedrelay {
+
+class Replicator {
+ public:
+  // `ledger_id` is not zero, and differs between nodes and between restarts.
+  Replicator(Ledger& ledger, uint64_t ledger_id, SendToNode send)
+      : ledger_(ledger), ledger_id_(ledger_id), send_(std::move(send)) {}
+
+  void request_changes(const std::string& peer);
+  // Returns false if `message` is of another protocol.
+  bool receive_message(Instant now, const std::string& peer, Bytes message);
+
+  Instant get_reply_time(const std::string& peer) const;
+  // When this ledger last had all that the ledger of `peer` had.
+  Instant get_synchronized_time(const std::string& peer) const;
+
+ private:
+  struct Cursor {
+    uint64_t ledger_id = 0;
+    uint64_t change = 0;
+    Instant reply_time = kLongAgo;
+    Instant synchronized_time = kLongAgo;
+    bool has_request = false;  // Unanswered. Each request causes at most one more, however often it is answered.
+  };
+
+  void send_changes(const std::string& peer, const ChangeRequest& request) const;
+  void apply_changes(Instant now, const std::string& peer, const ChangeReply& reply);
+
+  Ledger& ledger_;
+  uint64_t ledger_id_;
+  SendToNode send_;
+  std::map<std::string, Cursor> cursors_;
+};
+
+}  // namespace feedrelay

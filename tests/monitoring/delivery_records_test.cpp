@@ -1,0 +1,282 @@
+// Record keepers of three regions in virtual time, as the delivery view and the report show them.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "connection/connection.h"
+#include "monitoring/delivery_report.h"
+#include "monitoring/delivery_view.h"
+#include "monitoring/report_text.h"
+#include "records/record_keeper.h"
+
+namespace feedrelay {
+namespace {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+constexpr Duration kStep = 50ms;
+constexpr WallTime kStart{1'800'000'000s};
+constexpr double kBytesPerSecond = 1000;
+
+// The node names are REGION-ROLE. The feed's venue is in region a, and the viewer is a's second gateway.
+class DeliveryRecordsTest : public testing::Test {
+ protected:
+  struct Subscriber {
+    std::string client;
+    std::string edge;
+    uint64_t id = 0;
+    Instant acceptance_time;
+    Instant report_time;
+    DeliveryState state = DeliveryState::kDelivering;
+    bool is_reporting = true;
+  };
+  struct Message {
+    std::string sender;
+    std::string receiver;
+    Buffer bytes;
+  };
+
+  void SetUp() override {
+    NetworkConfig config{.feeds = {{"feed", "stadium"}}};
+    for (const std::string region : {"a", "b", "c"}) {
+      config.nodes.push_back({region + "-gateway-0", Role::kGateway, region});
+      config.nodes.push_back({region + "-gateway-1", Role::kGateway, region});
+      config.nodes.push_back({region + "-edge", Role::kEdge, region});
+    }
+    config.nodes.push_back({"a-ingest", Role::kIngest, "a", "stadium"});
+    config_ = std::make_shared<const NetworkConfig>(config);
+    for (const NodeConfig& node : config.nodes) start_node(node.name);
+    add_subscriber("near", "a-edge");
+    add_subscriber("far", "b-edge");
+    run_for(10s);
+  }
+
+  void start_node(const std::string& name) {
+    keepers_.erase(name);
+    keepers_.try_emplace(name, name, config_, random_.draw_bits(), now_,
+                         [this, name](const std::string& peer, Buffer bytes) {
+                           EXPECT_LE(bytes.size(), kMaxMessageBytes);
+                           messages_.push_back({name, peer, std::move(bytes)});
+                         });
+  }
+  void add_subscriber(const std::string& client, const std::string& edge) {
+    subscribers_.push_back({client, edge, subscribers_.size(), now_, now_ + random_.draw_duration(0s, 1s)});
+  }
+  ClockReading get_time() const { return {now_, kStart + now_.time_since_epoch()}; }
+  bool is_lost() { return random_.draw_fraction() < loss_fraction_; }
+
+  void send_report(Subscriber& subscriber) {
+    subscriber.report_time = now_ + kDeliveryReportInterval;
+    if (!subscriber.is_reporting || !keepers_.contains(subscriber.edge) || is_lost()) return;
+    const Duration age = now_ - subscriber.acceptance_time;
+    const auto bytes = static_cast<uint64_t>(kBytesPerSecond * to_seconds(age));
+    const DeliveryReport report{
+        subscriber.id, "feed", age, false, {{0, subscriber.state, 0s, age, subscriber.edge, 1, bytes}}};
+    const Buffer batch = encode_message(ReportBatch{{{{}, subscriber.client, 0s, encode_message(report)}}});
+    for (const char* gateway : {"-gateway-0", "-gateway-1"})
+      messages_.push_back({subscriber.edge, subscriber.edge.substr(0, 1) + gateway, batch});
+  }
+
+  void deliver_message(const Message& message) {
+    const bool is_remote = message.sender[0] != message.receiver[0];
+    if (!keepers_.contains(message.receiver) || is_cut_(message.sender, message.receiver) ||
+        is_cut_(message.receiver, message.sender) || (is_remote && is_lost())) {
+      return;
+    }
+    backbone_bytes_ += is_remote ? message.bytes.size() : 0;
+    if (const auto request = decode_message<DeliveryAcknowledgement>(message.bytes)) {
+      if (!is_lost()) subscribers_[request->subscription_id].report_time = now_;
+    } else {
+      keepers_.at(message.receiver).receive_message(get_time(), message.sender, message.bytes);
+    }
+  }
+
+  // Adds what the viewer shows meanwhile to seen_outages_.
+  void run_for(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
+      for (Subscriber& subscriber : subscribers_) {
+        if (now_ >= subscriber.report_time) send_report(subscriber);
+      }
+      for (const Message& message : std::exchange(messages_, {})) deliver_message(message);
+      if (now_.time_since_epoch() % RecordKeeper::kReviewInterval != 0s) continue;
+      for (auto& [name, keeper] : keepers_)
+        keeper.review(get_time(), name == "a-ingest" ? publishers_ : std::vector<PublisherStatus>{}, false);
+      for (const std::string& outage : list_outages()) seen_outages_.insert(outage);
+    }
+  }
+
+  DeliveryView create_view() {
+    RecordKeeper& viewer = keepers_.at("a-gateway-1");
+    return create_delivery_view(*config_, viewer.get_ledger(), get_time().wall_time, viewer.is_current(now_));
+  }
+  std::vector<std::string> list_outages() {
+    std::vector<std::string> outages;
+    for (const Outage& outage : create_view().outages)
+      outages.push_back(fmt::format("{}: {}", get_outcome_name(outage.cause), fmt::join(outage.clients, " ")));
+    return outages;
+  }
+  json create_report(const RecordQuery& query) {
+    const std::vector<Record> records = keepers_.at("a-gateway-1").get_ledger().select_records(query);
+    return create_delivery_report(*config_, records, query, get_time().wall_time);
+  }
+  std::vector<std::string> list_causes(const std::string& client) {
+    const json report = create_report({.client = client});
+    std::vector<std::string> causes;
+    for (const json& gap : report.at("gaps")) causes.push_back(gap.at("cause"));
+    return causes;
+  }
+
+  Instant now_;
+  Random random_{1};
+  std::shared_ptr<const NetworkConfig> config_;
+  std::map<std::string, RecordKeeper> keepers_;
+  std::vector<Subscriber> subscribers_;
+  std::vector<PublisherStatus> publishers_{{"feed", PublisherState::kSending}};
+  std::vector<Message> messages_;
+  double loss_fraction_ = 0;
+  std::function<bool(const std::string&, const std::string&)> is_cut_ = [](auto&, auto&) { return false; };
+  std::set<std::string> seen_outages_;
+  size_t backbone_bytes_ = 0;
+};
+
+TEST_F(DeliveryRecordsTest, BackboneTrafficDoesNotGrowWithSubscriptions) {
+  const auto measure_backbone_bytes = [&](size_t subscription_count) {
+    while (subscribers_.size() < subscription_count) add_subscriber("holder", "b-edge");
+    run_for(10s);
+    backbone_bytes_ = 0;
+    run_for(60s);
+    EXPECT_EQ(create_view().counts.get_count(Outcome::kOnAir), subscription_count);
+    return static_cast<double>(backbone_bytes_);
+  };
+  const double first_bytes = measure_backbone_bytes(100);
+  EXPECT_LT(measure_backbone_bytes(1000), first_bytes * 1.2);
+}
+
+TEST_F(DeliveryRecordsTest, LossRaisesNoAlarm) {
+  loss_fraction_ = 0.05;
+  while (subscribers_.size() < 1000) add_subscriber("holder", "b-edge");
+  run_for(120s);
+  EXPECT_EQ(create_view().counts.get_count(Outcome::kOnAir), 1000);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+  EXPECT_TRUE(create_view().is_current);
+}
+
+TEST_F(DeliveryRecordsTest, ASilentSubscriberStaysAffectedThroughRestartsOfItsGateways) {
+  subscribers_[1].is_reporting = false;
+  run_for(5s);
+  for (const char* name : {"b-gateway-0", "b-gateway-1", "a-gateway-1"}) start_node(name);
+  EXPECT_FALSE(create_view().is_current);
+  run_for(60s);
+  EXPECT_THAT(list_outages(), ElementsAre("unreported: far"));
+  EXPECT_LT(create_report({.client = "far"})["clients"][0]["availability"], 0.2);
+}
+
+TEST_F(DeliveryRecordsTest, ANewSubscriptionEndsTheSilenceOfOneOldOne) {
+  add_subscriber("far", "b-edge");
+  run_for(5s);
+  subscribers_[1].is_reporting = subscribers_[2].is_reporting = false;
+  run_for(20s);
+  add_subscriber("far", "b-edge");
+  run_for(5s);
+  EXPECT_EQ(create_view().counts.affected, 1);
+  add_subscriber("far", "b-edge");
+  run_for(5s);
+  EXPECT_THAT(list_outages(), IsEmpty());
+  EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["gap_seconds"], 20 + 25, 2);
+}
+
+TEST_F(DeliveryRecordsTest, ADeadRegionIsOneOutageOfTheNetwork) {
+  std::erase_if(keepers_, [](const auto& entry) { return entry.first[0] == 'b'; });
+  run_for(60s);
+  EXPECT_THAT(seen_outages_, ElementsAre("network: far"));
+  EXPECT_THAT(list_outages(), ElementsAre("network: far"));
+  EXPECT_THAT(list_causes("far"), ElementsAre("network"));
+}
+
+TEST_F(DeliveryRecordsTest, CutDirectPathsAreNoOutageAndExplainNoSubscribersFault) {
+  is_cut_ = [](const std::string& from, const std::string& to) { return from[0] == 'a' && to[0] == 'b'; };
+  run_for(20s);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+  subscribers_[1].is_reporting = false;
+  run_for(10s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("unreported"));
+}
+
+TEST_F(DeliveryRecordsTest, AnEdgesFailureBeforeOrAfterASubscribersDoesNotExplainIt) {
+  start_node("b-edge");
+  run_for(3s);
+  subscribers_[1].is_reporting = false;
+  run_for(10s);
+  keepers_.erase("b-edge");
+  run_for(10s);
+  EXPECT_THAT(seen_outages_, ElementsAre("unreported: far"));
+  EXPECT_THAT(list_causes("far"), ElementsAre("unreported"));
+}
+
+TEST_F(DeliveryRecordsTest, AnIsolatedLeaderBlamesNobody) {
+  is_cut_ = [](const std::string& from, const std::string&) { return from == "b-gateway-0"; };
+  run_for(20s);
+  is_cut_ = [](auto&, auto&) { return false; };
+  run_for(10s);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+  const json events = create_report({})["events"];
+  ASSERT_EQ(events.size(), 1) << events;
+  EXPECT_EQ(events[0]["detail"], "b-gateway-0 is unreachable from b-gateway-1");
+  EXPECT_FALSE(events[0]["end"].is_null());
+}
+
+TEST_F(DeliveryRecordsTest, ALeaderThatLosesAnEdgeReliesOnItsSibling) {
+  is_cut_ = [](const std::string& from, const std::string& to) { return from == "b-gateway-0" && to == "b-edge"; };
+  run_for(6s);
+  seen_outages_.clear();
+  run_for(30s);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+}
+
+TEST_F(DeliveryRecordsTest, AnOffAirFeedIsNoOutageWhenItsVenueShutsDownOrItsLeaderDies) {
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(config_->delay);
+  add_subscriber("early", "c-edge");
+  subscribers_.back().state = DeliveryState::kNetwork;
+  run_for(10s);
+  keepers_.erase("a-ingest");
+  run_for(10s);
+  keepers_.erase("a-gateway-0");
+  run_for(kMaxSpanDuration + 10s);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+  const json early = create_report({.client = "early"})["clients"][0];
+  EXPECT_EQ(early["gaps"], 0);
+  EXPECT_GT(early["off_air_seconds"], to_seconds(kMaxSpanDuration));
+}
+
+TEST_F(DeliveryRecordsTest, APeriodGetsItsShareOfASpan) {
+  run_for(100s);
+  const json near = create_report({kStart + 20s, kStart + 50s, "near"})["clients"][0];
+  EXPECT_EQ(near["on_air_seconds"], 30);
+  EXPECT_NEAR(near["released_bytes"], 30 * kBytesPerSecond, 2);
+  EXPECT_EQ(near["availability"], 1);
+}
+
+TEST(DeliveryReport, OneMissedPacketLowersTheAvailabilityAndNamesStayText) {
+  const Record base{.series = {"=A1,\"x\"", 1},
+                    .status = RecordStatus::kClosed,
+                    .state = DeliveryState::kDelivering,
+                    .subject = "1e5",
+                    .start = kStart,
+                    .duration = 10h};
+  Record gap = base;
+  gap.index = 1;
+  gap.state = DeliveryState::kHost;
+  gap.start += std::exchange(gap.duration, 0s);
+  gap.gap_packets = 1;
+  const json report = create_delivery_report({}, std::vector{base, gap}, {}, kStart + 11h);
+  EXPECT_THAT(format_report_text(report), HasSubstr("99.9999%"));
+  EXPECT_THAT(format_report_csv(report),
+              HasSubstr("\r\n\"'=A1,\"\"x\"\"\",\"1e5\",1,36000.0,0.0,0,0,1,1,0.001,0.999999,"));
+}
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,145 @@
+#include "node/delivery_reporter.h"
+
+#include <gmock/gmock.h>
+
+#include "connection/connection.h"
+#include "node/report_forwarder.h"
+#include "tests/support/test_feed.h"
+
+namespace feedrelay {
+namespace {
+
+using enum DeliveryState;
+using testing::ElementsAre;
+constexpr EpochId kEpoch{7};
+constexpr uint64_t kSubscriptionId = UINT64_MAX;
+
+class DeliveryReporterTest : public testing::Test, public SuspensionListener, public FeedSource {
+ protected:
+  void on_release(Instant, Instant, std::span<const Packet* const>, const MediaKey&) override {}
+  void on_gap(Instant, EpochId, SequenceRange) override {}
+  void on_epoch_changed(Instant, EpochId) override {}
+  void on_signal_changed(Instant, bool) override {}
+  const std::string& get_peer_name() const override { return edge_; }
+  SourceState get_state(Instant, const Feed&) const override { return link_; }
+  void set_pull(Instant, Feed&, const Pull&) override {}
+  void renew_pulls() override {}
+
+  // Releases a packet every 100 ms if `is_releasing`.
+  void run_for(Duration duration, bool is_releasing = true) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += 100ms) {
+      const PacketRef packet = make_test_packet(kEpoch, 0, 0s);
+      const Packet* pointer = &*packet;
+      if (is_releasing) reporter_.on_release(now_, now_, {&pointer, 1}, {});
+      released_bytes_ += is_releasing ? packet->get_payload_size() : 0;
+      reporter_.note_link(now_, *this, true);
+      if (const auto message = reporter_.poll(now_, losses_)) receive_report(*message);
+    }
+  }
+  void receive_report(const Buffer& message) {
+    last_report_ = decode_message<DeliveryReport>(message).value();
+    for (const DeliverySpan& span : last_report_.spans) spans_[span.index] = span;
+    EXPECT_TRUE(forwarder_.add_report(now_, PeerId{UINT64_MAX}, message));
+  }
+  std::vector<DeliveryState> list_states() const {
+    std::vector<DeliveryState> states;
+    for (const auto& [index, span] : spans_) states.push_back(span.state);
+    return states;
+  }
+  void SetUp() override {
+    forwarder_.add_client(PeerId{UINT64_MAX}, std::string(kMaxNameBytes, 'c'));
+    run_for(1s, false);
+    run_for(5s);
+  }
+
+  Instant now_{1h};
+  std::string edge_ = std::string(kMaxNameBytes, 'e');
+  SourceState link_;
+  OutputLosses losses_;
+  Feed feed_{std::string(kMaxNameBytes, 'f'), {2500ms, DataRate::from_mbps(1)}};
+  DeliveryReporter reporter_{feed_, kSubscriptionId, *this};
+  ReportForwarder forwarder_{[](Bytes batch) { EXPECT_LE(batch.size(), kMaxMessageBytes); }};
+  DeliveryReport last_report_;
+  std::map<uint32_t, DeliverySpan> spans_;
+  uint64_t released_bytes_ = 0;
+};
+
+TEST_F(DeliveryReporterTest, BlamesTheNetworkWhileTheLinkWorksOrWasInterruptedOnlyBriefly) {
+  link_.is_down = true;
+  run_for(400ms);
+  link_.is_down = false;
+  run_for(1s);
+  reporter_.on_gap(now_, kEpoch, {10, 13});
+  run_for(3s);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork, kDelivering));
+  EXPECT_EQ(spans_[2].gap_packets, 3);
+  EXPECT_EQ(spans_[2].end - spans_[2].start, 100ms);
+}
+
+TEST_F(DeliveryReporterTest, BlamesTheLastMileEvenIfItHasRecoveredBeforeTheSlot) {
+  link_.is_down = true;
+  run_for(2s);
+  link_.is_down = false;
+  run_for(500ms);
+  reporter_.on_gap(now_, kEpoch, {10, 13});
+  run_for(3s);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile, kDelivering));
+}
+
+TEST_F(DeliveryReporterTest, DoesNotBlameTheLastMileForAnOverloadedEdge) {
+  link_ = {.condition = LinkCondition::kOverloaded, .is_failing = true};
+  run_for(3s);
+  reporter_.on_gap(now_, kEpoch, {10, 13});
+  run_for(1s, false);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork));
+}
+
+TEST_F(DeliveryReporterTest, CountsALatePacketOnceAndBlamesTheHost) {
+  reporter_.on_late_packet(30ms);
+  reporter_.on_gap(now_, kEpoch, {10, 11});
+  losses_ = {.late_packets = 1};
+  run_for(3s);
+  losses_.blocked_packets = 4;
+  run_for(3s);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kHost, kDelivering, kOutput, kDelivering));
+  EXPECT_EQ(spans_[2].gap_packets, 1);
+  EXPECT_EQ(spans_[4].gap_packets, 4);
+}
+
+TEST_F(DeliveryReporterTest, BlamesTheVenueForALostSignalThatLeftNoGap) {
+  reporter_.on_signal_changed(now_, false);
+  run_for(2s, false);
+  reporter_.on_signal_changed(now_, true);
+  run_for(3s);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kVenue, kDelivering));
+}
+
+TEST_F(DeliveryReporterTest, JoinsFrequentGapsAndCountsEveryByte) {
+  for (int count = 0; count < 20; ++count) {
+    reporter_.on_gap(now_, kEpoch, {0, 1});
+    run_for(300ms);
+  }
+  receive_report(reporter_.finish().value());
+  EXPECT_TRUE(last_report_.is_final);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork, kDelivering));
+  EXPECT_EQ(spans_[2].gap_packets, 20);
+  EXPECT_EQ(spans_[1].released_bytes + spans_[2].released_bytes + spans_[3].released_bytes, released_bytes_);
+}
+
+TEST_F(DeliveryReporterTest, RepeatsSpansUntilTheyAreAcknowledged) {
+  for (int count = 0; count < 10; ++count) {
+    reporter_.on_gap(now_, kEpoch, {0, UINT64_MAX});
+    run_for(2s);
+  }
+  EXPECT_FALSE(reporter_.receive_message(encode_message(DeliveryAcknowledgement{{}, 1, 99})));
+  while (last_report_.spans.size() > 1) {
+    const uint32_t end_index = last_report_.spans[last_report_.spans.size() - 2].index + 1;
+    ASSERT_TRUE(reporter_.receive_message(encode_message(DeliveryAcknowledgement{{}, kSubscriptionId, end_index})));
+    run_for(kDeliveryReportInterval);
+  }
+  ASSERT_EQ(spans_.size(), 22);
+  for (uint32_t index = 1; index < spans_.size(); ++index) EXPECT_EQ(spans_[index].start, spans_[index - 1].end);
+}
+
+}  // namespace
+}  // namespace feedrelay

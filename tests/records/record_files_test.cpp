@@ -1,0 +1,67 @@
+#include "records/record_files.h"
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+namespace feedrelay {
+namespace {
+
+namespace fs = std::filesystem;
+constexpr WallTime kNoon{1'800'014'400s};
+
+class RecordFilesTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string path = testing::TempDir() + "records-XXXXXX";
+    ASSERT_NE(mkdtemp(path.data()), nullptr);
+    directory_ = path;
+  }
+  void TearDown() override { fs::remove_all(directory_); }
+
+  static Record make_record(uint64_t id, WallTime start, Duration duration) {
+    return {.series = {"holder", id}, .subject = "feed", .start = start, .duration = duration};
+  }
+  void append_records(const std::vector<Record>& records) {
+    ASSERT_TRUE(RecordFiles(directory_).append_records(records));
+  }
+  std::vector<Record> read_records(const RecordQuery& query = {}) {
+    return *RecordFiles(directory_).read_records(query);
+  }
+
+  fs::path directory_;
+};
+
+TEST_F(RecordFilesTest, ATornWriteHidesNoOtherRecord) {
+  append_records({make_record(1, kNoon, 1s)});
+  append_records({make_record(2, kNoon, 1s)});
+  const fs::path path = directory_ / "2027-01-15.records";
+  fs::resize_file(path, fs::file_size(path) - 5);
+  append_records({make_record(3, kNoon, 1s)});
+  const std::vector<Record> records = read_records();
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records[0].series.id, 1);
+  EXPECT_EQ(records[1].series.id, 3);
+}
+
+TEST_F(RecordFilesTest, KeepsTheNewestVersionAndDropsTheOthersFromTheDisk) {
+  std::vector<Record> checkpoints;
+  for (Duration duration = 200'000ms; duration > 0s; duration -= 1ms)
+    checkpoints.push_back(make_record(1, kNoon, duration));
+  append_records(checkpoints);
+  append_records({make_record(2, kNoon, 1s)});
+  const std::vector<Record> records = read_records();
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records[0].duration, 200s);
+  EXPECT_LT(fs::file_size(directory_ / "2027-01-15.records"), 200);
+}
+
+TEST_F(RecordFilesTest, FindsARecordThatBeganOnTheDayBeforeThePeriod) {
+  append_records({make_record(1, kNoon, 15h), make_record(2, kNoon, 1h), make_record(3, kNoon + 72h, 1h)});
+  const std::vector<Record> records = read_records({kNoon + 14h, kNoon + 16h});
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].series.id, 1);
+}
+
+}  // namespace
+}  // namespace feedrelay
