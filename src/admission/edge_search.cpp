@@ -9,7 +9,8 @@ constexpr size_t kMaxConnections = 6;
 constexpr size_t kMaxProbes = 8;
 // After a common stall or cut, edges are heard again within about this time of each other.
 constexpr Duration kResumeSpread = 60ms;
-// Later handshakes back off, up to kMaxBackoff.
+// Later attempts back off, up to kMaxBackoff. A failed edge costs a failure timeout and some round trips, so one delay
+// has no time for more attempts.
 constexpr uint32_t kPromptAttemptCount = 6;
 constexpr Duration kMaxBackoff = 60s;
 constexpr Duration kRotationInterval = 1s;
@@ -35,15 +36,19 @@ void EdgeSearch::mark_reachable(Instant now, EdgeSession& session) {
 }
 
 void EdgeSearch::add_candidates(Instant now, std::vector<NodeContact> edges) {
-  // The edge may just have returned. A new probe is faster than the next retransmission of an old one.
+  // The directory has just heard from its first edge, and has issued a ticket for it, so a probe would only add a round
+  // trip.
   EdgeSession* probe = pool_.find_session(0, [&](const EdgeSession& session) {
-    return session.stage == DialStage::kProbing && is_dial_overdue(now, session) && !edges.empty() &&
-           session.contact.name == edges.front().name;
+    return session.stage == DialStage::kProbing && !edges.empty() && session.contact.name == edges.front().name;
   });
   if (probe != nullptr) pool_.close_session(now, *probe);
   pool_.add_candidates(std::move(edges));
   rotation_time_ = now;
-  if (!pool_.is_accepted()) dial_time_ = now;
+  if (pool_.is_accepted()) {
+    pool_.dial_candidate(now, false);
+  } else {
+    dial_time_ = now;
+  }
 }
 
 void EdgeSearch::postpone_request(Instant now, const Verdict& verdict) {
@@ -62,7 +67,8 @@ void EdgeSearch::ask_directory(Instant now) {
 }
 
 bool EdgeSearch::is_dial_overdue(Instant now, const EdgeSession& session) const {
-  const Duration timeout = get_hedge_delay(pool_.get_round_trip()) * (session.stage == DialStage::kProbing ? 3 : 6) / 2;
+  const Duration timeout = session.stage == DialStage::kProbing ? get_retransmit_delay(pool_.get_round_trip(), 1)
+                                                                : 3 * get_hedge_delay(pool_.get_round_trip());
   return !session.is_connected && now - session.dial_time >= timeout;
 }
 
@@ -106,10 +112,9 @@ void EdgeSearch::search_first_edge(Instant now) {
 // Needs no directory: the connected edges name the candidates.
 void EdgeSearch::search_standby(Instant now) {
   end_source_search(now);
-  if (!pool_.has_spare_time()) start_handshakes(now);
   // The subscribers of a failed edge spread their handshakes over the time that a second failure would leave them.
   const Duration spread = pool_.get_sessions()[0].prefers_move ? kResumeSpread
-                          : host_.get_delay() >= kAmpleDelay   ? host_.get_delay()
+                          : host_.get_delay() >= kAmpleDelay   ? host_.get_delay() / 2
                                                                : host_.get_delay() / 8;
   if (dial_time_ > now + kMaxBackoff * 2) dial_time_ = now + random_.draw_duration(spread / 4, spread);
   if (now >= dial_time_) {
@@ -123,7 +128,7 @@ void EdgeSearch::search_standby(Instant now) {
   if (!has_other_session && !pool_.has_candidate(now, false)) dial_edge(now, true);
 }
 
-// Continues the probes that have been answered: two at a time, or all at once if there is no time for turns.
+// Continues the probes that have been answered. One attempt is two handshakes: for a source and for its standby.
 void EdgeSearch::start_handshakes(Instant now) {
   while (pool_.find_session(0, &EdgeSession::is_reachable) != nullptr) {
     if (now < handshake_time_) return wakeup_.schedule(handshake_time_);
@@ -132,9 +137,8 @@ void EdgeSearch::start_handshakes(Instant now) {
     EdgeSession* session = pool_.find_session(0, &EdgeSession::is_reachable);
     if (session == nullptr) return;
     pool_.start_handshake(now, *session);
-    handshake_time_ = now + count_attempt(now, source_attempts_);
-    if (pool_.has_spare_time() && source_attempts_.count % 2 == 0)
-      handshake_time_ += get_hedge_delay(pool_.get_round_trip());
+    if (++handshake_count_ % 2 == 0)
+      handshake_time_ = now + get_hedge_delay(pool_.get_round_trip()) + count_attempt(now, source_attempts_);
   }
 }
 
@@ -156,10 +160,10 @@ void EdgeSearch::search_source(Instant now) {
     }
     pool_.dial_candidate(now, true, DialStage::kProbing);
   }
-  const Duration probe_timeout = get_hedge_delay(pool_.get_round_trip());
-  wakeup_.schedule(now + probe_timeout);
-  // The remembered edges usually suffice, and a directory costs a handshake.
-  const Instant directory_time = source_search_start_ + (pool_.has_spare_time() ? host_.get_delay() / 6 : 0s);
+  wakeup_.schedule(now + get_retransmit_delay(pool_.get_round_trip(), 1));
+  // The remembered edges usually suffice, and a directory costs a handshake. A recent attempt has used the spare time.
+  const bool can_wait = pool_.has_spare_time() && now >= source_attempts_.expiry;
+  const Instant directory_time = source_search_start_ + (can_wait ? host_.get_delay() / 6 : 0s);
   if (now < directory_time) return wakeup_.schedule(directory_time);
   if (pool_.find_session(0, &EdgeSession::is_reachable) == nullptr && now >= handshake_time_) ask_directory(now);
 }
@@ -170,7 +174,8 @@ void EdgeSearch::end_source_search(Instant now) {
   request_count_ = 0;
   request_time_ = kLongAgo;
   // Its dials would still cost their handshakes.
-  if (pool_.has_spare_time()) pool_.cancel_dials(now);
+  pool_.cancel_dials(now);
+  handshake_count_ = 0;
 }
 
 void EdgeSearch::end_search(Instant now) {

@@ -17,9 +17,9 @@ class EdgeSearch {
 
   // Before the acceptance.
   void search_first_edge(Instant now);
-  // While no connected edge can deliver.
+  // While no connected edge can deliver, and then until there is a standby too.
   void search_source(Instant now);
-  // While only the primary edge can.
+  // While only the primary edge can deliver.
   void search_standby(Instant now);
   void end_search(Instant now);
 
@@ -58,6 +58,7 @@ class EdgeSearch {
   Instant source_search_start_ = kNever;
   Instant rotation_time_ = kLongAgo;
   Instant handshake_time_ = kLongAgo;  // No probe continues before this.
+  uint32_t handshake_count_ = 0;       // Of the current search for a source.
   Attempts source_attempts_;
   Attempts standby_attempts_;
 };

@@ -236,9 +236,11 @@ class Selector final : public EdgeSelector {
     const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
     if (has_lost_standby && has_usable_edge && !pool_.has_candidate(now, false) && sessions[0].unanswered_count == 0)
       sessions[0].send_time = now;
-    if (!is_served || (host_.needs_candidates() && !is_saturated)) {
+    const bool lacks_source = !is_served || (host_.needs_candidates() && !is_saturated);
+    if (lacks_source) search_end_ = now + host_.get_delay();
+    // A search spends the margin that another one would need, so it goes on until it has found a standby too.
+    if (lacks_source || (standby == nullptr && now < search_end_)) {
       search_.search_source(now);
-      search_end_ = now + host_.get_delay();
     } else if (standby == nullptr) {
       search_.search_standby(now);
     } else {
