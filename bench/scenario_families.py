@@ -8,12 +8,14 @@ import random
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-Table = dict[str, Any]
+import generate_faults
+from path_health import IP_BYTES_PER_PAYLOAD_BYTE, Table
 
 PATHS: list[Table] = [
     dict(rtt_ms=148, jitter_ms=3, loss_percent=0.5, loss_burst_packets=2),
@@ -34,7 +36,6 @@ IMPAIRMENTS: list[Table] = [
     dict(rtt_ms=3000),
     dict(reorder_percent=30, duplicate_percent=20),
 ]
-WIRE_BYTES_PER_PAYLOAD_BYTE = 1.054
 
 
 def select_link_fault(seed: int, choked_rates_mbps: list[float]) -> Table:
@@ -137,7 +138,7 @@ def generate_narrow_paths(seed: int) -> Table:
     scenario["feeds"].update(count=12, bitrate_mbps=5)
     scenario["subscribers"].update(subscriptions=45, zipf_exponent=0.3)
     # Any three paths carry at least 1.3 times the four feeds of a region.
-    rate_mbps = round(4 * 5 * WIRE_BYTES_PER_PAYLOAD_BYTE * rng.choice([1.3, 1.3, 1.6]) / 3 + 0.5, 1)
+    rate_mbps = round(4 * 5 * IP_BYTES_PER_PAYLOAD_BYTE * rng.choice([1.3, 1.3, 1.6]) / 3 + 0.5, 1)
     scenario["paths"] = [dict(path, rate_mbps=rate_mbps) for path in PATHS]
     events: list[Table] = [event for event in scenario["events"] if event["action"] != "join"]
     time_s = events[0]["at_s"]
@@ -151,11 +152,12 @@ def generate_narrow_paths(seed: int) -> Table:
     return dict(scenario, events=events)
 
 
-FAMILIES = {
+FAMILIES: dict[str, Callable[[int], Table]] = {
     "failed-edges": generate_failed_edges,
     "impaired-edges": generate_impaired_edges,
     "impaired-backbone": generate_impaired_backbone,
     "narrow-paths": generate_narrow_paths,
+    **{family: partial(generate_faults.generate_scenario, family) for family in generate_faults.FAMILIES},
 }
 
 
@@ -164,10 +166,10 @@ def format_keys(table: Table) -> str:
 
 
 def format_scenario(family: str, seed: int) -> str:
-    scenario: Table = dict(name=f"{family}-{seed}", seed=seed, **FAMILIES[family](seed))
+    scenario: Table = {"name": f"{family}-{seed}", "seed": seed, **FAMILIES[family](seed)}
     text = format_keys({key: value for key, value in scenario.items() if not isinstance(value, (dict, list))})
     for name, value in scenario.items():
-        if isinstance(value, dict):
+        if isinstance(value, dict) and value:
             text += f"\n[{name}]\n{format_keys(value)}"
         elif isinstance(value, list):
             text += "".join(f"\n[[{name}]]\n{format_keys(table)}" for table in value)
