@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Simulates generated scenarios of one family, and prints those that fail. docs/simulator.md describes the families."""
+"""Simulates generated scenarios of a family, and prints those that fail. docs/simulator.md describes the families."""
 import argparse
 import json
 import math
@@ -11,6 +11,7 @@ import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -189,7 +190,7 @@ def simulate_scenario(lab_path: Path, scenario_text: str) -> Any:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("family", choices=FAMILIES)
+    parser.add_argument("family", choices=["all", *FAMILIES])
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--count", type=int, default=210, help="the number of seeds")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
@@ -198,22 +199,22 @@ def main() -> int:
     )
     parser.add_argument("--print", action="store_true", help="only print the scenario of the first seed")
     arguments = parser.parse_args()
+    families = FAMILIES if arguments.family == "all" else [arguments.family]
+    cases = list(product(families, range(arguments.first, arguments.first + arguments.count)))
     if arguments.print:
-        print(format_scenario(arguments.family, arguments.first), end="")
+        print(format_scenario(*cases[0]), end="")
         return 0
 
-    seeds = range(arguments.first, arguments.first + arguments.count)
     failure_count = missed_count = owed_count = 0
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        texts = [format_scenario(arguments.family, seed) for seed in seeds]
-        reports = executor.map(partial(simulate_scenario, arguments.lab), texts)
-        for seed, report in zip(seeds, reports):
+        reports = executor.map(partial(simulate_scenario, arguments.lab), (format_scenario(*case) for case in cases))
+        for (family, seed), report in zip(cases, reports):
             missed_count += report["packets"]["missed"]
             owed_count += report["packets"]["owed"]
             if not report["passed"]:
                 failure_count += 1
-                print(f"seed {seed}: {report['failures'][0]}", flush=True)
-    print(f"{failure_count} of {len(seeds)} seeds failed; {missed_count} of {owed_count} packets were missed")
+                print(f"{family} {seed}: {report['failures'][0]}", flush=True)
+    print(f"{failure_count} of {len(cases)} scenarios failed; {missed_count} of {owed_count} packets were missed")
     return 1 if failure_count else 0
 
 
