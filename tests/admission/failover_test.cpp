@@ -119,6 +119,24 @@ TEST(Failover, SearchIsFastAgainAfterALongCut) {
   EXPECT_LT(region.get_longest_outage(), 600ms);
 }
 
+TEST(Failover, SearchStaysFastWhileEdgesFailInARowAfterACut) {
+  for (const Duration delay : {1500ms, 2500ms}) {
+    FakeRegion region({.edge_count = 12, .uplink_mbps = 10'000, .delay = delay});
+    add_settled_subscribers(region, 60);
+    for (FakeHost* subscriber : region.get_subscribers()) subscriber->is_cut = true;
+    region.run_for(delay);
+    for (FakeHost* subscriber : region.get_subscribers()) subscriber->is_cut = false;
+    region.run_for(600ms);
+    for (FakeHost* subscriber : region.get_subscribers()) subscriber->longest_outage = 0s;
+    for (size_t index = 0; index < 11; ++index) {
+      region.kill_host(region.get_edge(index));
+      region.run_for(200ms);
+    }
+    region.run_for(3s);
+    EXPECT_LT(region.get_longest_outage(), delay * 2 / 3);
+  }
+}
+
 TEST(Failover, FindsTheOnlyEdgeThatReturnsFromALongOutage) {
   for (const Duration duration : {4s, 11s, 20s}) {
     FakeRegion region({.edge_count = 20});
