@@ -15,11 +15,11 @@ namespace feedrelay {
 // not decode.
 class RecordingConnection final : public Connection {
  public:
-  explicit RecordingConnection(bool is_node) : peer_{.name = "peer", .is_node = is_node} {}
+  explicit RecordingConnection(bool is_node) : peer{.name = "peer", .is_node = is_node} {}
 
   const Environment& get_environment() const override { return environment_; }
   bool is_established() const override { return true; }
-  const Identity& get_peer() const override { return peer_; }
+  const Identity& get_peer() const override { return peer; }
   const Route* find_route(size_t /*path_index*/) const override { return &route_; }
   void send_messages(size_t /*path_index*/, std::span<const Bytes> sent) override {
     for (const Bytes message : sent) {
@@ -36,13 +36,13 @@ class RecordingConnection final : public Connection {
   void enable_media_input() override {}
   void close(CloseReason /*reason*/) override {}
 
+  Identity peer;
   std::vector<Buffer> messages;
   std::vector<PacketRef> packets;
   size_t batch_count = 0;
 
  private:
   Environment environment_;
-  Identity peer_;
   Route route_;
 };
 
