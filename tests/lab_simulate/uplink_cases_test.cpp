@@ -24,6 +24,22 @@ TEST(UplinkTest, MissesPacketsWhileBothUplinksAreCut) {
   EXPECT_GT(report["packets"]["missed"], 0);
 }
 
+// The subscribers connect at time zero, and so does the publisher that is restarted then.
+TEST(UplinkTest, UsesAnUplinkThatWasDownWhenTheConnectionsWereMade) {
+  const std::string restart = R"({at_s = 0, action = "kill", target = "publisher:0", duration_s = 0.1})";
+  const Plan plan =
+      SmallNetwork{.top_level = kFiberAndCellular, .events = restart + "," + format_cut(1, 0, 4)}.make_plan();
+  Simulation simulation(plan);
+  simulation.run_until(8s);
+  for (const char* name : {"ingest:0:0", "ingest:0:1", "edge:0:0", "edge:0:1"}) {
+    for (const LinkStatus& link : simulation.get_status(find_node(plan, name)).links) {
+      if (link.peer.starts_with("gateway")) continue;
+      ASSERT_EQ(link.paths.size(), 2) << name << " and " << link.peer;
+      EXPECT_NE(link.paths[1].state, PathState::kDown) << name << " and " << link.peer;
+    }
+  }
+}
+
 TEST(UplinkTest, AddsUpUplinksThatAreEachTooSlow) {
   for (const char* uplinks : {"{rtt_ms = 10, rate_mbps = 7}, {rtt_ms = 60, rate_mbps = 6, queue_ms = 200}",
                               "{rtt_ms = 10, rate_mbps = 4}, {rtt_ms = 20, rate_mbps = 3}, "
