@@ -75,7 +75,7 @@ struct ForwardedReport {
   PeerId peer{};
   std::string client;  // From the certificate.
   Duration wait{};     // At the edge.
-  Buffer message;      // A DeliveryReport, unchecked.
+  Buffer message;      // A DeliveryReport, unchecked. Empty: the client's grant has expired or is revoked.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {

@@ -85,7 +85,7 @@ void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
 
 void RelayCore::remove_peer(Instant now, PeerId peer, CloseReason reason) {
   if (const auto name = node_names_.extract(peer)) node_peers_.erase(name.mapped());
-  report_forwarder_.remove_client(peer);
+  report_forwarder_.remove_client(now, peer, reason);
   if (admission_) admission_->remove_peer(now, peer, reason);
 }
 

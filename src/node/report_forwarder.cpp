@@ -1,7 +1,5 @@
 #include "node/report_forwarder.h"
 
-#include "connection/connection.h"
-
 namespace feedrelay {
 namespace {
 
@@ -11,6 +9,12 @@ constexpr size_t kEntryOverheadBytes = 22;
 constexpr size_t kMaxBatchBytes = kMaxMessageBytes - 3;
 
 }  // namespace
+
+// A client that has lost its rights cannot send a final report.
+void ReportForwarder::remove_client(Instant now, PeerId peer, CloseReason reason) {
+  if (reason == CloseReason::kRevoked || reason == CloseReason::kExpired) add_report(now, peer, {});
+  client_names_.erase(peer);
+}
 
 bool ReportForwarder::add_report(Instant now, PeerId peer, Bytes message) {
   const auto client = client_names_.find(peer);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <string>
 
+#include "connection/connection.h"
 #include "node/delivery_messages.h"
 
 namespace feedrelay {
@@ -16,7 +17,7 @@ class ReportForwarder {
   explicit ReportForwarder(std::function<void(Bytes message)> send_batch) : send_batch_(std::move(send_batch)) {}
 
   void add_client(PeerId peer, const std::string& name) { client_names_[peer] = name; }
-  void remove_client(PeerId peer) { client_names_.erase(peer); }
+  void remove_client(Instant now, PeerId peer, CloseReason reason);
   bool has_client(PeerId peer) const { return client_names_.contains(peer); }
   // Returns false if `peer` is no client, or `message` is too long for a batch.
   bool add_report(Instant now, PeerId peer, Bytes message);

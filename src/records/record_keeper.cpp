@@ -107,7 +107,7 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   }
   const bool is_leader = find_leader(time.now).name == self_.name && time.now - resume_time_ > kOverdueTime;
   events_.review(time, *config_, is_leader);
-  subscriptions_.review(time, is_leader);
+  subscriptions_.review(time, *config_, is_leader);
 }
 
 void RecordKeeper::send_heartbeat(Instant now) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "security/identity.h"
-
 namespace feedrelay {
 namespace {
 
@@ -16,8 +14,15 @@ constexpr Duration kCheckpointSpacing = 50ms;
 // A larger difference is a step of this node's clock, or drift of the subscriber's.
 constexpr Duration kMaxClockDifference = 2s;
 constexpr Duration kMaxAge = 10 * 365 * 24h;
-// A grant's holder cannot displace the records of others by inventing subscriptions.
-constexpr ptrdiff_t kMaxSubscriptionsPerClient = 20'000;
+// New records per connection, so that one client cannot displace the records of all others. A subscription makes two a
+// second at most, and repeats a report that exceeds the limit.
+constexpr DataRate kMaxRecordRate{50};
+constexpr double kMaxRecordBurst = 1000;
+
+Record change_status(Record record, RecordStatus status) {
+  record.status = status;
+  return record;
+}
 
 bool is_valid_report(const DeliveryReport& report, const NetworkConfig& config) {
   return !report.spans.empty() && report.age <= kMaxAge && config.find_feed(report.feed) != nullptr &&
@@ -32,8 +37,19 @@ bool is_valid_report(const DeliveryReport& report, const NetworkConfig& config) 
 void SubscriptionRecorder::receive_batch(const ClockReading& time, const NetworkConfig& config, const std::string& edge,
                                          const ReportBatch& batch, bool publishes_all) {
   for (const ForwardedReport& forwarded : batch.reports) {
+    if (forwarded.message.empty()) end_subscriptions(edge, forwarded);
     const auto report = decode_message<DeliveryReport>(forwarded.message);
     if (report && is_valid_report(*report, config)) record_report(time, edge, forwarded, *report, publishes_all);
+  }
+}
+
+void SubscriptionRecorder::end_subscriptions(const std::string& edge, const ForwardedReport& notice) {
+  const auto& current = ledger_.get_current_records();
+  for (auto position = subscriptions_.lower_bound({notice.client, 0});
+       position != subscriptions_.end() && position->first.client == notice.client; ++position) {
+    const auto record = current.find(position->first);
+    if (record != current.end() && position->second.edge == edge)
+      ledger_.merge(change_status(*record->second, RecordStatus::kAbandoned));
   }
 }
 
@@ -41,10 +57,15 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
                                          const ForwardedReport& forwarded, const DeliveryReport& report,
                                          bool publishes_all) {
   const SeriesKey series{forwarded.client, report.subscription_id};
-  if (std::ssize(subscriptions_) >= kMaxSubscriptionsPerClient && !subscriptions_.contains(series) &&
-      std::distance(subscriptions_.lower_bound({series.client, 0}),
-                    subscriptions_.upper_bound({series.client, UINT64_MAX})) >= kMaxSubscriptionsPerClient) {
-    return;
+  const auto new_count = std::ranges::count_if(report.spans, [&](const DeliverySpan& span) {
+    return ledger_.find_record({series, span.index}) == nullptr;
+  });
+  if (new_count > 0) {
+    RecordLimit& limit = record_limits_[{edge, forwarded.peer}];
+    limit.bucket.refill(time.now, kMaxRecordRate, kMaxRecordBurst);
+    if (limit.bucket.get_balance() < 0) return;
+    limit.bucket.consume(static_cast<double>(new_count));
+    limit.use_time = time.now;
   }
   Subscription& subscription = subscriptions_[series];
   // Subscribers' clocks may be wrong, so they report only durations.
@@ -93,11 +114,14 @@ void SubscriptionRecorder::acknowledge_spans(Instant now, const DeliveryReport& 
   }
 }
 
-void SubscriptionRecorder::review(const ClockReading& time, bool is_leader) {
+void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig& config, bool is_leader) {
   is_leader_ = is_leader;
   const auto& current = ledger_.get_current_records();
   std::erase_if(subscriptions_, [&](const auto& entry) {
     return time.now - entry.second.heard_time > 2 * kSilenceTimeout && !current.contains(entry.first);
+  });
+  std::erase_if(record_limits_, [&](const auto& entry) {
+    return time.now - entry.second.use_time > 2 * kMaxRecordRate.get_duration(kMaxRecordBurst);
   });
   if (!is_leader) return;
   std::vector<Record> changed;
@@ -105,8 +129,11 @@ void SubscriptionRecorder::review(const ClockReading& time, bool is_leader) {
     if (record->is_event() || record->region != region_) continue;
     const auto [position, is_new] = subscriptions_.try_emplace(series);
     if (is_new) position->second.heard_time = time.now;
-    if (std::optional<Record> next = review_subscription(time, *record, position->second))
+    if (std::optional<Record> next = review_subscription(time, *record, position->second)) {
+      // The reports of a feed that has left the configuration are ignored.
+      if (config.find_feed(record->subject) == nullptr) next->status = RecordStatus::kAbandoned;
       changed.push_back(std::move(*next));
+    }
   }
   for (const Record& record : changed) ledger_.merge(record);
 }
@@ -120,17 +147,12 @@ std::optional<Record> SubscriptionRecorder::review_subscription(const ClockReadi
   if (record.status == RecordStatus::kSilent) {
     const std::optional<WallTime> replacement_time = take_replacement(record);
     if (!replacement_time && time.wall_time - record.get_end() < kMaxSilence) return std::nullopt;
-    Record abandoned = record;
-    abandoned.status = RecordStatus::kAbandoned;
+    Record abandoned = change_status(record, RecordStatus::kAbandoned);
     abandoned.silence = std::min(replacement_time.value_or(time.wall_time) - record.get_end(), kMaxSilence);
     return abandoned;
   }
   const Duration silence = time.now - std::max(subscription.heard_time, listen_time_);
-  if (silence > kSilenceTimeout) {
-    Record silent = record;
-    silent.status = RecordStatus::kSilent;
-    return silent;
-  }
+  if (silence > kSilenceTimeout) return change_status(record, RecordStatus::kSilent);
   if (silence > kOverdueTime && !subscription.edge.empty())
     send_(subscription.edge, encode_message(DeliveryAcknowledgement{subscription.peer, record.series.id, 0}));
   return std::nullopt;

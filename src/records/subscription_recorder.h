@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/token_bucket.h"
 #include "records/ledger.h"
 #include "records/record_messages.h"
 #include "routing/network_config.h"
@@ -28,7 +29,7 @@ class SubscriptionRecorder {
   void receive_batch(const ClockReading& time, const NetworkConfig& config, const std::string& edge,
                      const ReportBatch& batch, bool publishes_all);
   // Call it several times a second. Only the region's leader acknowledges and marks silence.
-  void review(const ClockReading& time, bool is_leader);
+  void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
   // This node could not have received reports until now.
   void restart_timeouts(Instant now) { listen_time_ = now; }
 
@@ -47,6 +48,12 @@ class SubscriptionRecorder {
     bool is_replacement = false;  // It has ended the silence of an earlier subscription.
   };
 
+  struct RecordLimit {
+    TokenBucket bucket;
+    Instant use_time;
+  };
+
+  void end_subscriptions(const std::string& edge, const ForwardedReport& notice);
   void record_report(const ClockReading& time, const std::string& edge, const ForwardedReport& forwarded,
                      const DeliveryReport& report, bool publishes_all);
   void acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription);
@@ -58,6 +65,7 @@ class SubscriptionRecorder {
   std::string region_;
   SendToNode send_;
   std::map<SeriesKey, Subscription> subscriptions_;
+  std::map<std::pair<std::string, PeerId>, RecordLimit> record_limits_;  // By edge and connection.
   Instant listen_time_ = kLongAgo;
   bool is_leader_ = false;
 };

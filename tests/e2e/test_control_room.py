@@ -120,6 +120,18 @@ def test_a_blocked_output_is_the_holders_fault(network, live_feed):
     os.close(reader)
 
 
+def test_a_revoked_holder_is_no_outage(network, live_feed):
+    def count_subscriptions():
+        return json.loads(network.fetch_admin_page("gateway-east", "/network"))["subscriptions"]
+
+    network.start_nodes()
+    live_feed.start()
+    wait_until(lambda: count_subscriptions() == 1, "the subscription is recorded")
+    run_feedrelay("revoke", "--config", network.config_path, "holder")
+    wait_until(lambda: count_subscriptions() == 0, "the subscription has ended")
+    assert list_gaps(network.config_path) == []
+
+
 def test_the_report_has_every_byte_after_all_nodes_have_restarted(network, live_feed):
     network.start_nodes()
     live_feed.start()

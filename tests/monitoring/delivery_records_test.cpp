@@ -75,7 +75,8 @@ class DeliveryRecordsTest : public testing::Test {
     const auto bytes = static_cast<uint64_t>(kBytesPerSecond * to_seconds(age));
     const DeliveryReport report{
         subscriber.id, "feed", age, false, {{0, subscriber.state, 0s, age, subscriber.edge, 1, bytes}}};
-    const Buffer batch = encode_message(ReportBatch{{{{}, subscriber.client, 0s, encode_message(report)}}});
+    const Buffer batch =
+        encode_message(ReportBatch{{{PeerId{subscriber.id}, subscriber.client, 0s, encode_message(report)}}});
     for (const char* gateway : {"-gateway-0", "-gateway-1"})
       messages_.push_back({subscriber.edge, subscriber.edge.substr(0, 1) + gateway, batch});
   }
@@ -250,6 +251,25 @@ TEST_F(DeliveryRecordsTest, AnOffAirFeedIsNoOutageWhenItsVenueShutsDownOrItsLead
   const json early = create_report({.client = "early"})["clients"][0];
   EXPECT_EQ(early["gaps"], 0);
   EXPECT_GT(early["off_air_seconds"], to_seconds(kMaxSpanDuration));
+}
+
+TEST_F(DeliveryRecordsTest, OneConnectionCannotFillTheLedger) {
+  RecordKeeper& gateway = keepers_.at("a-gateway-1");
+  for (uint64_t id = 0; id < 20'000; ++id) {
+    const Buffer report = encode_message(DeliveryReport{id, "feed", 1s, true, {{}}});
+    gateway.receive_message(get_time(), "a-edge", encode_message(ReportBatch{{{PeerId{99}, "faulty", 0s, report}}}));
+  }
+  add_subscriber("other", "a-edge");
+  run_for(2s);
+  EXPECT_LT(gateway.get_ledger().select_records({}).size(), 1100);
+  EXPECT_EQ(create_view().counts.total, 3);
+}
+
+TEST_F(DeliveryRecordsTest, RemovingAFeedEndsItsSubscriptionsWithoutAGap) {
+  config_ = std::make_shared<const NetworkConfig>(NetworkConfig{.nodes = config_->nodes});
+  for (auto& [name, keeper] : keepers_) keeper.set_config(config_);
+  run_for(20s);
+  EXPECT_THAT(list_causes("far"), IsEmpty());
 }
 
 TEST_F(DeliveryRecordsTest, APeriodGetsItsShareOfASpan) {
