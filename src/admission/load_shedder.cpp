@@ -63,9 +63,8 @@ void LoadShedder::set_state(Subscription& subscription, ServiceState state) {
   }
 }
 
-// A feed starts with a backlog, which arrives at about twice its rate.
 DataRate LoadShedder::get_cost(FeedKey feed, DataRate bitrate) const {
-  return bitrate * (bottleneck_ == Denial::kCpuSaturated && !served_counts_.contains(feed) ? 1 + 2 * kFeedCost : 1);
+  return bitrate * (bottleneck_ == Denial::kCpuSaturated && !served_counts_.contains(feed) ? kFeedStartCost : 1);
 }
 
 DataRate LoadShedder::get_room() const {
@@ -121,6 +120,8 @@ void LoadShedder::adjust_limit(Instant now, const WorkerLoad& load) {
     const double max_cut = is_bounded ? max_cut_ : std::max(max_cut_, kMaxFirstCut);
     const double fraction = std::max(load.served_fraction * kRetainedFraction, 1 - max_cut);
     limit_ = served_load_ * fraction;
+    spdlog::warn("the edge is overloaded ({}), and reduces its load from {:.0f} to {:.0f} Mbit/s",
+                 get_reason_name(bottleneck_), served_load_.to_mbps(), limit_.to_mbps());
     max_cut_ = shed_count_ > 0 || load.is_uplink_limited ? 2 * max_cut : kMaxLaterCut;
     // A worker that is always busy has measured the cost of what it served, and not of what it was asked for.
     if (!load.is_uplink_limited) {
@@ -149,7 +150,7 @@ void LoadShedder::raise_limit() {
     load += subscription.bitrate;
   }
   // One byte per second absorbs rounding.
-  limit_ = std::max(limit_, load + DataRate{1});
+  if (load > served_load_) limit_ = std::max(limit_, load + DataRate{1});
 }
 
 std::vector<PeerId> LoadShedder::apply_limit(Instant now, Duration move_timeout) {

@@ -49,6 +49,9 @@ Option evaluate_edge(EdgeView& edge, const PlacementQuery& query, uint32_t gatew
 std::tuple<int, double> rank_option(const Option& option, const PlacementQuery& query, double mean_cost) {
   const DataRate uplink_rate = option.edge->report.uplink_rate;
   const DataRate share = uplink_rate * mean_cost;
+  if (!option.carries_feed && option.edge->report.bottleneck == Denial::kCpuSaturated &&
+      option.edge->report.room < query.bitrate * kFeedStartCost)
+    return {4, -option.edge->report.room.bytes_per_second};
   if (option.load > uplink_rate * kBudgetFill) return {3, option.load / uplink_rate};
   if (option.carries_feed && option.cost <= share * kToleratedImbalance + query.bitrate * kToleratedSubscriptions) {
     return {0, option.cost / uplink_rate};

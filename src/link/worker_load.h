@@ -10,6 +10,8 @@ inline constexpr double kRepairFactor = 1.05;
 
 // Receiving a feed costs an edge about as much CPU time as sending it to this many subscribers.
 inline constexpr double kFeedCost = 7;
+// The same for its first subscription. A feed starts with a backlog, which arrives at about twice its rate.
+inline constexpr double kFeedStartCost = 1 + 2 * kFeedCost;
 
 struct WorkerLoad {
   double cpu_utilization = 0;     // The fraction of the time in which it ran or waited for a core.

@@ -85,9 +85,11 @@ TEST_F(LoadShedderTest, PriorityPrecedesAdmissionTime) {
   EXPECT_TRUE(shedder_.can_displace(make_key(500, 1).rank));
   EXPECT_TRUE(shedder_.can_displace(make_key(10).rank));
   EXPECT_FALSE(shedder_.can_displace(make_key(60).rank));
-  shedder_.add_subscription(make_key(500, 1), 0, kBitrate);
+  const size_t served_count = count_in_state(ServiceState::kServed);
+  for (size_t index = 490; index <= 500; ++index) shedder_.add_subscription(make_key(index, 1), 0, kBitrate);
   shedder_.add_subscription(make_key(501), 0, kBitrate);
-  EXPECT_EQ(run_for(100ms), 1);
+  run_for(100ms);
+  EXPECT_LE(count_in_state(ServiceState::kServed), served_count - 10);
   EXPECT_EQ(shedder_.get_state(make_key(500, 1)), ServiceState::kServed);
   EXPECT_EQ(shedder_.get_state(make_key(501)), ServiceState::kSuspended);
 }
