@@ -13,6 +13,7 @@
 #include "admin/revocation_file.h"
 #include "admin/text_file.h"
 #include "connection/connection.h"
+#include "runtime/host_resolver.h"
 #include "security/revocation_list.h"
 
 namespace feedrelay {
@@ -43,20 +44,20 @@ bool is_key_of_role(const TomlValue& value, const NodeConfig& node, Role require
   return node.role == required_role;
 }
 
-NodeConfig read_node(const TomlValue& table) {
+NodeConfig read_node(const TomlValue& table, const HostResolver& resolver) {
   NodeConfig node{.name = read_name(table["name"]),
                   .role = static_cast<Role>(table["role"].get_choice(kRoleNames)),
                   .region = read_name(table["region"]),
-                  .addresses = read_dial_addresses(table["addresses"])};
+                  .addresses = read_dial_addresses(table["addresses"], resolver)};
   if (const TomlValue value = table["venue"]; is_key_of_role(value, node, Role::kIngest)) node.venue = read_name(value);
-  if (const TomlValue value = table["listen_addresses"]) node.listen_addresses = read_listen_addresses(value);
+  if (const TomlValue value = table["listen_addresses"]) node.listen_addresses = read_listen_addresses(value, resolver);
   if (const TomlValue value = table["bulk_addresses"]; is_key_of_role(value, node, Role::kArchive)) {
-    node.bulk_addresses = read_dial_addresses(value);
+    node.bulk_addresses = read_dial_addresses(value, resolver);
   }
   if (const TomlValue value = table["bulk_listen_addresses"]; value && is_key_of_role(value, node, Role::kArchive)) {
-    node.bulk_listen_addresses = read_listen_addresses(value);
+    node.bulk_listen_addresses = read_listen_addresses(value, resolver);
   }
-  if (const TomlValue value = table["admin_address"]) node.admin_address = read_listen_address(value);
+  if (const TomlValue value = table["admin_address"]) node.admin_address = read_listen_address(value, resolver);
   if (const TomlValue value = table["uplink_mbps"]) node.uplink_rate = read_capacity(value);
   if (const TomlValue value = table["workers"]) node.worker_count = value.get_integer(0, kMaxWorkerCount);
   if (const TomlValue value = table["draining"]) node.is_draining = value.get_bool();
@@ -66,6 +67,8 @@ NodeConfig read_node(const TomlValue& table) {
 // Reads the tables of one file, and checks the references between them.
 class NetworkReader {
  public:
+  explicit NetworkReader(HostResolver resolver) : resolver_(std::move(resolver)) {}
+
   NetworkConfig read(const TomlValue& root) && {
     read_settings(root);
     read_nodes(root["nodes"]);
@@ -91,7 +94,7 @@ class NetworkReader {
     if (tables.empty()) array.reject("expected at least one [[nodes]] table");
     absl::flat_hash_set<std::string> gateway_regions;
     for (const TomlValue& table : tables) {
-      const NodeConfig& node = config_.nodes.emplace_back(read_node(table));
+      const NodeConfig& node = config_.nodes.emplace_back(read_node(table, resolver_));
       if (!node_names_.insert(node.name).second) table["name"].reject(fmt::format("duplicate name \"{}\"", node.name));
       claim_addresses(table["addresses"], node.addresses, node.name);
       claim_addresses(table["bulk_addresses"], node.bulk_addresses, node.name);
@@ -132,8 +135,8 @@ class NetworkReader {
 
   void read_route_override(const TomlValue& table) {
     RouteOverride route{.from = read_node_reference(table["from"]), .to = read_node_reference(table["to"])};
-    if (const TomlValue value = table["addresses"]) route.addresses = read_dial_addresses(value);
-    if (const TomlValue value = table["bulk_addresses"]) route.bulk_addresses = read_dial_addresses(value);
+    if (const TomlValue value = table["addresses"]) route.addresses = read_dial_addresses(value, resolver_);
+    if (const TomlValue value = table["bulk_addresses"]) route.bulk_addresses = read_dial_addresses(value, resolver_);
     if (route.addresses.empty() && route.bulk_addresses.empty()) {
       table["addresses"].reject("missing key; expected addresses, bulk_addresses or both");
     }
@@ -149,6 +152,7 @@ class NetworkReader {
     config_.revoked_serials.push_back(serial.check(parse_serial(serial.get_string())));
   }
 
+  const HostResolver resolver_;
   NetworkConfig config_;
   absl::flat_hash_set<std::string> node_names_;
   absl::flat_hash_set<std::string> feed_names_;
@@ -186,15 +190,16 @@ std::string format_node(const NodeConfig& node) {
 
 }  // namespace
 
-Result<NetworkConfig> parse_network_config(std::string_view text, std::string file_name) {
-  return TomlDocument::parse(text, std::move(file_name)).and_then([](const TomlDocument& document) {
-    NetworkConfig config = NetworkReader().read(document.get_root());
+Result<NetworkConfig> parse_network_config(std::string_view text, std::string file_name, const HostResolver& resolver) {
+  return TomlDocument::parse(text, std::move(file_name)).and_then([&](const TomlDocument& document) {
+    NetworkConfig config = NetworkReader(resolver).read(document.get_root());
     return document.finish().map([&] { return std::move(config); });
   });
 }
 
 Result<NetworkConfig> load_network_config(const std::filesystem::path& path) {
-  return read_text_file(path).and_then([&](const std::string& text) { return parse_network_config(text, path); });
+  return read_text_file(path).and_then(
+      [&](const std::string& text) { return parse_network_config(text, path, resolve_host); });
 }
 
 std::string format_network_config(const NetworkConfig& config) {

@@ -5,14 +5,16 @@
 #include <string>
 #include <string_view>
 
-#include "admin/toml_reader.h"
+#include "admin/config_values.h"
 #include "base/error.h"
 #include "routing/network_config.h"
 
 namespace feedrelay {
 
 // Errors name the file, the line and the cause. `file_name` is used for nothing else.
-Result<NetworkConfig> parse_network_config(std::string_view text, std::string file_name);
+Result<NetworkConfig> parse_network_config(std::string_view text, std::string file_name,
+                                           const HostResolver& resolver = {});
+// Resolves host names, and may block for that.
 Result<NetworkConfig> load_network_config(const std::filesystem::path& path);
 // The inverse of parse_network_config.
 std::string format_network_config(const NetworkConfig& config);

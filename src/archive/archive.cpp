@@ -9,6 +9,7 @@
 #include "archive/archive_session.h"
 #include "archive/live_recorder.h"
 #include "archive/scrubber.h"
+#include "base/loopback.h"
 
 namespace feedrelay {
 namespace {
@@ -24,10 +25,6 @@ constexpr int kShortHoleWaitCount = 1;
 // Longer than the other two replicas take to save a packet, and the publisher to say so. Whichever archive is this far
 // ahead of another then takes over a part of its work.
 constexpr Duration kThirdCopyDelay = 1500ms;
-
-bool is_loopback(const SocketAddress& address) {
-  return address.is_ipv4() ? address.ip[12] == 127 : address.ip == SocketAddress::parse("[::1]:1")->ip;
-}
 
 bool is_trial_network(const NetworkConfig& config) {
   return std::ranges::all_of(config.nodes, [](const NodeConfig& node) {

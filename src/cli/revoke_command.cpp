@@ -16,6 +16,7 @@
 #include "node/revocation_client.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/host_environment.h"
+#include "runtime/host_resolver.h"
 #include "runtime/udp_network.h"
 #include "security/revocation_list.h"
 
@@ -67,7 +68,7 @@ Result<std::vector<std::string>> resolve_target(const RevokeOptions& options, st
 Result<Revision> prepare_revision(const RevokeOptions& options) {
   Result<std::string> text = read_text_file(options.config_path);
   if (!text) return tl::unexpected(text.error());
-  Result<NetworkConfig> config = parse_network_config(*text, options.config_path);
+  Result<NetworkConfig> config = parse_network_config(*text, options.config_path, resolve_host);
   if (!config) return tl::unexpected(config.error());
   const Result<Authority> authority = load_authority(options.config_path);
   if (!authority) return tl::unexpected(authority.error());
@@ -84,7 +85,7 @@ Result<Revision> prepare_revision(const RevokeOptions& options) {
 
   const WallTime now = std::chrono::system_clock::now();
   *text += format_signed_revocations(sign_state_changes(*authority, *config, *records, *serials, options.state, now));
-  config = parse_network_config(*text, options.config_path + " with the revocation appended");
+  config = parse_network_config(*text, options.config_path + " with the revocation appended", resolve_host);
   if (!config) return tl::unexpected(config.error());
   const Credentials credentials =
       Credentials::load(authority->issue({.name = "operator", .expiry = now + kOperatorCertificateLifetime}).value())

@@ -4,7 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <netdb.h>
+#include <netinet/in.h>
 #include <spdlog/spdlog.h>
 #include <uriparser/Uri.h>
 
@@ -12,7 +12,7 @@
 #include <array>
 #include <memory>
 
-#include "runtime/native_address.h"
+#include "runtime/host_resolver.h"
 
 namespace feedrelay {
 namespace {
@@ -163,22 +163,9 @@ std::string Url::to_string() const {
 
 Result<SocketAddress> resolve_address(const std::string& host, uint16_t port) {
   if (host.empty()) return SocketAddress::from_ipv4(INADDR_ANY, port);
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  addrinfo* entries = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {
-    return make_error("cannot resolve host \"{}\": {}", host, gai_strerror(error));
-  }
-  // IPv4 is preferred, because most encoders and decoders listen on nothing else.
-  const addrinfo* chosen = entries;
-  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
-    if (chosen->ai_family != AF_INET && entry->ai_family == AF_INET) chosen = entry;
-  }
-  NativeAddress native;
-  std::copy_n(reinterpret_cast<const char*>(chosen->ai_addr), chosen->ai_addrlen, reinterpret_cast<char*>(&native));
-  freeaddrinfo(entries);
-  SocketAddress address = native.to_address();
-  address.port = port;
-  return address;
+  return resolve_host(host).map([&](const std::vector<SocketAddress>& addresses) {
+    return SocketAddress{addresses.front().ip, port};
+  });
 }
 
 }  // namespace feedrelay

@@ -26,6 +26,33 @@ TEST(ConfigFile, ReadsAndWritesEveryKey) {
   EXPECT_EQ(format_network_config(config), kCompleteText);
 }
 
+TEST(ConfigFile, ResolvesAHostNameThatHasOneAddressForAllHosts) {
+  const auto parse_with_address = [](const std::string& address) {
+    const auto resolve = [](const std::string& host) -> Result<std::vector<SocketAddress>> {
+      const SocketAddress first = SocketAddress::from_ipv4(0xc0000201, 0);
+      if (host == "ingest.example") return std::vector{first};
+      if (host == "pool") return std::vector{first, SocketAddress::from_ipv4(0xc0000202, 0)};
+      if (host == "self" || host == "localhost") return std::vector{SocketAddress::from_ipv4(0x7f000101, 0)};
+      return make_error("unknown host");
+    };
+    const Result<NetworkConfig> config =
+        parse_network_config(absl::StrReplaceAll(kCompleteText, {{"127.0.0.1:7101", address}}), "a", resolve);
+    return config ? config->nodes.at(0).addresses.at(0).to_string() : config.error().message;
+  };
+  const std::pair<const char*, const char*> cases[] = {
+      {"ingest.example:9", "192.0.2.1:9"},
+      {"localhost:9", "127.0.1.1:9"},
+      {"other:9", "a:12: nodes.addresses: unknown host"},
+      {"pool:9", "has 2 addresses"},
+      {"self:9", "has a loopback address"},
+      {"ingest.example:x", "invalid port"},
+      {"ingest.example", "has no port"},
+      {"192.0.2:9", "invalid IP address"},
+  };
+  for (const auto& [address, expected] : cases)
+    EXPECT_NE(parse_with_address(address).find(expected), std::string::npos) << parse_with_address(address);
+}
+
 TEST(ConfigFile, IgnoresByteOrderMarkLineEndingsAndCaseOfValues) {
   const std::string text =
       "\xef\xbb\xbf" + absl::StrReplaceAll(kCompleteText, {{"\n", "\r\n"}, {"backup", "BACKUP"}, {"4f1c", "4F1C"}});

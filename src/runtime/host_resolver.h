@@ -1,0 +1,14 @@
+// Looks up host names with the system's resolver.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+
+namespace feedrelay {
+
+// Blocks. Returns the IPv4 addresses of `host`, or its IPv6 addresses if it has none: at least one, with port 0.
+Result<std::vector<SocketAddress>> resolve_host(const std::string& host);
+
+}  // namespace feedrelay
