@@ -252,10 +252,11 @@ struct ListReply {
   std::vector<ListedStream> streams;
   bool has_omitted_streams = false;  // They are in the time range, and end before Grant::not_before.
   std::vector<DeletionOrder> orders;
+  WallTime wall_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(has_compared, archive_names, streams, has_omitted_streams, orders);
+    visit(has_compared, archive_names, streams, has_omitted_streams, orders, wall_time);
   }
 };
 

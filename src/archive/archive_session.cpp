@@ -50,7 +50,7 @@ void ArchiveSession::process_message(Instant now, Bytes message) {
     if (check_grant(peer_.grant.publish_feeds, offer->feed, "publish")) process_offer(now, std::move(*offer));
   } else if (const auto list = decode_message<ListRequest>(message)) {
     const bool lists_granted_feeds = list->feed.empty() && !peer_.grant.replay_feeds.empty();
-    if (lists_granted_feeds || check_grant(peer_.grant.replay_feeds, list->feed, "replay")) start_listing(*list);
+    if (lists_granted_feeds || check_grant(peer_.grant.replay_feeds, list->feed, "replay")) start_listing(now, *list);
   } else if (const auto inventory = decode_message<InventoryRequest>(message)) {
     if (check_archive()) send_inventory(now, *inventory);
   } else if (const auto request = decode_message<DeleteRequest>(message)) {
@@ -162,13 +162,14 @@ Sequence ArchiveSession::find_received_end(const OfferedEpoch& offered) const {
       .begin;
 }
 
-void ArchiveSession::start_listing(const ListRequest& request) {
+void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
   if (listing_ != nullptr) return channel_.close();
   std::vector<StreamKey> streams = context_.store.list_streams(request.feed);
   std::erase_if(streams, [&](const StreamKey& stream) {
     return !is_peer_an_archive() && !matches_feed(peer_.grant.replay_feeds, stream.feed);
   });
-  ListReply reply{.has_compared = context_.replicas.has_compared()};
+  ListReply reply{.has_compared = context_.replicas.has_compared(),
+                  .wall_time = context_.environment.get_wall_time(now)};
   const WallTime not_before = peer_.grant.not_before;
   std::erase_if(streams, [&](const StreamKey& stream) {
     const StreamKnowledge& knowledge = context_.store.get_knowledge(stream);

@@ -47,7 +47,7 @@ class ArchiveSession {
   void process_deletion(const DeleteRequest& request);
   FetchLimits get_fetch_limits(Instant now, const StreamKey& stream) const;
   Sequence find_received_end(const OfferedEpoch& offered) const;
-  void start_listing(const ListRequest& request);
+  void start_listing(Instant now, const ListRequest& request);
   void send_inventory(Instant now, const InventoryRequest& request);
   void send_report(Instant now);
 

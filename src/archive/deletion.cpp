@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace feedrelay {
+namespace {
+
+constexpr Duration kMaxClockError = 1min;
+
+}  // namespace
 
 DeletionClient::DeletionClient(const Environment& environment, Authority authority, const DeletionOptions& options)
     : credentials_(environment.credentials),
@@ -40,6 +45,12 @@ Result<DeleteRequest> DeletionClient::make_request() {
   if (listing.epochs.size() > 1 && (selection.first_sequence || selection.last_sequence)) {
     return make_error("nothing was deleted: a sequence range needs an epoch, because feed {} has {}", selection.feed,
                       listing.epochs.size());
+  }
+  for (const auto& [name, reply] : survey_.get_replies()) {
+    const Duration lead = options_.min_age ? *selection.to + *options_.min_age - reply.wall_time : Duration{};
+    if (lead > kMaxClockError)
+      return make_error("nothing was deleted: this host's clock is {:.0f} s ahead of that of {}", to_seconds(lead),
+                        name);
   }
   std::map<StreamKey, MergedEpoch> epochs = merge_replies(survey_.get_replies());
   DeletionOrder order{selection.feed, selection.from, selection.to};

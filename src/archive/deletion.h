@@ -8,10 +8,12 @@
 namespace feedrelay {
 
 struct DeletionOptions {
-  Selection selection;
+  Selection selection;  // In a dry run, an empty feed stands for all.
   std::vector<NodeContact> archives;
   bool is_dry_run = false;
   Duration timeout = 15s;
+  // If set, `selection.to` must be about this old by the clock of every archive that replies, not only by the caller's.
+  std::optional<Duration> min_age;
 };
 
 struct DeletionResult {

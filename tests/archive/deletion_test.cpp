@@ -41,6 +41,17 @@ class Deleting : public testing::Test {
   TestCluster cluster_{2};
 };
 
+TEST_F(Deleting, ARetentionPeriodMustHavePassedByTheArchivesClocks) {
+  const auto delete_older = [&](Duration min_age) {
+    return cluster_.delete_packets(select_times({}, 1000), get_test_authority(), make_client_identity("operator"),
+                                   min_age);
+  };
+  EXPECT_NE(delete_older(24h).error.value_or(Error{}).message.find("clock is"), std::string::npos);
+  EXPECT_EQ(replay_packets(), (RangeSet{{0, kPacketCount}}));
+  EXPECT_FALSE(delete_older(10s).error);
+  EXPECT_EQ(replay_packets(), (RangeSet{{1000, kPacketCount}}));
+}
+
 TEST_F(Deleting, IsRefusedWhileOnlyARebuildingArchiveIsReachable) {
   start_stalled_rebuild();
   cluster_.archives_hidden_from_client = {1};

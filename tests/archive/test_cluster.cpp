@@ -176,9 +176,9 @@ ReplayRecord TestCluster::replay(const Selection& selection) {
 }
 
 DeletionResult TestCluster::delete_packets(const Selection& selection, const Authority& authority,
-                                           const Identity& identity) {
+                                           const Identity& identity, std::optional<Duration> min_age) {
   DeletionClient client(make_host_environment(client_host_, issue_credentials(identity)), authority,
-                        {selection, contacts_});
+                        {.selection = selection, .archives = contacts_, .min_age = min_age});
   client_host_.node = &client;
   EXPECT_TRUE(run_until([&] { return client.get_result().has_value(); }, 1min));
   client_host_.node = nullptr;

@@ -78,7 +78,8 @@ class TestCluster {
   void replay(ReplayRecord& record, ReplayOptions options = {}, const Grant& grant = {{}, {}, {"*"}});
   ReplayRecord replay(const Selection& selection = {kFeed});
   DeletionResult delete_packets(const Selection& selection, const Authority& authority = get_test_authority(),
-                                const Identity& identity = make_client_identity("operator"));
+                                const Identity& identity = make_client_identity("operator"),
+                                std::optional<Duration> min_age = {});
   // Kills the archive, and starts it on a copy of `disk`.
   void restore_archive(size_t index, const SimulatedFileSystem& disk);
 

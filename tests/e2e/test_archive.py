@@ -239,6 +239,26 @@ def test_deleted_packets_are_a_gap_and_stay_deleted(network, recording):
     assert [(gap["first_sequence"], gap["last_sequence"]) for gap in read_events(events_path, "gap")] == [(100, 199)]
 
 
+def test_prune_deletes_only_what_is_older_than_the_retention_period(network, recording):
+    command = ["prune", "--config", network.config_path, "--keep-days"]
+    run_feedrelay(*command, 0, "--yes", expected_status=2)
+    assert "nothing is older" in run_feedrelay(*command, 1, "--yes").stdout
+    boundary_time = time.time() + 2
+    time.sleep(6)
+    recording.send_packets(100)
+    recording.wait_until_saved()
+
+    def prune(*options):
+        return run_feedrelay(*command, (time.time() - boundary_time) / 86400, *options).stdout
+
+    assert "nothing was deleted" in prune()
+    assert "nothing is older" in prune("--feeds", "other-*", "--yes")
+    assert recording.replay_bytes() == b"".join(recording.payloads)
+    assert "feed-0" in prune("--yes")
+    assert recording.replay_bytes() == b"".join(recording.payloads[500:])
+    assert "nothing is older" in prune("--yes")
+
+
 def test_deleting_needs_the_authority_and_no_archives_key(network, recording):
     command = ["delete", "--config", network.config_path, "--feed", "feed-0", "--last-sequence", 99, "--yes"]
     authority_path = (network.directory / "authority.toml").rename(network.directory / "moved.toml")

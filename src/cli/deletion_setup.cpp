@@ -1,0 +1,47 @@
+#include "cli/deletion_setup.h"
+
+#include "admin/config_file.h"
+#include "admin/credential_files.h"
+#include "cli/selection_options.h"
+#include "runtime/host_environment.h"
+#include "runtime/udp_network.h"
+
+namespace feedrelay {
+
+Result<DeletionSetup> DeletionSetup::load(const std::string& config_path) {
+  const Result<NetworkConfig> config = load_network_config(config_path);
+  if (!config) return tl::unexpected(config.error());
+  std::vector<NodeContact> archives;
+  for (const NodeConfig& node : config->nodes) {
+    if (node.role == Role::kArchive) archives.push_back({node.name, node.bulk_addresses});
+  }
+  if (archives.empty()) return make_error("{} has no archives", config_path);
+  const Result<Authority> authority = load_authority(config_path);
+  if (!authority) return make_error("deleting needs the authority's key: {}", authority.error().message);
+  return DeletionSetup(*authority, std::move(archives));
+}
+
+Result<std::vector<RecordedEpoch>> DeletionSetup::run_deletion(DeletionOptions options) const {
+  // Only for the connections: the signature on the order is what authorizes a deletion. The key is never stored.
+  const std::string pattern = options.selection.feed.empty() ? "*" : options.selection.feed;
+  const Result<Credentials> credentials =
+      authority_.issue({.name = "operator", .grant = {.replay_feeds = {pattern}}, .expiry = read_wall_clock() + 48h})
+          .and_then(Credentials::load);
+  if (!credentials) return tl::unexpected(credentials.error());
+  const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
+  if (!network) return tl::unexpected(network.error());
+  options.archives = archives_;
+  EventLoop loop;
+  DeletionClient client(create_host_environment(**network, *credentials), authority_, options);
+  const HostedNode hosted(loop, **network, client);
+  while (!client.get_result()) loop.run_once();
+  if (client.get_result()->error) return tl::unexpected(*client.get_result()->error);
+  return client.get_result()->epochs;
+}
+
+void print_deletion(const std::vector<RecordedEpoch>& epochs, bool is_confirmed) {
+  fmt::print("{}{}\n", format_epoch_table(epochs),
+             is_confirmed ? "deleted" : "nothing was deleted; repeat with --yes to delete these packets");
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,27 @@
+// What `delete` and `prune` have in common: the authority's key, and one deletion at the network's archives.
+#pragma once
+
+#include "archive/deletion.h"
+
+namespace feedrelay {
+
+class DeletionSetup {
+ public:
+  // Every failure is one of usage or configuration.
+  static Result<DeletionSetup> load(const std::string& config_path);
+
+  // Fills in `options.archives`. Returns the selected epochs.
+  Result<std::vector<RecordedEpoch>> run_deletion(DeletionOptions options) const;
+
+ private:
+  DeletionSetup(Authority authority, std::vector<NodeContact> archives)
+      : authority_(std::move(authority)), archives_(std::move(archives)) {}
+
+  Authority authority_;
+  std::vector<NodeContact> archives_;
+};
+
+// The table of `epochs`, and whether they were deleted.
+void print_deletion(const std::vector<RecordedEpoch>& epochs, bool is_confirmed);
+
+}  // namespace feedrelay

@@ -1,0 +1,84 @@
+// feedrelay prune: deletes what is older than a retention period, of all feeds.
+#include <CLI/CLI.hpp>
+#include <set>
+
+#include "cli/command.h"
+#include "cli/deletion_setup.h"
+#include "cli/option_checks.h"
+#include "runtime/clock.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr double kSecondsPerDay = 86'400;
+
+struct PruneArguments {
+  std::string config_path;
+  double keep_days = 0;
+  std::vector<std::string> feed_patterns{"*"};
+  bool is_confirmed = false;
+};
+
+// A feed that fails does not keep the others from being deleted.
+ExitStatus delete_feeds(const DeletionSetup& setup, DeletionOptions options, const std::vector<RecordedEpoch>& epochs) {
+  std::set<std::string> feeds;
+  for (const RecordedEpoch& epoch : epochs) feeds.insert(epoch.feed);
+  ExitStatus status = ExitStatus::kSuccess;
+  std::vector<RecordedEpoch> deleted_epochs;
+  options.is_dry_run = false;
+  for (const std::string& feed : feeds) {
+    options.selection.feed = feed;
+    if (const Result<std::vector<RecordedEpoch>> deleted = setup.run_deletion(options)) {
+      deleted_epochs.insert(deleted_epochs.end(), deleted->begin(), deleted->end());
+    } else {
+      status = report_failure(ExitStatus::kFailure, {fmt::format("feed {}: {}", feed, deleted.error().message)});
+    }
+  }
+  if (!deleted_epochs.empty()) print_deletion(deleted_epochs, true);
+  return status;
+}
+
+ExitStatus run_prune(const PruneArguments& arguments) {
+  for (const std::string& pattern : arguments.feed_patterns) {
+    if (const Result<> valid = validate_feed_pattern(pattern); !valid)
+      return report_failure(ExitStatus::kBadUsage, {"--feeds: " + valid.error().message});
+  }
+  const Result<DeletionSetup> setup = DeletionSetup::load(arguments.config_path);
+  if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
+  const Duration period = from_seconds(arguments.keep_days * kSecondsPerDay);
+  const DeletionOptions options{.selection = {.to = read_wall_clock() - period}, .is_dry_run = true, .min_age = period};
+  Result<std::vector<RecordedEpoch>> epochs = setup->run_deletion(options);
+  if (!epochs) return report_failure(ExitStatus::kFailure, epochs.error());
+  std::erase_if(*epochs,
+                [&](const RecordedEpoch& epoch) { return !matches_feed(arguments.feed_patterns, epoch.feed); });
+  if (epochs->empty()) {
+    fmt::print("nothing is older than {} days\n", arguments.keep_days);
+  } else if (arguments.is_confirmed) {
+    return delete_feeds(*setup, options, *epochs);
+  } else {
+    print_deletion(*epochs, false);
+  }
+  return ExitStatus::kSuccess;
+}
+
+CommandAction define_command(CLI::App& command) {
+  auto arguments = std::make_shared<PruneArguments>();
+  command.add_option("--config", arguments->config_path, "The network.toml, with authority.toml beside it")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--keep-days", arguments->keep_days, "The retention period; may be fractional")
+      ->type_name("DAYS")
+      ->check(make_range_check(0.00001, 36500.0))
+      ->required();
+  command.add_option("--feeds", arguments->feed_patterns, "Only these feeds; * matches any text")
+      ->type_name("PATTERN")
+      ->delimiter(',');
+  command.add_flag("--yes", arguments->is_confirmed, "Delete; without it, only show what is selected");
+  return [arguments] { return run_prune(*arguments); };
+}
+
+const CommandRegistration kRegistration("prune", "Delete recordings that are older than a retention period",
+                                        define_command);
+
+}  // namespace
+}  // namespace feedrelay
