@@ -115,3 +115,24 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} rejected its new configuration and runs with the old one"
+
+      - alert: FeedrelayCertificateExpiring
+        expr: feedrelay_certificate_remaining_seconds < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The grant of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+      - alert: FeedrelayDiskFilling
+        expr: >
+          feedrelay_disk_available_bytes < 0.1 * feedrelay_disk_size_bytes
+          or predict_linear(feedrelay_disk_available_bytes[30m], 6 * 3600) < 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nine tenths full, or fills within six hours"
+
+      - alert: FeedrelayStreamErrors
+        expr: increase(feedrelay_input_source_indicator_errors_total[1m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Input {{ $labels.source }} of {{ $labels.instance }} fails TR 101 290 with {{ $labels.indicator }}"

@@ -1,11 +1,13 @@
 // feedrelay grants: lists the certificates that the authority has issued.
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <set>
 
 #include "admin/certificate_states.h"
 #include "admin/config_file.h"
 #include "admin/revocation_file.h"
 #include "cli/command.h"
+#include "cli/option_checks.h"
 
 namespace feedrelay {
 namespace {
@@ -17,29 +19,54 @@ std::string_view describe_state(const NetworkConfig& config, const GrantRecord& 
   return now < record.not_before ? "pending" : "active";
 }
 
-ExitStatus run_grants(const std::string& config_path) {
+// Keeps the grants in force that expire by `deadline`, unless their name has one that lasts longer.
+void select_expiring_grants(const NetworkConfig& config, std::vector<GrantRecord>& records, const std::string& now,
+                            const std::string& deadline) {
+  std::erase_if(records, [&](const GrantRecord& record) {
+    const std::string_view state = describe_state(config, record, now);
+    return state != "active" && state != "pending";
+  });
+  std::set<std::string> renewed_names;
+  for (const GrantRecord& record : records) {
+    if (record.expiry > deadline) renewed_names.insert(record.name);
+  }
+  std::erase_if(records, [&](const GrantRecord& record) { return renewed_names.contains(record.name); });
+}
+
+ExitStatus run_grants(const std::string& config_path, std::optional<double> expiring_days) {
   const Result<NetworkConfig> config = load_network_config(config_path);
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
-  const Result<std::vector<GrantRecord>> records = load_grant_records(config_path);
+  Result<std::vector<GrantRecord>> records = load_grant_records(config_path);
   if (!records) return report_failure(ExitStatus::kBadUsage, records.error());
+  const WallTime wall_time = std::chrono::system_clock::now();
+  const std::string now = format_record_time(wall_time);
+  if (expiring_days) {
+    select_expiring_grants(*config, *records, now, format_record_time(wall_time + scale_duration(24h, *expiring_days)));
+    if (records->empty()) return ExitStatus::kSuccess;
+  }
   size_t name_width = std::string_view("NAME").size();
   for (const GrantRecord& record : *records) name_width = std::max(name_width, record.name.size());
   const auto print_row = [&](const auto& name, const auto&... cells) {
     fmt::print("{:{}}  {:16}  {:9}  {:20}  {}\n", name, name_width, cells...);
   };
   print_row("NAME", "SERIAL", "STATE", "EXPIRES", "RIGHTS");
-  const std::string now = format_record_time(std::chrono::system_clock::now());
   for (const GrantRecord& record : *records) {
     print_row(record.name, record.serial, describe_state(*config, record, now), record.expiry,
               record.is_node ? "node" : record.rights);
   }
-  return ExitStatus::kSuccess;
+  return expiring_days ? ExitStatus::kFailure : ExitStatus::kSuccess;
 }
 
 CommandAction define_command(CLI::App& command) {
   auto config_path = std::make_shared<std::string>();
   command.add_option("--config", *config_path, "network.toml, with grants/ beside it")->required();
-  return [config_path] { return run_grants(*config_path); };
+  auto expiring_days = std::make_shared<std::optional<double>>();
+  command
+      .add_option("--expiring-days", *expiring_days,
+                  "Only grants that expire within this time and are not renewed; exits 1 if there are any")
+      ->type_name("DAYS")
+      ->check(make_range_check(0.0, 36500.0));
+  return [config_path, expiring_days] { return run_grants(*config_path, *expiring_days); };
 }
 
 const CommandRegistration kRegistration("grants", "List the clients' grants and the nodes' keys, with their states",

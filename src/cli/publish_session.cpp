@@ -5,6 +5,7 @@
 #include "archive/directories.h"
 #include "cli/process_setup.h"
 #include "monitoring/node_monitor.h"
+#include "monitoring/resource_report.h"
 #include "monitoring/uplink_report.h"
 #include "node/publish_messages.h"
 #include "runtime/clock.h"
@@ -53,6 +54,11 @@ void write_input_status(const InputGroupStatus& status, const StatusSection& sec
     const StatusSection item = section.add_item("source", std::to_string(index));
     item.add_state("state", "What the input receives.", get_state_name(state));
     item.add_flag("active", "Whether the input is on the air, or is merged.", status.inputs[index].is_active);
+    for (size_t indicator = 0; indicator < kTsIndicatorNames.size(); ++indicator) {
+      item.add_item("indicator", std::string(kTsIndicatorNames[indicator]))
+          .add_counter("errors", "First-priority errors of ETSI TR 101 290.",
+                       status.inputs[index].ts_errors[indicator]);
+    }
     if (state != InputState::kHealthy)
       report.add_problem(fmt::format("input {} has no content: {}", index, get_state_name(state)));
   }
@@ -92,6 +98,7 @@ Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesys
   saver_.emplace(network.create_environment(setup_.credentials),
                  SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, on_saved, on_alarm, publication_},
                  std::move(*spool));
+  spool_root_ = spool_root;
   saver_network_ = &network.get_udp_network();
   input_start_timer_.set_deadline(read_monotonic_clock() + kAcceptanceTimeout);
 
@@ -123,6 +130,8 @@ ExitStatus PublishSession::run() {
                             monitor.write_status(report);
                             write_link_problems(monitor.get_sample().status.links, setup_.interfaces, report);
                             write_status(*sampler.get_latest(), report);
+                            write_certificate_status(setup_.credentials.get_identity(), read_wall_clock(), report);
+                            if (!spool_root_.empty()) write_disk_status(spool_root_, report);
                           }});
   if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
   loop_.run();

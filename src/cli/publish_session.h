@@ -57,6 +57,7 @@ class PublishSession {
   Publisher publisher_;
   Timer input_start_timer_;
   std::optional<Saver> saver_;
+  std::filesystem::path spool_root_;
   UdpNetwork* saver_network_ = nullptr;
   std::optional<AbandonedSpoolSaver> abandoned_spool_saver_;
   InputPackets marked_packets_;

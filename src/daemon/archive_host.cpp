@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "archive/heap_tuning.h"
+#include "monitoring/resource_report.h"
 #include "runtime/host_environment.h"
 #include "runtime/sampler.h"
 
@@ -86,14 +87,17 @@ Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique
     pthread_setname_np(pthread_self(), "archive");
     loop.run();
   });
-  Result<> result =
-      host.run({.write_status = [&](StatusReport& report) { write_archive_status(*sampler.get_latest(), report); },
-                .get_save_lags = [&] { return collect_save_lags(*sampler.get_latest()); },
-                .on_reload =
-                    [&](Instant, const std::shared_ptr<const NetworkConfig>& config) {
-                      loop.post([&archive, config](Instant now) { archive.set_config(now, config); });
-                    },
-                .record_directory = record_directory});
+  Result<> result = host.run({.write_status =
+                                  [&](StatusReport& report) {
+                                    write_archive_status(*sampler.get_latest(), report);
+                                    write_disk_status(record_directory.parent_path(), report);
+                                  },
+                              .get_save_lags = [&] { return collect_save_lags(*sampler.get_latest()); },
+                              .on_reload =
+                                  [&](Instant, const std::shared_ptr<const NetworkConfig>& config) {
+                                    loop.post([&archive, config](Instant now) { archive.set_config(now, config); });
+                                  },
+                              .record_directory = record_directory});
   loop.stop();
   thread.join();
   if (const std::optional<Error> error = archive.get_open_error())

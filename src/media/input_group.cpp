@@ -7,6 +7,8 @@
 namespace feedrelay {
 namespace {
 
+constexpr Duration kTsReportInterval = 5s;
+
 Result<> check_options(const InputGroupOptions& options) {
   const std::vector<Url>& urls = options.urls;
   if (urls.size() > 2) return make_error("--input is given {} times, and the limit is 2", urls.size());
@@ -29,7 +31,8 @@ InputGroup::InputGroup(InputGroupOptions options, EventWriter& events, Callbacks
       events_(events),
       callbacks_(std::move(callbacks)),
       healths_(options_.urls.size()),
-      is_reported_lost_(options_.urls.size()) {
+      is_reported_lost_(options_.urls.size()),
+      ts_monitors_(options_.urls.size()) {
   if (options_.mode == InputMode::kMerge) {
     merger_.emplace();
   } else {
@@ -63,6 +66,7 @@ Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, In
   for (size_t index = 0; index < healths_.size() && !is_ending; ++index) {
     deadline = std::min(deadline, healths_[index].poll(now, get_input_timeout(delay)));
     report_health(index);
+    if (now >= ts_monitors_[index].next_report_time) report_ts_errors(now, index);
   }
   const size_t previous_count = output.size();
   deadline = std::min(deadline, get_combiner().take_packets(now, delay, is_ending, output));
@@ -80,6 +84,11 @@ void InputGroup::select_input(size_t input_index) {
   switcher_->select_input(input_index);
 }
 
+void InputGroup::flush_reports() {
+  losses_.flush();
+  for (size_t index = 0; index < ts_monitors_.size(); ++index) report_ts_errors(kLongAgo, index);
+}
+
 bool InputGroup::has_healthy_input() const { return std::ranges::any_of(healths_, &InputHealth::is_healthy); }
 
 Instant InputGroup::get_content_time() const {
@@ -91,7 +100,8 @@ InputGroupStatus InputGroup::get_status() const {
                           .switch_count = switch_count_,
                           .leg_skew = merger_ ? merger_->get_skew() : std::nullopt};
   for (size_t index = 0; index < healths_.size(); ++index)
-    status.inputs.push_back({healths_[index].get_state(), !switcher_ || switcher_->get_active_index() == index});
+    status.inputs.push_back({healths_[index].get_state(), !switcher_ || switcher_->get_active_index() == index,
+                             ts_monitors_[index].checker.get_counts()});
   return status;
 }
 
@@ -114,6 +124,19 @@ void InputGroup::report_health(size_t input_index) {
   }
 }
 
+void InputGroup::report_ts_errors(Instant now, size_t input_index) {
+  TsMonitor& monitor = ts_monitors_[input_index];
+  for (size_t index = 0; index < kTsIndicatorNames.size(); ++index) {
+    const uint64_t total = monitor.checker.get_counts()[index];
+    const uint64_t count = total - std::exchange(monitor.reported_counts[index], total);
+    if (count == 0) continue;
+    monitor.next_report_time = now + kTsReportInterval;
+    spdlog::warn("input {} fails TR 101 290: {} times {}", input_index, count, kTsIndicatorNames[index]);
+    events_.write_event("ts_error",
+                        {{"input", input_index}, {"indicator", kTsIndicatorNames[index]}, {"count", count}});
+  }
+}
+
 void InputGroup::report_switch(const InputSwitch& change) {
   ++switch_count_;
   spdlog::warn("input {} is on the air, after a {}", change.input_index, get_reason_name(change.reason));
@@ -127,6 +150,7 @@ void InputGroup::Member::on_packets(Instant now, InputPackets packets) {
       continue;
     }
     group.healths_[index].add_packet(packet);
+    group.ts_monitors_[index].checker.add_datagram(packet.arrival_time, packet.payload);
     group.get_combiner().add_packet(now, index, std::move(packet));
   }
 }

@@ -7,6 +7,7 @@
 #include "media/input_loss_reporter.h"
 #include "media/input_switcher.h"
 #include "media/rtp_merger.h"
+#include "media/ts_checker.h"
 
 namespace feedrelay {
 
@@ -25,6 +26,7 @@ struct InputGroupStatus {
   struct Member {
     InputState state{};
     bool is_active = false;  // It airs, or is a leg.
+    TsErrorCounts ts_errors{};
   };
 
   std::vector<Member> inputs;
@@ -58,8 +60,8 @@ class InputGroup {
   Instant take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output);
   // The operator's command: see InputSwitcher::select_input.
   void select_input(size_t input_index);
-  // Reports the losses that are not reported yet.
-  void flush_reports() { losses_.flush(); }
+  // Reports the losses and errors that are not reported yet.
+  void flush_reports();
 
   bool has_healthy_input() const;
   // The latest of InputHealth::get_content_time.
@@ -79,8 +81,15 @@ class InputGroup {
     std::unique_ptr<Input> input;
   };
 
+  struct TsMonitor {
+    TsChecker checker;
+    TsErrorCounts reported_counts{};
+    Instant next_report_time = kLongAgo;
+  };
+
   InputCombiner& get_combiner();
   void report_health(size_t input_index);
+  void report_ts_errors(Instant now, size_t input_index);
   void report_switch(const InputSwitch& change);
 
   InputGroupOptions options_;
@@ -90,6 +99,7 @@ class InputGroup {
   InputLossReporter losses_{events_};
   std::vector<InputHealth> healths_;
   std::vector<bool> is_reported_lost_;
+  std::vector<TsMonitor> ts_monitors_;
   std::optional<InputSwitcher> switcher_;  // Either this one or the next.
   std::optional<RtpMerger> merger_;
   uint64_t switch_count_ = 0;

@@ -12,6 +12,8 @@ namespace feedrelay {
 inline constexpr uint16_t kPatPid = 0;
 
 bool starts_pat(const TsPacket& packet);
+// Returns nothing for a stream type of a PMT that is not video.
+std::optional<VideoCodec> get_video_codec(uint8_t stream_type);
 
 struct VideoStream {
   uint16_t program_number = 0;

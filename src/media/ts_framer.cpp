@@ -3,16 +3,12 @@
 #include <bitstream/mpeg/ts.h>
 
 #include <algorithm>
-#include <array>
 
 namespace feedrelay {
 namespace {
 
-// M2TS has a timestamp before each packet. DVB and ATSC have 16 and 20 parity bytes after it.
-constexpr size_t kM2tsPacketBytes = 192;
-constexpr std::array<size_t, 4> kPacketSizes{kTsPacketBytes, kM2tsPacketBytes, 204, 208};
 constexpr size_t kMinSyncByteCount = 4;
-constexpr size_t kSearchBytes = kMinSyncByteCount * kPacketSizes.back();
+constexpr size_t kSearchBytes = kMinSyncByteCount * kTsPacketSizes.back();
 
 size_t get_prefix_size(size_t packet_size) {
   return packet_size == kM2tsPacketBytes ? kM2tsPacketBytes - kTsPacketBytes : 0;
@@ -29,11 +25,11 @@ bool has_sync_bytes(Bytes bytes, const TsLayout& layout) {
 
 // Random bytes must rarely pass: `bytes` has either whole packets only, or kMinSyncByteCount sync bytes.
 std::optional<TsLayout> TsLayout::find(Bytes bytes) {
-  for (const size_t size : kPacketSizes) {
+  for (const size_t size : kTsPacketSizes) {
     const TsLayout layout{size, get_prefix_size(size)};
     if (bytes.size() % size == 0 && has_sync_bytes(bytes, layout)) return layout;
   }
-  for (const size_t size : kPacketSizes) {
+  for (const size_t size : kTsPacketSizes) {
     for (size_t index = 0; index < size; ++index) {
       // The search begins behind the prefix, whose upper bytes may equal the sync byte in many successive packets.
       const TsLayout layout{size, (get_prefix_size(size) + index) % size};

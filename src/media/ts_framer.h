@@ -2,11 +2,16 @@
 // bytes, and may have the extra bytes of M2TS or of Reed-Solomon coding between them.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "media/ts_packet.h"
 
 namespace feedrelay {
+
+// M2TS has a timestamp before each packet. DVB and ATSC have 16 and 20 parity bytes after it.
+inline constexpr size_t kM2tsPacketBytes = 192;
+inline constexpr std::array<size_t, 4> kTsPacketSizes{kTsPacketBytes, kM2tsPacketBytes, 204, 208};
 
 struct FramedPacket {
   TsPacket packet;

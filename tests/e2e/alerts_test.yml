@@ -56,7 +56,11 @@ tests:
       - { series: 'feedrelay_network_cause_affected_subscriptions{cause="host"}', values: 1x20 }
       - { series: feedrelay_network_records_current, values: 0x20 }
       - { series: feedrelay_network_failed_feeds, values: 1x20 }
+      - { series: feedrelay_certificate_remaining_seconds, values: 86400x20 }
+      - { series: feedrelay_disk_size_bytes, values: 100000x20 }
+      - { series: feedrelay_disk_available_bytes, values: 90000-100x20 }
+      - { series: feedrelay_input_source_indicator_errors_total, values: 0+1x20 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 4m
-        exp_samples: [{ labels: "{}", value: 15 }]
+        exp_samples: [{ labels: "{}", value: 18 }]

@@ -177,6 +177,18 @@ def test_new_profile_refuses_a_revoked_node_without_hearing_from_another(network
     wait_until(lambda: read_events(events_path, "ready"), "the other ingest accepts the feed")
 
 
+def test_grants_reports_those_that_expire_and_are_not_renewed(network):
+    command = ["grants", "--config", network.config_path, "--expiring-days"]
+    expiry = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3 * 86400))
+    network.grant_profile("sports", *HOLDER_OPTIONS, "--expires", expiry).unlink()
+    network.grant_profile("news", *HOLDER_OPTIONS)
+    assert run_feedrelay(*command, 2).stdout == ""
+    rows = run_feedrelay(*command, 14, expected_status=1).stdout.splitlines()[1:]
+    assert [row.split()[0] for row in rows] == ["sports"]
+    network.grant_profile("sports", *HOLDER_OPTIONS)
+    assert run_feedrelay(*command, 14).stdout == ""
+
+
 def test_grants_are_listed_and_changed_by_name(network):
     for name in ("first", "second"):
         arguments = ["--config", network.config_path, "--output", network.directory / f"{name}.toml"]

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "media/keyframe_marker.h"
 #include "media/stream_pacer.h"
+#include "media/ts_checker.h"
 #include "tests/media/ts_builder.h"
 
 namespace feedrelay {
@@ -40,6 +41,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider provider(data, size);
   KeyframeMarker marker;
   StreamPacer pacer(DataRate::from_mbps(10));
+  TsChecker checker;
   InputPackets marked_packets;
   InputPackets paced_packets;
   std::vector<Buffer> payloads;
@@ -49,6 +51,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     now += provider.ConsumeIntegral<uint8_t>() * 10ms;
     if (payload.empty()) continue;
     payloads.push_back(payload);
+    checker.add_datagram(now, payload);
     marker.add_packet({now, payload});
     FEEDRELAY_CHECK(marker.take_packets(now, 100ms, marked_packets) > now);
     pacer.add_chunk(now, std::move(payload), paced_packets);

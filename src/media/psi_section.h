@@ -1,0 +1,42 @@
+// Reassembles the sections of MPEG-TS tables from their packets.
+#pragma once
+
+#include <bitstream/mpeg/psi/psi.h>
+
+#include "media/ts_packet.h"
+
+namespace feedrelay {
+
+// libbitstream follows 12-bit lengths before it checks them, so a section is read from a buffer with room for any.
+inline constexpr size_t kSectionBufferBytes = size_t{3} * 4096;
+
+// Appends `bytes` to `section`. If that completes it, calls `read_section` when it is valid and current, and clears it.
+template <class Reader>
+void extend_section(Buffer& section, Bytes bytes, const Reader& read_section) {
+  section.insert(section.end(), bytes.begin(), bytes.end());
+  if (section.size() < PSI_HEADER_SIZE) return;
+  const size_t length = psi_get_length(section.data());
+  if (length <= PSI_MAX_SIZE && section.size() < PSI_HEADER_SIZE + length) return;
+  section.resize(kSectionBufferBytes);
+  const uint8_t* data = section.data();
+  if (length <= PSI_MAX_SIZE && psi_get_syntax(data) && psi_validate(data) && psi_check_crc(data) &&
+      psi_get_current(data)) {
+    read_section(section);
+  }
+  section.clear();
+}
+
+template <class Reader>
+void assemble_section(Buffer& section, const TsPacket& packet, const Reader& read_section) {
+  if (!packet.is_unit_start) {
+    if (!section.empty()) extend_section(section, packet.payload, read_section);
+    return;
+  }
+  if (packet.payload.empty() || packet.payload[0] >= packet.payload.size()) return;
+  const size_t pointer_field = packet.payload[0];
+  if (!section.empty()) extend_section(section, packet.payload.subspan(1, pointer_field), read_section);
+  section.clear();
+  extend_section(section, packet.payload.subspan(1 + pointer_field), read_section);
+}
+
+}  // namespace feedrelay
