@@ -35,7 +35,7 @@ struct RegionLoad {
 std::vector<RegionLoad> list_region_loads(const Plan& plan, const std::vector<SubscriptionOutcome>& outcomes) {
   std::vector<RegionLoad> regions(plan.scenario.topology.regions);
   for (const SubscriptionOutcome& outcome : outcomes) {
-    if (outcome.accept_time == kForever) continue;
+    if (outcome.accept_time == kForever || !plan.has_own_stream(outcome.index)) continue;
     const PlannedSubscription& subscription = plan.subscriptions[outcome.index];
     regions[subscription.region].accepted.add_step(outcome.accept_time, plan.feeds[subscription.feed].bitrate);
     regions[subscription.region].departed.add_step(outcome.leave_time, plan.feeds[subscription.feed].bitrate);

@@ -154,8 +154,9 @@ class ChainFinder {
       if (node.role == Role::kEdge && node.region == region && get_node_round_trip(index) != kUnusable) ++usable_count;
     }
     DataRate load;
-    for (const PlannedSubscription& subscription : plan_.subscriptions) {
-      if (subscription.region == region) load += plan_.feeds[subscription.feed].bitrate;
+    for (size_t index = 0; index < plan_.subscriptions.size(); ++index) {
+      const PlannedSubscription& subscription = plan_.subscriptions[index];
+      if (subscription.region == region && plan_.has_own_stream(index)) load += plan_.feeds[subscription.feed].bitrate;
     }
     return usable_count + 1 >= topology.edges_per_region ||
            static_cast<double>(usable_count) * *topology.edge_uplink_mbps >= kCapacityFactor * load.to_mbps();

@@ -93,8 +93,19 @@ Overhead compute_overhead(const Plan& plan, const PublicationRecord& record, Tra
 double compute_access_overhead(TrafficMeter meter, const CheckTotals& totals) {
   double sent_bytes = 0;
   for (const MeterInterval& interval : meter) sent_bytes += static_cast<double>(interval.access_bytes);
-  const uint64_t stream_bytes = totals.delivered_payload_bytes + totals.undelivered_payload_bytes;
+  const uint64_t stream_bytes =
+      totals.delivered_payload_bytes + totals.undelivered_payload_bytes - totals.repeated_payload_bytes;
   return stream_bytes > 0 ? sent_bytes / static_cast<double>(stream_bytes) : 0;
+}
+
+double compute_access_drop_percent(TrafficMeter meter) {
+  double sent_bytes = 0;
+  double arrived_bytes = 0;
+  for (const MeterInterval& interval : meter) {
+    sent_bytes += static_cast<double>(interval.access_bytes);
+    arrived_bytes += static_cast<double>(interval.access_arrived_bytes);
+  }
+  return sent_bytes > arrived_bytes ? 100 * (1 - arrived_bytes / sent_bytes) : 0;
 }
 
 std::optional<double> compute_relay_amplification(const Plan& plan, TrafficMeter meter) {

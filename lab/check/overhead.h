@@ -22,6 +22,8 @@ Overhead compute_overhead(const Plan& plan, const PublicationRecord& record, Tra
 
 // IP bytes sent to subscribers per payload byte of their streams; 0 without any.
 double compute_access_overhead(TrafficMeter meter, const CheckTotals& totals);
+// The share of the IP bytes sent to subscribers that links have dropped, at random or from a full queue.
+double compute_access_drop_percent(TrafficMeter meter);
 
 // The bytes of ingests and gateways in the worst 2 s, divided by those in the 2 s before the first fault, or without a
 // fault in the publishers' last 2 s. Empty if they sent nothing then.

@@ -179,6 +179,7 @@ Report make_report(const Plan& plan, const PublicationRecord& record, TrafficMet
   report["backbone_bulk_bytes"] = overhead.bulk_bytes;
   report["relay_amplification"] = ratios.relay_amplification.value_or(0);
   report["access_overhead"] = ratios.access_overhead;
+  report["access_drop_percent"] = compute_access_drop_percent(meter);
   report["subscriptions_per_edge_core"] = get_subscriptions_per_core(measurements, {"edge"});
   report["subscriptions_per_relay_core"] = get_subscriptions_per_core(measurements, {"ingest", "gateway", "edge"});
   report["cpu_seconds"] = measurements.cpu_seconds;

@@ -18,16 +18,9 @@ struct Arguments {
   std::optional<uint64_t> seed;
 };
 
-Result<> check_supported(const Scenario& scenario) {
-  if (scenario.shared_sites) return make_error("shared_sites = true is not implemented");
-  return {};
-}
-
 int execute_scenario(const Arguments& arguments, const std::function<CommandResult<Report>(const Plan&)>& execute) {
   Result<Scenario> scenario = load_scenario(arguments.scenario_path);
   if (!scenario) return print_error(kExitBadUsage, scenario.error().message);
-  if (const Result<> result = check_supported(*scenario); !result)
-    return print_error(kExitBadUsage, result.error().message);
   scenario->seed = arguments.seed.value_or(scenario->seed);
   std::error_code ignored;
   if (std::filesystem::equivalent(arguments.report_path, arguments.scenario_path, ignored)) {

@@ -62,6 +62,7 @@ RegionSample sample_region(const Plan& plan, const Measurements& measurements, s
   for (const SubscriptionOutcome& outcome : measurements.totals.outcomes) {
     const PlannedSubscription& subscription = plan.subscriptions[outcome.index];
     if (subscription.region != region || time < outcome.accept_time || time >= outcome.leave_time) continue;
+    if (!plan.has_own_stream(outcome.index)) continue;
     edge_load += feed_rates[subscription.feed] = plan.feeds[subscription.feed].bitrate;
     if (is_suspended(outcome, time)) {
       ++suspended_count;

@@ -82,6 +82,7 @@ void CheckTotals::merge(const CheckTotals& other) {
   for (const auto& [name, counter] : kPacketCounters) packets.*counter += other.packets.*counter;
   delivered_payload_bytes += other.delivered_payload_bytes;
   undelivered_payload_bytes += other.undelivered_payload_bytes;
+  repeated_payload_bytes += other.repeated_payload_bytes;
   release_errors.resize(std::max(release_errors.size(), other.release_errors.size()));
   for (size_t second = 0; second < other.release_errors.size(); ++second) {
     release_errors[second].merge(other.release_errors[second]);

@@ -94,6 +94,7 @@ struct CheckTotals {
   PacketCounts packets;
   uint64_t delivered_payload_bytes = 0;
   uint64_t undelivered_payload_bytes = 0;  // Owed and absent, outside a suspension.
+  uint64_t repeated_payload_bytes = 0;     // The part of those two that is for further outputs of one stream.
   std::vector<Histogram> release_errors;   // By the time of release, in steps of get_error_interval.
   std::vector<uint64_t> on_time_counts;    // Likewise.
   Histogram answer_time;                   // From a request to its first verdict.

@@ -78,6 +78,7 @@ void EmulatedRoute::transmit(Duration now, std::vector<Transit>& packets) {
     channel->transmit(now, packets);
     if (channel->get_change_time() > last_send_time_) last_arrival_time_ = now;
   }
+  if (is_to_subscriber_) count_bytes(meter_, &MeterInterval::access_arrived_bytes, now, packets);
   last_send_time_ = now;
   bool has_reordered = false;
   for (Transit& packet : packets) {
@@ -125,10 +126,14 @@ bool LinkTable::is_direct(Host from, Host to) const {
 }
 
 void LinkTable::add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
-  subscription_faults_.emplace(subscription_index, &event);
-  for (auto [entry, end] = access_channels_.equal_range(subscription_index); entry != end; ++entry) {
+  const size_t site = plan_.subscriptions[subscription_index].site;
+  for (auto [entry, end] = subscription_faults_.equal_range(site); entry != end; ++entry) {
+    if (entry->second == &event) return;
+  }
+  subscription_faults_.emplace(site, &event);
+  for (auto [entry, end] = access_channels_.equal_range(site); entry != end; ++entry) {
     const auto [channel, leads_to_subscriber] = entry->second;
-    if (covers_access_direction(event, leads_to_subscriber)) channel->add_fault(make_fault(event, subscription_index));
+    if (covers_access_direction(event, leads_to_subscriber)) channel->add_fault(make_fault(event, site));
   }
 }
 
@@ -161,7 +166,7 @@ std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path
 std::optional<LinkTable::Hop> LinkTable::find_local_hop(Host host, Host peer, size_t path_index,
                                                         bool is_sending) const {
   if (host.kind == Host::Kind::kSubscriber) {
-    return Hop{.kind = TargetKind::kAccess, .index = host.index, .is_forward = !is_sending};
+    return Hop{.kind = TargetKind::kAccess, .index = plan_.subscriptions[host.index].site, .is_forward = !is_sending};
   }
   Hop hop{.kind = TargetKind::kVenueLink, .is_forward = is_sending};
   if (has_role(host, Role::kIngest) && peer.kind != Host::Kind::kPublisher) {
@@ -187,7 +192,7 @@ bool LinkTable::has_uplinks(Host host) const {
 LinkTable::Hop LinkTable::make_uplink_hop(Host client, size_t uplink_index, bool is_sending) const {
   const bool is_publisher = client.kind == Host::Kind::kPublisher;
   return {.kind = TargetKind::kUplink,
-          .group = client.index + (is_publisher ? 0 : plan_.get_publisher_count()),
+          .group = is_publisher ? client.index : plan_.get_publisher_count() + plan_.subscriptions[client.index].site,
           .index = uplink_index,
           .is_forward = is_sending == is_publisher};
 }

@@ -50,7 +50,7 @@ class LinkTable {
   // True if the route has no link at all and no expectation depends on its bytes, so that a real host needs no emulator
   // on it.
   bool is_direct(Host from, Host to) const;
-  // Applies a cut, impair or flap event to one of the members that Plan::select_subscriptions chose.
+  // Applies a cut, impair or flap event to the access link of a subscription's site, once.
   void add_subscription_fault(const PlannedEvent& event, size_t subscription_index);
 
  private:
@@ -88,7 +88,7 @@ class LinkTable {
   std::vector<const PlannedEvent*> link_faults_;
   std::map<ChannelKey, std::unique_ptr<Channel>> channels_;
   std::multimap<size_t, const PlannedEvent*> subscription_faults_;
-  // Each subscription's channels, and whether they lead to the subscriber.
+  // Each site's channels, and whether they lead to the subscriber.
   std::multimap<size_t, std::pair<Channel*, bool>> access_channels_;
 };
 

@@ -12,10 +12,11 @@ inline constexpr Duration kMeterInterval = 100ms;
 
 // Valid when zero-filled; threads and processes may share it.
 struct MeterInterval {
-  std::atomic<uint64_t> live_bytes{0};    // Into intercontinental paths: live delivery and saving.
-  std::atomic<uint64_t> bulk_bytes{0};    // Into intercontinental paths: replay and archive rebuild.
-  std::atomic<uint64_t> relay_bytes{0};   // From ingests and gateways.
-  std::atomic<uint64_t> access_bytes{0};  // To subscribers.
+  std::atomic<uint64_t> live_bytes{0};            // Into intercontinental paths: live delivery and saving.
+  std::atomic<uint64_t> bulk_bytes{0};            // Into intercontinental paths: replay and archive rebuild.
+  std::atomic<uint64_t> relay_bytes{0};           // From ingests and gateways.
+  std::atomic<uint64_t> access_bytes{0};          // To subscribers.
+  std::atomic<uint64_t> access_arrived_bytes{0};  // The part of access_bytes that was not dropped.
 };
 
 // Interval i starts at i * kMeterInterval. The last one also takes everything later; bytes before time zero don't

@@ -31,7 +31,8 @@ LoadContext::LoadContext(const LoadSetup& load_setup)
       packet_cache(plan),
       checker(plan, setup.record) {}
 
-HostedSubscription::HostedSubscription(LoadContext& context, size_t index, std::atomic<bool>& is_admitted, Instant now)
+HostedSubscription::HostedSubscription(LoadContext& context, size_t index, std::span<std::atomic<bool>> is_admitted,
+                                       Instant now)
     : context_(context),
       index_(index),
       planned_(context.plan.subscriptions[index]),
@@ -41,18 +42,29 @@ HostedSubscription::HostedSubscription(LoadContext& context, size_t index, std::
       on_outbound_arrival_([this](Instant, DatagramBatch& batch) {
         send_datagrams(socket_, batch.route, batch.list_datagrams(context_.sent_datagrams), context_.send_counters);
       }),
-      checker_(context.checker, index, context.clock.to_scenario_time(now)) {
+      outputs_(context.checker) {
+  add_output(now, index);
   context_.slow_tasks.emplace_back([this](Instant time) { start_subscriber(time); });
 }
 
-void HostedSubscription::apply_event(Instant now, const PlannedEvent& event) {
-  if (has_finished_) return;
-  checker_.add_event(event);
+void HostedSubscription::add_output(Instant now, size_t index) {
+  output_indexes_.push_back(index);
+  outputs_.add_output(context_.clock.to_scenario_time(now), index);
+  update_admission();
+}
+
+void HostedSubscription::update_admission() {
+  for (const size_t index : output_indexes_) is_admitted_[index] = outputs_.is_admitted(index);
+}
+
+void HostedSubscription::apply_event(Instant now, size_t index, const PlannedEvent& event) {
+  if (has_finished()) return;
+  outputs_.add_event(context_.clock.to_scenario_time(now), index, event);
+  update_admission();
   if (event.is_link_fault()) context_.links.add_subscription_fault(event, index_);
   if (event.action == Action::kChangePort) open_socket(now);
-  if (event.action == Action::kLeave) {
+  if (has_finished()) {
     if (is_running()) subscriber_->close();
-    finish(now);
     watcher_.reset();
     subscriber_.reset();
   }
@@ -70,8 +82,8 @@ void HostedSubscription::set_stalled(bool is_stalled) {
 }
 
 void HostedSubscription::finish(Instant now) {
-  if (!std::exchange(has_finished_, true)) checker_.finish(context_.clock.to_scenario_time(now));
-  is_admitted_ = false;
+  outputs_.finish(context_.clock.to_scenario_time(now));
+  update_admission();
 }
 
 void HostedSubscription::open_socket(Instant now) {
@@ -197,31 +209,31 @@ Instant HostedSubscription::to_local(Instant now) const {
 
 // The listener's functions ignore the subscriber's clock, and read the true one.
 void HostedSubscription::on_verdict(Instant /*now*/, const Verdict& verdict) {
-  checker_.on_verdict(context_.clock.read_time(), verdict);
-  is_admitted_ = checker_.is_accepted();
+  outputs_.on_verdict(context_.clock.read_time(), verdict);
+  update_admission();
 }
 
 void HostedSubscription::on_release(Instant /*now*/, Instant /*deadline*/, std::span<const Packet* const> packets,
                                     const MediaKey& key) {
-  checker_.on_release(context_.clock.read_time(), packets, key);
+  outputs_.on_release(context_.clock.read_time(), packets, key);
 }
 
 void HostedSubscription::on_gap(Instant /*now*/, EpochId epoch, SequenceRange range) {
-  checker_.on_gap(context_.clock.read_time(), epoch, range);
+  outputs_.on_gap(context_.clock.read_time(), epoch, range);
 }
 
 void HostedSubscription::on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) {
-  checker_.on_epoch_changed(context_.clock.read_time());
+  outputs_.on_epoch_changed(context_.clock.read_time());
 }
 
 void HostedSubscription::on_signal_changed(Instant /*now*/, bool has_signal) {
-  checker_.on_signal_changed(context_.clock.read_time(), has_signal);
+  outputs_.on_signal_changed(context_.clock.read_time(), has_signal);
 }
 
 void HostedSubscription::on_suspended(Instant /*now*/, const std::string& reason) {
-  checker_.on_suspended(context_.clock.read_time(), reason);
+  outputs_.on_suspended(context_.clock.read_time(), reason);
 }
 
-void HostedSubscription::on_resumed(Instant /*now*/) { checker_.on_resumed(context_.clock.read_time()); }
+void HostedSubscription::on_resumed(Instant /*now*/) { outputs_.on_resumed(context_.clock.read_time()); }
 
 }  // namespace feedrelay::lab

@@ -1,11 +1,12 @@
-// One subscription of the load generator: a real Subscriber with its own socket, clock and emulated access link.
+// One stream of the load generator: a real Subscriber with its own socket, its site's clock and emulated access link,
+// and the subscriptions that are its outputs.
 #pragma once
 
 #include <atomic>
 #include <deque>
 #include <optional>
 
-#include "lab/check/checker.h"
+#include "lab/check/output_set.h"
 #include "lab/emulator/delay_queue.h"
 #include "lab/load/load_setup.h"
 #include "lab/load/packet_cache.h"
@@ -42,11 +43,15 @@ struct LoadContext {
 // It must exist for as long as the context's loop runs. Every `now` is true time.
 class HostedSubscription final : private Network, private SubscriberListener {
  public:
-  // Requests the subscription, and keeps `is_admitted` up to date.
-  HostedSubscription(LoadContext& context, size_t index, std::atomic<bool>& is_admitted, Instant now);
+  // Requests subscription `index`, and keeps the entries of its outputs in `is_admitted` up to date.
+  HostedSubscription(LoadContext& context, size_t index, std::span<std::atomic<bool>> is_admitted, Instant now);
 
-  // Executes a link fault, leave or change_port, and tells the checker.
-  void apply_event(Instant now, const PlannedEvent& event);
+  void add_output(Instant now, size_t index);
+  // True once the last output has left.
+  bool has_finished() const { return outputs_.is_empty(); }
+
+  // Executes a link fault, leave or change_port, and tells the checker of subscription `index`.
+  void apply_event(Instant now, size_t index, const PlannedEvent& event);
   // While stalled, the subscriber does not run, and datagrams accumulate as they would in its socket.
   void set_stalled(bool is_stalled);
   void finish(Instant now);
@@ -64,6 +69,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
     EmulatedRoute outbound_link;
   };
 
+  void update_admission();
   void open_socket(Instant now);
   void start_subscriber(Instant now);
   void read_socket(Instant start_time);
@@ -86,9 +92,9 @@ class HostedSubscription final : private Network, private SubscriberListener {
   LoadContext& context_;
   size_t index_;
   PlannedSubscription planned_;
-  std::atomic<bool>& is_admitted_;
+  std::span<std::atomic<bool>> is_admitted_;
+  std::vector<size_t> output_indexes_;
   bool is_stalled_ = false;
-  bool has_finished_ = false;
   UdpSocket socket_;
   std::optional<Watcher> watcher_;
 
@@ -97,7 +103,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
   DelayQueue::ArrivalCallback on_outbound_arrival_;
   std::vector<DatagramBatch> held_batches_;
   size_t held_datagram_count_ = 0;
-  SubscriptionChecker checker_;
+  OutputSet outputs_;
   std::optional<Subscriber> subscriber_;
 };
 

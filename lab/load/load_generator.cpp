@@ -70,14 +70,18 @@ class LoadGenerator::Worker {
     join();
   }
 
-  void post_request(size_t index, std::atomic<bool>& is_admitted) {
-    context_.loop.post([this, index, &is_admitted](Instant now) {
-      subscriptions_.try_emplace(index, context_, index, is_admitted, now);
+  void post_request(size_t index, std::span<std::atomic<bool>> is_admitted) {
+    context_.loop.post([this, index, is_admitted](Instant now) {
+      HostedSubscription*& stream = streams_[context_.plan.subscriptions[index].stream];
+      if (stream != nullptr && !stream->has_finished()) return stream->add_output(now, index);
+      stream = &subscriptions_.try_emplace(index, context_, index, is_admitted, now).first->second;
     });
   }
 
   void post_task(size_t index, std::function<void(Instant now, HostedSubscription&)> task) {
-    context_.loop.post([this, index, task = std::move(task)](Instant now) { task(now, subscriptions_.at(index)); });
+    context_.loop.post([this, index, task = std::move(task)](Instant now) {
+      task(now, *streams_.at(context_.plan.subscriptions[index].stream));
+    });
   }
 
   LoadProgress get_progress() const {
@@ -157,6 +161,7 @@ class LoadGenerator::Worker {
   LoadContext context_;
   Duration poll_interval_ = choose_poll_interval(context_.plan.scenario.delay);
   std::map<size_t, HostedSubscription> subscriptions_;
+  std::map<size_t, HostedSubscription*> streams_;  // The newest for each PlannedSubscription::stream.
   SleepState sleep_state_;
   std::mutex sleep_mutex_;
   std::condition_variable sleep_condition_;
@@ -178,6 +183,7 @@ LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
   DataRate cached_bitrate;
   const double payload_bytes = plan.scenario.feeds.payload_bytes.get_mean();
   for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
+    if (!plan.has_own_stream(index)) continue;
     const size_t feed_index = plan.subscriptions[index].feed;
     const DataRate bitrate = plan.feeds[feed_index].bitrate;
     heap_bytes[thread_indexes_[index]] +=
@@ -196,13 +202,14 @@ LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
 LoadGenerator::~LoadGenerator() = default;
 
 void LoadGenerator::request_subscription(size_t subscription_index) {
-  get_worker(subscription_index).post_request(subscription_index, is_admitted_[subscription_index]);
+  get_worker(subscription_index).post_request(subscription_index, is_admitted_);
 }
 
 void LoadGenerator::apply_event(size_t subscription_index, const PlannedEvent& event) {
-  get_worker(subscription_index).post_task(subscription_index, [&event](Instant now, HostedSubscription& subscription) {
-    subscription.apply_event(now, event);
-  });
+  get_worker(subscription_index)
+      .post_task(subscription_index, [&event, subscription_index](Instant now, HostedSubscription& subscription) {
+        subscription.apply_event(now, subscription_index, event);
+      });
 }
 
 void LoadGenerator::set_stalled(size_t subscription_index, bool is_stalled) {

@@ -24,7 +24,9 @@ std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count) {
     return subscription.feed * region_count + subscription.region;
   };
   std::vector<double> group_loads(plan.feeds.size() * region_count);
-  for (const PlannedSubscription& subscription : plan.subscriptions) {
+  for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
+    if (!plan.has_own_stream(index)) continue;
+    const PlannedSubscription& subscription = plan.subscriptions[index];
     const DataRate bitrate = plan.feeds[subscription.feed].bitrate;
     double& load = group_loads[get_group(subscription)];
     load = std::max(load, kGroupCost * bitrate.to_mbps()) + (bitrate + kFixedCost).to_mbps();
@@ -36,6 +38,10 @@ std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count) {
   std::vector<size_t> seen_counts(group_loads.size());
   std::vector<size_t> thread_indexes;
   for (const PlannedSubscription& subscription : plan.subscriptions) {
+    if (!plan.has_own_stream(thread_indexes.size())) {
+      thread_indexes.push_back(thread_indexes[subscription.stream]);
+      continue;
+    }
     const size_t group = get_group(subscription);
     // Multiples of the golden ratio cover a group's interval evenly, however few of its subscriptions have started.
     const double fraction = std::fmod(static_cast<double>(seen_counts[group]++) * std::numbers::phi, 1.0);

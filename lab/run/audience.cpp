@@ -2,43 +2,69 @@
 
 namespace feedrelay::lab {
 
+std::vector<size_t> list_process_outputs(const Plan& plan, size_t index) {
+  const PlannedSubscription& first = plan.subscriptions[index];
+  std::vector<size_t> outputs;
+  std::set<size_t> excluded_streams;
+  for (size_t other = 0; other < plan.subscriptions.size(); ++other) {
+    const PlannedSubscription& subscription = plan.subscriptions[other];
+    if (subscription.site != first.site) continue;
+    outputs.push_back(other);
+    if (subscription.request_time != first.request_time) excluded_streams.insert(subscription.stream);
+  }
+  std::erase_if(outputs, [&](size_t other) { return excluded_streams.contains(plan.subscriptions[other].stream); });
+  return outputs;
+}
+
 std::set<size_t> select_process_subscriptions(const Plan& plan, size_t count) {
   std::set<size_t> indexes;
   const size_t stride = plan.subscriptions.size() / std::max<size_t>(count, 1);
   Random random = plan.make_random("process subscriptions");
-  // Random within each stride, because a fixed stride could be a multiple of the region count.
-  for (size_t rank = 0; rank < count; ++rank) indexes.insert(rank * stride + random.draw_index(stride));
+  // A process receives many feeds if sites are shared, and costs as much as that many processes.
+  size_t stream_count = 0;
+  for (size_t rank = 0; rank < count && stream_count < count; ++rank) {
+    // Random within each stride, because a fixed stride could be a multiple of the region count.
+    const std::vector<size_t> outputs = list_process_outputs(plan, rank * stride + random.draw_index(stride));
+    if (!outputs.empty() && indexes.insert(outputs.front()).second)
+      stream_count += std::ranges::count_if(outputs, [&](size_t index) { return plan.has_own_stream(index); });
+  }
   return indexes;
 }
 
-Audience::Audience(RunContext& context, Emulator& emulator, std::set<size_t> process_indexes, LoadSetup load_setup,
-                   size_t load_thread_count)
+Audience::Audience(RunContext& context, Emulator& emulator, const std::set<size_t>& process_indexes,
+                   LoadSetup load_setup, size_t load_thread_count)
     : context_(context),
       emulator_(emulator),
-      process_indexes_(std::move(process_indexes)),
       checker_(context.plan, context.record),
-      load_generator_(std::move(load_setup), load_thread_count) {}
+      load_generator_(std::move(load_setup), load_thread_count) {
+  for (const size_t first : process_indexes) {
+    for (const size_t index : list_process_outputs(context.plan, first)) process_indexes_[index] = first;
+  }
+}
 
 void Audience::request_subscription(size_t index) {
   if (!process_indexes_.contains(index)) return load_generator_.request_subscription(index);
-  processes_.try_emplace(index, context_, checker_, index);
+  if (process_indexes_.at(index) == index)
+    processes_.try_emplace(index, context_, checker_, list_process_outputs(context_.plan, index));
 }
 
 bool Audience::is_admitted(size_t index) const {
-  const auto process = processes_.find(index);
-  return process != processes_.end() ? process->second.is_admitted() : load_generator_.is_admitted(index);
+  if (!process_indexes_.contains(index)) return load_generator_.is_admitted(index);
+  const auto process = processes_.find(process_indexes_.at(index));
+  return process != processes_.end() && process->second.is_admitted(index);
 }
 
 void Audience::apply_event(size_t index, const PlannedEvent& event) {
   if (!process_indexes_.contains(index)) return load_generator_.apply_event(index, event);
-  processes_.at(index).apply_event(event);
-  if (event.is_link_fault()) emulator_.add_subscription_fault(event, index);
-  if (event.action == Action::kChangePort) emulator_.change_ports({Host::Kind::kSubscriber, index});
+  const size_t first = process_indexes_.at(index);
+  processes_.at(first).apply_event(index, event);
+  if (event.is_link_fault()) emulator_.add_subscription_fault(event, first);
+  if (event.action == Action::kChangePort) emulator_.change_ports({Host::Kind::kSubscriber, first});
 }
 
 void Audience::set_stalled(size_t index, bool is_stalled) {
   if (!process_indexes_.contains(index)) return load_generator_.set_stalled(index, is_stalled);
-  processes_.at(index).set_paused(is_stalled);
+  processes_.at(process_indexes_.at(index)).set_paused(is_stalled);
 }
 
 size_t Audience::count_admitted() const {

@@ -10,13 +10,17 @@
 
 namespace feedrelay::lab {
 
-// `count` indexes, evenly spaced over the plan's subscriptions, so that joiners are among them.
+// The subscriptions that a process started for subscription `index` would serve: those of its site that are requested
+// at the same time. A process cannot gain outputs, so the load generator keeps the streams that gain or have others.
+std::vector<size_t> list_process_outputs(const Plan& plan, size_t index);
+// The first subscription of each of at most `count` processes. They are evenly spaced over the plan's subscriptions, so
+// that joiners are among them.
 std::set<size_t> select_process_subscriptions(const Plan& plan, size_t count);
 
 class Audience {
  public:
   // `emulator` carries the access links of `process_indexes`.
-  Audience(RunContext& context, Emulator& emulator, std::set<size_t> process_indexes, LoadSetup load_setup,
+  Audience(RunContext& context, Emulator& emulator, const std::set<size_t>& process_indexes, LoadSetup load_setup,
            size_t load_thread_count);
 
   void request_subscription(size_t index);
@@ -32,7 +36,7 @@ class Audience {
  private:
   RunContext& context_;
   Emulator& emulator_;
-  std::set<size_t> process_indexes_;
+  std::map<size_t, size_t> process_indexes_;  // By subscription: the first one of its process.
   Checker checker_;
   std::map<size_t, ProcessSubscription> processes_;
   LoadGenerator load_generator_;

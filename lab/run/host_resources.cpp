@@ -53,8 +53,9 @@ double get_packet_cost_factor(const Plan& plan) {
 
 DataRate sum_subscription_load(const Plan& plan) {
   DataRate total;
-  for (const PlannedSubscription& subscription : plan.subscriptions) {
-    total += plan.feeds[subscription.feed].bitrate * get_packet_cost_factor(plan) + kSubscriptionFixedLoad;
+  for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
+    if (!plan.has_own_stream(index)) continue;
+    total += plan.feeds[plan.subscriptions[index].feed].bitrate * get_packet_cost_factor(plan) + kSubscriptionFixedLoad;
   }
   return total;
 }

@@ -19,17 +19,39 @@ Verdict read_refusal(const nlohmann::json& event, Decision decision) {
   return verdict;
 }
 
+void judge_output_event(Duration time, const nlohmann::json& event, SubscriptionChecker& checker) {
+  const std::string name = event.at("event");
+  if (name == "suspended") checker.on_suspended(time, event.at("reason"));
+  if (name == "resumed") checker.on_resumed(time);
+  if (name == "epoch_changed") checker.on_epoch_changed(time);
+  if (name == "signal_lost" || name == "signal_restored") checker.on_signal_changed(time, name == "signal_restored");
+  if (name == "gap") {
+    checker.on_gap(time, EpochId{event.at("epoch").get<uint64_t>()},
+                   {event.at("first_sequence").get<Sequence>(), event.at("last_sequence").get<Sequence>() + 1});
+  }
+}
+
 }  // namespace
 
-ProcessSubscription::ProcessSubscription(RunContext& context, Checker& checker, size_t index)
-    : context_(context), index_(index), checker_(checker, index, context.clock.read_time()) {
+ProcessSubscription::ProcessSubscription(RunContext& context, Checker& checker, std::vector<size_t> indexes)
+    : context_(context), indexes_(std::move(indexes)) {
+  for (const size_t index : indexes_) {
+    streams_.try_emplace(context.plan.subscriptions[index].feed, checker);
+    get_stream(index).add_output(context.clock.read_time(), index);
+  }
   context.record_result("lab", open_sockets().and_then([&] { return start_process(); }));
 }
 
-void ProcessSubscription::apply_event(const PlannedEvent& event) {
+bool ProcessSubscription::is_admitted(size_t index) const {
+  return streams_.at(context_.plan.subscriptions[index].feed).is_admitted(index);
+}
+
+void ProcessSubscription::apply_event(size_t index, const PlannedEvent& event) {
   if (has_finished_) return;
-  checker_.add_event(event);
-  if (event.action == Action::kLeave) finish();
+  const Duration time = context_.clock.read_time();
+  read_output();
+  get_stream(index).add_event(time, index, event);
+  if (std::ranges::all_of(streams_, [](const auto& entry) { return entry.second.is_empty(); })) finish();
 }
 
 void ProcessSubscription::set_paused(bool is_paused) {
@@ -40,12 +62,12 @@ void ProcessSubscription::finish() {
   if (has_finished_) return;
   const Duration time = context_.clock.read_time();
   read_output();
-  checker_.finish(time);
+  for (auto& [feed, stream] : streams_) stream.finish(time);
   has_finished_ = true;
   watcher_.reset();
   if (!process_) return;
 
-  const std::string name = get_subscriber_name(index_);
+  const std::string name = get_subscriber_name(indexes_.front());
   if (process_->poll_exit_status())
     context_.record_result("crash", make_error("{} {}", name, process_->describe_exit()));
   if (const uint64_t drop_count = socket_.read_drop_count(); drop_count > 0) {
@@ -72,15 +94,20 @@ Result<> ProcessSubscription::open_sockets() {
 }
 
 Result<> ProcessSubscription::start_process() {
-  const std::string name = get_subscriber_name(index_);
-  ProcessOptions options{
-      .arguments = {get_sibling_path("feedrelay"), "subscribe", "--profile", context_.workspace.get_profile_path(name),
-                    "--feed", context_.plan.feeds[context_.plan.subscriptions[index_].feed].name, "--output",
-                    "udp://" + socket_.get_address().to_string(), "--events", "-"},
-      .log_path = context_.workspace.get_log_path(name),
-      .standard_output = event_socket_.get_descriptor()};
+  const std::string name = get_subscriber_name(indexes_.front());
+  ProcessOptions options{.arguments = {get_sibling_path("feedrelay"), "subscribe", "--profile",
+                                       context_.workspace.get_profile_path(name), "--events", "-"},
+                         .log_path = context_.workspace.get_log_path(name),
+                         .standard_output = event_socket_.get_descriptor()};
+  for (const size_t index : indexes_) {
+    const std::string source = context_.addresses.get_subscriber_address(index).to_string();
+    options.arguments.insert(
+        options.arguments.end(),
+        {"--feed", context_.plan.feeds[context_.plan.subscriptions[index].feed].name, "--output",
+         fmt::format("udp://{}?localaddr={}", socket_.get_address().to_string(), source.substr(0, source.find(':')))});
+  }
   options.priority = choose_subscriber_priority(context_.plan.scenario.delay);
-  return context_.preload.add_clock_variables({Host::Kind::kSubscriber, index_}, options.environment)
+  return context_.preload.add_clock_variables({Host::Kind::kSubscriber, indexes_.front()}, options.environment)
       .and_then([&] { return ChildProcess::start(options); })
       .map([&](std::unique_ptr<ChildProcess> process) { process_ = std::move(process); });
 }
@@ -102,27 +129,35 @@ void ProcessSubscription::read_output() {
     if (source.to_address() == event_socket_.get_address()) {
       judge_event(time, bytes);
     } else {
-      checker_.on_payload(time, bytes);
+      judge_payload(time, source.to_address(), bytes);
     }
   }
+}
+
+void ProcessSubscription::judge_payload(Duration time, const SocketAddress& source, Bytes payload) {
+  const auto index = std::ranges::find(indexes_, source.ip, [this](size_t candidate) {
+    return context_.addresses.get_subscriber_address(candidate).ip;
+  });
+  if (index == indexes_.end())
+    return context_.record_result("lab", make_error("a payload came from {}, which is no output", source.to_string()));
+  get_stream(*index).check_output(*index, [&](SubscriptionChecker& checker) { checker.on_payload(time, payload); });
 }
 
 void ProcessSubscription::judge_event(Duration time, Bytes line) try {
   const nlohmann::json event = nlohmann::json::parse(line.begin(), line.end());
   const std::string name = event.at("event");
-  if (name == "accepted") checker_.on_verdict(time, {});
-  if (name == "queued") checker_.on_verdict(time, read_refusal(event, Decision::kQueued));
-  if (name == "refused") checker_.on_verdict(time, read_refusal(event, Decision::kRefused));
-  if (name == "suspended") checker_.on_suspended(time, event.at("reason"));
-  if (name == "resumed") checker_.on_resumed(time);
-  if (name == "epoch_changed") checker_.on_epoch_changed(time);
-  if (name == "signal_lost" || name == "signal_restored") checker_.on_signal_changed(time, name == "signal_restored");
-  if (name == "gap") {
-    checker_.on_gap(time, EpochId{event.at("epoch").get<uint64_t>()},
-                    {event.at("first_sequence").get<Sequence>(), event.at("last_sequence").get<Sequence>() + 1});
+  const std::string feed = event.at("feed");
+  for (auto& [feed_index, stream] : streams_) {
+    if (context_.plan.feeds[feed_index].name != feed) continue;
+    if (name == "accepted") stream.on_verdict(time, {});
+    if (name == "queued") stream.on_verdict(time, read_refusal(event, Decision::kQueued));
+    if (name == "refused") stream.on_verdict(time, read_refusal(event, Decision::kRefused));
+    if (const size_t output = event.value("output", indexes_.size()); output < indexes_.size())
+      stream.check_output(indexes_[output],
+                          [&](SubscriptionChecker& checker) { judge_output_event(time, event, checker); });
   }
 } catch (const nlohmann::json::exception& error) {
-  context_.record_result("invalid_event", make_error("{}: {}", get_subscriber_name(index_), error.what()));
+  context_.record_result("invalid_event", make_error("{}: {}", get_subscriber_name(indexes_.front()), error.what()));
 }
 
 }  // namespace feedrelay::lab

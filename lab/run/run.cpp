@@ -62,7 +62,7 @@ class Run final : private EventHost {
 
  private:
   Result<> deploy() {
-    std::set<size_t> process_indexes = select_process_subscriptions(plan_, sizing_.subscriber_process_count);
+    const std::set<size_t> process_indexes = select_process_subscriptions(plan_, sizing_.subscriber_process_count);
     size_t descriptor_count = count_max_thread_subscriptions(plan_, sizing_.load_thread_count) + kSpareDescriptorCount;
     Result<> result =
         reserve_descriptors(descriptor_count)
@@ -79,7 +79,7 @@ class Run final : private EventHost {
                     .uses_gro = context_.options.uses_gro,
                     .descriptor_count = descriptor_count};
     wiring_.connect_load_generator(setup);
-    audience_.emplace(context_, emulator_, std::move(process_indexes), std::move(setup), sizing_.load_thread_count);
+    audience_.emplace(context_, emulator_, process_indexes, std::move(setup), sizing_.load_thread_count);
     emulator_.start(sizing_.emulator_heap_bytes);
     return {};
   }

@@ -49,7 +49,7 @@ Duration EventDriver::run_due_steps(Duration now) {
     if (step.time > now) return step.time;
     switch (step.kind) {
       case StepKind::kRequest:
-        host_.request_subscription(step.index);
+        request_subscription(now, step.index);
         break;
       case StepKind::kReplay:
         host_.start_replay(plan_.replays[step.index]);
@@ -70,6 +70,22 @@ Duration EventDriver::run_due_steps(Duration now) {
   return kForever;
 }
 
+// A subscription becomes a member of the events that its site is already in.
+void EventDriver::request_subscription(Duration now, size_t index) {
+  host_.request_subscription(index);
+  for (auto [entry, end] = site_events_.equal_range(plan_.subscriptions[index].site); entry != end; ++entry) {
+    const PlannedEvent& event = plan_.events[entry->second];
+    if (event.action == Action::kChangePort || event.get_end_time() <= plan_.subscriptions[index].request_time)
+      continue;
+    begin_event(now, event, members_[event.id].emplace_back(Host{Host::Kind::kSubscriber, index}));
+  }
+}
+
+Duration EventDriver::draw_clock_step(const PlannedEvent& event, Host host) const {
+  return plan_.draw_clock_step(
+      event, host.kind == Host::Kind::kSubscriber ? plan_.subscriptions[host.index].site : host.index);
+}
+
 std::vector<Host> EventDriver::select_members(const PlannedEvent& event) {
   std::vector<Host> members;
   for (const size_t index : event.nodes) members.push_back({Host::Kind::kNode, index});
@@ -78,12 +94,19 @@ std::vector<Host> EventDriver::select_members(const PlannedEvent& event) {
 
   // `*` also covers requests that are not yet accepted.
   const bool is_wildcard = event.action != Action::kLeave && !event.target.percent;
-  const auto is_candidate = [&](size_t index) {
-    if (has_left_[index] || plan_.subscriptions[index].request_time > event.time) return false;
-    return is_wildcard || host_.is_admitted(index);
+  const auto is_present = [&](size_t index) {
+    return !has_left_[index] && plan_.subscriptions[index].request_time <= event.time;
   };
-  for (const size_t index : plan_.select_subscriptions(event, is_candidate)) {
-    members.push_back({Host::Kind::kSubscriber, index});
+  const std::vector<size_t> selected = plan_.select_subscriptions(
+      event, [&](size_t index) { return is_present(index) && (is_wildcard || host_.is_admitted(index)); });
+  if (event.action == Action::kLeave) {
+    for (const size_t index : selected) members.push_back({Host::Kind::kSubscriber, index});
+    return members;
+  }
+  for (const size_t site : selected) site_events_.emplace(site, event.id);
+  for (size_t index = 0; index < plan_.subscriptions.size(); ++index) {
+    if (is_present(index) && std::ranges::binary_search(selected, plan_.subscriptions[index].site))
+      members.push_back({Host::Kind::kSubscriber, index});
   }
   return members;
 }
@@ -93,7 +116,7 @@ void EventDriver::begin_event(Duration now, const PlannedEvent& event, Host host
   if (event.action == Action::kLeave) {
     has_left_[host.index] = true;
   } else if (event.action == Action::kClockStep) {
-    host_.step_clock(host, plan_.draw_clock_step(event, host.index));
+    host_.step_clock(host, draw_clock_step(event, host));
   } else if (event.action == Action::kThrottleCpu) {
     const CpuSample& sample = cpu_samples_.at({host.index, event.id});
     const double used_cores = to_seconds(host_.read_cpu_time(host.index) - sample.cpu_time) /
@@ -112,7 +135,7 @@ void EventDriver::begin_event(Duration now, const PlannedEvent& event, Host host
 void EventDriver::undo_event(const PlannedEvent& event, Host host) {
   if (host.kind == Host::Kind::kSubscriber && has_left_[host.index]) return;
   if (event.action == Action::kClockStep) {
-    host_.step_clock(host, -plan_.draw_clock_step(event, host.index));
+    host_.step_clock(host, -draw_clock_step(event, host));
   } else if (event.action == Action::kThrottleCpu) {
     cpu_limits_[host.index].erase(event.id);
     apply_cpu_limits(host.index);

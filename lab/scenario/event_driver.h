@@ -77,7 +77,9 @@ class EventDriver {
     Duration cpu_time;
   };
 
+  void request_subscription(Duration now, size_t index);
   std::vector<Host> select_members(const PlannedEvent& event);
+  Duration draw_clock_step(const PlannedEvent& event, Host host) const;
   void begin_event(Duration now, const PlannedEvent& event, Host host);
   void undo_event(const PlannedEvent& event, Host host);
   void apply_cpu_limits(size_t node_index);
@@ -90,6 +92,7 @@ class EventDriver {
   std::map<Host, Depths> depths_;
   std::map<std::pair<size_t, size_t>, CpuSample> cpu_samples_;  // By node and event, from before the event.
   std::map<size_t, std::map<size_t, double>> cpu_limits_;       // By node and event, in cores.
+  std::multimap<size_t, size_t> site_events_;                   // The events that each site was selected for.
   std::vector<bool> has_left_;
 };
 

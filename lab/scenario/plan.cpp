@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <set>
 
 #include "connection/connection.h"
 
@@ -91,6 +93,19 @@ void add_subscriptions(Plan& plan, const Event& join) {
       subscription.feed = join.feeds[random.draw_index(join.feeds.size())];
     }
     plan.subscriptions.push_back(subscription);
+  }
+}
+
+void assign_sites(Plan& plan) {
+  std::map<std::pair<size_t, size_t>, size_t> sites;    // By rights-holder and region.
+  std::map<std::pair<size_t, size_t>, size_t> streams;  // By site and feed.
+  for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
+    PlannedSubscription& subscription = plan.subscriptions[index];
+    subscription.site = subscription.stream = index;
+    if (!plan.scenario.shared_sites) continue;
+    subscription.site = sites.try_emplace({subscription.rights_holder, subscription.region}, index).first->second;
+    subscription.stream = streams.try_emplace({subscription.site, subscription.feed}, index).first->second;
+    subscription.clock = plan.subscriptions[subscription.site].clock;
   }
 }
 
@@ -225,12 +240,13 @@ Random Plan::make_random(std::string_view purpose, uint64_t index) const {
 
 std::vector<size_t> Plan::select_subscriptions(const PlannedEvent& event,
                                                const std::function<bool(size_t)>& is_admitted) const {
-  std::vector<size_t> members;
-  for (size_t index = 0; index < subscriptions.size(); ++index) {
-    if (is_admitted(index)) members.push_back(index);
-  }
-  Random random = make_random("members", event.id);
   const bool is_leave = event.action == Action::kLeave;
+  std::set<size_t> candidates;
+  for (size_t index = 0; index < subscriptions.size(); ++index) {
+    if (is_admitted(index)) candidates.insert(is_leave ? index : subscriptions[index].site);
+  }
+  std::vector<size_t> members(candidates.begin(), candidates.end());
+  Random random = make_random("members", event.id);
   keep_random_members(members, is_leave ? event.count : get_share(members.size(), event.target.percent.value_or(100)),
                       random);
   return members;
@@ -306,6 +322,7 @@ Plan make_plan(const Scenario& scenario) {
   add_feeds(plan);
   add_subscriptions(plan, {.action = Action::kJoin, .count = scenario.subscriptions});
   add_events(plan);
+  assign_sites(plan);
   return plan;
 }
 

@@ -50,6 +50,9 @@ struct PlannedSubscription {
   size_t rights_holder = 0;
   Duration request_time{};
   ClockError clock;
+  // Each is the lowest index into Plan::subscriptions of those that share it. Without shared_sites, the own index.
+  size_t site = 0;    // The access link, uplinks and clock of one rights-holder in one region.
+  size_t stream = 0;  // One feed that the site receives.
 };
 
 struct PlannedReplay {
@@ -98,7 +101,12 @@ struct Plan {
   // A generator that depends only on the seed and the arguments.
   Random make_random(std::string_view purpose, uint64_t index = 0) const;
 
-  // The members of `event`. `is_admitted` is true for a subscription that is accepted and has not left.
+  // False for a further output of a feed that its site receives anyway.
+  bool has_own_stream(size_t subscription_index) const {
+    return subscriptions[subscription_index].stream == subscription_index;
+  }
+  // The members of `event`. `is_admitted` is true for a subscription that is accepted and has not left. Except for a
+  // leave, the draw is among the sites that have such a subscription, and the result holds the sites' indexes.
   std::vector<size_t> select_subscriptions(const PlannedEvent& event,
                                            const std::function<bool(size_t)>& is_admitted) const;
   // The wall-clock step of one node or subscription in a clock_step event.

@@ -53,7 +53,8 @@ size_t SimulatedCluster::choose_shard(Host host) const {
   const Plan& plan = context_.plan;
   const size_t region_count = plan.scenario.topology.regions;
   if (shards_.size() == 1) return 0;
-  if (host.kind == Host::Kind::kSubscriber) return region_count + kEdgeShardCount + host.index % kSubscriberShardCount;
+  if (host.kind == Host::Kind::kSubscriber)
+    return region_count + kEdgeShardCount + plan.subscriptions[host.index].site % kSubscriberShardCount;
   if (host.kind == Host::Kind::kNode && plan.nodes[host.index].role == Role::kEdge)
     return region_count + host.index % kEdgeShardCount;
   return get_region(plan, host);

@@ -196,7 +196,10 @@ void Simulation::set_paused(Host host, bool is_paused) {
   get_machine(host).set_paused(is_paused);
 }
 
-void Simulation::step_clock(Host host, Duration offset) { get_machine(host).step_wall_clock(offset); }
+void Simulation::step_clock(Host host, Duration offset) {
+  // The further outputs of a stream share the machine of the first.
+  if (Machine& machine = get_machine(host); machine.get_host() == host) machine.step_wall_clock(offset);
+}
 
 Duration Simulation::read_cpu_time(size_t node_index) { return get_cpu(node_index).get_cpu_time(); }
 
@@ -207,16 +210,24 @@ void Simulation::set_cpu_limit(size_t node_index, std::optional<double> cores) {
 }
 
 void Simulation::request_subscription(size_t subscription_index) {
-  const Profile& profile = region_profiles_[plan_.subscriptions[subscription_index].region];
-  subscribers_[subscription_index] = std::make_unique<SubscriberProcess>(*world_, subscription_index, profile.gateways);
+  const PlannedSubscription& subscription = plan_.subscriptions[subscription_index];
+  size_t& owner = stream_owners_.try_emplace(subscription.stream, subscription_index).first->second;
+  if (subscribers_[owner] && subscribers_[owner]->is_running()) {
+    subscribers_[owner]->add_output(subscription_index);
+    subscribers_[subscription_index] = subscribers_[owner];
+    return;
+  }
+  owner = subscription_index;
+  subscribers_[owner] =
+      std::make_shared<SubscriberProcess>(*world_, owner, region_profiles_[subscription.region].gateways);
 }
 
 bool Simulation::is_admitted(size_t subscription_index) const {
-  return subscribers_[subscription_index]->is_admitted();
+  return subscribers_[subscription_index]->is_admitted(subscription_index);
 }
 
 void Simulation::add_subscription_event(size_t subscription_index, const PlannedEvent& event) {
-  subscribers_[subscription_index]->add_event(event);
+  subscribers_[subscription_index]->add_event(subscription_index, event);
 }
 
 void Simulation::start_replay(const PlannedReplay& replay) {

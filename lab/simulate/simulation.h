@@ -65,7 +65,8 @@ class Simulation final : private EventHost {
   std::vector<Profile> region_profiles_;
   std::vector<std::unique_ptr<RelayProcess>> nodes_;
   std::vector<std::unique_ptr<Process>> publishers_;
-  std::vector<std::unique_ptr<SubscriberProcess>> subscribers_;
+  std::vector<std::shared_ptr<SubscriberProcess>> subscribers_;  // By subscription.
+  std::map<size_t, size_t> stream_owners_;  // By PlannedSubscription::stream: the subscription that last started it.
   std::vector<std::unique_ptr<ReplayProcess>> replays_;
   std::vector<double> heap_samples_mb_;
 };

@@ -1,6 +1,7 @@
-// A simulated subscriber, whose output goes to the checker.
+// A simulated subscriber, whose outputs go to their checkers.
 #pragma once
 
+#include "lab/check/output_set.h"
 #include "lab/simulate/world.h"
 #include "node/subscriber.h"
 
@@ -12,11 +13,14 @@ class SubscriberProcess final : private SubscriberListener {
   SubscriberProcess(World& world, size_t subscription_index, std::vector<NodeContact> gateways);
 
   Machine& get_machine() { return machine_; }
-  bool is_admitted() const { return subscriber_ && checker_.is_accepted(); }
+  // False once the last output has left.
+  bool is_running() const { return subscriber_ != nullptr; }
+  void add_output(size_t subscription_index) { outputs_.add_output(machine_.get_now(), subscription_index); }
+  bool is_admitted(size_t subscription_index) const { return outputs_.is_admitted(subscription_index); }
   // Empty after leave.
   NodeStatus get_status();
-  void add_event(const PlannedEvent& event);
-  // Does nothing the second time.
+  void add_event(size_t subscription_index, const PlannedEvent& event);
+  // Ends all outputs. Does nothing the second time.
   void leave();
 
  private:
@@ -30,7 +34,7 @@ class SubscriberProcess final : private SubscriberListener {
 
   World& world_;
   Machine& machine_;
-  SubscriptionChecker checker_;
+  OutputSet outputs_;
   std::unique_ptr<Subscriber> subscriber_;
 };
 

@@ -162,6 +162,20 @@ def test_passes_through_faults_of_every_kind_with_wrong_clocks(start_run):
     assert report["peak_rss_mb"]["edge"] > 1
 
 
+def test_shared_sites_receive_each_feed_once_for_all_their_outputs(start_run):
+    events = [
+        format_event(1, "join", count=2),
+        format_event(2, "impair", "access:50%", loss_percent=4.0, duration_s=1),
+        format_event(3, "leave", count=4, over_s=1),
+    ]
+    scenario = format_scenario(5, events).replace("subscriptions = 8", "subscriptions = 24\nshared_sites = true")
+    report = start_run(scenario, "--subscriber-processes", "4").read_passed_report()
+    assert report["subscriptions"]["admitted"] == 26
+    assert report["packets"]["on_time"] == report["packets"]["owed"] > 8000
+    assert 1 < report["access_overhead"] < 1.5
+    assert report["cpu_seconds"]["subscriber"] > 0
+
+
 @pytest.mark.parametrize("process_count", ["0", "8"])
 @pytest.mark.parametrize("gaps_allowed", [False, True])
 def test_a_blackout_fails_the_run_unless_gaps_are_allowed(start_run, process_count, gaps_allowed):
