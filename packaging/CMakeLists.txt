@@ -1,15 +1,17 @@
 # `cmake --install`, and the Debian package that `cpack` makes of the same files.
 include(GNUInstallDirs)
 
-function(install_unit subcommand extra_options)
+function(install_unit template subcommand extra_options)
   set(unit ${CMAKE_CURRENT_BINARY_DIR}/feedrelay-${subcommand}@.service)
-  configure_file(node.service.in ${unit} @ONLY)
+  configure_file(${template}.service.in ${unit} @ONLY)
   install(FILES ${unit} DESTINATION lib/systemd/system)
 endfunction()
 
 install(TARGETS feedrelay)
-install_unit(relay "")
-install_unit(archive " --data-dir /var/lib/feedrelay/%i")
+install_unit(node relay "")
+install_unit(node archive " --data-dir /var/lib/feedrelay/%i")
+install_unit(client publish " --spool-dir /var/lib/feedrelay/publish-%i")
+install_unit(client subscribe "")
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME feedrelay.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME feedrelay.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-feedrelay.conf)

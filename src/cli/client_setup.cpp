@@ -19,7 +19,10 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
   command.add_option("--profile", arguments.profile_path, "The profile that `feedrelay grant` wrote")
       ->type_name("FILE")
       ->required();
-  command.add_option("--feed", arguments.feed, "The feed's name")->type_name("NAME")->required();
+  command.add_option("--feed", arguments.feeds, "The feed's name")
+      ->type_name("NAME")
+      ->allow_extra_args(false)
+      ->required();
   command
       .add_option("--events", arguments.events_path,
                   "Append events to this file as JSON Lines; - is the standard output")
@@ -33,7 +36,9 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
 }
 
 Result<ClientSetup> ClientSetup::load(const ClientArguments& arguments) {
-  if (const Result<> valid = check_feed_option(arguments.feed); !valid) return tl::unexpected(valid.error());
+  for (const std::string& feed : arguments.feeds) {
+    if (const Result<> valid = check_feed_option(feed); !valid) return tl::unexpected(valid.error());
+  }
   if (const Result<> valid = check_interfaces(arguments.interfaces); !valid) return tl::unexpected(valid.error());
   const Result<SocketAddress> admin_address = SocketAddress::parse(arguments.admin_address);
   if (!admin_address) return make_error("--admin: {}", admin_address.error().message);
@@ -42,8 +47,8 @@ Result<ClientSetup> ClientSetup::load(const ClientArguments& arguments) {
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
   if (!events) return make_error("--events: {}", events.error().message);
   return ClientSetup{
-      arguments.feed,       *profile,           open_client_credentials(*profile, arguments.profile_path),
-      arguments.interfaces, std::move(*events), *admin_address};
+      arguments.feeds.front(), *profile,           open_client_credentials(*profile, arguments.profile_path),
+      arguments.interfaces,    std::move(*events), *admin_address};
 }
 
 }  // namespace feedrelay

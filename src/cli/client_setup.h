@@ -16,7 +16,7 @@ namespace feedrelay {
 
 struct ClientArguments {
   std::string profile_path;
-  std::string feed;
+  std::vector<std::string> feeds;
   std::vector<std::string> interfaces;
   std::string events_path;
   std::string admin_address = AdminOptions{}.address.to_string();
@@ -26,7 +26,7 @@ void add_interface_option(CLI::App& command, std::vector<std::string>& interface
 void add_client_options(CLI::App& command, ClientArguments& arguments);
 
 struct ClientSetup {
-  std::string feed;
+  std::string feed;  // The first one.
   Profile profile;
   Credentials credentials;
   std::vector<std::string> interfaces;

@@ -58,6 +58,12 @@ Result<> check_input_path(const Url& input, const std::string& profile_path, con
   return check_distinct_files({"--input", input.path, "/dev/stdin"}, profile_path, events_path);
 }
 
+Result<> check_distinct_outputs(const Url& first, const Url& second) {
+  const std::string path = FileOption{"--output", first.path}.resolve_path();
+  if (path == "/dev/null" || !is_same_file(path, FileOption{"--output", second.path}.resolve_path())) return {};
+  return make_error("--output {} and --output {} are the same file", first.to_string(), second.to_string());
+}
+
 Result<> check_output_path(const Url& output, const std::string& profile_path, const std::string& events_path) {
   return check_distinct_files({"--output", output.path}, profile_path, events_path);
 }

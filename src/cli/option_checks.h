@@ -20,6 +20,8 @@ Result<> check_feed_option(const std::string& feed);
 
 // Fail if two of `input` or `output`, the profile and the events file, which is already open, are the same file.
 Result<> check_input_path(const Url& input, const std::string& profile_path, const std::string& events_path);
+// Fails if two open outputs are one file, other than /dev/null.
+Result<> check_distinct_outputs(const Url& first, const Url& second);
 Result<> check_output_path(const Url& output, const std::string& profile_path, const std::string& events_path);
 
 }  // namespace feedrelay

@@ -65,6 +65,7 @@ ExitStatus run_publish(const PublishArguments& arguments) {
 CommandAction define_command(CLI::App& command) {
   auto arguments = std::make_shared<PublishArguments>();
   add_client_options(command, *arguments);
+  command.get_option("--feed")->expected(1)->multi_option_policy(CLI::MultiOptionPolicy::Throw);
   command
       .add_option(
           "--input", arguments->urls,

@@ -59,32 +59,32 @@ void Delivery::on_late_packet(Duration lateness) {
 
 void Delivery::on_epoch_changed(Instant now, EpochId epoch) {
   flush_queue(now);
-  spdlog::info("the feed's publisher has restarted");
+  spdlog::info("{}the feed's publisher has restarted", log_prefix_);
   events_.write_event("epoch_changed", {{"epoch", static_cast<uint64_t>(epoch)}});
 }
 
 void Delivery::on_signal_changed(Instant /*now*/, bool has_signal) {
   counters_.signal_loss_count += has_signal ? 0 : 1;
-  spdlog::log(has_signal ? spdlog::level::info : spdlog::level::warn, "the signal is {}",
+  spdlog::log(has_signal ? spdlog::level::info : spdlog::level::warn, "{}the signal is {}", log_prefix_,
               has_signal ? "restored" : "lost");
   events_.write_event(has_signal ? "signal_restored" : "signal_lost");
 }
 
 void Delivery::on_source_changed(Instant /*now*/, bool is_silent) {
   counters_.source_silence_count += is_silent ? 1 : 0;
-  spdlog::log(is_silent ? spdlog::level::warn : spdlog::level::info, "the feed's encoder {}",
+  spdlog::log(is_silent ? spdlog::level::warn : spdlog::level::info, "{}the feed's encoder {}", log_prefix_,
               is_silent ? "is silent; the network and the publisher work" : "sends again");
   events_.write_event(is_silent ? "source_silent" : "source_restored");
 }
 
 void Delivery::report_suspension(Instant now, const std::string& reason) {
   flush_queue(now);
-  spdlog::warn("the subscription is suspended: {}", reason);
+  spdlog::warn("{}the subscription is suspended: {}", log_prefix_, reason);
   events_.write_event("suspended", {{"reason", reason}});
 }
 
 void Delivery::report_resumption() {
-  spdlog::info("the subscription has resumed");
+  spdlog::info("{}the subscription has resumed", log_prefix_);
   events_.write_event("resumed");
 }
 
@@ -104,7 +104,7 @@ void Delivery::finish(Instant now) {
   flush_queue(now);
   update_dropped_count(now);
   write_record(true);
-  spdlog::info("delivery record: {} packets ({} bytes) released, {} in gaps, {} without a receiver",
+  spdlog::info("{}delivery record: {} packets ({} bytes) released, {} in gaps, {} without a receiver", log_prefix_,
                counters_.released_packets, counters_.released_bytes, counters_.gap_packets, counters_.unread_packets);
 }
 
@@ -115,7 +115,7 @@ void Delivery::update_connection(Instant now) {
   awaits_keyframe_ = true;
   // What the output refused because its receiver had left is no gap.
   for (; !queue_.empty(); remove_first_packet()) ++counters_.unread_packets;
-  spdlog::info("the output has {} receiver", is_connected_ ? "a" : "no");
+  spdlog::info("{}the output has {} receiver", log_prefix_, is_connected_ ? "a" : "no");
   events_.write_event(is_connected_ ? "output_connected" : "output_disconnected");
 }
 
@@ -180,8 +180,8 @@ void Delivery::update_dropped_count(Instant now) {
   if (counters_.dropped_packets == reported_dropped_count_ || now < next_drop_report_time_) return;
   next_drop_report_time_ = now + kDropReportInterval;
   reported_dropped_count_ = counters_.dropped_packets;
-  spdlog::warn("the output has given up {} released packets in total, because a receiver did not take them in time",
-               counters_.dropped_packets);
+  spdlog::warn("{}the output has given up {} released packets in total, because a receiver did not take them in time",
+               log_prefix_, counters_.dropped_packets);
   events_.write_event("output_packets_dropped", {{"dropped_packets", counters_.dropped_packets}});
 }
 
@@ -230,8 +230,8 @@ void Delivery::report_gap(Instant now, const Gap& gap) {
   events_.write_event("gap", fields);
   if (now < next_warning_time_) return;
   next_warning_time_ = now + kWarningInterval;
-  spdlog::warn("packets {} to {} missed their slots, because {}; {} in total", gap.range.begin, gap.range.end - 1,
-               explanation, counters_.gap_packets);
+  spdlog::warn("{}packets {} to {} missed their slots, because {}; {} in total", log_prefix_, gap.range.begin,
+               gap.range.end - 1, explanation, counters_.gap_packets);
 }
 
 void Delivery::write_record(bool is_final) {

@@ -46,6 +46,9 @@ class Delivery final : public ReleaseListener {
   // Reports what is still queued as a gap, and the delivery record.
   void finish(Instant now);
 
+  // Begins each log line, to tell the outputs of one process apart.
+  void set_log_prefix(std::string prefix) { log_prefix_ = std::move(prefix); }
+
   const DeliveryCounters& get_counters() const { return counters_; }
   // The output's permanent failure, if any.
   const Result<>& get_result() const { return result_; }
@@ -81,6 +84,7 @@ class Delivery final : public ReleaseListener {
   Output& output_;
   EventWriter& events_;
   std::function<Instant()> read_clock_;
+  std::string log_prefix_;
   Result<> result_;
   std::deque<QueuedPacket> queue_;
   std::vector<Buffer> spare_buffers_;

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "runtime/clock.h"
 
 namespace feedrelay {
@@ -23,26 +25,43 @@ std::string format_event_time(WallTime time) {
                           absl::UTCTimeZone());
 }
 
+struct EventWriter::File {
+  BackgroundWriter writer;
+  std::mutex mutex;
+  Result<> result;
+
+  File(const std::string& path, FileDescriptor descriptor)
+      : writer(path, std::move(descriptor), BackgroundWriter::Mode::kAppend) {}
+};
+
 Result<EventWriter> EventWriter::open(const std::string& path) {
   EventWriter events;
   if (path.empty()) return events;
   Result<FileDescriptor> descriptor = open_for_writing(path, O_APPEND);
   if (!descriptor) return tl::unexpected(descriptor.error());
-  events.writer_ = std::make_unique<BackgroundWriter>(path, std::move(*descriptor), BackgroundWriter::Mode::kAppend);
+  events.file_ = std::make_shared<File>(path, std::move(*descriptor));
+  return events;
+}
+
+EventWriter EventWriter::add_field(const std::string& key, const EventFields& value) const {
+  EventWriter events = *this;
+  events.common_fields_[key] = value;
   return events;
 }
 
 void EventWriter::write_event(std::string_view name, const EventFields& fields) {
-  if (!writer_) return;
+  if (!file_) return;
   EventFields event{{"event", name}, {"time", format_event_time(read_wall_clock())}};
+  event.update(common_fields_);
   event.update(fields);
   const std::string line = event.dump(-1, ' ', false, EventFields::error_handler_t::replace) + '\n';
   const Bytes bytes(reinterpret_cast<const uint8_t*>(line.data()), line.size());
-  const Result<bool> is_queued = writer_->append_immediately(bytes);
-  if (is_queued.value_or(false) || !result_) return;
-  result_ =
+  const std::lock_guard lock(file_->mutex);
+  const Result<bool> is_queued = file_->writer.append_immediately(bytes);
+  if (is_queued.value_or(false) || !file_->result) return;
+  file_->result =
       make_error("events are being lost: {}", is_queued ? "the events file is blocked" : is_queued.error().message);
-  spdlog::error("{}", result_.error().message);
+  spdlog::error("{}", file_->result.error().message);
 }
 
 void EventWriter::write_verdict(std::string_view feed, const Verdict& verdict) {
@@ -60,8 +79,11 @@ void EventWriter::write_verdict(std::string_view feed, const Verdict& verdict) {
 }
 
 Result<> EventWriter::flush() {
-  if (!writer_) return {};
-  return writer_->flush().and_then([this] { return result_; });
+  if (!file_) return {};
+  return file_->writer.flush().and_then([this] {
+    const std::lock_guard lock(file_->mutex);
+    return file_->result;
+  });
 }
 
 }  // namespace feedrelay

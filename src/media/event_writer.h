@@ -28,6 +28,9 @@ class EventWriter {
   // Appends to `path`, so that a restart keeps the record. "-" is the standard output; empty discards the events.
   static Result<EventWriter> open(const std::string& path);
 
+  // Returns a writer to the same file that adds the field `key` to each event. Each thread may use its own.
+  [[nodiscard]] EventWriter add_field(const std::string& key, const EventFields& value) const;
+
   void write_event(std::string_view name, const EventFields& fields = EventFields::object());
   // Writes `accepted`, `queued` or `refused`, and logs it.
   void write_verdict(std::string_view feed, const Verdict& verdict);
@@ -35,8 +38,9 @@ class EventWriter {
   Result<> flush();
 
  private:
-  std::unique_ptr<BackgroundWriter> writer_;
-  Result<> result_;
+  struct File;
+  std::shared_ptr<File> file_;
+  EventFields common_fields_ = EventFields::object();
 };
 
 }  // namespace feedrelay

@@ -118,7 +118,11 @@ void NodeMonitor::add_worker(EventLoop& loop, const UdpNetwork& network, StatusF
 NodeSample NodeMonitor::get_sample() const {
   NodeSample total = *workers_.front().get_latest();
   for (auto worker = std::next(workers_.begin()); worker != workers_.end(); ++worker) {
-    merge_sample(total, *worker->get_latest());
+    const std::shared_ptr<const NodeSample> sample = worker->get_latest();
+    merge_sample(total, *sample);
+    if (!has_feed_per_worker_) continue;
+    total.status.feeds.insert(total.status.feeds.end(), sample->status.feeds.begin(), sample->status.feeds.end());
+    total.feed_flows.insert(sample->feed_flows.begin(), sample->feed_flows.end());
   }
   const std::lock_guard lock(off_air_mutex_);
   for (auto& [name, flow] : total.feed_flows) flow.is_off_air = !flow.is_flowing && off_air_feeds_.contains(name);

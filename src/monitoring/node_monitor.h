@@ -41,6 +41,9 @@ class NodeMonitor {
  public:
   using StatusFunction = std::function<NodeStatus(Instant now)>;
 
+  // The workers of a relay carry the same feeds. Those of a subscriber have one each.
+  explicit NodeMonitor(bool has_feed_per_worker = false) : has_feed_per_worker_(has_feed_per_worker) {}
+
   // Calls `get_status`, and `on_sample` if set, now and then on `loop` every kSampleInterval. The monitor owns the
   // loop's busy fraction measurement. Add all workers before any other thread uses the monitor.
   void add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
@@ -53,6 +56,7 @@ class NodeMonitor {
   void write_status(StatusReport& report) const;
 
  private:
+  bool has_feed_per_worker_;
   std::list<Sampler<NodeSample>> workers_;
   mutable std::mutex off_air_mutex_;
   std::set<std::string> off_air_feeds_;

@@ -1,0 +1,94 @@
+// One feed of `feedrelay subscribe`: receives it once, and releases it to each of its outputs.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <optional>
+#include <thread>
+
+#include "cli/client_setup.h"
+#include "cli/command.h"
+#include "media/delivery.h"
+#include "monitoring/node_monitor.h"
+#include "node/subscriber.h"
+#include "runtime/client_network.h"
+#include "runtime/thread_watchdog.h"
+
+namespace feedrelay {
+
+struct FeedSample {
+  std::map<size_t, DeliveryCounters> counters;  // By the index of the --output option.
+  std::vector<std::string> problems;
+};
+
+// Each has a thread of its own, so that a handshake or a catch-up never delays the releases of another feed.
+class FeedReceiver final : private SubscriberListener {
+ public:
+  FeedReceiver(const ClientSetup& setup, const std::string& feed, Duration granularity,
+               std::unique_ptr<ClientNetwork> network);
+
+  // Both precede start. `index` is that of the --output option.
+  void add_output(size_t index, std::unique_ptr<Output> output, std::string log_prefix);
+  void attach_monitor(NodeMonitor& monitor);
+
+  // Calls `on_end` on the new thread, after a final refusal, the failure of all outputs, or request_stop.
+  void start(std::function<void()> on_end);
+  void request_stop();
+  // Follows request_stop. The status is kFailure if any output has failed.
+  ExitStatus join();
+
+  // Callable from any thread, after attach_monitor.
+  FeedSample get_sample() const { return *sampler_->get_latest(); }
+
+ private:
+  struct Destination {
+    size_t index;
+    std::string log_prefix;
+    std::unique_ptr<Output> output;
+    EventWriter events;
+    Delivery delivery{*output, events};
+    bool has_failed = false;
+
+    Destination(size_t output_index, std::string prefix, std::unique_ptr<Output> opened_output, EventWriter writer)
+        : index(output_index),
+          log_prefix(std::move(prefix)),
+          output(std::move(opened_output)),
+          events(std::move(writer)) {}
+  };
+
+  void receive_feed();
+  Instant poll_outputs(Instant now);
+  void finish_outputs();
+  static void record_failure(Destination& destination, const Error& error);
+  FeedSample create_sample(Instant now);
+  template <class Function>
+  void for_each_delivery(const Function& function);
+
+  void on_verdict(Instant now, const Verdict& verdict) override;
+  void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
+  void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
+  void on_late_packet(Duration lateness) override;
+  void on_epoch_changed(Instant now, EpochId epoch) override;
+  void on_signal_changed(Instant now, bool has_signal) override;
+  void on_source_changed(Instant now, bool is_silent) override;
+  void on_suspended(Instant now, const std::string& reason) override;
+  void on_resumed(Instant now) override;
+  OutputLosses get_output_losses() const override;
+
+  std::string feed_;
+  EventWriter events_;
+  std::unique_ptr<ClientNetwork> network_;
+  EventLoop loop_;
+  std::list<Destination> destinations_;
+  Verdict verdict_{Decision::kQueued, "no answer yet"};
+  std::string suspension_reason_;
+  uint64_t missed_count_ = 0;  // At the last sample.
+  Instant gap_time_ = kLongAgo;
+  Subscriber subscriber_;
+  std::optional<Sampler<FeedSample>> sampler_;
+  std::optional<ThreadWatchdog> watchdog_;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::thread thread_;
+};
+
+}  // namespace feedrelay

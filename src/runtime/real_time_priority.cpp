@@ -1,0 +1,37 @@
+#include "runtime/real_time_priority.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+
+namespace feedrelay {
+namespace {
+
+constexpr rlim_t kMaxBusyMicroseconds = 500'000;
+
+// The kernel delivers SIGXCPU to the thread that has exceeded the soft RLIMIT_RTTIME.
+void restore_normal_priority(int /*signal_number*/) {
+  const int saved_errno = errno;
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_OTHER, &parameters);
+  errno = saved_errno;
+}
+
+}  // namespace
+
+bool request_real_time_priority() {
+  const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
+  if (policy != SCHED_OTHER) return policy == SCHED_RR || policy == SCHED_FIFO;
+  rlimit limit{};
+  if (getpriority(PRIO_PROCESS, 0) > 0 || getrlimit(RLIMIT_RTTIME, &limit) != 0) return false;
+  // At the hard limit, the kernel sends SIGKILL.
+  limit.rlim_cur = std::min(kMaxBusyMicroseconds, limit.rlim_max / 2);
+  const sched_param parameters{.sched_priority = 1};
+  return std::signal(SIGXCPU, restore_normal_priority) != SIG_ERR && setrlimit(RLIMIT_RTTIME, &limit) == 0 &&
+         sched_setscheduler(0, SCHED_RR, &parameters) == 0;
+}
+
+}  // namespace feedrelay
