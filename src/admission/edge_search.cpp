@@ -131,13 +131,14 @@ void EdgeSearch::search_standby(Instant now) {
 // Continues the probes that have been answered. One attempt is two handshakes: for a source and for its standby.
 void EdgeSearch::start_handshakes(Instant now) {
   while (pool_.find_session(0, &EdgeSession::is_reachable) != nullptr) {
-    if (now < handshake_time_) return wakeup_.schedule(handshake_time_);
+    if (now < handshake_time_ && !has_second_handshake_) return wakeup_.schedule(handshake_time_);
     if (pool_.get_sessions().size() - pool_.count_dials() >= kMaxConnections)
       make_room(now, pool_.get_sessions().size());
     EdgeSession* session = pool_.find_session(0, &EdgeSession::is_reachable);
     if (session == nullptr) return;
     pool_.start_handshake(now, *session);
-    if (++handshake_count_ % 2 == 0)
+    has_second_handshake_ = !has_second_handshake_;
+    if (has_second_handshake_)
       handshake_time_ = now + get_hedge_delay(pool_.get_round_trip()) + count_attempt(now, source_attempts_);
   }
 }
@@ -162,7 +163,7 @@ void EdgeSearch::search_source(Instant now) {
   }
   wakeup_.schedule(now + get_retransmit_delay(pool_.get_round_trip(), 1));
   // The remembered edges usually suffice, and a directory costs a handshake. A recent attempt has used the spare time.
-  const bool can_wait = pool_.has_spare_time() && now >= source_attempts_.expiry;
+  const bool can_wait = pool_.has_spare_time() && !has_recent_attempt(now);
   const Instant directory_time = source_search_start_ + (can_wait ? host_.get_delay() / 6 : 0s);
   if (now < directory_time) return wakeup_.schedule(directory_time);
   if (pool_.find_session(0, &EdgeSession::is_reachable) == nullptr && now >= handshake_time_) ask_directory(now);
@@ -175,7 +176,7 @@ void EdgeSearch::end_source_search(Instant now) {
   request_time_ = kLongAgo;
   // Its dials would still cost their handshakes.
   pool_.cancel_dials(now);
-  handshake_count_ = 0;
+  has_second_handshake_ = false;
 }
 
 void EdgeSearch::end_search(Instant now) {

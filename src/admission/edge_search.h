@@ -22,6 +22,8 @@ class EdgeSearch {
   // While only the primary edge can deliver.
   void search_standby(Instant now);
   void end_search(Instant now);
+  // True if a recent search for a source has needed a handshake.
+  bool has_recent_attempt(Instant now) const { return now < source_attempts_.expiry; }
 
   // The edge of `session` has answered its probe.
   void mark_reachable(Instant now, EdgeSession& session);
@@ -58,7 +60,7 @@ class EdgeSearch {
   Instant source_search_start_ = kNever;
   Instant rotation_time_ = kLongAgo;
   Instant handshake_time_ = kLongAgo;  // No probe continues before this.
-  uint32_t handshake_count_ = 0;       // Of the current search for a source.
+  bool has_second_handshake_ = false;  // The current attempt may start another one at once.
   Attempts source_attempts_;
   Attempts standby_attempts_;
 };

@@ -227,19 +227,17 @@ class Selector final : public EdgeSelector {
     follow_replies(now);
     assign_claims(now);
     const bool has_usable_edge = std::ranges::any_of(sessions, &EdgeSession::is_usable);
-    // Edges that are short of CPU time deliver too little as well, and handshakes would make that worse.
-    const bool is_saturated = std::ranges::any_of(sessions, [](const EdgeSession& session) {
-      return session.is_saturated && session.unanswered_count < 2 && session.denial == Denial::kNone;
-    });
     const bool is_served = !lacks_primary_ && (!sessions[0].is_silent || has_usable_edge);
     const EdgeSession* standby = pool_.find_session(1, &EdgeSession::is_preferred);
     const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
     if (has_lost_standby && has_usable_edge && !pool_.has_candidate(now, false) && sessions[0].unanswered_count == 0)
       sessions[0].send_time = now;
-    const bool lacks_source = !is_served || (host_.needs_candidates() && !is_saturated);
+    // A saturated source delivers too little as well. It sheds load itself, and handshakes would add to the overload.
+    const bool lacks_source =
+        !is_served || (host_.needs_candidates() && (!sessions[0].is_saturated || sessions[0].unanswered_count >= 2));
     if (lacks_source) search_end_ = now + host_.get_delay();
-    // A search spends the margin that another one would need, so it goes on until it has found a standby too.
-    if (lacks_source || (standby == nullptr && now < search_end_)) {
+    // Edges that had to be replaced have spent the margin for another search, so this one goes on to find a standby.
+    if (lacks_source || (standby == nullptr && now < search_end_ && search_.has_recent_attempt(now))) {
       search_.search_source(now);
     } else if (standby == nullptr) {
       search_.search_standby(now);

@@ -301,12 +301,13 @@ TEST(Draining, LastEdgeKeepsItsSubscribers) {
   EXPECT_EQ(region.get_edge(0).get_status().edges[0].subscription_count, 10);
 }
 
-size_t count_dials_of_starved_subscriber(double edge_utilization) {
+size_t count_dials_of_starved_subscriber(double source_utilization, double other_utilization) {
   const RegionOptions options;
   FakeRegion region(options);
   FakeHost& subscriber = region.add_subscriber("feed-0");
   region.run_for(5s);
-  for (size_t index = 0; index < options.edge_count; ++index) region.get_edge(index).utilization = edge_utilization;
+  for (size_t index = 0; index < options.edge_count; ++index) region.get_edge(index).utilization = other_utilization;
+  subscriber.links.at(subscriber.pulled_peer.value_or(PeerId{})).remote->utilization = source_utilization;
   region.run_for(5s);
   const size_t dial_count = subscriber.dial_count;
   subscriber.has_impaired_edges = true;
@@ -314,9 +315,10 @@ size_t count_dials_of_starved_subscriber(double edge_utilization) {
   return subscriber.dial_count - dial_count;
 }
 
-TEST(Failover, StarvedSubscriberSearchesForAThirdEdgeUnlessItsEdgesAreSaturated) {
-  EXPECT_GT(count_dials_of_starved_subscriber(0.5), 0U);
-  EXPECT_EQ(count_dials_of_starved_subscriber(0.95), 0U);
+TEST(Failover, StarvedSubscriberSearchesForAThirdEdgeUnlessItsSourceIsSaturated) {
+  EXPECT_GT(count_dials_of_starved_subscriber(0.5, 0.5), 0U);
+  EXPECT_GT(count_dials_of_starved_subscriber(0.5, 0.95), 0U);
+  EXPECT_EQ(count_dials_of_starved_subscriber(0.95, 0.95), 0U);
 }
 
 TEST(Failover, RemovedFeedEndsTheSubscriptionWithAFinalRefusal) {
