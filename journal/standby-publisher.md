@@ -34,6 +34,17 @@ Simulated, with `standby-publisher.toml` at 4 feeds and 12 subscriptions, and wi
 | Releases 21 ms late | A queue of 800 ms made a checkpoint seem new, and the first packets were stamped after it | A checkpoint's time follows the shortest transit |
 | An input that failed for less than the timeout lost packets that the standby had | Only silence caused a takeover | The standby counts packets between checkpoints |
 | After both restarted, they replaced each other within 6 ms | The second saw the first one's claim, and its input was still not covered | A new term restarts the timeout |
+| Packets before the cut were missed although one ingest had them | A gateway had moved to another ingest, which offered the feed as healthy | That ingest's offer has a penalty while it lacks them |
+| Half a second was released twice | A choked ingest relayed an old checkpoint after newer ones | Views are ordered by the publisher's own clock |
+| A join lost its backlog | The cut was limited to half the delay | No limit. If no ingest holds the feed, the cut is a whole delay old |
+
+The first `run` at full size missed 120,633 of 51,367,894 packets, in one stall of 170 ms of the subscribers, a second after the
+first takeover. The host was busy, and the cause is not proven. Truncating an epoch then rebuilt its whole ring in every
+subscriber; it now removes only the tail, and the stall has not recurred.
+
+Of the random seeds with a standby, 14 of 621 failed before the last three rows, and 3 of 401 new ones (20,000 to 21,600)
+after them. In 20884 a join during a takeover and three relay faults started one keyframe late. 20660 lacks a `signal_lost`
+after both publishers were paused, and 20714 fails without any publisher fault.
 
 With another stream, cutting at the newest checkpoint keeps up to 100 ms more of the old one. It also reports the dead
 publisher's unsent packets as a gap, so both cases use the same cut.

@@ -112,7 +112,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   if (now - view_time_ > timeout || observation_time < kMinObservationTime) return {};
   // Another standby has just claimed the feed, and is about to cover the same input.
   if (view_time_ < term_time_ + timeout) return {};
-  const auto find_content = [&](InputHistory::Iterator begin) {
+  const auto find_content = [&](const InputHistory::Iterator& begin) {
     return std::find_if(begin, history.end(), [](const InputHistory::Entry& entry) { return entry.is_content; });
   };
   if (checkpoints_.empty()) {
@@ -122,7 +122,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
         .first_packet = first_packet, .start_time = first_packet->arrival_time - 1ns, .reason = "no_publisher"};
   }
 
-  const auto get_wait = [&](InputHistory::Iterator begin) {
+  const auto get_wait = [&](const InputHistory::Iterator& begin) {
     const auto content = find_content(begin);
     return content != history.end() ? view_time_ - content->add_time : Duration{};
   };
