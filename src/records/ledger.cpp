@@ -6,25 +6,25 @@ bool Ledger::merge(const Record& record, uint64_t source) {
   if (!record.is_valid()) return false;
   const auto [position, is_new] = entries_.try_emplace(record.get_key());
   Entry& entry = position->second;
-  if (!is_new && !record.supersedes(entry.record)) return false;
-  entry.record = record;
+  if (!is_new && !record.supersedes(*entry.record)) return false;
+  *entry.record = record;
   add_change(entry, source);
   const auto next = std::next(position);
   if (next != entries_.end() && next->first.first == record.series) return true;
   if (record.ends_series()) {
     current_.erase(record.series);
   } else {
-    current_[record.series] = &entry.record;
+    current_[record.series] = entry.record.get();
   }
   return true;
 }
 
 void Ledger::update(const Record& record) {
   const auto position = entries_.find(record.get_key());
-  if (position == entries_.end() || position->second.record.status != record.status) {
+  if (position == entries_.end() || position->second.record->status != record.status) {
     merge(record);
-  } else if (record.is_valid() && record.supersedes(position->second.record)) {
-    position->second.record = record;
+  } else if (record.is_valid() && record.supersedes(*position->second.record)) {
+    *position->second.record = record;
   }
 }
 
@@ -41,7 +41,7 @@ void Ledger::add_change(Entry& entry, uint64_t source) {
 
 void Ledger::expire(WallTime time, size_t max_count) {
   while (!changes_.empty()) {
-    const Record& record = changes_.begin()->second->record;
+    const Record& record = *changes_.begin()->second->record;
     if (record.get_end() >= time && changes_.size() <= max_count) return;
     if (const auto current = current_.find(record.series); current != current_.end() && current->second == &record)
       current_.erase(current);
@@ -52,13 +52,18 @@ void Ledger::expire(WallTime time, size_t max_count) {
 
 const Record* Ledger::find_record(const RecordKey& key) const {
   const auto position = entries_.find(key);
-  return position != entries_.end() ? &position->second.record : nullptr;
+  return position != entries_.end() ? position->second.record.get() : nullptr;
+}
+
+std::shared_ptr<Record> Ledger::share_current_record(const SeriesKey& series) {
+  const auto current = current_.find(series);
+  return current != current_.end() ? entries_.at(current->second->get_key()).record : nullptr;
 }
 
 std::vector<Record> Ledger::select_records(const RecordQuery& query) const {
   std::vector<Record> records;
   for (const auto& [key, entry] : entries_) {
-    if (query.matches(entry.record)) records.push_back(entry.record);
+    if (query.matches(*entry.record)) records.push_back(*entry.record);
   }
   return records;
 }
@@ -66,8 +71,8 @@ std::vector<Record> Ledger::select_records(const RecordQuery& query) const {
 std::vector<Record> Ledger::select_events(WallTime time) const {
   std::vector<Record> events;
   for (const auto& [key, entry] : entries_) {
-    if (!entry.record.is_event()) break;
-    if (entry.record.status == RecordStatus::kOpen || entry.record.get_end() > time) events.push_back(entry.record);
+    if (!entry.record->is_event()) break;
+    if (entry.record->status == RecordStatus::kOpen || entry.record->get_end() > time) events.push_back(*entry.record);
   }
   return events;
 }
@@ -76,7 +81,7 @@ void Ledger::visit_changes(uint64_t change, uint64_t excluded_source,
                            const std::function<bool(uint64_t change, const Record& record)>& visit) const {
   for (auto position = changes_.upper_bound(change); position != changes_.end(); ++position) {
     const Entry& entry = *position->second;
-    if (entry.source != excluded_source && !visit(entry.change, entry.record)) return;
+    if (entry.source != excluded_source && !visit(entry.change, *entry.record)) return;
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "records/record.h"
@@ -12,6 +13,8 @@ namespace feedrelay {
 // Merging is idempotent and commutative, so ledgers that have seen the same records are equal.
 class Ledger {
  public:
+  static constexpr uint64_t kNoSource = UINT64_MAX;
+
   // `source` identifies who need not be sent the record. Returns false unless `record` is valid, and new or newer.
   bool merge(const Record& record, uint64_t source = 0);
   // As merge, but a record that has only grown longer is no change until `publish`.
@@ -23,6 +26,8 @@ class Ledger {
   const Record* find_record(const RecordKey& key) const;
   // The last record of each series that has not ended.
   const std::map<SeriesKey, const Record*>& get_current_records() const { return current_; }
+  // One of those, or null. While it is open, the caller may lengthen it in place, with the effect of `update`.
+  std::shared_ptr<Record> share_current_record(const SeriesKey& series);
   // In the order of their keys.
   std::vector<Record> select_records(const RecordQuery& query) const;
   // The events that are open, or ended after `time`.
@@ -35,7 +40,7 @@ class Ledger {
 
  private:
   struct Entry {
-    Record record;
+    std::shared_ptr<Record> record = std::make_shared<Record>();
     uint64_t change = 0;
     uint64_t source = 0;
   };

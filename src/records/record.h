@@ -46,6 +46,10 @@ struct SeriesKey {
   uint64_t id = 0;
 
   auto operator<=>(const SeriesKey&) const = default;
+  template <class State>
+  friend State AbslHashValue(State state, const SeriesKey& key) {  // NOLINT(readability-identifier-naming)
+    return State::combine(std::move(state), key.client, key.id);
+  }
 };
 
 using RecordKey = std::pair<SeriesKey, uint32_t>;

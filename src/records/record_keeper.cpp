@@ -118,7 +118,7 @@ void RecordKeeper::send_heartbeat(Instant now) {
 }
 
 void RecordKeeper::request_changes(Instant now) {
-  for (const NodeConfig* peer : ledger_peers_) replicator_.request_changes(peer->name);
+  for (const NodeConfig* peer : ledger_peers_) replicator_.request_changes(now, peer->name);
   if (self_.role != Role::kGateway || find_leader(now).name != self_.name) return;
   const bool is_due = now - request_time_ >= kRequestInterval;
   if (is_due) request_time_ = now;
@@ -130,7 +130,7 @@ void RecordKeeper::request_changes(Instant now) {
     };
     // Tries each gateway in turn, and stays with one that has answered.
     for (size_t step = 0; step <= gateways.size() && is_overdue(); ++step) ++index;
-    if (is_due || is_overdue()) replicator_.request_changes(gateways[index % gateways.size()]->name);
+    if (is_due || is_overdue()) replicator_.request_changes(now, gateways[index % gateways.size()]->name, self_.region);
   }
 }
 

@@ -67,10 +67,12 @@ struct ChangeRequest {
   uint64_t requester_ledger_id = 0;
   uint64_t ledger_id = 0;
   uint64_t change = 0;
+  uint8_t number = 0;
+  std::string excluded_region;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(requester_ledger_id, ledger_id, change);
+    visit(requester_ledger_id, ledger_id, change, number, excluded_region);
   }
 };
 
@@ -81,12 +83,12 @@ struct ChangeReply {
   uint64_t begin = 0;
   uint64_t end = 0;
   uint64_t last_change = 0;
-  bool is_last_part = false;
+  std::optional<uint8_t> request_number;  // In the last part.
   std::vector<Record> records;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ledger_id, begin, end, last_change, is_last_part, records);
+    visit(ledger_id, begin, end, last_change, request_number, records);
   }
 };
 

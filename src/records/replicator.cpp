@@ -9,15 +9,21 @@ namespace {
 
 // Per round trip, which paces a backlog.
 constexpr size_t kMaxPartCount = 16;
+constexpr Duration kContinuationTimeout = 400ms;
 // Leaves room for the other fields of a ChangeReply.
 constexpr size_t kMaxPartBytes = kMaxMessageBytes - 48;
 
 }  // namespace
 
-void Replicator::request_changes(const std::string& peer) {
+void Replicator::request_changes(Instant now, const std::string& peer, const std::string& excluded_region) {
   Cursor& cursor = cursors_[peer];
-  cursor.has_request = true;
-  send_(peer, encode_message(ChangeRequest{ledger_id_, cursor.ledger_id, cursor.change}));
+  if (cursor.synchronized_time != kLongAgo) cursor.excluded_region = excluded_region;
+  if (now - cursor.continuation_time > kContinuationTimeout) send_request(peer, cursor);
+}
+
+void Replicator::send_request(const std::string& peer, Cursor& cursor) {
+  send_(peer, encode_message(ChangeRequest{ledger_id_, cursor.ledger_id, cursor.change, ++cursor.request_number,
+                                           cursor.excluded_region}));
 }
 
 bool Replicator::receive_message(Instant now, const std::string& peer, Bytes message) {
@@ -38,6 +44,7 @@ void Replicator::send_changes(const std::string& peer, const ChangeRequest& requ
   size_t part_count = 1;
   bool is_truncated = false;
   ledger_.visit_changes(first, request.requester_ledger_id, [&](uint64_t change, const Record& record) {
+    if (record.region == request.excluded_region) return true;
     const auto previous_size = static_cast<ptrdiff_t>(encoded.size());
     MessageWriter{encoded}(record);
     if (encoded.size() > kMaxPartBytes) {
@@ -53,7 +60,7 @@ void Replicator::send_changes(const std::string& peer, const ChangeRequest& requ
     return true;
   });
   if (!is_truncated) part.end = part.last_change;
-  part.is_last_part = true;
+  part.request_number = request.number;
   send_(peer, encode_message(part));
 }
 
@@ -69,8 +76,9 @@ void Replicator::apply_changes(Instant now, const std::string& peer, const Chang
   }
   if (reply.begin <= cursor.change) cursor.change = std::max(cursor.change, reply.end);
   if (cursor.change >= reply.last_change) cursor.synchronized_time = now;
-  if (reply.is_last_part && std::exchange(cursor.has_request, false) && cursor.change < reply.last_change)
-    request_changes(peer);
+  if (reply.request_number != cursor.request_number || cursor.change >= reply.last_change) return;
+  cursor.continuation_time = now;
+  send_request(peer, cursor);
 }
 
 Instant Replicator::get_reply_time(const std::string& peer) const {

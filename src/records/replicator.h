@@ -15,7 +15,9 @@ class Replicator {
   Replicator(Ledger& ledger, uint64_t ledger_id, SendToNode send)
       : ledger_(ledger), ledger_id_(ledger_id), send_(std::move(send)) {}
 
-  void request_changes(const std::string& peer);
+  // Does nothing while a backlog is being copied from `peer`. Once this ledger has caught up with that one, the
+  // records that `excluded_region` writes are left out.
+  void request_changes(Instant now, const std::string& peer, const std::string& excluded_region = {});
   // Returns false if `message` is of another protocol.
   bool receive_message(Instant now, const std::string& peer, Bytes message);
 
@@ -29,9 +31,13 @@ class Replicator {
     uint64_t change = 0;
     Instant reply_time = kLongAgo;
     Instant synchronized_time = kLongAgo;
-    bool has_request = false;  // Unanswered. Each request causes at most one more, however often it is answered.
+    // Only the answer to the newest request causes another, so a backlog is never requested in parallel.
+    uint8_t request_number = 0;
+    Instant continuation_time = kLongAgo;
+    std::string excluded_region;
   };
 
+  void send_request(const std::string& peer, Cursor& cursor);
   void send_changes(const std::string& peer, const ChangeRequest& request) const;
   void apply_changes(Instant now, const std::string& peer, const ChangeReply& reply);
 

@@ -37,20 +37,38 @@ bool is_valid_report(const DeliveryReport& report, const NetworkConfig& config) 
 void SubscriptionRecorder::receive_batch(const ClockReading& time, const NetworkConfig& config, const std::string& edge,
                                          const ReportBatch& batch, bool publishes_all) {
   for (const ForwardedReport& forwarded : batch.reports) {
-    if (forwarded.message.empty()) end_subscriptions(edge, forwarded);
+    if (forwarded.message.empty()) rejected_clients_.emplace(forwarded.client, edge);
     const auto report = decode_message<DeliveryReport>(forwarded.message);
-    if (report && is_valid_report(*report, config)) record_report(time, edge, forwarded, *report, publishes_all);
+    if (!report || (!publishes_all && extend_record(time.now, forwarded, *report))) continue;
+    if (is_valid_report(*report, config)) record_report(time, edge, forwarded, *report, publishes_all);
   }
 }
 
-void SubscriptionRecorder::end_subscriptions(const std::string& edge, const ForwardedReport& notice) {
-  const auto& current = ledger_.get_current_records();
-  for (auto position = subscriptions_.lower_bound({notice.client, 0});
-       position != subscriptions_.end() && position->first.client == notice.client; ++position) {
-    const auto record = current.find(position->first);
-    if (record != current.end() && position->second.edge == edge)
-      ledger_.merge(change_status(*record->second, RecordStatus::kAbandoned));
+bool SubscriptionRecorder::is_checkpoint_due(Instant now, const Subscription& subscription) const {
+  return now - subscription.checkpoint_time >=
+         std::min(kCheckpointSpacing * std::ssize(subscriptions_), kMaxCheckpointInterval);
+}
+
+// Nearly every report only lengthens the current span. Returns false for any other, and when a checkpoint is due.
+bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report) {
+  const auto position = subscriptions_.find(SeriesKey{forwarded.client, report.subscription_id});
+  if (position == subscriptions_.end() || report.spans.size() != 1 || report.is_final) return false;
+  Subscription& subscription = position->second;
+  Record* record = subscription.record.get();
+  const DeliverySpan& span = report.spans.front();
+  const Duration duration = span.end - span.start;
+  if (record == nullptr || record->status != RecordStatus::kOpen || record->index != span.index ||
+      duration < record->duration || duration > kMaxRecordDuration || subscription.peer != forwarded.peer ||
+      is_checkpoint_due(now, subscription)) {
+    return false;
   }
+  record->duration = duration;
+  record->released_packets = span.released_packets;
+  record->released_bytes = span.released_bytes;
+  record->gap_packets = span.gap_packets;
+  subscription.heard_time = now;
+  subscription.record_end = record->get_end();
+  return true;
 }
 
 void SubscriptionRecorder::record_report(const ClockReading& time, const std::string& edge,
@@ -68,12 +86,11 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
     limit.use_time = time.now;
   }
   Subscription& subscription = subscriptions_[series];
+  if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
   // Subscribers' clocks may be wrong, so they report only durations.
   const WallTime acceptance_time = time.wall_time - forwarded.wait - report.age;
-  if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
   if (!subscription.acceptance_time || abs(acceptance_time - *subscription.acceptance_time) > kMaxClockDifference)
     subscription.acceptance_time = acceptance_time;
-  subscription.feed = report.feed;
   subscription.edge = edge;
   subscription.peer = forwarded.peer;
   subscription.heard_time = time.now;
@@ -95,8 +112,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
     ledger_.update(record);
   }
   // Every gateway writes checkpoints, because other regions copy from any of them.
-  const Duration interval = std::min(kCheckpointSpacing * std::ssize(subscriptions_), kMaxCheckpointInterval);
-  if (publishes_all || time.now - subscription.checkpoint_time >= interval) {
+  if (publishes_all || is_checkpoint_due(time.now, subscription)) {
     subscription.checkpoint_time = time.now;
     ledger_.publish({series, report.spans.back().index});
   }
@@ -114,63 +130,81 @@ void SubscriptionRecorder::acknowledge_spans(Instant now, const DeliveryReport& 
   }
 }
 
+// Changes come from reports, and from other gateways.
+void SubscriptionRecorder::apply_changes(Instant now) {
+  ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& changed) {
+    if (changed.is_event() || changed.region != region_) return true;
+    std::shared_ptr<Record> record = ledger_.share_current_record(changed.series);
+    if (record == nullptr && !subscriptions_.contains(changed.series)) return true;
+    Subscription& subscription = subscriptions_[changed.series];
+    if (record != nullptr && std::exchange(subscription.record_end, record->get_end()) != record->get_end())
+      subscription.heard_time = now;
+    subscription.record = std::move(record);
+    return true;
+  });
+  applied_change_ = ledger_.get_last_change();
+}
+
 void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig& config, bool is_leader) {
   is_leader_ = is_leader;
-  const auto& current = ledger_.get_current_records();
-  std::erase_if(subscriptions_, [&](const auto& entry) {
-    return time.now - entry.second.heard_time > 2 * kSilenceTimeout && !current.contains(entry.first);
-  });
+  apply_changes(time.now);
   std::erase_if(record_limits_, [&](const auto& entry) {
     return time.now - entry.second.use_time > 2 * kMaxRecordRate.get_duration(kMaxRecordBurst);
   });
-  if (!is_leader) return;
-  std::vector<Record> changed;
-  for (const auto& [series, record] : current) {
-    if (record->is_event() || record->region != region_) continue;
-    const auto [position, is_new] = subscriptions_.try_emplace(series);
-    if (is_new) position->second.heard_time = time.now;
-    if (std::optional<Record> next = review_subscription(time, *record, position->second)) {
-      // The reports of a feed that has left the configuration are ignored.
-      if (config.find_feed(record->subject) == nullptr) next->status = RecordStatus::kAbandoned;
-      changed.push_back(std::move(*next));
+  absl::erase_if(subscriptions_, [&](const auto& entry) {
+    return entry.second.record == nullptr && time.now - entry.second.heard_time > 2 * kSilenceTimeout;
+  });
+  std::vector<const Record*> silent_records;
+  for (const auto& [series, subscription] : subscriptions_) {
+    if (subscription.record == nullptr) continue;
+    if (!rejected_clients_.empty() && rejected_clients_.contains({series.client, subscription.edge})) {
+      ledger_.merge(change_status(*subscription.record, RecordStatus::kAbandoned));
+    } else if (is_leader && time.now - subscription.heard_time > kOverdueTime) {
+      review_overdue(time.now, config, subscription);
+      if (subscription.record->status == RecordStatus::kSilent) silent_records.push_back(subscription.record.get());
     }
   }
-  for (const Record& record : changed) ledger_.merge(record);
+  rejected_clients_.clear();
+  if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
 }
 
-std::optional<Record> SubscriptionRecorder::review_subscription(const ClockReading& time, const Record& record,
-                                                                Subscription& subscription) {
-  // A record that grows without a report comes from another gateway.
-  const WallTime previous_end = std::exchange(subscription.record_end, record.get_end());
-  if (previous_end != WallTime{} && previous_end != record.get_end()) subscription.heard_time = time.now;
-
-  if (record.status == RecordStatus::kSilent) {
-    const std::optional<WallTime> replacement_time = take_replacement(record);
-    if (!replacement_time && time.wall_time - record.get_end() < kMaxSilence) return std::nullopt;
-    Record abandoned = change_status(record, RecordStatus::kAbandoned);
-    abandoned.silence = std::min(replacement_time.value_or(time.wall_time) - record.get_end(), kMaxSilence);
-    return abandoned;
-  }
-  const Duration silence = time.now - std::max(subscription.heard_time, listen_time_);
-  if (silence > kSilenceTimeout) return change_status(record, RecordStatus::kSilent);
-  if (silence > kOverdueTime && !subscription.edge.empty())
+void SubscriptionRecorder::review_overdue(Instant now, const NetworkConfig& config, const Subscription& subscription) {
+  const Record& record = *subscription.record;
+  if (record.status != RecordStatus::kOpen) return;
+  if (now - std::max(subscription.heard_time, listen_time_) > kSilenceTimeout) {
+    // The reports of a feed that has left the configuration are ignored.
+    const bool has_feed = config.find_feed(record.subject) != nullptr;
+    ledger_.merge(change_status(record, has_feed ? RecordStatus::kSilent : RecordStatus::kAbandoned));
+  } else if (!subscription.edge.empty()) {
     send_(subscription.edge, encode_message(DeliveryAcknowledgement{subscription.peer, record.series.id, 0}));
-  return std::nullopt;
+  }
 }
 
-// A subscriber that is killed and restarted returns as a new subscription. Returns when that was accepted.
-std::optional<WallTime> SubscriptionRecorder::take_replacement(const Record& silent) {
-  const std::string& client = silent.series.client;
-  for (auto position = subscriptions_.lower_bound({client, 0});
-       position != subscriptions_.end() && position->first.client == client; ++position) {
-    Subscription& other = position->second;
-    if (other.acceptance_time > silent.get_end() && !other.is_replacement && other.feed == silent.subject &&
-        position->first.id != silent.series.id) {
-      other.is_replacement = true;
-      return other.acceptance_time;
-    }
+// A subscriber that is killed and restarted returns as a new subscription, which ends the silence of one old one.
+void SubscriptionRecorder::abandon_silent(WallTime now, const std::vector<const Record*>& silent_records) {
+  const WallTime first_end = (*std::ranges::min_element(silent_records, {}, &Record::get_end))->get_end();
+  std::multimap<std::pair<std::string, std::string>, Subscription*> newcomers;  // By client and feed.
+  for (auto& [series, subscription] : subscriptions_) {
+    if (subscription.acceptance_time > first_end && subscription.record != nullptr && !subscription.is_replacement)
+      newcomers.emplace(std::pair{series.client, subscription.record->subject}, &subscription);
   }
-  return std::nullopt;
+  for (const Record* record : silent_records) {
+    const auto [first, last] = newcomers.equal_range({record->series.client, record->subject});
+    const auto replacement = std::find_if(first, last, [&](const auto& entry) {
+      return entry.second->acceptance_time > record->get_end() && entry.second->record.get() != record;
+    });
+    Duration silence = now - record->get_end();
+    if (replacement != last) {
+      silence = *replacement->second->acceptance_time - record->get_end();
+      replacement->second->is_replacement = true;
+      newcomers.erase(replacement);
+    } else if (silence < kMaxSilence) {
+      continue;
+    }
+    Record abandoned = change_status(*record, RecordStatus::kAbandoned);
+    abandoned.silence = std::min(silence, kMaxSilence);
+    ledger_.merge(abandoned);
+  }
 }
 
 }  // namespace feedrelay

@@ -1,7 +1,10 @@
 // Turns the delivery reports that reach a gateway into records, and marks the subscriptions that stop reporting.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/token_bucket.h"
@@ -35,36 +38,38 @@ class SubscriptionRecorder {
 
  private:
   struct Subscription {
+    Instant heard_time;
+    std::shared_ptr<Record> record;  // The current one. Null once the subscription has ended.
+    WallTime record_end;             // At heard_time.
+    Instant checkpoint_time;
     std::optional<WallTime> acceptance_time;  // Unset if only other gateways have heard the subscriber.
-    std::string feed;
     std::string edge;
     PeerId peer{};
-    Instant heard_time;
-    WallTime record_end;  // At the last review.
-    Instant checkpoint_time;
     // The spans before this index have been recorded since closed_time.
     uint32_t closed_end = 0;
     Instant closed_time;
     bool is_replacement = false;  // It has ended the silence of an earlier subscription.
   };
-
   struct RecordLimit {
     TokenBucket bucket;
     Instant use_time;
   };
 
-  void end_subscriptions(const std::string& edge, const ForwardedReport& notice);
+  bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
+  bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
   void record_report(const ClockReading& time, const std::string& edge, const ForwardedReport& forwarded,
                      const DeliveryReport& report, bool publishes_all);
   void acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription);
-  // Returns the record's next version, if its status changes.
-  std::optional<Record> review_subscription(const ClockReading& time, const Record& record, Subscription& subscription);
-  std::optional<WallTime> take_replacement(const Record& silent);
+  void apply_changes(Instant now);
+  void review_overdue(Instant now, const NetworkConfig& config, const Subscription& subscription);
+  void abandon_silent(WallTime now, const std::vector<const Record*>& silent_records);
 
   Ledger& ledger_;
   std::string region_;
   SendToNode send_;
-  std::map<SeriesKey, Subscription> subscriptions_;
+  absl::flat_hash_map<SeriesKey, Subscription> subscriptions_;
+  uint64_t applied_change_ = 0;
+  std::set<std::pair<std::string, std::string>> rejected_clients_;       // With their edges, since the last review.
   std::map<std::pair<std::string, PeerId>, RecordLimit> record_limits_;  // By edge and connection.
   Instant listen_time_ = kLongAgo;
   bool is_leader_ = false;

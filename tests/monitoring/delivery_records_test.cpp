@@ -8,6 +8,7 @@
 #include "monitoring/delivery_report.h"
 #include "monitoring/delivery_view.h"
 #include "monitoring/report_text.h"
+#include "records/record_files.h"
 #include "records/record_keeper.h"
 
 namespace feedrelay {
@@ -154,6 +155,16 @@ TEST_F(DeliveryRecordsTest, BackboneTrafficDoesNotGrowWithSubscriptions) {
   };
   const double first_bytes = measure_backbone_bytes(100);
   EXPECT_LT(measure_backbone_bytes(1000), first_bytes * 1.2);
+}
+
+TEST_F(DeliveryRecordsTest, ABacklogCrossesEachPairOfRegionsOnce) {
+  backbone_bytes_ = 0;
+  while (subscribers_.size() < 10'000) add_subscriber("holder", "b-edge");
+  run_for(8s);
+  ASSERT_EQ(create_view().counts.total, 10'000);
+  const size_t record_bytes = encode_records(keepers_.at("a-gateway-1").get_ledger().select_records({})).size();
+  // From b to a and to c, and between those two in both directions.
+  EXPECT_LT(backbone_bytes_, 4.2 * static_cast<double>(record_bytes));
 }
 
 TEST_F(DeliveryRecordsTest, LossRaisesNoAlarm) {
