@@ -22,6 +22,11 @@ the third on include the range scheduler.
 | Moves, resumptions and repair claims pay for opening a feed | 0 to 222 (5 seeds) | 38 to 66% |
 | A late worker guarantees no catch-up, discounts bursts of input, and probes waiting links every tick | 0 to 204 (10 seeds) | 37 to 63% |
 | Cuts after the first start at 15% | 0 to 26 (20 seeds) | 35 to 60%; 17 seeds below 50% |
+| A suspended subscription takes spare capacity until its packets run out | 0 to 57 (20 seeds) | 19 seeds below 50% |
+
+The last change matters most for short shortages. With four of 0.6 to 1.8 s, the most subscriptions suspended fell from
+33% to 0.2%, in the mean of ten seeds. The longest uses up the margin of the newest; `short-cpu-shortages.toml` has the other three, and suspends nobody in
+19 of 20 seeds. Resuming up to a utilization of 96% in place of 90% gained nothing.
 
 What went wrong on the way:
 
@@ -32,6 +37,8 @@ What went wrong on the way:
 - A guarantee with 250 ms of burst credit is fair in turn-taking, and not in strict priority: the credit of all links comes out of the last
   few, which starved for over a second while the worker sent more than its load. A late worker therefore guarantees 1.05 times
   the rate with one tick of credit, and not 1.25 times.
+- A slow gateway looks healthy as soon as its peers have left, and they returned after 2 s. `small-slow-hosts.toml` missed packets in 23 of 200
+  seeds. An upstream that reported an overload is now held down for six delays.
 - An interruption of the feeds halves the utilization, and resumed everybody. Resumption now uses the rate that is really sent.
 - The estimate of the room extrapolates through the origin, fixed costs included. It is too low, and converges in a few steps. A model with
   a cost per feed would be faster, but overshoots eightfold on a host without segmentation offload.
@@ -64,6 +71,8 @@ repairs 11, and both 6. Unbounded copies and parity without ticks made it 0. Cop
 
 ## Not solved
 
+- When an uplink shrinks at once, the newest subscribers hear nothing, fail over to a sibling with the same problem, and delay the
+  measurement on both. In 3 of 40 seeds of `uplink-shortage.toml` some miss packets before they are suspended.
 - Control messages still share worker 0's socket with the media from upstream.
 - When one machine runs every tier and has too few cores, gateways and ingests starve too, and suspending subscriptions relieves them
   only once a feed has none left.

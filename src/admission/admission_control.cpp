@@ -366,7 +366,7 @@ class AdmissionControl final : public RelayAdmissionService {
     if (client.held_kind == ClaimKind::kStandby) return host_.set_service_terms(client.peer, {});
     const ServiceState state = get_service_state(client);
     const bool is_suspended = state == ServiceState::kSuspended;
-    host_.set_service_terms(client.peer, {.feed = is_suspended ? "" : client.claim.feed,
+    host_.set_service_terms(client.peer, {.feed = client.claim.feed,
                                           .rank = get_rank(client),
                                           .is_guaranteed = client.service_key && state == ServiceState::kServed,
                                           .is_suspended = is_suspended});

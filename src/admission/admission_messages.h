@@ -83,7 +83,7 @@ struct ClaimReply {
   WallTime ticket_expiry;
   std::vector<NodeContact> edges;  // Alternatives with room.
   bool is_saturated = false;
-  Denial suspension = Denial::kNone;  // Why the edge keeps a primary claim, and sends it no media.
+  Denial suspension = Denial::kNone;  // Why the edge keeps a primary claim, and guarantees it no media.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {

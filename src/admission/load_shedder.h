@@ -15,7 +15,7 @@ namespace feedrelay {
 enum class ServiceState : uint8_t {
   kServed,
   kMoving,     // Asked to move to another edge, and served with spare capacity meanwhile.
-  kSuspended,  // Gets no media, and keeps its claim.
+  kSuspended,  // Keeps its claim. It takes spare capacity until its packets run out, and then none.
 };
 
 // The served subscriptions are always the first ones by rank, up to a limit on their declared bitrates. Only an

@@ -208,7 +208,9 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
     if (queue.size() > 1) queue[1]->prefetch_members();
     if (!queue.empty()) queue[0]->prefetch_buffers();
     link->is_queued_ = false;
+    const uint64_t previous_bytes = sent_bytes_;
     if (link->send_batch(now)) {
+      if (!link->is_guaranteed_) spare_bytes_ += sent_bytes_ - previous_bytes;
       ++batch_count;
       const bool has_work = link->has_work(now);
       link->is_paced_ &= has_work;
@@ -224,6 +226,7 @@ void Scheduler::review_outputs(Instant now) {
   demand_ = input_demand_ = uplink_sample_.demand = {};
   uplink_sample_.time = now;
   uplink_sample_.sent_packets = static_cast<double>(sent_packets_);
+  uplink_sample_.spare_bytes = static_cast<double>(spare_bytes_);
   uplink_sample_.sent_bytes = static_cast<double>(sent_bytes_);
   std::vector<std::string> unused_feeds;
   size_t link_count = 0;

@@ -146,6 +146,7 @@ class Scheduler {
   SendCounters counters_;
   uint64_t sent_packets_ = 0;
   uint64_t sent_bytes_ = 0;
+  uint64_t spare_bytes_ = 0;  // See UplinkSample.
   OverloadDetector detector_;
   UplinkSample uplink_sample_;
   Duration tick_period_ = get_edge_tick_period(kLongDelay);

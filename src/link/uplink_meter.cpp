@@ -25,6 +25,8 @@ constexpr double kDrainFactor = 0.97;
 constexpr int kMaxCutCount = 5;
 // A cut to the delivery rate leaves less than this of a full uplink's loss.
 constexpr double kMinLossRatio = 0.8;
+// Such a cut leaves at least this of the estimate of the delivery rate.
+constexpr double kMinDeliveryRatio = 0.75;
 constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
@@ -101,6 +103,9 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   const DataRate delivery_rate = measurement.get_delivery_rate();
   spdlog::debug("the subscribers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss,
                 measurement.send_rate.to_mbps());
+  const DataRate last_delivery_rate = std::exchange(last_delivery_rate_, delivery_rate);
+  has_responded_ =
+      cut_count_ > 0 && measurement.loss < last_loss_ / 2 && delivery_rate > last_delivery_rate * kMinDeliveryRatio;
   // Loss is reported late, so the first measurement is too low for a comparison.
   const bool is_unaffected =
       measurement.loss > std::exchange(last_loss_, measurement.loss) * kMinLossRatio && cut_count_ >= 2;
@@ -133,6 +138,7 @@ void UplinkMeter::lift_limit() {
   limit_ = kUnlimitedRate;
   cut_count_ = 0;
   confirmed_rate_ = {};
+  has_responded_ = false;
 }
 
 }  // namespace feedrelay

@@ -14,6 +14,7 @@ struct UplinkSample {
   // Cumulative.
   double sent_packets = 0;
   double sent_bytes = 0;
+  double spare_bytes = 0;  // The part of sent_bytes on links without a guarantee.
   double lost_packets = 0;
   double reviewed_links = 0;      // Each link that carries a feed counts at every review.
   double lossy_links = 0;         // Those of them that had reported more than kCongestionLoss.
@@ -36,8 +37,8 @@ class UplinkMeter {
 
   // What the edge may send, or kUnlimitedRate.
   DataRate get_limit() const { return limit_; }
-  // True from the first experiment that has ended the loss, until the limit is lifted.
-  bool is_confirmed() const { return confirmed_rate_ > DataRate{}; }
+  // True from the first experiment that has ended or halved the loss, until the limit is lifted.
+  bool is_confirmed() const { return confirmed_rate_ > DataRate{} || has_responded_; }
   // Changes whenever loss has turned out to be the uplink's.
   uint64_t get_confirmation_count() const { return confirmation_count_; }
 
@@ -62,8 +63,11 @@ class UplinkMeter {
   Instant start_time_ = kLongAgo;
   Duration settle_time_{};  // Until the reports show a new limit. The window is discarded then.
   DataRate limit_ = kUnlimitedRate;
-  double last_loss_ = 0;  // At the last cut.
-  int cut_count_ = 0;     // In the current experiment.
+  // At the last cut.
+  double last_loss_ = 0;
+  DataRate last_delivery_rate_;
+  bool has_responded_ = false;  // The cut before had halved the loss, and kept the delivery rate.
+  int cut_count_ = 0;           // In the current experiment.
   Instant cut_time_ = kLongAgo;
   DataRate confirmed_rate_;  // The limit that last ended the loss.
   uint64_t confirmation_count_ = 0;

@@ -22,8 +22,10 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
   const UplinkSample previous = std::exchange(uplink_samples_[worker_index], entry.uplink);
   if (const double elapsed = to_seconds(entry.uplink.time - previous.time); elapsed > 0) {
     const DataRate rate{(entry.uplink.sent_bytes - previous.sent_bytes) / elapsed};
-    send_rates_[worker_index] +=
-        (rate - send_rates_[worker_index]) * std::min(1.0, elapsed / to_seconds(kSendRateWindow));
+    const DataRate spare_rate{(entry.uplink.spare_bytes - previous.spare_bytes) / elapsed};
+    const double weight = std::min(1.0, elapsed / to_seconds(kSendRateWindow));
+    send_rates_[worker_index] += (rate - send_rates_[worker_index]) * weight;
+    guaranteed_rates_[worker_index] += (rate - spare_rate - guaranteed_rates_[worker_index]) * weight;
   }
   stream_rates_[worker_index] = entry.stream_rate;
   meter_.update(now, uplink_samples_);
@@ -36,7 +38,10 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
       demand_ * kRepairFactor > meter_.get_limit() ||
       std::ranges::any_of(uplink_samples_, [](const UplinkSample& sample) { return sample.waiting_count > 0; });
   totals_.confirmation_count = meter_.get_confirmation_count();
-  uplink_utilization_ = demand_ / std::min(meter_.get_limit(), configured_rate * kConfiguredRateFactor);
+  // What a measured limit gains goes to the catch-up of the served subscriptions before any other resumes.
+  const DataRate guaranteed_rate = std::accumulate(guaranteed_rates_.begin(), guaranteed_rates_.end(), DataRate{});
+  uplink_utilization_ = std::max(demand_ / (configured_rate * kConfiguredRateFactor),
+                                 std::max(demand_, guaranteed_rate * (1 / kRepairFactor)) / meter_.get_limit());
   send_rate_ = std::accumulate(send_rates_.begin(), send_rates_.end(), DataRate{});
   return totals_;
 }

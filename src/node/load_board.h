@@ -24,7 +24,11 @@ class LoadBoard {
   };
 
   explicit LoadBoard(size_t worker_count)
-      : loads_(worker_count), uplink_samples_(worker_count), stream_rates_(worker_count), send_rates_(worker_count) {}
+      : loads_(worker_count),
+        uplink_samples_(worker_count),
+        stream_rates_(worker_count),
+        send_rates_(worker_count),
+        guaranteed_rates_(worker_count) {}
 
   // `configured_rate` is the node's uplink rate, or kUnlimitedRate.
   Totals publish(Instant now, size_t worker_index, const Entry& entry, DataRate configured_rate);
@@ -41,6 +45,7 @@ class LoadBoard {
   UplinkMeter meter_;
   Totals totals_;
   std::vector<DataRate> send_rates_;
+  std::vector<DataRate> guaranteed_rates_;  // The part of send_rates_ on links with a guarantee.
   double uplink_utilization_ = 0;
   DataRate demand_;
   DataRate send_rate_;

@@ -13,13 +13,13 @@ void Suspension::begin(std::string_view reason) {
 }
 
 void Suspension::end(Instant first_slot, bool has_margin) {
-  is_catching_up_ = (is_active() || is_catching_up_) && (is_stopped_ || !has_margin);
-  if (is_active()) resume_slot_ = first_slot;
+  is_catching_up_ = (has_begun() || is_catching_up_) && (is_stopped_ || !has_margin);
+  if (has_begun()) resume_slot_ = first_slot;
   next_resume_slot_ = first_slot;
 }
 
 Instant Suspension::poll(Instant now, Instant first_missing_slot) {
-  if (!is_active() || is_stopped_) return kNever;
+  if (!has_begun() || is_stopped_) return kNever;
   if (first_missing_slot > now) return first_missing_slot;
   stop_delivery(now);
   return kNever;

@@ -23,16 +23,16 @@ class Suspension final : public ReleaseListener {
  public:
   explicit Suspension(SuspensionListener& listener) : listener_(listener) {}
 
-  // The edge has stopped serving the subscription.
+  // The edge has only spare capacity left for the subscription.
   void begin(std::string_view reason);
   // An edge serves it, and owes it the packets from `first_slot` on. Call it repeatedly: until `has_margin`, a gap is
   // still the consequence of the suspension.
   void end(Instant first_slot, bool has_margin);
-  // True from begin to end. The subscriber then requests no packets.
-  bool is_active() const { return resume_slot_ == kNever; }
+  // True from the stop of delivery to end. The subscriber then requests no packets.
+  bool is_active() const { return is_stopped_ && has_begun(); }
   // Packets with earlier slots would not be released.
-  Instant get_first_slot() const { return is_stopped_ && !is_active() ? resume_slot_ : kLongAgo; }
-  // Stops delivery at `first_missing_slot` while the suspension is active. Returns the next deadline.
+  Instant get_first_slot() const { return is_stopped_ && !has_begun() ? resume_slot_ : kLongAgo; }
+  // Stops delivery at `first_missing_slot` between begin and end. Returns the next deadline.
   Instant poll(Instant now, Instant first_missing_slot);
 
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
@@ -48,6 +48,7 @@ class Suspension final : public ReleaseListener {
     SequenceRange range;
   };
 
+  bool has_begun() const { return resume_slot_ == kNever; }
   void stop_delivery(Instant now);
   void extend_gap(EpochId epoch, SequenceRange range);
   void report_gap(Instant now);
