@@ -9,6 +9,7 @@
 #include "monitoring/uplink_report.h"
 #include "node/publish_messages.h"
 #include "runtime/clock.h"
+#include "runtime/real_time_priority.h"
 #include "runtime/signal_watcher.h"
 
 namespace feedrelay {
@@ -186,6 +187,7 @@ PublishSession::Sample PublishSession::take_sample(Instant now) const {
 void PublishSession::handle_verdict(const Verdict& verdict) {
   sample_.verdict = verdict;
   setup_.events.write_verdict(setup_.feed, verdict);
+  if (verdict.decision == Decision::kAccepted) request_real_time_priority();
   // Not at once: this runs inside a call on the publisher.
   if (verdict.is_final_refusal()) loop_.post([this](Instant now) { end_input(now); });
   const bool is_ready = verdict.decision == Decision::kAccepted || is_standby(verdict);
