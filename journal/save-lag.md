@@ -70,6 +70,20 @@ The longest lag with one change left out, from an earlier version with the same 
 `archive-faults.toml`, scaled in the same way, with separate disks of 320 MiB/s or of 200 ms a sync during two different
 periods, saved packets late in 4 runs of 4 before, and in none after.
 
+### Real processes
+
+One run each, with a limit on writes from the blkio cgroup. "Before" is the first release. No packet was lost in any run.
+
+| Run | Saved packets | Before | After |
+|---|---|---|---|
+| 16 feeds, 4 subscriptions, 120 MiB/s throughout (480 at full size), on a busy machine | 1,434,538 | 38.8 s, 7.0 GiB written | 3.1 s, 5.1 GiB written |
+| Full size, 400 MiB/s from 26 s to 44 s | 5,975,437 | 37.0 s, late from 15 s on | 26.1 s, while the live path collapsed |
+| Full size, no limit, two runs | 5,975,437 | Not run | 5.8 s and 5.05 s |
+
+The full-size runs were on one machine. It lost 100 to 120 CPU seconds to its host in the runs of 26.1 s and 5.8 s, which also
+missed 12 million live packets each, and 7 in the run of 5.05 s, which missed none. Its disk's rate was not recorded. So
+`final-match.toml` still fails there, and how much of that the hardware requires is unknown.
+
 ### What failed
 
 - **Dropping third copies that are not due yet.** They may be unsaved, and then come back from the spool, behind the whole queue:

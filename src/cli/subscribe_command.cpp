@@ -7,6 +7,7 @@
 #include "cli/feed_receiver.h"
 #include "cli/option_checks.h"
 #include "cli/process_setup.h"
+#include "monitoring/resource_report.h"
 #include "monitoring/uplink_report.h"
 #include "runtime/signal_watcher.h"
 
@@ -71,6 +72,7 @@ ExitStatus run_receivers(ClientSetup& setup, Receivers& receivers) {
          monitor.write_status(report);
          write_uplink_status(monitor.get_sample().status.links, setup.interfaces, report);
          write_delivery_status(receivers, report);
+         write_certificate_status(setup.credentials.get_identity(), read_wall_clock(), report);
        }});
   if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
 

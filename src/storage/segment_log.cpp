@@ -48,7 +48,7 @@ void punch_blocks(FileSystem& file_system, SegmentId segment, const std::vector<
 
 }  // namespace
 
-SegmentLog::SegmentLog(Disk& disk, LogOptions options, uint64_t seed)
+SegmentLog::SegmentLog(Disk& disk, const LogOptions& options, uint64_t seed)
     : disk_(disk), options_(options), queue_(options.write_policy) {
   FEEDRELAY_CHECK(options.segment_bytes <= kMaxSegmentBytes && options.max_pending_bytes <= kMaxPendingBytes);
   disk_.submit(DiskQueue::kWrite, [this, seed](FileSystem& file_system) -> Disk::Completion {

@@ -37,7 +37,7 @@ class SegmentLog {
   using ReadProcessor = std::function<Disk::Completion(std::vector<PacketRun> runs)>;
 
   // Starts recovery. The owner of `disk` runs its completions, and not after destroying the log.
-  SegmentLog(Disk& disk, LogOptions options, uint64_t seed);
+  SegmentLog(Disk& disk, const LogOptions& options, uint64_t seed);
 
   bool is_open() const { return writer_ != nullptr; }
   const std::optional<Error>& get_open_error() const { return open_error_; }
