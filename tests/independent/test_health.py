@@ -7,6 +7,7 @@ from verifier.plan import Fault
 
 DIRECT_LINK = (["gateway-eu"], ["gateway-us"])
 ALL_LINKS = (["gateway-eu", "gateway-ap"], ["gateway-us"])
+EDGES = ["edge-us-1", "edge-us-2"]
 
 CASES = {
     "no fault": ([], True),
@@ -26,6 +27,8 @@ CASES = {
     "restarted less than 2 s before": ([Fault("kill", 0, 8.1, ["gateway-us"])], False),
     "restarted 2 s before": ([Fault("kill", 0, 8, ["gateway-us"])], True),
     "killed just before the slot": ([Fault("kill", 12.4, 20, ["gateway-us"])], False),
+    "rate limit below the demand": ([Fault("rate_limit", 0, 20, ["client-us"], EDGES, value=3)], False),
+    "rate limit on the link to one edge": ([Fault("rate_limit", 0, 20, ["client-us"], EDGES[:1], value=3)], True),
     "wrong clock": ([Fault("clock_step", 0, 20, ["gateway-us"], value=1000)], True),
     "subscriber frozen briefly before the slot": ([Fault("stall", 12, 12.4, ["viewer"])], True),
     "subscriber frozen briefly at the slot": ([Fault("stall", 12.4, 12.6, ["viewer"])], False),

@@ -58,6 +58,7 @@ def record_run(plan, directory, reference):
         for machine in plan.machines:
             arguments = ["--machine", machine.name, "--reference", reference, "--plan", directory / "plan.json"]
             arguments += ["--program", PROGRAM, "--network-dir", directory / "network"]
+            arguments += ["--receiver-library", PROGRAM.with_name("libverifier_receiver.so")]
             arguments += ["--data-dir", directory, "--log-dir", directory]
             arguments += ["--monitor", "normal" if machine.role == "client" else "off"]
             processes[machine.name] = start_command("host", *arguments)

@@ -37,9 +37,8 @@ def run_reference_command(options: argparse.Namespace) -> int:
 def run_host_command(options: argparse.Namespace) -> int:
     plan = load_plan(options.plan)
     directories = (options.network_dir, options.data_dir, options.record_dir, options.log_dir)
-    context = HostContext(
-        plan, plan.get_machine(options.machine), Clock(), options.program, *directories, options.log_level
-    )
+    programs = (options.program, options.receiver_library.resolve())
+    context = HostContext(plan, plan.get_machine(options.machine), Clock(), *programs, *directories, options.log_level)
     run_host(context, options.reference, options.user, options.snapshot_dir or options.data_dir, options.monitor)
     return 0
 
@@ -75,6 +74,7 @@ def parse_options() -> argparse.Namespace:
     host.set_defaults(run_command=run_host_command)
     host.add_argument("--machine", required=True)
     host.add_argument("--reference", type=parse_address, required=True, metavar="IP:PORT")
+    host.add_argument("--receiver-library", type=Path, required=True, help="the build's libverifier_receiver.so")
     host.add_argument("--data-dir", type=Path, required=True, help="a full_disk fault fills its file system")
     host.add_argument("--snapshot-dir", type=Path, help="holds the copy of an old disk (default: --data-dir)")
     host.add_argument("--log-dir", type=Path, required=True)

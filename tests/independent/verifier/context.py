@@ -17,6 +17,7 @@ class HostContext:
     machine: Machine
     clock: Clock
     program: Path
+    receiver_library: Path
     network_directory: Path
     data_directory: Path
     record_directory: Path

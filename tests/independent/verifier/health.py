@@ -62,6 +62,9 @@ class Health:
         for index, block in enumerate(self.blocks):
             for second in range(int(block.start // 1), int(block.end // 1) + 1):
                 self.blocks_by_second[second].append(index)
+        self.clients = {machine.name for machine in plan.find_machines("client")}
+        self.get_venue_machine = functools.cache(plan.get_venue_machine)
+        self.get_gateway_chains = functools.cache(self.compute_gateway_chains)
         self.get_round_trip = functools.cache(self.compute_round_trip)
 
     def extend_fault(self, fault: Fault) -> Fault:
@@ -100,17 +103,25 @@ class Health:
                         extended[machine.name] = total
         return extended
 
-    def compute_round_trip(self, venue_name: str, client_name: str, blocks: frozenset[int]) -> float:
-        """Returns the round trip of the shortest chain that avoids `blocks`, or infinity."""
+    def compute_gateway_chains(self, venue_name: str, blocks: frozenset[int]) -> dict[str, float]:
+        """Maps each gateway that the venue reaches to the shortest round trip to it."""
         plan = self.plan
-        venue, client = plan.get_machine(venue_name), plan.get_machine(client_name)
+        venue = plan.get_machine(venue_name)
         ingests = [machine for machine in plan.find_machines("ingest") if machine.venue == venue.venue]
         gateways = plan.find_machines("gateway")
         chains = self.extend_chains(self.extend_chains({venue.name: 0}, ingests, blocks), gateways, blocks)
-        for _ in gateways:
-            for name, round_trip in self.extend_chains(chains, gateways, blocks, crosses_regions=True).items():
-                chains[name] = min(round_trip, chains.get(name, round_trip))
-        chains = self.extend_chains(chains, plan.find_machines("edge", client.region), blocks)
+        improved = chains
+        while improved:
+            extended = self.extend_chains(improved, gateways, blocks, crosses_regions=True)
+            improved = {name: total for name, total in extended.items() if total < chains.get(name, float("inf"))}
+            chains |= improved
+        return chains
+
+    def compute_round_trip(self, venue_name: str, client_name: str, blocks: frozenset[int]) -> float:
+        """Returns the round trip of the shortest chain that avoids `blocks`, or infinity."""
+        client = self.plan.get_machine(client_name)
+        edges = self.plan.find_machines("edge", client.region)
+        chains = self.extend_chains(self.get_gateway_chains(venue_name, blocks), edges, blocks)
         return self.extend_chains(chains, [client], blocks).get(client.name, float("inf"))
 
     def has_healthy_path(self, feed: str, client: str, subscription: str, timestamp: float) -> bool:
@@ -120,6 +131,8 @@ class Health:
         machine_blocks, endpoint_blocks, interruptions = set(), set(), []
         for index in self.find_blocks(timestamp, slot):
             block = self.blocks[index]
+            if client not in block.targets and self.clients.issuperset(block.targets):
+                continue
             if endpoints.intersection(block.targets):
                 endpoint_blocks.add(index)
             elif block.kind != "stall":
@@ -131,7 +144,7 @@ class Health:
                 return False
             if block.kind != "down" and block.get_overlap(timestamp, slot) <= self.maximum_interruption:
                 interruptions.append(index)
-        venue = self.plan.get_venue_machine(feed).name
+        venue = self.get_venue_machine(feed).name
         for count in range(len(interruptions) + 1):
             for endured in itertools.combinations(interruptions, count):
                 interruption = compute_union_duration([self.blocks[index] for index in endured], timestamp, slot)

@@ -1,4 +1,4 @@
-"""Measures a machine's scheduling stalls and CPU use. Stalls explain violations, and never excuse them."""
+"""Measures a machine's scheduling stalls, CPU use and traffic. Stalls explain violations, and never excuse them."""
 
 import os
 import time
@@ -33,6 +33,12 @@ def read_cpu_ticks() -> tuple[int, int]:
     return ticks[3] + ticks[4], sum(ticks)
 
 
+def read_network_bytes() -> dict[str, tuple[int, int]]:
+    """Maps each interface to the bytes that it has received and sent."""
+    rows = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    return {row[0]: (int(row[1]), int(row[9])) for row in rows if int(row[1])}
+
+
 def monitor_cpu_use(context: HostContext) -> None:
     write_entry = context.open_record("cpu")
     idle, total = read_cpu_ticks()
@@ -41,4 +47,5 @@ def monitor_cpu_use(context: HostContext) -> None:
         previous_idle, previous_total = idle, total
         idle, total = read_cpu_ticks()
         busy = round(1 - (idle - previous_idle) / max(1, total - previous_total), 2)
-        write_entry({"type": "cpu", "subject": context.machine.name, "time": context.clock.get_time(), "busy": busy})
+        values = {"time": context.clock.get_time(), "busy": busy, "network_bytes": read_network_bytes()}
+        write_entry({"type": "cpu", "subject": context.machine.name, **values})

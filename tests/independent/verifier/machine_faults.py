@@ -13,7 +13,7 @@ ADJ_FREQUENCY = 2
 def format_drop_rules(plan: Plan, machine: Machine, fault: Fault) -> list[str]:
     """Packets are dropped on receipt, so the sender gets no error."""
     senders = fault.peers if machine.name in fault.targets else []
-    if machine.name in fault.peers and fault.kind != "one_way_partition":
+    if machine.name in fault.peers and fault.kind not in ("one_way_partition", "rate_limit"):
         senders = senders + fault.targets
     if fault.kind not in LINK_FAULTS or not senders:
         return []
@@ -24,6 +24,8 @@ def format_drop_rules(plan: Plan, machine: Machine, fault: Fault) -> list[str]:
         rule += f" numgen random mod 100 < {fault.value:.0f}"
     if fault.kind == "small_mtu":
         rule += " meta length > 1000"
+    if fault.kind == "rate_limit":
+        rule += f" limit rate over {fault.value * 1e6 / 8:.0f} bytes/second"
     return [rule + " drop"]
 
 

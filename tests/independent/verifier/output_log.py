@@ -1,12 +1,23 @@
 """Checks every datagram of one subscription or replay, and records them as runs of consecutive packets."""
 
 import json
+from typing import NamedTuple
 
 from .payload import parse_payload
 from .record import Entry, WriteEntry
 
 MAXIMUM_RUN_DURATION = 5.0
-MAXIMUM_TRANSIT_SPREAD = 0.003
+MAXIMUM_TRANSIT_SPREAD = 0.008
+
+
+class PacketRange(NamedTuple):
+    """Consecutive intact packets, with the extremes of their transit times."""
+
+    stream: int
+    first: int
+    last: int
+    min_transit: float
+    max_transit: float
 
 
 class OutputLog:
@@ -41,20 +52,24 @@ class OutputLog:
             return
         _, stream, sequence, send_time = identity
         transit = receive_time - send_time
+        self.add_packets(receive_time, PacketRange(stream, sequence, sequence, transit, transit))
+
+    def add_packets(self, receive_time: float, packets: PacketRange) -> None:
+        stream, first, last, min_transit, max_transit = packets
         run = self.run
         if (
             run
-            and sequence == run["last"] + 1
+            and first == run["last"] + 1
             and stream == run["stream"]
-            and run["max_transit"] - self.maximum_spread < transit < run["min_transit"] + self.maximum_spread
+            and run["max_transit"] - self.maximum_spread < min_transit
+            and max_transit < run["min_transit"] + self.maximum_spread
             and receive_time < run["time"] + MAXIMUM_RUN_DURATION
         ):
-            run["last"] = sequence
-            if transit < run["min_transit"]:
-                run["min_transit"] = transit
-            elif transit > run["max_transit"]:
-                run["max_transit"] = transit
+            run["last"] = last
+            if min_transit < run["min_transit"]:
+                run["min_transit"] = min_transit
+            if max_transit > run["max_transit"]:
+                run["max_transit"] = max_transit
             return
         self.end_run()
-        self.run = {"type": "run", "subject": self.subject, "time": receive_time, "stream": stream}
-        self.run |= {"first": sequence, "last": sequence, "min_transit": transit, "max_transit": transit}
+        self.run = {"type": "run", "subject": self.subject, "time": receive_time, **packets._asdict()}

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 NODE_ROLES = ("ingest", "gateway", "edge", "archive")
-LINK_FAULTS = ("partition", "one_way_partition", "heavy_loss", "small_mtu")
+LINK_FAULTS = ("partition", "one_way_partition", "heavy_loss", "small_mtu", "rate_limit")
 DISK_LOSS_FAULTS = ("wipe_disk", "restore_disk")
 STOP_FAULTS = ("kill", "drain", "snapshot_disk", *DISK_LOSS_FAULTS)
 PATH_COUNT = 2
@@ -62,7 +62,8 @@ class Fault:
 
     A link fault lies between `targets` and `peers`, on one path or on all. Under "one_way_partition" the targets do
     not hear the peers. `value` is the percentage of "heavy_loss", the seconds of "clock_step" or the parts per million
-    of "clock_drift". The checker adds "outage" faults for hosts that it saw go down.
+    of "clock_drift". Under "rate_limit" the targets receive at most `value` Mbit/s from the peers, which must be less
+    than they need. The checker adds "outage" faults for hosts that it saw go down.
     """
 
     kind: str

@@ -20,7 +20,7 @@ class RunningSubscription:
         self.subscription = subscription
         self.stalls = [f for f in context.plan.faults if f.kind == "stall" and subscription.name in f.targets]
         self.log = OutputLog(subscription.name, context.plan.get_feed_index(subscription.feed), write_entry)
-        self.output = TimestampedSocket(context.clock)
+        self.output = TimestampedSocket(context.clock, context.receiver_library, self.log.feed_index)
         self.is_stalled = False
         self.has_left = False
 
@@ -34,7 +34,10 @@ class RunningSubscription:
         """Returns whether the process is still running."""
         exit_status = self.process.poll()
         for receive_time, data in self.output.receive_all():
-            self.log.add_datagram(receive_time, data)
+            if isinstance(data, bytes):
+                self.log.add_datagram(receive_time, data)
+            else:
+                self.log.add_packets(receive_time, data)
         now = self.clock.get_time()
         if exit_status is not None:
             self.log.add_entry("exit", now, status=exit_status, has_overflowed=self.output.has_overflowed)

@@ -29,7 +29,8 @@ class Stream:
         self.feed = feed
         self.number = number
         self.write_entry = context.open_record(feed.name)
-        self.events = TimestampedSocket(context.clock)
+        self.feed_index = context.plan.get_feed_index(feed.name)
+        self.events = TimestampedSocket(context.clock, context.receiver_library, self.feed_index)
         self.sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.input_address = ("127.0.0.1", find_free_port())
         self.encoder = PayloadEncoder()
@@ -51,6 +52,7 @@ class Stream:
 
     def read_events(self) -> None:
         for receive_time, data in self.events.receive_all():
+            assert isinstance(data, bytes), "the publisher wrote a media packet to its events"
             for event in map(json.loads, data.splitlines()):
                 self.is_ready |= event["event"] == "ready"
                 self.add_entry("event", receive_time, event=event)
@@ -66,11 +68,10 @@ class Stream:
         if packet_count == 0:
             return
         clock = self.context.clock
-        feed_index = self.context.plan.get_feed_index(self.feed.name)
         bodies = [self.encoder.make_body(index == 0, is_keyframe) for index in range(packet_count)]
         for index, body in enumerate(bodies):
             send_time = clock.get_time()
-            payload = seal_payload(body, Identity(feed_index, self.number, self.sequence, send_time))
+            payload = seal_payload(body, Identity(self.feed_index, self.number, self.sequence, send_time))
             self.sender.sendto(payload, self.input_address)
             if (send_duration := clock.get_time() - send_time) > SLOW_SEND_THRESHOLD:
                 self.add_entry("slow_send", send_time, sequence=self.sequence, duration=send_duration)
