@@ -144,3 +144,53 @@ the change and after its revert did not. A storm of searches is the inferred cau
 
 In seed 131 of `impaired-edges`, both edges lose the feed to their own small MTU. They report no packets that the subscriber lacks, so it
 assumes a fault upstream until their probes show the MTU, 2 s later. An edge would have to report its impaired inbound links.
+
+## With the range scheduler
+
+`failed-edges` failed 25 of seeds 0 to 259. The logs showed three broken invariants.
+
+- **The backoff outlasted the margin.** When a cut ended, a subscriber with a short delay continued all its answered probes
+  at once. That used up its six prompt handshakes, and the next failure waited for seconds (seeds 273 and 363). Now an
+  attempt is two handshakes at every delay.
+- **A search ended with its first connection,** and cancelled a second handshake that was a millisecond from completing
+  (seed 75). Now it goes on until there is a standby.
+- **What a directory named waited** for an overdue probe to give way, and then for a probe of its own (seed 23). Now its
+  first edge is dialled at once, and a second search within the delay asks it without a pause.
+
+In `impaired-edges`, a standby that had once reported saturation suppressed the search for up to 5 s (seed 65). Now only
+the primary edge's report counts. Seeds 45, 65 and 83 went from 1,094 missed packets to 88, and still fail.
+
+| `failed-edges`, 400 seeds each | Failed | Packets missed |
+|---|---|---|
+| Seeds from 20,000, which guided nothing: before | 27 | 22,061 of 15,616,869 |
+| After, on a tree that was a few commits newer | 15 | 8,338 |
+| Seeds from 0, with a prototype of two scheduler changes and faster pacing of a deferred backlog | 33 | 22,590 of 17,898,502 |
+| That, and only: an unanswered probe gives way after one retransmission delay | 30 | 20,582 |
+| Only: the directory is asked after one retransmission delay (dropped: a stall of 600 ms costs each subscriber a handshake) | 32 | 19,608 |
+| Only: the standby is replaced within an eighth of the delay (dropped for half: a stall of 350 ms causes dials) | 25 | 17,178 |
+| Only: the directory's first edge is dialled | 32 | 20,015 |
+
+`impaired-edges` passed seeds 20,000 to 20,167 before and after.
+
+What failed:
+
+- Keeping answered probes after a search. Their answers were stale by the next failure, and five stalls cost 700 handshakes
+  per 100 subscribers.
+- Continuing for a standby after every search. Five stalls of 900 ms then raised the edges' handshake datagrams for 1,000
+  subscribers from 7,213 to 11,185, joins included. Continuing only after a search that needed a handshake gives 7,566.
+- Searching for a standby at once after every failover, and handshakes without turns: 26 and 31 failures against 23.
+- Waiting one retransmission delay before the first probes. A stall of 350 ms then causes no probe, but 26 seeds fail against
+  21, and a double failure takes 660 ms. So that stall costs 100 subscribers 553 probes, 46 handshakes and 37 moves, where
+  `2641e3d` had none. `Failover.ShortStallOfAllEdgesCausesNoDialsAndFewFailovers` does not see this: its fake host stands
+  in for the scheduler.
+
+### What remains
+
+In the failures that were traced, two or more edges fail in a row, each while it is the subscriber's source, mostly just
+after a blackout. The subscriber cannot tell a dead edge from a silent one in less than the failure timeout T, a tenth of
+the delay. A standby then needs a round trip R to deliver, and an unconnected edge two more. In seed 370, T is 100 ms and R
+is 120 ms, so two such failures take up to 2 (T + 3 R) = 920 ms of a delay of 1 s, before any repair.
+
+A protocol that pulls each packet from one edge loses to enough such failures, whichever edges it picks. That is no proof
+for these seeds: their access links are unlimited, so pulling from all 12 or 20 edges at once would meet them, at that multiple
+of the traffic. The seeds that were checked have a healthy path, and they count as failures.
