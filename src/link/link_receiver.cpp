@@ -106,6 +106,15 @@ size_t LinkReceiver::find_pull_index(const Feed& feed) const {
       pulls_.begin());
 }
 
+int LinkReceiver::count_lossy_probes() const {
+  int lossy_probe_count = std::numeric_limits<uint16_t>::digits;
+  for (const InboundPath& path : paths_) {
+    if (last_heard_time_ - path.arrival_time <= 4 * progress_interval_)
+      lossy_probe_count = std::min(lossy_probe_count, std::popcount(path.loss_history));
+  }
+  return lossy_probe_count;
+}
+
 SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
   const Duration timeout = get_failure_timeout(delay_);
   const bool is_silent = !is_responsive(now) && now - last_heard_time_ > timeout * 2 / 3;
@@ -123,11 +132,6 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
   const bool has_live_pull = pull != nullptr && pull->is_live();
   const bool is_lossy = loss_check_.get_lossy_duration() > 2 * round_trip + timeout &&
                         now - loss_check_.get_lossy_time() < (has_live_pull ? 2 * timeout : delay_);
-  int lossy_probe_count = std::numeric_limits<uint16_t>::digits;
-  for (const InboundPath& path : paths_) {
-    if (last_heard_time_ - path.arrival_time <= 4 * progress_interval_)
-      lossy_probe_count = std::min(lossy_probe_count, std::popcount(path.loss_history));
-  }
   const bool is_held_down = damper_.is_held_down(now);
   return {.offer = pull != nullptr && pull->get_offer() ? &*pull->get_offer() : nullptr,
           .heard_time = last_heard_time_,
@@ -140,7 +144,7 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .has_failed = now - delivery_failure_time_ < delay_,
           .is_suspect = has_small_mtu() || (!is_narrow() && now - loss_check_.get_lossy_time() < 3 * delay_) ||
                         (is_held_down && damper_.get_penalty(now) > kFlappingFailureCount),
-          .lossy_probe_count = lossy_probe_count,
+          .lossy_probe_count = count_lossy_probes(),
           .is_held_down = is_held_down,
           .has_spare_capacity = !is_narrow() && train_.has_spare_capacity(feed.get_wire_rate()),
           .has_backlog = pull != nullptr && pull->has_backlog()};
@@ -292,7 +296,9 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   // An upstream that catches up overflows a narrow link, which is no fault of the link.
   if (path.last_progress && std::ranges::none_of(pulls_, &FeedPull::has_backlog)) {
     const uint64_t received_count = path.counts.received_count - path.echoed_counts.received_count;
-    loss_check_.add_packets(now, sent_count, received_count);
+    // The upstream avoids a bad path, so its probes say nothing about the link.
+    if (now - path.media_time < get_failure_timeout(delay_) || std::popcount(path.loss_history) <= count_lossy_probes())
+      loss_check_.add_packets(now, sent_count, received_count);
     const bool has_loss = received_count < sent_count - sent_count / 5;
     const int bit_count = has_loss && now - path.last_progress->receive_time > progress_interval_ * 9 / 4 ? 2 : 1;
     path.loss_history = static_cast<uint16_t>(path.loss_history << bit_count | (has_loss ? 2 * bit_count - 1 : 0));

@@ -94,6 +94,8 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   FeedPull* find_pull(const std::string& feed);
   size_t find_pull_index(const Feed& feed) const;
   bool has_small_mtu() const;
+  // As in SourceState.
+  int count_lossy_probes() const;
   bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_; }
   void mark_heard(Instant now);
   InboundPath& record_arrival(Instant now, size_t path_index);

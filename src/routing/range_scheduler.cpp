@@ -75,12 +75,34 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   if (fault_since_ == kNever) return is_preferred(review, *current, other);
   // An offer that was sent before the fault may depend on what has failed.
   const bool is_peer = other.candidate->group == current->candidate->group;
+  if (!is_peer && review.now - fault_since_ < other.state.round_trip * 2 / 3) return false;
   // On paths without spare capacity, a move duplicates what is on its way, and prolongs the lag of every feed.
-  const uint32_t move_cost = other.fetch_ms < Offer::kNoRoom ? 0
-                             : current->link_penalty > 0     ? kFailedPenalty
-                                                             : kFailingPenalty;
-  return other.cost + move_cost < current->cost &&
-         review.now - fault_since_ >= (is_peer ? 0s : other.state.round_trip * 2 / 3);
+  // So a failing upstream first has the time to search by itself.
+  const bool is_own_turn =
+      current->link_penalty > 0 || review.now - fault_since_ > 2 * other.state.round_trip + get_timeout() / 4;
+  const uint32_t move_cost = other.fetch_ms < Offer::kNoRoom ? 0 : is_own_turn ? kFailedPenalty : kFailingPenalty;
+  return other.cost + move_cost < current->cost;
+}
+
+// An offer takes a round trip, and its train may have to be repeated.
+bool RangeScheduler::is_pending(const Review& review, const SourceRating& rating) const {
+  return rating.is_unanswered() && fault_since_ != kNever && review.now - fault_since_ < 2 * rating.state.round_trip;
+}
+
+// Evidence of one event arrives over several links, and a move on its first part would have to be undone.
+bool RangeScheduler::is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const {
+  const auto is_awaited = [&](const SourceRating& rating) {
+    return &rating != &current && is_pending(review, rating) && rating.get_penalty_bound() < kSuspectPenalty;
+  };
+  if (best.penalty % Offer::kUntested >= kSuspectPenalty && std::ranges::any_of(review.ratings, is_awaited))
+    return false;
+  const Duration waiting_time = review.now - outbid_since_;
+  // Link state has to settle.
+  if (fault_since_ == kNever) return waiting_time >= 3 * get_timeout();
+  // After a common outage, the links return one after another.
+  if (best.penalty % kDrainingPenalty == kHeldDownPenalty) return waiting_time >= get_timeout() / 2;
+  // The current upstream may be about to report its own recovery.
+  return current.state.is_down || waiting_time >= get_timeout() / 4;
 }
 
 const SourceRating* RangeScheduler::choose_source(const Review& review) {
@@ -96,16 +118,7 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
     if ((best == nullptr || rating < *best) && may_move(review, current, rating)) best = &rating;
   }
   outbid_since_ = best != current ? std::min(outbid_since_, review.now) : kNever;
-  // The offers that follow a fault arrive together, and the current upstream's own recovery may be the last of them.
-  // A move for preference alone waits until link state has settled.
-  // After a common outage, the links return one after another.
-  if (best == current || current == nullptr) return best;
-  const bool is_returning = best->penalty % kDrainingPenalty == kHeldDownPenalty;
-  const Duration wait = fault_since_ == kNever   ? 3 * get_timeout()
-                        : is_returning           ? get_timeout() / 2
-                        : current->state.is_down ? 0s
-                                                 : get_timeout() / 4;
-  return review.now - outbid_since_ < wait ? current : best;
+  return best == current || current == nullptr || is_move_due(review, *current, *best) ? best : current;
 }
 
 void RangeScheduler::move_to(const Review& review, FeedSource* source) {
@@ -224,12 +237,8 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
 bool RangeScheduler::lacks_source(const Review& review, const SourceRating* chosen) const {
   if (fault_since_ == kNever || !(review.is_overdue || chosen == nullptr || chosen->state.is_down)) return false;
   return std::ranges::none_of(review.ratings, [&](const SourceRating& rating) {
-    const SourceState& state = rating.state;
-    const bool is_pending =
-        &rating != chosen && !state.is_down && (state.offer == nullptr || state.train == TestResult::kPending);
-    // An offer takes a round trip, and its train may have to be repeated.
-    return rating.cost < kFailedPenalty ||
-           (is_pending && (!review.is_overdue || review.now - fault_since_ < 2 * state.round_trip));
+    const bool is_awaited = review.is_overdue ? is_pending(review, rating) : rating.is_unanswered();
+    return rating.cost < kFailedPenalty || (&rating != chosen && is_awaited);
   });
 }
 

@@ -71,6 +71,8 @@ class RangeScheduler {
   bool is_preferred(const Review& review, const SourceRating& current, const SourceRating& other) const;
   bool is_safe_guess(Instant now, const SourceRating* current, const SourceRating& other) const;
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
+  bool is_pending(const Review& review, const SourceRating& rating) const;
+  bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
   const SourceRating* choose_source(const Review& review);
   void move_to(const Review& review, FeedSource* source);
   void review_second_source(const Review& review, const SourceRating* current);

@@ -40,6 +40,9 @@ struct SourceRating {
   FeedSource* get_source() const { return candidate->source; }
   bool is_tested() const { return penalty < Offer::kUntested; }
   bool has_supply() const { return penalty < Offer::kNoSupply; }
+  bool is_unanswered() const {
+    return !state.is_down && (state.offer == nullptr || state.train == TestResult::kPending);
+  }
   // The lowest link penalty that a query could establish.
   uint32_t get_penalty_bound() const;
   // Candidates are in order of preference.
