@@ -126,7 +126,9 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
   const bool is_slow = round_trip_ > delay_ / 6 && round_trip_ - min_round_trip_ > timeout &&
                        std::ranges::none_of(pulls_, &FeedPull::has_backlog);
   // Links that share narrow paths overflow them until link state has told each its share.
-  const TestResult train = TestResult::kPassed;
+  TestResult train = train_.get_result(now, feed.get_wire_rate(), delay_);
+  if (train == TestResult::kPassed && (pull == nullptr || train_.get_result_time() < pull->get_start_time() - timeout))
+    train = TestResult::kPending;
   const bool has_live_pull = pull != nullptr && pull->is_live();
   const bool is_lossy = loss_check_.get_lossy_duration() > 2 * round_trip + timeout &&
                         now - loss_check_.get_lossy_time() < (has_live_pull ? 2 * timeout : delay_);
@@ -449,8 +451,7 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
                                          ? idle_interval_
                                          : std::min(idle_interval_, get_failure_timeout(delay_) / 4)};
   for (const FeedPull& pull : pulls_) {
-    if (pull.get_pull().mode == PullMode::kNone)
-      report.train = train_.request_train(now, pull.get_feed().get_wire_rate(), delay_);
+    if (!pull.is_live()) report.train = train_.request_train(now, pull.get_feed().get_wire_rate(), delay_);
   }
   send_in_parts(report, std::move(entries), kMaxMessageBytes - kReportHeaderBytes,
                 [&](const LinkReport& part) { connection_->send_message(path_index, encode_message(part)); });
@@ -474,6 +475,7 @@ Instant LinkReceiver::poll(Instant now) {
     damper_.update(now, is_healthy(now) && is_good);
   }
   if (connection_ == nullptr) return kNever;
+  if (!std::ranges::all_of(pulls_, &FeedPull::is_live) && train_.needs_request(now, delay_)) renew_pulls();
   const Duration period = get_keepalive_period();
   // An idle link renews in answer to its probes, so the timer waits a little longer than they do.
   const auto get_due_time = [&] {

@@ -26,8 +26,7 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
       now - assignment_time_ < get_delay() / 3 ? SourceRole::kStarting : SourceRole::kAssigned;
   Ratings ratings;
   for (const Candidate& candidate : candidates) {
-    const SourceRole role =
-        candidate.source == current_ || candidate.source == second_ ? assigned_role : SourceRole::kSpare;
+    const SourceRole role = is_assigned(candidate.source) ? assigned_role : SourceRole::kSpare;
     ratings.push_back(rate_source(now, candidate, feed_, role, policy_.own_key));
     // No later candidate can be better.
     if (candidate.source == current_ && second_ == nullptr && now >= search_end_ && ratings.back().penalty == 0) break;
@@ -82,7 +81,7 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   const bool is_own_turn =
       current->link_penalty > 0 || review.now - fault_since_ > 2 * other.state.round_trip + get_timeout() / 4;
   const uint32_t move_cost = other.fetch_ms < Offer::kNoRoom ? 0 : is_own_turn ? kFailedPenalty : kFailingPenalty;
-  return other.cost + move_cost < current->cost && (!current->has_supply() || other.get_source() == stripe_winner_);
+  return other.cost + move_cost < current->cost;
 }
 
 // An offer takes a round trip, and its train may have to be repeated.
@@ -172,28 +171,6 @@ void RangeScheduler::review_second_source(const Review& review, const SourceRati
   second_end_ = review.now + last_rounds + get_timeout();
 }
 
-// Gives each better source a different part of the missing slots. The first to deliver its part gets the open range.
-void RangeScheduler::review_stripes(const Review& review, const SourceRating* current) {
-  for (const auto& [source, pull] : stripes_) {
-    if (stripe_winner_ == nullptr && feed_.get_first_missing_slot(pull.begin) >= pull.end) stripe_winner_ = source;
-  }
-  if (review.now >= stripes_deadline_ || fault_since_ == kNever) {
-    stripes_.clear();
-    stripe_winner_ = nullptr;
-  }
-  if (!stripes_.empty() || fault_since_ == kNever || current == nullptr || second_ != nullptr) return;
-  const Epoch* epoch = feed_.find_newest_epoch();
-  if (epoch == nullptr || epoch->get_ring().is_empty()) return;
-  Instant begin = std::max(review.now + review.margin,
-                           epoch->get_slot(*epoch->get_ring().find(epoch->get_ring().get_span().end - 1)));
-  for (const SourceRating& rating : review.ratings) {
-    if (&rating == current || !rating.is_tested() || rating.cost >= current->cost || stripes_.size() == 4) continue;
-    stripes_.emplace_back(rating.get_source(), Pull{PullMode::kLive, begin, begin + get_timeout() / 4});
-    begin += get_timeout() / 4;
-    stripes_deadline_ = std::max(stripes_deadline_, review.now + 2 * rating.state.round_trip + get_timeout());
-  }
-}
-
 void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const {
   absl::InlinedVector<uint64_t, 8> groups;
   for (const SourceRating& rating : review.ratings) {
@@ -238,10 +215,6 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
       chosen = review.find_rating(current_);
     }
     review_second_source(review, chosen);
-    review_stripes(review, chosen);
-    for (const auto& stripe : stripes_) {
-      if (stripe.first != current_ && stripe.first != second_) pulls.push_back(stripe);
-    }
     if (second_ != nullptr) pulls.emplace_back(second_, Pull{.mode = PullMode::kLive, .end = second_end_});
     if (current_ != nullptr)
       pulls.emplace_back(current_, Pull{.mode = PullMode::kLive, .begin = std::max(current_begin_, first_slot_)});
@@ -322,7 +295,6 @@ Duration RangeScheduler::get_update_interval() const {
 void RangeScheduler::stop(Instant now) {
   current_ = second_ = nullptr;
   needs_candidates_ = is_guess_ = false;
-  stripes_.clear();
   fault_since_ = kNever;
   set_pulls(now, {});
   feed_.set_offer({Offer::kUntested});
@@ -331,7 +303,6 @@ void RangeScheduler::stop(Instant now) {
 void RangeScheduler::forget_source(const FeedSource* source) {
   if (source == current_) current_ = nullptr;
   if (source == second_) second_ = nullptr;
-  stripes_.clear();
   const auto pull = std::ranges::find(pulls_, source, &PullList::value_type::first);
   if (pull != pulls_.end()) pulls_.erase(pull);
 }

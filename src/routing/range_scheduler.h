@@ -44,10 +44,7 @@ class RangeScheduler {
   // The source of the newest packets, or null.
   const FeedSource* get_current_source() const { return current_; }
   bool is_active() const { return !pulls_.empty(); }
-  bool is_assigned(const FeedSource* source) const {
-    return source == current_ || source == second_ ||
-           std::ranges::count(stripes_, source, &PullList::value_type::first) > 0;
-  }
+  bool is_assigned(const FeedSource* source) const { return source == current_ || source == second_; }
   // True if packets are overdue, and no source is known or being tested that could end that.
   bool needs_candidates() const { return needs_candidates_; }
   uint64_t get_change_count() const { return change_count_; }
@@ -79,7 +76,6 @@ class RangeScheduler {
   const SourceRating* choose_source(const Review& review);
   void move_to(const Review& review, FeedSource* source);
   void review_second_source(const Review& review, const SourceRating* current);
-  void review_stripes(const Review& review, const SourceRating* current);
   void add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const;
   void set_pulls(Instant now, PullList pulls);
   void update_offer(const Review& review, const SourceRating* chosen);
@@ -100,9 +96,6 @@ class RangeScheduler {
   Instant first_slot_ = kLongAgo;  // resume_slot_ at the last move.
   uint64_t feed_version_ = 0;
   Instant arrival_time_ = kNever;
-  PullList stripes_;
-  Instant stripes_deadline_ = kLongAgo;
-  const FeedSource* stripe_winner_ = nullptr;
   PullList pulls_;
   Instant fault_since_ = kNever;
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.
