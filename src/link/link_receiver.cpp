@@ -132,7 +132,8 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
   const bool has_live_pull = pull != nullptr && pull->is_live();
   const bool is_lossy = loss_check_.get_lossy_duration() > 2 * round_trip + timeout &&
                         now - loss_check_.get_lossy_time() < (has_live_pull ? 2 * timeout : delay_);
-  const bool is_held_down = damper_.is_held_down(now);
+  // An upstream that has shed its load looks healthy only for as long as that stays away.
+  const bool is_held_down = damper_.is_held_down(now) || now - overload_time_ < 6 * delay_;
   return {.offer = pull != nullptr && pull->get_offer() ? &*pull->get_offer() : nullptr,
           .heard_time = last_heard_time_,
           .round_trip = round_trip,
@@ -351,6 +352,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   measure_path(now, path_index, *progress);
   progress_interval_ = std::clamp<Duration>(progress->interval, 0s, 2s);
   has_news_ |= std::exchange(condition_, progress->condition) != progress->condition;
+  if (condition_ == LinkCondition::kOverloaded) overload_time_ = now;
   // After an outage, the upstream takes a while to learn the load of the other links again.
   if (progress->is_narrow) narrow_time_ = now;
   if (!was_healthy) recovery_time_ = now;

@@ -139,6 +139,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   uint64_t media_bytes_ = 0;
   DataRate demand_;  // Of the live pulls.
   Instant narrow_time_ = kLongAgo;
+  Instant overload_time_ = kLongAgo;  // When the upstream last reported kOverloaded.
   Instant delivery_failure_time_ = kLongAgo;
 
   Instant load_window_start_ = kLongAgo;
