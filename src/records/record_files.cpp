@@ -74,7 +74,7 @@ Result<> RecordFiles::append_records(std::span<const Record> records) {
 Result<> RecordFiles::append_to_file(const fs::path& path, std::span<const Record> records) {
   std::error_code error;
   if (!fs::exists(path, error)) {
-    if (const Result<> created = create_text_file(path, ""); !created) return created;
+    if (Result<> created = create_text_file(path, ""); !created) return created;
   }
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
   const off_t size = file.get() < 0 ? -1 : ::lseek(file.get(), 0, SEEK_END);

@@ -125,7 +125,7 @@ void RecordKeeper::request_changes(Instant now) {
   for (const auto& [region, gateways] : gateways_) {
     if (region == self_.region) continue;
     size_t& index = source_indexes_[region];
-    const auto is_overdue = [&] {
+    const auto is_overdue = [&, &gateways = gateways] {
       return now - replicator_.get_reply_time(gateways[index % gateways.size()]->name) > kOverdueTime;
     };
     // Tries each gateway in turn, and stays with one that has answered.
