@@ -46,6 +46,12 @@ queue that drains gives the same samples and needs the opposite reaction, so onl
 The scenario now has a largest error of 1.7 ms in three seeds. The clamp has run only in the simulator and in unit tests: the
 development machine's kernel is unsynchronized.
 
+The `route-change` family shortens one direction of every path, with wall clocks that are wrong. None of the above covers that, and 3 of 20
+seeds released up to 29 ms early. A queue that bursts of media pass through varies in length, or overflows. A round trip that was steady for
+3 s without loss is therefore taken to be a route, and its shortening leaves the offset alone: 0 of 20 fail. The price is that a queue of
+constant length without loss, present from the start, leaves half of its length as an error after it has drained. The unit test of a draining
+queue had such a queue, and now has one that varies.
+
 ## Changing the delay
 
 A shorter delay made a second of packets late at once. A longer one gives expired packets a future slot, so that they seem

@@ -1,5 +1,7 @@
 # Choosing upstreams
 
+[ranges.md](ranges.md) describes the design that has replaced this one.
+
 ## Problem
 
 A crashed upstream is easy: it goes silent. The random scenarios mostly failed on upstreams that answer but deliver

@@ -1,5 +1,7 @@
 # An impaired gateway on narrow paths
 
+[ranges.md](ranges.md) describes the design that has replaced this one.
+
 ## Problem
 
 A gateway that was impaired but alive cost packets in 76 of 256 scenarios: those among seeds 0 to 479 of the `narrow-paths`

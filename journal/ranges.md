@@ -1,0 +1,75 @@
+# Range requests
+
+This design replaces those of [failover.md](failover.md) and [gateway-withdrawal.md](gateway-withdrawal.md).
+[docs/architecture.md](../docs/architecture.md#routing) states its invariants. All figures here are from the simulator. Seeds 0 to 119 guided fixes.
+
+## Problem
+
+A second upstream could only be asked for a whole feed. A false alarm doubled a node's input, so every node waited for evidence, and the waits
+added up along the chain. The same duplicates drove the collapse under load. At 2641e3d:
+
+| Scenario | Result |
+|---|---|
+| 34 families, seeds 0 to 19 | 17 of 680 fail: `slow-edge` 7, `one-chain-narrow` 4, `route-change` 3. Mean backbone overhead 3.29 |
+| `collapse.toml` | 26,624 packets missed, relay amplification 10.7 |
+
+## What was built
+
+One `RangeScheduler` serves relays and subscribers. It differs from the first sketch in three ways.
+
+| Sketch | Built | Why |
+|---|---|---|
+| A request lists any set of ranges, and an upstream fetches only those | At most two ranges of slots per feed: the open one, and the rest of a handover or a hedge. A cold upstream fetches from the first slot on, with an open end | Slots need no knowledge of epochs, and a hedge mostly becomes a move anyway. Bounded upstream fetches were not built |
+| An offer lists ranges | It has the penalty, round trip and gateways of the chain | Holding a packet says nothing about the next one. A choked chain holds the old packets and stays late |
+| A node reacts to overdue packets | It also tests its own link on the feed's data (`DeliveryCheck`, `LossCheck`) | An edge at 94% of the feed's rate takes 10 s to make a packet overdue, and has then left too little margin |
+
+With it, `collapse.toml` misses nothing at an amplification of 1.20, `slow-edge` passes 30 of 30, and a reduced `low-delay` (135 ms) misses
+0 of 4,346,413 at an overhead of 2.226 against 2.244, in equal CPU time.
+
+## Train or striping
+
+Commit 10af584 has the striping variant, and daf8867 reverts it. Six families, seeds 100 to 119:
+
+| Link test | Failed | Packets missed, of 15,261,186 | Mean overhead | `collapse.toml` |
+|---|---|---|---|---|
+| Train | 1 of 120 | 2 | 2.460 | Passes, amplification 1.203 |
+| Striping | 6 of 120 | 9,128 | 2.505 | Fails, amplification 1.424 |
+
+A stripe makes a cold upstream fetch media, so a search costs bandwidth along every chain that is tried. A train costs only the last link.
+The comparison is not quite fair: this striping is simple. Its stripes overlap the current range, and its upstreams fetch with an open end.
+The train's weaknesses remain: a policer with a large burst allowance passes it, so does a link with long bursts of loss, and two slow links do not add up.
+
+## Hedging
+
+90 scenarios of the hardest families:
+
+| Variant | Failed |
+|---|---|
+| A hedge takes every missing packet in the last 40% of the margin (kept) | 9 |
+| It takes only holes | 13 |
+| No hedge | 15 |
+
+Starting at 55% of the margin was worse than at 40%: the duplicates fill the paths that the repairs need.
+
+## What failed
+
+| Attempt | Result | Replacement |
+|---|---|---|
+| Offers that assume an untested upstream is healthy | Path exploration, as in BGP: nodes moved to chains that were about to fail, and formed loops | `kUntested` outweighs every tested penalty |
+| Penalties in link state | The order of preference changed with every report, and feeds moved for nothing | Link state says only up or down |
+| A cold node passes a query to all upstreams; every join searches | Trains were 13% of the traffic on narrow paths. Overhead 1.51 | The best upstream first, all if its answer is late. 1.33 |
+| A link is stuck after two round trips and a tenth of the delay | False alarms at 5% loss | Four repair rounds |
+| A link is blamed for every hole that it does not advertise | The sender advertises only its oldest holes, so a fault upstream failed every link behind it | Only holes before the last advertised one count |
+| Forgetting an offer that showed a loop | Two gateways chose each other every 3 ms | The offer stays until a newer one arrives |
+| Discarding a link's train result when one feed starts a search | The feeds of one link invalidated each other's results | Each pull compares the result's time with its own start |
+| A subscriber moves to its standby without a test | `join-then-kill-with-choked-standby.toml` fails | Only if the source has no supply |
+| Taking the first offer that is better | A suspect upstream answers first, and the second move costs a round trip | Wait for a healthy candidate's answer, at most two round trips |
+
+## What is not solved
+
+- **Size.** The goal was half the lines and a quarter of the constants. Choosing and testing upstreams (`FeedPuller`, its sources, margin monitor,
+  trials, ranking and the impairment detector) went from 1,062 lines and 18 constants to 767 and 15. With pulls, routing, link state and the
+  subscriber's search, it went from 3,199 and 71 to 2,759 and 51, counted with `wc -l` and by `constexpr` definitions. Fractions of the delay and the timeout stand inline and are not counted.
+- **Narrow paths** keep one bit of special treatment. Without it, the overlap of moves fills the paths.
+- **Path measurements** are not shared within a region. Above 12 gateways, idle links are probed less often instead.
+- **Marginal links.** [docs/simulator.md](../docs/simulator.md#scenario-families) has the rates. No proof exists that these scenarios cannot be met.
