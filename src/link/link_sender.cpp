@@ -162,6 +162,7 @@ bool LinkSender::is_rate_available(Instant now, const SendStream& stream, Instan
   const Duration margin = slot - now - stream.get_demand().reserve;
   const Duration delay = stream.get_feed().get_parameters().delay;
   const DataRate rate = load_.demand * (get_pacing_factor(margin, delay) * kPacingHeadroom);
+  paths_.set_pacing_rate(rate);
   pacing_bucket_.refill(now, rate,
                         std::max(std::min(rate.get_bytes(40ms), kBatchBytes), rate.get_bytes(5ms)) +
                             rate.get_bytes(scheduler_.get_lateness()));

@@ -119,7 +119,10 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
   if (!follows_outage) {
     const auto sent = static_cast<double>(report.counts.sent_count - last_counts_.sent_count);
     const double lost = sent - static_cast<double>(report.counts.received_count - last_counts_.received_count);
-    unsampled_loss_.add(1, sent, lost);
+    const bool was_paced = has_overflowed() && last_echo_->send_time >= overflow_start_;
+    const Duration latest_queue_delay = get_queue_delay() + (receive_time - report.echo->send_time - transit_);
+    const bool has_queue = std::max(get_queue_delay(), latest_queue_delay) > kShortQueueDelay;
+    unsampled_loss_.add(1, sent, was_paced || has_queue ? lost : 0);
     recent_loss_.add(std::exp(-to_seconds(elapsed) / to_seconds(kRecentLossWindow)), sent, lost);
     // A path that is left after heavy loss carries only probes, which must be able to outweigh that history.
     const double history_limit = 100 * std::max(sent, 1.0) * std::max(1.0, 0.08 / std::max(to_seconds(elapsed), 0.001));
@@ -140,6 +143,7 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
 
 // A queue that a burst has filled is usually long enough for ordinary batches, which cost far less than small ones.
 void Path::record_overflow(Instant now) {
+  if (!has_overflowed()) overflow_start_ = now;
   overflow_end_ = now + (burst_probe.has_recently_passed(now) ? kBurstOverflowMemory : kOverflowMemory);
 }
 

@@ -43,7 +43,8 @@ class Path {
   void receive_report(Instant now, const LinkReport& report, const LinkLoad& load);
   // `hold_down_jitter` is nullopt if damping is off.
   void update_state(Instant now, const LinkLoad& load, std::optional<double> hold_down_jitter);
-  // What the reports since the previous call have covered.
+  // What the reports since the previous call have covered. It omits loss that the path's own bursts may have caused:
+  // that without a queue delay, of packets that were sent before the path was paced.
   LossWindow take_loss_sample() { return std::exchange(unsampled_loss_, {}); }
   // The recent loss was that of the sender's own uplink.
   void forget_congestion();
@@ -64,6 +65,8 @@ class Path {
   Instant get_confirmed_time() const { return last_echo_ ? last_echo_->send_time : kLongAgo; }
   // True if the path has recently lost packets to a full queue.
   bool has_overflowed() const { return echo_arrival_time_ < overflow_end_; }
+  // True if it has recently lost less than one packet in 200.
+  bool is_nearly_lossless() const { return recent_loss_.get_fraction() < 0.005; }
   // After an overflow: a burst that takes the path this long is expected to fit its queue.
   Duration get_safe_burst_duration() const { return has_lasting_loss_ ? 0s : peak_queue_delay_ / 2; }
   // True while it loses more than a healthy path can, and has a queue.
@@ -118,6 +121,7 @@ class Path {
   DataRate delivery_rate_;  // A maximum that decays.
   DataRate capacity_ = kUnlimitedRate;
   Instant capacity_change_time_ = kLongAgo;
+  Instant overflow_start_ = kLongAgo;
   Instant overflow_end_ = kLongAgo;
   Duration peak_queue_delay_{};
   Instant lossy_since_ = kNever;

@@ -17,6 +17,8 @@ constexpr double kMediaShare = 0.98;
 constexpr Duration kBurstDuration = 6ms;
 // For a path whose queue has overflowed, and may be very short.
 constexpr Duration kMinBurstDuration = 1ms;
+// As long as the shortest burst of a path that is not spaced: a full bucket, and the batch that overdraws it.
+constexpr Duration kMinSpacedBatchDuration = 2 * kMinBurstDuration;
 constexpr size_t kMinBatchPackets = 3;
 constexpr Duration kLongestCongestedBatch = 20ms;
 constexpr int kImpairedTier = 2;
@@ -54,6 +56,7 @@ void PathSet::update(Instant now, const LinkLoad& load, const LinkPolicy& policy
   // A busy edge returns to a paced link milliseconds late, and would otherwise send only a fraction of its rate.
   // Between relays, a rate limit means a full path, where the losses of such a burst would cost more.
   max_lateness_ = policy.is_last_hop ? get_batch_timeout(load.slack) / 2 : 0ms;
+  spaces_batches_ = policy.is_last_hop && load.slack > kShortSlack;
   // With a short slack, there is no time to find out whether the queue of a congested last mile holds a full batch.
   has_congested_last_mile_ = policy.is_last_hop && load.slack < kShortSlack && is_slow_to_catch_up_;
 }
@@ -141,10 +144,13 @@ Duration PathSet::get_burst_duration(uint8_t index) const {
 
 bool PathSet::has_capacity(Instant now, uint8_t index, bool has_backlog) {
   TokenBucket& bucket = paths_[index].bucket;
-  const double burst_bytes = rates_[index].get_bytes(get_burst_duration(index));
+  // Other senders fill the same last-mile queue, so what the path delivers to this one is not free for its bursts.
+  const DataRate rate =
+      spaces_batches_ && paths_[index].has_overflowed() ? std::min(rates_[index], pacing_rate_) : rates_[index];
+  const double burst_bytes = rate.get_bytes(get_burst_duration(index));
   const bool has_waited = bucket.get_balance() < 0 || bucket.get_balance() > burst_bytes;
   const Duration lateness = std::max(has_waited && has_backlog ? max_lateness_ : 0ms, paths_[index].has_overflowed() ? 0ms : lateness_);
-  bucket.refill(now, rates_[index], burst_bytes + rates_[index].get_bytes(lateness));
+  bucket.refill(now, rate, burst_bytes + rate.get_bytes(lateness));
   return bucket.get_balance() >= 0;
 }
 
@@ -166,7 +172,10 @@ bool PathSet::is_paced(uint8_t index, bool has_backlog) const {
 size_t PathSet::get_batch_limit(uint8_t index) const {
   // Delay without loss shows a queue that is long enough, or a peer that is short of CPU time.
   const DataRate rate = paths_[index].has_overflowed() ? rates_[index] : get_rate_limit(index);
-  double packet_count = rate.get_bytes(get_burst_duration(index)) / kFullPacketBytes;
+  Duration duration = get_burst_duration(index);
+  // Spaced batches build no queue, so the peak delay understates what the queue holds. Only loss shows its end.
+  if (spaces_batches_ && paths_[index].is_nearly_lossless()) duration = std::max(duration, kMinSpacedBatchDuration);
+  double packet_count = rate.get_bytes(duration) / kFullPacketBytes;
   if (has_congested_last_mile_)
     packet_count = std::min(packet_count, rates_[index].get_bytes(kLongestCongestedBatch) / kFullPacketBytes + 4);
   return static_cast<size_t>(

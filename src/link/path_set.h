@@ -58,6 +58,8 @@ class PathSet {
   std::optional<uint8_t> choose_path(Instant now, Instant& ready_time, bool has_backlog);
   // How late the sender is running. Paths make up for that, unless their queues have overflowed.
   void set_lateness(Duration lateness) { lateness_ = lateness; }
+  // The rate that the waiting packets need. A last mile whose queue has overflowed gets batches evenly at this rate.
+  void set_pacing_rate(DataRate rate) { pacing_rate_ = rate; }
   DataRate get_rate(uint8_t index) const { return rates_[index]; }
   // On the last hop, a sender with a backlog that has waited for the rate and returns late may make up for that at
   // once.
@@ -86,6 +88,8 @@ class PathSet {
   Duration max_lateness_{};  // That a sender with a backlog may make up for.
   Duration lateness_{};
   bool has_congested_last_mile_ = false;
+  DataRate pacing_rate_ = kUnlimitedRate;
+  bool spaces_batches_ = false;
   bool is_constrained_ = false;
   bool is_slow_to_catch_up_ = false;
   bool can_carry_copies_ = true;

@@ -90,7 +90,7 @@ def test_ambiguous_outputs_are_usage_errors(network, options, expected_text):
     assert expected_text in network.read_log("site")
 
 
-@pytest.mark.parametrize("name", ["subscriber"])
+@pytest.mark.parametrize("name", ["publisher", "subscriber"])
 def test_a_client_takes_real_time_priority_only_where_it_is_permitted(network, live_feed, name):
     is_permitted = os.nice(0) <= 0 and subprocess.run(["chrt", "-r", "1", "true"]).returncode == 0
     network.start_nodes()

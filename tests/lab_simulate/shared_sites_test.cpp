@@ -56,5 +56,14 @@ TEST(SharedSitesTest, TheFeedsOfASiteShareItsAccessLink) {
   EXPECT_GT(report["access_drop_percent"], 10);
 }
 
+// Many lossy links also look like a full uplink, which would suspend subscriptions.
+TEST(SharedSitesTest, BurstsDoNotOverflowAShortQueueThatFeedsShare) {
+  const Report report = simulate_sites(R"({at_s = 6, action = "kill", target = "edge:0:0"})",
+                                       "count = 6, bitrate_mbps = 27, keyframes_aligned = true",
+                                       "rate_mbps = 250, queue_ms = 2", "rights_holders = 5, subscriptions = 50");
+  expect_pass(report);
+  EXPECT_LT(report["access_overhead"], 1.12);
+}
+
 }  // namespace
 }  // namespace feedrelay::lab
