@@ -149,7 +149,8 @@ bool PathSet::has_capacity(Instant now, uint8_t index, bool has_backlog) {
       spaces_batches_ && paths_[index].has_overflowed() ? std::min(rates_[index], pacing_rate_) : rates_[index];
   const double burst_bytes = rate.get_bytes(get_burst_duration(index));
   const bool has_waited = bucket.get_balance() < 0 || bucket.get_balance() > burst_bytes;
-  const Duration lateness = std::max(has_waited && has_backlog ? max_lateness_ : 0ms, paths_[index].has_overflowed() ? 0ms : lateness_);
+  const Duration lateness =
+      std::max(has_waited && has_backlog ? max_lateness_ : 0ms, paths_[index].has_overflowed() ? 0ms : lateness_);
   bucket.refill(now, rate, burst_bytes + rate.get_bytes(lateness));
   return bucket.get_balance() >= 0;
 }
@@ -178,8 +179,7 @@ size_t PathSet::get_batch_limit(uint8_t index) const {
   double packet_count = rate.get_bytes(duration) / kFullPacketBytes;
   if (has_congested_last_mile_)
     packet_count = std::min(packet_count, rates_[index].get_bytes(kLongestCongestedBatch) / kFullPacketBytes + 4);
-  return static_cast<size_t>(
-      std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
+  return static_cast<size_t>(std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
 }
 
 Duration PathSet::get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const {
