@@ -10,7 +10,7 @@ struct WorkerConditions {
   Role role{};
   size_t worker_index = 0;
   Duration delay{};
-  double received_per_second = 0;  // Datagrams.
+  double received_per_second = 0;                           // Datagrams.
   size_t receive_buffer_bytes = kDefaultSocketBufferBytes;  // Of each of its sockets.
   bool waits_for_cores = false;
 };

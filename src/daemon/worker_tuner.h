@@ -11,7 +11,11 @@ namespace feedrelay {
 class WorkerTuner {
  public:
   WorkerTuner(Relay& relay, size_t worker_index, EventLoop& loop, const UdpNetwork& network, Role role)
-      : relay_(relay), loop_(loop), worker_{.role = role, .worker_index = worker_index, .receive_buffer_bytes = network.get_sockets().front().read_receive_buffer_bytes()} {}
+      : relay_(relay),
+        loop_(loop),
+        worker_{.role = role,
+                .worker_index = worker_index,
+                .receive_buffer_bytes = network.get_sockets().front().read_receive_buffer_bytes()} {}
 
   void set_delay(Duration delay);
   // `sample` is of this worker alone.

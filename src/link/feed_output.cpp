@@ -113,7 +113,9 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   const DataRate rate = epoch.get_wire_rate() * get_pacing_factor(margin, feed_.get_parameters().delay);
   // With a long delay, a batch lasts about as long as the bucket, so a worker that wakes late loses no rate.
   const Duration delay = feed_.get_parameters().delay;
-  bucket_.refill(now, rate, delay > kLongDelay ? epoch.get_wire_rate().get_bytes(kMaxCompensatedLateness) : std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));
+  bucket_.refill(now, rate,
+                 delay > kLongDelay ? epoch.get_wire_rate().get_bytes(kMaxCompensatedLateness)
+                                    : std::min(rate.get_bytes(2ms), kMaxBatchPackets * kFullPacketBytes));
   margin = get_planned_margin(margin, delay);
   const BatchRule rule = select_batch_rule(epoch, begin < end, margin, rate);
   // A stream sends the late arrivals in the same batch.

@@ -69,7 +69,8 @@ HostedNode::HostedNode(EventLoop& loop, UdpNetwork& network, Node& node)
       }) {
   for (const UdpSocket& socket : network.sockets_) {
     watchers_.emplace_back(loop, socket.get_descriptor(), [this, &network, &socket](Instant) {
-      network.counters_.received_datagrams += socket.receive(on_receive_, kDatagramsPerIteration, &network.has_unread_input_);
+      network.counters_.received_datagrams +=
+          socket.receive(on_receive_, kDatagramsPerIteration, &network.has_unread_input_);
     });
   }
 }

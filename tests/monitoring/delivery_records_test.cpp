@@ -292,7 +292,8 @@ TEST_F(DeliveryRecordsTest, APeriodGetsItsShareOfASpan) {
 }
 
 TEST(DeliveryReport, OneMissedPacketLowersTheAvailabilityAndNamesStayText) {
-  const Record base{.series = {"=A1,\"x\"", 1},
+  const SeriesKey series{"=A1,\"x\"", 1};
+  const Record base{.series = series,
                     .status = RecordStatus::kClosed,
                     .state = DeliveryState::kDelivering,
                     .subject = "1e5",
