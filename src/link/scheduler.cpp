@@ -20,6 +20,14 @@ constexpr Duration kReviewInterval = 100ms;
 // A peer that fails over, or a subscriber that is about to join, often requests a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
 
+// A rights-holder's profile may be used at several sites, and one address may be that of several rights-holders' NAT.
+uint64_t hash_site(const Connection& connection) {
+  const Route* route = connection.find_route(0);
+  const SocketAddress address = route != nullptr ? route->remote : SocketAddress{};
+  return hash_text(connection.get_peer().serial,
+                   mix_bits(load_integer<uint64_t>(address.ip.data())) + load_integer<uint64_t>(&address.ip[8]));
+}
+
 }  // namespace
 
 uint64_t Scheduler::add_link(LinkSender& link) {
@@ -229,8 +237,7 @@ void Scheduler::review_outputs(Instant now) {
   uplink_sample_.spare_bytes = static_cast<double>(spare_bytes_);
   uplink_sample_.sent_bytes = static_cast<double>(sent_bytes_);
   std::vector<std::string> unused_feeds;
-  size_t link_count = 0;
-  size_t lossy_link_count = 0;
+  std::vector<LinkSender*> live_links;
   for (Output& entry : outputs_) {
     Feed& feed = entry.output->get_feed();
     for (const auto& [stream, link] : entry.output->get_readers()) {
@@ -238,9 +245,7 @@ void Scheduler::review_outputs(Instant now) {
       if (!stream->is_live()) continue;
       demand_ += feed.get_wire_rate();
       if (link->is_guaranteed_) uplink_sample_.demand += feed.get_wire_rate();
-      if (!policy_.is_last_hop) continue;
-      ++link_count;
-      lossy_link_count += sample_loss(*link) ? 1 : 0;
+      if (policy_.is_last_hop) live_links.push_back(link);
     }
     if (entry.last_stream_time == now) input_demand_ += feed.get_wire_rate();
     tick_period_ = get_edge_tick_period(feed.get_parameters().delay);
@@ -248,16 +253,30 @@ void Scheduler::review_outputs(Instant now) {
     review_demand(now, entry);
     feed.expire(now);
   }
-  uplink_sample_.add_review(link_count, lossy_link_count);
+  sample_loss(std::move(live_links));
   for (const std::string& name : unused_feeds) close_output(now, name);
 }
 
-bool Scheduler::sample_loss(LinkSender& link) {
-  Path& path = link.paths_.get_path(link.paths_.get_ranking().front());
-  const Path::LossWindow loss = path.take_loss_sample();
-  uplink_sample_.lost_packets += loss.lost;
-  uplink_sample_.round_trip_seconds += to_seconds(path.get_round_trip());
-  return loss.lost > kCongestionLoss * loss.sent;
+void Scheduler::sample_loss(std::vector<LinkSender*> links) {
+  // A link is listed once per feed.
+  std::ranges::sort(links, {}, &LinkSender::id_);
+  links.erase(std::unique(links.begin(), links.end()), links.end());
+  std::vector<LinkLoss> losses;
+  double lost_count = 0;
+  for (LinkSender* link : links) {
+    Path& path = link->paths_.get_path(link->paths_.get_ranking().front());
+    const Path::LossWindow loss = path.take_loss_sample();
+    lost_count += loss.lost;
+    uplink_sample_.round_trip_seconds += to_seconds(path.get_round_trip());
+    losses.push_back({.is_lossy = loss.lost > kCongestionLoss * loss.sent});
+  }
+  uplink_sample_.lost_packets += lost_count;
+  uplink_sample_.reviewed_links += static_cast<double>(links.size());
+  // Ordinary loss is not worth grouping by site.
+  if (lost_count <= uplink_sample_.demand.get_bytes(kReviewInterval) / kFullPacketBytes * kCongestionLoss / 2)
+    losses.clear();
+  for (size_t index = 0; index < losses.size(); ++index) losses[index].site = hash_site(links[index]->connection_);
+  uplink_sample_.add_review(std::move(losses));
 }
 
 // The peer of a link that gets no turn must not take the worker for dead.

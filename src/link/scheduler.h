@@ -129,8 +129,7 @@ class Scheduler {
   void run_timers(Instant now);
   Instant serve_links(Instant now, size_t max_packets);
   void review_outputs(Instant now);
-  // Returns true if the link has reported more than kCongestionLoss since the last call.
-  bool sample_loss(LinkSender& link);
+  void sample_loss(std::vector<LinkSender*> links);
   void probe_waiting_links(Instant now);
   // Lowers the demand for the feed of `entry` to what its streams still need.
   void review_demand(Instant now, Output& entry);

@@ -16,8 +16,11 @@ constexpr Duration kWindow = 190ms;
 constexpr double kMaxLoss = 0.7;
 // Fewer are a burst of loss on a few healthy paths.
 constexpr double kMinLostPackets = 60;
-// Four links at two reviews. Fewer say nothing about what they share.
-constexpr double kMinLossyLinks = 8;
+// Fewer sites say nothing about what they share, however many subscriptions they have.
+constexpr size_t kMinLossySites = 4;
+// A full uplink soon reaches most sites. A cut also ends the loss of a minority with slow last miles.
+constexpr double kMinLossySiteFraction = 0.6;
+constexpr ptrdiff_t kMaxLinksPerLossyLink = 3;
 constexpr int kMinLossyReviewCount = 3;
 // A full queue drops the ends of some batches in each tick, and not of all.
 constexpr double kMinLossyFraction = 0.2;
@@ -40,11 +43,23 @@ constexpr double kIneffectiveFactor = 8;
 
 }  // namespace
 
-void UplinkSample::add_review(size_t link_count, size_t lossy_link_count) {
-  reviewed_links += static_cast<double>(link_count);
-  lossy_links += static_cast<double>(lossy_link_count);
-  const bool is_lossy = static_cast<double>(lossy_link_count) > kMinLossyFraction * static_cast<double>(link_count);
-  lossy_review_count = is_lossy ? lossy_review_count + 1 : 0;
+void UplinkSample::add_review(std::vector<LinkLoss> links) {
+  std::ranges::sort(links, {}, &LinkLoss::site);
+  double site_count = 0;
+  double lossy_count = 0;
+  for (auto begin = links.begin(); begin != links.end(); ++site_count) {
+    const auto end = std::ranges::upper_bound(links, begin->site, {}, &LinkLoss::site);
+    sites.insert(begin->site);
+    if (std::ranges::count(begin, end, true, &LinkLoss::is_lossy) * kMaxLinksPerLossyLink >= end - begin) {
+      lossy_sites.insert(begin->site);
+      ++lossy_count;
+    }
+    begin = end;
+  }
+  lossy_review_count = lossy_count > kMinLossyFraction * site_count ? lossy_review_count + 1 : 0;
+  if (lossy_review_count > 0) return;
+  sites.clear();
+  lossy_sites.clear();
 }
 
 UplinkMeter::Measurement UplinkMeter::measure_window(const std::vector<UplinkSample>& starts,
@@ -57,16 +72,22 @@ UplinkMeter::Measurement UplinkMeter::measure_window(const std::vector<UplinkSam
     const UplinkSample& end = ends[index];
     if (end.time > start.time)
       measurement.send_rate += {(end.sent_bytes - start.sent_bytes) / to_seconds(end.time - start.time)};
-    if (end.lossy_review_count >= kMinLossyReviewCount) affected_links += end.reviewed_links - start.reviewed_links;
+    if (end.lossy_review_count >= kMinLossyReviewCount) {
+      affected_links += end.reviewed_links - start.reviewed_links;
+      sum.sites.insert(end.sites.begin(), end.sites.end());
+      sum.lossy_sites.insert(end.lossy_sites.begin(), end.lossy_sites.end());
+    }
     measurement.demand += end.demand;
     measurement.has_waiting_subscriptions |= end.waiting_count > 0;
     for (const auto field : {&UplinkSample::sent_packets, &UplinkSample::lost_packets, &UplinkSample::reviewed_links,
-                             &UplinkSample::lossy_links, &UplinkSample::round_trip_seconds})
+                             &UplinkSample::round_trip_seconds})
       sum.*field += end.*field - start.*field;
   }
   measurement.loss = std::min(sum.lost_packets / std::max(sum.sent_packets, 1.0), kMaxLoss);
-  measurement.is_common = sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 &&
-                          sum.lossy_links >= kMinLossyLinks && 2 * affected_links >= sum.reviewed_links;
+  measurement.is_common =
+      sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && sum.lossy_sites.size() >= kMinLossySites &&
+      static_cast<double>(sum.lossy_sites.size()) > kMinLossySiteFraction * static_cast<double>(sum.sites.size()) &&
+      2 * affected_links >= sum.reviewed_links;
   measurement.round_trip = from_seconds(sum.round_trip_seconds / std::max(sum.reviewed_links, 1.0));
   return measurement;
 }

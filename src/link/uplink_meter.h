@@ -2,11 +2,17 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "base/units.h"
 
 namespace feedrelay {
+
+struct LinkLoss {
+  uint64_t site = 0;      // The same for subscriptions that share a last mile.
+  bool is_lossy = false;  // It has reported more than kCongestionLoss since the last review.
+};
 
 // Of one worker.
 struct UplinkSample {
@@ -17,17 +23,20 @@ struct UplinkSample {
   double spare_bytes = 0;  // The part of sent_bytes on links without a guarantee.
   double lost_packets = 0;
   double reviewed_links = 0;      // Each link that carries a feed counts at every review.
-  double lossy_links = 0;         // Those of them that had reported more than kCongestionLoss.
   double round_trip_seconds = 0;  // The sum over reviewed_links.
   // Current.
   DataRate demand;
   size_t waiting_count = 0;    // Suspended subscriptions.
-  int lossy_review_count = 0;  // Consecutive reviews at which many links were lossy.
+  int lossy_review_count = 0;  // Consecutive reviews at which many sites were lossy.
+  // During those reviews.
+  std::set<uint64_t> sites;
+  std::set<uint64_t> lossy_sites;
 
-  void add_review(size_t link_count, size_t lossy_link_count);
+  // `links` may be empty if the loss is low.
+  void add_review(std::vector<LinkLoss> links);
 };
 
-// Loss on many links at once is either the uplink's, or has another common cause. An experiment tells them apart: the
+// Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: the
 // meter limits the edge to the rate that arrives. A full uplink then stops losing packets, and other loss goes on.
 // Afterwards the limit rises again, quickly while subscriptions wait for it.
 class UplinkMeter {
@@ -47,7 +56,7 @@ class UplinkMeter {
     DataRate send_rate;
     DataRate demand;
     double loss = 0;
-    bool is_common = false;  // Many links share the loss, and it lasts. An interruption is reported all at once.
+    bool is_common = false;  // Many sites share the loss, and it lasts. An interruption is reported all at once.
     bool has_waiting_subscriptions = false;
     Duration round_trip{};
 

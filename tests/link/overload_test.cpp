@@ -60,7 +60,11 @@ class UplinkMeterTest : public testing::Test {
       sample_.sent_bytes += send_rate.get_bytes(100ms);
       sample_.sent_packets += send_rate.get_bytes(100ms) / 1400;
       sample_.lost_packets += send_rate.get_bytes(100ms) / 1400 * loss_;
-      sample_.add_review(40, loss_ > 0.08 ? lossy_link_count_ : 0);
+      std::vector<LinkLoss> links;
+      for (uint64_t index = 0; index < 40; ++index)
+        links.push_back({std::max(index, first_site_link_count_ - 1), loss_ > 0.08 && index < lossy_link_count_});
+      sample_.add_review(links);
+      sample_.reviewed_links += 40;
       sample_.round_trip_seconds += 40 * 0.03;
       meter_.update(sample_.time, {sample_});
       min_limit_ = std::min(min_limit_, meter_.get_limit());
@@ -72,6 +76,7 @@ class UplinkMeterTest : public testing::Test {
   DataRate uplink_rate_ = kUnlimitedRate;
   double random_loss_ = 0;
   size_t lossy_link_count_ = 40;
+  uint64_t first_site_link_count_ = 1;  // Every other site has one.
   double loss_ = 0;
   DataRate min_limit_ = kUnlimitedRate;
 };
@@ -105,9 +110,16 @@ TEST_F(UplinkMeterTest, InterruptionsStartNoExperiment) {
   EXPECT_EQ(min_limit_, kUnlimitedRate);
 }
 
-TEST_F(UplinkMeterTest, LossOnAFewLinksStartsNoExperiment) {
-  random_loss_ = 0.1;
-  lossy_link_count_ = 7;
+TEST_F(UplinkMeterTest, LossAtOneSiteWithMostOfTheSubscriptionsStartsNoExperiment) {
+  random_loss_ = 0.3;
+  lossy_link_count_ = first_site_link_count_ = 37;
+  run_for(5s);
+  EXPECT_EQ(min_limit_, kUnlimitedRate);
+}
+
+TEST_F(UplinkMeterTest, LossAtHalfOfTheSitesStartsNoExperiment) {
+  random_loss_ = 0.3;
+  lossy_link_count_ = 20;
   run_for(5s);
   EXPECT_EQ(min_limit_, kUnlimitedRate);
 }
