@@ -53,6 +53,7 @@ subscriptions, against about 65% in the simulator. The cause is not known. That 
 | Over 8% loss on 30% of the links, in one window | An edge that flaps is taken for a full uplink, because the loss "ends" after the cut: 22 of 40 seeds failed |
 | The loss must last for three reviews | 0 of 40 |
 | At least four links | One joiner on a narrow last mile no longer suspends the other three subscribers of its edge |
+| At least four sites, and over 60% of them | A cut also ends the loss of slow last miles, so one policed site, or the weak sixth of `weak-subscribers.toml`, made edges shed healthy subscriptions. That no longer happens with 30% weak (5 seeds). A full uplink is noticed later: `uplink-shortage.toml` misses packets in 7 of 40 seeds, against 3 |
 
 Loss is reported late, because a full queue drops the progress messages too. The first measurement once said 15% where 60% were lost, and
 comparing it with the second dismissed a full uplink as random loss. So only the third is compared with the second.
@@ -72,7 +73,7 @@ repairs 11, and both 6. Unbounded copies and parity without ticks made it 0. Cop
 ## Not solved
 
 - When an uplink shrinks at once, the newest subscribers hear nothing, fail over to a sibling with the same problem, and delay the
-  measurement on both. In 3 of 40 seeds of `uplink-shortage.toml` some miss packets before they are suspended.
+  measurement on both. In 7 of 40 seeds of `uplink-shortage.toml` some miss packets before they are suspended.
 - Control messages still share worker 0's socket with the media from upstream.
 - When one machine runs every tier and has too few cores, gateways and ingests starve too, and suspending subscriptions relieves them
   only once a feed has none left.
