@@ -28,6 +28,10 @@ sees how long it is. Spacing from the start drops the least, but would make ever
 Much of the remaining loss is the first 0.4 s of each link, at 50 to 80%, and the retry of bursts every 30 s. All of it is
 repaired in time. A burst size that starts small and grows, or one estimate per site, would remove it; neither was tried.
 
+With real processes (8 sites, 20 s, a busy host), nothing of 2.5 million packets was missed, but 9.4% were dropped. Most of that was
+the lab's: its load threads read their sockets every 2 ms, and passed all of it to the emulated 2 ms queue at once. Reading eight times
+per queue length left 2.9% (access overhead 1.091), and 5.0% (1.116) when some of the sites were real processes.
+
 ## The subscriber
 
 Each distinct feed has its own `Subscriber`, socket and thread, so it costs what a separate process did, and makes its own

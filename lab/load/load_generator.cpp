@@ -24,6 +24,7 @@ namespace {
 // A thread never waits on its sockets, because on loopback the sending edge would pay for each wake-up. Polling
 // lengthens the access link, so its interval is a small fraction of the delay.
 constexpr int kPollsPerDelay = 320;
+constexpr int kPollsPerQueue = 8;
 constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kMaxPollInterval = 1ms;
 // Each wake-up of a real-time thread also preempts a relay.
@@ -41,9 +42,14 @@ constexpr double kRingBytesPerPacket = 20;
 // What a Packet and its header add to a payload in memory.
 constexpr double kPacketOverheadBytes = 130;
 
-Duration choose_poll_interval(Duration delay) {
-  return delay > kLongDelay ? kLongDelayPollInterval
-                            : std::clamp(delay / kPollsPerDelay, kMinPollInterval, kMaxPollInterval);
+// What arrives in one interval enters the emulated access link as one burst, so that must be a small part of its queue.
+Duration choose_poll_interval(const Scenario& scenario) {
+  const Duration interval = scenario.delay > kLongDelay
+                                ? kLongDelayPollInterval
+                                : std::clamp(scenario.delay / kPollsPerDelay, kMinPollInterval, kMaxPollInterval);
+  const auto& queue_ms = scenario.access_links[kQueueMs];
+  if (!queue_ms) return interval;
+  return std::clamp(from_milliseconds(queue_ms->minimum) / kPollsPerQueue, kMinPollInterval, interval);
 }
 
 }  // namespace
@@ -159,7 +165,7 @@ class LoadGenerator::Worker {
   }
 
   LoadContext context_;
-  Duration poll_interval_ = choose_poll_interval(context_.plan.scenario.delay);
+  Duration poll_interval_ = choose_poll_interval(context_.plan.scenario);
   std::map<size_t, HostedSubscription> subscriptions_;
   std::map<size_t, HostedSubscription*> streams_;  // The newest for each PlannedSubscription::stream.
   SleepState sleep_state_;
