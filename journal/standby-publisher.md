@@ -48,3 +48,23 @@ after both publishers were paused, and 20714 fails without any publisher fault.
 
 With another stream, cutting at the newest checkpoint keeps up to 100 ms more of the old one. It also reports the dead
 publisher's unsent packets as a gap, so both cases use the same cut.
+
+## Where a replay leaves the successor
+
+Just after a takeover, the replaced epoch can be saved further than its successor. The replay then continued with the replaced
+epoch at the cut plus the successor's packet count. That assumes equal inputs, and `input_incomplete` means that they differ. In
+seed 1887 the replay omitted 24 saved packets and claimed to be complete.
+
+| Option | Result |
+|---|---|
+| Wait until the successor has caught up | Not built. It does not help if the successor has died, and a replaced publisher that still reaches the archives stays ahead |
+| Report the replay as incomplete | Not built. After a successor's death the recording would be incomplete for good, with every packet present |
+| Continue by timestamp | Not built. Two machines stamp one payload differently, so it repeats or omits a frame |
+| **Fetch the replaced epoch's packets after the cut, and match payloads** | Chosen. Only if that epoch ends less than 1 s before its successor, or later |
+
+The check was 60 simulations with an input outage of 50 to 500 ms and 25 replays around the takeover; in half of them one or both
+publishers were then killed. 16 had a wrong replay before the change, and none after it. Two fail for another reason with and without
+it: in the one examined, both publishers died 47 ms after the takeover, and the subscriber got no gap for the outage.
+
+Archives still decline the replaced publisher's backlog by packet count. If the inputs differ and the successor dies, that discards
+as many unsaved packets as the replaced input lacked. It affects no saved packet.

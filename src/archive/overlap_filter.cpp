@@ -11,9 +11,12 @@ constexpr Duration kMaxTimestampDifference = 10s;
 
 }  // namespace
 
+size_t hash_payload(Bytes payload) {
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()});
+}
+
 bool OverlapFilter::is_repeat(const PacketRecord& record) {
-  const std::string_view payload(reinterpret_cast<const char*>(record.payload.data()), record.payload.size());
-  const Entry entry{record.timestamp, std::hash<std::string_view>{}(payload)};
+  const Entry entry{record.timestamp, hash_payload(record.payload)};
   if (std::exchange(is_at_cut_, false)) {
     // Stuffing packets are identical, so the match that is nearest in time counts.
     expected_count_ = 0;

@@ -7,6 +7,8 @@
 
 namespace feedrelay {
 
+size_t hash_payload(Bytes payload);
+
 class OverlapFilter {
  public:
   // The following packets are of another epoch, and may start with payloads that the earlier ones ended with.

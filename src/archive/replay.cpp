@@ -86,14 +86,28 @@ class ReplayClient::State {
   // True if the part at `index` and the next one are of two publishers that ran at the same time.
   bool is_cut_by_time(size_t index) const {
     return index + 1 < parts_.size() && parts_[index].stream != parts_[index + 1].stream &&
-           !parts_[index + 1].starts_at_cut &&
+           !parts_[index + 1].starts_at_cut && !parts_[index + 1].splice &&
            !(parts_[index].superseded_times.is_empty() && parts_[index + 1].superseded_times.is_empty());
+  }
+
+  // One filter serves the successor's part, and all parts of the replaced epoch that follow it.
+  void start_splice(size_t index) {
+    const std::optional<Splice>& splice = parts_[index].splice;
+    if (splice) {
+      if (index == 0 || (parts_[index - 1].splice && parts_[index - 1].splice != splice))
+        splice_filter_.emplace(*splice);
+    } else if (index + 1 < parts_.size() && parts_[index + 1].splice) {
+      splice_filter_.emplace(*parts_[index + 1].splice);
+    } else {
+      splice_filter_.reset();
+    }
   }
 
   void start_part(size_t index) {
     part_index_ = index;
     if (index == parts_.size()) return;
     if (index > 0 && is_cut_by_time(index - 1)) overlap_filter_.start_overlap();
+    start_splice(index);
     cursor_ = get_part().range.begin;
     unrequested_ = {get_part().range};
     merged_version_.reset();
@@ -209,7 +223,9 @@ class ReplayClient::State {
       if (get_part().superseded_times.contains(AirTime::to_position(record.timestamp))) continue;
       const PacketHeader header{get_stream().epoch, record.sequence, record.timestamp, record.is_keyframe};
       if (const Instant ready_time = listener_.get_ready_time(now, header); ready_time > now) return ready_time;
+      if (get_part().splice && splice_filter_->is_covered(record)) continue;
       if (is_next_to_cut && overlap_filter_.is_repeat(record)) continue;
+      if (splice_filter_ && !get_part().splice) splice_filter_->add_successor_packet(record);
       listener_.on_packet(now, header, record.payload);
       ++result_.packet_count;
     }
@@ -241,6 +257,7 @@ class ReplayClient::State {
   std::vector<size_t> preference_;       // Archive indexes. One that stalls moves to the end.
   std::vector<ReplayPart> parts_;
   OverlapFilter overlap_filter_;
+  std::optional<SpliceFilter> splice_filter_;
   ReplayResult result_;
   bool is_finished_ = false;
 

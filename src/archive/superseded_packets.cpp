@@ -22,13 +22,17 @@ std::map<StreamKey, std::vector<SupersededSpan>> collect_spans(const ListReplies
   return spans;
 }
 
+// A start time for the replaced epoch's packets after the cut, which sorts them after the successor.
+Sequence get_resume_time(const EpochCut& cut, WallTime successor_start) {
+  return std::max(AirTime::to_position(cut.timestamp) + 1, AirTime::to_position(successor_start)) + 1;
+}
+
 // The replaced epoch was on air for a moment after the cut, and its air time may be known only until a moment before.
 // The spans that the successor has caused therefore begin exactly at the cut.
 // Of the packets between the cut and those spans, the ones before `end` are superseded too.
 void apply_cut(const EpochCut& cut, WallTime successor_start, Sequence end, std::vector<SupersededSpan>& spans) {
   const Sequence cut_time = AirTime::to_position(cut.timestamp) + 1;
-  // What follows them sorts after the successor.
-  const Sequence resume_time = std::max(cut_time, AirTime::to_position(successor_start)) + 1;
+  const Sequence resume_time = get_resume_time(cut, successor_start);
   SupersededSpan rest{{resume_time, resume_time}, {cut.end, end}};
   for (SupersededSpan& span : spans) {
     if (span.times.end <= AirTime::to_position(successor_start)) continue;
@@ -39,11 +43,45 @@ void apply_cut(const EpochCut& cut, WallTime successor_start, Sequence end, std:
   if (!rest.packets.is_empty()) spans.push_back(rest);
 }
 
+// Returns a splice if `replaced` may have packets beyond the end of `successor`. Neither a packet count nor a timestamp
+// proves where they begin, so the spans then leave all its known packets after the cut to a SpliceFilter.
+std::optional<Splice> apply_seamless_cut(const EpochCut& cut, const StreamKnowledge& replaced,
+                                         const StreamKnowledge& successor, bool is_successor_replaced,
+                                         std::vector<SupersededSpan>& spans) {
+  // Archives do not fetch the packets before `end` from the replaced publisher, so a hole among them is not a gap.
+  const SequenceRange known = successor.known.get_bounds();
+  const Sequence end = cut.end + known.end - successor.epoch_start.value_or(known.begin);
+  const WallTime start = successor.first_timestamp;
+  const Splice splice{successor.last_timestamp, cut.successor_start - cut.timestamp};
+  if (is_successor_replaced) {
+    apply_cut(cut, start, end, spans);
+    return {};
+  }
+  if (replaced.last_timestamp + splice.timestamp_offset < splice.successor_end - Splice::kSearchWindow) {
+    apply_cut(cut, start, std::max(end, replaced.known.get_bounds().end), spans);
+    return {};
+  }
+  std::erase_if(spans, [&](const SupersededSpan& span) {
+    return AirTime::make_range(start, splice.successor_end).contains(span.times.end - 1);
+  });
+  apply_cut(cut, start, cut.end, spans);
+  const Sequence resume_time = get_resume_time(cut, start);
+  spans.push_back({{resume_time, resume_time}, {cut.end, cut.end}});
+  const RangeSet holes = RangeSet{{cut.end, end}}.get_difference(replaced.known.get_difference(replaced.deleted));
+  for (const SequenceRange& hole : holes.get_ranges()) spans.push_back({{resume_time, resume_time}, hole});
+  return splice;
+}
+
+struct AppliedCut {
+  EpochCut cut;
+  std::optional<Splice> splice;
+};
+
 // The cuts that count, by successor. One that began after the replaced epoch's end leaves the time between to that
 // epoch.
-std::map<StreamKey, EpochCut> apply_cuts(const ListReplies& replies,
-                                         std::map<StreamKey, std::vector<SupersededSpan>>& spans) {
-  std::map<StreamKey, EpochCut> cuts;
+std::map<StreamKey, AppliedCut> apply_cuts(const ListReplies& replies,
+                                           std::map<StreamKey, std::vector<SupersededSpan>>& spans) {
+  std::map<StreamKey, AppliedCut> cuts;
   const std::map<StreamKey, MergedEpoch> epochs = merge_replies(replies);
   std::set<StreamKey> replaced_streams;
   for (const auto& [stream, epoch] : epochs) {
@@ -56,15 +94,13 @@ std::map<StreamKey, EpochCut> apply_cuts(const ListReplies& replies,
     if (replaced == epochs.end() || replaced->first == stream || successor.knowledge.known.is_empty()) continue;
     const WallTime air_end = AirTime::to_time(replaced->second.knowledge.air_time.get_ranges().get_bounds().end);
     if (!cut->is_seamless && successor.knowledge.first_timestamp > air_end) continue;
-    // Archives do not fetch the same payloads from the replaced publisher, so no search by time could find their end.
-    // Its later packets continue a successor that is still being stored, or that has died.
-    const SequenceRange known = successor.knowledge.known.get_bounds();
-    const Sequence end = cut->end + known.end - successor.knowledge.epoch_start.value_or(known.begin);
-    const WallTime start = successor.knowledge.first_timestamp;
-    if (cut->is_seamless) apply_cut(*cut, start, end, spans[replaced->first]);
+    cuts[stream].cut = *cut;
+    if (cut->is_seamless) {
+      cuts[stream].splice = apply_seamless_cut(*cut, replaced->second.knowledge, successor.knowledge,
+                                               replaced_streams.contains(stream), spans[replaced->first]);
+    }
     if (!cut->is_seamless || replaced_streams.contains(stream))
-      apply_cut(*cut, start, kEndOfSequences, spans[replaced->first]);
-    cuts[stream] = *cut;
+      apply_cut(*cut, successor.knowledge.first_timestamp, kEndOfSequences, spans[replaced->first]);
   }
   return cuts;
 }
@@ -81,6 +117,16 @@ void append_parts(ReplayPart rest, std::vector<SupersededSpan> spans, std::vecto
     rest.start_time = std::max(rest.start_time, AirTime::to_time(span.times.end));
   }
   if (!rest.range.is_empty()) parts.push_back(std::move(rest));
+}
+
+// Marks the replaced epoch's parts after the cut, except those that follow a third epoch.
+void assign_splice(const StreamKey& replaced, Sequence cut_end, const Splice& splice, std::vector<ReplayPart>& parts) {
+  for (ReplayPart& part : parts) {
+    if (part.stream == replaced && part.range.begin >= cut_end &&
+        part.start_time <= splice.successor_end + Splice::kSearchWindow) {
+      part.splice = splice;
+    }
+  }
 }
 
 }  // namespace
@@ -121,12 +167,13 @@ void SupersededSearch::search_stream(ListedStream stream, const std::function<vo
 std::vector<ReplayPart> select_replay_parts(const Selection& selection, const Listing& listing,
                                             const ListReplies& replies) {
   auto spans = collect_spans(replies);
-  const std::map<StreamKey, EpochCut> cuts = apply_cuts(replies, spans);
+  const std::map<StreamKey, AppliedCut> cuts = apply_cuts(replies, spans);
   if (selection.epoch) spans.clear();
   std::vector<ReplayPart> parts;
   for (const RecordedEpoch& epoch : listing.epochs) {
     ReplayPart part{{epoch.feed, epoch.epoch}, epoch.range, epoch.first_timestamp};
-    for (const auto& [successor, cut] : cuts) {
+    for (const auto& [successor, applied] : cuts) {
+      const EpochCut& cut = applied.cut;
       if (successor == part.stream) {
         part.starts_at_cut = true;
         part.start_time = std::max(part.start_time, cut.timestamp + 1ns);
@@ -137,6 +184,10 @@ std::vector<ReplayPart> select_replay_parts(const Selection& selection, const Li
         part.range.end = std::max(part.range.end, cut.end);
     }
     append_parts(part, spans[part.stream], parts);
+  }
+  for (const auto& [successor, applied] : cuts) {
+    if (applied.splice && !selection.epoch)
+      assign_splice({successor.feed, applied.cut.epoch}, applied.cut.end, *applied.splice, parts);
   }
   std::ranges::stable_sort(parts, {}, &ReplayPart::start_time);
   return parts;

@@ -7,6 +7,7 @@
 
 #include "archive/archive_store.h"
 #include "archive/listing.h"
+#include "archive/splice_filter.h"
 
 namespace feedrelay {
 
@@ -30,6 +31,8 @@ struct ReplayPart {
   WallTime start_time;
   RangeSet superseded_times;   // Of the whole epoch. A hole at an end of `range` may be filled with such packets.
   bool starts_at_cut = false;  // The part before it ends exactly where this one takes over.
+  // Set if the epoch was replaced before `range`, and its successor has some of the same payloads.
+  std::optional<Splice> splice;
 };
 
 // The client's side: the listed epochs without their superseded packets, in the order in which they aired. A selection

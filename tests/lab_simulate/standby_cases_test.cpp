@@ -64,6 +64,13 @@ TEST(StandbyTest, AReplacedPublisherDoesNotUploadWhatTheStandbyHasSaved) {
   EXPECT_LT(report["backbone_overhead"].get<double>(), network.simulate()["backbone_overhead"].get<double>() + 0.25);
 }
 
+TEST(StandbyTest, ReplaysDuringATakeoverFromAnIncompleteInputReturnEverySavedPacket) {
+  std::string events = R"({at_s = 3, duration_s = 0.3, action = "mute", target = "publisher:0:0"})";
+  for (int time_ms = 3300; time_ms < 4800; time_ms += 50)
+    events += fmt::format(R"(, {{at_s = {}, action = "replay", count = 1}})", time_ms / 1000.0);
+  expect_nothing_missed(make_network(8, events).simulate());
+}
+
 TEST(StandbyTest, TheCheckerFailsARunInWhichBothPublishersAreDown) {
   const Report report =
       make_network(10, R"({at_s = 3, duration_s = 2, action = "kill", target = "publisher:0"})").simulate();
