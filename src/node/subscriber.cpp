@@ -67,12 +67,7 @@ class Subscriber::State final : public SubscriberHost {
 
   void close() {
     is_closed_ = true;
-    // Nothing acknowledges the last report, so every edge gets copies.
-    if (const std::optional<Buffer> report = reporter_.finish()) {
-      for (const auto& peer : peers_) {
-        for (int copy = 0; copy < kFinalReportCount && peer->link; ++copy) send_message(peer->id, *report);
-      }
-    }
+    send_final_report();
     for (const auto& peer : peers_) disconnect(peer->id);
   }
 
@@ -213,7 +208,20 @@ class Subscriber::State final : public SubscriberHost {
   Duration get_delay() const override { return feed_.get_parameters().delay; }
   bool needs_candidates() const override { return scheduler_.needs_candidates(); }
 
-  void report_verdict(Instant now, const Verdict& verdict) override { listener_.on_verdict(now, verdict); }
+  void report_verdict(Instant now, const Verdict& verdict) override {
+    // The selector then disconnects the edges.
+    if (verdict.is_final_refusal()) send_final_report();
+    listener_.on_verdict(now, verdict);
+  }
+
+  // Nothing acknowledges it, so every edge gets copies.
+  void send_final_report() {
+    const std::optional<Buffer> report = reporter_.finish();
+    if (!report) return;
+    for (const auto& peer : peers_) {
+      for (int copy = 0; copy < kFinalReportCount && peer->link; ++copy) send_message(peer->id, *report);
+    }
+  }
 
   void review(Instant now) {
     for (const auto& peer : peers_) prefetch_object(*peer);
