@@ -64,7 +64,10 @@ TEST(EventLoop, BatchingHandlesFrequentTasksTogether) {
     }
   });
   int iteration_count = 0;
-  for (; task_count < kTaskCount; ++iteration_count) loop.run_once();
+  while (task_count < kTaskCount) {
+    loop.run_once();
+    ++iteration_count;
+  }
   EXPECT_LT(iteration_count, kTaskCount / 2);
 }
 
