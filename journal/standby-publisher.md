@@ -43,8 +43,7 @@ first takeover. The host was busy, and the cause is not proven. Truncating an ep
 subscriber; it now removes only the tail, and the stall has not recurred.
 
 Of the random seeds with a standby, 14 of 621 failed before the last three rows, and 3 of 401 new ones (20,000 to 21,600)
-after them. In 20884 a join during a takeover and three relay faults started one keyframe late. 20660 lacks a `signal_lost`
-after both publishers were paused, and 20714 fails without any publisher fault.
+after them. 20660 and 20884 are described below, and 20714 fails without any publisher fault.
 
 With another stream, cutting at the newest checkpoint keeps up to 100 ms more of the old one. It also reports the dead
 publisher's unsent packets as a gap, so both cases use the same cut.
@@ -68,3 +67,19 @@ it: in the one examined, both publishers died 47 ms after the takeover, and the 
 
 Archives still decline the replaced publisher's backlog by packet count. If the inputs differ and the successor dies, that discards
 as many unsaved packets as the replaced input lacked. It affects no saved packet.
+
+## Input that the host dropped
+
+In seed 20660 both publishers were paused for 2.3 s, and their receive buffers held 1 s. Subscribers got no `signal_lost` and no
+gap for the rest. The invariant is that a heartbeat vouches for a silent encoder. After the pause, the publisher's heartbeats also
+covered input that the kernel had dropped.
+
+| Option | Result |
+|---|---|
+| Skip sequence numbers, so that the loss is a gap | Not built. Archives would wait for packets that never existed |
+| A new epoch after every long stall | Not built. It would also interrupt an epoch whose input was buffered completely |
+| Hold the heartbeat back until the input is read | Not built. The loss is known only with the first datagram after it |
+| **A new epoch whose cut is the last packet, if `SO_RXQ_OVFL` shows a loss of more than 400 ms** | Chosen. The cut retracts the heartbeats. `signal_lost` came 0.4 s after the first empty slot |
+
+The lab's emulated receive buffer now reports its overflow as the kernel does. The checker is unchanged. SRT and RIST inputs do not
+report an overflow, and no epoch starts while the previous one is still being repaired.

@@ -52,10 +52,14 @@ void EncoderTap::read_packets(Duration time, const InputFunction& add_input) {
   std::array<uint8_t, kMaxPayloadBytes> buffer;
   for (const Duration first_time = get_next_time(); get_next_time() <= time; ++next_index_) {
     const PublishedPacket& packet = record_.get_packets()[next_index_];
-    if (get_next_time() > first_time + kSocketBufferTime || is_muted(packet.time)) continue;
+    if (is_muted(packet.time)) continue;
+    if (get_next_time() > first_time + kSocketBufferTime) {
+      has_overflowed_ = true;
+      continue;
+    }
     const MutableBytes payload(buffer.data(), packet.payload_bytes);
     fill_payload(plan_.scenario.seed, feed_index_, next_index_, payload);
-    add_input(payload, packet.is_keyframe, time - get_next_time());
+    add_input(payload, packet.is_keyframe, time - get_next_time(), std::exchange(has_overflowed_, false));
   }
 }
 

@@ -14,8 +14,8 @@ PublicationRecord record_shared_encoders(const Plan& plan, PublicationRecord rec
 // One instance is one run of the publisher's process. It applies the mute events that target only this publisher.
 class EncoderTap {
  public:
-  // The packet arrived `age` ago.
-  using InputFunction = std::function<void(Bytes payload, bool is_keyframe, Duration age)>;
+  // The packet arrived `age` ago. With `follows_overflow`, the socket's buffer had no room for the one before it.
+  using InputFunction = std::function<void(Bytes payload, bool is_keyframe, Duration age, bool follows_overflow)>;
 
   EncoderTap(const Plan& plan, size_t publisher_index, PublicationRecord& record, Duration start_time);
 
@@ -35,6 +35,7 @@ class EncoderTap {
   FeedRecord& record_;
   Duration skew_;  // A packet's arrival minus its time in the record.
   PacketIndex next_index_;
+  bool has_overflowed_ = false;
   std::optional<EpochId> stamped_epoch_;
   PacketIndex stamped_end_ = 0;
 };

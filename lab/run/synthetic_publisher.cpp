@@ -88,8 +88,8 @@ class SyntheticPublisher {
 
   Instant read_tap(Instant now) {
     const Duration time = clock_.to_scenario_time(now);
-    tap_->read_packets(time, [&](Bytes payload, bool is_keyframe, Duration age) {
-      add_input(now, {now - age, payload, is_keyframe});
+    tap_->read_packets(time, [&](Bytes payload, bool is_keyframe, Duration age, bool follows_overflow) {
+      add_input(now, {now - age, payload, is_keyframe, true, follows_overflow});
     });
     return now + std::min(tap_->get_next_time() - time, kStartPollInterval);
   }

@@ -96,8 +96,8 @@ void PublisherProcess::on_time() {
     return schedule_frame();
   }
   const Instant now = machine_.enter();
-  const auto add_input = [&](Bytes payload, bool is_keyframe, Duration age = {}) {
-    const Result<> added = publisher_->add_input(now, {now - age, payload, is_keyframe});
+  const auto add_input = [&](Bytes payload, bool is_keyframe, Duration age = {}, bool follows_overflow = false) {
+    const Result<> added = publisher_->add_input(now, {now - age, payload, is_keyframe, true, follows_overflow});
     if (!added) machine_.add_failure("publish_error", added.error().message);
   };
   if (tap_) tap_->read_packets(time, add_input);

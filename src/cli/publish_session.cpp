@@ -220,8 +220,8 @@ Instant PublishSession::publish_packets(Instant now) {
   for (const InputPacket& packet : marked_packets_) {
     if (packet.payload.size() > kMaxUnsplitPayloadBytes) warn_of_splitting(packet.payload.size());
     const bool is_content = packet.arrival_time <= inputs_.get_content_time();
-    const Result<> added =
-        publisher_.add_input(now, {packet.arrival_time, packet.payload, packet.is_keyframe, is_content});
+    const Result<> added = publisher_.add_input(
+        now, {packet.arrival_time, packet.payload, packet.is_keyframe, is_content, packet.follows_overflow});
     if (!added) reject_packet(now, added.error().message);
   }
   marked_packets_.clear();

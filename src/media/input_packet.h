@@ -34,7 +34,8 @@ struct InputPacket {
   bool is_keyframe = false;
   SourceId source;
   uint32_t lost_count = 0;  // The sender's packets directly before this one that never arrived, if the protocol tells.
-  std::optional<RtpHeader> rtp;  // From an rtp:// input.
+  std::optional<RtpHeader> rtp;   // From an rtp:// input.
+  bool follows_overflow = false;  // The kernel dropped datagrams before this one, because the socket's queue was full.
 };
 
 using InputPackets = std::vector<InputPacket>;

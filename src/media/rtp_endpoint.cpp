@@ -39,6 +39,7 @@ class RtpInput final : public Input, public InputListener {
   void on_packets(Instant now, InputPackets datagrams) override {
     InputPackets packets;
     for (const InputPacket& datagram : datagrams) {
+      if (datagram.follows_overflow) overflow_time_ = std::min(overflow_time_, datagram.arrival_time);
       if (const std::optional<RtpPacket> packet = RtpPacket::parse(datagram.payload))
         buffer_.add_packet(datagram.arrival_time, *packet, packets);
     }
@@ -65,6 +66,10 @@ class RtpInput final : public Input, public InputListener {
   Instant deliver_packets(Instant now, InputPackets packets) {
     if (const uint64_t count = buffer_.take_stray_count(); count > 0)
       on_discard(now, count, "the RTP input received sequence numbers that do not fit the stream");
+    for (InputPacket& packet : packets) {
+      packet.follows_overflow = packet.arrival_time >= overflow_time_;
+      if (packet.follows_overflow) overflow_time_ = kNever;
+    }
     if (!packets.empty()) listener_.on_packets(now, std::move(packets));
     return buffer_.get_deadline();
   }
@@ -72,6 +77,7 @@ class RtpInput final : public Input, public InputListener {
   InputListener& listener_;
   RtpSourceTracker sources_;
   RtpReorderBuffer buffer_;
+  Instant overflow_time_ = kNever;  // The arrival of a datagram in `buffer_` that follows an overflow.
   Timer reorder_timer_;
   std::unique_ptr<Input> udp_input_;
 };

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "media/arrival_clock.h"
@@ -30,7 +31,17 @@ struct StampedDatagram {
   WallTime timestamp;
   Buffer payload;
   SocketAddress source;
+  bool follows_overflow = false;
 };
+
+// Returns a zero value if the kernel has omitted the socket-level control message of `type`.
+template <class Value>
+Value read_control_value(msghdr& header, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == type) return load_integer<Value>(CMSG_DATA(control));
+  }
+  return {};
+}
 
 // Returns how many sockets together queue kMinQueueBytes, under the host's limit for one.
 size_t get_socket_count(const UdpSocket& socket) {
@@ -93,6 +104,7 @@ class UdpInput final : public Input {
       const int enabled = 1;
       const int disabled = 0;
       setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled);
+      setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_RXQ_OVFL, &enabled, sizeof enabled);
       setsockopt(socket.get_descriptor(), SOL_UDP, UDP_GRO, &disabled, sizeof disabled);
 
       poll_entries_.push_back({socket.get_descriptor(), POLLIN});
@@ -104,7 +116,7 @@ class UdpInput final : public Input {
   struct Slot {
     NativeAddress source;
     iovec vector{};
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec))> control{};
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(uint32_t))> control{};
     std::array<uint8_t, kSlotBytes> payload{};
   };
 
@@ -167,14 +179,16 @@ class UdpInput final : public Input {
                                 slot.control.data(), slot.control.size()};
     }
     const auto count = static_cast<size_t>(std::max(0, recvmmsg(descriptor, headers.data(), kBatchSize, 0, nullptr)));
+    uint32_t& last_overflow_count = overflow_counts_[descriptor];
     for (size_t index = 0; index < count; ++index) {
       const Slot& slot = slots_[index];
       const SocketAddress source = slot.source.to_address();
       if (!is_allowed(source)) continue;
-      const cmsghdr* control = CMSG_FIRSTHDR(&headers[index].msg_hdr);
-      const timespec time = control != nullptr ? load_integer<timespec>(CMSG_DATA(control)) : timespec{};
+      const auto time = read_control_value<timespec>(headers[index].msg_hdr, SCM_TIMESTAMPNS);
+      const auto overflow_count = read_control_value<uint32_t>(headers[index].msg_hdr, SO_RXQ_OVFL);
       datagrams_.push_back({WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)),
-                            Buffer(slot.payload.begin(), slot.payload.begin() + headers[index].msg_len), source});
+                            Buffer(slot.payload.begin(), slot.payload.begin() + headers[index].msg_len), source,
+                            std::exchange(last_overflow_count, overflow_count) != overflow_count});
     }
     read_count_ += count;
     return count;
@@ -194,7 +208,8 @@ class UdpInput final : public Input {
     for (StampedDatagram& datagram : std::span(datagrams_).first(count)) {
       packets.push_back({.arrival_time = clock_.convert(datagram.timestamp, now),
                          .payload = std::move(datagram.payload),
-                         .source = {datagram.source}});
+                         .source = {datagram.source},
+                         .follows_overflow = datagram.follows_overflow});
     }
     datagrams_.erase(datagrams_.begin(), datagrams_.begin() + static_cast<ptrdiff_t>(count));
     listener_.on_packets(now.monotonic_time, std::move(packets));
@@ -224,6 +239,7 @@ class UdpInput final : public Input {
   std::vector<StampedDatagram> datagrams_;
   std::vector<pollfd> poll_entries_;
   uint64_t drop_count_ = 0;
+  std::map<int, uint32_t> overflow_counts_;  // By descriptor: the socket's drops before its last datagram was queued.
   Timer read_timer_;
   Timer drop_timer_;
   std::list<Watcher> watchers_;

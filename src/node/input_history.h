@@ -15,7 +15,8 @@ struct PublisherInput {
   Instant arrival_time;
   Bytes payload;
   bool is_keyframe = false;
-  bool is_content = true;  // False while the encoder sends only stuffing or damaged packets.
+  bool is_content = true;         // False while the encoder sends only stuffing or damaged packets.
+  bool follows_overflow = false;  // This host dropped input directly before it, because a receive buffer was full.
 };
 
 // Covers the last runs of identical payloads and their lengths, so that null packets have distinct fingerprints too.

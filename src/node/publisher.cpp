@@ -23,6 +23,8 @@ constexpr Duration kMaxDampingTime = 10min;
 constexpr Duration kDampingMemory = 1min;
 // A smaller step of the host's clock is not worth a new epoch. Time services correct such errors by slewing.
 constexpr Duration kMaxTimestampError = 100ms;
+// Subscribers take a longer pause between packets for a silent encoder, unless the epoch ends there.
+constexpr Duration kMaxUnreportedOverflow = 400ms;
 
 WallTime to_timestamp(const Epoch& epoch, Instant time) {
   return WallTime{time.time_since_epoch() + epoch.get_info().clock_offset};
@@ -73,7 +75,10 @@ class Publisher::State final : public FeedProvider {
     }
     input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
 
-    input.arrival_time = input_time_ = std::max(input_time_, std::min(input.arrival_time, now));
+    input.arrival_time = std::max(input_time_, std::min(input.arrival_time, now));
+    if (input.follows_overflow && is_accepted_ && input.arrival_time > input_time_ + kMaxUnreportedOverflow)
+      end_epoch_at_overflow(now, input.arrival_time);
+    input_time_ = input.arrival_time;
     input_fingerprint_ = fingerprint_.add_payload(payload);
     if (is_paired_) history_.add_packet(now, input, input_fingerprint_);
     if (standby_) return std::nullopt;
@@ -300,7 +305,11 @@ class Publisher::State final : public FeedProvider {
     if (!publication_->are_timestamps_final) return true;
     // Replay orders epochs by their first timestamps, which a small step back must not reverse.
     if (step > -ReferenceClock::kTolerance && now + step <= epoch_.get_first_arrival_time()) return false;
-    // The epoch's last heartbeat must follow its last packet, and ingests permit two epochs at a time.
+    return can_end_epoch(now);
+  }
+
+  // The epoch's last heartbeat must follow its last packet, and ingests permit two epochs at a time.
+  bool can_end_epoch(Instant now) const {
     return now > last_arrival_time_ && feed_.get_epochs().size() == 1 && !scheduler_.is_draining();
   }
 
@@ -316,6 +325,24 @@ class Publisher::State final : public FeedProvider {
     epoch_ = {make_epoch_id(options_.feed, random_.draw_bits()), options_.first_sequence,
               epoch_.get_clock_offset() + step};
     announce_epoch(now, previous_epoch);
+  }
+
+  // The heartbeats since the last packet have claimed that the encoder was silent, and no sequence number is left for a
+  // gap. A cut retracts them, so that subscribers report a lost signal and a new epoch.
+  void end_epoch_at_overflow(Instant now, Instant resume_time) {
+    if (epoch_.get_first_arrival_time() == kLongAgo || !can_end_epoch(now)) return;
+    spdlog::warn("{:.3f} s of the input of feed {} overflowed the receive buffer; it continues in a new epoch",
+                 to_seconds(resume_time - input_time_), options_.feed);
+    insert_new_packets(now);
+    update_epoch(now);
+    const EpochCut cut{.epoch = epoch_.get_id(),
+                       .end = get_epoch().get_info().published_end,
+                       .timestamp = epoch_.get_timestamp(last_arrival_time_),
+                       .successor_start = epoch_.get_timestamp(resume_time - 1ns),
+                       .takeover_time = epoch_.get_timestamp(now)};
+    epoch_ = {make_epoch_id(options_.feed, align_epoch_bits(random_.draw_bits(), cut, options_.first_sequence)),
+              options_.first_sequence, epoch_.get_clock_offset(), cut};
+    announce_epoch(now, cut.epoch);
   }
 
   // Another publisher has aired the time before its last packet. What this one has of that time is only saved.

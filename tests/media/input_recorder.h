@@ -18,6 +18,7 @@ class InputRecorder final : public InputListener {
   void on_packets(Instant /*now*/, InputPackets batch) override {
     for (InputPacket& packet : batch) {
       lost_count += packet.lost_count;
+      if (packet.follows_overflow) overflow_indexes.push_back(payloads.size());
       arrival_times.push_back(packet.arrival_time);
       payloads.push_back(std::move(packet.payload));
     }
@@ -40,6 +41,7 @@ class InputRecorder final : public InputListener {
 
   std::vector<Buffer> payloads;
   std::vector<Instant> arrival_times;
+  std::vector<size_t> overflow_indexes;  // Of the payloads that follow an overflow.
   uint64_t lost_count = 0;
   uint64_t discard_count = 0;
   std::optional<Result<>> end_result;

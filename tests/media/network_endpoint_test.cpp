@@ -103,6 +103,25 @@ TEST(UdpInput, KeepsTheOrderWhileItReadsSeveralSockets) {
   EXPECT_EQ(recorder.payloads, payloads);
 }
 
+TEST(UdpInput, MarksTheFirstPacketAfterAnOverflowOfTheKernelsQueue) {
+  for (const char* scheme : {"udp", "rtp"}) {
+    const uint16_t port = find_free_port();
+    InputRecorder recorder(fmt::format("{}://127.0.0.1:{}?buffer_size=16384", scheme, port));
+    const std::unique_ptr<Output> output = open_test_output(fmt::format("{}://127.0.0.1:{}", scheme, port));
+    // At most 32 sockets hold less than half of these.
+    for (const Buffer& payload : create_numbered_payloads(2000)) write_payloads(*output, {payload});
+    ASSERT_TRUE(recorder.run_until([&] { return recorder.payloads.size() + recorder.discard_count == 2000; }))
+        << scheme;
+    const size_t queued_count = recorder.payloads.size();
+    ASSERT_LT(queued_count, 2000U) << scheme;
+    EXPECT_TRUE(recorder.overflow_indexes.empty()) << scheme;
+
+    write_payloads(*output, create_numbered_payloads(1));
+    ASSERT_TRUE(recorder.wait_for_packets(queued_count + 1)) << scheme;
+    EXPECT_EQ(recorder.overflow_indexes, std::vector{queued_count}) << scheme;
+  }
+}
+
 TEST(UdpInput, ReportsEmptyAndOversizeDatagramsAndFiltersSources) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(fmt::format("udp://127.0.0.1:{}?block=127.0.0.2", port));
