@@ -56,7 +56,9 @@ def read_frame_hashes(path):
 
 
 def list_input_events(events_path):
-    return [(event["event"], event["input"]) for event in read_events(events_path) if "input" in event]
+    """Omits `ts_error`, which describes an input's content rather than its state."""
+    events = [event for event in read_events(events_path) if "input" in event and event["event"] != "ts_error"]
+    return [(event["event"], event["input"]) for event in events]
 
 
 def test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back(network, tmp_path):
@@ -135,6 +137,8 @@ def test_merged_legs_leave_two_subscribers_on_time_as_identical_rtp(network, tmp
     assert second.datagrams == first.datagrams[-len(second.datagrams) :]
     assert list_input_events(events_path)[:2] == [("input_lost", 1), ("input_restored", 1)]
     assert not read_events(events_path, "input_packets_lost")
+    ts_errors = {(event["input"], event["indicator"]) for event in read_events(events_path, "ts_error")}
+    assert ts_errors >= {(0, "continuity_count_error"), (1, "continuity_count_error")}
     releases = [(at, at - send_times[index] - DELAY_S) for index, (at, _) in enumerate(first.times)]
     untimely_releases = [(at, error) for at, error in releases if abs(error) > 0.02]
     skip_if_host_stalled_at([at for at, _ in untimely_releases])

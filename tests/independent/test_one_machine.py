@@ -65,6 +65,9 @@ def record_run(plan, directory, reference):
         for machine in plan.machines:
             if machine.role not in NODE_ROLES:
                 assert processes[machine.name].wait(timeout=120) == 0
+        for machine in plan.machines:
+            if machine.role in NODE_ROLES:
+                assert processes[machine.name].poll() is None, f"the verifier's process for {machine.name} has exited"
     finally:
         for process in processes.values():
             if process.returncode is None:

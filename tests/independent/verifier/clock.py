@@ -67,10 +67,15 @@ class ClockSynchronizer:
 
     def send_probe(self) -> None:
         self.socket.sendto(json.dumps([self.machine, self.incarnation, time.monotonic()]).encode(), self.reference)
+        deadline = time.monotonic() + PROBE_TIMEOUT
         try:
-            send_time, reference_time = REPLY_FORMAT.unpack(self.socket.recv(256))
+            # Skips datagrams that were sent to a previous user of this ephemeral port.
+            while len(reply := self.socket.recv(256)) != REPLY_FORMAT.size:
+                if time.monotonic() > deadline:
+                    return
         except TimeoutError:
             return
+        send_time, reference_time = REPLY_FORMAT.unpack(reply)
         now = time.monotonic()
         self.samples.append((now, (now - send_time) / 2, reference_time - (send_time + now) / 2))
         self.clock.offset.value = self.get_best_sample()[1]
