@@ -52,6 +52,8 @@ void WildcardListener::bind_interface_addresses() {
     if (family != AF_INET && (family != AF_INET6 || sockets_[0].get_address().is_ipv4())) continue;
     NativeAddress native;
     std::memcpy(&native.ipv6, entry->ifa_addr, family == AF_INET ? sizeof native.ipv4 : sizeof native.ipv6);
+    // Binding it needs a scope ID, which SocketAddress lacks, and librist leaks memory when a bind fails.
+    if (family == AF_INET6 && IN6_IS_ADDR_LINKLOCAL(&native.ipv6.sin6_addr)) continue;
     SocketAddress address = native.to_address();
     address.port = sockets_[0].get_address().port;
     if (!bind_once(address)) addresses_.erase(address);
