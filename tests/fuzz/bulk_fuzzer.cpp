@@ -46,7 +46,8 @@ void run_steps(Bytes input) {
   Endpoint endpoint(connection.get_environment());
   ArchiveStore store(make_simulated_disk(std::make_shared<SimulatedFileSystem>(1)), 1 << 20, 1);
   Instant now;
-  for (; !store.is_open(); now = store.poll(now)) store.run_completions(now);
+  // Once the store is open, poll may return kNever.
+  for (store.run_completions(now); !store.is_open(); store.run_completions(now)) now = store.poll(now);
   store.store_packets({"a", EpochId{1}}, make_recorded_run(EpochId{1}, {0, 5}));
   BackfillLedger ledger;
   ReplicaSet replicas(kCredentials, endpoint, store, ledger);
