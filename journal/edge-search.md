@@ -180,9 +180,7 @@ What failed:
   subscribers from 7,213 to 11,185, joins included. Continuing only after a search that needed a handshake gives 7,566.
 - Searching for a standby at once after every failover, and handshakes without turns: 26 and 31 failures against 23.
 - Waiting one retransmission delay before the first probes. A stall of 350 ms then causes no probe, but 26 seeds fail against
-  21, and a double failure takes 660 ms. So that stall costs 100 subscribers 553 probes, 46 handshakes and 37 moves, where
-  `2641e3d` had none. `Failover.ShortStallOfAllEdgesCausesNoDialsAndFewFailovers` does not see this: its fake host stands
-  in for the scheduler.
+  21, and a double failure takes 660 ms.
 
 ### What remains
 
@@ -194,3 +192,36 @@ is 120 ms, so two such failures take up to 2 (T + 3 R) = 920 ms of a delay of 1 
 A protocol that pulls each packet from one edge loses to enough such failures, whichever edges it picks. That is no proof
 for these seeds: their access links are unlimited, so pulling from all 12 or 20 edges at once would meet them, at that multiple
 of the traffic. The seeds that were checked have a healthy path, and they count as failures.
+
+## A short stall of all edges
+
+A stall of 350 ms (delay 2.5 s, T = 250 ms, round trip 30 ms) cost 100 subscribers 553 probes, 46 handshakes and 37 moves, where
+`2641e3d` had none. `Failover.ShortStallOfAllEdgesCausesNoDialsAndFewFailovers` did not see this: its fake host stands in for
+the scheduler. The trace showed all edges answering at the same instant, and the subscriber acting on whichever datagram it read first.
+
+- **Handshakes.** Only a late answer to a probe gave the connected edges time. A probe that was sent just before the stall ended
+  is answered promptly. Now that answer defers handshakes by 30 ms, if claims are unanswered and no recent attempt has used the spare time.
+- **Moves.** A source that was down was left at once, even for a standby that had been silent just as long. Now the scheduler
+  records the sources that were silent with it, and moves to one of them only after T/4. A standby that answers its query in time
+  is used at once, as before.
+
+Handshakes started / moves of 100 subscribers, from the stall to the end of the run, one run each:
+
+| Stall | `2641e3d` | Before | Only the search | Only the scheduler | Both |
+|---|---|---|---|---|---|
+| 300 ms | 0 / 0 | 0 / 38 | | | 0 / 1 |
+| 350 ms | 0 / 0 | 46 / 37 | 0 / 37 | 40 / 0 | 0 / 0 |
+| 400 ms | 0 / 38 | 117 / 38 | 0 / 38 | 105 / 0 | 0 / 0 |
+| 480 ms | 0 / 38 | 0 / 12 | | | 0 / 0 |
+| 600 ms | 29 / 38 | 0 / 1 | | | 0 / 1 |
+| 800 ms | 5 / 39 | 111 / 7 | | | 111 / 7 |
+| 1.2 s | 114 / 35 | 178 / 59 | | | 178 / 59 |
+
+The probes remain: 548 at 350 ms, and 118 in place of 29 at 300 ms. Seeds 0 to 399 of `failed-edges` fail 21 times before and after,
+and miss 6,623 and 5,526 of 17,898,502 packets.
+
+A wait of 60 ms after a prompt answer gave the same counts, but a double failure then took 620 ms, and `Failover.NeedsNoDirectory`
+allows 600. An edge counts an abandoned handshake only after 5 s, so a test that read the counters after 3 s passed without the fix.
+
+Longer stalls have other causes, which remain. At 1.2 s, 100 of the handshakes are with a directory, and the moves come more than a second
+after the stall, when the source's link is rated failing or suspect.

@@ -9,6 +9,8 @@ constexpr size_t kMaxConnections = 6;
 constexpr size_t kMaxProbes = 8;
 // After a common stall or cut, edges are heard again within about this time of each other.
 constexpr Duration kResumeSpread = 60ms;
+// The wait after a prompt answer to a probe. It is shorter, because every double failure pays for it.
+constexpr Duration kPromptAnswerDelay = kResumeSpread / 2;
 // Later attempts back off, up to kMaxBackoff. A failed edge costs a failure timeout and some round trips, so one delay
 // has no time for more attempts.
 constexpr uint32_t kPromptAttemptCount = 6;
@@ -22,17 +24,26 @@ void EdgeSearch::mark_reachable(Instant now, EdgeSession& session) {
     if (!pool_.is_accepted()) dial_time_ = std::max(dial_time_, now + kCookieHedgeDelay);
     return;
   }
-  // A late answer suggests that a stall or a cut has ended, for the connected edges too.
-  if (now - session.dial_time >= get_retransmit_delay(pool_.get_round_trip(), 1) &&
-      pool_.find_session(0, &EdgeSession::is_reachable) == nullptr) {
-    for (EdgeSession& other : pool_.get_sessions()) {
-      if (other.unanswered_count > 0) other.send_time = now;
-    }
-    if (pool_.has_spare_time())
-      handshake_time_ = std::max(handshake_time_, now + pool_.get_min_round_trip() + kResumeSpread);
-  }
+  if (pool_.find_session(0, &EdgeSession::is_reachable) == nullptr) defer_handshakes(now, session);
   session.stage = DialStage::kReachable;
   session.dial_time = now;
+}
+
+// The first answer to a probe may mark the end of a stall or a cut that the connected edges share. If they answer too,
+// the search ends without a handshake.
+void EdgeSearch::defer_handshakes(Instant now, const EdgeSession& probe) {
+  // After a long silence, the connected edges may send nothing until they receive a claim.
+  const bool is_late = now - probe.dial_time >= get_retransmit_delay(pool_.get_round_trip(), 1);
+  bool has_unanswered_claim = false;
+  for (EdgeSession& session : pool_.get_sessions()) {
+    if (session.unanswered_count == 0) continue;
+    has_unanswered_claim = true;
+    if (is_late) session.send_time = now;
+  }
+  // A prompt answer proves no independent fault: the probe may have arrived just as the stall ended.
+  if (!pool_.has_spare_time() || !(is_late || (has_unanswered_claim && !has_recent_attempt(now)))) return;
+  handshake_time_ =
+      std::max(handshake_time_, now + (is_late ? pool_.get_min_round_trip() + kResumeSpread : kPromptAnswerDelay));
 }
 
 void EdgeSearch::add_candidates(Instant now, std::vector<NodeContact> edges) {

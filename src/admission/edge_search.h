@@ -46,6 +46,7 @@ class EdgeSearch {
   // Returns false if all sessions are still of use.
   bool make_room(Instant now, size_t max_session_count);
   bool dial_edge(Instant now, bool includes_failed);
+  void defer_handshakes(Instant now, const EdgeSession& probe);
   void start_handshakes(Instant now);
   void end_source_search(Instant now);
 

@@ -4,6 +4,11 @@
 namespace feedrelay::lab {
 namespace {
 
+struct RegionTotals {
+  uint64_t dial_count = 0;  // Handshakes, and answers to probes.
+  uint64_t handshake_count = 0;
+};
+
 class SharedFault {
  public:
   SharedFault(size_t edge_count, size_t subscription_count, double duration_s, std::string_view fault)
@@ -18,17 +23,18 @@ class SharedFault {
                                   subscription_count, fault)}
                   .make_plan()) {}
 
-  // The handshakes and the answers to probes of all edges.
-  uint64_t count_dials_until(Duration time) {
+  RegionTotals run_until(Duration time) {
     simulation_.run_until(time);
-    uint64_t count = 0;
+    RegionTotals totals;
     for (size_t index = 0; index < edge_count_; ++index) {
       const NodeStatus status = simulation_.get_status(find_node(plan_, fmt::format("edge:1:{}", index)));
       const EndpointCounters& counters = status.endpoint;
-      count += counters.completed_handshakes + counters.failed_handshakes + counters.dropped_handshakes +
-               counters.cookie_replies;
+      const uint64_t handshake_count =
+          counters.completed_handshakes + counters.failed_handshakes + counters.dropped_handshakes;
+      totals.handshake_count += handshake_count;
+      totals.dial_count += handshake_count + counters.cookie_replies;
     }
-    return count;
+    return totals;
   }
   size_t count_subscriber_links(size_t index) {
     return simulation_.get_status({Host::Kind::kSubscriber, index}).links.size();
@@ -45,12 +51,23 @@ TEST(SharedFaultTest, ABlackoutCausesFewDials) {
   constexpr size_t kSubscriptionCount = 200;
   SharedFault fault(20, kSubscriptionCount, 46,
                     R"(action = "cut", target = "path:*", duration_s = 30, gaps_allowed = true)");
-  const uint64_t initial_count = fault.count_dials_until(10s);
+  const uint64_t initial_count = fault.run_until(10s).dial_count;
   EXPECT_GE(initial_count, kSubscriptionCount);
-  EXPECT_LT(fault.count_dials_until(12s) - initial_count, 10);
-  EXPECT_LT(fault.count_dials_until(40s) - initial_count, 3 * kSubscriptionCount);
-  fault.count_dials_until(45s);
+  EXPECT_LT(fault.run_until(12s).dial_count - initial_count, 10);
+  EXPECT_LT(fault.run_until(40s).dial_count - initial_count, 3 * kSubscriptionCount);
+  fault.run_until(45s);
   for (size_t index = 0; index < kSubscriptionCount; ++index) EXPECT_EQ(fault.count_subscriber_links(index), 2);
+  expect_pass(fault.finish());
+}
+
+TEST(SharedFaultTest, AShortStallOfAllEdgesCausesNoHandshakes) {
+  SharedFault fault(8, 100, 17, R"(action = "pause", target = "edge:1:*", duration_s = 0.35)");
+  const RegionTotals before = fault.run_until(10s);
+  // An edge counts an abandoned handshake only after kHalfOpenTimeout (5 s).
+  const RegionTotals after = fault.run_until(16s);
+  EXPECT_EQ(after.handshake_count, before.handshake_count);
+  // Each subscriber may probe its 6 unconnected edges once.
+  EXPECT_LE(after.dial_count - before.dial_count, 6 * 100);
   expect_pass(fault.finish());
 }
 
