@@ -17,9 +17,16 @@ Strings list_problems(const std::vector<LinkStatus>& links, const Strings& inter
 
 TEST(UplinkReport, NamesAnInterfaceThroughWhichNoNodeAnswers) {
   EXPECT_EQ(list_problems({{.paths = {kUp, kDown, kUp, kDown}}, {.paths = {kUp}}}, {"eth0", "wwan0"}),
-            Strings{"uplink wwan0 reaches no node"});
+            Strings{"uplink wwan0 reaches no node in use"});
   EXPECT_EQ(list_problems({{.paths = {kUp, kDown, kDown, kUp}}, {.paths = {kDown, kDown}}}, {"eth0", "wwan0"}),
             Strings{});
+}
+
+TEST(UplinkReport, IgnoresAnIdleLinkWhileAnotherCarriesTheFeed) {
+  const LinkStatus idle_link{.paths = {kUp, kUp}};
+  EXPECT_EQ(list_problems({{.feed_count = 1, .paths = {kUp, kDown}}, idle_link}, {"eth0", "wwan0"}),
+            Strings{"uplink wwan0 reaches no node in use"});
+  EXPECT_EQ(list_problems({{.feed_count = 1, .paths = {kDown, kDown}}, idle_link}, {"eth0", "wwan0"}), Strings{});
 }
 
 TEST(UplinkReport, NamesADeadPathOnlyOfANodeThatAnswers) {
