@@ -31,10 +31,12 @@ class DeliveryProgress {
     return view_time < catch_up_end_ ? Duration{} : view_time - missing_.latest;
   }
   // A cut before this time loses no packet. An ingest that lags far behind another has been left by its gateways.
-  Instant get_cut_time(Instant view_time, Duration delay) const {
+  // None is ahead of `checkpoint_time`, that of the publisher's newest packet, even if its gateways request only later
+  // ones.
+  Instant get_cut_time(Instant view_time, Instant checkpoint_time, Duration delay) const {
     // No ingest has any packet, and a subscription may still start with an old keyframe.
     if (view_time > demand_time_ + delay) return view_time - delay;
-    return std::max(missing_.earliest, missing_.latest - delay / 8);
+    return std::max(missing_.earliest, std::min(missing_.latest, checkpoint_time) - delay / 8);
   }
 
  private:

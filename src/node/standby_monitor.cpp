@@ -141,7 +141,8 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   // This publisher's input has failed too, and earlier.
   if (!position && find_content(later_input) == history.end()) return {};
 
-  const Instant cut_time = std::min(delivery_.get_cut_time(view_time_, delay), input_loss_time_.value_or(kNever));
+  const Instant cut_time =
+      std::min(delivery_.get_cut_time(view_time_, newest.time, delay), input_loss_time_.value_or(kNever));
   Takeover takeover = choose_cut(history, cut_time, delay);
   takeover.reason = "input_incomplete";
   if (can_fill_loss && takeover.cut->is_seamless) return takeover;
