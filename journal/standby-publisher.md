@@ -83,3 +83,30 @@ covered input that the kernel had dropped.
 
 The lab's emulated receive buffer now reports its overflow as the kernel does. The checker is unchanged. SRT and RIST inputs do not
 report an overflow, and no epoch starts while the previous one is still being repaired.
+
+## Packets before the cut
+
+In seed 20884 a join started one keyframe late. Its backlog was before the cut, the ingest that had it was drained, and only a gateway
+that its edges had left still held it. The invariant is that a node which lacks such packets prefers a source that may have them.
+The other ingest's penalty for lacking them was added along every chain, so the gateway that held them offered 65 against the
+ingest's 64, and was never asked. The ingest now sets a flag in its offer, and only a node that lacks the packets too turns it into a
+penalty.
+
+That seed fails only at commit `1cba324`, where this change alone fixes it. Its reduced scenario was therefore run with seeds 1 to 200,
+which showed a second fault. An ingest with no packets reports the start of its request as its first missing packet. It then seemed
+far ahead of the other ingest, whose hole was ignored. No ingest now counts as ahead of the publisher's newest checkpoint.
+
+| Build | Failed seeds of 200 |
+|---|---|
+| Before | 12 |
+| With the flag | 7 |
+| With the flag and the bound | 2 |
+| The same, with the flag as a bit (final) | 1 |
+
+The second and third builds had the flag in a byte of its own. That lengthened every progress message, and `uplink-shortage.toml`, which has no
+standby, then missed 2 of 694,456 packets; why one byte suffices there was not investigated. The flag is now a bit of the penalty, so
+feeds without a standby send the same bytes as before.
+
+The bound was not measured alone. Seed 161 has the second fault with a publisher that is still sending. A complete fix needs each
+ingest to report the range that it holds. Seed 51 missed 4 packets in those two builds, for an unknown cause. Cutting a whole delay back whenever no
+ingest holds everything was not built: subscribers drop the old epoch after the cut, and would need its replacement at once.

@@ -13,7 +13,7 @@ struct RequestState {
   // A train precedes the progress message that answers a query. It is of no use unless that has an offer.
   bool is_train_due(Instant now, const SendStream& stream) const {
     return train.length > 0 && train.id != sent_train_id && !stream.is_live() &&
-           stream.get_feed().get_offer().penalty < Offer::kNoSupply &&
+           stream.get_feed().get_offer().get_chain_penalty() < Offer::kNoSupply &&
            now - train_time >= get_failure_timeout(stream.get_feed().get_parameters().delay) / 2;
   }
 

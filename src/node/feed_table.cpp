@@ -102,10 +102,9 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
     const Epoch* epoch = entry.feed.find_newest_epoch();
     if (entry.is_requested()) {
       entry.scheduler.update(now, find_candidates(name), is_saturated_);
-      // Only another ingest can have them, so the gateways must search.
       if (is_ingest_ && entry.feed.find_missing_before_cut(now) != kNever) {
         Offer offer = entry.feed.get_offer();
-        offer.penalty = std::max(offer.penalty, kFailingPenalty);
+        offer.penalty |= Offer::kLacksPacketsBeforeCut;
         entry.feed.set_offer(offer);
       }
       const Duration interval = entry.scheduler.get_update_interval();

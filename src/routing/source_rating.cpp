@@ -52,7 +52,10 @@ SourceRating rate_source(Instant now, const SourceCandidate& candidate, const Fe
       rating.cost = rating.penalty = kLoopPenalty;
       return rating;
     }
-    offer_penalty = std::min(offer->penalty, Offer::kNoSupply);
+    offer_penalty = std::min(offer->get_chain_penalty(), Offer::kNoSupply);
+    // A node that holds these packets may be their only source, so its own offer must not inherit the penalty.
+    if ((offer->penalty & Offer::kLacksPacketsBeforeCut) != 0 && feed.find_missing_before_cut(now) != kNever)
+      offer_penalty = std::max(offer_penalty, kFailingPenalty);
     if (state.has_spare_capacity) rating.fetch_ms = rating.round_trip_ms + offer->fetch_ms;
     rating.round_trip_ms += offer->round_trip_ms;
   }

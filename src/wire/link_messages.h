@@ -106,6 +106,9 @@ enum class PullMode : uint8_t {
 struct Offer {
   static constexpr uint32_t kUntested = 1024;  // The node knows an upstream, but has no offer of it yet.
   static constexpr uint32_t kNoSupply = 2048;
+  // A flag in `penalty`, above every sum. An ingest sets it while it lacks requested packets before a standby's cut,
+  // which no publisher can send any more. It is not passed on.
+  static constexpr uint32_t kLacksPacketsBeforeCut = 1U << 16;
   static constexpr uint16_t kNoRoom = UINT16_MAX;
   static constexpr size_t kMaxPathSize = 12;
 
@@ -116,6 +119,7 @@ struct Offer {
   // capacity for a duplicate.
   uint16_t fetch_ms = 0;
 
+  uint32_t get_chain_penalty() const { return penalty & ~kLacksPacketsBeforeCut; }
   // Round trips vary all the time, and are no news.
   bool operator==(const Offer& other) const { return penalty == other.penalty && path == other.path; }
   template <class Visitor>
