@@ -31,6 +31,7 @@ struct SourceState {
   bool has_failed = false;         // It has not delivered some feed within the last delay.
   bool is_suspect = false;         // It loses more, or fails more often, than a healthy link.
   int lossy_probe_count = 0;       // Of the last 16 progress messages on its best path, those that showed heavy loss.
+  bool has_lossy_train = false;    // The train arrived at a sufficient rate, but with heavy loss on every path.
   bool is_held_down = false;       // It has recovered only recently.
   bool has_spare_capacity = true;  // Its paths have room for a second copy of their load.
   bool has_backlog = false;        // The upstream is catching up with this feed.

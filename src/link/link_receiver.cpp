@@ -146,6 +146,7 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .is_suspect = has_small_mtu() || (!is_narrow() && now - loss_check_.get_lossy_time() < 3 * delay_) ||
                         (is_held_down && damper_.get_penalty(now) > kFlappingFailureCount),
           .lossy_probe_count = count_lossy_probes(),
+          .has_lossy_train = train == TestResult::kPassed && train_.is_lossy(),
           .is_held_down = is_held_down,
           .has_spare_capacity = !is_narrow() && train_.has_spare_capacity(feed.get_wire_rate()),
           .has_backlog = pull != nullptr && pull->has_backlog()};
@@ -295,7 +296,8 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   InboundPath& path = paths_[path_index];
   const uint64_t sent_count = progress.sent_count - path.counts.sent_count;
   // An upstream that catches up overflows a narrow link, which is no fault of the link.
-  if (path.last_progress && std::ranges::none_of(pulls_, &FeedPull::has_backlog)) {
+  const bool has_room = !is_narrow() && train_.get_result_time() != kLongAgo && train_.has_spare_capacity(demand_);
+  if (path.last_progress && (has_room || std::ranges::none_of(pulls_, &FeedPull::has_backlog))) {
     const uint64_t received_count = path.counts.received_count - path.echoed_counts.received_count;
     // The upstream avoids a bad path, so its probes say nothing about the link.
     if (now - path.media_time < get_failure_timeout(delay_) || std::popcount(path.loss_history) <= count_lossy_probes())

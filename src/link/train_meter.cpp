@@ -32,8 +32,9 @@ TrainRequest TrainMeter::request_train(Instant now, DataRate feed_rate, Duration
     required_rate_ = feed_rate * kRequiredRateFactor;
   }
   const double length = feed_rate.get_bytes(kTrainDuration) / kFullPacketBytes;
-  return {train_id_,
-          static_cast<uint8_t>(is_pending_ ? std::clamp<double>(length, kMinTrainLength, kPacketsPerSend) : 0)};
+  if (!is_pending_) return {train_id_, 0};
+  length_ = static_cast<size_t>(std::clamp<double>(length, kMinTrainLength, kPacketsPerSend));
+  return {train_id_, static_cast<uint8_t>(length_)};
 }
 
 bool TrainMeter::receive_progress(Instant now, size_t path_index, const LinkProgress& progress) {
@@ -56,6 +57,7 @@ bool TrainMeter::receive_progress(Instant now, size_t path_index, const LinkProg
     const Duration spread = std::max<Duration>(path.last_time - path.first_time, 1us);
     rate_ += DataRate{static_cast<double>(path.count - 1) * kFullPacketBytes / to_seconds(spread)};
   }
+  is_lossy_ = std::ranges::all_of(paths_, [&](const Arrivals& path) { return 4 * path.count < 3 * length_; });
   if (!std::exchange(is_pending_, false)) {
     result_time_ = now;
     return true;

@@ -17,6 +17,8 @@ class TrainMeter {
   TestResult get_result(Instant now, DataRate feed_rate, Duration delay) const;
   // False if the last train has shown that the link has no room for two copies of a feed.
   bool has_spare_capacity(DataRate feed_rate) const { return result_time_ == kLongAgo || rate_ > feed_rate * 2.2; }
+  // True if every path has lost more of the last train than a healthy one is likely to.
+  bool is_lossy() const { return is_lossy_; }
   // A new search needs a train that has passed after its fault began.
   void repeat_if_before(Instant time) { needs_repeat_ |= result_time_ < time && !is_pending_; }
   Instant get_result_time() const { return result_time_; }
@@ -44,6 +46,8 @@ class TrainMeter {
   DataRate required_rate_;   // For the feed of the last request.
   bool had_failed_ = false;  // The result before this one.
   bool has_lost_train_ = false;
+  size_t length_ = 0;  // Of the last request.
+  bool is_lossy_ = false;
 };
 
 }  // namespace feedrelay

@@ -15,7 +15,8 @@ uint32_t get_link_penalty(const SourceState& state, bool is_spare) {
   if (state.train == TestResult::kFailed) penalty = kFailedPenalty;
   if (is_spare) {
     if (state.is_held_down) penalty = std::max(penalty, kHeldDownPenalty);
-    if (state.condition == LinkCondition::kDegraded || state.lossy_probe_count >= kSuspectProbeCount)
+    if (state.condition == LinkCondition::kDegraded || state.lossy_probe_count >= kSuspectProbeCount ||
+        state.has_lossy_train)
       penalty = std::max(penalty, kSuspectPenalty);
     if (state.has_failed) penalty = kFailedPenalty;
     if (state.train == TestResult::kFailed || state.condition == LinkCondition::kOverloaded) penalty = kFailingPenalty;
@@ -34,6 +35,7 @@ uint32_t get_length_cost(uint32_t round_trip_ms, Duration delay) {
 uint32_t SourceRating::get_penalty_bound() const {
   SourceState tested_state = state;
   tested_state.train = TestResult::kPassed;
+  tested_state.has_lossy_train = false;
   return get_link_penalty(tested_state, true);
 }
 
