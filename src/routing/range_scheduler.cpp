@@ -64,12 +64,22 @@ bool RangeScheduler::is_safe_guess(Instant now, const SourceRating* current, con
   return other.has_supply() && is_peer && current->state.is_down && now - other.state.heard_time < get_timeout() / 2;
 }
 
+// A link that has not outlived a silent one may share its fault.
+bool RangeScheduler::may_share_silence(const SourceRating& current, const SourceRating& other) const {
+  return current.state.is_silent && other.state.heard_time < current.state.heard_time + get_timeout() / 2;
+}
+
+void RangeScheduler::update_stalled_sources(const Review& review, const SourceRating* current) {
+  if (current == nullptr || !current->state.is_down) return stalled_sources_.clear();
+  for (const SourceRating& rating : review.ratings) {
+    if (may_share_silence(*current, rating) && !is_pending(review, rating) && !is_stalled(rating.get_source()))
+      stalled_sources_.push_back(rating.get_source());
+  }
+}
+
 bool RangeScheduler::may_move(const Review& review, const SourceRating* current, const SourceRating& other) const {
   if (other.state.is_down || other.penalty == kLoopPenalty) return false;
-  // A link that has not outlived a silent one may share its fault.
-  if (current != nullptr && current->state.is_silent &&
-      other.state.heard_time < current->state.heard_time + get_timeout() / 2)
-    return false;
+  if (current != nullptr && may_share_silence(*current, other)) return false;
   if (!other.is_tested()) return is_safe_guess(review.now, current, other);
   if (current == nullptr) return true;
   if (fault_since_ == kNever) return is_preferred(review, *current, other);
@@ -101,8 +111,9 @@ bool RangeScheduler::is_move_due(const Review& review, const SourceRating& curre
   if (fault_since_ == kNever) return waiting_time >= 3 * get_timeout();
   // After a common outage, the links return one after another.
   if (best.penalty % kDrainingPenalty == kHeldDownPenalty) return waiting_time >= get_timeout() / 2;
-  // The current upstream may be about to report its own recovery.
-  return current.state.is_down || waiting_time >= get_timeout() / 4;
+  // The current upstream may be about to report its own recovery. If it is down, that is likely only when `best` has
+  // just recovered from the same stall.
+  return (current.state.is_down && !is_stalled(best.get_source())) || waiting_time >= get_timeout() / 4;
 }
 
 const SourceRating* RangeScheduler::choose_source(const Review& review) {
@@ -113,6 +124,7 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
     search_end_ = review.now + get_delay() / 4;
   }
   fault_since_ = current == nullptr || has_fault(review, *current) ? std::min(fault_since_, review.now) : kNever;
+  update_stalled_sources(review, current);
   const SourceRating* best = current;
   for (const SourceRating& rating : review.ratings) {
     if ((best == nullptr || rating < *best) && may_move(review, current, rating)) best = &rating;
@@ -303,6 +315,7 @@ void RangeScheduler::stop(Instant now) {
 void RangeScheduler::forget_source(const FeedSource* source) {
   if (source == current_) current_ = nullptr;
   if (source == second_) second_ = nullptr;
+  if (is_stalled(source)) stalled_sources_.erase(std::ranges::find(stalled_sources_, source));
   const auto pull = std::ranges::find(pulls_, source, &PullList::value_type::first);
   if (pull != pulls_.end()) pulls_.erase(pull);
 }

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -70,6 +71,9 @@ class RangeScheduler {
   bool has_fault(const Review& review, const SourceRating& current) const;
   bool is_preferred(const Review& review, const SourceRating& current, const SourceRating& other) const;
   bool is_safe_guess(Instant now, const SourceRating* current, const SourceRating& other) const;
+  bool may_share_silence(const SourceRating& current, const SourceRating& other) const;
+  void update_stalled_sources(const Review& review, const SourceRating* current);
+  bool is_stalled(const FeedSource* source) const { return std::ranges::count(stalled_sources_, source) > 0; }
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool is_pending(const Review& review, const SourceRating& rating) const;
   bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
@@ -99,6 +103,8 @@ class RangeScheduler {
   PullList pulls_;
   Instant fault_since_ = kNever;
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.
+  // While the current source is down: the sources that have been silent together with it.
+  absl::InlinedVector<const FeedSource*, 2> stalled_sources_;
   Instant search_end_ = kLongAgo;
   bool is_guess_ = false;  // A source has been left, and no offer has confirmed the next one yet.
   bool needs_candidates_ = false;
