@@ -65,6 +65,7 @@ class LinkSender {
   void announce_offer(Instant now, const SendStream& stream);
 
   void apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest);
+  bool may_send_train(Instant now, const SendStream& stream);
   void update_load(Instant now);
   void update_interval();
   Duration get_one_way_delay() const { return paths_.get_best_path().get_round_trip() / 2; }

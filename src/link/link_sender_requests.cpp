@@ -8,6 +8,7 @@
 namespace feedrelay {
 namespace {
 
+constexpr Duration kAnnouncementPause = 4ms;
 // Ten times what a receiver with 64 feeds on four paths sends at the shortest progress interval.
 constexpr DataRate kMaxNodeReportRate{200'000};
 constexpr DataRate kMaxClientReportRate{2'000};
@@ -44,12 +45,21 @@ void LinkSender::remove_streams_of(const FeedOutput& output) {
   scheduler_.schedule_timer(*this);
 }
 
+bool LinkSender::may_send_train(Instant now, const SendStream& stream) {
+  return requests_.is_train_due(now, stream) &&
+         (!connection_.get_peer().is_node || scheduler_.has_train_budget(now, stream.get_feed().get_wire_rate()));
+}
+
 void LinkSender::announce_offer(Instant now, const SendStream& stream) {
   // An edge has too many live subscribers to tell them all at once. They hear it with their next batch.
   if (stream.is_live() && !connection_.get_peer().is_node) return;
+  const bool sends_train = may_send_train(now, stream);
+  // A progress message describes every stream, so news would otherwise cost the square of their number. The regular one
+  // follows soon.
+  if (!sends_train && now - last_progress_time_ < kAnnouncementPause * (std::ssize(streams_) - 1)) return;
   needs_progress_ = true;
   scheduler_.wake_link(now, *this);
-  if (!requests_.is_train_due(now, stream)) return;
+  if (!sends_train) return;
   requests_.train_time = now;
   requests_.sent_train_id = requests_.train.id;
   Buffer message = encode_message(LinkProgress{.send_time = now, .train_id = requests_.train.id, .is_train = true});
@@ -61,6 +71,7 @@ void LinkSender::announce_offer(Instant now, const SendStream& stream) {
     const uint8_t path_index = paths_.get_ranking()[rank];
     connection_.send_messages(path_index, messages);
     scheduler_.charge_uplink(messages.size() * kMaxMessageBytes);
+    if (connection_.get_peer().is_node) scheduler_.charge_train(messages.size() * kMaxMessageBytes);
   }
 }
 
@@ -98,7 +109,7 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   }
   if (is_newest) requests_.train = report->train;
   for (const auto& stream : streams_) {
-    if (requests_.is_train_due(now, *stream)) announce_offer(now, *stream);
+    if (may_send_train(now, *stream)) announce_offer(now, *stream);
   }
   if (needs_progress_) send_progress(now);
   if (!report->entries.empty()) scheduler_.wake_link(now, *this);

@@ -81,6 +81,8 @@ class Scheduler {
   // Below this, a late poll is one that the host has batched with others.
   static constexpr double kFullUtilization = 0.97;
   static constexpr Duration kUplinkBurst = 4ms;
+  // The shortest train is 20 ms of this rate.
+  static constexpr DataRate kMinTrainRate = DataRate::from_mbps(3);
 
   struct Output {
     std::unique_ptr<FeedOutput> output;
@@ -103,6 +105,13 @@ class Scheduler {
     sent_packets_ += packet_count;
     sent_bytes_ += bytes;
   }
+  // The trains to all other relays together take at most the rate of one feed, after a burst of one second of that.
+  bool has_train_budget(Instant now, DataRate feed_rate) {
+    const DataRate rate = std::max(feed_rate, kMinTrainRate);
+    train_bucket_.refill(now, rate, rate.get_bytes(1s));
+    return train_bucket_.get_balance() > 0;
+  }
+  void charge_train(size_t bytes) { train_bucket_.consume(static_cast<double>(bytes)); }
   void extend_pacing(Instant deadline) { pacing_end_ = std::max(pacing_end_, deadline); }
   uint64_t draw_seed() { return random_.draw_bits(); }
   bool is_late() const { return detector_.is_late(); }
@@ -172,6 +181,7 @@ class Scheduler {
 
   DataRate uplink_rate_ = kUnlimitedRate;
   TokenBucket uplink_bucket_;
+  TokenBucket train_bucket_;
   Instant pacing_end_ = kLongAgo;
 };
 

@@ -5,6 +5,14 @@
 #include "link/timing.h"
 
 namespace feedrelay {
+namespace {
+
+// The search widths of a node's feeds add up to this, so that its queries do not grow with feeds times upstreams.
+constexpr ptrdiff_t kTotalSearchWidth = 32;
+// A venue has two ingests.
+constexpr ptrdiff_t kMinSearchWidth = 2;
+
+}  // namespace
 
 bool FeedTable::Entry::is_requested() const {
   return std::any_of(demands.begin(), demands.end(), [](const auto& demand) { return demand.has_value(); });
@@ -97,11 +105,18 @@ void FeedTable::forget_link(const FeedSource* link) {
 Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
   needs_review_ = false;
   Instant deadline = kNever;
+  const ptrdiff_t active_count =
+      std::ranges::count_if(entries_, [](const auto& held) { return held.second.scheduler.is_active(); });
+  const auto search_width = static_cast<int>(std::clamp<ptrdiff_t>(
+      kTotalSearchWidth / std::max<ptrdiff_t>(active_count, 1), kMinSearchWidth, RangeScheduler::kMaxSearchWidth));
+  searching_count_ = 0;
   for (auto& [name, entry] : entries_) {
     entry.feed.expire(now);
     const Epoch* epoch = entry.feed.find_newest_epoch();
     if (entry.is_requested()) {
+      entry.scheduler.set_search_width(search_width);
       entry.scheduler.update(now, find_candidates(name), is_saturated_);
+      searching_count_ += entry.scheduler.is_searching() ? 1 : 0;
       if (is_ingest_ && entry.feed.find_missing_before_cut(now) != kNever) {
         Offer offer = entry.feed.get_offer();
         offer.penalty |= Offer::kLacksPacketsBeforeCut;

@@ -28,7 +28,7 @@ class FeedTable {
 
   FeedTable(Role role, size_t worker_count, UpdateSender send_update)
       : is_ingest_(role == Role::kIngest),
-        policy_{.hides_shared_faults = role == Role::kEdge},
+        policy_{.hides_shared_faults = role == Role::kEdge, .backs_off = true},
         worker_count_(worker_count),
         send_update_(std::move(send_update)) {}
 
@@ -50,6 +50,8 @@ class FeedTable {
   Instant review(Instant now, const CandidateFinder& find_candidates);
   // True if a change of demand needs a review before it is due.
   bool needs_review() const { return needs_review_; }
+  // The feeds that had several pulls at the last review.
+  int get_searching_count() const { return searching_count_; }
   // Passes new packets on to the other workers and the tap.
   void forward_arrivals(Instant now);
   void append_status(Instant now, std::vector<FeedStatus>& feeds) const;
@@ -84,6 +86,7 @@ class FeedTable {
   std::map<std::string, Entry> entries_;
   std::vector<Entry*> logging_entries_;
   FeedTap* tap_ = nullptr;
+  int searching_count_ = 0;
   bool needs_review_ = false;
   bool is_saturated_ = false;
 };

@@ -9,8 +9,9 @@
 namespace feedrelay {
 namespace {
 
-// Bounds the queries in a network with many gateways. Link state orders each group, so the best are among these.
-constexpr ptrdiff_t kMaxQueriesPerGroup = 4;
+// In delays. A feed whose search has failed is back on its usual route for at least twice as long as it searches.
+constexpr int kMinBackoff = 2;
+constexpr int kMaxBackoff = 8;
 
 }  // namespace
 
@@ -25,9 +26,23 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
   const SourceRole assigned_role =
       now - assignment_time_ < get_delay() / 3 ? SourceRole::kStarting : SourceRole::kAssigned;
   Ratings ratings;
+  // Link state orders each group alike at all nodes, so a search involves the same few gateways everywhere. The choice
+  // depends on the links alone: an upstream that is not queried has no offer, and would look better than those that
+  // are.
+  absl::InlinedVector<std::pair<uint64_t, bool>, 16> spares;  // The group, and whether the link is healthy.
+  const auto is_full = [&](uint64_t group, bool is_healthy) {
+    return std::ranges::count(spares, std::pair(group, is_healthy)) >= search_width_;
+  };
   for (const Candidate& candidate : candidates) {
     const SourceRole role = is_assigned(candidate.source) ? assigned_role : SourceRole::kSpare;
-    ratings.push_back(rate_source(now, candidate, feed_, role, policy_.own_key));
+    if (role == SourceRole::kSpare && is_full(candidate.group, true)) continue;
+    const SourceRating rating = rate_source(now, candidate, feed_, role, policy_.own_key);
+    if (role == SourceRole::kSpare && !rating.state.is_down) {
+      const bool is_healthy = rating.get_penalty_bound() < kSuspectPenalty;
+      if (is_full(candidate.group, is_healthy)) continue;
+      spares.emplace_back(candidate.group, is_healthy);
+    }
+    ratings.push_back(rating);
     // No later candidate can be better.
     if (candidate.source == current_ && second_ == nullptr && now >= search_end_ && ratings.back().penalty == 0) break;
   }
@@ -116,6 +131,26 @@ bool RangeScheduler::is_move_due(const Review& review, const SourceRating& curre
   return (current.state.is_down && !is_stalled(best.get_source())) || waiting_time >= get_timeout() / 4;
 }
 
+// A search that helps ends within a fraction of the delay. One that does not has a cause that all upstreams share, such
+// as congestion, which its queries and detours prolong.
+void RangeScheduler::review_backoff(Review& review) {
+  const SourceRating* current = review.find_rating(current_);
+  if (!policy_.backs_off || review.margin > get_delay() / 3 || review.now - arrival_time_ > get_delay()) {
+    backoff_begin_ = kNever;
+    backoff_ = 0;
+    return;
+  }
+  if (review.margin < get_timeout()) backoff_begin_ = std::min(backoff_begin_, review.now + get_delay());
+  if (review.now < backoff_begin_) return;
+  if (review.now >= backoff_begin_ + std::max(backoff_, kMinBackoff) * get_delay()) {
+    backoff_ = std::min(2 * std::max(backoff_, kMinBackoff), kMaxBackoff);
+    backoff_begin_ = review.now + get_delay();
+    return;
+  }
+  review.is_backing_off = current != nullptr && current->has_supply();
+  review.is_overloaded |= review.is_backing_off;
+}
+
 const SourceRating* RangeScheduler::choose_source(const Review& review) {
   const SourceRating* current = review.find_rating(current_);
   if (current != nullptr && current->penalty == kLoopPenalty) {
@@ -126,6 +161,13 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
   fault_since_ = current == nullptr || has_fault(review, *current) ? std::min(fault_since_, review.now) : kNever;
   update_stalled_sources(review, current);
   const SourceRating* best = current;
+  // The routes of link state need the fewest copies. Each backoff returns to them once.
+  if (review.is_backing_off && assignment_time_ < backoff_begin_) {
+    const auto usual = std::ranges::find_if(review.ratings, [](const SourceRating& rating) {
+      return rating.candidate->has_route && !rating.state.is_down;
+    });
+    if (usual != review.ratings.end()) return &*usual;
+  }
   for (const SourceRating& rating : review.ratings) {
     if ((best == nullptr || rating < *best) && may_move(review, current, rating)) best = &rating;
   }
@@ -184,7 +226,6 @@ void RangeScheduler::review_second_source(const Review& review, const SourceRati
 }
 
 void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const {
-  absl::InlinedVector<uint64_t, 8> groups;
   for (const SourceRating& rating : review.ratings) {
     if (is_assigned(rating.get_source()) || rating.state.is_down) continue;
     const uint32_t bound = rating.get_penalty_bound();
@@ -197,10 +238,6 @@ void RangeScheduler::add_queries(const Review& review, const SourceRating* chose
                                (rating.state.has_spare_capacity || chosen->penalty >= kFailingPenalty);
       if (!could_be_better && !is_searched) continue;
     }
-    // Suspect links do not use up the queries of healthy ones.
-    const uint64_t group = rating.candidate->group * 2 + (bound < kSuspectPenalty ? 0 : 1);
-    if (std::ranges::count(groups, group) >= kMaxQueriesPerGroup && &rating != chosen) continue;
-    groups.push_back(group);
     pulls.emplace_back(rating.get_source(), Pull{PullMode::kQuery});
   }
 }
@@ -218,6 +255,7 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
     if (now - std::exchange(arrival_time_, now) > get_delay() && margin == 0s) resume_slot_ = now + get_delay() / 2;
   }
   Review review{now, margin, !is_live || margin < get_delay() * 3 / 4, is_overloaded, rate_candidates(now, candidates)};
+  review_backoff(review);
   const SourceRating* chosen = choose_source(review);
   PullList pulls;
   if (is_live) {

@@ -24,7 +24,11 @@ class RangeScheduler {
     std::optional<NodeKey> own_key;  // Set on gateways, which can form loops.
     // Set on edges. Their siblings have the same upstreams, so they hide the faults that all of them share.
     bool hides_shared_faults = false;
+    // Set on relays. A feed that has lacked margin for a whole delay stops searching for a while.
+    bool backs_off = false;
   };
+
+  static constexpr int kMaxSearchWidth = 4;
 
   RangeScheduler(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy) {}
   RangeScheduler(const RangeScheduler&) = delete;
@@ -35,6 +39,8 @@ class RangeScheduler {
   // node's own socket, so only a source without supply is left.
   void update(Instant now, std::span<const Candidate> candidates, bool is_overloaded = false);
   Duration get_update_interval() const;
+  // How many upstreams of each group are considered beside the assigned ones, and as many again with suspect links.
+  void set_search_width(int width) { search_width_ = width; }
   // Ends all pulls.
   void stop(Instant now);
   // `source` is about to be destroyed.
@@ -44,6 +50,7 @@ class RangeScheduler {
 
   // The source of the newest packets, or null.
   const FeedSource* get_current_source() const { return current_; }
+  bool is_searching() const { return pulls_.size() > 1; }
   bool is_active() const { return !pulls_.empty(); }
   bool is_assigned(const FeedSource* source) const { return source == current_ || source == second_; }
   // True if packets are overdue, and no source is known or being tested that could end that.
@@ -61,6 +68,7 @@ class RangeScheduler {
     bool is_overdue = false;
     bool is_overloaded = false;
     Ratings ratings;
+    bool is_backing_off = false;
 
     const SourceRating* find_rating(const FeedSource* source) const;
   };
@@ -77,6 +85,7 @@ class RangeScheduler {
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool is_pending(const Review& review, const SourceRating& rating) const;
   bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
+  void review_backoff(Review& review);
   const SourceRating* choose_source(const Review& review);
   void move_to(const Review& review, FeedSource* source);
   void review_second_source(const Review& review, const SourceRating* current);
@@ -106,6 +115,9 @@ class RangeScheduler {
   // While the current source is down: the sources that have been silent together with it.
   absl::InlinedVector<const FeedSource*, 2> stalled_sources_;
   Instant search_end_ = kLongAgo;
+  int search_width_ = kMaxSearchWidth;
+  Instant backoff_begin_ = kNever;
+  int backoff_ = 0;        // Its length in delays, or 0 for the first one.
   bool is_guess_ = false;  // A source has been left, and no offer has confirmed the next one yet.
   bool needs_candidates_ = false;
   uint64_t change_count_ = 0;
