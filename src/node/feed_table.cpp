@@ -8,9 +8,12 @@ namespace feedrelay {
 namespace {
 
 // The search widths of a node's feeds add up to this, so that its queries do not grow with feeds times upstreams.
-constexpr ptrdiff_t kTotalSearchWidth = 32;
+constexpr int kTotalSearchWidth = 32;
 // A venue has two ingests.
-constexpr ptrdiff_t kMinSearchWidth = 2;
+constexpr int kMinSearchWidth = 2;
+// The duplicates and reviews of more searching feeds than this would be a considerable part of a node's load.
+constexpr int kFewFeeds = 4;
+constexpr Duration kPausePerFeed = 3ms;
 
 }  // namespace
 
@@ -102,19 +105,31 @@ void FeedTable::forget_link(const FeedSource* link) {
   needs_review_ = true;
 }
 
+RangeScheduler::Share FeedTable::get_search_share() const {
+  const ptrdiff_t active_count =
+      std::ranges::count_if(entries_, [](const auto& held) { return held.second.scheduler.is_active(); });
+  RangeScheduler::Share share{.has_room = searching_count_ <= kFewFeeds};
+  share.search_width =
+      std::clamp(kTotalSearchWidth / std::max(static_cast<int>(active_count), 1), kMinSearchWidth, share.search_width);
+  return share;
+}
+
+// Each review may change the offers and queries of every searching feed, and so cause reviews at other nodes.
+Duration FeedTable::get_review_pause() const {
+  return std::min<Duration>(std::max(searching_count_ - kFewFeeds, 0) * kPausePerFeed,
+                            get_failure_timeout(config_->delay) / 4);
+}
+
 Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
   needs_review_ = false;
   Instant deadline = kNever;
-  const ptrdiff_t active_count =
-      std::ranges::count_if(entries_, [](const auto& held) { return held.second.scheduler.is_active(); });
-  const auto search_width = static_cast<int>(std::clamp<ptrdiff_t>(
-      kTotalSearchWidth / std::max<ptrdiff_t>(active_count, 1), kMinSearchWidth, RangeScheduler::kMaxSearchWidth));
+  const RangeScheduler::Share share = get_search_share();
   searching_count_ = 0;
   for (auto& [name, entry] : entries_) {
     entry.feed.expire(now);
     const Epoch* epoch = entry.feed.find_newest_epoch();
     if (entry.is_requested()) {
-      entry.scheduler.set_search_width(search_width);
+      entry.scheduler.set_share(share);
       entry.scheduler.update(now, find_candidates(name), is_saturated_);
       searching_count_ += entry.scheduler.is_searching() ? 1 : 0;
       if (is_ingest_ && entry.feed.find_missing_before_cut(now) != kNever) {

@@ -50,8 +50,8 @@ class FeedTable {
   Instant review(Instant now, const CandidateFinder& find_candidates);
   // True if a change of demand needs a review before it is due.
   bool needs_review() const { return needs_review_; }
-  // The feeds that had several pulls at the last review.
-  int get_searching_count() const { return searching_count_; }
+  // The least time between two reviews, which bounds their work per second.
+  Duration get_review_pause() const;
   // Passes new packets on to the other workers and the tap.
   void forward_arrivals(Instant now);
   void append_status(Instant now, std::vector<FeedStatus>& feeds) const;
@@ -74,6 +74,7 @@ class FeedTable {
     Instant forwarded_heartbeat_slot;
   };
 
+  RangeScheduler::Share get_search_share() const;
   void update_users(Entry& entry);
   std::shared_ptr<FeedUpdate> make_update(const Feed& feed) const;
   void send_to_tap(Instant now, const Feed& feed);
@@ -86,7 +87,7 @@ class FeedTable {
   std::map<std::string, Entry> entries_;
   std::vector<Entry*> logging_entries_;
   FeedTap* tap_ = nullptr;
-  int searching_count_ = 0;
+  int searching_count_ = 0;  // The feeds that had several pulls at the last review.
   bool needs_review_ = false;
   bool is_saturated_ = false;
 };

@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kUpstreamMarker = 0xff;
 // News of many links arrives together.
 constexpr Duration kMinReviewInterval = 3ms;
-constexpr int kUnpausedSearchCount = 4;
 
 }  // namespace
 
@@ -52,19 +51,12 @@ void RelayCore::set_config(Instant now, const std::shared_ptr<const NetworkConfi
 }
 
 Instant RelayCore::poll(Instant now) {
-  if (feeds_.needs_review()) review_time_ = std::min(review_time_, last_review_time_ + get_search_pause());
+  if (feeds_.needs_review()) review_time_ = std::min(review_time_, last_review_time_ + feeds_.get_review_pause());
   if (now >= review_time_) review(now);
   feeds_.forward_arrivals(now);
   poll_time_ = now;
   const Instant admission_deadline = admission_ ? admission_->poll(now) : kNever;
   return std::min({review_time_, admission_deadline, report_forwarder_.poll(now)});
-}
-
-// Each review may change the offers and queries of every searching feed, and so cause reviews at other nodes. The pause
-// keeps that work below a constant rate.
-Duration RelayCore::get_search_pause() const {
-  return std::min(std::max(feeds_.get_searching_count() - kUnpausedSearchCount, 0) * kMinReviewInterval,
-                  get_failure_timeout(config_->delay) / 4);
 }
 
 void RelayCore::review(Instant now) {
@@ -114,8 +106,8 @@ void RelayCore::on_connection_changed(Instant now, Upstream& upstream, const Con
 }
 
 void RelayCore::on_link_news(Instant now) {
-  review_time_ =
-      std::min(review_time_, std::max(now, last_review_time_ + std::max(kMinReviewInterval, get_search_pause())));
+  review_time_ = std::min(review_time_,
+                          std::max(now, last_review_time_ + std::max(kMinReviewInterval, feeds_.get_review_pause())));
 }
 
 void RelayCore::on_upstream_message(Instant now, Upstream& upstream, Bytes message) {

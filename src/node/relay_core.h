@@ -54,7 +54,6 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
   void route_ingest_report(Instant now, const std::string& sender, Bytes message);
   void forward_acknowledgement(Bytes message);
-  Duration get_search_pause() const;
   void review(Instant now);
 
   Role role_;

@@ -31,12 +31,13 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
   // are.
   absl::InlinedVector<std::pair<uint64_t, bool>, 16> spares;  // The group, and whether the link is healthy.
   const auto is_full = [&](uint64_t group, bool is_healthy) {
-    return std::ranges::count(spares, std::pair(group, is_healthy)) >= search_width_;
+    return std::ranges::count(spares, std::pair(group, is_healthy)) >= share_.search_width;
   };
   for (const Candidate& candidate : candidates) {
     const SourceRole role = is_assigned(candidate.source) ? assigned_role : SourceRole::kSpare;
     if (role == SourceRole::kSpare && is_full(candidate.group, true)) continue;
-    const SourceRating rating = rate_source(now, candidate, feed_, role, policy_.own_key);
+    SourceRating rating = rate_source(now, candidate, feed_, role, policy_.own_key);
+    if (!share_.has_room) rating.fetch_ms = Offer::kNoRoom;
     if (role == SourceRole::kSpare && !rating.state.is_down) {
       const bool is_healthy = rating.get_penalty_bound() < kSuspectPenalty;
       if (is_full(candidate.group, is_healthy)) continue;

@@ -28,7 +28,12 @@ class RangeScheduler {
     bool backs_off = false;
   };
 
-  static constexpr int kMaxSearchWidth = 4;
+  // This feed's share of what its node may spend on searches.
+  struct Share {
+    // How many upstreams of each group are considered beside the assigned ones, and as many again with suspect links.
+    int search_width = 4;
+    bool has_room = true;  // For duplicates. Without it, every link counts as narrow.
+  };
 
   RangeScheduler(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy) {}
   RangeScheduler(const RangeScheduler&) = delete;
@@ -39,8 +44,7 @@ class RangeScheduler {
   // node's own socket, so only a source without supply is left.
   void update(Instant now, std::span<const Candidate> candidates, bool is_overloaded = false);
   Duration get_update_interval() const;
-  // How many upstreams of each group are considered beside the assigned ones, and as many again with suspect links.
-  void set_search_width(int width) { search_width_ = width; }
+  void set_share(const Share& share) { share_ = share; }
   // Ends all pulls.
   void stop(Instant now);
   // `source` is about to be destroyed.
@@ -115,7 +119,7 @@ class RangeScheduler {
   // While the current source is down: the sources that have been silent together with it.
   absl::InlinedVector<const FeedSource*, 2> stalled_sources_;
   Instant search_end_ = kLongAgo;
-  int search_width_ = kMaxSearchWidth;
+  Share share_;
   Instant backoff_begin_ = kNever;
   int backoff_ = 0;        // Its length in delays, or 0 for the first one.
   bool is_guess_ = false;  // A source has been left, and no offer has confirmed the next one yet.
