@@ -28,7 +28,7 @@ class FeedTable {
 
   FeedTable(Role role, size_t worker_count, UpdateSender send_update)
       : is_ingest_(role == Role::kIngest),
-        policy_{.hides_shared_faults = role == Role::kEdge, .backs_off = true},
+        policy_{.hides_shared_faults = role == Role::kEdge},
         worker_count_(worker_count),
         send_update_(std::move(send_update)) {}
 

@@ -74,7 +74,10 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
   upstreams_ = std::move(upstreams);
   for (const auto& [name, upstream] : upstreams_) upstream->get_link().set_damping(config_->damps_paths);
   rankings_.clear();
-  if (!is_gateway) return;
+  if (!is_gateway) {
+    node_ranking_ = NodeRanking(*config_);
+    return;
+  }
   if (!link_states_) link_states_.emplace();
   link_states_->set_nodes(*config_, *self_);
 }
@@ -170,7 +173,7 @@ std::vector<RangeScheduler::Candidate> UpstreamRouter::rank_upstreams(const Feed
     }
     return candidates;
   }
-  const std::vector<uint32_t> ranks = rank_nodes(gateways_, feed.name);
+  const std::vector<uint32_t> ranks = node_ranking_.rank_nodes(gateways_, feed.name);
   std::multimap<uint32_t, Upstream*> by_cost;
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Upstream* upstream = find_upstream(gateways_[index]->name);

@@ -69,6 +69,7 @@ class UpstreamRouter {
   std::vector<const NodeConfig*> gateways_;  // The upstream ones.
   std::map<std::string, std::unique_ptr<Upstream>> upstreams_;
 
+  NodeRanking node_ranking_;                   // Gateways have theirs in link_states_.
   std::optional<LinkStateTable> link_states_;  // On gateways.
   std::vector<OwnPart> own_parts_;
 

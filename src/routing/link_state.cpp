@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/random.h"
-
 namespace feedrelay {
 namespace {
 
@@ -15,23 +13,6 @@ constexpr uint32_t kUnreachable = UINT32_MAX / 2;
 constexpr Duration kStateLifetime = 2s;
 
 }  // namespace
-
-std::vector<uint32_t> rank_nodes(const std::vector<const NodeConfig*>& nodes, std::string_view feed) {
-  // Rendezvous hashing: adding or losing a node moves only that node's feeds.
-  std::vector<uint64_t> weights;
-  weights.reserve(nodes.size());
-  for (const NodeConfig* node : nodes) weights.push_back(hash_text(node->name, hash_text(feed)));
-  std::vector<uint32_t> ranks(nodes.size());
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    const NodeConfig& node = *nodes[index];
-    for (size_t other = 0; other < nodes.size(); ++other) {
-      const bool is_peer =
-          nodes[other]->role == node.role && nodes[other]->region == node.region && nodes[other]->venue == node.venue;
-      if (is_peer && weights[other] > weights[index]) ++ranks[index];
-    }
-  }
-  return ranks;
-}
 
 const LinkStateTable::Link* LinkStateTable::Entry::find_link(size_t source_index) const {
   const auto link = std::ranges::lower_bound(links, source_index, {}, &Link::source_index);
@@ -51,6 +32,7 @@ void LinkStateTable::collect_links(Entry& entry) const {
 
 void LinkStateTable::set_nodes(const NetworkConfig& config, const NodeConfig& self) {
   self_ = &self;
+  ranking_ = NodeRanking(config);
   ++version_;
   const auto previous_entries = std::exchange(entries_, {});
   const auto previous_indexes = std::exchange(indexes_, {});
@@ -131,7 +113,7 @@ std::vector<LinkStateTable::Option> LinkStateTable::rank_upstreams(const FeedCon
   }
   std::vector<uint32_t> ranks(entries_.size());
   std::vector<uint32_t> costs(entries_.size(), kUnreachable);
-  for (size_t position = 0; const uint32_t rank : rank_nodes(nodes, feed.name)) {
+  for (size_t position = 0; const uint32_t rank : ranking_.rank_nodes(nodes, feed.name)) {
     const size_t index = indexes[position++];
     ranks[index] = rank;
     if (entries_[index].node->role == Role::kIngest) costs[index] = rank;

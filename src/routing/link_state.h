@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "routing/network_config.h"
+#include "routing/node_ranking.h"
 #include "wire/link_messages.h"
 
 namespace feedrelay {
@@ -38,10 +38,6 @@ struct LinkState {
     visit(origin, part_index, version, links);
   }
 };
-
-// The position of each of `nodes` in the order of preference for `feed`, which every node computes alike. The first
-// gateway of a region fetches the feed for the whole region.
-std::vector<uint32_t> rank_nodes(const std::vector<const NodeConfig*>& nodes, std::string_view feed);
 
 class LinkStateTable {
  public:
@@ -88,6 +84,7 @@ class LinkStateTable {
 
   const NodeConfig* self_ = nullptr;
   std::vector<Entry> entries_;  // Gateways and ingests. Those of ingests have no links.
+  NodeRanking ranking_;
   size_t self_index_ = 0;
   absl::flat_hash_map<NodeKey, size_t> indexes_;
   uint64_t version_ = 0;

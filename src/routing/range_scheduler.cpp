@@ -136,7 +136,7 @@ bool RangeScheduler::is_move_due(const Review& review, const SourceRating& curre
 // as congestion, which its queries and detours prolong.
 void RangeScheduler::review_backoff(Review& review) {
   const SourceRating* current = review.find_rating(current_);
-  if (!policy_.backs_off || review.margin > get_delay() / 3 || review.now - arrival_time_ > get_delay()) {
+  if (review.margin > get_delay() / 3 || review.now - arrival_time_ > get_delay()) {
     backoff_begin_ = kNever;
     backoff_ = 0;
     return;

@@ -24,8 +24,6 @@ class RangeScheduler {
     std::optional<NodeKey> own_key;  // Set on gateways, which can form loops.
     // Set on edges. Their siblings have the same upstreams, so they hide the faults that all of them share.
     bool hides_shared_faults = false;
-    // Set on relays. A feed that has lacked margin for a whole delay stops searching for a while.
-    bool backs_off = false;
   };
 
   // This feed's share of what its node may spend on searches.
