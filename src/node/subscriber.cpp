@@ -42,7 +42,7 @@ class Subscriber::State final : public SubscriberHost {
         reporter_(feed_, mix_bits(environment.seed), listener),
         suspension_(reporter_),
         release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity),
-        scheduler_(feed_, {}),
+        scheduler_(feed_, {.has_common_last_mile = true}),
         endpoint_(environment),
         selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
 

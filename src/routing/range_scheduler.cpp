@@ -93,8 +93,14 @@ void RangeScheduler::update_stalled_sources(const Review& review, const SourceRa
   }
 }
 
+// A move cannot mend the last mile, and would open the feed on one edge after another.
+bool RangeScheduler::may_share_last_mile_fault(const SourceRating* current, const SourceRating& other) const {
+  return policy_.has_common_last_mile && current != nullptr && current->has_supply() && !current->state.is_silent &&
+         current->link_penalty >= kSuspectPenalty && other.link_penalty >= kSuspectPenalty;
+}
+
 bool RangeScheduler::may_move(const Review& review, const SourceRating* current, const SourceRating& other) const {
-  if (other.state.is_down || other.penalty == kLoopPenalty) return false;
+  if (other.state.is_down || other.penalty == kLoopPenalty || may_share_last_mile_fault(current, other)) return false;
   if (current != nullptr && may_share_silence(*current, other)) return false;
   if (!other.is_tested()) return is_safe_guess(review.now, current, other);
   if (current == nullptr) return true;
@@ -215,8 +221,9 @@ void RangeScheduler::review_second_source(const Review& review, const SourceRati
   if (second_ != nullptr || review.margin > last_rounds || current->state.has_backlog) return;
   const SourceRating* best = nullptr;
   for (const SourceRating& rating : review.ratings) {
-    const bool is_of_use =
-        &rating != current && rating.penalty < kFailingPenalty && rating.fetch_ms < to_milliseconds(review.margin);
+    const bool is_of_use = &rating != current && rating.penalty < kFailingPenalty &&
+                           !may_share_last_mile_fault(current, rating) &&
+                           rating.fetch_ms < to_milliseconds(review.margin);
     if (is_of_use && (best == nullptr || rating < *best)) best = &rating;
   }
   if (best == nullptr) return;
@@ -289,7 +296,8 @@ bool RangeScheduler::lacks_source(const Review& review, const SourceRating* chos
   if (fault_since_ == kNever || !(review.is_overdue || chosen == nullptr || chosen->state.is_down)) return false;
   return std::ranges::none_of(review.ratings, [&](const SourceRating& rating) {
     const bool is_awaited = review.is_overdue ? is_pending(review, rating) : rating.is_unanswered();
-    return rating.cost < kFailedPenalty || (&rating != chosen && is_awaited);
+    return (rating.cost < kFailedPenalty && (&rating == chosen || !may_share_last_mile_fault(chosen, rating))) ||
+           (&rating != chosen && is_awaited);
   });
 }
 

@@ -24,6 +24,7 @@ class RangeScheduler {
     std::optional<NodeKey> own_key;  // Set on gateways, which can form loops.
     // Set on edges. Their siblings have the same upstreams, so they hide the faults that all of them share.
     bool hides_shared_faults = false;
+    bool has_common_last_mile = false;  // Set on subscribers.
   };
 
   // This feed's share of what its node may spend on searches.
@@ -84,6 +85,7 @@ class RangeScheduler {
   bool may_share_silence(const SourceRating& current, const SourceRating& other) const;
   void update_stalled_sources(const Review& review, const SourceRating* current);
   bool is_stalled(const FeedSource* source) const { return std::ranges::count(stalled_sources_, source) > 0; }
+  bool may_share_last_mile_fault(const SourceRating* current, const SourceRating& other) const;
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool is_pending(const Review& review, const SourceRating& rating) const;
   bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
