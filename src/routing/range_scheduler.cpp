@@ -147,7 +147,8 @@ void RangeScheduler::review_backoff(Review& review) {
     backoff_ = 0;
     return;
   }
-  if (review.margin < get_timeout()) backoff_begin_ = std::min(backoff_begin_, review.now + get_delay());
+  if (review.margin < get_timeout() && !review.is_overloaded)
+    backoff_begin_ = std::min(backoff_begin_, review.now + get_delay());
   if (review.now < backoff_begin_) return;
   if (review.now >= backoff_begin_ + std::max(backoff_, kMinBackoff) * get_delay()) {
     backoff_ = std::min(2 * std::max(backoff_, kMinBackoff), kMaxBackoff);
@@ -170,9 +171,8 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
   const SourceRating* best = current;
   // The routes of link state need the fewest copies. Each backoff returns to them once.
   if (review.is_backing_off && assignment_time_ < backoff_begin_) {
-    const auto usual = std::ranges::find_if(review.ratings, [](const SourceRating& rating) {
-      return rating.candidate->has_route && !rating.state.is_down;
-    });
+    const auto usual = std::ranges::find_if(
+        review.ratings, [](const SourceRating& rating) { return rating.candidate->has_route && rating.has_supply(); });
     if (usual != review.ratings.end()) return &*usual;
   }
   for (const SourceRating& rating : review.ratings) {

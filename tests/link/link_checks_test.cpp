@@ -158,6 +158,16 @@ struct TrainLink {
 
 class TrainMeterTest : public testing::Test, protected TrainLink {};
 
+TEST_F(TrainMeterTest, AFastTrainIsLossyUntilOnePathHasDeliveredMostOfIt) {
+  const TrainRequest train = request_train();
+  deliver_train({train.id, static_cast<uint8_t>(train.length / 2)}, 10);
+  deliver_progress(train);
+  EXPECT_EQ(get_result_after(0s), TestResult::kPassed);
+  EXPECT_TRUE(meter.is_lossy());
+  deliver_train(train, 10, 1);
+  EXPECT_FALSE(meter.is_lossy());
+}
+
 RC_GTEST_PROP(TrainMeterRateTest, PassesHealthyLinksAndFailsThoseWithoutSpareRate, (bool is_healthy)) {
   TrainLink link{DataRate::from_mbps(*rc::gen::inRange(64, 100'000) / 1000.0)};
   link.measure_rate(*(is_healthy ? rc::gen::inRange(125, 10'000) : rc::gen::inRange(10, 101)) / 100.0);

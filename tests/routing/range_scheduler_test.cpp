@@ -98,6 +98,44 @@ TEST_F(RangeSchedulerTest, NeedsCandidatesOnlyWhileNoSourceWorks) {
   EXPECT_FALSE(scheduler.needs_candidates());
 }
 
+TEST_F(RangeSchedulerTest, ASearchThatDoesNotHelpReturnsToTheUsualRouteAndIsRepeatedLater) {
+  sources[0].offer.penalty = 2 * kFailingPenalty;
+  sources[1].offer.penalty = sources[2].offer.penalty = kFailingPenalty;
+  lag = kDelay * 19 / 20;
+  run_for(kDelay);
+  ASSERT_EQ(scheduler.get_current_source(), &sources[1]);
+  run_for(2 * kDelay);
+  EXPECT_EQ(sources[0].pull, Pull{PullMode::kLive});
+  EXPECT_EQ(count_pulls(PullMode::kNone), 2);
+  run_for(kDelay * 3 / 2);
+  EXPECT_EQ(scheduler.get_current_source(), &sources[1]);
+}
+
+TEST(RangeSchedulerSearchTest, AFeedWithoutSupplySettlesOnTheFirstFewUpstreams) {
+  SchedulerFixture fixture(30, {.own_key = SchedulerFixture::kOwnKey});
+  fixture.scheduler.set_share({.search_width = 2});
+  for (FakeSource& source : fixture.sources) source.offer.penalty = Offer::kNoSupply;
+  fixture.feed.demand = {.query_end = kNever};
+  fixture.run_for(SchedulerFixture::kDelay);
+  const uint64_t offer_version = fixture.feed.get_offer_version();
+  fixture.run_for(SchedulerFixture::kDelay);
+  EXPECT_EQ(fixture.feed.get_offer_version(), offer_version);
+  EXPECT_EQ(fixture.feed.get_offer().penalty, Offer::kNoSupply);
+  EXPECT_EQ(fixture.count_pulls(PullMode::kQuery), 2);
+}
+
+TEST(RangeSchedulerSearchTest, ASubscriberLeavesAFailingLinkOnlyForOneWithoutLoss) {
+  SchedulerFixture fixture(2, {.has_common_last_mile = true});
+  fixture.run_for(SchedulerFixture::kDelay);
+  fixture.sources[0].state.is_failing = true;
+  fixture.sources[1].state.has_lossy_train = true;
+  fixture.run_for(SchedulerFixture::kDelay);
+  EXPECT_FALSE(fixture.sources[1].was_live);
+  fixture.sources[1].state.has_lossy_train = false;
+  fixture.run_for(SchedulerFixture::kDelay / 5);
+  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
+}
+
 TEST_F(RangeSchedulerTest, LatenessAddsNoPullWhileTheNodeIsOverloaded) {
   // Returns whether a second link was asked for anything.
   const auto lag_for = [&](Duration duration, bool has_overload) {
