@@ -7,6 +7,7 @@ namespace {
 struct RegionTotals {
   uint64_t dial_count = 0;  // Handshakes, and answers to probes.
   uint64_t handshake_count = 0;
+  uint64_t failover_count = 0;
 };
 
 class SharedFault {
@@ -33,6 +34,7 @@ class SharedFault {
           counters.completed_handshakes + counters.failed_handshakes + counters.dropped_handshakes;
       totals.handshake_count += handshake_count;
       totals.dial_count += handshake_count + counters.cookie_replies;
+      totals.failover_count += status.admission.value_or(AdmissionStatus{}).failover_requests;
     }
     return totals;
   }
@@ -60,7 +62,7 @@ TEST(SharedFaultTest, ABlackoutCausesFewDials) {
   expect_pass(fault.finish());
 }
 
-TEST(SharedFaultTest, AShortStallOfAllEdgesCausesNoHandshakes) {
+TEST(SharedFaultTest, AShortStallOfAllEdgesCausesNoHandshakesAndFewFailovers) {
   SharedFault fault(8, 100, 17, R"(action = "pause", target = "edge:1:*", duration_s = 0.35)");
   const RegionTotals before = fault.run_until(10s);
   // An edge counts an abandoned handshake only after kHalfOpenTimeout (5 s).
@@ -68,6 +70,7 @@ TEST(SharedFaultTest, AShortStallOfAllEdgesCausesNoHandshakes) {
   EXPECT_EQ(after.handshake_count, before.handshake_count);
   // Each subscriber may probe its 6 unconnected edges once.
   EXPECT_LE(after.dial_count - before.dial_count, 6 * 100);
+  EXPECT_LT(after.failover_count - before.failover_count, 20);
   expect_pass(fault.finish());
 }
 
