@@ -65,11 +65,36 @@ Starting at 55% of the margin was worse than at 40%: the duplicates fill the pat
 | A subscriber moves to its standby without a test | `join-then-kill-with-choked-standby.toml` fails | Only if the source has no supply |
 | Taking the first offer that is better | A suspect upstream answers first, and the second move costs a round trip | Wait for a healthy candidate's answer, at most two round trips |
 
+## The search itself collapsed
+
+Every scenario above has at most four gateways per region and a few feeds. With 12 to 14 and 64 feeds, real processes collapsed: `weak-subscribers` under
+`run` admitted nobody in three of three runs, at a backbone overhead of 19 to 35. On separate machines, 64 feeds that were off the air caused 5 to 8 Gbit/s of control traffic.
+The simulator had passed the former, because it charges no CPU time for a review and its start is not slow.
+
+"A query moves no media, so a wrong guess is free" was the wrong belief. Queries, offers, trains and hedges were bounded per link and per feed, and a node has links times feeds.
+The off-air storm was a defect of the query limit: an upstream beyond it had no offer, so it looked untested and better than those that had answered "no supply".
+Choosing it dropped another's query and offer, for ever.
+
+Reproduced with 18 gateways, 24 feeds and 90 subscriptions. *Squeeze*: every gateway is limited to 80 Mbit/s, and to 12 for 2 s. *Off air*: all venues are cut for 7 s. One seed each:
+
+| Change, added to those above | Squeeze: missed of 482,001 | Amplification | Off air: backbone overhead |
+|---|---|---|---|
+| None | 6,889 | 5.20 | 2.21 |
+| A fixed set of considered upstreams; paced reviews, announcements and trains; backoff (not measured apart) | 4,483 | 4.04 | 1.24 |
+| No hedge or cheap move on a node with more than four searching feeds | 28 | 2.37 | 1.25 |
+| Balanced gateways; backoff in subscribers | 277 | 2.47 | 1.24 |
+
+Hedges were the largest amplifier: each made a cold gateway fetch with an open end, and that one hedged in turn.
+
+A link that was catching up was exempt from the loss check, so a new source with 50% loss stayed unnoticed, and its train passed on rate alone. Both now count loss.
+The four `one-chain` families went from 6 to 11 failures on seeds 0 to 19, and from 15 to 8 on 119 fresh ones. The earlier code had been fitted to the first set.
+
 ## What is not solved
 
 - **Size.** The goal was half the lines and a quarter of the constants. Choosing and testing upstreams (`FeedPuller`, its sources, margin monitor,
-  trials, ranking and the impairment detector) went from 1,062 lines and 18 constants to 767 and 15. With pulls, routing, link state and the
-  subscriber's search, it went from 3,199 and 71 to 2,759 and 51, counted with `wc -l` and by `constexpr` definitions. Fractions of the delay and the timeout stand inline and are not counted.
+  trials, ranking and the impairment detector) went from 1,062 lines and 18 constants to 857 and 16. With pulls, routing, link state and the
+  subscriber's search, it went from 3,199 and 71 to 2,938 and 53, counted with `wc -l` and by `constexpr` definitions. Fractions of the delay and the timeout stand inline and are not counted.
+- **A subscriber with a lossy line** still moves to edges that it has just dialled, whose links have no history. With 40% loss for 30% of the subscribers, relay amplification is 1.9.
 - **Narrow paths** keep one bit of special treatment. Without it, the overlap of moves fills the paths.
 - **Path measurements** are not shared within a region. Above 12 gateways, idle links are probed less often instead.
 - **Marginal links.** [docs/simulator.md](../docs/simulator.md#scenario-families) has the rates. No proof exists that these scenarios cannot be met.

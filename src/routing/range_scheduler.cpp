@@ -155,7 +155,7 @@ void RangeScheduler::review_backoff(Review& review) {
     backoff_begin_ = review.now + get_delay();
     return;
   }
-  review.is_backing_off = current != nullptr && current->has_supply();
+  review.is_backing_off = !review.is_overloaded && current != nullptr && current->has_supply();
   review.is_overloaded |= review.is_backing_off;
 }
 
