@@ -37,6 +37,7 @@ class Feed:
     venue: str
     bitrate_mbps: float
     keyframe_interval: float = 1.0
+    start: float = 0
 
 
 @dataclass
@@ -90,7 +91,7 @@ class Fault:
 
 @dataclass
 class Plan:
-    """Sources run from time zero to `duration`. The round trips are the longest that the network's links have."""
+    """Sources run from their `start` to `duration`. The round trips are the longest that the network's links have."""
 
     duration: float
     delay: float

@@ -100,7 +100,7 @@ class Stream:
 
 
 def run_source(context: HostContext, feed: Feed) -> None:
-    context.clock.sleep_until(0)
+    context.clock.sleep_until(feed.start)
     stream_count = 0
     while context.clock.get_time() < context.plan.duration:
         Stream(context, feed, stream_count).run()
