@@ -10,3 +10,35 @@ target_link_libraries(verifier_receiver PRIVATE PkgConfig::ISAL)
 target_compile_options(verifier_receiver PRIVATE -fno-sanitize=all)
 target_link_options(verifier_receiver PRIVATE -fno-sanitize=all)
 set_target_properties(verifier_receiver PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+# Simulations with seeds that guided no fix: consecutive ones from first_seed on. Never change it to make a test pass.
+if(NOT FEEDRELAY_SANITIZERS)
+  set(first_seed 1000000)
+  set(file_seed_count 3)
+  set(family_seed_count 10)
+
+  function(add_simulation_test name)
+    add_test(NAME scenarios.${name} COMMAND ${ARGN} --jobs 1)
+    set_tests_properties(scenarios.${name} PROPERTIES LABELS scenarios)
+  endfunction()
+
+  file(GLOB fault_paths CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/faults/*.toml)
+  file(GLOB regression_paths CONFIGURE_DEPENDS lab_simulate/regressions/*.toml)
+  math(EXPR last_seed "${first_seed} + ${file_seed_count} - 1")
+  foreach(path IN LISTS fault_paths regression_paths)
+    cmake_path(GET path STEM name)
+    # lab_simulate_test runs each regression with the seed in its file.
+    if(path IN_LIST fault_paths)
+      add_simulation_test(${name} feedrelay-lab simulate ${path})
+    endif()
+    foreach(seed RANGE ${first_seed} ${last_seed})
+      add_simulation_test(${name}/${seed} feedrelay-lab simulate ${path} --seed ${seed})
+    endforeach()
+  endforeach()
+
+  math(EXPR last_seed "${first_seed} + ${family_seed_count} - 1")
+  foreach(seed RANGE ${first_seed} ${last_seed})
+    add_simulation_test(families/${seed} ${PROJECT_SOURCE_DIR}/bench/scenario_families.py all --first ${seed} --count 1
+                        --lab $<TARGET_FILE:feedrelay-lab>)
+  endforeach()
+endif()
