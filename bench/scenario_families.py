@@ -198,14 +198,16 @@ def main() -> int:
         "--lab", type=Path, default=Path(__file__).resolve().parent.parent / "build/release/bin/feedrelay-lab"
     )
     parser.add_argument("--print", action="store_true", help="only print the scenario of the first seed")
+    parser.add_argument("--known-failures", type=Path, help="a file of FAMILY/SEED lines that are expected to fail")
     arguments = parser.parse_args()
+    known_failures = arguments.known_failures.read_text().split() if arguments.known_failures else []
     families = FAMILIES if arguments.family == "all" else [arguments.family]
     cases = list(product(families, range(arguments.first, arguments.first + arguments.count)))
     if arguments.print:
         print(format_scenario(*cases[0]), end="")
         return 0
 
-    failure_count = missed_count = owed_count = 0
+    failure_count = unexpected_count = missed_count = owed_count = 0
     with ThreadPoolExecutor(arguments.jobs) as executor:
         reports = executor.map(partial(simulate_scenario, arguments.lab), (format_scenario(*case) for case in cases))
         for (family, seed), report in zip(cases, reports):
@@ -214,8 +216,12 @@ def main() -> int:
             if not report["passed"]:
                 failure_count += 1
                 print(f"{family} {seed}: {report['failures'][0]}", flush=True)
+            if report["passed"] == (f"{family}/{seed}" in known_failures):
+                unexpected_count += 1
+                if report["passed"]:
+                    print(f"{family} {seed}: passes; remove it from {arguments.known_failures}", flush=True)
     print(f"{failure_count} of {len(cases)} scenarios failed; {missed_count} of {owed_count} packets were missed")
-    return 1 if failure_count else 0
+    return 1 if unexpected_count else 0
 
 
 if __name__ == "__main__":
