@@ -246,3 +246,41 @@ Left as they are:
 - The 5 s for saving apply to packets stamped while two archives stay reachable for 5 s, which were 80% of them. The rest
   are backlog, which has no promised deadline. In a sample of every fifth frame, all were saved within 4 s of recovery.
 - `capacity_unconfirmed` and `higher_priority_waiting` describe a gateway's internal state, which no client can check.
+
+## Real bitrates
+
+The runs above carried at most 20 Mbit/s of feeds. The recorder now receives, verifies and merges packets in C++
+(`receiver.cpp`), and took 7% of a core for 15 subscriptions of 27 Mbit/s. The Python source needed no change. Runs are split at a
+spread of 8 ms in place of 3 to keep records small, which can only overstate lateness. Capped clients use a policer in `nft`,
+because a queue on the whole machine would also delay the clock probes. The checker took over 150 s on a collapsed run's 559,070
+violations; the figures below come from the same rules run in parallel, with `has_healthy_path` memoized.
+
+| Run | Commit | Result |
+|---|---|---|
+| 16 machines, 60 subscriptions, one of four clients capped | `9c42210` | A healthy client missed 337,201 packets in 55 suspensions for `uplink_saturated`. One edge's virtual machine also stalled, so the cause is not isolated |
+| The same with 44 subscriptions | `031ea42` | Both edges blamed their uplink and shed load. Only the capped client missed packets: 907, just after the cap. No such suspension in the hold on `236bf4e` |
+| Tournament: all feeds at once, 1,500 joins in 4 s | `71aa6e5` | Collapse within 2 s; `status` showed 1,051 subscriptions lacking packets. 35 s after all subscribers were killed, gateway input was still 3.9 times one copy |
+| The same with joins from 15 s | `71aa6e5` | Collapse before the first join, so the joins were not the trigger |
+| Feeds 0.6 s apart, joins from 50 to 90 s | `71aa6e5` | Collapse at 94 s: 95.6 million packets released and 2.2 million in gaps before, 87.2 and 125.4 million after |
+| Hold on 139 machines | `236bf4e` | No collapse. The caps raised gateway output from 6.4 to 10 Gbit/s, and the busiest gateway's from 0.68 to 1.16 |
+| Surge and faults on 139 machines | `236bf4e` | Gateway input rose from 2.2 to 7.4 Gbit/s at a region's partition of 1.7 s, and then to 11. From 78 s until the surge left, nearly all machines missed packets |
+
+The three tournament runs were stopped early, so their figures are sums of runs and gap events, not the checker's verdict. The second
+and third changed the start to find the trigger, not to pass. They show four defects:
+
+1. **Feeds that are off the air.** With no publisher and no subscriber, 30 archives requesting 64 feeds made each gateway receive
+   105 to 258 Mbit/s of control traffic, and use 35 to 77% of four cores.
+2. **Placement.** Gateway input ranged from 2 to 360 Mbit/s around a mean of 160, and output from 4 to 1,314.
+3. **A subscriber's own loss opens feeds on other edges.** From 67 s one client machine with many CPU stalls lost packets, and by 89 s five did.
+4. **Saturation spreads.** Once the busiest gateway reached its machine's limit, all gateways fetched more, and none logged an overload.
+
+| Time, s | Client machines with gaps | Edge input, Gbit/s | Busiest gateway's output | Gateway input | Ingest output |
+|---|---|---|---|---|---|
+| 78 | 2 | 7.0 | 1.30 | 5.7 | 1.85 |
+| 89 | 5 | 12.2 | 1.75 | 5.8 | 1.85 |
+| 92 | 11 | 17.0 | 1.67 | 7.3 | 1.88 |
+| 95 | 47 | 13.0 | 1.55 | 14.7 | 2.97 |
+| 98 | 75 | 11.5 | 1.31 | 23.6 | 13.6 |
+
+The first guess was that the gateways' machines were too small. With staggered feeds they carried the whole load at 12 to 62% of
+their cores until the amplification began.
