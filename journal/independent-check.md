@@ -284,3 +284,20 @@ and third changed the start to find the trigger, not to pass. They show four def
 
 The first guess was that the gateways' machines were too small. With staggered feeds they carried the whole load at 12 to 62% of
 their cores until the amplification began.
+
+### After the bounds on searches
+
+`b903c29` repeated the staggered tournament's plan once, on other machines.
+
+| Defect | On `b903c29` |
+|---|---|
+| Feeds that are off the air | Fixed: 5 to 14 Mbit/s per gateway |
+| Placement | Better: input of 35 to 192 Mbit/s. The busiest output is still twice the mean |
+| A subscriber's own loss opens feeds on other edges | Remains: edge input rose from 7.3 Gbit/s at 76 s to 11.9 at 86 s and 18 at 96 s, as 2, 5 and 14 client machines had gaps. The last joins were at 90 s. The record does not tell standbys from moves |
+| Saturation spreads | Remains, but more slowly: gateway input was 5.8 Gbit/s at 96 s, 10.6 at 102 s and 20.7 at 108 s. It was 11.4 at 18 s after the subscribers were killed |
+
+Before 98 s, 110.6 million packets were released and 4.0 million were in gaps; after it, 162.4 and 102.8 million.
+
+A run with 900 subscriptions followed, to see whether 64 feeds hold when most client machines keep up. It does not replace the
+failed run. Gateway input stayed at 5.65 Gbit/s throughout. Edge input rose from 7.1 to 9.9 Gbit/s under the caps, and was 10.9
+in the 10 s that began 5 s after their end, so the extra feeds are not closed promptly.
