@@ -62,7 +62,12 @@ def skip_if_host_stalled_at(failure_times):
         pytest.skip(f"the host stalled at each of {len(failure_times)} missed slots")
 
 
-def assert_no_gap(events_path):
+def read_gaps_or_skip(events_path):
+    """Returns the gap events, or skips the test if the host stalled at every one of them."""
     gaps = read_events(events_path, "gap")
     skip_if_host_stalled_at([datetime.fromisoformat(gap["time"]).timestamp() for gap in gaps])
-    assert gaps == []
+    return gaps
+
+
+def assert_no_gap(events_path):
+    assert read_gaps_or_skip(events_path) == []
