@@ -89,8 +89,21 @@ Hedges were the largest amplifier: each made a cold gateway fetch with an open e
 A link that was catching up was exempt from the loss check, so a new source with 50% loss stayed unnoticed, and its train passed on rate alone. Both now count loss.
 The four `one-chain` families went from 6 to 11 failures on seeds 0 to 19, and from 15 to 8 on 119 fresh ones. The earlier code had been fitted to the first set.
 
+## Result on fresh seeds
+
+34 families, seeds 300,000 to 300,044, each build with its own lab:
+
+| Build | Failed, of 1,530 | In `single-slow-edge`, `single-slight-choke` and `route-change` | In the others | Packets missed, of 150.8 million |
+|---|---|---|---|---|
+| 2641e3d | 38 | 25 | 13 | 147,259, of which 107,666 in one `route-change` |
+| Range requests | 18 | 0 | 18 | 6,525 |
+
+Slow links are solved. Scenarios with many simultaneous faults are no better than before.
+
 ## What is not solved
 
+- **The tournament on separate machines** still collapses ([independent-check.md](independent-check.md#real-bitrates)). Client machines that lose packets triple the edges' input,
+  presumably through moves to edges that lack the feed, and the busiest gateway reaches its host's limit. Edges always copy from a feed's first gateway, so its output is not balanced.
 - **Size.** The goal was half the lines and a quarter of the constants. Choosing and testing upstreams (`FeedPuller`, its sources, margin monitor,
   trials, ranking and the impairment detector) went from 1,062 lines and 18 constants to 857 and 16. With pulls, routing, link state and the
   subscriber's search, it went from 3,199 and 71 to 2,938 and 53, counted with `wc -l` and by `constexpr` definitions. Fractions of the delay and the timeout stand inline and are not counted.
