@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kLinkStateInterval = 500ms;
 // A changed link state is sent this many more times, at consecutive reviews, against loss.
 constexpr int kLinkStateRepeats = 2;
+// Copies of one link state, beyond those from its origin. Up to 12 gateways all forward.
+constexpr size_t kMaxFloodSize = 121;
+constexpr size_t kMinForwarderCount = 2;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
   return left.source == right.source && left.demand <= right.demand * 1.05 && right.demand <= left.demand * 1.05;
@@ -106,8 +109,15 @@ bool UpstreamRouter::receive_link_state(Instant now, const Upstream& sender, Byt
   return true;
 }
 
-// Another gateway's state goes only to those that do not hear it themselves, so that flooding is rare.
+// Another gateway's state goes only to those that do not hear it themselves, so that flooding is rare. When many
+// links are down, that is nearly everybody, and the messages would grow with the cube of the gateways' number. In a
+// large network, each version therefore has only a few forwarders.
 void UpstreamRouter::forward_link_state(const LinkState& state, Bytes message, bool is_own) {
+  const size_t forwarder_count = std::max(kMinForwarderCount, kMaxFloodSize / std::max<size_t>(gateways_.size(), 1));
+  const uint64_t draw = hash_text(
+      self_->name,
+      mix_bits(static_cast<uint64_t>(state.version.time_since_epoch().count()) + static_cast<uint64_t>(state.origin)));
+  if (!is_own && draw % std::max<size_t>(gateways_.size(), 1) >= forwarder_count) return;
   for (const NodeConfig* gateway : gateways_) {
     const NodeKey key = make_node_key(gateway->name);
     if (!is_own && (key == state.origin || link_states_->has_link(state.origin, key))) continue;
