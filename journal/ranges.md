@@ -86,6 +86,10 @@ Reproduced with 18 gateways, 24 feeds and 90 subscriptions. *Squeeze*: every gat
 
 Hedges were the largest amplifier: each made a cold gateway fetch with an open end, and that one hedged in turn.
 
+These bounds did not mend `weak-subscribers` under `run`: three more runs admitted nobody, at an overhead of 10 to 18. Its cause was older than range requests. A gateway forwards
+another's link state to all that do not hear it directly, and at the start or under load that is nearly everybody: 42 × 41 × 40 messages per round, which keep the links down.
+With two or three forwarders per version, and no other change, it passes three of three at an overhead of 1.19. The runs on separate machines, with 36 gateways, preceded this fix.
+
 A link that was catching up was exempt from the loss check, so a new source with 50% loss stayed unnoticed, and its train passed on rate alone. Both now count loss.
 The four `one-chain` families went from 6 to 11 failures on seeds 0 to 19, and from 15 to 8 on 119 fresh ones. The earlier code had been fitted to the first set.
 
