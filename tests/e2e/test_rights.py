@@ -256,11 +256,15 @@ def test_files_of_the_first_grant_format_still_work(network, live_feed):
 
 
 def test_crashed_node_dumps_no_core(network, tmp_path):
-    limit = resource.getrlimit(resource.RLIMIT_CORE)[1]
+    def enable_core_dumps():
+        limit = resource.getrlimit(resource.RLIMIT_CORE)[1]
+        resource.setrlimit(resource.RLIMIT_CORE, (limit, limit))
+        signal.signal(signal.SIGQUIT, signal.SIG_DFL)  # A shell's background job ignores it.
+
     process = subprocess.Popen(
         [FEEDRELAY, "relay", "--config", network.config_path, "--node", "edge-1"],
         cwd=tmp_path,
-        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CORE, (limit, limit)),
+        preexec_fn=enable_core_dumps,
     )
     network.processes["edge-1"] = process
     wait_until(lambda: network.fetch_admin_page("edge-1", "/metrics"), "edge-1 serves metrics")
