@@ -18,9 +18,6 @@ constexpr Duration kLeaseScanInterval = 1s;
 constexpr Duration kBudgetRequestTimeout = 1s;
 constexpr Duration kRequestBatchTime = 5ms;
 constexpr Duration kLoadChangeReportDelay = 50ms;
-// On the region's clock. A ticket outlasts an outage of minutes, but cannot be kept for another match.
-constexpr Duration kTicketLifetime = 5min;
-constexpr Duration kTicketRenewalAge = 1min;
 constexpr Duration kInvalidTicketPause = 1s;
 constexpr Duration kRenewalTimeout = 2500ms;
 constexpr Duration kLoadSampleInterval = 100ms;
@@ -99,6 +96,11 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (const std::optional<ReportRequest> request = decode_message<ReportRequest>(message);
                request && reporter_.is_gateway(peer)) {
       return reporter_.receive_request(now, *request);
+    } else if (const std::optional<ClaimReportReply> audit = decode_message<ClaimReportReply>(message);
+               audit && reporter_.is_gateway(peer)) {
+      reporter_.remove_notices(audit->acknowledged_sequences);
+      for (const SubscriptionKey& key : audit->revoked_tickets) revoke_ticket(now, key);
+      return;
     }
     ++status_.invalid_messages;
   }
@@ -110,10 +112,7 @@ class AdmissionControl final : public RelayAdmissionService {
       sample_load(now);
       expire_claims(now);
     }
-    if (now >= reporter_.get_report_time()) {
-      reporter_.send_report(now, build_report(now), holder_counts_);
-      for (auto& [id, request] : requests_) request.is_due = true;
-    }
+    if (now >= reporter_.get_report_time()) reporter_.send_report(now, build_report(now), holder_counts_);
     return get_deadline();
   }
 
@@ -146,20 +145,15 @@ class AdmissionControl final : public RelayAdmissionService {
     Client* client = nullptr;
     DataRate bitrate;
     Instant deadline;
-    HolderKey holder = 0;
-    bool is_failover = false;  // The claim is held already, and may be a repair claim.
-    bool is_due = false;       // A failover is checked one report after the one that counts it.
   };
 
-  using SubscriptionKey = std::pair<HolderKey, uint64_t>;
   static SubscriptionKey get_subscription_key(const Client& client) {
-    return {get_holder_key(client.identity), client.claim.subscription_id};
+    return {get_holder_key(client.identity), get_feed_key(client.claim.feed), client.claim.subscription_id};
   }
 
-  // A holder's repair claims are counted like the subscriptions of a second holder, so that they have the same limit as
-  // its failovers and never cause the refusal of a new subscription.
   static HolderKey get_count_key(const Client& client, ClaimKind kind) {
-    return kind == ClaimKind::kRepair ? ~get_holder_key(client.identity) : get_holder_key(client.identity);
+    const HolderKey holder = get_holder_key(client.identity);
+    return kind == ClaimKind::kRepair ? get_repair_key(holder) : holder;
   }
 
   // A connection serves one subscription.
@@ -185,7 +179,9 @@ class AdmissionControl final : public RelayAdmissionService {
   }
 
   DataRate get_bitrate(const Client& client) const { return config_->find_feed(client.claim.feed)->bitrate; }
-  bool is_admitted(Instant now, const Client& client) const { return client.admitted_until > clock_.get_time(now); }
+  bool is_admitted(Instant now, const Client& client) const {
+    return client.admitted_until > clock_.get_time(now) && !revoked_tickets_.contains(get_subscription_key(client));
+  }
   bool has_room(DataRate added_load, double fill) const { return load_ + added_load <= node_.uplink_rate * fill; }
   // Saturation does not count: sending subscribers to look for other edges would add their handshakes to the load.
   bool is_attractive(DataRate added_load) const { return !node_.is_draining && has_room(added_load, kTargetFill); }
@@ -257,10 +253,6 @@ class AdmissionControl final : public RelayAdmissionService {
                               opens_feed(client) && shedder_.is_saturated();
     if (kind == ClaimKind::kStandby || is_postponed) release_claim(client);
     if (is_postponed) return Denial::kNone;
-    if (blocked_holders_.contains(get_count_key(client, kind))) {
-      release_claim(client);
-      return Denial::kSubscriptionLimit;
-    }
     // The subscriber may have reconnected, or copied its ticket.
     const auto previous = subscriptions_.find(get_subscription_key(client));
     if (kind != ClaimKind::kStandby && previous != subscriptions_.end() && previous->second != &client) {
@@ -279,9 +271,9 @@ class AdmissionControl final : public RelayAdmissionService {
       ++status_.failover_requests;
     }
     if (kind == client.held_kind) return Denial::kNone;
-    hold_claim(client, kind >= ClaimKind::kMove ? ClaimKind::kPrimary : kind);
-    // Tickets outlive their subscriptions, so a holder could collect more of them than its limit allows.
-    if (client.identity.grant.max_subscriptions > 0 && client.request_id == 0) open_request(now, client, true);
+    const ClaimOrigin origin =
+        client.held_kind == ClaimKind::kStandby ? ClaimOrigin::kTicket : ClaimOrigin::kEarlierNotice;
+    hold_claim(client, kind >= ClaimKind::kMove ? ClaimKind::kPrimary : kind, origin);
     return Denial::kNone;
   }
 
@@ -297,14 +289,8 @@ class AdmissionControl final : public RelayAdmissionService {
     Denial denial = get_local_denial(get_bitrate(client));
     if (denial == Denial::kNone && !reporter_.has_gateway(now)) denial = Denial::kEdgeIsolated;
     if (denial != Denial::kNone) return send_reply(now, client, denial);
-    open_request(now, client, false);
-  }
-
-  void open_request(Instant now, Client& client, bool is_failover) {
     client.request_id = ++last_request_id_;
-    requests_[client.request_id] = {
-        &client,     get_bitrate(client), now + kBudgetRequestTimeout, get_count_key(client, client.held_kind),
-        is_failover, !is_failover};
+    requests_[client.request_id] = {&client, get_bitrate(client), now + kBudgetRequestTimeout};
     reporter_.schedule_report(kRequestBatchTime);
   }
 
@@ -312,10 +298,6 @@ class AdmissionControl final : public RelayAdmissionService {
     const auto request = requests_.find(decision.id);
     if (request == requests_.end()) return;
     Client& client = *request->second.client;
-    if (request->second.is_failover) {
-      if (decision.denial != Denial::kSubscriptionLimit) return close_request(client);
-      blocked_holders_[request->second.holder] = now + kClaimLease;
-    }
     release_claim(client);
     // Failovers that arrived in the meantime go first.
     if (decision.denial == Denial::kNone && !has_room(get_bitrate(client), kMaxFill)) {
@@ -324,21 +306,40 @@ class AdmissionControl final : public RelayAdmissionService {
     if (decision.denial == Denial::kNone) {
       client.is_overflow = false;
       client.admission_time = client.admission_time.value_or(clock_.get_time(now));
-      hold_claim(client, ClaimKind::kPrimary);
+      revoked_tickets_.erase(get_subscription_key(client));
+      hold_claim(client, ClaimKind::kPrimary, ClaimOrigin::kBudget);
       ++status_.accepted_requests;
     }
     if (requests_.size() >= EdgeReport::kMaxRequests) reporter_.schedule_report(0s);
     send_reply(now, client, decision.denial);
   }
 
-  void close_request(Client& client) { requests_.erase(std::exchange(client.request_id, 0)); }
+  // The subscription is then admitted like a new one, which gives it the true reason of a refusal.
+  void revoke_ticket(Instant now, const SubscriptionKey& key) {
+    revoked_tickets_[key] = now + kClaimLease;
+    const auto entry = subscriptions_.find(key);
+    if (entry == subscriptions_.end()) return;
+    Client& client = *entry->second;
+    release_claim(client);
+    ++status_.invalid_tickets;
+    if (client.claim.kind >= ClaimKind::kMove && now - client.claim_time < kBudgetRequestTimeout)
+      request_budget(now, client);
+  }
+
+  void send_notice(const Client& client, ClaimOrigin origin = ClaimOrigin::kEarlierNotice) {
+    reporter_.add_notice(
+        {get_subscription_key(client), client.held_kind, origin, client.identity.grant.max_subscriptions});
+    if (origin == ClaimOrigin::kTicket) reporter_.schedule_report(kLoadChangeReportDelay);
+  }
+
   void release_claim(Client& client) { hold_claim(client, ClaimKind::kStandby); }
 
-  // The only function that changes what a client holds. A change between held claims cannot end their pending check.
-  void hold_claim(Client& client, ClaimKind kind) {
-    if (kind == ClaimKind::kStandby || client.held_kind == ClaimKind::kStandby) close_request(client);
+  // The only function that changes what a client holds.
+  void hold_claim(Client& client, ClaimKind kind, ClaimOrigin origin = ClaimOrigin::kEarlierNotice) {
+    requests_.erase(std::exchange(client.request_id, 0));
     const ClaimKind previous_kind = std::exchange(client.held_kind, kind);
     if (kind == previous_kind) return;
+    send_notice(client, origin);
     if (kind == ClaimKind::kStandby) {
       const auto entry = subscriptions_.find(get_subscription_key(client));
       if (entry != subscriptions_.end() && entry->second == &client) subscriptions_.erase(entry);
@@ -413,6 +414,7 @@ class AdmissionControl final : public RelayAdmissionService {
     const WallTime expiry = clock_.get_time(now) + kTicketLifetime;
     if (client.admitted_until < expiry - kTicketRenewalAge) {
       client.admitted_until = expiry;
+      send_notice(client);
       client.issued_ticket = tickets_.issue_ticket(get_ticket_terms(client, expiry), *client.admission_time);
     }
     if (client.claim.ticket_expiry == client.admitted_until) client.issued_ticket = Buffer{};
@@ -444,7 +446,7 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     if (now < lease_scan_time_) return;
     lease_scan_time_ = now + kLeaseScanInterval;
-    std::erase_if(blocked_holders_, [now](const auto& entry) { return entry.second <= now; });
+    std::erase_if(revoked_tickets_, [now](const auto& entry) { return entry.second <= now; });
     for (auto& [peer, client] : clients_) {
       if (now - client.claim_time >= kClaimLease) release_claim(client);
       if (client.service_key && now - client.claim_time >= kRenewalTimeout)
@@ -465,10 +467,9 @@ class AdmissionControl final : public RelayAdmissionService {
     std::ranges::sort(report.feeds);
     for (const auto& [id, request] : requests_) {
       if (report.requests.size() == EdgeReport::kMaxRequests) break;
-      if (!request.is_due) continue;
       const Identity& identity = request.client->identity;
-      report.requests.push_back({id, request.bitrate, request.holder, identity.grant.max_subscriptions,
-                                 identity.grant.priority, request.is_failover});
+      report.requests.push_back(
+          {id, request.bitrate, get_holder_key(identity), identity.grant.max_subscriptions, identity.grant.priority});
     }
     return report;
   }
@@ -487,8 +488,8 @@ class AdmissionControl final : public RelayAdmissionService {
   std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that may pull.
   std::map<uint64_t, OpenRequest> requests_;
   uint64_t last_request_id_ = 0;
-  std::map<HolderKey, Instant> blocked_holders_;  // Until when their tickets are not honoured.
-  std::map<HolderKey, uint32_t> holder_counts_;   // By get_count_key.
+  std::map<SubscriptionKey, Instant> revoked_tickets_;  // Until when they are not honoured.
+  std::map<HolderKey, uint32_t> holder_counts_;         // By get_count_key.
   // These count primary claims.
   std::map<std::string, uint32_t> feed_counts_;
   uint32_t subscription_count_ = 0;

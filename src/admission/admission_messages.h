@@ -2,6 +2,7 @@
 // lost, repeated or reordered; a sequence number identifies the newest.
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -19,6 +20,8 @@ using FeedKey = uint32_t;
 using HolderKey = uint64_t;
 inline FeedKey get_feed_key(std::string_view feed) { return static_cast<FeedKey>(hash_text(feed)); }
 inline HolderKey get_holder_key(const Identity& client) { return hash_text(client.name); }
+// In a HolderReport, a holder's repair claims are counted like the subscriptions of a second holder.
+inline HolderKey get_repair_key(HolderKey holder) { return ~holder; }
 
 // Subscriber to directory. Repeated while it is queued.
 struct PlacementRequest {
@@ -99,11 +102,10 @@ struct BudgetRequest {
   HolderKey holder = 0;
   uint32_t max_subscriptions = 0;
   uint32_t priority = 0;
-  bool is_failover = false;  // Already served. Asks only whether the holder abuses its tickets.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, bitrate, holder, max_subscriptions, priority, is_failover);
+    visit(id, bitrate, holder, max_subscriptions, priority);
   }
 };
 
@@ -196,6 +198,61 @@ struct HolderReport {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, first, last, counts);
+  }
+};
+
+struct SubscriptionKey {
+  HolderKey holder = 0;
+  FeedKey feed = 0;
+  uint64_t id = 0;  // Chosen by the subscriber.
+
+  auto operator<=>(const SubscriptionKey&) const = default;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(holder, feed, id);
+  }
+};
+
+// Why an edge has granted a claim.
+enum class ClaimOrigin : uint8_t { kEarlierNotice, kBudget, kTicket };
+
+// What a subscription now holds at an edge. kStandby is nothing.
+struct ClaimNotice {
+  SubscriptionKey subscription;
+  ClaimKind kind = ClaimKind::kStandby;
+  ClaimOrigin origin = ClaimOrigin::kEarlierNotice;
+  uint32_t max_subscriptions = 0;
+  uint64_t sequence = 0;  // Unique at the edge.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(subscription, kind, origin, max_subscriptions, sequence);
+  }
+};
+
+// Edge to the coordinator, after each EdgeReport: the notices that are not acknowledged.
+struct ClaimReport {
+  static constexpr uint8_t kType = kFirstAdmissionMessageType + 8;
+  static constexpr size_t kMaxNotices = 24;
+  uint64_t sequence = 0;  // Of the EdgeReport.
+  std::vector<ClaimNotice> notices;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(sequence, notices);
+  }
+};
+
+// Coordinator to edge. Also sent unasked, when a claim at another edge revokes one at this edge.
+struct ClaimReportReply {
+  static constexpr uint8_t kType = kFirstAdmissionMessageType + 9;
+  std::vector<uint64_t> acknowledged_sequences;
+  std::vector<SubscriptionKey> revoked_tickets;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(acknowledged_sequences, revoked_tickets);
   }
 };
 

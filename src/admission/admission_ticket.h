@@ -15,6 +15,10 @@
 
 namespace feedrelay {
 
+// On the region's clock. A ticket outlasts an outage of minutes, but cannot be kept for another match.
+inline constexpr Duration kTicketLifetime = 5min;
+inline constexpr Duration kTicketRenewalAge = 1min;
+
 // What the signature covers. The verifier supplies these values itself; they are not in the ticket.
 struct TicketTerms {
   std::string client_serial;

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "admission/admission_service.h"
+#include "admission/claim_ledger.h"
 #include "admission/placement.h"
 #include "admission/region_clock.h"
 #include "admission/report_schedule.h"
@@ -124,6 +125,12 @@ class Directory final : public RelayAdmissionService {
       handle_report(now, *edge, peer, *report);
       return true;
     }
+    if (const std::optional<ClaimReport> report = decode_message<ClaimReport>(message)) {
+      if (report->notices.size() > ClaimReport::kMaxNotices) return false;
+      // An older report could undo a newer one. Its notices are repeated.
+      if (edge->peer == peer && report->sequence >= edge->report.sequence) audit_claims(now, peer, *report);
+      return true;
+    }
     const std::optional<HolderReport> holders = decode_message<HolderReport>(message);
     if (holders && edge->peer == peer) RegionView::apply_holder_report(*edge, *holders);
     return holders.has_value();
@@ -139,8 +146,8 @@ class Directory final : public RelayAdmissionService {
     schedule_.expect_report(edge, now + reply.report_interval);
     for (const BudgetRequest& request : report.requests) {
       const bool is_granted = std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0;
-      const Denial denial = is_granted ? Denial::kNone : region_.check_budget(now, totals_, request, true);
-      if (!is_granted && !request.is_failover && denial == Denial::kNone) {
+      const Denial denial = is_granted ? Denial::kNone : check_budget(now, request, true);
+      if (!is_granted && denial == Denial::kNone) {
         edge.report.requests.push_back(request);
         totals_.load += request.bitrate;
       }
@@ -154,6 +161,31 @@ class Directory final : public RelayAdmissionService {
     clock_.merge_time(now, report.region_time);
     reply.region_time = clock_.get_time(now);
     host_.send_message(peer, encode_reply(std::move(reply)));
+  }
+
+  void audit_claims(Instant now, PeerId edge, const ClaimReport& report) {
+    ledger_.expire_subscriptions(now);
+    std::map<PeerId, ClaimReportReply> replies;
+    for (const ClaimNotice& notice : report.notices) {
+      const uint64_t reported_count =
+          notice.max_subscriptions > 0 ? region_.count_claims(now, notice.subscription.holder) : 0;
+      for (const ClaimLedger::Revocation& revocation : ledger_.apply_notice(now, edge, notice, reported_count))
+        replies[revocation.edge].revoked_tickets.push_back(revocation.subscription);
+      replies[edge].acknowledged_sequences.push_back(notice.sequence);
+    }
+    for (const auto& [peer, reply] : replies) {
+      if (node_names_.contains(peer)) host_.send_message(peer, encode_message(reply));
+    }
+  }
+
+  Denial check_budget(Instant now, const BudgetRequest& request, bool counts_departures) const {
+    // The region's view counts primary claims, and a subscription could live on repair claims alone.
+    const uint32_t limit = request.max_subscriptions;
+    if (limit > 0 && ledger_.count_subscriptions(request.holder) >= limit &&
+        region_.count_claims(now, request.holder) >= limit) {
+      return Denial::kSubscriptionLimit;
+    }
+    return region_.check_budget(now, totals_, request, counts_departures);
   }
 
   void update_totals(Instant now) {
@@ -211,7 +243,7 @@ class Directory final : public RelayAdmissionService {
                                 grant.priority};
     // A request waits for the departures to be reported, but is not refused because of them.
     const bool is_last_attempt = has_timed_out(now, client);
-    const Denial denial = region_.check_budget(now, totals_, request, is_last_attempt);
+    const Denial denial = check_budget(now, request, is_last_attempt);
     const DataRate possible_load = totals_.load + totals_.unaccounted_load + totals_.placed_load + client.bitrate;
     const DataRate budget = totals_.budget + (is_last_attempt ? totals_.departing_load : DataRate{});
     const bool is_contested = totals_.placed_load > DataRate{} && possible_load > budget;
@@ -321,6 +353,7 @@ class Directory final : public RelayAdmissionService {
   std::map<FeedKey, uint64_t> placement_counts_;
   std::shared_ptr<const NetworkConfig> config_;
   RegionView region_;
+  ClaimLedger ledger_;
   ReportSchedule schedule_{region_, host_};
   RegionTotals totals_;
   Instant totals_time_ = kLongAgo;

@@ -10,6 +10,9 @@ constexpr Duration kRequestRetransmitInterval = 30ms;
 constexpr Duration kCoordinatorTimeout = 100ms;
 // A gateway that has just started, or is cut off from some edges, knows too little of the load to coordinate.
 constexpr double kMinKnownEdgeFraction = 0.9;
+// Bounds the burst of a report, and the memory of an edge without a gateway.
+constexpr size_t kMaxNoticesPerReport = 8 * ClaimReport::kMaxNotices;
+constexpr size_t kMaxNoticeCount = 65'536;
 
 // Splits `counts` into pages that together cover every key.
 std::vector<Buffer> encode_holder_reports(uint64_t sequence, const std::map<HolderKey, uint32_t>& counts) {
@@ -101,6 +104,42 @@ void EdgeReporter::send_report(Instant now, EdgeReport report, const std::map<Ho
     for (const Buffer& page : pages) host_.send_message(gateway.peer, page);
     gateway.unanswered_since = std::min(gateway.unanswered_since, now);
   }
+  if (coordinator != nullptr) send_notices(coordinator->peer);
+}
+
+void EdgeReporter::send_notices(PeerId coordinator) {
+  std::vector<const ClaimNotice*> notices;
+  notices.reserve(notices_.size());
+  for (const auto& [subscription, notice] : notices_) notices.push_back(&notice);
+  // Oldest first, so that an end precedes the start that replaces it.
+  std::ranges::sort(notices, {}, &ClaimNotice::sequence);
+  if (notices.size() > kMaxNoticesPerReport) {
+    notices.resize(kMaxNoticesPerReport);
+    schedule_report(kRequestRetransmitInterval);
+  }
+  ClaimReport page{sequence_};
+  for (const ClaimNotice* notice : notices) {
+    page.notices.push_back(*notice);
+    if (page.notices.size() < ClaimReport::kMaxNotices && notice != notices.back()) continue;
+    host_.send_message(coordinator, encode_message(page));
+    page.notices.clear();
+  }
+}
+
+void EdgeReporter::add_notice(ClaimNotice notice) {
+  if (notices_.size() >= kMaxNoticeCount) notices_.clear();
+  ClaimNotice& pending = notices_[notice.subscription];
+  // A claim that ends before its admission is reported must not pass as an unknown ticket.
+  if (pending.origin == ClaimOrigin::kBudget || notice.origin == ClaimOrigin::kEarlierNotice)
+    notice.origin = pending.origin;
+  notice.sequence = ++notice_sequence_;
+  pending = notice;
+}
+
+void EdgeReporter::remove_notices(const std::vector<uint64_t>& acknowledged_sequences) {
+  std::erase_if(notices_, [&](const auto& entry) {
+    return std::ranges::count(acknowledged_sequences, entry.second.sequence) > 0;
+  });
 }
 
 void EdgeReporter::receive_reply(Instant now, PeerId peer, EdgeReportReply reply) {

@@ -29,6 +29,10 @@ class EdgeReporter {
   void receive_reply(Instant now, PeerId peer, EdgeReportReply reply);
   void receive_request(Instant now, const ReportRequest& request);
 
+  // Sends `notice` to the coordinator with each report, until it is acknowledged or replaced.
+  void add_notice(ClaimNotice notice);
+  void remove_notices(const std::vector<uint64_t>& acknowledged_sequences);
+
   // True if a gateway knows another edge that is not saturated.
   bool has_region_room(Instant now) const;
   // Other edges that had room in a recent reply, in random order.
@@ -45,12 +49,15 @@ class EdgeReporter {
   };
 
   Duration draw_interval(Instant now);
+  void send_notices(PeerId coordinator);
   const Gateway* select_coordinator(Instant now) const;
 
   AdmissionHost& host_;
   Random random_;
   std::vector<Gateway> gateways_;  // Ascending by name.
   uint64_t sequence_ = 0;
+  std::map<SubscriptionKey, ClaimNotice> notices_;
+  uint64_t notice_sequence_ = 0;
   Instant last_report_time_ = kLongAgo;
   Instant next_report_time_ = kLongAgo;
   Instant repeat_time_ = kNever;  // Set while a live gateway has not answered the last report.

@@ -11,8 +11,6 @@ constexpr Duration kOverdueFailoverTime = kFailoverTime - kEdgeReportInterval;
 // Until then, a failed edge is the one for which the reserve was kept. Afterwards the region reserves another.
 constexpr Duration kReserveRenewalTime = 120s;
 constexpr Duration kDepartureMemory = 1s;
-// A subscription that fails over repeatedly stays counted on each edge that it could not tell.
-constexpr uint64_t kMaxClaimsPerSubscription = 4;
 
 std::string_view get_edge_name(const EdgeView& edge) { return edge.contact.name; }
 
@@ -145,10 +143,6 @@ RegionTotals RegionView::compute_totals(Instant now) const {
 
 Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request,
                                 bool counts_departures) const {
-  if (request.is_failover) {
-    const uint64_t count = count_subscriptions(now - kEdgeReportTimeout, request.holder);
-    return count > kMaxClaimsPerSubscription * request.max_subscriptions ? Denial::kSubscriptionLimit : Denial::kNone;
-  }
   if (request.max_subscriptions > 0 &&
       count_subscriptions(now - kOverdueFailoverTime, request.holder) >= request.max_subscriptions) {
     return Denial::kSubscriptionLimit;
@@ -161,6 +155,11 @@ Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const B
   if (request.priority < totals.waiting_priority) return Denial::kHigherPriorityWaiting;
   if (request.bitrate > room - totals.unaccounted_load) return Denial::kCapacityUnconfirmed;
   return Denial::kNone;
+}
+
+uint64_t RegionView::count_claims(Instant now, HolderKey holder) const {
+  const Instant oldest_due_time = now - kEdgeReportTimeout;
+  return count_subscriptions(oldest_due_time, holder) + count_subscriptions(oldest_due_time, get_repair_key(holder));
 }
 
 uint64_t RegionView::count_subscriptions(Instant oldest_due_time, HolderKey holder) const {

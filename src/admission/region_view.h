@@ -75,6 +75,8 @@ class RegionView {
   // departing load counts as room.
   Denial check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request,
                       bool counts_departures) const;
+  // The primary and repair claims at live edges, if the holder's grant has a subscription limit.
+  uint64_t count_claims(Instant now, HolderKey holder) const;
 
  private:
   uint64_t count_subscriptions(Instant oldest_due_time, HolderKey holder) const;

@@ -124,19 +124,73 @@ TEST(AdmissionGuard, CopiedTicketReplacesTheEarlierClaim) {
   EXPECT_EQ(fixture.edge_host.permitted_feeds[first], "");
 }
 
-TEST(AdmissionGuard, CollectedTicketsDoNotLiftTheSubscriptionLimit) {
-  EdgeFixture fixture(1000);
+// Subscribes `count` times in turn, and returns claims with the tickets of the ended subscriptions.
+std::vector<Claim> collect_tickets(EdgeFixture& fixture, const Identity& holder, uint64_t count) {
   std::vector<Claim> claims;
-  for (uint64_t id = 0; id < 30; ++id) {
-    const PeerId peer = fixture.connect_peer(make_holder("alice", 1));
+  for (uint64_t id = 0; id < count; ++id) {
+    const PeerId peer = fixture.connect_peer(holder);
     claims.push_back(make_claim(id, send_claim(fixture, peer, make_claim(id))));
-    ASSERT_FALSE(claims.back().ticket.empty());
+    EXPECT_FALSE(claims.back().ticket.empty());
     fixture.edge->remove_peer(fixture.now, peer, CloseReason::kClosedByPeer);
     fixture.advance_time(100ms);
   }
-  for (const Claim& claim : claims) send_claim(fixture, fixture.connect_peer(make_holder("alice", 1)), claim);
-  for (int step = 0; step < 10; ++step) fixture.advance_time(100ms);
-  EXPECT_LE(count_subscriptions(fixture), 4);
+  return claims;
+}
+
+// Presents `claims` on one connection each, and renews them for 20 s. Returns the last denial of each.
+std::vector<Denial> hold_claims(EdgeFixture& fixture, const Identity& holder, const std::vector<Claim>& claims) {
+  std::vector<PeerId> peers(claims.size());
+  for (PeerId& peer : peers) peer = fixture.connect_peer(holder);
+  for (int round = 0; round < 20; ++round) {
+    for (size_t index = 0; index < claims.size(); ++index)
+      fixture.edge->receive_message(fixture.now, peers[index], encode_message(claims[index]));
+    for (int step = 0; step < 20; ++step) fixture.advance_time(50ms);
+  }
+  std::vector<Denial> denials(claims.size());
+  std::ranges::transform(peers, denials.begin(), [&](PeerId peer) {
+    return decode_message<ClaimReply>(fixture.edge_host.last_messages.at(peer)).value().denial;
+  });
+  return denials;
+}
+
+TEST(AdmissionGuard, CollectedTicketsDoNotLiftTheSubscriptionLimit) {
+  EdgeFixture fixture(1000);
+  const Identity holder = make_holder("alice", 1);
+  const std::vector<Denial> denials = hold_claims(fixture, holder, collect_tickets(fixture, holder, 30));
+  EXPECT_EQ(count_subscriptions(fixture), 1);
+  EXPECT_EQ(std::ranges::count(denials, Denial::kSubscriptionLimit), 29);
+}
+
+TEST(AdmissionGuard, TicketOfAReplacedSubscriptionMeetsTheSubscriptionLimit) {
+  EdgeFixture fixture(1000);
+  const Identity holder = make_holder("alice", 1);
+  const Claim replaced = collect_tickets(fixture, holder, 1)[0];
+  const Claim successor = make_claim(9, send_claim(fixture, fixture.connect_peer(holder), make_claim(9)));
+  EXPECT_EQ(hold_claims(fixture, holder, {successor, replaced}),
+            (std::vector{Denial::kNone, Denial::kSubscriptionLimit}));
+}
+
+// The budget is 80 subscriptions, and 81 just after others have left. The edge has room for 85.
+TEST(AdmissionGuard, CollectedTicketsOfAnUnlimitedGrantMeetTheBudget) {
+  EdgeFixture fixture(1000);
+  const Identity holder = make_holder("alice");
+  const std::vector<Denial> denials = hold_claims(fixture, holder, collect_tickets(fixture, holder, 85));
+  EXPECT_EQ(count_subscriptions(fixture), 81);
+  EXPECT_EQ(std::ranges::count(denials, Denial::kRegionFull), 4);
+}
+
+TEST(AdmissionGuard, SubscriptionsReturnFromAnOutageToARegionThatHasFilledUp) {
+  EdgeFixture fixture(1000);
+  std::vector<Claim> claims;
+  const auto subscribe = [&](uint64_t id) {
+    const PeerId peer = fixture.connect_peer(make_holder("alice"));
+    claims.push_back(make_claim(id, send_claim(fixture, peer, make_claim(id))));
+  };
+  for (uint64_t id = 0; id < 3; ++id) subscribe(id);
+  for (int step = 0; step < 100; ++step) fixture.advance_time(100ms);
+  ASSERT_EQ(count_subscriptions(fixture), 0);
+  for (uint64_t id = 3; id < 83; ++id) subscribe(id);
+  EXPECT_EQ(std::ranges::count(hold_claims(fixture, make_holder("alice"), claims), Denial::kNone), 83);
 }
 
 TEST(AdmissionGuard, BurstOfCollectedTicketsDoesNotLiftTheSubscriptionLimit) {
@@ -151,7 +205,23 @@ TEST(AdmissionGuard, BurstOfCollectedTicketsDoesNotLiftTheSubscriptionLimit) {
   EXPECT_LE(count_subscriptions(fixture), 4);
 }
 
-TEST(AdmissionGuard, RepairClaimsMeetTheSubscriptionLimitWithoutUsingItUp) {
+TEST(AdmissionGuard, SubscriptionWithOnlyARepairClaimCountsOnceTowardsTheLimit) {
+  EdgeFixture fixture(1000);
+  const auto subscribe = [&](uint64_t id) {
+    const PeerId peer = fixture.connect_peer(make_holder("alice", 2));
+    const ClaimReply admission = send_claim(fixture, peer, make_claim(id));
+    Claim claim = make_claim(id, admission);
+    claim.kind = ClaimKind::kRepair;
+    send_claim(fixture, peer, claim);
+    fixture.advance_time(100ms);
+    return admission.denial;
+  };
+  EXPECT_EQ(subscribe(0), Denial::kNone);
+  EXPECT_EQ(subscribe(1), Denial::kNone);
+  EXPECT_EQ(subscribe(2), Denial::kSubscriptionLimit);
+}
+
+TEST(AdmissionGuard, RepairClaimsWithTicketsThatTheCoordinatorDoesNotKnowAreBounded) {
   EdgeFixture fixture(1000);
   const auto count_permissions = [&] {
     return std::ranges::count_if(fixture.edge_host.permitted_feeds,
@@ -174,9 +244,8 @@ TEST(AdmissionGuard, RepairClaimsMeetTheSubscriptionLimitWithoutUsingItUp) {
   };
   add_repair_claims(4);
   EXPECT_EQ(count_permissions(), 4);
-  EXPECT_EQ(send_claim(fixture, fixture.connect_peer(make_holder("alice", 1)), make_claim(99)).denial, Denial::kNone);
   add_repair_claims(26);
-  EXPECT_LE(count_permissions(), 4 + 1);
+  EXPECT_LE(count_permissions(), 4);
 }
 
 TEST(AdmissionGuard, OnlyEdgesReportAndOnlyGatewaysDecide) {
@@ -240,7 +309,7 @@ RC_GTEST_PROP(AdmissionGuard, LoadStaysWithinTheUplinkAndMatchesThePermissions,
 }
 
 TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
-  const BudgetRequest request{1ULL << 40, DataRate::from_mbps(1e5), UINT64_MAX, UINT32_MAX, UINT32_MAX, true};
+  const BudgetRequest request{1ULL << 40, DataRate::from_mbps(1e5), UINT64_MAX, UINT32_MAX, UINT32_MAX};
   const EdgeReport report{1ULL << 40,
                           kUnlimitedRate,
                           kUnlimitedRate,
@@ -260,6 +329,12 @@ TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
   const HolderReport holders{UINT64_MAX, UINT64_MAX, UINT64_MAX,
                              std::vector(HolderReport::kMaxCounts, HolderCount{UINT64_MAX, UINT32_MAX})};
   EXPECT_LE(encode_message(holders).size(), kMaxMessageBytes);
+  const SubscriptionKey key{UINT64_MAX, UINT32_MAX, UINT64_MAX};
+  const ClaimNotice notice{key, ClaimKind{UINT8_MAX}, ClaimOrigin{UINT8_MAX}, UINT32_MAX, UINT64_MAX};
+  constexpr size_t kCount = ClaimReport::kMaxNotices;
+  EXPECT_LE(encode_message(ClaimReport{UINT64_MAX, std::vector(kCount, notice)}).size(), kMaxMessageBytes);
+  EXPECT_LE(encode_message(ClaimReportReply{std::vector(kCount, UINT64_MAX), std::vector(kCount, key)}).size(),
+            kMaxMessageBytes);
 }
 
 }  // namespace

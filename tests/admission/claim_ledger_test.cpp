@@ -1,0 +1,67 @@
+#include "admission/claim_ledger.h"
+
+#include <gtest/gtest.h>
+
+namespace feedrelay {
+namespace {
+
+class ClaimLedgerTest : public testing::Test {
+ protected:
+  // Returns the edges at which a ticket is revoked.
+  std::vector<uint64_t> notify(uint64_t edge, uint64_t id, ClaimKind kind, ClaimOrigin origin) {
+    std::vector<uint64_t> edges;
+    for (const auto& revocation : ledger.apply_notice(now, PeerId{edge}, {{kHolder, 0, id}, kind, origin}, 0))
+      edges.push_back(static_cast<uint64_t>(revocation.edge));
+    return edges;
+  }
+  void admit_and_end(uint64_t id) {
+    notify(1, id, ClaimKind::kPrimary, ClaimOrigin::kBudget);
+    notify(1, id, ClaimKind::kStandby, ClaimOrigin::kEarlierNotice);
+  }
+  bool is_honoured(uint64_t id) { return notify(2, id, ClaimKind::kPrimary, ClaimOrigin::kTicket).empty(); }
+
+  static constexpr HolderKey kHolder = 7;
+  ClaimLedger ledger;
+  Instant now;
+};
+
+TEST_F(ClaimLedgerTest, CopiesOfATicketRevokeItsOldestClaims) {
+  notify(1, 0, ClaimKind::kPrimary, ClaimOrigin::kBudget);
+  EXPECT_TRUE(notify(2, 0, ClaimKind::kPrimary, ClaimOrigin::kTicket).empty());
+  EXPECT_EQ(notify(3, 0, ClaimKind::kPrimary, ClaimOrigin::kTicket), std::vector<uint64_t>{1});
+  EXPECT_TRUE(notify(4, 0, ClaimKind::kRepair, ClaimOrigin::kTicket).empty());
+  EXPECT_TRUE(notify(5, 0, ClaimKind::kRepair, ClaimOrigin::kTicket).empty());
+  EXPECT_EQ(notify(6, 0, ClaimKind::kRepair, ClaimOrigin::kTicket), std::vector<uint64_t>{2});
+  EXPECT_EQ(ledger.count_subscriptions(kHolder), 1);
+}
+
+TEST_F(ClaimLedgerTest, KeepsAsManyEndedTicketsValidAsWereAdmittedAtOneTime) {
+  for (uint64_t id = 0; id < 3; ++id) admit_and_end(id);
+  EXPECT_FALSE(is_honoured(0));
+  // The end of the revoked claim does not restore the ticket.
+  notify(2, 0, ClaimKind::kStandby, ClaimOrigin::kEarlierNotice);
+  EXPECT_FALSE(is_honoured(0));
+  EXPECT_FALSE(is_honoured(1));
+  EXPECT_TRUE(is_honoured(2));
+}
+
+TEST_F(ClaimLedgerTest, NewCoordinatorHonoursEveryTicketAfterAnOutage) {
+  for (uint64_t id = 0; id < 10; ++id) notify(1, id, ClaimKind::kStandby, ClaimOrigin::kEarlierNotice);
+  for (uint64_t id = 0; id < 20; ++id) EXPECT_TRUE(is_honoured(id)) << id;
+}
+
+TEST_F(ClaimLedgerTest, RenewalOfAClaimIsNeverRevoked) {
+  for (uint64_t id = 0; id < 2; ++id) admit_and_end(id);
+  EXPECT_TRUE(notify(2, 0, ClaimKind::kPrimary, ClaimOrigin::kEarlierNotice).empty());
+}
+
+TEST_F(ClaimLedgerTest, ForgetsASubscriptionOnceItsTicketHasExpired) {
+  notify(1, 0, ClaimKind::kPrimary, ClaimOrigin::kBudget);
+  ledger.expire_subscriptions(now + 5min);
+  EXPECT_EQ(ledger.count_subscriptions(kHolder), 1);
+  ledger.expire_subscriptions(now + 6min);
+  EXPECT_EQ(ledger.count_subscriptions(kHolder), 0);
+}
+
+}  // namespace
+}  // namespace feedrelay
