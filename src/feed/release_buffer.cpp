@@ -26,6 +26,7 @@ constexpr size_t kMaxRunPackets = 256;
 
 Instant ReleaseBuffer::poll(Instant now) {
   feed_.slew_delay(now, kMaxDelayStep);
+  previous_timely_slot_ = first_timely_slot_;
   first_timely_slot_ =
       std::max(first_timely_slot_, now - (now - deadline_ > kLongStall ? kMaxLatenessAfterStall : kMaxLateness));
   const auto find_current = [&]() { return current_ ? feed_.find_epoch(current_->epoch) : nullptr; };
@@ -106,7 +107,8 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     if (slot > now + lookahead_) return slot - lead_;
     const MediaKey* key = epoch.find_key(first.get_header().timestamp);
     if (slot < first_timely_slot_ || key == nullptr) {
-      if (key != nullptr) listener_.on_late_packet(now - slot);
+      // A slot that had passed at the previous poll was moved by a correction of the clock, not missed by the host.
+      if (key != nullptr && slot >= previous_timely_slot_) listener_.on_late_packet(now - slot);
       const Sequence next_held = ring.find_held(sequence + 1);
       const bool ends_gap = next_held == ring.get_span().end || epoch.get_slot(*ring.find(next_held)) > now;
       if (ends_gap) report_gap(now, sequence + 1);

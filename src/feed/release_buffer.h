@@ -56,6 +56,7 @@ class ReleaseBuffer {
   Instant last_release_time_;
   Instant deadline_ = kNever;  // What poll last returned.
   Instant first_timely_slot_ = kLongAgo;
+  Instant previous_timely_slot_ = kLongAgo;
   Instant gap_time_ = kLongAgo;
   // When a packet was last released or reported. Before the start: when the publisher was last seen to publish one.
   Instant source_packet_time_ = kNever;

@@ -6,6 +6,9 @@
 
 namespace feedrelay {
 
+// A wrong wall clock is unlikely to be this close to an estimate, and harmless if it is.
+inline constexpr Duration kClockAgreementThreshold = 3ms;
+
 // The first samples of a new connection may have waited in a queue, and a detour may be asymmetric. Either makes the
 // round trip longer than the best one so far, by at least twice the error. Within that bound the offset stays
 // continuous, and only the later changes of the measurement, which are drift, are followed.
@@ -21,7 +24,7 @@ class SourceClock {
   // `measured_offset` is the publisher's clock minus the local one, measured over `round_trip`. `hosts` is the same
   // offset by the wall clocks, with the sum of both hosts' error bounds.
   void update(Instant now, Duration measured_offset, Duration round_trip, const HostClock& hosts = {});
-  // From now on the offset changes gradually, so that releases keep their spacing.
+  // From now on a small error is corrected gradually, so that releases keep their spacing.
   void start_slewing() { is_slewing_ = true; }
 
   Duration get_offset() const { return offset_; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "feed/source_clock.h"
+
 namespace feedrelay {
 namespace {
 
@@ -63,6 +65,14 @@ void ClockEstimator::update_asymmetry(PathWindows& path) {
   } else {
     for (PathWindows& other : paths_) other.asymmetry = 0s;
   }
+}
+
+Duration ClockEstimator::select_offset(Duration host_offset) const {
+  const Duration offset = offset_.value_or(0s);
+  const Duration symmetric_offset =
+      offset + std::ranges::min_element(paths_, {}, &PathWindows::best_round_trip)->asymmetry;
+  const Duration max_distance = std::min(kClockAgreementThreshold, std::chrono::abs(offset - host_offset));
+  return std::chrono::abs(symmetric_offset - host_offset) < max_distance ? symmetric_offset : offset;
 }
 
 Duration ClockEstimator::get_round_trip() const {

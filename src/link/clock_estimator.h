@@ -24,6 +24,9 @@ class ClockEstimator {
 
   // The local clock minus the peer's.
   std::optional<Duration> get_offset() const { return offset_; }
+  // As get_offset, or zero. But where a steady round trip became shorter, and was taken for a new route, the wall
+  // clocks can show that it was a queue of constant length. `host_offset` is the offset that they imply.
+  Duration select_offset(Duration host_offset) const;
 
   // The shortest round trip that was taken to be symmetric. The offset is wrong by at most half of what a later one is
   // shorter.

@@ -173,13 +173,14 @@ void FeedPull::limit_ranges(Instant now, std::vector<SequenceRange>& missing, si
 }
 
 void FeedPull::merge_epoch(Instant now, EpochInfo info, const LinkContext& link) {
-  info.clock_offset -= link.clock.get_offset().value_or(0s);
+  const HostClock host_clock = link.environment.get_host_clock(now);
+  info.clock_offset -= link.clock.select_offset(info.clock_offset - host_clock.offset);
   info.clock_round_trip = std::clamp<Duration>(info.clock_round_trip, 0s, 1h) + link.clock.get_round_trip();
   // In a blackout two gateways can pull from each other, and would pass the offset back and forth, adding their
   // link's error each time. Only a message with news from the publisher says anything about its clock.
   const Epoch* known_epoch = feed_->find_epoch(info.id);
   feed_->merge_epoch(now, info, known_epoch == nullptr || info.heartbeat > known_epoch->get_info().heartbeat,
-                     link.environment.get_host_clock(now));
+                     host_clock);
 }
 
 FeedRequest FeedPull::build_keepalive(Instant now, const LinkContext& link) {

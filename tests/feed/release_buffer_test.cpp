@@ -66,6 +66,17 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
   std::vector<Duration> latenesses;
 };
 
+TEST_F(ReleaseBufferTest, ReportsAGapForThePacketsThatACorrectionOfTheClockMakesLate) {
+  for (Sequence sequence = 0; sequence < 5; ++sequence) receive(sequence, 20ms + sequence * 50ms, sequence == 0);
+  run_until(1030ms);
+  EpochInfo info = feed.find_epoch(kFirstEpoch)->get_info();
+  info.clock_offset += 150ms;
+  feed.merge_epoch(now, info, true);
+  run_until(1100ms);
+  EXPECT_EQ(log, (Log{"1020 packet 0", "1038 gap 1-2", "1038 packet 3", "1080 packet 4"}));
+  EXPECT_TRUE(latenesses.empty());
+}
+
 TEST_F(ReleaseBufferTest, StartsAtAKeyframeAndReleasesInOrderAtTheSlots) {
   receive(3, 30ms);
   receive(0, 0ms);

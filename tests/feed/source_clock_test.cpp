@@ -40,10 +40,12 @@ TEST_F(SourceClockTest, SlewsOnceReleasesHaveBegun) {
   EXPECT_EQ(clock.get_offset(), 998ms);
 }
 
-TEST_F(SourceClockTest, RemovesALargeErrorWithinASecond) {
+TEST_F(SourceClockTest, NeverKeepsAKnownErrorAboveHalfTheTolerance) {
   clock.start_slewing();
-  for (Duration time = 50ms; time <= 1s; time += 50ms) clock.update(Instant{time}, 1100ms, 150ms);
-  EXPECT_GE(clock.get_offset(), 1090ms);
+  clock.update(Instant{1ms}, 1070ms, 10ms);
+  EXPECT_EQ(clock.get_offset(), 1060ms);
+  clock.update(Instant{2ms}, 970ms, 10ms);
+  EXPECT_EQ(clock.get_offset(), 980ms);
 }
 
 TEST_F(SourceClockTest, KeepsAnOffsetThatTheWallClocksConfirmWhenOneDirectionGetsShorter) {

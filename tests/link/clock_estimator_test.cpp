@@ -52,19 +52,20 @@ TEST(ClockEstimatorQueueTest, IgnoresAQueueThatMovesToTheOtherDirection) {
 }
 
 // Both paths lose 50 ms in one direction, the first after 5 s and the second at `second_change_time`. Until then,
-// that direction's delay varies by up to `variation`.
-Duration estimate_offset_after_shortening(Duration second_change_time, Duration variation) {
+// that direction's delay varies by up to `variation`. By default the wall clocks are far off.
+Duration estimate_offset_after_shortening(Duration second_change_time, Duration variation, Duration host_offset = 0s) {
   ClockEstimator estimator;
   for (Duration time{}; time < 30s; time += 100ms) {
     const Duration queue = variation * (time / 100ms % 5) / 4;
     estimator.add_sample(Instant{time}, 0, 75ms + 1234ms, (time < 5s ? 75ms + queue : 25ms) - 1234ms);
     estimator.add_sample(Instant{time}, 1, 80ms + 1234ms, (time < second_change_time ? 80ms + queue : 30ms) - 1234ms);
   }
-  return estimator.get_offset().value_or(0s);
+  return estimator.select_offset(host_offset);
 }
 
 TEST(ClockEstimatorRouteTest, IgnoresAShorterDirectionWhileAnotherPathConfirmsTheOffset) {
   EXPECT_EQ(estimate_offset_after_shortening(1h, 20ms), 1234ms);
+  EXPECT_EQ(estimate_offset_after_shortening(1h, 0ms), 1234ms);
 }
 
 TEST(ClockEstimatorRouteTest, CorrectsTheOffsetOnceAQueueOfAllPathsHasDrained) {
@@ -73,6 +74,12 @@ TEST(ClockEstimatorRouteTest, CorrectsTheOffsetOnceAQueueOfAllPathsHasDrained) {
 
 TEST(ClockEstimatorRouteTest, IgnoresAShorterDirectionOfAllPathsAfterASteadyRoundTrip) {
   EXPECT_EQ(estimate_offset_after_shortening(5s, 3ms), 1234ms);
+  EXPECT_EQ(estimate_offset_after_shortening(5s, 0ms, 1235ms), 1234ms);
+}
+
+// The samples are those of the shorter direction above. Only the wall clocks differ.
+TEST(ClockEstimatorRouteTest, CorrectsTheOffsetOnceAConstantQueueOfAllPathsHasDrained) {
+  EXPECT_EQ(estimate_offset_after_shortening(5s, 0ms, 1257ms), 1259ms);
 }
 
 }  // namespace
