@@ -162,14 +162,18 @@ void FeedReceiver::on_resumed(Instant /*now*/) {
 
 // Those of the worst output.
 OutputLosses FeedReceiver::get_output_losses() const {
-  uint64_t blocked_count = 0;
-  uint64_t late_count = 0;
+  OutputLosses worst;
   for (const Destination& destination : destinations_) {
     const DeliveryCounters& counters = destination.delivery.get_counters();
-    blocked_count = std::max(blocked_count, counters.blocked_packets + counters.dropped_packets);
-    late_count = std::max(late_count, counters.late_packets);
+    worst.blocked_packets = std::max(worst.blocked_packets, counters.blocked_packets + counters.dropped_packets);
+    worst.late_packets = std::max(worst.late_packets, counters.late_packets);
+    worst.unwritten_packets = std::max(worst.unwritten_packets, counters.unwritten_packets + counters.dropped_packets);
+    // libsrt and librist report only how many packets they have given up.
+    const uint64_t mean_bytes = counters.released_bytes / std::max<uint64_t>(counters.released_packets, 1);
+    worst.unwritten_bytes =
+        std::max(worst.unwritten_bytes, counters.unwritten_bytes + counters.dropped_packets * mean_bytes);
   }
-  return {blocked_count, late_count};
+  return worst;
 }
 
 }  // namespace feedrelay

@@ -39,6 +39,8 @@ void Delivery::on_release(Instant now, Instant deadline, std::span<const Packet*
     spare_buffers_.pop_back();
     queue_.back().payload.resize(packet->get_payload_size());
     packet->decrypt(key, queue_.back().payload);
+    ++counters_.unwritten_packets;
+    counters_.unwritten_bytes += packet->get_payload_size();
     if (queue_.size() == kPacketsPerWrite) write_timely_packets(now);
   }
 }
@@ -114,7 +116,7 @@ void Delivery::update_connection(Instant now) {
   is_connected_ = !is_connected_;
   awaits_keyframe_ = true;
   // What the output refused because its receiver had left is no gap.
-  for (; !queue_.empty(); remove_first_packet()) ++counters_.unread_packets;
+  for (; !queue_.empty(); settle_first_packet()) ++counters_.unread_packets;
   spdlog::info("{}the output has {} receiver", log_prefix_, is_connected_ ? "a" : "no");
   events_.write_event(is_connected_ ? "output_connected" : "output_disconnected");
 }
@@ -148,7 +150,7 @@ void Delivery::write_packets(Instant now) {
   counters_.released_packets += *count;
   for (size_t index = 0; index < *count; ++index) {
     counters_.released_bytes += queue_.front().payload.size();
-    remove_first_packet();
+    settle_first_packet();
   }
 }
 
@@ -204,6 +206,13 @@ void Delivery::drop_packets(Instant now, Instant latest_deadline) {
     ++(cause == GapCause::kOutputBlocked ? counters_.blocked_packets : counters_.late_packets);
     ++counters_.gap_packets;
   }
+}
+
+// Removes a packet that is no gap.
+void Delivery::settle_first_packet() {
+  --counters_.unwritten_packets;
+  counters_.unwritten_bytes -= queue_.front().payload.size();
+  remove_first_packet();
 }
 
 void Delivery::remove_first_packet() {

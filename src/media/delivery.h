@@ -16,11 +16,13 @@ namespace feedrelay {
 struct DeliveryCounters {
   uint64_t released_packets = 0;
   uint64_t released_bytes = 0;
-  uint64_t gap_packets = 0;      // Includes the blocked and the late ones.
-  uint64_t blocked_packets = 0;  // Arrived on time, but the output did not take them.
-  uint64_t late_packets = 0;     // Arrived on time, but the process did not run at their slots.
-  uint64_t unread_packets = 0;   // No receiver was connected, or it was waiting for its first keyframe.
-  uint64_t dropped_packets = 0;  // Released, and then given up for one of the output's receivers.
+  uint64_t gap_packets = 0;        // Includes the blocked and the late ones.
+  uint64_t blocked_packets = 0;    // Arrived on time, but the output did not take them.
+  uint64_t late_packets = 0;       // Arrived on time, but the process did not run at their slots.
+  uint64_t unread_packets = 0;     // No receiver was connected, or it was waiting for its first keyframe.
+  uint64_t dropped_packets = 0;    // Released, and then given up for one of the output's receivers.
+  uint64_t unwritten_packets = 0;  // Queued for the output, or dropped from that queue.
+  uint64_t unwritten_bytes = 0;
   uint64_t signal_loss_count = 0;
   uint64_t source_silence_count = 0;
 };
@@ -75,6 +77,7 @@ class Delivery final : public ReleaseListener {
   void mark_queue_blocked();
   void drop_expired_packets(Instant now);
   void drop_packets(Instant now, Instant latest_deadline);
+  void settle_first_packet();
   void remove_first_packet();
   void report_pending_gap(Instant now);
   void report_gap(Instant now, const Gap& gap);

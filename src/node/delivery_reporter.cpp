@@ -27,7 +27,7 @@ void DeliveryReporter::note_link(Instant now, const FeedSource& link, bool is_cu
   if (is_working || state.condition == LinkCondition::kOverloaded) working_link_time_ = now;
 }
 
-std::optional<Buffer> DeliveryReporter::poll(Instant now, const OutputLosses& losses) {
+std::optional<Buffer> DeliveryReporter::poll(Instant now) {
   event_time_ = now;
   if (acceptance_time_ == kNever) {
     acceptance_time_ = working_link_time_ = now;
@@ -35,7 +35,7 @@ std::optional<Buffer> DeliveryReporter::poll(Instant now, const OutputLosses& lo
   }
   // A shorter interruption leaves the path healthy.
   if (now - working_link_time_ > feed_.get_parameters().delay / 5) last_mile_time_ = now;
-  add_output_losses(now, losses);
+  add_output_losses(now);
   update_state(now);
   if (now - report_time_ < (has_news_ ? kMinReportInterval : kDeliveryReportInterval)) return std::nullopt;
   report_time_ = now;
@@ -53,8 +53,10 @@ bool DeliveryReporter::receive_message(Bytes message) {
 
 std::optional<Buffer> DeliveryReporter::finish() {
   if (acceptance_time_ == kNever) return std::nullopt;
-  if (pending_packets_ > 0 && current_.state != DeliveryState::kDelivering)
+  add_output_losses(event_time_);
+  if (has_pending_releases_ && current_.state != DeliveryState::kDelivering)
     start_span(first_pending_time_, DeliveryState::kDelivering);
+  add_pending_releases();
   // The newest spans are the ones that have not been sent yet.
   if (closed_.size() > kMaxClosedSpansPerReport)
     closed_.erase(closed_.begin(), closed_.end() - kMaxClosedSpansPerReport);
@@ -63,14 +65,14 @@ std::optional<Buffer> DeliveryReporter::finish() {
 
 void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                                   const MediaKey& key) {
-  if (pending_packets_ == 0) {
+  if (!std::exchange(has_pending_releases_, true)) {
     first_pending_time_ = now;
     // Gaps precede the next release. If there was none, the publisher had stopped.
     if (current_.state == DeliveryState::kNetwork && current_.gap_packets == 0 && release_time_ != kLongAgo)
       current_.state = DeliveryState::kVenue;
   }
-  pending_packets_ += packets.size();
-  for (const Packet* packet : packets) pending_bytes_ += packet->get_payload_size();
+  released_packets_ += packets.size();
+  for (const Packet* packet : packets) released_bytes_ += packet->get_payload_size();
   event_time_ = release_time_ = now;
   listener_.on_release(now, deadline, packets, key);
 }
@@ -121,7 +123,8 @@ DeliveryState DeliveryReporter::find_cause(Instant now) const {
   return !is_suspended_ && now - last_mile_time_ < memory ? DeliveryState::kLastMile : DeliveryState::kNetwork;
 }
 
-void DeliveryReporter::add_output_losses(Instant now, const OutputLosses& losses) {
+void DeliveryReporter::add_output_losses(Instant now) {
+  const OutputLosses losses = listener_.get_output_losses();
   const auto add_increase = [&](uint64_t total, uint64_t& counted, DeliveryState cause) {
     if (total > counted) enter_gap(now, cause, total - std::exchange(counted, total));
   };
@@ -136,7 +139,7 @@ void DeliveryReporter::update_state(Instant now) {
     enter_gap(now, find_cause(now), 0);
   } else if (is_source_silent_ || lacks_keyframe) {
     enter_gap(now, is_feed_complete(now) ? DeliveryState::kVenue : find_cause(now), 0);
-  } else if (current_.state != DeliveryState::kDelivering && pending_packets_ > 0) {
+  } else if (current_.state != DeliveryState::kDelivering && has_pending_releases_) {
     if (current_.state == DeliveryState::kStarting || now - first_pending_time_ >= kRecoveryTime)
       start_span(first_pending_time_, DeliveryState::kDelivering);
     return;
@@ -149,7 +152,7 @@ void DeliveryReporter::update_state(Instant now) {
 
 void DeliveryReporter::enter_gap(Instant now, DeliveryState cause, uint64_t packet_count) {
   if (acceptance_time_ == kNever) return;
-  const bool was_releasing = current_.state == DeliveryState::kDelivering || pending_packets_ > 0;
+  const bool was_releasing = current_.state == DeliveryState::kDelivering || has_pending_releases_;
   add_pending_releases();
   if (current_.state != cause) start_span(was_releasing ? release_time_ : now, cause);
   current_.gap_packets += packet_count;
@@ -159,13 +162,19 @@ void DeliveryReporter::start_span(Instant time, DeliveryState state) {
   current_.end = std::max(current_.start, time - acceptance_time_);
   if (closed_.size() == kMaxClosedSpanCount) closed_.erase(closed_.begin());
   closed_.push_back(current_);
+  closed_packets_ += current_.released_packets;
+  closed_bytes_ += current_.released_bytes;
   current_ = {.index = current_.index + 1, .state = state, .start = current_.end, .edge = edge_};
   has_news_ = true;
 }
 
+// What an output gives up after its span has closed is deducted from the following spans.
 void DeliveryReporter::add_pending_releases() {
-  current_.released_packets += std::exchange(pending_packets_, 0);
-  current_.released_bytes += std::exchange(pending_bytes_, 0);
+  has_pending_releases_ = false;
+  const OutputLosses losses = listener_.get_output_losses();
+  current_.released_packets =
+      released_packets_ - std::min(released_packets_, closed_packets_ + losses.unwritten_packets);
+  current_.released_bytes = released_bytes_ - std::min(released_bytes_, closed_bytes_ + losses.unwritten_bytes);
 }
 
 Buffer DeliveryReporter::encode_report(bool is_final) {

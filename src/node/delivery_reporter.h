@@ -16,13 +16,21 @@ namespace feedrelay {
 struct OutputLosses {
   uint64_t blocked_packets = 0;
   uint64_t late_packets = 0;  // Including those of on_late_packet.
+  // Of the packets of on_release, those that an output has dropped or still queues.
+  uint64_t unwritten_packets = 0;
+  uint64_t unwritten_bytes = 0;
+};
+
+class OutputListener : public SuspensionListener {
+ public:
+  virtual OutputLosses get_output_losses() const { return {}; }
 };
 
 // A filter in front of the subscription's listener. It changes no event.
 class DeliveryReporter final : public SuspensionListener {
  public:
   // `subscription_id` is random.
-  DeliveryReporter(const Feed& feed, uint64_t subscription_id, SuspensionListener& listener)
+  DeliveryReporter(const Feed& feed, uint64_t subscription_id, OutputListener& listener)
       : feed_(feed), subscription_id_(subscription_id), listener_(listener) {}
 
   // The subscriber runs `lateness` after its deadline. Call it before any release at `now`.
@@ -33,7 +41,7 @@ class DeliveryReporter final : public SuspensionListener {
   void note_link(Instant now, const FeedSource& link, bool is_current);
   // Call it several times a second from the acceptance on. Returns a message for the current edge, or for any edge if
   // there is none.
-  std::optional<Buffer> poll(Instant now, const OutputLosses& losses);
+  std::optional<Buffer> poll(Instant now);
   // Returns false unless `message` is an acknowledgement for this subscription.
   bool receive_message(Bytes message);
   // Returns the last message, if the subscription was accepted.
@@ -51,7 +59,7 @@ class DeliveryReporter final : public SuspensionListener {
  private:
   bool is_feed_complete(Instant now) const;
   DeliveryState find_cause(Instant now) const;
-  void add_output_losses(Instant now, const OutputLosses& losses);
+  void add_output_losses(Instant now);
   void update_state(Instant now);
   void enter_gap(Instant now, DeliveryState cause, uint64_t packet_count);
   void start_span(Instant time, DeliveryState state);
@@ -60,11 +68,15 @@ class DeliveryReporter final : public SuspensionListener {
 
   const Feed& feed_;
   uint64_t subscription_id_;
-  SuspensionListener& listener_;
+  OutputListener& listener_;
 
-  // The releases that no span has yet. After a gap they wait here until it is clear that the gap has ended.
-  uint64_t pending_packets_ = 0;
-  uint64_t pending_bytes_ = 0;
+  // Totals of on_release, and the part of them that closed spans have.
+  uint64_t released_packets_ = 0;
+  uint64_t released_bytes_ = 0;
+  uint64_t closed_packets_ = 0;
+  uint64_t closed_bytes_ = 0;
+  // Some releases are in no span yet. After a gap they wait until it is clear that the gap has ended.
+  bool has_pending_releases_ = false;
   Instant first_pending_time_;
   Instant release_time_ = kLongAgo;
 

@@ -269,7 +269,7 @@ class Subscriber::State final : public SubscriberHost {
       reporter_.note_link(now, *peer->link, is_current);
       if (peer->link->is_healthy(now) && (target == nullptr || is_current)) target = &*peer->link;
     }
-    const std::optional<Buffer> report = reporter_.poll(now, listener_.get_output_losses());
+    const std::optional<Buffer> report = reporter_.poll(now);
     if (report && target != nullptr) target->send_message(*report);
   }
 

@@ -13,11 +13,10 @@
 
 namespace feedrelay {
 
-class SubscriberListener : public SuspensionListener {
+class SubscriberListener : public OutputListener {
  public:
   // The subscriber retries by itself, unless the refusal is final. Failover reports nothing.
   virtual void on_verdict(Instant now, const Verdict& verdict) = 0;
-  virtual OutputLosses get_output_losses() const { return {}; }
 };
 
 struct SubscriberOptions {

@@ -7,7 +7,6 @@ import signal
 import time
 
 from dashboard_page import open_dashboard, read_rows, read_texts
-from host_stalls import read_gaps_or_skip
 from live_feed import PACKET_BYTES, Subscription
 from local_network import read_events, run_feedrelay, wait_until
 from selenium.webdriver import ActionChains, Keys
@@ -147,7 +146,6 @@ def test_the_report_has_every_byte_after_all_nodes_have_restarted(network, live_
         return {client["client"]: client["released_bytes"] + client["gap_packets"] * PACKET_BYTES for client in clients}
 
     for subscription, name in [(numbered, "007"), (live_feed, "holder")]:
-        read_gaps_or_skip(subscription.events_path)  # A packet that a stall drops at the output counts as released too.
         expected[name] += count_gap_packets(subscription) * PACKET_BYTES
     wait_until(lambda: read_stored_bytes() == expected, "the other region's archive has the final counts")
     before = read_report(network.config_path)["clients"]

@@ -14,12 +14,13 @@ using testing::ElementsAre;
 constexpr EpochId kEpoch{7};
 constexpr uint64_t kSubscriptionId = UINT64_MAX;
 
-class DeliveryReporterTest : public testing::Test, public SuspensionListener, public FeedSource {
+class DeliveryReporterTest : public testing::Test, public OutputListener, public FeedSource {
  protected:
   void on_release(Instant, Instant, std::span<const Packet* const>, const MediaKey&) override {}
   void on_gap(Instant, EpochId, SequenceRange) override {}
   void on_epoch_changed(Instant, EpochId) override {}
   void on_signal_changed(Instant, bool) override {}
+  OutputLosses get_output_losses() const override { return losses_; }
   const std::string& get_peer_name() const override { return edge_; }
   SourceState get_state(Instant, const Feed&) const override { return link_; }
   void set_pull(Instant, Feed&, const Pull&) override {}
@@ -33,7 +34,7 @@ class DeliveryReporterTest : public testing::Test, public SuspensionListener, pu
       if (is_releasing) reporter_.on_release(now_, now_, {&pointer, 1}, {});
       released_bytes_ += is_releasing ? packet->get_payload_size() : 0;
       reporter_.note_link(now_, *this, true);
-      if (const auto message = reporter_.poll(now_, losses_)) receive_report(*message);
+      if (const auto message = reporter_.poll(now_)) receive_report(*message);
     }
   }
   void receive_report(const Buffer& message) {
@@ -104,6 +105,23 @@ TEST_F(DeliveryReporterTest, CountsALatePacketOnceAndBlamesTheHost) {
   EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kHost, kDelivering, kOutput, kDelivering));
   EXPECT_EQ(spans_[2].gap_packets, 1);
   EXPECT_EQ(spans_[4].gap_packets, 4);
+}
+
+TEST_F(DeliveryReporterTest, CountsAPacketThatTheOutputDropsAsAGapOnly) {
+  const uint64_t packet_bytes = released_bytes_ / 50;
+  // Three packets are queued during reports, and are dropped only afterwards.
+  for (int index = 0; index < 3; ++index) {
+    ++losses_.unwritten_packets;
+    losses_.unwritten_bytes += packet_bytes;
+    run_for(100ms);
+  }
+  run_for(1s, false);
+  losses_.blocked_packets = 3;
+  receive_report(reporter_.finish().value());
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kOutput));
+  EXPECT_EQ(spans_[1].released_packets + spans_[2].released_packets, 50);
+  EXPECT_EQ(spans_[1].released_bytes + spans_[2].released_bytes, 50 * packet_bytes);
+  EXPECT_EQ(spans_[2].gap_packets, 3);
 }
 
 TEST_F(DeliveryReporterTest, BlamesTheVenueForALostSignalThatLeftNoGap) {
