@@ -189,9 +189,7 @@ class AdmissionControl final : public RelayAdmissionService {
   static ServiceRank get_rank(const Client& client) {
     return {-int64_t{client.identity.grant.priority}, *client.admission_time};
   }
-  ServiceState get_service_state(const Client& client) const {
-    return client.service_key ? shedder_.get_state(*client.service_key) : ServiceState::kServed;
-  }
+  bool is_shed(const Client& client) const { return client.service_key && !shedder_.is_served(*client.service_key); }
   DataRate get_cost(const Client& client) const {
     return shedder_.get_cost(get_feed_key(client.claim.feed), get_bitrate(client));
   }
@@ -365,12 +363,10 @@ class AdmissionControl final : public RelayAdmissionService {
   // A repair claim is outside every budget, so it gets only spare capacity.
   void update_service_terms(const Client& client) {
     if (client.held_kind == ClaimKind::kStandby) return host_.set_service_terms(client.peer, {});
-    const ServiceState state = get_service_state(client);
-    const bool is_suspended = state == ServiceState::kSuspended;
     host_.set_service_terms(client.peer, {.feed = client.claim.feed,
                                           .rank = get_rank(client),
-                                          .is_guaranteed = client.service_key && state == ServiceState::kServed,
-                                          .is_suspended = is_suspended});
+                                          .is_guaranteed = client.service_key && !is_shed(client),
+                                          .is_suspended = is_shed(client)});
   }
 
   void update_load() {
@@ -389,13 +385,12 @@ class AdmissionControl final : public RelayAdmissionService {
   void send_reply(Instant now, Client& client, Denial denial) {
     ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now), node_.is_draining};
     reply.is_saturated = shedder_.is_saturated();
-    const ServiceState state = get_service_state(client);
-    const bool seeks_capacity = state != ServiceState::kServed || client.claim.is_suspended ||
-                                now - client.move_denial_time < kMoveDenialMemory;
+    const bool seeks_capacity =
+        is_shed(client) || client.claim.is_suspended || now - client.move_denial_time < kMoveDenialMemory;
     if (client.held_kind == ClaimKind::kPrimary) {
       client.is_overflow &= !is_attractive({});
-      reply.prefers_move = node_.is_draining || client.is_overflow || state != ServiceState::kServed;
-      if (state == ServiceState::kSuspended) reply.suspension = shedder_.get_bottleneck();
+      reply.prefers_move = node_.is_draining || client.is_overflow || is_shed(client);
+      if (is_shed(client)) reply.suspension = shedder_.get_bottleneck();
       attach_ticket(now, client, reply);
     } else if (denial == Denial::kNone) {
       reply.prefers_move = !is_attractive(get_bitrate(client)) || (seeks_capacity && !has_capacity_for_move(client));
@@ -425,8 +420,7 @@ class AdmissionControl final : public RelayAdmissionService {
   void sample_load(Instant now) {
     if (now - sample_time_ < kLoadSampleInterval) return;
     sample_time_ = now;
-    const Duration move_timeout = reporter_.has_region_room(now) ? config_->delay / 4 : 0s;
-    for (const PeerId peer : shedder_.update(now, host_.get_load(), move_timeout)) {
+    for (const PeerId peer : shedder_.update(now, host_.get_load())) {
       update_service_terms(clients_.at(peer));
       notice_counts_[peer] = kNoticeCount;
     }

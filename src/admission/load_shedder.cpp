@@ -18,13 +18,9 @@ constexpr double kMaxCostSwing = 1.25;
 // A pseudo-sample, so that an edge without load has an estimate: what receiving one feed costs.
 constexpr double kPriorUtilization = 0.02;
 // Of what an overloaded worker has served. The rest lets the remaining subscriptions catch up.
-constexpr double kRetainedFraction = 0.95;
-// Receiving takes a fixed share of the CPU time, so what is left for sending varies widely over one measurement. Each
-// cut is therefore bounded. After the first, the bound starts small and doubles while the overload lasts.
-constexpr double kMaxFirstCut = 0.45;
-constexpr double kMaxLaterCut = 0.15;
+constexpr double kRetainedFraction = 0.9;
 // Until a worker has measured the effect of a new limit.
-constexpr Duration kSettleTime = OverloadDetector::kOverloadTime + 100ms;
+constexpr Duration kSettleTime = OverloadDetector::kMeasurementTime;
 // An uplink's limit rises until it is too high again. Newcomers wait until it has stood for longer than that takes.
 constexpr Duration kUplinkProbeTime = 3s;
 // Subscriptions of nearly the same rank do not displace each other, so that noise in two edges' limits moves none.
@@ -40,20 +36,19 @@ void LoadShedder::add_subscription(const Key& key, FeedKey feed, DataRate bitrat
   const auto entry = subscriptions_.emplace(key, Subscription{feed, bitrate}).first;
   served_load_ += bitrate;
   ++served_counts_[feed];
-  if (entry != subscriptions_.begin() && std::prev(entry)->second.state != ServiceState::kServed)
-    set_state(entry->second, ServiceState::kSuspended);
+  if (entry != subscriptions_.begin() && !std::prev(entry)->second.is_served) set_served(entry->second, false);
 }
 
 void LoadShedder::remove_subscription(const Key& key) {
   const auto entry = subscriptions_.find(key);
-  set_state(entry->second, ServiceState::kSuspended);
+  set_served(entry->second, false);
   --shed_count_;
   subscriptions_.erase(entry);
 }
 
-void LoadShedder::set_state(Subscription& subscription, ServiceState state) {
-  const bool was_served = std::exchange(subscription.state, state) == ServiceState::kServed;
-  if (was_served == (state == ServiceState::kServed)) return;
+void LoadShedder::set_served(Subscription& subscription, bool is_served) {
+  const bool was_served = std::exchange(subscription.is_served, is_served);
+  if (was_served == is_served) return;
   served_load_ = std::max(DataRate{}, served_load_ + subscription.bitrate * (was_served ? -1 : 1));
   shed_count_ = was_served ? shed_count_ + 1 : shed_count_ - 1;
   if (!was_served) {
@@ -72,7 +67,7 @@ DataRate LoadShedder::get_room() const {
   return shed_count_ > 0 || is_probing ? DataRate{} : std::max(DataRate{}, capacity_ - served_load_);
 }
 
-std::vector<PeerId> LoadShedder::update(Instant now, const WorkerLoad& load, Duration move_timeout) {
+std::vector<PeerId> LoadShedder::update(Instant now, const WorkerLoad& load) {
   estimate_capacity(now, load);
   adjust_limit(now, load);
   spdlog::log(
@@ -82,7 +77,7 @@ std::vector<PeerId> LoadShedder::update(Instant now, const WorkerLoad& load, Dur
       shed_count_, subscriptions_.size());
   displaceable_rank_.reset();
   if (limit_ >= kUnlimitedRate) return {};
-  return apply_limit(now, move_timeout);
+  return apply_limit(now);
 }
 
 // Fixed costs are extrapolated too, so the estimate is too low until the load is near it.
@@ -112,21 +107,16 @@ void LoadShedder::estimate_capacity(Instant now, const WorkerLoad& load) {
 }
 
 void LoadShedder::adjust_limit(Instant now, const WorkerLoad& load) {
-  if (!load.is_overloaded()) max_cut_ = kMaxLaterCut;
   if (now < (load.is_overloaded() ? cut_time_ + kSettleTime : std::max(cut_time_, raise_time_) + kAveragingTime / 2))
     return;
   if (load.is_overloaded()) {
-    const bool is_bounded = !load.is_uplink_limited && shed_count_ > 0;
-    const double max_cut = is_bounded ? max_cut_ : std::max(max_cut_, kMaxFirstCut);
-    const double fraction = std::max(load.served_fraction * kRetainedFraction, 1 - max_cut);
-    limit_ = served_load_ * fraction;
+    limit_ = served_load_ * (load.served_fraction * kRetainedFraction);
     spdlog::warn("the edge is overloaded ({}), and reduces its load from {:.0f} to {:.0f} Mbit/s",
                  get_reason_name(bottleneck_), served_load_.to_mbps(), limit_.to_mbps());
-    max_cut_ = shed_count_ > 0 || load.is_uplink_limited ? 2 * max_cut : kMaxLaterCut;
     // A worker that is always busy has measured the cost of what it served, and not of what it was asked for.
     if (!load.is_uplink_limited) {
       mean_utilization_ = 1;
-      mean_sent_load_ = mean_load_ = served_load_ * (fraction / kRetainedFraction);
+      mean_sent_load_ = mean_load_ = served_load_ * load.served_fraction;
     }
     cut_time_ = now;
   } else if (shed_count_ == 0) {
@@ -142,7 +132,7 @@ void LoadShedder::raise_limit() {
   DataRate load = served_load_;
   std::set<FeedKey> opened_feeds;
   for (const auto& [key, subscription] : subscriptions_) {
-    if (subscription.state == ServiceState::kServed) continue;
+    if (subscription.is_served) continue;
     room -= opened_feeds.insert(subscription.feed).second ? get_cost(subscription.feed, subscription.bitrate)
                                                           : subscription.bitrate;
     // An idle edge has no estimate, and has to try.
@@ -153,7 +143,7 @@ void LoadShedder::raise_limit() {
   if (load > served_load_) limit_ = std::max(limit_, load + DataRate{1});
 }
 
-std::vector<PeerId> LoadShedder::apply_limit(Instant now, Duration move_timeout) {
+std::vector<PeerId> LoadShedder::apply_limit(Instant now) {
   std::vector<PeerId> changed_peers;
   const DataRate displaceable_load = std::min(limit_, served_load_) * (1 - kDisplaceableFraction);
   const bool is_settled = now - overload_time_ > kDisplacementDelay;
@@ -161,12 +151,8 @@ std::vector<PeerId> LoadShedder::apply_limit(Instant now, Duration move_timeout)
   for (auto& [key, subscription] : subscriptions_) {
     load += subscription.bitrate;
     if (is_settled && load <= displaceable_load) displaceable_rank_ = key.rank;
-    if (subscription.state == ServiceState::kServed) subscription.move_deadline = now + move_timeout;
-    const ServiceState state = load <= limit_                     ? ServiceState::kServed
-                               : now < subscription.move_deadline ? ServiceState::kMoving
-                                                                  : ServiceState::kSuspended;
-    if (state == subscription.state) continue;
-    set_state(subscription, state);
+    if (subscription.is_served == (load <= limit_)) continue;
+    set_served(subscription, load <= limit_);
     changed_peers.push_back(key.peer);
   }
   return changed_peers;

@@ -12,15 +12,10 @@
 
 namespace feedrelay {
 
-enum class ServiceState : uint8_t {
-  kServed,
-  kMoving,     // Asked to move to another edge, and served with spare capacity meanwhile.
-  kSuspended,  // Keeps its claim. It takes spare capacity until its packets run out, and then none.
-};
-
 // The served subscriptions are always the first ones by rank, up to a limit on their declared bitrates. Only an
 // overloaded worker lowers that limit, to what it was seen to serve. Utilization raises it again, in the same steps in
-// which it admits newcomers. journal/overload.md has the measurements.
+// which it admits newcomers. A subscription that is shed keeps its claim and is asked to move. It takes spare capacity
+// until its packets run out, and only then is it suspended. journal/overload.md has the measurements.
 class LoadShedder {
  public:
   struct Key {
@@ -32,14 +27,13 @@ class LoadShedder {
 
   // Call it before update. `bitrate` is positive.
   void set_typical_bitrate(DataRate bitrate);
-  // While the edge sheds load, a subscription that ranks behind the served ones starts suspended.
+  // While the edge sheds load, a subscription that ranks behind the served ones is shed at once.
   void add_subscription(const Key& key, FeedKey feed, DataRate bitrate);
   void remove_subscription(const Key& key);
-  ServiceState get_state(const Key& key) const { return subscriptions_.at(key).state; }
+  bool is_served(const Key& key) const { return subscriptions_.at(key).is_served; }
 
-  // Call it a few times a second. A subscription that is shed gets `move_timeout` to leave before it is suspended.
-  // Returns the subscriptions whose state has changed.
-  std::vector<PeerId> update(Instant now, const WorkerLoad& load, Duration move_timeout);
+  // Call it a few times a second. Returns the subscriptions whose state has changed.
+  std::vector<PeerId> update(Instant now, const WorkerLoad& load);
 
   // The declared bitrate that the edge can add before its next measurement.
   DataRate get_room() const;
@@ -57,15 +51,14 @@ class LoadShedder {
   struct Subscription {
     FeedKey feed = 0;
     DataRate bitrate;
-    ServiceState state = ServiceState::kServed;
-    Instant move_deadline = kLongAgo;
+    bool is_served = true;
   };
 
   void estimate_capacity(Instant now, const WorkerLoad& load);
   void adjust_limit(Instant now, const WorkerLoad& load);
   void raise_limit();
-  std::vector<PeerId> apply_limit(Instant now, Duration move_timeout);
-  void set_state(Subscription& subscription, ServiceState state);
+  std::vector<PeerId> apply_limit(Instant now);
+  void set_served(Subscription& subscription, bool is_served);
 
   std::map<Key, Subscription> subscriptions_;
   DataRate served_load_;
@@ -74,7 +67,6 @@ class LoadShedder {
   DataRate limit_ = kUnlimitedRate;
   Instant cut_time_ = kLongAgo;
   Instant raise_time_ = kLongAgo;
-  double max_cut_ = 1;
   std::optional<ServiceRank> displaceable_rank_;
 
   Instant sample_time_ = kLongAgo;

@@ -14,6 +14,7 @@ constexpr double kBatchBytes = kPacketsPerSend * kFullPacketBytes;
 // a peer can obtain with loss reports.
 constexpr double kGuaranteeFactor = 1.1;
 constexpr double kCapFactor = 2.5;
+constexpr Duration kGuaranteeBurst = 250ms;
 constexpr double kRescueFactor = 0.05;
 constexpr Duration kRescueBurst = 500ms;
 // Above the feed's own pacing, so that a stream that keeps up is not paced twice.
@@ -30,6 +31,8 @@ constexpr Duration kRareProbeInterval = 600ms;
 constexpr int kProbesPerRarePadding = 8;
 // The longest interval between a gateway's reports on one path. With several paths, it answers every progress message.
 constexpr Duration kGatewaySilence = 300ms;
+// The peer needs about this long to regain what a lag has cost it.
+constexpr Duration kLagMemory = 500ms;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
 constexpr size_t kProgressHeaderBytes = 80;
@@ -129,15 +132,7 @@ void LinkSender::update_interval() {
   if (follows_ticks()) load_.interval = tick_period;
 }
 
-bool LinkSender::is_within_guarantee(Instant now) {
-  // On a late worker, what one link takes to catch up is missing entirely from the last ones.
-  if (scheduler_.is_late()) {
-    guarantee_bucket_.refill(now, load_.demand * kRepairFactor, load_.demand.get_bytes(scheduler_.get_tick_period()));
-  } else {
-    guarantee_bucket_.refill(now, load_.demand * kGuaranteeFactor, load_.demand.get_bytes(250ms) + kBatchBytes);
-  }
-  return guarantee_bucket_.get_balance() >= 0;
-}
+bool LinkSender::is_within_guarantee(Instant now) const { return service_time_ <= now + kGuaranteeBurst; }
 
 SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
   SendStream* most_urgent = nullptr;
@@ -231,7 +226,9 @@ bool LinkSender::send_batch(Instant now) {
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
-  if (is_within_guarantee(now)) guarantee_bucket_.consume(bytes);
+  const DataRate guaranteed_rate =
+      std::max(load_.demand * kGuaranteeFactor, DataRate{bytes / to_seconds(kGuaranteeBurst)});
+  if (is_within_guarantee(now)) service_time_ += guaranteed_rate.get_duration(bytes);
   is_paced_ = pacing_bucket_.get_balance() < 0 || paths_.is_paced(*path_index, has_backlog);
   if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
   if (adds_progress) update_load(now);
@@ -337,8 +334,10 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
                                       : std::min<Duration>(kDegradedAfter, load_.slack / 8);
   const bool is_degraded =
       now - degraded_since_ > degraded_after || paths_.get_best_path().get_state() == PathState::kSmallMtu;
-  // A subscriber with a guarantee has been admitted here, and is notified if it is shed.
-  const bool is_overloaded = scheduler_.lacks_capacity() && (connection_.get_peer().is_node || !is_guaranteed_);
+  // A subscriber with a guarantee has been admitted here, so only the cause of its own lag concerns it.
+  const bool is_overloaded = connection_.get_peer().is_node || !is_guaranteed_
+                                 ? scheduler_.lacks_capacity()
+                                 : scheduler_.is_overloaded() || now - lag_time_ < kLagMemory;
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
           .interval = load_.interval,
           .condition = scheduler_.is_draining() ? LinkCondition::kDraining

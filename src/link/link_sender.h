@@ -59,7 +59,7 @@ class LinkSender {
   void handle_timers(Instant now);
   Instant get_deadline() const;
   // True while the link has used no more than its feeds' rate and a small share for repairs.
-  bool is_within_guarantee(Instant now);
+  bool is_within_guarantee(Instant now) const;
   void remove_streams_of(const FeedOutput& output);
   // The supply of the feed of `stream` has changed.
   void announce_offer(Instant now, const SendStream& stream);
@@ -99,7 +99,6 @@ class LinkSender {
   RedundancySender redundancy_;
 
   TokenBucket pacing_bucket_;
-  TokenBucket guarantee_bucket_;
   TokenBucket cap_bucket_;
   TokenBucket rescue_bucket_;
 
@@ -119,6 +118,10 @@ class LinkSender {
   uint64_t id_;
   ServiceRank rank_ = kRelayRank;
   bool is_guaranteed_;
+  // A virtual clock: when the guaranteed rate would have sent what the link has sent. While the link is queued, the
+  // time since then is its lag.
+  Instant service_time_ = kLongAgo;
+  Instant lag_time_ = kLongAgo;  // When the lag last exceeded a tick.
   bool is_queued_ = false;
   bool is_paced_ = false;  // The last batch was cut short by a rate limit, and more packets wait.
   Instant timer_deadline_ = kNever;

@@ -8,11 +8,12 @@
 namespace feedrelay {
 
 // A busy period is a run of polls that each leave such work undone, or so little time that the next is overdue. The
-// worker is late once that has lasted for a tick, and overloaded if it then sends less than its demand for
-// kOverloadTime. A single stall is no overload: it ends by itself, and says nothing about the capacity afterwards.
+// worker is late once that has lasted for a tick. It is overloaded only when its links have used up the lag that they
+// can tolerate, and it still sends less than their demand. So a burst of work or a stall is no overload.
 class OverloadDetector {
  public:
-  static constexpr Duration kOverloadTime = 300ms;
+  // The shortest measurement of the send rate, and the time constant of a longer one.
+  static constexpr Duration kMeasurementTime = 300ms;
 
   enum class Backlog : uint8_t {
     kNone,
@@ -25,9 +26,8 @@ class OverloadDetector {
     uint64_t sent_bytes = 0;           // Cumulative.
     DataRate demand;                   // Of the guaranteed links.
     Duration tick_period{};
-    bool is_overdue = false;  // The worker has reached this poll after its deadline, for lack of CPU time.
-    double input_bytes = 0;   // Since the last poll, in full packets.
-    DataRate input_demand;    // A lower bound for the usual input.
+    bool is_overdue = false;       // The worker has reached this poll after its deadline, for lack of CPU time.
+    bool exceeds_max_lag = false;  // Some guaranteed link does.
   };
 
   void record_poll(Instant now, const Poll& poll);
@@ -38,20 +38,21 @@ class OverloadDetector {
   bool is_uplink_limited() const { return is_uplink_limited_; }
 
  private:
-  struct Window {
-    uint64_t first_byte_count = 0;
-    Duration time{};
-    Duration uplink_time{};
-    Duration input_time{};
-    double input_bytes = 0;
+  // Since the worker has become late. All but `duration` decay with kMeasurementTime.
+  struct Measurement {
+    Duration duration{};
+    double seconds = 0;
+    double uplink_seconds = 0;
+    double input_seconds = 0;
+    double sent_bytes = 0;
   };
 
   Backlog backlog_ = Backlog::kNone;
   Instant poll_time_;
-  Window window_;
+  uint64_t sent_bytes_ = 0;
+  Duration busy_time_{};
+  Measurement measurement_;
   bool is_late_ = false;
-  int window_count_ = 0;  // In this busy period.
-  DataRate mean_input_rate_;
   double served_fraction_ = 1;
   bool is_uplink_limited_ = false;
 };

@@ -42,7 +42,7 @@ void Scheduler::remove_link(LinkSender& link) {
 
 void Scheduler::dequeue_link(LinkSender& link) {
   if (!std::exchange(link.is_queued_, false)) return;
-  for (LinkQueue* queue : {&paced_queue_, &guaranteed_queue_, &excess_queue_, &best_effort_queue_})
+  for (LinkQueue* queue : {&overdue_queue_, &paced_queue_, &guaranteed_queue_, &excess_queue_, &best_effort_queue_})
     std::erase(*queue, &link);
 }
 
@@ -60,18 +60,30 @@ LinkSender* Scheduler::find_link(uint64_t id) const {
 }
 
 void Scheduler::enqueue_link(Instant now, LinkSender& link) {
+  link.is_queued_ = true;
   if (!link.is_guaranteed_) {
     best_effort_queue_.push_back(&link);
   } else if (!link.is_within_guarantee(now)) {
     excess_queue_.push_back(&link);
   } else if (detector_.is_late()) {
-    guaranteed_queue_.insert(std::ranges::upper_bound(guaranteed_queue_, link.rank_, {}, &LinkSender::rank_), &link);
+    guaranteed_queue_.insert(
+        std::ranges::upper_bound(guaranteed_queue_, link.service_time_, {}, &LinkSender::service_time_), &link);
   } else {
     (link.is_paced_ ? paced_queue_ : guaranteed_queue_).push_back(&link);
   }
 }
 
+void Scheduler::promote_overdue_links(Instant now) {
+  while (!guaranteed_queue_.empty() &&
+         now - guaranteed_queue_.front()->service_time_ > kMaxLagTickCount * tick_period_) {
+    LinkSender* link = guaranteed_queue_.front();
+    guaranteed_queue_.pop_front();
+    overdue_queue_.insert(std::ranges::upper_bound(overdue_queue_, link->rank_, {}, &LinkSender::rank_), link);
+  }
+}
+
 Scheduler::LinkQueue& Scheduler::get_first_queue() {
+  if (!overdue_queue_.empty()) return overdue_queue_;
   if (!paced_queue_.empty()) return paced_queue_;
   if (!guaranteed_queue_.empty()) return guaranteed_queue_;
   return excess_queue_.empty() ? best_effort_queue_ : excess_queue_;
@@ -79,7 +91,7 @@ Scheduler::LinkQueue& Scheduler::get_first_queue() {
 
 void Scheduler::wake_link(Instant now, LinkSender& link) {
   if (link.is_queued_) return;
-  link.is_queued_ = true;
+  link.service_time_ = std::max(link.service_time_, now);
   enqueue_link(now, link);
 }
 
@@ -124,15 +136,15 @@ Instant Scheduler::poll(Instant now, Input input) {
 void Scheduler::detect_overload(Instant now, Input input, bool is_overdue) {
   using Backlog = OverloadDetector::Backlog;
   Backlog backlog = input.is_partial ? Backlog::kInput : Backlog::kNone;
-  if (!guaranteed_queue_.empty() || !paced_queue_.empty() || is_advance_pending_)
+  if (!overdue_queue_.empty() || !guaranteed_queue_.empty() || !paced_queue_.empty() || is_advance_pending_)
     backlog = uplink_bucket_.get_balance() < 0 ? Backlog::kUplink : Backlog::kOutput;
   const bool was_late = detector_.is_late();
-  detector_.record_poll(now, {backlog, sent_bytes_, uplink_sample_.demand, tick_period_, is_overdue,
-                              static_cast<double>(input.datagram_count) * kFullPacketBytes, input_demand_});
+  detector_.record_poll(
+      now, {backlog, sent_bytes_, uplink_sample_.demand, tick_period_, is_overdue, !overdue_queue_.empty()});
   if (was_late || !detector_.is_late()) return;
   guaranteed_queue_.insert(guaranteed_queue_.end(), paced_queue_.begin(), paced_queue_.end());
   paced_queue_.clear();
-  std::ranges::stable_sort(guaranteed_queue_, {}, &LinkSender::rank_);
+  std::ranges::stable_sort(guaranteed_queue_, {}, &LinkSender::service_time_);
 }
 
 Instant Scheduler::run_poll(Instant now, size_t max_packets) {
@@ -193,6 +205,7 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
                         burst_bytes + uplink_rate_.get_bytes(std::min(lateness_, kMaxUplinkLateness)));
   const uint64_t packet_limit = counters_.fresh_packets + counters_.repair_packets + max_packets;
   for (size_t batch_count = 0; !get_first_queue().empty();) {
+    if (detector_.is_late()) promote_overdue_links(now);
     // A paced link does not wait until the uplink has sent another link's burst.
     if (uplink_bucket_.get_balance() < (paced_queue_.empty() ? 0 : -uplink_rate_.get_bytes(kUplinkBurst))) {
       const Instant ready_time = uplink_bucket_.get_ready_time(burst_bytes - uplink_rate_.get_bytes(kUplinkBurst));
@@ -222,7 +235,7 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
       ++batch_count;
       const bool has_work = link->has_work(now);
       link->is_paced_ &= has_work;
-      if (has_work) wake_link(now, *link);
+      if (has_work && !link->is_queued_) enqueue_link(now, *link);
     }
     schedule_timer(*link);
   }
@@ -231,7 +244,7 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
 
 void Scheduler::review_outputs(Instant now) {
   review_time_ = align_deadline(now + kReviewInterval, kReviewInterval);
-  demand_ = input_demand_ = uplink_sample_.demand = {};
+  demand_ = uplink_sample_.demand = {};
   uplink_sample_.time = now;
   uplink_sample_.sent_packets = static_cast<double>(sent_packets_);
   uplink_sample_.spare_bytes = static_cast<double>(spare_bytes_);
@@ -247,7 +260,6 @@ void Scheduler::review_outputs(Instant now) {
       if (link->is_guaranteed_) uplink_sample_.demand += feed.get_wire_rate();
       if (policy_.is_last_hop) live_links.push_back(link);
     }
-    if (entry.last_stream_time == now) input_demand_ += feed.get_wire_rate();
     tick_period_ = get_edge_tick_period(feed.get_parameters().delay);
     if (now - entry.last_stream_time > kOutputLinger) unused_feeds.push_back(feed.get_name());
     review_demand(now, entry);
@@ -282,8 +294,9 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
 // The peer of a link that gets no turn must not take the worker for dead.
 void Scheduler::probe_waiting_links(Instant now) {
   probe_time_ = now + tick_period_ / 4;
-  for (const LinkQueue* queue : {&guaranteed_queue_, &excess_queue_, &best_effort_queue_}) {
+  for (const LinkQueue* queue : {&overdue_queue_, &guaranteed_queue_, &excess_queue_, &best_effort_queue_}) {
     for (LinkSender* link : *queue) {
+      if (detector_.is_late() && now - link->service_time_ > tick_period_) link->lag_time_ = now;
       if (link->follows_ticks() && now - link->last_progress_time_ > tick_period_ * 9 / 8) link->send_progress(now);
     }
   }

@@ -30,8 +30,9 @@ class FeedProvider {
 // Links take turns of one batch, in these classes:
 // 1. Links within their guaranteed rate, so that the catch-up of one peer cannot starve another. Paced links go first:
 //    their batches are small, and their rate limit does not let them make up for a wait behind the bursts of the
-//    others. Once the worker is late, the order is strictly by ServiceRank instead, so that the last links bear all the
-//    shortage.
+//    others. Once the worker is late, the link with the largest lag goes first instead, so that the buffers of all
+//    peers absorb a short shortage together. Links beyond the maximum lag precede those, in the order of ServiceRank,
+//    so that the last ones bear all of a longer shortage.
 // 2. Links above that rate.
 // 3. Links without a guarantee.
 class Scheduler {
@@ -81,6 +82,8 @@ class Scheduler {
   // Below this, a late poll is one that the host has batched with others.
   static constexpr double kFullUtilization = 0.97;
   static constexpr Duration kUplinkBurst = 4ms;
+  // Leaves a subscription that has just started, and then fails over, the time for its repairs.
+  static constexpr int kMaxLagTickCount = 4;
   // The shortest train is 20 ms of this rate.
   static constexpr DataRate kMinTrainRate = DataRate::from_mbps(3);
 
@@ -126,6 +129,7 @@ class Scheduler {
   LinkSender* find_link(uint64_t id) const;
   void enqueue_link(Instant now, LinkSender& link);
   void dequeue_link(LinkSender& link);
+  void promote_overdue_links(Instant now);
   // The queue to serve next, which is empty only if all are.
   LinkQueue& get_first_queue();
   // Null if `timer` is stale.
@@ -168,10 +172,10 @@ class Scheduler {
   DataRate demand_;
   Instant review_time_ = kLongAgo;
   Instant probe_time_ = kLongAgo;
-  DataRate input_demand_;  // Of the feeds with streams.
 
   uint64_t last_link_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkSender*> links_;
+  LinkQueue overdue_queue_;
   LinkQueue paced_queue_;
   LinkQueue guaranteed_queue_;
   LinkQueue excess_queue_;

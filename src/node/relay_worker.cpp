@@ -166,7 +166,7 @@ void RelayWorker::publish_load(Instant now) {
   LoadBoard::Entry entry{scheduler_.get_load(), scheduler_.get_uplink_sample(), scheduler_.get_demand()};
   entry.uplink.waiting_count = suspended_count_;
   sample_time_ = entry.uplink.time;
-  served_fraction_ = entry.load.served_fraction;
+  was_overloaded_ = entry.load.is_overloaded();
   const LoadBoard::Totals totals = loads_.publish(now, index_, entry, self_->uplink_rate);
   if (std::exchange(confirmation_count_, totals.confirmation_count) != totals.confirmation_count)
     scheduler_.forget_congestion();
@@ -182,7 +182,7 @@ Instant RelayWorker::poll(Instant now) {
   const Instant endpoint_deadline = endpoint_.poll(now);
   const Instant scheduler_deadline =
       scheduler_.poll(now, {std::exchange(received_count_, 0), network_.has_unread_input()});
-  if (scheduler_.get_uplink_sample().time != sample_time_ || scheduler_.get_load().served_fraction != served_fraction_)
+  if (scheduler_.get_uplink_sample().time != sample_time_ || scheduler_.is_overloaded() != was_overloaded_)
     publish_load(now);
   return std::min({endpoint_deadline, scheduler_deadline, unlisted_deadline_});
 }

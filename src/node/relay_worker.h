@@ -85,7 +85,7 @@ class RelayWorker {
   size_t suspended_count_ = 0;
   // As last published.
   Instant sample_time_ = kLongAgo;
-  double served_fraction_ = 1;
+  bool was_overloaded_ = false;
   uint64_t confirmation_count_ = 0;
 };
 

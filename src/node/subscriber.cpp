@@ -295,6 +295,15 @@ class Subscriber::State final : public SubscriberHost {
     return suspension_.poll(now, feed_.get_first_missing_slot(now));
   }
 
+  // An overloaded edge asks as many subscribers to move as it must, and their next edge accepts only those that fit. A
+  // failover would bypass both decisions and spread the overload, so it is the last resort.
+  bool awaits_load_shedding(Instant now) const {
+    const FeedSource* source = scheduler_.get_current_source();
+    return !candidates_.empty() && candidates_.front().source == source &&
+           source->get_state(now, feed_).condition == LinkCondition::kOverloaded &&
+           feed_.get_first_missing_slot(now) - now > get_delay() / 2;
+  }
+
   void update_pulls(Instant now, bool is_late) {
     candidates_.clear();
     for (const PeerId id : selector_->get_edges()) {
@@ -308,7 +317,7 @@ class Subscriber::State final : public SubscriberHost {
     if (suspension_.is_active()) {
       scheduler_.stop(now);
     } else {
-      scheduler_.update(now, candidates_, is_late);
+      scheduler_.update(now, candidates_, is_late || awaits_load_shedding(now));
     }
     std::optional<PeerId> current;
     std::optional<PeerId> previous;

@@ -20,21 +20,20 @@ class LoadShedderTest : public testing::Test {
   static LoadShedder::Key make_key(size_t index, int64_t priority = 0) {
     return {{-priority, WallTime{std::chrono::seconds(index)}}, PeerId{index}};
   }
-  size_t count_in_state(ServiceState state) const {
+  size_t count_served() const {
     size_t count = 0;
-    for (size_t index = 0; index < kCount; ++index) count += shedder_.get_state(make_key(index)) == state ? 1 : 0;
+    for (size_t index = 0; index < kCount; ++index) count += shedder_.is_served(make_key(index)) ? 1 : 0;
     return count;
   }
   // Returns the number of state changes.
   size_t run_for(Duration duration) {
     size_t change_count = 0;
     for (const Instant end = now_ + duration; now_ < end; now_ += 100ms) {
-      const size_t served_count = count_in_state(ServiceState::kServed);
-      for (size_t index = 0; index < served_count; ++index)
-        EXPECT_EQ(shedder_.get_state(make_key(index)), ServiceState::kServed);
+      const size_t served_count = count_served();
+      for (size_t index = 0; index < served_count; ++index) EXPECT_TRUE(shedder_.is_served(make_key(index)));
       const double demand = static_cast<double>(served_count) / capacity_;
       const WorkerLoad load{.cpu_utilization = std::min(demand, 1.0), .served_fraction = std::min(1 / demand, 1.0)};
-      change_count += shedder_.update(now_, load, move_timeout_).size();
+      change_count += shedder_.update(now_, load).size();
     }
     return change_count;
   }
@@ -42,7 +41,6 @@ class LoadShedderTest : public testing::Test {
   LoadShedder shedder_;
   Instant now_{1h};
   double capacity_ = 200;
-  Duration move_timeout_{};
 };
 
 TEST_F(LoadShedderTest, HighUtilizationAloneShedsNothing) {
@@ -54,20 +52,17 @@ TEST_F(LoadShedderTest, HighUtilizationAloneShedsNothing) {
 TEST_F(LoadShedderTest, SuspendsTheNewestAndThenStaysNearTheCapacity) {
   capacity_ = 40;
   run_for(3s);
-  EXPECT_GE(count_in_state(ServiceState::kServed), 35);
-  EXPECT_LE(count_in_state(ServiceState::kServed), 40);
+  EXPECT_GE(count_served(), 35);
+  EXPECT_LE(count_served(), 40);
   EXPECT_EQ(run_for(10s), 0);
   EXPECT_TRUE(shedder_.is_saturated());
 }
 
-TEST_F(LoadShedderTest, AsksToMoveBeforeItSuspends) {
-  capacity_ = 80;
-  move_timeout_ = 600ms;
-  run_for(500ms);
-  EXPECT_GE(count_in_state(ServiceState::kMoving), 20);
-  EXPECT_EQ(count_in_state(ServiceState::kSuspended), 0);
-  run_for(500ms);
-  EXPECT_EQ(count_in_state(ServiceState::kMoving), 0);
+TEST_F(LoadShedderTest, OneCutEndsASevereOverload) {
+  capacity_ = 20;
+  run_for(100ms);
+  EXPECT_GE(count_served(), 17);
+  EXPECT_LE(count_served(), 20);
 }
 
 TEST_F(LoadShedderTest, ResumesAllWithinASecondOfTheCapacitysReturn) {
@@ -75,7 +70,7 @@ TEST_F(LoadShedderTest, ResumesAllWithinASecondOfTheCapacitysReturn) {
   run_for(5s);
   capacity_ = 1000;
   run_for(1s);
-  EXPECT_EQ(count_in_state(ServiceState::kServed), kCount);
+  EXPECT_EQ(count_served(), kCount);
   EXPECT_FALSE(shedder_.is_saturated());
 }
 
@@ -85,13 +80,13 @@ TEST_F(LoadShedderTest, PriorityPrecedesAdmissionTime) {
   EXPECT_TRUE(shedder_.can_displace(make_key(500, 1).rank));
   EXPECT_TRUE(shedder_.can_displace(make_key(10).rank));
   EXPECT_FALSE(shedder_.can_displace(make_key(60).rank));
-  const size_t served_count = count_in_state(ServiceState::kServed);
+  const size_t served_count = count_served();
   for (size_t index = 490; index <= 500; ++index) shedder_.add_subscription(make_key(index, 1), 0, kBitrate);
   shedder_.add_subscription(make_key(501), 0, kBitrate);
   run_for(100ms);
-  EXPECT_LE(count_in_state(ServiceState::kServed), served_count - 10);
-  EXPECT_EQ(shedder_.get_state(make_key(500, 1)), ServiceState::kServed);
-  EXPECT_EQ(shedder_.get_state(make_key(501)), ServiceState::kSuspended);
+  EXPECT_LE(count_served(), served_count - 10);
+  EXPECT_TRUE(shedder_.is_served(make_key(500, 1)));
+  EXPECT_FALSE(shedder_.is_served(make_key(501)));
 }
 
 }  // namespace

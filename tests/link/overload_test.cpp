@@ -15,13 +15,14 @@ class OverloadDetectorTest : public testing::Test {
   void run_for(Duration duration, Backlog backlog, double fraction) {
     for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
       sent_bytes_ += static_cast<uint64_t>(kDemand.get_bytes(1ms) * fraction);
-      detector_.record_poll(now_, {backlog, sent_bytes_, kDemand, 86ms});
+      detector_.record_poll(now_, {backlog, sent_bytes_, kDemand, 86ms, false, exceeds_max_lag_});
     }
   }
 
   OverloadDetector detector_;
   Instant now_{1h};
   uint64_t sent_bytes_ = 0;
+  bool exceeds_max_lag_ = true;
 };
 
 TEST_F(OverloadDetectorTest, MeasuresTheServedFractionAfterATickAnd300Milliseconds) {
@@ -33,6 +34,16 @@ TEST_F(OverloadDetectorTest, MeasuresTheServedFractionAfterATickAnd300Millisecon
   EXPECT_FALSE(detector_.is_uplink_limited());
   run_for(2ms, Backlog::kNone, 1);
   EXPECT_EQ(detector_.get_served_fraction(), 1);
+}
+
+TEST_F(OverloadDetectorTest, ShortageIsNoOverloadUntilALinkExceedsTheMaximumLag) {
+  exceeds_max_lag_ = false;
+  run_for(2s, Backlog::kOutput, 0.945);
+  EXPECT_TRUE(detector_.is_late());
+  EXPECT_EQ(detector_.get_served_fraction(), 1);
+  exceeds_max_lag_ = true;
+  run_for(1ms, Backlog::kOutput, 0.945);
+  EXPECT_NEAR(detector_.get_served_fraction(), 0.9, 0.01);
 }
 
 TEST_F(OverloadDetectorTest, NeitherAStallNorItsCatchUpIsAnOverload) {
