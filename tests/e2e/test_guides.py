@@ -69,6 +69,8 @@ def install_from_source(shell):
         shell.run_block(block, timeout_s=3600)
     shutil.rmtree(shell.home / "feedrelay")
     shutil.rmtree(shell.home / "feedrelay-build")
+    if "FEEDRELAY_COMPILED_MARKER" in os.environ:  # scripts/test.sh then starts the other tests.
+        Path(os.environ["FEEDRELAY_COMPILED_MARKER"]).touch()
 
 
 def create_hosts(shell):
