@@ -34,12 +34,15 @@ std::vector<Revocation> sign_state_changes(const Authority& authority, const Net
     const Revocation* current = find_signed_entry(config, serial);
     if (current != nullptr && (current->state == new_state || current->state == CertificateState::kRevoked)) continue;
     const auto record = std::ranges::find(records, serial, &GrantRecord::serial);
+    // An entry without this flag would not supersede one with it.
+    const bool concerns_node =
+        record == records.end() || record->is_node || (current != nullptr && current->concerns_node);
     // The time also orders this entry after those of another copy of network.toml.
     const auto version = static_cast<uint64_t>(now.time_since_epoch() / 1ms);
     Revocation& entry = entries.emplace_back(
         Revocation{.serial = serial,
                    .state = new_state,
-                   .concerns_node = record == records.end() || record->is_node,
+                   .concerns_node = concerns_node,
                    .version = current != nullptr ? std::max(version, current->version + 1) : version});
     entry.signature = authority.sign_bytes(entry.encode_signed_bytes());
   }
