@@ -19,7 +19,7 @@ constexpr size_t kMaxCachedIssuers = 32;
 struct Ticket {
   static constexpr uint8_t kType = 1;
   Buffer certificate_der;
-  Buffer signature;
+  Signature signature{};
   WallTime admission_time;
 
   template <class Visitor>
@@ -27,8 +27,6 @@ struct Ticket {
     visit(certificate_der, signature, admission_time);
   }
 };
-
-using DigestContext = OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
 
 // The label separates these signatures from those that the same key makes in TLS, whose input starts with 64 spaces.
 Buffer encode_signed_bytes(const TicketTerms& terms, WallTime admission_time) {
@@ -48,14 +46,8 @@ TicketAuthority::TicketAuthority(Credentials credentials) : credentials_(std::mo
 
 Buffer TicketAuthority::issue_ticket(const TicketTerms& terms, WallTime admission_time) const {
   EVP_PKEY* key = SSL_CTX_get0_privatekey(credentials_.get_tls_context());
-  const Buffer bytes = encode_signed_bytes(terms, admission_time);
-  const DigestContext context(EVP_MD_CTX_new());
-  size_t size = static_cast<size_t>(EVP_PKEY_get_size(key));
-  Ticket ticket{certificate_der_, Buffer(size), admission_time};
-  FEEDRELAY_CHECK(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key) == 1);
-  FEEDRELAY_CHECK(EVP_DigestSign(context.get(), ticket.signature.data(), &size, bytes.data(), bytes.size()) == 1);
-  ticket.signature.resize(size);
-  return encode_message(ticket);
+  return encode_message(
+      Ticket{certificate_der_, create_signature(*key, encode_signed_bytes(terms, admission_time)), admission_time});
 }
 
 std::optional<WallTime> TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms,
@@ -68,12 +60,7 @@ std::optional<WallTime> TicketAuthority::verify_ticket(Bytes encoded, const Tick
   if (node != nullptr && (node->role != Role::kEdge || node->region != terms.region)) return std::nullopt;
 
   const Buffer bytes = encode_signed_bytes(terms, ticket->admission_time);
-  const Buffer& signature = ticket->signature;
-  const DigestContext context(EVP_MD_CTX_new());
-  const bool is_valid =
-      EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, issuer->key.get()) == 1 &&
-      EVP_DigestVerify(context.get(), signature.data(), signature.size(), bytes.data(), bytes.size()) == 1;
-  ERR_clear_error();  // SSL_get_error, on this thread's handshakes, would report the leftover errors.
+  const bool is_valid = verify_signature(*issuer->key, bytes, ticket->signature);
   return is_valid ? std::optional(ticket->admission_time) : std::nullopt;
 }
 

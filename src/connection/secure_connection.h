@@ -42,6 +42,7 @@ class SecureConnection final : public Connection {
   // As PartJoiner::add_part.
   std::optional<Buffer> join_part(const Datagram& part);
   void poll(Instant now);
+  void send_frames_once(std::span<const Buffer> frames);
 
   const Environment& get_environment() const override { return table_.get_environment(); }
   bool is_established() const override { return phase_ == Phase::kEstablished; }
@@ -120,7 +121,6 @@ class SecureConnection final : public Connection {
   void send_frame(size_t path_index, const Route& route, Bytes frame);
   void send_plaintexts(size_t path_index, bool are_frames, std::span<const Bytes> plaintexts);
   void send_frame_on_all_paths(Bytes frame);
-  void send_frames_once(std::span<const Buffer> frames);
 
   // These three need a route on the path.
   void request_mtu_probe(size_t path_index, size_t size);

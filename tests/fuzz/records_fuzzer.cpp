@@ -1,11 +1,13 @@
-// Delivery reports and replicated records: whatever a subscriber or a node sends, the views can still be rendered.
+// Delivery reports and replicated records: whatever a peer sends or a file holds, the views can still be rendered.
 #include <nlohmann/json.hpp>
 
 #include "connection/connection.h"
 #include "monitoring/delivery_report.h"
 #include "monitoring/delivery_view.h"
 #include "monitoring/report_text.h"
+#include "records/record_files.h"
 #include "records/record_keeper.h"
+#include "storage/segment_format.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;
@@ -30,5 +32,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const nlohmann::json report =
       create_delivery_report(*config, keeper.get_ledger().select_records({}), {}, time.wall_time);
   FEEDRELAY_CHECK(!format_report_text(report).empty() && !format_report_csv(report).empty());
+
+  // The same bytes as a file, and as the records in a frame with a valid checksum.
+  Ledger ledger;
+  decode_records({data, size}, {}, ledger);
+  const std::vector<Record> stored =
+      decode_frame_body<std::vector<Record>>(Bytes{data, size}).value_or(std::vector<Record>{});
+  FEEDRELAY_CHECK(decode_records(encode_records(stored), {}, ledger));
+  format_report_text(create_delivery_report(*config, ledger.select_records({}), {}, time.wall_time));
   return 0;
 }

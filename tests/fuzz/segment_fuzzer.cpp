@@ -1,20 +1,24 @@
-// The files of an archive: whatever they contain, it opens or reports an error, and serves only well-formed packets.
+// The files of an archive or a spool: whatever they contain, it opens or reports an error, and serves only well-formed
+// packets.
 #include "archive/archive_store.h"
+#include "archive/spool.h"
 #include "storage/simulated_disk.h"
 
 namespace feedrelay {
 namespace {
 
+constexpr uint8_t kEpochRecordKind = 99;
+
 // The input is a list of file kinds and frame bodies. Most frames get valid checksums, which no fuzzer would find.
 std::shared_ptr<SimulatedFileSystem> write_files(Bytes input) {
   const SegmentId segment{1, 0};
-  const std::array<std::string, 3> names{segment.get_log_name(), segment.get_index_name(), "manifest"};
-  std::array<Buffer, 3> files;
+  const std::array<std::string, 4> names{segment.get_log_name(), segment.get_index_name(), "manifest", "epochs.v1"};
+  std::array<Buffer, 4> files;
   for (MessageReader reader(input); !reader.get_remaining().empty();) {
     uint8_t kind = 0;
     Buffer body;
     reader(kind, body);
-    Buffer& file = files[kind % files.size()];
+    Buffer& file = files[kind == kEpochRecordKind ? 3 : kind % 3];
     const size_t start = file.size();
     const bool is_framed = kind < 100;
     file.resize(start + (is_framed ? kFrameHeaderBytes : 0));
@@ -51,10 +55,21 @@ void open_and_read(Bytes input) {
   run_jobs();
 }
 
+void open_spool(Bytes input) {
+  Spool spool("a", make_simulated_disk(write_files(input)), 1 << 20, 1);
+  for (Instant now; now < Instant{200ms}; now += 20ms) {
+    spool.run_completions(now, WallTime{1'800'000'000s});
+    spool.poll(now);
+    for (const OfferedEpoch& epoch : spool.describe_epochs(now))
+      FEEDRELAY_CHECK(spool.select_unsaved(epoch.epoch, epoch.overdue) == epoch.overdue);
+  }
+}
+
 }  // namespace
 }  // namespace feedrelay
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   feedrelay::open_and_read({data, size});
+  feedrelay::open_spool({data, size});
   return 0;
 }

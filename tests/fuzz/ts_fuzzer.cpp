@@ -2,10 +2,12 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/error.h"
+#include "media/input_switcher.h"
 #include "media/keyframe_marker.h"
 #include "media/stream_pacer.h"
 #include "media/ts_checker.h"
 #include "tests/media/ts_builder.h"
+#include "wire/packet.h"
 
 namespace feedrelay {
 namespace {
@@ -42,6 +44,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   KeyframeMarker marker;
   StreamPacer pacer(DataRate::from_mbps(10));
   TsChecker checker;
+  std::array<InputHealth, 2> healths;
+  InputSwitcher switcher(healths, ReturnMode::kAuto);
+  InputPackets aired_packets;
   InputPackets marked_packets;
   InputPackets paced_packets;
   std::vector<Buffer> payloads;
@@ -52,12 +57,20 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     if (payload.empty()) continue;
     payloads.push_back(payload);
     checker.add_datagram(now, payload);
+    const size_t input_index = provider.ConsumeBool() ? 1 : 0;
+    healths[input_index].add_packet({now, payload});
+    switcher.add_packet(now, input_index, {now, payload});
+    for (InputHealth& health : healths) health.poll(now, get_input_timeout(2500ms));
+    FEEDRELAY_CHECK(switcher.take_packets(now, 2500ms, false, aired_packets) > now);
+    if (const std::optional<TsLayout> layout = TsLayout::find(payload))
+      FEEDRELAY_CHECK(layout->get_last_boundary(kMaxPayloadBytes) <= kMaxPayloadBytes);
     marker.add_packet({now, payload});
     FEEDRELAY_CHECK(marker.take_packets(now, 100ms, marked_packets) > now);
     pacer.add_chunk(now, std::move(payload), paced_packets);
   }
   marker.take_packets(now, {}, marked_packets);
   pacer.flush(now, paced_packets);
+  FEEDRELAY_CHECK(std::ranges::is_sorted(aired_packets, {}, &InputPacket::arrival_time));
   check_payloads(marked_packets, payloads);
   check_payloads(paced_packets, payloads);
   return 0;

@@ -1,10 +1,15 @@
-// URLs: no text crashes the parser, and the form that is logged names the same endpoint.
+// URLs and SRT stream IDs: no text crashes a parser, and the logged form of a URL names the same endpoint.
+#include "media/rist_options.h"
 #include "media/srt_options.h"
+#include "media/srt_stream_id.h"
 #include "media/url.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;
-  Result<Url> url = Url::parse({reinterpret_cast<const char*>(data), size});
+  const std::string text(reinterpret_cast<const char*>(data), size);
+  FEEDRELAY_CHECK(matches_stream_id(text, text));
+  FEEDRELAY_CHECK(!matches_stream_id("#!::r=feed,u=secret", text) || text.find("u=secret") != std::string::npos);
+  Result<Url> url = Url::parse(text);
   if (!url || url->scheme == Scheme::kFile) return 0;
   const Url logged_url = Url::parse(url->to_string()).value();
   FEEDRELAY_CHECK(logged_url.scheme == url->scheme && logged_url.host == url->host && logged_url.port == url->port);
@@ -12,6 +17,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   // No name may reach the resolver.
   url->host = "127.0.0.1";
   url->options.take_text({"adapter", "localip"});
-  if (const Result<SrtOptions> options = SrtOptions::read(*url)) FEEDRELAY_CHECK(options->max_message_bytes > 0);
+  if (url->scheme == Scheme::kRist) {
+    if (const Result<RistOptions> options = RistOptions::read(*url))
+      FEEDRELAY_CHECK(options->get_response_timeout() > 0s);
+  } else if (const Result<SrtOptions> options = SrtOptions::read(*url)) {
+    FEEDRELAY_CHECK(options->max_message_bytes > 0);
+  }
   return 0;
 }
