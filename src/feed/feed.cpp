@@ -9,6 +9,10 @@ namespace {
 
 // Releases run this much faster or slower while the delay changes.
 constexpr double kDelaySlewRate = 0.2;
+// Clients take the parameters from a node's message. These limits are far above those of network.toml, and keep the
+// sizes that derive from them in range.
+constexpr DataRate kMaxBitrate = DataRate::from_mbps(1e6);
+Duration clamp_delay(Duration delay) { return std::clamp<Duration>(delay, 0s, 1h); }
 
 }  // namespace
 
@@ -65,14 +69,14 @@ DataRate Feed::get_wire_rate() const {
 }
 
 void Feed::set_parameters(const FeedParameters& parameters) {
-  parameters_ = parameters;
-  target_delay_ = parameters.delay;
-  for (const auto& epoch : epochs_) epoch->set_parameters(parameters);
+  parameters_ = {clamp_delay(parameters.delay), std::min(parameters.bitrate, kMaxBitrate)};
+  target_delay_ = parameters_.delay;
+  for (const auto& epoch : epochs_) epoch->set_parameters(parameters_);
 }
 
 void Feed::change_parameters(const FeedParameters& parameters) {
   set_parameters({epochs_.empty() ? parameters.delay : parameters_.delay, parameters.bitrate});
-  target_delay_ = parameters.delay;
+  target_delay_ = clamp_delay(parameters.delay);
 }
 
 void Feed::slew_delay(Instant now, Duration max_step) {
