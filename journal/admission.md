@@ -92,3 +92,22 @@ One run on real processes, with each step timed, gave 381 ms (0 of 127,855,967 p
 170 were among the 1,500 requests at time zero, which waited up to 176 ms in the gateways' queues for TLS work. The other 30
 began within about a second of the kill of an edge, and waited for the dial to a second one. None came from the surge
 itself. The timers are unchanged: shorter ones would only add handshakes to those queues.
+
+## Tickets outside the budget
+
+A ticket stays valid for five minutes, so a client could subscribe and leave in turn, and then present all its tickets at once. The
+edges' counts per holder could not stop that: a failover counts a subscription at several edges, so the bound was four times the
+limit, and there was none for a grant without one.
+
+| Option | Verdict |
+|---|---|
+| A ticket whose claim has lapsed meets the budget again | Rejected. It evicts an honest subscriber that returns from an outage of more than 8 s to a full region |
+| Keep the budget of a silent subscription for the ticket's life | Rejected. A crashed subscriber could not restart for five minutes in a small region |
+| A new admission voids one lapsed ticket of its holder | Rejected. In a surge most holders join while some of their subscriptions are cut off |
+| List every subscription in each report | Rejected. An edge with 2,500 would send 30 pages to each gateway, every 50 ms of a surge |
+| Edges send changes of claims to the coordinator, which revokes on evidence | Built. One more message per report that has changes |
+| One primary claim per ticket | Rejected. Claims at two edges cannot be ordered without trusting the client, and a renewal in flight would demote the target of a move |
+
+Going silent and returning is what an outage looks like, so no rule can forbid it. The ledger bounds it to what the holder once had
+at one time. In the unit test, 30 collected tickets of a grant with a limit of 1 gave up to 4 subscriptions, and now give 1. Of 85
+tickets without a limit, at a budget of 80, 81 are served: the budget's allowance for departures adds one.

@@ -49,8 +49,21 @@ development machine's kernel is unsynchronized.
 The `route-change` family shortens one direction of every path, with wall clocks that are wrong. None of the above covers that, and 3 of 20
 seeds released up to 29 ms early. A queue that bursts of media pass through varies in length, or overflows. A round trip that was steady for
 3 s without loss is therefore taken to be a route, and its shortening leaves the offset alone: 0 of 20 fail. The price is that a queue of
-constant length without loss, present from the start, leaves half of its length as an error after it has drained. The unit test of a draining
-queue had such a queue, and now has one that varies.
+constant length without loss, present from the start, leaves half of its length as an error after it has drained.
+
+Such a queue and a shorter direction give identical samples, so no test of the samples alone can require both reactions. The wall clocks now
+choose: if they agree within 3 ms with the midpoint of the shorter round trip, it was a queue. They need not claim to be synchronized, since
+a wrong clock rarely hits one of two given values. The unit test has the constant queue again, with wall clocks that are right.
+
+## Large corrections
+
+A subscriber on a stalling machine released 93 packets 141 to 151 ms late. One way to that: a first estimate through a 300 ms queue, whose
+correction was slewed at 0.2 s per second, so that releases were knowingly late for 650 ms. An error above 10 ms is now removed in one step,
+which costs a gap of its length. The run was not traced, and 93 packets are only 40 ms of the feed. A stall of the virtual CPU inside one
+write fits those figures too.
+
+Withholding releases until the estimate is certain was rejected. Without synchronized clocks its error is bounded only by half the round trip,
+so a subscriber on a long, lossy or jittery path would never start.
 
 ## Changing the delay
 
