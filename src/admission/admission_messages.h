@@ -11,14 +11,13 @@
 #include "admission/admission_policy.h"
 #include "base/random.h"
 #include "connection/connection.h"
+#include "routing/feed_key.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
 
-// Hashes of names. A collision of feed keys only misleads placement.
-using FeedKey = uint32_t;
+// The hash of a name.
 using HolderKey = uint64_t;
-inline FeedKey get_feed_key(std::string_view feed) { return static_cast<FeedKey>(hash_text(feed)); }
 inline HolderKey get_holder_key(const Identity& client) { return hash_text(client.name); }
 // In a HolderReport, a holder's repair claims are counted like the subscriptions of a second holder.
 inline HolderKey get_repair_key(HolderKey holder) { return ~holder; }

@@ -58,7 +58,7 @@ std::tuple<int, double> rank_option(const Option& option, const PlacementQuery& 
   }
   // Rendezvous hashing: all gateways open a feed on the same edge.
   if (option.cost <= share + query.bitrate * kFeedCost) {
-    return {1, static_cast<double>(hash_text(option.edge->contact.name, query.feed))};
+    return {1, static_cast<double>(get_edge_order_key(option.edge->contact.name, query.feed))};
   }
   return {2, option.cost / uplink_rate};
 }

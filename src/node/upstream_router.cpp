@@ -13,9 +13,6 @@ namespace {
 constexpr Duration kLinkStateInterval = 500ms;
 // A changed link state is sent this many more times, at consecutive reviews, against loss.
 constexpr int kLinkStateRepeats = 2;
-// Copies of one link state, beyond those from its origin. Up to 12 gateways all forward.
-constexpr size_t kMaxFloodSize = 121;
-constexpr size_t kMinForwarderCount = 2;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
   return left.source == right.source && left.demand <= right.demand * 1.05 && right.demand <= left.demand * 1.05;
@@ -24,17 +21,16 @@ bool is_similar(const InboundLink& left, const InboundLink& right) {
 // How often an upstream probes a link that carries nothing. Gateways use such links for link state. Edges are many,
 // and test a link when they query it. In a large network the links share a budget of probes.
 Duration get_idle_interval(const NetworkConfig& config, const NodeConfig& self) {
-  constexpr double kFullRateGatewayCount = 12;
   constexpr double kFullRateEdgeCount = 32;
   constexpr double kMaxEdgeSlowdown = 4;
   const Duration timeout = get_failure_timeout(config.delay);
   const auto peer_count = static_cast<double>(std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
     return node.role == self.role && (self.role == Role::kGateway || node.region == self.region);
   }));
-  // Their links grow with the square of their number.
   if (self.role == Role::kGateway)
     return std::min<Duration>(
-        scale_duration(timeout / 4, std::max(1.0, std::pow(peer_count / kFullRateGatewayCount, 2))), 4 * timeout);
+        scale_duration(timeout / 4, std::max(1.0, std::pow(peer_count / double{kFullRateGatewayCount}, 2))),
+        4 * timeout);
   const double max_slowdown = config.delay > kLongDelay ? kMaxEdgeSlowdown : 1;
   return scale_duration(2 * timeout, std::clamp(peer_count / kFullRateEdgeCount, 1.0, max_slowdown));
 }
@@ -77,10 +73,8 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
   upstreams_ = std::move(upstreams);
   for (const auto& [name, upstream] : upstreams_) upstream->get_link().set_damping(config_->damps_paths);
   rankings_.clear();
-  if (!is_gateway) {
-    node_ranking_ = NodeRanking(*config_);
-    return;
-  }
+  node_ranking_ = NodeRanking(*config_);
+  if (!is_gateway) return;
   if (!link_states_) link_states_.emplace();
   link_states_->set_nodes(*config_, *self_);
 }
@@ -104,23 +98,13 @@ bool UpstreamRouter::receive_link_state(Instant now, const Upstream& sender, Byt
   if (!state || !link_states_ || !is_from_gateway) return false;
   if (state->origin == make_node_key(self_->name)) return true;
   const uint64_t version = link_states_->get_version();
-  if (link_states_->update(now, *state)) forward_link_state(*state, message, false);
+  if (link_states_->update(now, *state)) send_link_state(*state, message);
   has_changed = link_states_->get_version() != version;
   return true;
 }
 
-// Another gateway's state goes only to those that do not hear it themselves, so that flooding is rare. When many
-// links are down, that is nearly everybody, and the messages would grow with the cube of the gateways' number. In a
-// large network, each version therefore has only a few forwarders.
-void UpstreamRouter::forward_link_state(const LinkState& state, Bytes message, bool is_own) {
-  const size_t forwarder_count = std::max(kMinForwarderCount, kMaxFloodSize / std::max<size_t>(gateways_.size(), 1));
-  const uint64_t draw = hash_text(
-      self_->name,
-      mix_bits(static_cast<uint64_t>(state.version.time_since_epoch().count()) + static_cast<uint64_t>(state.origin)));
-  if (!is_own && draw % std::max<size_t>(gateways_.size(), 1) >= forwarder_count) return;
-  for (const NodeConfig* gateway : gateways_) {
-    const NodeKey key = make_node_key(gateway->name);
-    if (!is_own && (key == state.origin || link_states_->has_link(state.origin, key))) continue;
+void UpstreamRouter::send_link_state(const LinkState& state, Bytes message) {
+  for (const NodeConfig* gateway : link_states_->list_recipients(state)) {
     if (LinkSender* link = find_downstream_(gateway->name)) link->send_message(message);
   }
 }
@@ -151,7 +135,7 @@ void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
   part.send_time = now + (part.repeat_count > 0 ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
   part.state = std::move(state);
   link_states_->update(now, part.state);
-  forward_link_state(part.state, encode_message(part.state), true);
+  send_link_state(part.state, encode_message(part.state));
 }
 
 Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
@@ -176,20 +160,15 @@ Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
 std::vector<RangeScheduler::Candidate> UpstreamRouter::rank_upstreams(const FeedConfig& feed) const {
   std::vector<RangeScheduler::Candidate> candidates;
   if (link_states_) {
-    for (const auto& [node, cost] : link_states_->rank_upstreams(feed)) {
+    for (const auto& [node, cost] : link_states_->rank_upstreams(feed, node_ranking_)) {
       if (Upstream* upstream = find_upstream(node->name))
         candidates.push_back(
             {&upstream->get_link(), cost.has_value(), hash_text(node->region, node->role == Role::kIngest ? 1 : 0)});
     }
     return candidates;
   }
-  const std::vector<uint32_t> ranks = node_ranking_.rank_nodes(gateways_, feed.name);
-  std::multimap<uint32_t, Upstream*> by_cost;
-  for (size_t index = 0; index < gateways_.size(); ++index) {
-    Upstream* upstream = find_upstream(gateways_[index]->name);
-    by_cost.emplace(ranks[index], upstream);
-  }
-  for (const auto& [cost, upstream] : by_cost) candidates.push_back({&upstream->get_link()});
+  for (const NodeConfig* gateway : node_ranking_.order_gateways(*config_, *self_, feed.name))
+    candidates.push_back({&find_upstream(gateway->name)->get_link()});
   return candidates;
 }
 

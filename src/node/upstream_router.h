@@ -14,7 +14,7 @@
 namespace feedrelay {
 
 // A gateway dials its region's ingests and all other gateways, and routes by link state. An edge or an archive dials
-// its region's gateways, and prefers the one that fetches the feed for the region.
+// its region's gateways, and prefers them in the order of NodeRanking.
 class UpstreamRouter {
  public:
   // Finds this node's link to a downstream node, or null.
@@ -57,7 +57,7 @@ class UpstreamRouter {
   bool is_upstream(const NodeConfig& node) const;
   void publish_link_state(Instant now);
   void publish_part(Instant now, OwnPart& part, LinkState state);
-  void forward_link_state(const LinkState& state, Bytes message, bool is_own);
+  void send_link_state(const LinkState& state, Bytes message);
   std::vector<RangeScheduler::Candidate> rank_upstreams(const FeedConfig& feed) const;
 
   Environment environment_;
@@ -69,7 +69,7 @@ class UpstreamRouter {
   std::vector<const NodeConfig*> gateways_;  // The upstream ones.
   std::map<std::string, std::unique_ptr<Upstream>> upstreams_;
 
-  NodeRanking node_ranking_;                   // Gateways have theirs in link_states_.
+  NodeRanking node_ranking_;
   std::optional<LinkStateTable> link_states_;  // On gateways.
   std::vector<OwnPart> own_parts_;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/random.h"
+
 namespace feedrelay {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr uint32_t kOceanCost = 100;
 constexpr uint32_t kEntryRankCost = 5;
 constexpr uint32_t kUnreachable = UINT32_MAX / 2;
 constexpr Duration kStateLifetime = 2s;
+constexpr size_t kMinForwarderCount = 2;
 
 }  // namespace
 
@@ -32,7 +35,7 @@ void LinkStateTable::collect_links(Entry& entry) const {
 
 void LinkStateTable::set_nodes(const NetworkConfig& config, const NodeConfig& self) {
   self_ = &self;
-  ranking_ = NodeRanking(config);
+  gateway_count_ = static_cast<size_t>(std::ranges::count(config.nodes, Role::kGateway, &NodeConfig::role));
   ++version_;
   const auto previous_entries = std::exchange(entries_, {});
   const auto previous_indexes = std::exchange(indexes_, {});
@@ -83,6 +86,27 @@ bool LinkStateTable::has_link(NodeKey source, NodeKey gateway) const {
          entries_[index->second].find_link(source_index->second) != nullptr;
 }
 
+// Another gateway's state goes only to those that do not hear it directly, so that flooding is rare. When many links
+// are down, that is nearly everybody, and the messages would grow with the cube of the gateway count. In a large
+// network, each version therefore has only a few forwarders.
+std::vector<const NodeConfig*> LinkStateTable::list_recipients(const LinkState& state) const {
+  const size_t origin_index = indexes_.at(state.origin);
+  const bool is_own = origin_index == self_index_;
+  const size_t forwarder_count =
+      std::max(kMinForwarderCount, kFullRateGatewayCount * kFullRateGatewayCount / gateway_count_);
+  const auto version = static_cast<uint64_t>(state.version.time_since_epoch().count());
+  const uint64_t draw = hash_text(self_->name, mix_bits(version + static_cast<uint64_t>(state.origin)));
+  std::vector<const NodeConfig*> recipients;
+  if (!is_own && draw % gateway_count_ >= forwarder_count) return recipients;
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    const Entry& entry = entries_[index];
+    if (entry.node->role == Role::kGateway && index != self_index_ && index != origin_index &&
+        (is_own || entry.find_link(origin_index) == nullptr))
+      recipients.push_back(entry.node);
+  }
+  return recipients;
+}
+
 DataRate LinkStateTable::get_other_demand(const NodeConfig& peer) const {
   const size_t peer_index = indexes_.at(make_node_key(peer.name));
   DataRate demand;
@@ -102,7 +126,8 @@ DataRate LinkStateTable::get_other_demand(const NodeConfig& peer) const {
   return demand;
 }
 
-std::vector<LinkStateTable::Option> LinkStateTable::rank_upstreams(const FeedConfig& feed) const {
+std::vector<LinkStateTable::Option> LinkStateTable::rank_upstreams(const FeedConfig& feed,
+                                                                   const NodeRanking& ranking) const {
   std::vector<const NodeConfig*> nodes;
   std::vector<size_t> indexes;
   for (size_t index = 0; index < entries_.size(); ++index) {
@@ -113,7 +138,7 @@ std::vector<LinkStateTable::Option> LinkStateTable::rank_upstreams(const FeedCon
   }
   std::vector<uint32_t> ranks(entries_.size());
   std::vector<uint32_t> costs(entries_.size(), kUnreachable);
-  for (size_t position = 0; const uint32_t rank : ranking_.rank_nodes(nodes, feed.name)) {
+  for (size_t position = 0; const uint32_t rank : ranking.rank_nodes(nodes, feed.name)) {
     const size_t index = indexes[position++];
     ranks[index] = rank;
     if (entries_[index].node->role == Role::kIngest) costs[index] = rank;
@@ -139,6 +164,7 @@ std::vector<LinkStateTable::Option> LinkStateTable::rank_upstreams(const FeedCon
   }
 
   std::vector<Option> options;
+  std::ranges::stable_sort(indexes, {}, [&](size_t index) { return ranks[index]; });
   for (const size_t index : indexes) {
     if (index == self_index_) continue;
     const Link* link = entries_[self_index_].find_link(index);

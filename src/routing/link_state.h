@@ -12,6 +12,10 @@
 
 namespace feedrelay {
 
+// The links between gateways grow with the square of their number. In a network with more gateways than this, all
+// probes and all forwarded link states together stay at about the rate that they have with this many.
+inline constexpr size_t kFullRateGatewayCount = 12;
+
 struct InboundLink {
   NodeKey source{};
   DataRate demand;
@@ -52,6 +56,8 @@ class LinkStateTable {
 
   // True if `gateway` has a healthy link from `source`, and so hears its state directly.
   bool has_link(NodeKey source, NodeKey gateway) const;
+  // The gateways to which this one sends `state`: its own, or another's that update() has found to be news.
+  std::vector<const NodeConfig*> list_recipients(const LinkState& state) const;
   // What crosses from this region to the region of `peer`, apart from this gateway's own link to it.
   DataRate get_other_demand(const NodeConfig& peer) const;
 
@@ -60,7 +66,8 @@ class LinkStateTable {
     std::optional<uint32_t> cost;  // nullopt if the node has no route to the venue, or no healthy link to this one.
   };
   // The upstreams from which this gateway could pull `feed`, best first. No route passes through this gateway.
-  std::vector<Option> rank_upstreams(const FeedConfig& feed) const;
+  // `ranking` breaks ties, so that the detours of different feeds use different gateways.
+  std::vector<Option> rank_upstreams(const FeedConfig& feed, const NodeRanking& ranking) const;
 
  private:
   struct Part {
@@ -84,7 +91,7 @@ class LinkStateTable {
 
   const NodeConfig* self_ = nullptr;
   std::vector<Entry> entries_;  // Gateways and ingests. Those of ingests have no links.
-  NodeRanking ranking_;
+  size_t gateway_count_ = 0;
   size_t self_index_ = 0;
   absl::flat_hash_map<NodeKey, size_t> indexes_;
   uint64_t version_ = 0;

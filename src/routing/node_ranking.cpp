@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <map>
 
-#include "base/random.h"
+#include "routing/feed_key.h"
 
 namespace feedrelay {
 namespace {
+
+// A gateway sends one feed to at most this many edges, while the region has enough gateways for that.
+constexpr size_t kEdgesPerGateway = 8;
 
 uint64_t get_weight(const NodeConfig& node, std::string_view feed) { return hash_text(node.name, hash_text(feed)); }
 
@@ -21,16 +24,22 @@ NodeRanking::NodeRanking(const NetworkConfig& config) {
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::kGateway) regions[node.region].push_back({&node, {}});
   }
-  // The order in the file must not matter.
-  std::map<std::string_view, DataRate> feeds;
-  DataRate total_rate;
-  DataRate max_rate;
-  for (const FeedConfig& feed : config.feeds) feeds[feed.name] = feed.bitrate;
-  for (const auto& [name, bitrate] : feeds) {
-    total_rate += bitrate;
-    max_rate = std::max(max_rate, bitrate);
+  std::map<std::string_view, std::string_view> venue_regions;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kIngest) venue_regions[node.venue] = node.region;
   }
   for (auto& [region, gateways] : regions) {
+    // A gateway sends a feed to an edge and an archive, and a feed of its own region to each other region too. The
+    // order in the file must not matter.
+    std::map<std::string_view, DataRate> feeds;
+    DataRate total_rate;
+    DataRate max_rate;
+    for (const FeedConfig& feed : config.feeds) {
+      const size_t copy_count = 2 + (venue_regions[feed.venue] == region ? regions.size() - 1 : 0);
+      const DataRate rate = feeds[feed.name] = feed.bitrate * static_cast<double>(copy_count);
+      total_rate += rate;
+      max_rate = std::max(max_rate, feed.bitrate * 2);
+    }
     // A few feeds are no burden, so those of a small network never move for the sake of balance.
     const DataRate share = std::max(total_rate * (1.0 / static_cast<double>(gateways.size())), max_rate * 3);
     for (const auto& feed : feeds) {
@@ -41,6 +50,29 @@ NodeRanking::NodeRanking(const NetworkConfig& config) {
       first_weights_.insert(get_weight(*first.node, feed.first));
     }
   }
+}
+
+std::vector<const NodeConfig*> NodeRanking::order_gateways(const NetworkConfig& config, const NodeConfig& node,
+                                                           std::string_view feed) const {
+  const FeedKey feed_key = get_feed_key(feed);
+  const uint64_t own_key = get_edge_order_key(node.name, feed_key);
+  std::vector<const NodeConfig*> gateways;
+  size_t edge_count = 0;
+  size_t edge_index = 0;
+  for (const NodeConfig& other : config.nodes) {
+    if (other.region != node.region) continue;
+    if (other.role == Role::kGateway) gateways.push_back(&other);
+    if (other.role != Role::kEdge || node.role != Role::kEdge) continue;
+    ++edge_count;
+    edge_index += get_edge_order_key(other.name, feed_key) < own_key ? 1 : 0;
+  }
+  if (gateways.empty()) return gateways;
+  std::vector<const NodeConfig*> ordered(gateways.size());
+  for (size_t index = 0; const uint32_t rank : rank_nodes(gateways, feed)) ordered[rank] = gateways[index++];
+  const size_t group_size = std::max(kEdgesPerGateway, (edge_count + gateways.size() - 1) / gateways.size());
+  const auto first = ordered.begin() + static_cast<ptrdiff_t>(edge_index / group_size);
+  std::rotate(ordered.begin(), first, first + 1);
+  return ordered;
 }
 
 std::vector<uint32_t> NodeRanking::rank_nodes(const std::vector<const NodeConfig*>& nodes,

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <span>
+
 #include "connection/connection.h"
 
 namespace feedrelay {
@@ -45,13 +48,13 @@ TEST_F(LinkStateTest, ARouteUsesALinkOfTheLastPart) {
   EXPECT_EQ(count_links(), kIngestCount);
   table.update(now, {make_node_key("self"), 0, WallTime{1s}, {{kSibling}}});
   const FeedConfig feed{"feed", std::to_string(kIngestCount - 1)};
-  EXPECT_EQ(table.rank_upstreams(feed).front().node->name, "sibling");
-  EXPECT_TRUE(table.rank_upstreams(feed).front().cost);
+  EXPECT_EQ(table.rank_upstreams(feed, {}).front().node->name, "sibling");
+  EXPECT_TRUE(table.rank_upstreams(feed, {}).front().cost);
   now += 10ms;
   LinkState last_part = make_part(2);
   last_part.links.pop_back();
   table.update(now, last_part);
-  EXPECT_FALSE(table.rank_upstreams(feed).front().cost);
+  EXPECT_FALSE(table.rank_upstreams(feed, {}).front().cost);
 }
 
 TEST_F(LinkStateTest, APartReplacesOnlyItsOwnOlderVersion) {
@@ -88,6 +91,60 @@ TEST_F(LinkStateTest, AllPartsOutliveAChangeOfTheConfiguration) {
   config.nodes.erase(config.nodes.begin() + 2);
   table.set_nodes(config, config.nodes.front());
   EXPECT_EQ(count_links(), kIngestCount - 1);
+}
+
+NetworkConfig make_gateway_config(size_t gateway_count) {
+  NetworkConfig config;
+  for (size_t index = 0; index < gateway_count; ++index)
+    config.nodes.push_back({"gateway-" + std::to_string(index), Role::kGateway, "region"});
+  return config;
+}
+
+// The mean number of forwarded copies of a state that all gateways receive while no link is known to be up.
+double measure_flood_size(size_t gateway_count) {
+  constexpr int kVersionCount = 200;
+  const NetworkConfig config = make_gateway_config(gateway_count);
+  size_t copy_count = 0;
+  for (const NodeConfig& gateway : std::span(config.nodes).subspan(1)) {
+    LinkStateTable table;
+    table.set_nodes(config, gateway);
+    for (int version = 1; version <= kVersionCount; ++version)
+      copy_count += table.list_recipients({make_node_key("gateway-0"), 0, WallTime{version * 500ms}}).size();
+  }
+  return static_cast<double>(copy_count) / kVersionCount;
+}
+
+TEST(LinkStateFloodTest, AllGatewaysOfASmallNetworkForward) { EXPECT_EQ(measure_flood_size(12), 11 * 10); }
+
+TEST(LinkStateFloodTest, ALargeNetworkHasAFewForwardersForEachVersion) {
+  for (const size_t gateway_count : {42UL, 100UL}) {
+    const double forwarder_count = measure_flood_size(gateway_count) / static_cast<double>(gateway_count - 2);
+    EXPECT_GT(forwarder_count, 1.5);
+    EXPECT_LT(forwarder_count, 3.5);
+  }
+}
+
+TEST(LinkStateFloodTest, OnlyTheOriginSendsToAGatewayThatHearsIt) {
+  const NetworkConfig config = make_gateway_config(4);
+  const LinkState state{make_node_key("gateway-0"), 0, WallTime{1s}};
+  LinkStateTable table;
+  table.set_nodes(config, config.nodes[1]);
+  table.update(Instant{1s}, {make_node_key("gateway-2"), 0, WallTime{1s}, {{state.origin}}});
+  EXPECT_EQ(table.list_recipients(state), std::vector{&config.nodes[3]});
+  table.set_nodes(config, config.nodes[0]);
+  EXPECT_EQ(table.list_recipients(state).size(), 3);
+}
+
+TEST(LinkStateRouteTest, FeedsWithoutARouteSearchThroughDifferentGateways) {
+  NetworkConfig config = make_gateway_config(12);
+  for (int index = 0; index < 64; ++index)
+    config.feeds.push_back({"feed-" + std::to_string(index), "venue", DataRate::from_mbps(25)});
+  const NodeRanking ranking(config);
+  LinkStateTable table;
+  table.set_nodes(config, config.nodes.back());
+  std::map<std::string, int> feed_counts;
+  for (const FeedConfig& feed : config.feeds) ++feed_counts[table.rank_upstreams(feed, ranking).front().node->name];
+  for (const auto& [gateway, feed_count] : feed_counts) EXPECT_LE(feed_count, 12) << gateway;
 }
 
 }  // namespace
