@@ -99,7 +99,10 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (const std::optional<ClaimReportReply> audit = decode_message<ClaimReportReply>(message);
                audit && reporter_.is_gateway(peer)) {
       reporter_.remove_notices(audit->acknowledged_sequences);
-      for (const SubscriptionKey& key : audit->revoked_tickets) revoke_ticket(now, key);
+      for (const SubscriptionKey& key : audit->revoked_tickets) {
+        // An unasked reply only ends a claim that newer ones have replaced.
+        audit->acknowledged_sequences.empty() ? end_excess_claim(now, key) : revoke_ticket(now, key);
+      }
       return;
     }
     ++status_.invalid_messages;
@@ -147,6 +150,11 @@ class AdmissionControl final : public RelayAdmissionService {
     Instant deadline;
   };
 
+  struct TicketRevocation {
+    WallTime time;  // On the region's clock.
+    Instant expiry;
+  };
+
   static SubscriptionKey get_subscription_key(const Client& client) {
     return {get_holder_key(client.identity), get_feed_key(client.claim.feed), client.claim.subscription_id};
   }
@@ -180,7 +188,12 @@ class AdmissionControl final : public RelayAdmissionService {
 
   DataRate get_bitrate(const Client& client) const { return config_->find_feed(client.claim.feed)->bitrate; }
   bool is_admitted(Instant now, const Client& client) const {
-    return client.admitted_until > clock_.get_time(now) && !revoked_tickets_.contains(get_subscription_key(client));
+    return client.admitted_until > clock_.get_time(now) && !is_revoked(client);
+  }
+  // A later admission, at any edge, supersedes the revocation.
+  bool is_revoked(const Client& client) const {
+    const auto revocation = revoked_tickets_.find(get_subscription_key(client));
+    return revocation != revoked_tickets_.end() && client.admission_time <= revocation->second.time;
   }
   bool has_room(DataRate added_load, double fill) const { return load_ + added_load <= node_.uplink_rate * fill; }
   // Saturation does not count: sending subscribers to look for other edges would add their handshakes to the load.
@@ -251,6 +264,8 @@ class AdmissionControl final : public RelayAdmissionService {
                               opens_feed(client) && shedder_.is_saturated();
     if (kind == ClaimKind::kStandby || is_postponed) release_claim(client);
     if (is_postponed) return Denial::kNone;
+    if (kind != ClaimKind::kStandby && paused_subscriptions_.contains(get_subscription_key(client)))
+      return Denial::kEdgeFull;
     // The subscriber may have reconnected, or copied its ticket.
     const auto previous = subscriptions_.find(get_subscription_key(client));
     if (kind != ClaimKind::kStandby && previous != subscriptions_.end() && previous->second != &client) {
@@ -303,7 +318,10 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     if (decision.denial == Denial::kNone) {
       client.is_overflow = false;
-      client.admission_time = client.admission_time.value_or(clock_.get_time(now));
+      if (!client.admission_time || is_revoked(client)) {
+        client.admission_time = clock_.get_time(now);
+        client.admitted_until = {};  // It needs a ticket with that time.
+      }
       revoked_tickets_.erase(get_subscription_key(client));
       hold_claim(client, ClaimKind::kPrimary, ClaimOrigin::kBudget);
       ++status_.accepted_requests;
@@ -314,7 +332,7 @@ class AdmissionControl final : public RelayAdmissionService {
 
   // The subscription is then admitted like a new one, which gives it the true reason of a refusal.
   void revoke_ticket(Instant now, const SubscriptionKey& key) {
-    revoked_tickets_[key] = now + kClaimLease;
+    revoked_tickets_[key] = {clock_.get_time(now), now + kTicketLifetime};
     const auto entry = subscriptions_.find(key);
     if (entry == subscriptions_.end()) return;
     Client& client = *entry->second;
@@ -322,6 +340,12 @@ class AdmissionControl final : public RelayAdmissionService {
     ++status_.invalid_tickets;
     if (client.claim.kind >= ClaimKind::kMove && now - client.claim_time < kBudgetRequestTimeout)
       request_budget(now, client);
+  }
+
+  // The pause keeps a copied ticket from taking turns at many edges.
+  void end_excess_claim(Instant now, const SubscriptionKey& key) {
+    paused_subscriptions_[key] = now + kClaimLease;
+    if (const auto entry = subscriptions_.find(key); entry != subscriptions_.end()) release_claim(*entry->second);
   }
 
   void send_notice(const Client& client, ClaimOrigin origin = ClaimOrigin::kEarlierNotice) {
@@ -440,7 +464,8 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     if (now < lease_scan_time_) return;
     lease_scan_time_ = now + kLeaseScanInterval;
-    std::erase_if(revoked_tickets_, [now](const auto& entry) { return entry.second <= now; });
+    std::erase_if(paused_subscriptions_, [now](const auto& entry) { return entry.second <= now; });
+    std::erase_if(revoked_tickets_, [now](const auto& entry) { return entry.second.expiry <= now; });
     for (auto& [peer, client] : clients_) {
       if (now - client.claim_time >= kClaimLease) release_claim(client);
       if (client.service_key && now - client.claim_time >= kRenewalTimeout)
@@ -482,8 +507,9 @@ class AdmissionControl final : public RelayAdmissionService {
   std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that may pull.
   std::map<uint64_t, OpenRequest> requests_;
   uint64_t last_request_id_ = 0;
-  std::map<SubscriptionKey, Instant> revoked_tickets_;  // Until when they are not honoured.
-  std::map<HolderKey, uint32_t> holder_counts_;         // By get_count_key.
+  std::map<SubscriptionKey, TicketRevocation> revoked_tickets_;
+  std::map<SubscriptionKey, Instant> paused_subscriptions_;  // Until when their claims are denied.
+  std::map<HolderKey, uint32_t> holder_counts_;              // By get_count_key.
   // These count primary claims.
   std::map<std::string, uint32_t> feed_counts_;
   uint32_t subscription_count_ = 0;

@@ -37,8 +37,9 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, Peer
   if (notice.origin == ClaimOrigin::kTicket && subscription.state != State::kActive) {
     // This record may have missed ends, and the reports count a subscription at each edge, so both must agree.
     const uint64_t limit = notice.max_subscriptions;
-    const bool exceeds_limit =
-        limit > 0 && holder.active_count >= limit && reported_count > limit * (is_unknown ? kMaxClaimCount : 1);
+    // The notice may overtake the report that counts its claim.
+    const uint64_t min_reported_count = is_unknown ? limit * kMaxClaimCount + 1 : limit;
+    const bool exceeds_limit = limit > 0 && holder.active_count >= limit && reported_count >= min_reported_count;
     if (exceeds_limit || (!is_unknown && subscription.state == State::kVoid)) {
       holder.set_state(subscription, State::kVoid);
       return {{edge, notice.subscription}};

@@ -195,6 +195,9 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.prefers_move = reply.prefers_move;
   session.is_saturated = reply.is_saturated;
   if (session.kind >= ClaimKind::kMove && reply.denial == Denial::kNone) suspension_ = reply.suspension;
+  // Only a ticket that is revoked or expired meets these limits.
+  const bool meets_limit = reply.denial == Denial::kSubscriptionLimit || reply.denial == Denial::kRegionFull;
+  if (session.kind == ClaimKind::kPrimary && meets_limit && !ticket_.empty()) suspension_ = reply.denial;
   const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
   const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;
   Duration interval = session.kind == ClaimKind::kStandby ? standby_interval : kRenewalInterval;
@@ -237,7 +240,8 @@ void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternat
   needs_alternatives |= session.kind == ClaimKind::kStandby;
   Claim claim{session.sequence, session.kind, feed_, subscription_id_, {}, ticket_expiry_, needs_alternatives};
   claim.is_suspended = suspension_ != Denial::kNone;
-  if (!session.has_seen_ticket) claim.ticket = ticket_;
+  // Each edge would serve a revoked ticket for a moment.
+  if (!session.has_seen_ticket && !is_regional(suspension_)) claim.ticket = ticket_;
   const Buffer message = encode_message(claim);
   // A start or a failover waits for this message, so one lost datagram must not cost a retransmission delay.
   const bool is_urgent = !session.is_confirmed && session.kind == ClaimKind::kPrimary && session.unanswered_count < 2;

@@ -204,13 +204,21 @@ class Selector final : public EdgeSelector {
     }
   }
 
+  // Every edge would repeat the denial of a subscription that needs a new admission, so it waits at this one.
+  bool is_primary_refused() {
+    const std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    if (sessions.empty() || !sessions[0].is_connected) return true;
+    return sessions[0].denial != Denial::kNone &&
+           !(is_regional(sessions[0].denial) && is_regional(pool_.get_suspension()));
+  }
+
   // The range scheduler leaves an edge that fails to deliver. This leaves one that refuses or asks for a move.
   void follow_replies(Instant now) {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     EdgeSession* best = pool_.find_session(1, &EdgeSession::is_preferred);
     const bool is_suspended = pool_.get_suspension() != Denial::kNone;
     if (sessions.empty()) return;
-    if (!sessions[0].is_connected || sessions[0].denial != Denial::kNone || (is_suspended && sessions[0].is_silent)) {
+    if (is_primary_refused() || (is_suspended && sessions[0].is_silent)) {
       if (best == nullptr) best = pool_.find_session(1, &EdgeSession::is_usable);
       if (best != nullptr) pool_.move_to_front(*best);
     } else if (sessions[0].prefers_move && best != nullptr &&
@@ -222,8 +230,7 @@ class Selector final : public EdgeSelector {
   void maintain_subscription(Instant now) {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     // The next edge may refuse too, so the search goes on until one has accepted.
-    const bool is_refused = sessions.empty() || !sessions[0].is_connected || sessions[0].denial != Denial::kNone;
-    lacks_primary_ = is_refused || (lacks_primary_ && !sessions[0].is_confirmed);
+    lacks_primary_ = is_primary_refused() || (lacks_primary_ && !sessions[0].is_confirmed);
     follow_replies(now);
     assign_claims(now);
     const bool has_usable_edge = std::ranges::any_of(sessions, &EdgeSession::is_usable);

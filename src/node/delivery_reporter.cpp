@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "admission/admission_policy.h"
+
 namespace feedrelay {
 namespace {
 
@@ -102,11 +104,12 @@ void DeliveryReporter::on_source_changed(Instant now, bool is_silent) {
 
 void DeliveryReporter::on_suspended(Instant now, const std::string& reason) {
   is_suspended_ = true;
+  is_over_limit_ = reason == get_reason_name(Denial::kSubscriptionLimit);
   listener_.on_suspended(now, reason);
 }
 
 void DeliveryReporter::on_resumed(Instant now) {
-  is_suspended_ = false;
+  is_suspended_ = is_over_limit_ = false;
   listener_.on_resumed(now);
 }
 
@@ -119,6 +122,8 @@ bool DeliveryReporter::is_feed_complete(Instant now) const {
 // A packet is missed up to one delay after the fault. The network is at fault unless there is evidence to the contrary.
 DeliveryState DeliveryReporter::find_cause(Instant now) const {
   const Duration memory = feed_.get_parameters().delay + kRecoveryTime;
+  // The holder has started another subscription during an outage, whose cause therefore lasts.
+  if (is_over_limit_) return current_.state >= DeliveryState::kNetwork ? current_.state : DeliveryState::kHost;
   if (now - stall_time_ < memory) return DeliveryState::kHost;
   return !is_suspended_ && now - last_mile_time_ < memory ? DeliveryState::kLastMile : DeliveryState::kNetwork;
 }

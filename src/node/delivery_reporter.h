@@ -91,6 +91,7 @@ class DeliveryReporter final : public SuspensionListener {
   bool has_signal_ = true;
   bool is_source_silent_ = false;
   bool is_suspended_ = false;
+  bool is_over_limit_ = false;            // It is suspended for the subscription limit of its grant.
   uint64_t unattributed_late_count_ = 0;  // Calls of on_late_packet since the last gap.
   OutputLosses counted_losses_;
   Instant stall_time_ = kLongAgo;

@@ -168,6 +168,8 @@ TEST(AdmissionGuard, TicketOfAReplacedSubscriptionMeetsTheSubscriptionLimit) {
   const Claim successor = make_claim(9, send_claim(fixture, fixture.connect_peer(holder), make_claim(9)));
   EXPECT_EQ(hold_claims(fixture, holder, {successor, replaced}),
             (std::vector{Denial::kNone, Denial::kSubscriptionLimit}));
+  // The edge serves the ticket only once before it is revoked.
+  EXPECT_EQ(fixture.edge->get_status(fixture.now).failover_requests, 2);
 }
 
 // The budget is 80 subscriptions, and 81 just after others have left. The edge has room for 85.
@@ -191,6 +193,19 @@ TEST(AdmissionGuard, SubscriptionsReturnFromAnOutageToARegionThatHasFilledUp) {
   ASSERT_EQ(count_subscriptions(fixture), 0);
   for (uint64_t id = 3; id < 83; ++id) subscribe(id);
   EXPECT_EQ(std::ranges::count(hold_claims(fixture, make_holder("alice"), claims), Denial::kNone), 83);
+}
+
+TEST(AdmissionGuard, ClaimThatOtherEdgesHaveReplacedIsDeniedForOneLease) {
+  EdgeFixture fixture(100);
+  const Identity holder = make_holder("alice");
+  const PeerId peer = fixture.connect_peer(holder);
+  const Claim claim = make_claim(7, send_claim(fixture, peer, make_claim(7)));
+  const ClaimReportReply revocation{.revoked_tickets = {{get_holder_key(holder), get_feed_key("a"), 7}}};
+  fixture.edge->receive_message(fixture.now, EdgeFixture::kNodePeer, encode_message(revocation));
+  EXPECT_EQ(send_claim(fixture, peer, claim).denial, Denial::kEdgeFull);
+  EXPECT_EQ(count_subscriptions(fixture), 0);
+  fixture.advance_time(9s);
+  EXPECT_EQ(send_claim(fixture, peer, claim).denial, Denial::kNone);
 }
 
 TEST(AdmissionGuard, BurstOfCollectedTicketsDoesNotLiftTheSubscriptionLimit) {

@@ -343,6 +343,39 @@ TEST(SubscriptionLimit, HoldsAcrossEdgesAndGatewaysAndIsReleased) {
   EXPECT_EQ(region.count_accepted(), 5);
 }
 
+TEST(SubscriptionLimit, SuspendsASubscriberThatWasReplacedDuringAnOutageUntilThereIsRoom) {
+  FakeRegion region({});
+  const Grant grant{.subscribe_feeds = {"*"}, .max_subscriptions = 1};
+  FakeHost& replaced = region.add_subscriber("feed-0", grant);
+  const auto get_reason = [&] { return static_cast<EdgeSelector&>(*replaced.service).get_suspension_reason(); };
+  region.run_for(5s);
+  replaced.is_cut = true;
+  region.run_for(11s);
+  FakeHost& successor = region.add_subscriber("feed-0", grant);
+  region.run_for(2s);
+  ASSERT_TRUE(successor.is_accepted());
+  replaced.is_cut = false;
+  region.run_for(5s);
+  for (int step = 0; step < 3000; ++step) {
+    region.run_for(10ms);
+    ASSERT_EQ(get_reason(), "subscription_limit") << step;
+    for (size_t index = 0; index < 4; ++index) {
+      for (const auto& [peer, link] : region.get_edge(index).links)
+        ASSERT_TRUE(link.remote != &replaced || link.permitted_feed.empty()) << step;
+    }
+  }
+  region.remove_subscriber(successor);
+  region.run_for(2s);
+  EXPECT_EQ(get_reason(), "");
+  // Its new ticket is valid at the edges that revoked the old one.
+  for (int round = 0; round < 3; ++round) {
+    region.kill_host(*replaced.find_pulled_edge());
+    region.run_for(2s);
+    EXPECT_EQ(get_reason(), "");
+    ASSERT_NE(replaced.find_pulled_edge(), nullptr);
+  }
+}
+
 TEST(SubscriptionLimit, HoldsForMoreHoldersThanFitInOneReport) {
   FakeRegion region({.edge_count = 1, .uplink_mbps = 10000});
   const Grant grant{.subscribe_feeds = {"*"}, .max_subscriptions = 1};

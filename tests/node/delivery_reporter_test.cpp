@@ -124,6 +124,12 @@ TEST_F(DeliveryReporterTest, CountsAPacketThatTheOutputDropsAsAGapOnly) {
   EXPECT_EQ(spans_[2].gap_packets, 3);
 }
 
+TEST_F(DeliveryReporterTest, DoesNotBlameTheNetworkForTheSubscriptionLimit) {
+  reporter_.on_suspended(now_, "subscription_limit");
+  run_for(10s, false);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kHost));
+}
+
 TEST_F(DeliveryReporterTest, BlamesTheVenueForALostSignalThatLeftNoGap) {
   reporter_.on_signal_changed(now_, false);
   run_for(2s, false);
