@@ -25,6 +25,8 @@ constexpr int kShortHoleWaitCount = 1;
 // Longer than the other two replicas take to save a packet, and the publisher to say so. Whichever archive is this far
 // ahead of another then takes over a part of its work.
 constexpr Duration kThirdCopyDelay = 1500ms;
+// The largest change of the delay takes subscribers five minutes, and the operator may reload their edges later.
+constexpr Duration kDelayChangeTime = 10min;
 
 bool is_trial_network(const NetworkConfig& config) {
   return std::ranges::all_of(config.nodes, [](const NodeConfig& node) {
@@ -48,6 +50,10 @@ class Archive::State {
         alarms_(name_) {}
 
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
+    if (context_ && config->delay < config_->delay) {
+      context_->previous_delay = context_->get_embargo(now);
+      context_->previous_delay_end = now + kDelayChangeTime;
+    }
     config_ = std::move(config);
     endpoint.set_revoked_serials(now, config_->revoked_serials);
     disk_id_ = options_.device_id && !is_trial_network(*config_) ? *options_.device_id : hash_text(name_);

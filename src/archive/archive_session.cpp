@@ -69,7 +69,7 @@ void ArchiveSession::process_deletion(const DeleteRequest& request) {
 // A client gets no packet from before its rights, and none before its slot.
 FetchLimits ArchiveSession::get_fetch_limits(Instant now, const StreamKey& stream) const {
   if (is_peer_an_archive()) return {};
-  return {peer_.grant.not_before, context_.store.find_aged_end(now, stream, context_.config->delay)};
+  return {peer_.grant.not_before, context_.store.find_aged_end(now, stream, context_.get_embargo(now))};
 }
 
 bool ArchiveSession::is_peer_an_archive() const {

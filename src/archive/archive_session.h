@@ -19,6 +19,14 @@ struct SessionContext {
   std::function<std::optional<Duration>(const StreamKey& stream)> find_save_lag;
   uint64_t served_packet_count = 0;
   uint64_t refused_request_count = 0;
+  // After the delay has been lowered, some subscribers may still have `previous_delay` until `previous_delay_end`.
+  Duration previous_delay{};
+  Instant previous_delay_end = kLongAgo;
+
+  // The age below which a client gets no packet.
+  Duration get_embargo(Instant now) const {
+    return std::max(config->delay, now < previous_delay_end ? previous_delay : 0s);
+  }
 };
 
 class ArchiveSession {

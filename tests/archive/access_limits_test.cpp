@@ -41,6 +41,26 @@ TEST(SlotEmbargo, OutlastsTheTimeouts) { expect_no_packet_before_its_slot(30s, 0
 TEST(SlotEmbargo, DoesNotDependOnTheWallClock) { expect_no_packet_before_its_slot(2500ms, 20s, false); }
 TEST(SlotEmbargo, SurvivesARestart) { expect_no_packet_before_its_slot(5s, 0s, true); }
 
+TEST(SlotEmbargo, KeepsThePreviousDelayWhileSubscribersApproachALowerOne) {
+  TestCluster cluster;
+  cluster.config->delay = 5s;
+  cluster.start_publisher();
+  const Instant start_time = cluster.network.get_time();
+  cluster.publish_for(1s);
+  for (const Duration delay : {2s, 1s}) {
+    const auto config = std::make_shared<NetworkConfig>(*cluster.config);
+    config->delay = delay;
+    for (auto& host : cluster.archives) host.archive->set_config(cluster.network.get_time(), config);
+  }
+  ASSERT_TRUE(cluster.wait_until_saved());
+  ReplayRecord record;
+  record.on_each_packet = [&](const PacketHeader& header) {
+    EXPECT_GE(cluster.network.get_time(), start_time + (header.timestamp - get_recorded_timestamp(0)) + 5s);
+  };
+  cluster.replay(record);
+  EXPECT_EQ(record.packets, cluster.published);
+}
+
 // Packets 0 to 399 in one epoch, and 400 to 1,399 in a second. The rights start at packet 833.
 class GrantPeriod : public testing::Test {
  protected:
