@@ -53,6 +53,17 @@ struct RequestRefusal {
   }
 };
 
+// No packet before `end` has a later timestamp.
+struct TimeBound {
+  Sequence end = 0;
+  WallTime timestamp;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(end, timestamp);
+  }
+};
+
 struct OfferedEpoch {
   EpochId epoch{};
   std::optional<Sequence> epoch_start;
@@ -60,10 +71,11 @@ struct OfferedEpoch {
   RangeSet overdue;  // Spooled packets that the live path should have delivered, for the archive to fetch.
   AirTime air_time;
   RangeSet saved;  // Packets after `first_unsaved` that need no further copy to be saved. It may omit some.
+  std::vector<TimeBound> time_bounds;  // Spread over `overdue`.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, epoch_start, first_unsaved, overdue, air_time, saved);
+    visit(epoch, epoch_start, first_unsaved, overdue, air_time, saved, time_bounds);
   }
 };
 

@@ -114,7 +114,7 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
     if (!context_.store.get_held(stream).is_empty())
       context_.store.merge_knowledge(stream, {.epoch_start = epoch.epoch_start, .air_time = epoch.air_time});
     // A publisher that was cut off would otherwise send everything again that its standby has aired.
-    if (!epoch.overdue.is_empty()) epoch.overdue.remove(context_.store.find_replaced_packets(stream));
+    if (!epoch.overdue.is_empty()) epoch.overdue.remove(context_.store.find_replaced_packets(stream, epoch));
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
@@ -134,7 +134,7 @@ void ArchiveSession::send_report(Instant now) {
   for (const OfferedEpoch& offered : offer_->epochs) {
     const StreamKey stream{offer_->feed, offered.epoch};
     const RangeSet unsaved{{offered.first_unsaved, kEndOfSequences}};
-    RangeSet unneeded = store.find_replaced_packets(stream);
+    RangeSet unneeded = store.find_replaced_packets(stream, offered);
     unneeded.add(store.get_knowledge(stream).deleted);
     epochs.push_back(
         {offered.epoch, store.get_held(stream).get_intersection(unsaved), unneeded.get_intersection(unsaved)});

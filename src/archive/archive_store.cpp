@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "archive/splice_filter.h"
+
 namespace feedrelay {
 namespace {
 
@@ -96,7 +98,9 @@ bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, co
   return store_packets(stream, std::move(run));
 }
 
-RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream) const {
+// Either input may lack datagrams, so only the timestamps show how far the successor covers the replaced epoch. Replay
+// expects the declined packets within the successor's packet count.
+RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream, const OfferedEpoch& offered) const {
   RangeSet replaced;
   for (auto other = streams_.lower_bound({stream.feed}); other != streams_.end() && other->first.feed == stream.feed;
        ++other) {
@@ -104,9 +108,18 @@ RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream) const {
     const std::optional<EpochCut>& cut = knowledge.air_time.get_cut();
     if (!cut || !cut->is_seamless || cut->epoch != stream.epoch || other->first == stream || !knowledge.epoch_start)
       continue;
+    const StreamIndex& successor = log_.get_index().get_stream(other->first);
+    if (successor.get_held().is_empty()) continue;
+    const IndexEntry& last = *successor.find_entry(successor.get_held().get_bounds().end - 1);
+    const WallTime covered_time = (last.is_partial ? last.first_timestamp : last.last_timestamp) -
+                                  (cut->successor_start - cut->timestamp) - Splice::kSearchWindow;
+    Sequence covered_end = cut->end;
+    for (const TimeBound& bound : offered.time_bounds) {
+      if (bound.timestamp < covered_time) covered_end = std::max(covered_end, bound.end);
+    }
     const Sequence offset = cut->end - *knowledge.epoch_start;
-    for (const SequenceRange& range : get_held(other->first).get_ranges())
-      replaced.add(intersect_ranges({range.begin + offset, range.end + offset}, {cut->end, kEndOfSequences}));
+    for (const SequenceRange& range : successor.get_held().get_ranges())
+      replaced.add(intersect_ranges({range.begin + offset, range.end + offset}, {cut->end, covered_end}));
   }
   return replaced;
 }

@@ -48,8 +48,9 @@ class ArchiveStore {
   const RangeSet& get_held(const StreamKey& stream) const { return log_.get_index().get_stream(stream).get_held(); }
   const StreamKnowledge& get_knowledge(const StreamKey& stream) const { return get_state(stream).knowledge; }
   const std::vector<DeletedSpan>& get_deleted_spans(const StreamKey& stream) const { return get_state(stream).spans; }
-  // The packets after the cut of `stream` whose payloads are held in the epoch of the standby that took over.
-  RangeSet find_replaced_packets(const StreamKey& stream) const;
+  // The offered packets after the cut of `stream` that no replay would return, because the standby that took over is
+  // held well beyond them.
+  RangeSet find_replaced_packets(const StreamKey& stream, const OfferedEpoch& offered) const;
   // Every packet below the result was stamped at least `age` ago, whatever the wall clocks of the hosts say.
   Sequence find_aged_end(Instant now, const StreamKey& stream, Duration age) const;
   StreamSummary summarize_stream(const StreamKey& stream) const;

@@ -22,6 +22,7 @@ constexpr Duration kStallTimeout = 2s;
 // The resolution of the save lag.
 constexpr Duration kArrivalInterval = 100ms;
 constexpr size_t kMaxOfferedEpochs = 32;
+constexpr uint64_t kMaxTimeBoundCount = 16;
 constexpr size_t kMaxOfferedRanges = 256;
 constexpr size_t kMaxOfferedSavedRanges = 8;
 // A smaller change of the host's clock is not worth a write of the epoch records.
@@ -238,6 +239,13 @@ OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
   const std::vector<SequenceRange>& ranges = offered.overdue.get_ranges();
   if (ranges.size() > kMaxOfferedRanges)
     offered.overdue.remove(SequenceRange{ranges[kMaxOfferedRanges].begin, kEndOfSequences});
+  const SequenceRange bounds = offered.overdue.get_bounds();
+  for (Sequence end = bounds.begin; end < bounds.end;) {
+    const IndexEntry& entry =
+        *get_stream(epoch).find_entry(std::min(end + bounds.get_size() / kMaxTimeBoundCount, bounds.end - 1));
+    end = entry.range.end;
+    offered.time_bounds.push_back({end, entry.last_timestamp + get_timestamp_correction(epoch)});
+  }
   return offered;
 }
 

@@ -26,10 +26,12 @@ class SupersededTest : public testing::Test {
   }
 
   // Leaves a spool that no archive has seen, and has a later publisher save it.
-  void save_epoch(EpochId epoch, SequenceRange packets, const RangeSet& aired, Duration clock_error = 0s) {
+  void save_epoch(EpochId epoch, SequenceRange packets, const RangeSet& aired, Duration clock_error = 0s,
+                  const std::optional<EpochCut>& cut = {}) {
     const auto disk = std::make_shared<SimulatedFileSystem>(1);
     const auto publication = std::make_shared<PublicationState>();
     publication->epochs[epoch].timestamp_correction = -clock_error;
+    publication->epochs[epoch].air_time.set_cut(cut);
     for (const SequenceRange& range : aired.get_ranges())
       publication->epochs[epoch].air_time.add(get_recorded_timestamp(range.begin),
                                               get_recorded_timestamp(range.end - 1));
@@ -95,6 +97,30 @@ TEST_F(SupersededTest, TheBacklogOfAReplacedPublisherIsSavedAndNotReplayed) {
   for (const size_t index : {0U, 1U}) cluster_.kill_archive(index, true);
   for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
   EXPECT_EQ(replay_parts(), expected);
+}
+
+// The replaced publisher's input lacked 400 datagrams, so its sequence numbers lag behind its successor's.
+TEST_F(SupersededTest, AReplacedPublisherSavesWhatFollowsTheLastPacketOfItsSuccessor) {
+  constexpr Sequence kCutEnd = 300;
+  constexpr Sequence kLackedCount = 400;
+  const WallTime cut_time = get_recorded_timestamp(kCutEnd - 1);
+  record_live(kFirst, {0, kCutEnd});
+  save_epoch(kSecond, {kCutEnd, 2000}, {{kCutEnd, 2000}}, 0s,
+             EpochCut{kFirst, kCutEnd, cut_time, true, cut_time, cut_time});
+
+  const std::unique_ptr<Saver> saver = start_saver(std::make_shared<SimulatedFileSystem>(1));
+  const PacketRun run = make_recorded_run(kSecond, {kCutEnd + kLackedCount, 2100});
+  for (const PacketRecord record : run) {
+    saver->add_packet(cluster_.network.get_time(),
+                      {kFirst, record.sequence - kLackedCount, record.timestamp, record.is_keyframe}, record.payload);
+    cluster_.run_for(kRecordingPacketInterval);
+  }
+  ASSERT_TRUE(cluster_.run_until([&] { return saver->is_drained(); }, 10s));
+  const uint64_t saved_count = saver->get_status(cluster_.network.get_time()).saved_packets;
+  host_.node = nullptr;
+  // The last 100 packets, and no more than 2 s before them.
+  EXPECT_GE(saved_count, 100);
+  EXPECT_LE(saved_count, 500);
 }
 
 TEST_F(SupersededTest, APublisherThatReturnsIsReplayedAroundItsReplacement) {
