@@ -26,6 +26,23 @@ bool touches_saving(const Plan& plan, const PlannedEvent& event, size_t feed_ind
          (target.kind == TargetKind::kVenueLink && target.group.value_or(venue) == venue);
 }
 
+// Whether `event` silences one of two publishers. The other one then saves the feed, after one delay at most.
+bool causes_takeover(const Plan& plan, const PlannedEvent& event, size_t feed_index) {
+  return plan.has_standbys() && plan.count_targeted_publishers(event, feed_index) == 1 &&
+         (event.stops_process() || event.pauses_process() || event.action == Action::kCut);
+}
+
+bool has_saving_publisher(const Plan& plan, size_t feed_index, const std::vector<const PlannedEvent*>& events,
+                          Duration time) {
+  const PlannedEvent* fault = nullptr;
+  for (const PlannedEvent* event : events) {
+    if (plan.count_targeted_publishers(*event, feed_index) == 0) continue;
+    if (fault != nullptr || !causes_takeover(plan, *event, feed_index)) return false;
+    fault = event;
+  }
+  return fault == nullptr || time >= fault->time + plan.scenario.delay;
+}
+
 // Whether two archives stay reachable over untouched links although all of `events` happen at once.
 bool has_two_archives(const Plan& plan, size_t feed_index, const std::vector<const PlannedEvent*>& events) {
   const auto is_hit = [&](const auto& predicate) {
@@ -43,10 +60,8 @@ bool has_two_archives(const Plan& plan, size_t feed_index, const std::vector<con
     return false;
   };
   const PlannedFeed& feed = plan.feeds[feed_index];
-  if (is_hit([&](const auto& event) { return plan.count_targeted_publishers(event, feed_index) > 0; }) ||
-      !has_link(TargetKind::kVenueLink, feed.venue, plan.scenario.topology.ingests_per_venue, feed.region)) {
+  if (!has_link(TargetKind::kVenueLink, feed.venue, plan.scenario.topology.ingests_per_venue, feed.region))
     return false;
-  }
   size_t reachable_count = 0;
   for (size_t index = 0; index < plan.nodes.size(); ++index) {
     const PlannedNode& node = plan.nodes[index];
@@ -80,6 +95,7 @@ std::vector<ExcuseWindow> ArchiveChecker::find_outages(size_t feed_index, bool i
     if (!touches_saving(plan_, event, feed_index) || (!includes_publishers && !event.publishers.empty())) continue;
     faults.push_back(&event);
     times.insert(times.end(), {event.time, get_recovery_time(event)});
+    if (causes_takeover(plan_, event, feed_index)) times.push_back(event.time + plan_.scenario.delay);
   }
   std::sort(times.begin(), times.end());
   std::vector<ExcuseWindow> outages;
@@ -88,7 +104,8 @@ std::vector<ExcuseWindow> ArchiveChecker::find_outages(size_t feed_index, bool i
     std::copy_if(faults.begin(), faults.end(), std::back_inserter(active), [&](const PlannedEvent* event) {
       return event->time <= times[index] && times[index] < get_recovery_time(*event);
     });
-    if (!has_two_archives(plan_, feed_index, active)) outages.push_back({times[index], times[index + 1]});
+    if (!has_saving_publisher(plan_, feed_index, active, times[index]) || !has_two_archives(plan_, feed_index, active))
+      outages.push_back({times[index], times[index + 1]});
   }
   return outages;
 }
@@ -141,23 +158,23 @@ SequenceRange ArchiveChecker::find_unsaved_packets(size_t feed_index) const {
     }
     exempt.push_back({begin - kSaveLimit, kForever});
   }
+  // A shared encoder goes on while neither publisher can publish its output.
+  std::vector<ExcuseWindow> blackouts;
   for (const PlannedEvent& event : plan_.events) {
+    if (plan_.has_standbys() && event.gaps_allowed && !event.targets_subscriptions())
+      blackouts.push_back(get_excuse_window(plan_, event));
     if (plan_.count_targeted_publishers(event, feed_index) == 0) continue;
-    // A shared encoder goes on while neither publisher can take its output.
-    const ExcuseWindow fault = get_excuse_window(plan_, event);
-    for (const PlannedEvent& blackout : plan_.events) {
-      const ExcuseWindow window = get_excuse_window(plan_, blackout);
-      if (plan_.has_standbys() && blackout.gaps_allowed && !blackout.targets_subscriptions() &&
-          overlaps_window({window}, fault.begin, fault.end)) {
-        exempt.push_back(window);
-      }
-    }
+    // Archives acknowledge a packet only to its own publisher.
+    if (causes_takeover(plan_, event, feed_index) && !event.duration)
+      exempt.push_back({event.time - kSaveLimit, event.time});
     if (!event.stops_process()) continue;
     exempt.push_back({event.action == Action::kWipeDisk ? Duration{} : event.time - kSaveLimit, event.time});
   }
   SequenceRange unsaved{packets.size(), 0};
   for (PacketIndex index = 0; index < packets.size(); ++index) {
-    if (feed.get_save_time(index) != kForever || overlaps_window(exempt, packets[index].time, packets[index].time))
+    const Duration time = packets[index].time;
+    if (feed.get_save_time(index) != kForever || overlaps_window(exempt, time, time) ||
+        (overlaps_window(blackouts, time, time) && !record_.get_feed(feed_index).is_stamped(index)))
       continue;
     unsaved = {std::min(unsaved.begin, index), index + 1};
   }

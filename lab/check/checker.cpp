@@ -110,7 +110,7 @@ void SubscriptionChecker::check_packet(Duration now, const Packet& packet, const
   const PacketHeader& header = packet.get_header();
   const std::optional<PacketIndex> index = record_.find_packet(header.epoch, header.sequence);
   if (!index) return count_unknown(now, fmt::format("sequence {}", header.sequence));
-  if (!begin_release(now, *index)) return;
+  if (!begin_release(now, *index, header.epoch)) return;
   if (record_.has_standby()) check_takeover(now, header.epoch, *index);
 
   Checker::VerifiedPacket& entry = checker_.verified_packets_[feed_index_][*index % kVerifiedRingSize];
@@ -125,9 +125,13 @@ void SubscriptionChecker::check_packet(Duration now, const Packet& packet, const
 }
 
 void SubscriptionChecker::check_takeover(Duration now, EpochId epoch, PacketIndex index) {
-  if (std::exchange(released_epoch_, epoch).value_or(epoch) == epoch) return;
-  if (std::exchange(unmatched_epoch_changes_, 0) == 0)
+  const size_t change_count = std::exchange(unmatched_epoch_changes_, 0);
+  const std::optional<EpochId> previous_epoch = std::exchange(released_epoch_, epoch);
+  if (!previous_epoch) return;
+  if (epoch != *previous_epoch && change_count == 0)
     add_failure("epoch", now, {index, index + 1}, "a new epoch without epoch_changed");
+  if (epoch == *previous_epoch && change_count == 1)
+    add_failure("epoch", now, {index, index + 1}, "epoch_changed without a new epoch");
 }
 
 void SubscriptionChecker::on_payload(Duration now, Bytes payload) {
@@ -137,13 +141,13 @@ void SubscriptionChecker::on_payload(Duration now, Bytes payload) {
   const PacketIndex index = read_payload_index(payload, first_candidate);
   if (index >= record_.get_packets().size())
     return count_unknown(now, fmt::format("a payload of {} bytes", payload.size()));
-  if (!begin_release(now, index)) return;
+  if (!begin_release(now, index, {})) return;
   if (!is_packet_intact(checker_.plan_, feed_index_, record_, index, nullptr, payload)) return count_corrupt(now);
   checker_.totals_.delivered_payload_bytes += payload.size();
   count_released(now, record_.get_packets()[index].time, 1);
 }
 
-bool SubscriptionChecker::begin_release(Duration now, PacketIndex index) {
+bool SubscriptionChecker::begin_release(Duration now, PacketIndex index, std::optional<EpochId> epoch) {
   if (epoch_ == nullptr) start_stream(now, index, true);
   if (index < next_index_) {
     const bool is_first_release = index >= absence_begin_.value_or(next_index_) ||
@@ -154,7 +158,7 @@ bool SubscriptionChecker::begin_release(Duration now, PacketIndex index) {
                 "released after a successor or itself");
     return false;
   }
-  skip_to(now, index);
+  skip_to(now, index, epoch);
   if (absence_begin_) end_absence(now);
   if (is_suspended()) {
     add_failure("suspension", now, {index, index + 1}, "released without a resumed event");
@@ -219,7 +223,7 @@ void SubscriptionChecker::on_gap(Duration now, EpochId epoch_id, SequenceRange r
   if (epoch_ == nullptr) start_stream(now, *first, false);
   if (*first < next_index_) add_failure("invalid_gap", now, {*first, *last + 1}, "already released or reported");
   if (*last < next_index_) return;
-  skip_to(now, std::max(*first, next_index_));
+  skip_to(now, std::max(*first, next_index_), epoch_id);
   count_absent(now, *last + 1, Absence::kReported);
 }
 
@@ -299,7 +303,8 @@ Duration SubscriptionChecker::get_start_deadline() const {
   }
 }
 
-void SubscriptionChecker::skip_to(Duration now, PacketIndex index) {
+void SubscriptionChecker::skip_to(Duration now, PacketIndex index, std::optional<EpochId> epoch) {
+  if (record_.has_standby()) return skip_with_standby(now, index, epoch);
   if (index >= record_.get_end_index(*epoch_)) {
     epoch_ = &record_.get_epoch_of(index);
     if (unmatched_epoch_changes_ == 0)
@@ -307,12 +312,25 @@ void SubscriptionChecker::skip_to(Duration now, PacketIndex index) {
     count_absent(now, epoch_->first_index, unmatched_epoch_changes_ > 0 ? Absence::kImplied : Absence::kUnreported);
     unmatched_epoch_changes_ = 0;
   }
-  if (index <= next_index_) return;
-  // No gap report can name input that neither publisher has numbered.
-  const bool is_implied =
-      record_.has_standby() &&
-      (unmatched_epoch_changes_ > 0 || (!record_.is_stamped(next_index_) && !record_.is_stamped(index - 1)));
-  count_absent(now, index, is_implied ? Absence::kImplied : Absence::kUnreported);
+  count_absent(now, index, Absence::kUnreported);
+}
+
+// An epoch change stands only for the packets before the new epoch. No gap report can name input that neither publisher
+// has numbered.
+void SubscriptionChecker::skip_with_standby(Duration now, PacketIndex index, std::optional<EpochId> epoch) {
+  PacketIndex implied_end = 0;
+  if (unmatched_epoch_changes_ > 0 && index > next_index_) {
+    const Sequence first_sequence = checker_.plan_.feeds[feed_index_].start_sequence;
+    implied_end = epoch ? record_.find_packet(*epoch, first_sequence).value_or(index) : index;
+    // Payloads do not show which release matches the change, so it stands for one absence.
+    if (!epoch) unmatched_epoch_changes_ = 0;
+  }
+  const auto is_implied = [&](PacketIndex packet) { return packet < implied_end || !record_.is_stamped(packet); };
+  while (next_index_ < index) {
+    PacketIndex end = next_index_ + 1;
+    while (end < index && is_implied(end) == is_implied(next_index_)) ++end;
+    count_absent(now, end, is_implied(next_index_) ? Absence::kImplied : Absence::kUnreported);
+  }
 }
 
 void SubscriptionChecker::count_absent(Duration now, PacketIndex end, Absence absence) {
@@ -359,14 +377,25 @@ bool SubscriptionChecker::add_to_suspension(PacketIndex index) {
   return true;
 }
 
+// Input that a running publisher has not received looks like a silent encoder.
+bool SubscriptionChecker::is_muted(PacketIndex index) const {
+  const Duration time = record_.get_packets()[index].time;
+  const auto mutes_publisher = [&](const PlannedEvent& event) {
+    return event.action == Action::kMute && checker_.plan_.count_targeted_publishers(event, feed_index_) > 0 &&
+           event.time <= time && time < event.get_end_time();
+  };
+  return record_.has_standby() && !record_.is_stamped(index) &&
+         std::ranges::any_of(checker_.plan_.events, mutes_publisher);
+}
+
 void SubscriptionChecker::end_absence(Duration now) {
-  const SequenceRange range{*absence_begin_, next_index_};
+  SequenceRange range{*absence_begin_, next_index_};
   absence_begin_.reset();
   absent_ranges_.push_back(range);
   if (absent_ranges_.size() > kMaxAbsentRanges) absent_ranges_.pop_front();
 
-  // Input that neither publisher has received looks like a silent encoder.
-  if (record_.has_standby() && !record_.is_stamped(range.begin)) return;
+  while (!range.is_empty() && is_muted(range.begin)) ++range.begin;
+  if (range.is_empty()) return;
   const std::span packets = record_.get_packets();
   const Duration first_slot = packets[range.begin].time + delay_;
   const Duration deadline = first_slot + kSignalLimit + kReleaseTolerance;

@@ -86,16 +86,19 @@ class SubscriptionChecker {
   void check_packet(Duration now, const Packet& packet, const MediaKey& key);
   void check_takeover(Duration now, EpochId epoch, PacketIndex index);
   // Prepares for the release of packet `index`. False if it repeats or goes back.
-  bool begin_release(Duration now, PacketIndex index);
+  bool begin_release(Duration now, PacketIndex index, std::optional<EpochId> epoch);
   void count_released(Duration now, Duration publish_time, uint64_t count);
   void count_corrupt(Duration now);
   void count_unknown(Duration now, std::string_view description);
   void start_stream(Duration now, PacketIndex index, bool is_released);
-  void skip_to(Duration now, PacketIndex index);
+  // `epoch` is that of packet `index`, if the subscription shows it.
+  void skip_to(Duration now, PacketIndex index, std::optional<EpochId> epoch = {});
+  void skip_with_standby(Duration now, PacketIndex index, std::optional<EpochId> epoch);
   void count_absent(Duration now, PacketIndex end, Absence absence);
   // Adds packet `index` to the current suspension. False if there is none, or if it began too late.
   bool add_to_suspension(PacketIndex index);
   bool is_suspended() const { return !outcome_.suspensions.empty() && outcome_.suspensions.back().end == kForever; }
+  bool is_muted(PacketIndex index) const;
   void end_absence(Duration now);
   void finish_without_start(Duration now);
   Duration get_start_deadline() const;
