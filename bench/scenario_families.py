@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import generate_faults
+import venue_families
 from path_health import IP_BYTES_PER_PAYLOAD_BYTE, Table
 
 PATHS: list[Table] = [
@@ -158,6 +159,7 @@ FAMILIES: dict[str, Callable[[int], Table]] = {
     "impaired-edges": generate_impaired_edges,
     "impaired-backbone": generate_impaired_backbone,
     "narrow-paths": generate_narrow_paths,
+    "takeovers": venue_families.generate_takeovers,
     **{family: partial(generate_faults.generate_scenario, family) for family in generate_faults.FAMILIES},
 }
 

@@ -22,4 +22,13 @@ The header must follow from the packet alone. A new epoch numbers its packets fr
 (`rtp_parse_one_packet`) discards packets whose numbers lie up to 32,768 behind its own, whatever their SSRC. So a
 new SSRC for each epoch, which RFC 3550 would allow, could turn a publisher's restart into a long outage. The top 16 bits of the epoch's ID are the
 offset of its numbers, and a standby chooses them to continue its predecessor's. After a cold restart, running outputs
-renumber instead. Letting the ingest tell a new publisher the offset would close that case too; it is not built.
+renumbered instead, and disagreed with any that started later.
+
+| Option | Verdict |
+|---|---|
+| An offset in the epoch's description, set at acceptance | Adds bytes to every progress message, and a path from there to the output |
+| Running outputs step forward until they meet the new numbers | Each step stalls a decoder's reorder queue |
+| Keep the number in the spool | Fails when the publisher moves to another machine |
+| The ingests name their last packet, and the publisher then chooses its ID | Chosen. Its first input waits one handshake, during which it could not be sent anyway, but is not spooled yet |
+
+An output now follows any step forward, which costs a decoder one packet at most. Only a step back is renumbered.

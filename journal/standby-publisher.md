@@ -65,8 +65,9 @@ The check was 60 simulations with an input outage of 50 to 500 ms and 25 replays
 publishers were then killed. 16 had a wrong replay before the change, and none after it. Two fail for another reason with and without
 it: in the one examined, both publishers died 47 ms after the takeover, and the subscriber got no gap for the outage.
 
-Archives still decline the replaced publisher's backlog by packet count. If the inputs differ and the successor dies, that discards
-as many unsaved packets as the replaced input lacked. It affects no saved packet.
+Archives first declined the replaced publisher's backlog by packet count. If the inputs differed and the successor died, that discarded
+as many unsaved packets as the replaced input lacked. An offer now carries 16 bounds of its timestamps, and an archive declines only
+what is also a second older than its last packet of the successor, which is the window in which a replay matches payloads.
 
 ## Input that the host dropped
 
@@ -110,3 +111,30 @@ feeds without a standby send the same bytes as before.
 The bound was not measured alone. Seed 161 has the second fault with a publisher that is still sending. A complete fix needs each
 ingest to report the range that it holds. Seed 51 missed 4 packets in those two builds, for an unknown cause. Cutting a whole delay back whenever no
 ingest holds everything was not built: subscribers drop the old epoch after the cut, and would need its replacement at once.
+
+## The cut follows the gateways
+
+The family `takeovers` fails the publishers in turn, often together with an ingest and a join. It showed that the invariant was wrong. An
+ingest that holds a packet may be unable to pass it on, and with two ingests, no rule says which one's holes count.
+
+| Option | Result |
+|---|---|
+| Each ingest reports the range that it holds | Not built. It does not cover a choked ingest |
+| The successor repeats a whole delay, and each subscriber splices | Not built. Relays, subscribers and replay would each need the splice |
+| **Each gateway reports the interval that it holds, in the epoch's timestamps** | Chosen. It needs no correction for transit times |
+
+| Build | `takeovers` 0 to 299 | `standby-join-before-cut`, 200 seeds |
+|---|---|---|
+| Before | 4 | 4 |
+| Cut by coverage | 0 | 0 |
+
+1,500 fresh seeds then had 12 failures, and after their fixes the next 1,500 had 7.
+
+| Fault | Cause | Change |
+|---|---|---|
+| 9 of the 12: up to 1,776 packets missed | A publisher that received nothing still sent its requests, so it was not silent, and served no new pull | It counts as silent half a timeout after its last acceptance |
+| A lossy publisher was replaced late after a join | A backlog suspended the stall test for a whole delay, and the ingest furthest ahead hid the other's holes | A stall is growth of the lag, which both an ingest and all gateways must have |
+| A replay repeated and omitted packets | A restarted ingest accepted the restarted main publisher, and told the active one to stand by | A publisher with a recent acceptance keeps the feed |
+| 240 packets missed | The same acceptance replaced the checkpoints that the standby needed | A first-term publisher is active only once it is on the air |
+| A standby with a gap in its input took over for a stall | The stall test ignored its own input | It requires a complete input |
+| 5 of the 7: a join missed the successor's first packets | Its first keyframe was the last frame of the old epoch, and the release buffer then slept for 200 ms | It goes on to the next epoch |

@@ -77,7 +77,8 @@ PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, Cli
                   .on_verdict = [this](Instant, const Verdict& verdict) { handle_verdict(verdict); },
                   .publication = publication_,
                   .is_standby = starts_as_standby,
-                  .on_published = std::bind_front(&PublishSession::save_packet, this)}),
+                  .on_published = std::bind_front(&PublishSession::save_packet, this),
+                  .continues_rtp_sequence = true}),
       input_start_timer_(loop_, [this](Instant) { return start_unaccepted_input(); }),
       drain_timer_(loop_, [this](Instant now) { return check_drain(now); }),
       inputs_(std::move(inputs), setup.events,
@@ -263,7 +264,7 @@ Instant PublishSession::check_drain(Instant now) {
     if (now >= *end_time_ + kDrainCheckInterval) inputs_.close_inputs();
     return now + kDrainCheckInterval;
   }
-  if (!std::exchange(is_publisher_finished_, true)) publisher_.finish();
+  if (!std::exchange(is_publisher_finished_, true)) publisher_.finish(now);
   // An input that has ended before the acceptance can still meet its slots.
   const bool is_live = (was_accepted_ || !has_signal_arrived_) && !sample_.verdict.is_final_refusal();
   if (is_live && now < publisher_.get_drain_time()) return now + kDrainCheckInterval;

@@ -29,17 +29,20 @@ Instant ReleaseBuffer::poll(Instant now) {
   previous_timely_slot_ = first_timely_slot_;
   first_timely_slot_ =
       std::max(first_timely_slot_, now - (now - deadline_ > kLongStall ? kMaxLatenessAfterStall : kMaxLateness));
-  const auto find_current = [&]() { return current_ ? feed_.find_epoch(current_->epoch) : nullptr; };
-  const Epoch* epoch = find_current();
-  Instant deadline = epoch != nullptr ? release_due_packets(now, *epoch) : kNever;
-  if (deadline == kNever) {
-    const bool is_exhausted = epoch == nullptr || epoch->get_last_slot() <= now + lookahead_;
-    deadline = is_exhausted ? find_next_epoch(now) : epoch->get_last_slot() - lead_;
-    epoch = find_current();
-  }
+  Instant deadline = release_stream(now);
+  const Epoch* epoch = find_current_epoch();
   if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
   deadline_ = std::min({deadline, update_signal(now, epoch), detect_silent_source(now, epoch)});
   return deadline_;
+}
+
+// Releases what is due, in the current epoch and then in its successors. Returns when to look again.
+Instant ReleaseBuffer::release_stream(Instant now) {
+  if (const Epoch* epoch = find_current_epoch()) {
+    if (const Instant deadline = release_due_packets(now, *epoch); deadline != kNever) return deadline;
+    if (epoch->get_last_slot() > now + lookahead_) return epoch->get_last_slot() - lead_;
+  }
+  return find_next_epoch(now);
 }
 
 // Enters the epoch of the first packet that is due and may start it. Returns when to look again.
@@ -66,7 +69,7 @@ Instant ReleaseBuffer::find_next_epoch(Instant now) {
       if (!current_ && (!packet.get_header().is_keyframe || epoch->find_key(packet.get_header().timestamp) == nullptr))
         continue;
       enter_epoch(now, *epoch, current_ ? resume_sequence : sequence);
-      return std::min(release_due_packets(now, *epoch), now + kCheckpointInterval);
+      return std::min(release_stream(now), now + kCheckpointInterval);
     }
   }
   return deadline;
@@ -83,6 +86,8 @@ Sequence ReleaseBuffer::get_first_sequence(const Epoch& epoch) const {
 void ReleaseBuffer::enter_epoch(Instant now, Epoch& epoch, Sequence next) {
   std::erase_if(left_positions_, [&](const Position& position) { return position.epoch == epoch.get_id(); });
   if (current_) {
+    const std::optional<EpochCut>& cut = epoch.get_info().cut;
+    if (cut && cut->epoch == current_->epoch) report_gap(now, cut->end);
     if (left_positions_.size() > Feed::kMaxEpochCount) left_positions_.erase(left_positions_.begin());
     left_positions_.push_back(*current_);
     listener_.on_epoch_changed(now, epoch.get_id());

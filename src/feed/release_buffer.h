@@ -33,6 +33,8 @@ class ReleaseBuffer {
     Sequence end = 0;
   };
 
+  const Epoch* find_current_epoch() const { return current_ ? feed_.find_epoch(current_->epoch) : nullptr; }
+  Instant release_stream(Instant now);
   Instant find_next_epoch(Instant now);
   Sequence get_first_sequence(const Epoch& epoch) const;
   void enter_epoch(Instant now, Epoch& epoch, Sequence next);

@@ -2,22 +2,23 @@
 
 #include <spdlog/spdlog.h>
 
-#include "media/rtp_reorder_buffer.h"
+#include "base/rtp_sequence.h"
 
 namespace feedrelay {
 
 uint16_t RtpNumbering::assign_sequence(const PacketHeader& header) {
+  const uint16_t sequence = get_rtp_sequence(header.epoch, header.sequence);
   if (const std::optional<EpochId> previous = std::exchange(epoch_, header.epoch); previous != header.epoch) {
-    base_ = get_rtp_sequence_base(header.epoch);
+    offset_ = 0;
     // After a step back, ffmpeg discards packets until the old number is reached again.
-    if (previous && static_cast<uint16_t>(base_ + header.sequence - next_sequence_) > kMaxRtpDropout) {
-      base_ = next_sequence_;
+    if (previous && static_cast<int16_t>(sequence - next_sequence_) < 0) {
+      offset_ = static_cast<uint16_t>(next_sequence_ - sequence);
       spdlog::warn(
           "the new epoch does not continue the RTP sequence numbers, so this output renumbers its packets; a "
           "subscriber that starts later writes other numbers");
     }
   }
-  next_sequence_ = static_cast<uint16_t>(base_ + header.sequence + 1);
+  next_sequence_ = static_cast<uint16_t>(sequence + offset_ + 1);
   return next_sequence_ - 1;
 }
 

@@ -8,11 +8,6 @@
 
 namespace feedrelay {
 
-// The RTP sequence number of packet 0 of `epoch`.
-inline uint16_t get_rtp_sequence_base(EpochId epoch) {
-  return static_cast<uint16_t>(static_cast<uint64_t>(epoch) >> 48);
-}
-
 // RFC 2250's clock of 90 kHz.
 inline uint32_t to_rtp_timestamp(Duration time) {
   using RtpTicks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
@@ -27,7 +22,7 @@ class RtpNumbering {
 
  private:
   std::optional<EpochId> epoch_;
-  uint16_t base_ = 0;
+  uint16_t offset_ = 0;  // Not zero if the epoch would have stepped back.
   uint16_t next_sequence_ = 0;
 };
 

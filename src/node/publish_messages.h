@@ -10,6 +10,7 @@
 
 #include "admission/verdict.h"
 #include "connection/failure_timeout.h"
+#include "node/gateway_coverage.h"
 #include "wire/link_messages.h"
 
 namespace feedrelay {
@@ -78,38 +79,24 @@ struct ActivePublisher {
   }
 };
 
-// Each ingest that a gateway pulls from has a lower bound for when the first packet that it lacks was stamped.
-struct MissingTimes {
-  Instant earliest;
-  Instant latest;
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(earliest, latest);
-  }
-};
-
 struct PublisherView {
   bool has_standby = false;
   std::optional<ActivePublisher> active;
-  std::optional<MissingTimes> missing;
+  // When the first packet was stamped that a gateway requests and the ingest lacks. Of several ingests, the earliest.
+  std::optional<Instant> missing_time;
 
   void merge(const PublisherView& other) {
     has_standby |= other.has_standby;
     if (other.active && (!active || other.active->is_newer_than(*active))) active = other.active;
-    if (!other.missing) return;
-    const MissingTimes own = missing.value_or(*other.missing);
-    missing = {std::min(own.earliest, other.missing->earliest), std::max(own.latest, other.missing->latest)};
+    if (other.missing_time) missing_time = std::min(missing_time.value_or(kNever), *other.missing_time);
   }
   void convert_times(Instant send_time, Instant receive_time) {
     if (active) active->convert_times(send_time, receive_time);
-    if (missing)
-      missing = {to_local_time(missing->earliest, send_time, receive_time),
-                 to_local_time(missing->latest, send_time, receive_time)};
+    if (missing_time) missing_time = to_local_time(*missing_time, send_time, receive_time);
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(has_standby, active, missing);
+    visit(has_standby, active, missing_time);
   }
 };
 
@@ -121,7 +108,8 @@ struct PublishRequest {
   EpochId epoch{};
   std::optional<EpochId> previous_epoch;  // Of the same publisher, which may still repair its packets.
   Instant send_time;
-  bool is_standby = false;  // It asks only for the ingest's view.
+  Instant acceptance_time = kLongAgo;  // When an acceptance last arrived while the publisher was on the air.
+  bool is_standby = false;             // It asks only for the ingest's view.
   // Zero unless the publisher has taken over as a standby. Then one more than the highest that it knew.
   uint64_t term = 0;
   std::optional<EpochId> replaced_epoch;
@@ -131,7 +119,22 @@ struct PublishRequest {
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, epoch, previous_epoch, send_time, is_standby, term, replaced_epoch, checkpoints);
+    visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, replaced_epoch, checkpoints);
+  }
+};
+
+// Where the packets end that an ingest has received from another publisher of the feed.
+struct PredecessorEnd {
+  EpochId epoch{};
+  Sequence end = 0;
+  WallTime timestamp;  // Of the packet before `end`.
+
+  bool is_after(const PredecessorEnd& other) const {
+    return epoch == other.epoch ? end > other.end : timestamp > other.timestamp;
+  }
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(epoch, end, timestamp);
   }
 };
 
@@ -144,16 +147,18 @@ struct PublishReply {
   WallTime wall_time;    // The ingest's clock.
   // In an acceptance: the age of the last packet that another publisher of the feed sent to this ingest.
   std::optional<Duration> predecessor_age;
+  std::optional<PredecessorEnd> predecessor;  // Until the ingest has a packet of this publisher.
   Instant send_time;
-  PublisherView view;  // The active publisher gets only `has_standby`.
+  PublisherView view;                // The active publisher gets only `has_standby`.
+  std::optional<Coverage> coverage;  // For a standby: of all gateways, in the epoch of the active publisher.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(verdict, parameters, request_time, wall_time, predecessor_age, send_time, view);
+    visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage);
   }
 };
 
-// From an ingest to its gateways, which pass it on to the venue's other ingests.
+// From an ingest to its gateways, which pass it on to all ingests of the venue.
 struct IngestReport {
   static constexpr uint8_t kType = kFirstArchiveMessageType - 1;  // The last one of admission.
 
@@ -161,10 +166,11 @@ struct IngestReport {
   std::string feed;
   Instant send_time;
   PublisherView view;
+  std::optional<Coverage> coverage;  // The gateway adds its own.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ingest_name, feed, send_time, view);
+    visit(ingest_name, feed, send_time, view, coverage);
   }
 };
 

@@ -4,15 +4,15 @@
 
 #include <algorithm>
 
+#include "base/rtp_sequence.h"
 #include "node/dial_options.h"
+#include "node/feed_stamper.h"
 #include "node/publisher_session.h"
-#include "node/source_epoch.h"
 #include "node/standby_monitor.h"
 
 namespace feedrelay {
 namespace {
 
-constexpr FeedParameters kDefaultParameters{2500ms, DataRate::from_mbps(100)};
 // After one ingest has accepted, another one has this long to report a rival that the first cannot hear.
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kUnreachableTimeout = 1500ms;
@@ -21,21 +21,9 @@ constexpr Duration kReviewInterval = 20ms;
 constexpr Duration kMinDampingTime = 500ms;
 constexpr Duration kMaxDampingTime = 10min;
 constexpr Duration kDampingMemory = 1min;
-// A smaller step of the host's clock is not worth a new epoch. Time services correct such errors by slewing.
-constexpr Duration kMaxTimestampError = 100ms;
-// Subscribers take a longer pause between packets for a silent encoder, unless the epoch ends there.
-constexpr Duration kMaxUnreportedOverflow = 400ms;
-
-WallTime to_timestamp(const Epoch& epoch, Instant time) {
-  return WallTime{time.time_since_epoch() + epoch.get_info().clock_offset};
-}
-
-// RTP outputs add the top 16 bits of the epoch's ID to its sequence numbers. These make them continue across `cut`.
-uint64_t align_epoch_bits(uint64_t random_bits, const EpochCut& cut, Sequence first_sequence) {
-  constexpr int kShift = 48;
-  return (((static_cast<uint64_t>(cut.epoch) >> kShift) + cut.end - first_sequence) << kShift) |
-         (random_bits >> (64 - kShift));
-}
+// Input waits this long for the ingests to name the RTP sequence number of its first packet. It is not spooled
+// meanwhile.
+constexpr Duration kNumberingTimeout = 500ms;
 
 }  // namespace
 
@@ -45,64 +33,41 @@ class Publisher::State final : public FeedProvider {
       : environment_(environment),
         options_(std::move(options)),
         random_(environment.seed),
-        feed_(options_.feed, kDefaultParameters),
-        publication_(options_.publication != nullptr ? options_.publication : std::make_shared<PublicationState>()),
-        epoch_(make_epoch_id(options_.feed, random_.draw_bits()), options_.first_sequence,
-               environment.get_start_offset()),
+        stamper_(environment_, options_, random_),
         endpoint_(environment),
         scheduler_(*this, random_.draw_bits()) {
-    publication_->are_timestamps_final = options_.publication == nullptr;
     if (options_.is_standby) standby_.emplace();
     open_sessions();
-    announce_epoch(environment.start_time, std::nullopt);
+    send_request();
   }
 
-  // The header is empty at a standby.
+  // The header is empty if the input waits.
   Result<std::optional<PacketHeader>> add_input(Instant now, PublisherInput input) {
-    const Bytes payload = input.payload;
-    if (payload.size() > kMaxPayloadBytes) {
-      return make_error("a packet of {} bytes exceeds the limit of {} bytes", payload.size(), kMaxPayloadBytes);
-    }
-    const DataRate bitrate = feed_.get_parameters().bitrate;
-    input_bucket_.refill(now, bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
-    if (input_bucket_.get_balance() < 0) {
-      return make_error(
-          "the input, with {} bytes of headers per packet, exceeds {} times the declared bitrate of {:g} Mbit/s",
-          kMediaOverheadBytes, kMaxBitrateFactor, bitrate.to_mbps());
-    }
-    if (get_epoch().get_ring().get_span().get_size() >= kMaxPacketsPerDelay) {
-      return make_error("the input exceeds {} packets within the delay", kMaxPacketsPerDelay);
-    }
-    input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
-
-    input.arrival_time = std::max(input_time_, std::min(input.arrival_time, now));
-    if (input.follows_overflow && is_accepted_ && input.arrival_time > input_time_ + kMaxUnreportedOverflow)
-      end_epoch_at_overflow(now, input.arrival_time);
-    input_time_ = input.arrival_time;
-    input_fingerprint_ = fingerprint_.add_payload(payload);
-    if (is_paired_) history_.add_packet(now, input, input_fingerprint_);
-    if (standby_) return std::nullopt;
-    return stamp_packet(now, input, input_fingerprint_);
+    const Result<uint64_t> fingerprint = stamper_.admit_input(now, input, is_accepted_);
+    if (!fingerprint) return tl::unexpected(fingerprint.error());
+    if (is_paired_ || awaits_numbering_) history_.add_packet(now, input, *fingerprint);
+    if (standby_ || awaits_numbering_) return std::nullopt;
+    return stamper_.stamp_packet(now, input, *fingerprint);
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
-    insert_new_packets(now);
-    update_epoch(now);
+    update_feed(now);
     endpoint_.receive(now, route, datagrams);
-    discard_superseded_packets();
+    for (const auto& session : sessions_) stamper_.discard_superseded_packets(session->get_predecessor_end());
     if (!is_accepted_) review_time_ = now;
   }
 
   Instant poll(Instant now) {
-    insert_new_packets(now);
-    update_epoch(now);
+    update_feed(now);
     Instant deadline = endpoint_.poll(now);
     if (now >= review_time_) {
       review_time_ = align_deadline(now + (is_accepted_ ? 5 : 1) * kReviewInterval, kReviewInterval);
-      if (!claim_) review_clock(now);
+      if (!claim_) stamper_.review_clock(now);
       review_role(now);
+      if (awaits_numbering_ && is_numbering_due(now)) start_numbering(now);
+      announce_epoch();
       for (const auto& session : sessions_) {
-        session->set_checkpoints({first_checkpoint_, checkpoint_});
+        session->set_progress(stamper_.get_checkpoints(), last_acceptance_time_);
         review_time_ = std::min(review_time_, session->poll(now, feed_.get_parameters().delay, is_paired_));
       }
       review_replies(now);
@@ -114,10 +79,12 @@ class Publisher::State final : public FeedProvider {
     return std::min({deadline, review_time_ + (is_accepted_ ? kReviewInterval : 0ms), scheduler_.poll(now)});
   }
 
-  const Epoch& get_epoch() const { return *feed_.find_epoch(epoch_.get_id()); }
-  const Feed& get_feed() const { return feed_; }
-  Instant get_drain_time() const { return last_arrival_time_ + feed_.get_parameters().delay; }
-  void finish() { scheduler_.set_draining(true); }
+  const FeedStamper& get_stamper() const { return stamper_; }
+  void finish(Instant now) {
+    if (awaits_numbering_) start_numbering(now);
+    stamper_.finish();
+    scheduler_.set_draining(true);
+  }
   void close() {
     for (const auto& session : sessions_) session->close();
     sessions_.clear();
@@ -146,58 +113,52 @@ class Publisher::State final : public FeedProvider {
   void close_feed(Instant /*now*/, Feed& feed) override { feed.demand = {}; }
 
   void open_sessions() {
-    ReferenceClock* const clock = options_.publication != nullptr ? &publication_->clock : nullptr;
+    ReferenceClock* const clock = options_.publication != nullptr ? &stamper_.get_publication().clock : nullptr;
     for (const NodeContact& ingest : options_.ingests) {
       sessions_.push_back(std::make_unique<PublisherSession>(
           endpoint_, scheduler_, make_dial_options(ingest, 0, environment_.uplinks), clock));
     }
   }
 
-  PacketHeader stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint) {
-    last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
-    if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_))) update_epoch(now);
-    const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe);
-    // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
-    const MediaKey* key = get_epoch().find_key(header.timestamp);
-    if (key != nullptr && last_arrival_time_ >= live_start_time_) new_packets_.add_sealed(header, input.payload, *key);
-    if (input.is_content)
-      checkpoint_ = {header.epoch, header.sequence + 1, header.timestamp, last_arrival_time_, fingerprint};
-    if (options_.on_published) options_.on_published(now, header, input.payload);
-    return header;
+  void update_feed(Instant now) {
+    stamper_.update_feed(now);
+    announce_epoch();
   }
 
-  void insert_new_packets(Instant now) {
-    for (const PacketRef& packet : new_packets_.finish_packets()) feed_.insert(now, *packet);
-    new_packets_.clear();
+  void announce_epoch() {
+    if (request_.epoch != stamper_.get_epoch().get_id()) send_request();
   }
 
-  void update_epoch(Instant now) {
-    epoch_.update_feed(now, feed_, environment_.get_host_clock(now), scheduler_.is_draining());
-  }
-
-  void announce_epoch(Instant now, std::optional<EpochId> previous_epoch) {
-    publication_->epochs.try_emplace(epoch_.get_id());
-    update_epoch(now);
-    reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
+  void send_request() {
     request_.feed = options_.feed;
-    request_.epoch = epoch_.get_id();
-    request_.previous_epoch = previous_epoch;
+    request_.epoch = stamper_.get_epoch().get_id();
+    request_.previous_epoch = stamper_.get_previous_epoch();
     request_.is_standby = standby_ && !claim_;
     for (const auto& session : sessions_) session->set_request(request_);
   }
 
-  void reset_checkpoints(Instant time, uint64_t fingerprint) {
-    first_checkpoint_ =
-        checkpoint_ = {epoch_.get_id(), options_.first_sequence, epoch_.get_timestamp(time), time, fingerprint};
+  // The number after the last packet that any ingest has from another publisher.
+  std::optional<uint16_t> find_next_rtp_sequence() const {
+    std::optional<PredecessorEnd> newest;
+    for (const auto& session : sessions_) {
+      const std::optional<PublishReply> reply = session->get_reply();
+      if (reply && reply->predecessor && (!newest || reply->predecessor->is_after(*newest)))
+        newest = reply->predecessor;
+    }
+    return newest ? std::optional(get_rtp_sequence(newest->epoch, newest->end)) : std::nullopt;
   }
 
-  // No ingest pulls the feed at this moment.
-  void replace_epoch(Instant now, const std::optional<EpochCut>& cut) {
-    const uint64_t bits =
-        cut ? align_epoch_bits(random_.draw_bits(), *cut, options_.first_sequence) : random_.draw_bits();
-    feed_ = Feed(options_.feed, feed_.get_parameters());
-    epoch_ = {make_epoch_id(options_.feed, bits), options_.first_sequence, epoch_.get_clock_offset(), cut};
-    announce_epoch(now, std::nullopt);
+  bool is_numbering_due(Instant now) const {
+    return now - environment_.start_time >= kNumberingTimeout ||
+           std::ranges::all_of(sessions_, [](const auto& session) { return session->get_reply().has_value(); });
+  }
+
+  void start_numbering(Instant now) {
+    awaits_numbering_ = false;
+    if (const std::optional<uint16_t> rtp_sequence = find_next_rtp_sequence())
+      stamper_.renumber_epoch(now, *rtp_sequence);
+    if (history_.begin() != history_.end())
+      stamper_.stamp_history(now, history_, history_.begin(), history_.begin()->arrival_time);
   }
 
   // Any ingest can make this publisher the standby, and any one can accept its claim. Two standbys whose claims cross
@@ -210,12 +171,15 @@ class Publisher::State final : public FeedProvider {
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
       is_awaiting_reply |= reply && !session->is_reply_current();
+      if (is_accepted_ && reply && reply->verdict.decision == Decision::kAccepted)
+        last_acceptance_time_ = std::max(last_acceptance_time_, session->get_reply_time());
       if (!reply || !session->is_reply_current()) continue;
       is_paired_ |= reply->view.has_standby;
       has_acceptance |= reply->verdict.decision == Decision::kAccepted;
       if (!is_standby(reply->verdict)) continue;
       standby_reply = reply;
-      standby_replies.push_back({reply->request_time, session->get_reply_time() - reply->request_time, reply->view});
+      standby_replies.push_back(
+          {reply->request_time, session->get_reply_time() - reply->request_time, reply->view, reply->coverage});
     }
     const Duration timeout = get_standby_timeout(feed_.get_parameters().delay);
     if (standby_reply) {
@@ -229,7 +193,7 @@ class Publisher::State final : public FeedProvider {
       // The cut would be out of date if the claim arrived later.
       stand_by(now);
     }
-    if (claim_) return;
+    if (claim_ || awaits_numbering_) return;
     history_.discard_before(now - feed_.get_parameters().delay * 3 / 2);
     if (!standby_ || now < claim_time_ || scheduler_.is_draining()) return;
     if (const auto takeover = standby_->find_takeover(now, history_, feed_.get_parameters().delay))
@@ -245,12 +209,13 @@ class Publisher::State final : public FeedProvider {
     if (claim_) claim_time_ = now + random_.draw_duration(0s, get_standby_timeout(feed_.get_parameters().delay));
     claim_.reset();
     is_paired_ = true;
+    awaits_numbering_ = false;
     if (std::exchange(is_accepted_, false)) {
       spdlog::warn("another publisher has taken over feed {}; this one is now its standby", options_.feed);
       close();
       open_sessions();
     }
-    replace_epoch(now, std::nullopt);
+    stamper_.replace_epoch(now);
   }
 
   void claim_feed(Instant now, const Takeover& takeover) {
@@ -259,111 +224,37 @@ class Publisher::State final : public FeedProvider {
     request_.term = std::max(request_.term, standby_->get_term()) + 1;
     request_.replaced_epoch = takeover.cut ? std::optional(takeover.cut->epoch) : std::nullopt;
     std::optional<EpochCut> cut = takeover.cut;
-    if (cut) {
-      cut->successor_start = epoch_.get_timestamp(takeover.start_time);
-      cut->takeover_time = epoch_.get_timestamp(now);
-    }
-    replace_epoch(now, cut);
+    if (!cut) return stamper_.replace_epoch(now, find_next_rtp_sequence());
+    cut->successor_start = stamper_.get_epoch().get_timestamp(takeover.start_time);
+    cut->takeover_time = stamper_.get_epoch().get_timestamp(now);
+    stamper_.replace_epoch(now, get_rtp_sequence(cut->epoch, cut->end), cut);
     // If this publisher fails before it airs, the next one cuts the same epoch.
-    if (takeover.cut) first_checkpoint_ = checkpoint_ = takeover.checkpoint;
+    stamper_.set_checkpoint(takeover.checkpoint);
   }
 
   void take_over(Instant now) {
     const Claim claim = *std::exchange(claim_, std::nullopt);
-    const std::optional<EpochCut>& cut = epoch_.get_cut();
+    const SourceEpoch& epoch = stamper_.get_epoch();
+    const std::optional<EpochCut>& cut = epoch.get_cut();
     spdlog::warn("taking over feed {} ({}) {}", options_.feed, claim.reason,
                  cut && cut->is_seamless ? "in the same stream" : "at a keyframe");
     standby_.reset();
-    is_accepted_ = publication_->are_timestamps_final = true;
-    const InputHistory::Iterator first = history_.begin() + claim.first_index;
-    last_arrival_time_ = claim.start_time;
-    reset_checkpoints(last_arrival_time_, first != history_.begin() ? (first - 1)->fingerprint : 0);
-    AirTime& air_time = publication_->epochs[epoch_.get_id()].air_time;
+    PublicationState& publication = stamper_.get_publication();
+    is_accepted_ = publication.are_timestamps_final = true;
+    AirTime& air_time = publication.epochs[epoch.get_id()].air_time;
     air_time.set_cut(cut);
-    air_time.add(epoch_.get_timestamp(last_arrival_time_), epoch_.get_timestamp(now));
-    for (auto entry = first; entry != history_.end(); ++entry)
-      stamp_packet(now, {entry->arrival_time, entry->payload, entry->is_keyframe, entry->is_content},
-                   entry->fingerprint);
-    insert_new_packets(now);
-    update_epoch(now);
+    air_time.add(epoch.get_timestamp(claim.start_time), epoch.get_timestamp(now));
+    stamper_.stamp_history(now, history_, history_.begin() + claim.first_index, claim.start_time);
     // The next standby must cut this epoch, so the ingests need its checkpoints before its packets.
     for (const auto& session : sessions_) session->set_request(request_);
-  }
-
-  // Slots are computed from timestamps, so the offset of an epoch must never change.
-  void review_clock(Instant now) {
-    const Duration host_offset = environment_.get_host_clock(now).offset;
-    const ReferenceClock::Selection clock = publication_->clock.select_clock(host_offset);
-    publication_->host_clock_error = host_offset - clock.offset;
-    const Duration step = clock.offset - epoch_.get_clock_offset();
-    const Duration max_error = clock.is_host_clock ? kMaxTimestampError : ReferenceClock::kTolerance / 4;
-    if (std::chrono::abs(step) > max_error && can_start_epoch(now, step)) start_epoch(now, step);
-    publication_->are_timestamps_final |= clock.is_verified;
-  }
-
-  bool can_start_epoch(Instant now, Duration step) const {
-    if (!publication_->are_timestamps_final) return true;
-    // Replay orders epochs by their first timestamps, which a small step back must not reverse.
-    if (step > -ReferenceClock::kTolerance && now + step <= epoch_.get_first_arrival_time()) return false;
-    return can_end_epoch(now);
-  }
-
-  // The epoch's last heartbeat must follow its last packet, and ingests permit two epochs at a time.
-  bool can_end_epoch(Instant now) const {
-    return now > last_arrival_time_ && feed_.get_epochs().size() == 1 && !scheduler_.is_draining();
-  }
-
-  // The previous epoch is repaired until its last slot, so subscribers miss nothing.
-  void start_epoch(Instant now, Duration step) {
-    spdlog::warn("timestamps of feed {} are corrected by {:+.3f} s, in a new epoch", options_.feed, to_seconds(step));
-    if (!publication_->are_timestamps_final) {
-      // Nothing has left the host. The saver corrects the spooled packets, and those in memory must not air.
-      for (auto& [id, record] : publication_->epochs) record.timestamp_correction += step;
-      feed_ = Feed(options_.feed, feed_.get_parameters());
-    }
-    const EpochId previous_epoch = epoch_.get_id();
-    epoch_ = {make_epoch_id(options_.feed, random_.draw_bits()), options_.first_sequence,
-              epoch_.get_clock_offset() + step};
-    announce_epoch(now, previous_epoch);
-  }
-
-  // The heartbeats since the last packet have claimed that the encoder was silent, and no sequence number is left for a
-  // gap. A cut retracts them, so that subscribers report a lost signal and a new epoch.
-  void end_epoch_at_overflow(Instant now, Instant resume_time) {
-    if (epoch_.get_first_arrival_time() == kLongAgo || !can_end_epoch(now)) return;
-    spdlog::warn("{:.3f} s of the input of feed {} overflowed the receive buffer; it continues in a new epoch",
-                 to_seconds(resume_time - input_time_), options_.feed);
-    insert_new_packets(now);
-    update_epoch(now);
-    const EpochCut cut{.epoch = epoch_.get_id(),
-                       .end = get_epoch().get_info().published_end,
-                       .timestamp = epoch_.get_timestamp(last_arrival_time_),
-                       .successor_start = epoch_.get_timestamp(resume_time - 1ns),
-                       .takeover_time = epoch_.get_timestamp(now)};
-    epoch_ = {make_epoch_id(options_.feed, align_epoch_bits(random_.draw_bits(), cut, options_.first_sequence)),
-              options_.first_sequence, epoch_.get_clock_offset(), cut};
-    announce_epoch(now, cut.epoch);
-  }
-
-  // Another publisher has aired the time before its last packet. What this one has of that time is only saved.
-  void discard_superseded_packets() {
-    for (const auto& session : sessions_) {
-      if (session->get_predecessor_end() <= live_start_time_) continue;
-      live_start_time_ = session->get_predecessor_end();
-      for (const auto& epoch : feed_.get_epochs()) epoch->discard_before(to_timestamp(*epoch, live_start_time_));
-    }
   }
 
   // An ingest closes the connection of a publisher that it replaces, so none came between two acceptances on one.
   void record_air_time() {
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
-      if (!reply || reply->verdict.decision != Decision::kAccepted) continue;
-      const Instant begin = std::max(session->get_acceptance_time() - feed_.get_parameters().delay, live_start_time_);
-      for (const auto& epoch : feed_.get_epochs()) {
-        publication_->epochs[epoch->get_id()].air_time.add(to_timestamp(*epoch, begin),
-                                                           to_timestamp(*epoch, reply->request_time));
-      }
+      if (reply && reply->verdict.decision == Decision::kAccepted)
+        stamper_.record_air_time(session->get_acceptance_time(), reply->request_time);
     }
   }
 
@@ -385,14 +276,17 @@ class Publisher::State final : public FeedProvider {
     // Any ingest can keep a rival out. Other refusals may come from an ingest that has yet to reload its configuration.
     const bool is_rival = refusal && !standby_ && refusal->reason == "feed_in_use";
     if (refusal && (is_accepted_ ? !has_unrefusing_ingest : is_rival || !has_unrefusing_ingest)) {
+      if (awaits_numbering_) start_numbering(now);
       report_verdict(now, *refusal);
       if (refusal->is_final_refusal()) close();
     } else if (acceptance) {
       first_acceptance_time_ = std::min(first_acceptance_time_, now);
       if (!is_accepted_ && is_awaiting_reply && now - first_acceptance_time_ < kSecondOpinionTimeout) return;
       // A lone ingest disagrees with the host's clock. An archive's vote is worth a short wait.
-      if (!publication_->are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout) return;
-      publication_->are_timestamps_final = true;
+      if (!stamper_.get_publication().are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout)
+        return;
+      if (awaits_numbering_) start_numbering(now);
+      stamper_.get_publication().are_timestamps_final = true;
       if (!std::exchange(is_accepted_, true)) feed_.set_parameters(acceptance->parameters);
       feed_.change_parameters(acceptance->parameters);
       report_verdict(now, acceptance->verdict);
@@ -410,21 +304,12 @@ class Publisher::State final : public FeedProvider {
   Environment environment_;
   PublisherOptions options_;
   Random random_;
-  Feed feed_;
-  const std::shared_ptr<PublicationState> publication_;
-  SourceEpoch epoch_;
-  Instant last_arrival_time_ = kLongAgo;
-  Instant live_start_time_ = kLongAgo;  // Packets that arrived earlier are not sent to the ingests.
-  TokenBucket input_bucket_;
-  PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
+  FeedStamper stamper_;
+  Feed& feed_ = stamper_.get_feed();
 
-  Instant input_time_ = kLongAgo;  // Of the last packet, stamped or not.
-  StreamFingerprint fingerprint_;
-  uint64_t input_fingerprint_ = 0;
-  Checkpoint first_checkpoint_;
-  Checkpoint checkpoint_;
+  bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
   bool is_paired_ = options_.is_standby;  // The feed has had a standby.
-  InputHistory history_;                  // Empty unless paired.
+  InputHistory history_;                  // Grows only while paired, or while it awaits its numbering.
   std::optional<StandbyMonitor> standby_;
   std::optional<Claim> claim_;
   Instant claim_time_ = kLongAgo;  // Of the pending claim, or else the earliest of the next one.
@@ -435,6 +320,7 @@ class Publisher::State final : public FeedProvider {
   bool is_accepted_ = false;
   std::optional<Verdict> verdict_;
   Instant first_acceptance_time_ = kNever;
+  Instant last_acceptance_time_ = kLongAgo;
   Instant review_time_ = kLongAgo;
 
   Endpoint endpoint_;
@@ -452,17 +338,17 @@ Result<> Publisher::add_input(Instant now, const PublisherInput& input) {
 Result<PacketHeader> Publisher::publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe) {
   const Result<std::optional<PacketHeader>> header = state_->add_input(now, {arrival_time, payload, is_keyframe});
   if (!header) return tl::unexpected(header.error());
-  if (!*header) return make_error("a standby publishes nothing before it takes over");
+  if (!*header) return make_error("the input waits for a takeover or for its numbering");
   return **header;
 }
-EpochId Publisher::get_epoch() const { return state_->get_epoch().get_id(); }
+EpochId Publisher::get_epoch() const { return state_->get_stamper().get_epoch().get_id(); }
 WallTime Publisher::get_timestamp(Instant arrival_time) const {
-  return to_timestamp(state_->get_epoch(), arrival_time);
+  return state_->get_stamper().get_epoch().get_timestamp(arrival_time);
 }
-Duration Publisher::get_delay() const { return state_->get_feed().get_parameters().delay; }
-DataRate Publisher::get_bitrate() const { return state_->get_feed().get_parameters().bitrate; }
-void Publisher::finish() { state_->finish(); }
-Instant Publisher::get_drain_time() const { return state_->get_drain_time(); }
+Duration Publisher::get_delay() const { return state_->get_stamper().get_feed().get_parameters().delay; }
+DataRate Publisher::get_bitrate() const { return state_->get_stamper().get_feed().get_parameters().bitrate; }
+void Publisher::finish(Instant now) { state_->finish(now); }
+Instant Publisher::get_drain_time() const { return state_->get_stamper().get_last_arrival_time() + get_delay(); }
 void Publisher::close() { state_->close(); }
 void Publisher::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   state_->receive(now, route, datagrams);

@@ -27,6 +27,9 @@ struct PublisherOptions {
   bool is_standby = false;
   // Called for each packet that gets a sequence number, in order.
   std::function<void(Instant now, const PacketHeader& header, Bytes payload)> on_published;
+  // The first input waits for the ingests' replies, so that the epoch's ID continues the RTP sequence numbers of the
+  // feed's previous publisher. Until then, get_epoch may change.
+  bool continues_rtp_sequence = false;
 };
 
 // Within an epoch, timestamps advance with the monotonic clock. A step of the wall clock starts the next epoch.
@@ -40,7 +43,7 @@ class Publisher final : public Node {
   // Fails, without using a sequence number, if the payload exceeds kMaxPayloadBytes or the input exceeds a limit in
   // publish_messages.h.
   Result<> add_input(Instant now, const PublisherInput& input);
-  // As add_input, but fails at a standby.
+  // As add_input, but fails if the input has to wait.
   Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe);
 
   // The current one.
@@ -50,7 +53,7 @@ class Publisher final : public Node {
   Duration get_delay() const;
   DataRate get_bitrate() const;
   // Announces that no packet follows, so that a successor is accepted at once. Repairs go on.
-  void finish();
+  void finish(Instant now);
   // When the slot of the last published packet passes. Exiting earlier may lose packets.
   Instant get_drain_time() const;
   // Tells the ingests that the publisher is gone.

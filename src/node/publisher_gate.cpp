@@ -39,6 +39,7 @@ class PublisherGate::Session final : public ConnectionHandler {
   PublishRequest request;
   std::optional<LinkReceiver> link;  // While the publisher is accepted.
   Instant first_request_time = kNever;
+  Instant acceptance_time;
   std::optional<Instant> predecessor_end;  // The time of the last packet of the publisher that this one replaced.
 
   void permit_epochs() { link->set_permitted_epoch(request.epoch, request.previous_epoch); }
@@ -74,14 +75,23 @@ class PublisherGate::Session final : public ConnectionHandler {
                        .request_time = new_request->send_time,
                        .wall_time = connection->get_environment().get_wall_time(now),
                        .send_time = now};
+    const auto last = gate_.last_packets_.find(request.feed);
+    if (reply.verdict.decision != Decision::kRefused && last != gate_.last_packets_.end() &&
+        !request.has_epoch(last->second.position.epoch))
+      reply.predecessor = last->second.position;
     if (link || is_standby(reply.verdict)) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
       reply.view = gate_.views_.get_view(now, request.feed);
     }
     if (link) {
-      if (new_request->feed == request.feed) gate_.views_.record_active(now, *new_request);
+      // Another ingest may yet make a new publisher the standby, and its epoch must not hide the one to be cut.
+      const bool is_on_air = new_request->term > 0 || new_request->acceptance_time != kLongAgo;
+      if (is_on_air && new_request->feed == request.feed)
+        gate_.views_.record_active(now, *new_request, acceptance_time);
       reply.view = {.has_standby = reply.view.has_standby};
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
+    } else if (reply.view.active) {
+      reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
     }
     connection->send_message(path_index, encode_message(reply));
   }
@@ -134,9 +144,10 @@ LinkReceiver* PublisherGate::find_link(const std::string& feed) const {
 }
 
 // A publisher that reaches only this ingest may have been replaced at another one.
-void PublisherGate::receive_report(Instant now, const IngestReport& report) {
+void PublisherGate::receive_report(Instant now, const std::string& gateway, const IngestReport& report) {
   if (config_->find_feed(report.feed) == nullptr) return;
-  views_.record_peer(now, report);
+  views_.record_report(now, gateway, report);
+  if (report.ingest_name == views_.get_ingest_name()) return;
   Session* const incumbent = find_publisher(report.feed);
   const std::optional<ActivePublisher>& active = report.view.active;
   if (incumbent != nullptr && active && !incumbent->request.has_epoch(active->epoch) &&
@@ -157,9 +168,11 @@ bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) co
   if (active->outranks(request.term, request.epoch)) return true;
   // Only a standby can continue where a failed publisher ended, so a restarted one must not take the feed from it.
   if (request.term == 0) return view.has_standby;
+  // An ingest that has just started accepts anyone. That does not displace a publisher that is on the air at another.
+  const Duration timeout = get_standby_timeout(config_->delay);
+  if (has_aired && request.acceptance_time > request.send_time - timeout) return false;
   // The takeover was from an earlier publisher, and this one has started since.
-  return active->term == 0 && request.replaced_epoch != active->epoch &&
-         now - active->heard_time < get_standby_timeout(config_->delay);
+  return active->term == 0 && request.replaced_epoch != active->epoch && now - active->heard_time < timeout;
 }
 
 Verdict PublisherGate::decide(Instant now, Session& session, const PublishRequest& request) {
@@ -190,8 +203,9 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   session.link.emplace(identity.name, session.connection->get_path_count(), config_->delay,
                        get_idle_interval(config_->delay));
   session.permit_epochs();
+  session.acceptance_time = now;
   const auto last = last_packets_.find(request.feed);
-  if (request.term == 0 && last != last_packets_.end() && !request.has_epoch(last->second.epoch))
+  if (request.term == 0 && last != last_packets_.end() && !request.has_epoch(last->second.position.epoch))
     session.predecessor_end = last->second.time;
   // An ingest that no gateway has pulled from knows the predecessor only by its requests.
   const std::optional<ActivePublisher> active = views_.get_view(now, request.feed).active;
@@ -209,11 +223,12 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
 void PublisherGate::record_last_packet(Instant now, const Session& session, const PacketHeader& header) {
   if (header.epoch != session.request.epoch) return;
   LastPacket& last = last_packets_[session.request.feed];
-  if (header.epoch != last.epoch) {
-    last = {header.epoch, header.timestamp, now};
-  } else if (header.timestamp > last.timestamp) {
-    last.time = std::min(now, last.time + scale_duration(header.timestamp - last.timestamp, kMaxClockRate));
-    last.timestamp = header.timestamp;
+  const PredecessorEnd position{header.epoch, header.sequence + 1, header.timestamp};
+  if (position.epoch != last.position.epoch) {
+    last = {position, now};
+  } else if (position.is_after(last.position)) {
+    const Duration elapsed = std::clamp<Duration>(position.timestamp - last.position.timestamp, 0s, 24h);
+    last = {position, std::min(now, last.time + scale_duration(elapsed, kMaxClockRate))};
   }
 }
 

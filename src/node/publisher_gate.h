@@ -26,7 +26,7 @@ class PublisherGate {
   void set_config(std::shared_ptr<const NetworkConfig> config);
   ConnectionHandler* accept(Connection& connection);
   LinkReceiver* find_link(const std::string& feed) const;
-  void receive_report(Instant now, const IngestReport& report);
+  void receive_report(Instant now, const std::string& gateway, const IngestReport& report);
   // `status` has the requested feeds.
   void append_status(Instant now, NodeStatus& status) const;
   Instant poll(Instant now);
@@ -39,8 +39,7 @@ class PublisherGate {
   };
 
   struct LastPacket {
-    EpochId epoch{};
-    WallTime timestamp;
+    PredecessorEnd position;
     Instant time;
   };
 

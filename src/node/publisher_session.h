@@ -18,7 +18,10 @@ class PublisherSession final : public ConnectionHandler {
 
   // Precedes the first poll.
   void set_request(PublishRequest request);
-  void set_checkpoints(std::vector<Checkpoint> checkpoints) { request_.checkpoints = std::move(checkpoints); }
+  void set_progress(std::vector<Checkpoint> checkpoints, Instant acceptance_time) {
+    request_.checkpoints = std::move(checkpoints);
+    request_.acceptance_time = acceptance_time;
+  }
 
   // The ingest's latest answer. A certificate that it rejects counts as a final refusal.
   std::optional<PublishReply> get_reply() const;

@@ -20,34 +20,38 @@ std::optional<Duration> measure_transit(const std::optional<ActivePublisher>& ow
 
 }  // namespace
 
-void PublisherViews::record_active(Instant now, const PublishRequest& request) {
-  ActivePublisher active{request.term, request.epoch, request.send_time, request.send_time, request.checkpoints};
+// A publisher that only sends cannot repair packets or serve new requests, so it counts as silent. After an
+// interruption of both directions, it needs a round trip to be accepted again.
+void PublisherViews::record_active(Instant now, const PublishRequest& request, Instant acceptance_time) {
+  ActivePublisher active{request.term, request.epoch, request.send_time,
+                         std::min(request.send_time, request.acceptance_time + get_standby_timeout(delay_) / 2),
+                         request.checkpoints};
   active.convert_times(request.send_time, now);
+  active.heard_time = std::max(active.heard_time, acceptance_time);
   feeds_[request.feed].active = std::move(active);
 }
 
 void PublisherViews::record_standby(Instant now, const std::string& feed) { feeds_[feed].standby_time = now; }
 
-// Each gateway delivers a copy. The first one has the most exact times.
-void PublisherViews::record_peer(Instant now, const IngestReport& report) {
+void PublisherViews::record_report(Instant now, const std::string& gateway, const IngestReport& report) {
   FeedViews& views = feeds_[report.feed];
+  if (report.coverage) views.coverage.add_report(gateway, *report.coverage);
+  if (report.ingest_name == host_.ingest_name) return;
+  // Each gateway delivers a copy. The first one has the most exact times.
   PeerView& peer = views.peers[report.ingest_name];
   if (report.send_time <= peer.send_time && now - peer.receive_time < kPairTimeout) return;
   peer = {report.send_time, now, report.view};
   peer.view.convert_times(report.send_time, now);
-  // The report's transit must not make the missing packet seem newer than a checkpoint after it.
-  const Duration transit = measure_transit(views.active, peer.view.active).value_or(get_standby_timeout(delay_) / 4);
-  if (peer.view.missing)
-    peer.view.missing = {peer.view.missing->earliest - transit, peer.view.missing->latest - transit};
+  // The report's transit must not hide a stall.
+  if (peer.view.missing_time)
+    *peer.view.missing_time -= measure_transit(views.active, peer.view.active).value_or(Duration{});
 }
 
 PublisherView PublisherViews::get_own_view(Instant now, const std::string& feed, const FeedViews& views) const {
   PublisherView view{.has_standby = now - views.standby_time < kPairTimeout, .active = views.active};
   const Feed* packets = host_.find_feed ? host_.find_feed(feed) : nullptr;
-  if (packets != nullptr && packets->demand.first_slot != kNever) {
-    const Instant time = packets->get_first_missing_slot(now) - delay_;
-    view.missing = {time, time};
-  }
+  if (packets != nullptr && packets->demand.first_slot != kNever)
+    view.missing_time = packets->get_first_missing_slot(now) - delay_;
   return view;
 }
 
@@ -59,6 +63,11 @@ PublisherView PublisherViews::get_view(Instant now, const std::string& feed) con
     if (now - peer.receive_time < get_standby_timeout(delay_)) view.merge(peer.view);
   }
   return view;
+}
+
+std::optional<Coverage> PublisherViews::find_coverage(const std::string& feed, const ActivePublisher& active) const {
+  if (active.checkpoints.empty()) return {};
+  return feeds_.at(feed).coverage.merge_reports(active.checkpoints.back().epoch, get_standby_timeout(delay_));
 }
 
 Instant PublisherViews::poll(Instant now) {

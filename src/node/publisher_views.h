@@ -23,14 +23,17 @@ class PublisherViews {
 
   explicit PublisherViews(Host host) : host_(std::move(host)) {}
 
+  const std::string& get_ingest_name() const { return host_.ingest_name; }
   void set_delay(Duration delay) { delay_ = delay; }
-  // `request` is accepted at this ingest.
-  void record_active(Instant now, const PublishRequest& request);
+  // `request` is accepted at this ingest, since `acceptance_time`.
+  void record_active(Instant now, const PublishRequest& request, Instant acceptance_time);
   void record_standby(Instant now, const std::string& feed);
-  void record_peer(Instant now, const IngestReport& report);
+  void record_report(Instant now, const std::string& gateway, const IngestReport& report);
 
   // All views of `feed` merged, with the highest-ranking publisher as the active one.
   PublisherView get_view(Instant now, const std::string& feed) const;
+  // Of the epoch that a standby would cut.
+  std::optional<Coverage> find_coverage(const std::string& feed, const ActivePublisher& active) const;
   Instant poll(Instant now);
 
  private:
@@ -43,6 +46,7 @@ class PublisherViews {
     std::optional<ActivePublisher> active;
     Instant standby_time = kLongAgo;
     std::map<std::string, PeerView> peers;  // By ingest.
+    GatewayCoverage coverage;
   };
 
   PublisherView get_own_view(Instant now, const std::string& feed, const FeedViews& views) const;

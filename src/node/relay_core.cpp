@@ -136,16 +136,19 @@ void RelayCore::dispatch_message(Instant now, std::optional<PeerId> peer, const 
 }
 
 void RelayCore::route_ingest_report(Instant now, const std::string& sender, Bytes message) {
-  const std::optional<IngestReport> report = decode_message<IngestReport>(message);
+  std::optional<IngestReport> report = decode_message<IngestReport>(message);
   const NodeConfig* const ingest = report ? config_->find_node(report->ingest_name) : nullptr;
   if (ingest == nullptr || ingest->role != Role::kIngest || (!gate_ && sender != ingest->name)) {
     ++invalid_message_count_;
   } else if (gate_) {
-    gate_->receive_report(now, *report);
+    gate_->receive_report(now, sender, *report);
   } else {
+    const Feed* const feed = feeds_.find_feed(report->feed);
+    report->coverage = feed != nullptr ? describe_coverage(now, *feed) : std::nullopt;
+    const Buffer forwarded = encode_message(*report);
     for (const NodeConfig& node : config_->nodes) {
-      if (node.role != Role::kIngest || node.venue != ingest->venue || &node == ingest) continue;
-      if (Upstream* upstream = router_.find_upstream(node.name)) upstream->get_link().send_message(message);
+      if (node.role != Role::kIngest || node.venue != ingest->venue) continue;
+      if (Upstream* upstream = router_.find_upstream(node.name)) upstream->get_link().send_message(forwarded);
     }
   }
 }

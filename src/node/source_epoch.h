@@ -18,6 +18,7 @@ class SourceEpoch {
 
   EpochId get_id() const { return info_.id; }
   const std::optional<EpochCut>& get_cut() const { return info_.cut; }
+  Sequence get_published_end() const { return info_.published_end; }
   Duration get_clock_offset() const { return info_.clock_offset; }
   WallTime get_timestamp(Instant time) const { return WallTime{time.time_since_epoch() + info_.clock_offset}; }
   // kLongAgo without packets.

@@ -31,31 +31,49 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   if (request_time == kLongAgo || request_time < view_time_) return;
   PublisherView view;
   round_trip_ = timeout;
-  for (StandbyReply reply : replies) {
+  for (const StandbyReply& reply : replies) {
     if (reply.round_trip > timeout || reply.request_time < request_time - timeout / 2) continue;
     round_trip_ = std::min(round_trip_, reply.round_trip);
-    // These must stay lower bounds.
-    if (auto& missing = reply.view.missing)
-      missing = {missing->earliest - reply.round_trip, missing->latest - reply.round_trip};
+    if (reply.coverage && (!coverage_ || reply.coverage->epoch != coverage_->epoch ||
+                           reply.coverage->report_time > coverage_->report_time))
+      coverage_ = reply.coverage;
     view.merge(reply.view);
   }
   if (request_time > view_time_ + 2 * timeout) {
     first_view_time_ = request_time;
-    delivery_ = DeliveryProgress(request_time);
+    lag_ = {};
     active_.reset();
     checkpoints_.clear();
   }
   view_time_ = request_time;
-  delivery_.add_view(view_time_, view, delay);
   if (!view.active) return;
-  if (view.active->term > term_) {
+  const bool is_new_term = view.active->term > term_;
+  if (is_new_term) {
     term_ = view.active->term;
     term_time_ = view_time_;
-    delivery_.start_catch_up(view_time_, delay);
   }
-  if (active_ && !view.active->is_newer_than(*active_)) return;
-  active_ = view.active;
-  for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
+  if (!active_ || view.active->is_newer_than(*active_)) {
+    active_ = view.active;
+    for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
+  }
+  measure_lag(view, is_new_term, delay);
+}
+
+// If only the gateways lack a packet, the publisher is not at fault. If only an ingest does, its gateways have left it.
+void StandbyMonitor::measure_lag(const PublisherView& view, bool is_new_term, Duration delay) {
+  stall_ = {};
+  if (!view.missing_time || checkpoints_.empty()) return;
+  Instant missing_time = *view.missing_time;
+  if (const Checkpoint& newest = checkpoints_.back(); coverage_ && coverage_->epoch == newest.epoch)
+    missing_time =
+        std::max(missing_time, newest.time + std::clamp<Duration>(coverage_->end - newest.timestamp, -24h, 24h));
+  const Duration previous_lag = std::exchange(lag_, view_time_ - missing_time);
+  if (is_new_term || lag_ > previous_lag + get_standby_timeout(delay)) {
+    backlog_ = lag_;
+    backlog_end_ = view_time_ + delay;
+  }
+  backlog_ = view_time_ < backlog_end_ ? std::max(std::min(backlog_, lag_), Duration{}) : Duration{};
+  stall_ = lag_ - backlog_;
 }
 
 void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
@@ -63,7 +81,8 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
   if (checkpoints_.empty()) {
     compared_end_ = 0;
     last_match_.reset();
-    input_loss_time_.reset();
+    has_lost_match_ = false;
+    input_loss_.reset();
   } else {
     // A queue on the way makes a checkpoint seem newer than it is.
     const Checkpoint& previous = checkpoints_.back();
@@ -76,25 +95,32 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
 
 // Counts the packets between checkpoints in both inputs. A checkpoint waits until this publisher may have its packet.
 void StandbyMonitor::compare_inputs(const InputHistory& history, Duration delay) {
-  if (input_loss_time_ && *input_loss_time_ < view_time_ - delay / 2) input_loss_time_.reset();
+  if (input_loss_ && input_loss_->time < view_time_ - delay / 2) input_loss_.reset();
   for (const Checkpoint& checkpoint : checkpoints_) {
     if (checkpoint.end < compared_end_ || checkpoint.time > view_time_ - get_standby_timeout(delay) / 4) continue;
     compared_end_ = checkpoint.end + 1;
     const std::optional<uint64_t> index = history.find_unique_index(checkpoint.fingerprint);
+    has_lost_match_ = last_match_ && !index;
     if (!index) continue;
     const std::optional<Match> previous = std::exchange(last_match_, Match{checkpoint, *index});
     if (!previous || *index <= previous->input_index) continue;
     const uint64_t own_count = *index - previous->input_index;
     const uint64_t active_count = checkpoint.end - previous->checkpoint.end;
     if (own_count < active_count) own_loss_time_ = view_time_;
-    if (own_count > active_count && !input_loss_time_ && previous->checkpoint.time > view_time_ - delay / 2)
-      input_loss_time_ = previous->checkpoint.time + 1ns;
+    if (own_count > active_count && !input_loss_ && previous->checkpoint.time > view_time_ - delay / 2)
+      input_loss_ = previous->checkpoint;
   }
 }
 
-Takeover StandbyMonitor::choose_cut(const InputHistory& history, Instant time, Duration delay) const {
+// Without coverage no gateway has any packet, and a subscription may still start with an old keyframe.
+bool StandbyMonitor::is_safe_cut(const Checkpoint& checkpoint) const {
+  return coverage_ && coverage_->epoch == checkpoint.epoch && checkpoint.timestamp < coverage_->end &&
+         (!input_loss_ || checkpoint.end <= input_loss_->end);
+}
+
+Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay) const {
   auto chosen = checkpoints_.rbegin();
-  while (chosen + 1 != checkpoints_.rend() && chosen->time >= time) ++chosen;
+  while (chosen + 1 != checkpoints_.rend() && !is_safe_cut(*chosen)) ++chosen;
   // A datagram that only one publisher has received spoils the fingerprints after it.
   const Instant oldest_time = chosen->time - get_standby_timeout(delay);
   for (auto checkpoint = chosen; checkpoint != checkpoints_.rend() && checkpoint->time >= oldest_time; ++checkpoint) {
@@ -130,20 +156,19 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   const Duration silence = view_time_ - active_->heard_time;
   const auto later_input = history.find_after(newest.time);
   const bool is_damped = view_time_ < damping_end_;
-  // A publisher's small messages may pass a link that its packets do not. A gateway needs half of this time to try
-  // another ingest.
-  const Duration stall = is_damped ? Duration{} : delivery_.get_stall(view_time_) / 2;
   compare_inputs(history, delay);
-  const bool can_fill_loss = input_loss_time_ && !is_damped && view_time_ > own_loss_time_ + kInputLossMemory;
+  // A publisher's small messages may pass a link that its packets do not. A gateway needs half of this time to try
+  // another ingest, and that is the only remedy if this input lacks packets.
+  const bool is_input_complete = !has_lost_match_ && view_time_ > own_loss_time_ + delay / 2;
+  const Duration stall = is_damped || !is_input_complete ? Duration{} : stall_ / 2;
+  const bool can_fill_loss = input_loss_ && !is_damped && view_time_ > own_loss_time_ + kInputLossMemory;
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
   if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};
   const auto position = history.find_position(newest.fingerprint, newest.time);
   // This publisher's input has failed too, and earlier.
   if (!position && find_content(later_input) == history.end()) return {};
 
-  const Instant cut_time =
-      std::min(delivery_.get_cut_time(view_time_, newest.time, delay), input_loss_time_.value_or(kNever));
-  Takeover takeover = choose_cut(history, cut_time, delay);
+  Takeover takeover = choose_cut(history, delay);
   takeover.reason = "input_incomplete";
   if (can_fill_loss && takeover.cut->is_seamless) return takeover;
   if (!takeover.cut->is_seamless) {

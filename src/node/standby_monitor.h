@@ -6,7 +6,6 @@
 #include <span>
 
 #include "base/epoch_cut.h"
-#include "node/delivery_progress.h"
 #include "node/input_history.h"
 #include "node/publish_messages.h"
 
@@ -16,6 +15,7 @@ struct StandbyReply {
   Instant request_time;
   Duration round_trip{};
   PublisherView view;  // With local times.
+  std::optional<Coverage> coverage;
 };
 
 struct Takeover {
@@ -48,8 +48,11 @@ class StandbyMonitor {
 
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
   void compare_inputs(const InputHistory& history, Duration delay);
-  // At the newest checkpoint before `time`.
-  Takeover choose_cut(const InputHistory& history, Instant time, Duration delay) const;
+  void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
+  // True if a cut at `checkpoint` loses no packet.
+  bool is_safe_cut(const Checkpoint& checkpoint) const;
+  // At the newest safe checkpoint, or else at the oldest one.
+  Takeover choose_cut(const InputHistory& history, Duration delay) const;
 
   Instant damping_end_;
   uint64_t term_ = 0;  // The highest one so far, and when it was first seen.
@@ -60,12 +63,17 @@ class StandbyMonitor {
   Duration round_trip_{};
   std::optional<ActivePublisher> active_;
   std::deque<Checkpoint> checkpoints_;  // Of one epoch, in order.
-  DeliveryProgress delivery_;
+  std::optional<Coverage> coverage_;    // The newest one.
+  Duration lag_{};                      // The age of the first requested packet that an ingest and all gateways lack.
+  Duration backlog_{};                  // The part of lag_ that a join or a takeover has caused.
+  Instant backlog_end_ = kLongAgo;      // By then its slots have passed.
+  Duration stall_{};                    // The rest of lag_, while the feed is requested.
 
   Sequence compared_end_ = 0;
   std::optional<Match> last_match_;
-  std::optional<Instant> input_loss_time_;  // After it, the active publisher's input lacks packets that this one has.
-  Instant own_loss_time_ = kLongAgo;        // The reverse.
+  bool has_lost_match_ = false;           // The input has matched a checkpoint, but not the last one that was compared.
+  std::optional<Checkpoint> input_loss_;  // After it, the active publisher's input lacks packets that this one has.
+  Instant own_loss_time_ = kLongAgo;      // The reverse.
 };
 
 }  // namespace feedrelay

@@ -237,6 +237,26 @@ TEST_F(TakeoverTest, TheSuccessorReplacesThePacketsAfterTheCut) {
                       "1550 packet 3", "1650 packet 4"}));
 }
 
+TEST_F(ReleaseBufferTest, ReportsThePacketsThatItLacksBeforeACut) {
+  merge_test_heartbeat(feed, kFirstEpoch, 100ms, 3);
+  receive(0, 50ms, true);
+  const EpochCut cut{kFirstEpoch, 3, WallTime{100ms}, true, WallTime{100ms}, WallTime{500ms}};
+  feed.merge_epoch(
+      now, {.id = kSecondEpoch, .published_end = 1, .heartbeat = WallTime{500ms}, .keys = {{0}}, .cut = cut}, true);
+  receive(0, 110ms, false, kSecondEpoch);
+  run_until(1200ms);
+  EXPECT_EQ(log, (Log{"1050 packet 0", "1110 gap 1-2", "1110 epoch", "1110 packet 0"}));
+}
+
+TEST_F(ReleaseBufferTest, ContinuesOnTimeAfterAFirstKeyframeThatEndsItsEpoch) {
+  merge_test_heartbeat(feed, kFirstEpoch, 50ms, 1);
+  receive(0, 50ms, true);
+  merge_test_heartbeat(feed, kSecondEpoch, 500ms, 1);
+  receive(0, 70ms, false, kSecondEpoch);
+  run_until(1400ms);
+  EXPECT_EQ(log, (Log{"1050 packet 0", "1070 epoch", "1070 packet 0"}));
+}
+
 TEST_F(TakeoverTest, ALateSuccessorRepeatsNoPayload) {
   take_over(1360ms);
   run_until(1700ms);

@@ -132,6 +132,7 @@ TEST(RtpNumbering, DoesNotDependOnWhereASubscriberStarts) {
   EXPECT_EQ(first.assign_sequence({make_epoch_with_base(65'530), 10}), 4);
   EXPECT_EQ(first.assign_sequence({make_epoch_with_base(9), 0}), 9);
   EXPECT_EQ(RtpNumbering().assign_sequence({make_epoch_with_base(9), 0}), 9);
+  EXPECT_EQ(first.assign_sequence({make_epoch_with_base(20'000), 0}), 20'000);
 }
 
 TEST(RtpNumbering, NeverStepsBackAtANewEpoch) {

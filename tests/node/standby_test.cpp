@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/rtp_sequence.h"
 #include "node/publish_messages.h"
 #include "node/publisher.h"
 #include "node/relay.h"
@@ -36,6 +37,7 @@ struct Encoder {
 class StandbyTest : public testing::Test, private SubscriberListener {
  protected:
   struct PublisherHost {
+    TestNetwork::Host* host = nullptr;
     std::optional<Publisher> publisher;
     Encoder encoder;
     Verdict verdict{Decision::kQueued};
@@ -64,25 +66,29 @@ class StandbyTest : public testing::Test, private SubscriberListener {
                .get_worker(0);
       contacts.push_back({node.name, node.addresses});
     }
-    Identity client = make_client_identity("client");
-    client.grant.publish_feeds = client.grant.subscribe_feeds = {"*"};
-    for (PublisherHost* state : {&main_, &standby_}) {
-      TestNetwork::Host& host = network_.add_host({make_test_address(state == &main_ ? kMain : kStandby)});
-      const auto on_verdict = [state](Instant, const Verdict& verdict) {
-        state->verdict = verdict;
-        state->acceptance_count += verdict.decision == Decision::kAccepted ? 1 : 0;
-      };
-      host.node = &state->publisher.emplace(create_environment(host, client),
-                                            PublisherOptions{.feed = "feed",
-                                                             .ingests = {contacts[0], contacts[1]},
-                                                             .on_verdict = on_verdict,
-                                                             .is_standby = state == &standby_});
-    }
+    ingests_ = {contacts[0], contacts[1]};
+    main_.host = &network_.add_host({make_test_address(kMain)});
+    standby_.host = &network_.add_host({make_test_address(kStandby)});
+    start_publisher(main_);
+    start_publisher(standby_);
     TestNetwork::Host& host = network_.add_host({make_test_address(kSubscriber)});
-    host.node = &subscriber_.emplace(create_environment(host, client), SubscriberOptions{"feed", {contacts[2]}},
+    host.node = &subscriber_.emplace(create_environment(host, make_client()), SubscriberOptions{"feed", {contacts[2]}},
                                      static_cast<SubscriberListener&>(*this));
     network_.run_for(4s);
     start_time_ = network_.get_time();
+  }
+
+  void start_publisher(PublisherHost& state) {
+    const auto on_verdict = [&state](Instant, const Verdict& verdict) {
+      state.verdict = verdict;
+      state.acceptance_count += verdict.decision == Decision::kAccepted ? 1 : 0;
+    };
+    state.host->node = &state.publisher.emplace(create_environment(*state.host, make_client()),
+                                                PublisherOptions{.feed = "feed",
+                                                                 .ingests = ingests_,
+                                                                 .on_verdict = on_verdict,
+                                                                 .is_standby = &state == &standby_,
+                                                                 .continues_rtp_sequence = true});
   }
 
   // Each encoder has a keyframe every 200 packets.
@@ -123,6 +129,12 @@ class StandbyTest : public testing::Test, private SubscriberListener {
            releases_.begin();
   }
 
+  uint16_t get_rtp_step(size_t index) const {
+    const PacketHeader& header = releases_.at(index).header;
+    const PacketHeader& previous = releases_.at(index - 1).header;
+    return get_rtp_sequence(header.epoch, header.sequence) - get_rtp_sequence(previous.epoch, previous.sequence);
+  }
+
   TestNetwork network_;
   std::vector<std::pair<HostId, HostId>> cut_links_;
   PublisherHost main_;
@@ -131,8 +143,16 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   size_t gap_count_ = 0;
 
  private:
+  static Identity make_client() {
+    Identity client = make_client_identity("client");
+    client.grant.publish_feeds = client.grant.subscribe_feeds = {"*"};
+    return client;
+  }
   Environment create_environment(TestNetwork::Host& host, const Identity& identity) {
-    return make_environment(host, issue_credentials(identity), ++host_count_);
+    Environment environment = make_environment(host, issue_credentials(identity), ++host_count_);
+    environment.start_wall_time += network_.get_time() - environment.start_time;
+    environment.start_time = network_.get_time();
+    return environment;
   }
   void on_release(Instant now, Instant /*deadline*/, std::span<const Packet* const> packets,
                   const MediaKey& key) override {
@@ -146,6 +166,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   void on_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}
 
   uint64_t host_count_ = 0;
+  std::vector<NodeContact> ingests_;
   std::deque<Relay> relays_;
   std::optional<Subscriber> subscriber_;
   Instant start_time_;
@@ -169,14 +190,29 @@ TEST_F(StandbyTest, RtpSequenceNumbersContinueThroughATakeover) {
   cut_off(kMain);
   encode_for(2s);
   expect_whole_stream();
-  const size_t index = find_takeover();
-  ASSERT_GT(index, 0);
-  const auto get_rtp_sequence = [&](const PacketHeader& header) {
-    return (static_cast<uint64_t>(header.epoch) >> 48) + header.sequence;
-  };
-  EXPECT_EQ(
-      static_cast<uint16_t>(get_rtp_sequence(releases_[index].header) - get_rtp_sequence(releases_[index - 1].header)),
-      1);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
+TEST_F(StandbyTest, RtpSequenceNumbersContinueThroughARestartWithoutAStandby) {
+  cut_off(kStandby);
+  encode_for(8s);
+  for (const size_t acceptance_count : {2U, 3U}) {
+    start_publisher(main_);
+    encode_for(4s);
+    EXPECT_EQ(main_.acceptance_count, acceptance_count);
+    EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+  }
+}
+
+TEST_F(StandbyTest, RtpSequenceNumbersContinueWhenAStandbyFindsNoPublisher) {
+  encode_for(2s);
+  cut_links_ = {{kMain, kIngest0}, {kMain, kIngest1}, {kStandby, kIngest0}, {kStandby, kIngest1}};
+  encode_for(8s);
+  cut_off(kMain);
+  start_publisher(standby_);
+  encode_for(6s);
+  EXPECT_EQ(standby_.acceptance_count, 1);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
 }
 
 class PartitionTest : public StandbyTest, public testing::WithParamInterface<std::pair<HostId, HostId>> {};

@@ -1,0 +1,184 @@
+#include "node/feed_stamper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/rtp_sequence.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr FeedParameters kDefaultParameters{2500ms, DataRate::from_mbps(100)};
+// A smaller step of the host's clock is not worth a new epoch. Time services correct such errors by slewing.
+constexpr Duration kMaxTimestampError = 100ms;
+// Subscribers take a longer pause between packets for a silent encoder, unless the epoch ends there.
+constexpr Duration kMaxUnreportedOverflow = 400ms;
+
+WallTime to_timestamp(const Epoch& epoch, Instant time) {
+  return WallTime{time.time_since_epoch() + epoch.get_info().clock_offset};
+}
+
+}  // namespace
+
+FeedStamper::FeedStamper(const Environment& environment, const PublisherOptions& options, Random& random)
+    : environment_(environment),
+      options_(options),
+      random_(random),
+      publication_(options.publication != nullptr ? options.publication : std::make_shared<PublicationState>()),
+      feed_(options.feed, kDefaultParameters),
+      epoch_(draw_epoch_id({}), options.first_sequence, environment.get_start_offset()) {
+  publication_->are_timestamps_final = options.publication == nullptr;
+  register_epoch(environment.start_time);
+}
+
+Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input, bool is_on_air) {
+  const Bytes payload = input.payload;
+  if (payload.size() > kMaxPayloadBytes) {
+    return make_error("a packet of {} bytes exceeds the limit of {} bytes", payload.size(), kMaxPayloadBytes);
+  }
+  const DataRate bitrate = feed_.get_parameters().bitrate;
+  input_bucket_.refill(now, bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
+  if (input_bucket_.get_balance() < 0) {
+    return make_error(
+        "the input, with {} bytes of headers per packet, exceeds {} times the declared bitrate of {:g} Mbit/s",
+        kMediaOverheadBytes, kMaxBitrateFactor, bitrate.to_mbps());
+  }
+  if (feed_.find_epoch(epoch_.get_id())->get_ring().get_span().get_size() >= kMaxPacketsPerDelay) {
+    return make_error("the input exceeds {} packets within the delay", kMaxPacketsPerDelay);
+  }
+  input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
+
+  input.arrival_time = std::max(input_time_, std::min(input.arrival_time, now));
+  if (input.follows_overflow && is_on_air && input.arrival_time > input_time_ + kMaxUnreportedOverflow)
+    end_epoch_at_overflow(now, input.arrival_time);
+  input_time_ = input.arrival_time;
+  input_fingerprint_ = fingerprint_.add_payload(payload);
+  return input_fingerprint_;
+}
+
+PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint) {
+  last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
+  if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_)))
+    epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_);
+  const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe);
+  // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
+  const MediaKey* key = feed_.find_epoch(header.epoch)->find_key(header.timestamp);
+  if (key != nullptr && last_arrival_time_ >= live_start_time_) new_packets_.add_sealed(header, input.payload, *key);
+  if (input.is_content)
+    checkpoint_ = {header.epoch, header.sequence + 1, header.timestamp, last_arrival_time_, fingerprint};
+  if (options_.on_published) options_.on_published(now, header, input.payload);
+  return header;
+}
+
+void FeedStamper::stamp_history(Instant now, const InputHistory& history, InputHistory::Iterator first,
+                                Instant start_time) {
+  last_arrival_time_ = start_time;
+  reset_checkpoints(start_time, first != history.begin() ? (first - 1)->fingerprint : 0);
+  for (auto entry = first; entry != history.end(); ++entry)
+    stamp_packet(now, {entry->arrival_time, entry->payload, entry->is_keyframe, entry->is_content}, entry->fingerprint);
+  update_feed(now);
+}
+
+void FeedStamper::update_feed(Instant now) {
+  for (const PacketRef& packet : new_packets_.finish_packets()) feed_.insert(now, *packet);
+  new_packets_.clear();
+  epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_);
+}
+
+EpochId FeedStamper::draw_epoch_id(std::optional<uint16_t> rtp_sequence) {
+  const uint64_t bits = random_.draw_bits();
+  return make_epoch_id(options_.feed,
+                       rtp_sequence ? set_rtp_sequence(bits, options_.first_sequence, *rtp_sequence) : bits);
+}
+
+void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
+                              const std::optional<EpochCut>& cut) {
+  previous_epoch_ = epoch_.get_id();
+  epoch_ = {draw_epoch_id(rtp_sequence), options_.first_sequence, clock_offset, cut};
+  register_epoch(now);
+}
+
+void FeedStamper::register_epoch(Instant now) {
+  publication_->epochs.try_emplace(epoch_.get_id());
+  update_feed(now);
+  reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
+}
+
+void FeedStamper::reset_checkpoints(Instant time, uint64_t fingerprint) {
+  set_checkpoint({epoch_.get_id(), options_.first_sequence, epoch_.get_timestamp(time), time, fingerprint});
+}
+
+void FeedStamper::replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const std::optional<EpochCut>& cut) {
+  feed_ = Feed(options_.feed, feed_.get_parameters());
+  start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), cut);
+  previous_epoch_.reset();
+}
+
+void FeedStamper::renumber_epoch(Instant now, uint16_t rtp_sequence) {
+  feed_ = Feed(options_.feed, feed_.get_parameters());
+  start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), {});
+}
+
+// Slots are computed from timestamps, so the offset of an epoch must never change.
+void FeedStamper::review_clock(Instant now) {
+  const Duration host_offset = environment_.get_host_clock(now).offset;
+  const ReferenceClock::Selection clock = publication_->clock.select_clock(host_offset);
+  publication_->host_clock_error = host_offset - clock.offset;
+  const Duration step = clock.offset - epoch_.get_clock_offset();
+  const Duration max_error = clock.is_host_clock ? kMaxTimestampError : ReferenceClock::kTolerance / 4;
+  if (std::chrono::abs(step) > max_error && can_step_clock(now, step)) step_clock(now, step);
+  publication_->are_timestamps_final |= clock.is_verified;
+}
+
+// The epoch's last heartbeat must follow its last packet, and ingests permit two epochs at a time.
+bool FeedStamper::can_end_epoch(Instant now) const {
+  return now > last_arrival_time_ && feed_.get_epochs().size() == 1 && !is_finished_;
+}
+
+bool FeedStamper::can_step_clock(Instant now, Duration step) const {
+  if (!publication_->are_timestamps_final) return true;
+  // Replay orders epochs by their first timestamps, which a small step back must not reverse.
+  if (step > -ReferenceClock::kTolerance && now + step <= epoch_.get_first_arrival_time()) return false;
+  return can_end_epoch(now);
+}
+
+// The previous epoch is repaired until its last slot, so subscribers miss nothing.
+void FeedStamper::step_clock(Instant now, Duration step) {
+  spdlog::warn("timestamps of feed {} are corrected by {:+.3f} s, in a new epoch", options_.feed, to_seconds(step));
+  if (!publication_->are_timestamps_final) {
+    // Nothing has left the host. The saver corrects the spooled packets, and those in memory must not air.
+    for (auto& [id, record] : publication_->epochs) record.timestamp_correction += step;
+    feed_ = Feed(options_.feed, feed_.get_parameters());
+  }
+  start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end()), epoch_.get_clock_offset() + step, {});
+}
+
+// The heartbeats since the last packet have claimed that the encoder was silent, and no sequence number is left for a
+// gap. A cut retracts them, so that subscribers report a lost signal and a new epoch.
+void FeedStamper::end_epoch_at_overflow(Instant now, Instant resume_time) {
+  if (epoch_.get_first_arrival_time() == kLongAgo || !can_end_epoch(now)) return;
+  spdlog::warn("{:.3f} s of the input of feed {} overflowed the receive buffer; it continues in a new epoch",
+               to_seconds(resume_time - input_time_), options_.feed);
+  update_feed(now);
+  const EpochCut cut{.epoch = epoch_.get_id(),
+                     .end = epoch_.get_published_end(),
+                     .timestamp = epoch_.get_timestamp(last_arrival_time_),
+                     .successor_start = epoch_.get_timestamp(resume_time - 1ns),
+                     .takeover_time = epoch_.get_timestamp(now)};
+  start_epoch(now, get_rtp_sequence(cut.epoch, cut.end), epoch_.get_clock_offset(), cut);
+}
+
+void FeedStamper::discard_superseded_packets(Instant time) {
+  if (time <= live_start_time_) return;
+  live_start_time_ = time;
+  for (const auto& epoch : feed_.get_epochs()) epoch->discard_before(to_timestamp(*epoch, time));
+}
+
+void FeedStamper::record_air_time(Instant first_time, Instant last_time) {
+  const Instant begin = std::max(first_time - feed_.get_parameters().delay, live_start_time_);
+  for (const auto& epoch : feed_.get_epochs())
+    publication_->epochs[epoch->get_id()].air_time.add(to_timestamp(*epoch, begin), to_timestamp(*epoch, last_time));
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,80 @@
+// Turns a publisher's input into the packets of a feed, and decides where its epochs begin.
+#pragma once
+
+#include "base/random.h"
+#include "base/token_bucket.h"
+#include "node/publish_messages.h"
+#include "node/publisher.h"
+#include "node/source_epoch.h"
+
+namespace feedrelay {
+
+class FeedStamper {
+ public:
+  // The arguments outlive the stamper.
+  FeedStamper(const Environment& environment, const PublisherOptions& options, Random& random);
+
+  Feed& get_feed() { return feed_; }
+  const Feed& get_feed() const { return feed_; }
+  const SourceEpoch& get_epoch() const { return epoch_; }
+  // The epoch before the current one, if this publisher may still repair its packets.
+  std::optional<EpochId> get_previous_epoch() const { return previous_epoch_; }
+  std::vector<Checkpoint> get_checkpoints() const { return {first_checkpoint_, checkpoint_}; }
+  Instant get_last_arrival_time() const { return last_arrival_time_; }
+  PublicationState& get_publication() { return *publication_; }
+
+  // Checks the limits in publish_messages.h, and makes the arrival time monotonic. Returns the fingerprint after
+  // `input`. With `is_on_air`, an overflow before `input` may end the epoch.
+  Result<uint64_t> admit_input(Instant now, PublisherInput& input, bool is_on_air);
+  PacketHeader stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint);
+  // Stamps input that has waited. `start_time` is a lower bound for its timestamps.
+  void stamp_history(Instant now, const InputHistory& history, InputHistory::Iterator first, Instant start_time);
+  // Inserts the new packets into the feed, and advances its heartbeat.
+  void update_feed(Instant now);
+  // No packet follows.
+  void finish() { is_finished_ = true; }
+
+  // Starts an epoch in an empty feed, which no ingest may be pulling. `rtp_sequence` is the number of its first packet.
+  void replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence = {}, const std::optional<EpochCut>& cut = {});
+  // As replace_epoch, for an epoch that has no packets yet and that ingests may have accepted.
+  void renumber_epoch(Instant now, uint16_t rtp_sequence);
+  void set_checkpoint(const Checkpoint& checkpoint) { first_checkpoint_ = checkpoint_ = checkpoint; }
+  // Starts an epoch if the clock has stepped.
+  void review_clock(Instant now);
+  // Another publisher has aired the time before `time`. What this one has of that time is only saved.
+  void discard_superseded_packets(Instant time);
+  // The publisher was accepted from `first_time` to `last_time`.
+  void record_air_time(Instant first_time, Instant last_time);
+
+ private:
+  EpochId draw_epoch_id(std::optional<uint16_t> rtp_sequence);
+  void start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
+                   const std::optional<EpochCut>& cut);
+  void register_epoch(Instant now);
+  void reset_checkpoints(Instant time, uint64_t fingerprint);
+  bool can_end_epoch(Instant now) const;
+  bool can_step_clock(Instant now, Duration step) const;
+  void step_clock(Instant now, Duration step);
+  void end_epoch_at_overflow(Instant now, Instant resume_time);
+
+  const Environment& environment_;
+  const PublisherOptions& options_;
+  Random& random_;
+  const std::shared_ptr<PublicationState> publication_;
+  Feed feed_;
+  SourceEpoch epoch_;
+  std::optional<EpochId> previous_epoch_;
+  PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
+  Instant last_arrival_time_ = kLongAgo;
+  Instant live_start_time_ = kLongAgo;  // Packets that arrived earlier are not sent to the ingests.
+  bool is_finished_ = false;
+
+  TokenBucket input_bucket_;
+  Instant input_time_ = kLongAgo;  // Of the last packet, stamped or not.
+  StreamFingerprint fingerprint_;
+  uint64_t input_fingerprint_ = 0;
+  Checkpoint first_checkpoint_;
+  Checkpoint checkpoint_;
+};
+
+}  // namespace feedrelay
