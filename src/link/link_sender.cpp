@@ -249,6 +249,7 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
   Path& path = paths_.get_path(path_index);
   path.record_media(now, packets.size(), wire_bytes);
   scheduler_.charge_uplink(wire_bytes, packets.size());
+  loss_.sent_packets += static_cast<double>(packets.size());
   Buffer message;
   if (adds_progress) {
     last_progress_time_ = now;
@@ -366,6 +367,7 @@ void LinkSender::send_progress(Instant now) {
       Buffer encoded = encode_message(message);
       if (!message.is_padded) return connection_.send_message(index, encoded);
       encoded.resize(kMaxMessageBytes);
+      scheduler_.charge_uplink(encoded.size());
       connection_.send_unsplit_message(index, encoded);
     };
     // On a single busy path the media itself shows that full-size packets pass.

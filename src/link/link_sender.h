@@ -11,6 +11,7 @@
 #include "link/request_state.h"
 #include "link/send_stream.h"
 #include "link/service_terms.h"
+#include "link/uplink_meter.h"
 
 namespace feedrelay {
 
@@ -122,6 +123,7 @@ class LinkSender {
   // time since then is its lag.
   Instant service_time_ = kLongAgo;
   Instant lag_time_ = kLongAgo;  // When the lag last exceeded a tick.
+  LinkLoss loss_;                // Without the site.
   bool is_queued_ = false;
   bool is_paced_ = false;  // The last batch was cut short by a rate limit, and more packets wait.
   Instant timer_deadline_ = kNever;

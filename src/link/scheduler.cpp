@@ -1,6 +1,8 @@
 #include "link/scheduler.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 #include "base/prefetch.h"
 
@@ -17,6 +19,9 @@ constexpr double kSlowUplinkBurstBytes = 48e3;
 // A host's queue holds at least this.
 constexpr Duration kMaxUplinkLateness = 10ms;
 constexpr Duration kReviewInterval = 100ms;
+// Per review, of the loss of a link.
+constexpr double kLossDecay = 0.7;
+constexpr Duration kLossMemory = 1s;
 // A peer that fails over, or a subscriber that is about to join, often requests a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
 
@@ -173,13 +178,16 @@ LinkSender* Scheduler::find_timer_link(const Timer& timer) const {
 
 Instant Scheduler::advance_outputs(Instant now) {
   Instant deadline = kNever;
+  bool has_advanced = false;
   for (Output& entry : outputs_) {
     announce_offer(now, entry);
     if (entry.output->advance(now)) {
+      has_advanced = true;
       for (const FeedOutput::Reader& reader : entry.output->get_readers()) wake_link(now, *reader.link);
     }
     deadline = std::min(deadline, entry.output->get_deadline());
   }
+  if (has_advanced && now - loss_time_ < kLossMemory && !detector_.is_late()) rotate_tick_order();
   return deadline;
 }
 
@@ -273,22 +281,36 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
   // A link is listed once per feed.
   std::ranges::sort(links, {}, &LinkSender::id_);
   links.erase(std::unique(links.begin(), links.end()), links.end());
-  std::vector<LinkLoss> losses;
   double lost_count = 0;
   for (LinkSender* link : links) {
     Path& path = link->paths_.get_path(link->paths_.get_ranking().front());
-    const Path::LossWindow loss = path.take_loss_sample();
-    lost_count += loss.lost;
+    const double lost_packets = path.take_loss_sample().lost;
+    lost_count += lost_packets;
+    link->loss_.lost_packets += lost_packets;
+    link->loss_.lost_packets *= kLossDecay;
+    link->loss_.sent_packets *= kLossDecay;
     uplink_sample_.round_trip_seconds += to_seconds(path.get_round_trip());
-    losses.push_back({.is_lossy = loss.lost > kCongestionLoss * loss.sent});
   }
   uplink_sample_.lost_packets += lost_count;
   uplink_sample_.reviewed_links += static_cast<double>(links.size());
+  uplink_sample_.links.clear();
   // Ordinary loss is not worth grouping by site.
-  if (lost_count <= uplink_sample_.demand.get_bytes(kReviewInterval) / kFullPacketBytes * kCongestionLoss / 2)
-    losses.clear();
-  for (size_t index = 0; index < losses.size(); ++index) losses[index].site = hash_site(links[index]->connection_);
-  uplink_sample_.add_review(std::move(losses));
+  if (lost_count <= uplink_sample_.demand.get_bytes(kReviewInterval) / kFullPacketBytes * kCongestionLoss / 2) {
+    uplink_sample_.lossy_review_count = 0;
+    return;
+  }
+  ++uplink_sample_.lossy_review_count;
+  loss_time_ = uplink_sample_.time;
+  for (const LinkSender* link : links)
+    uplink_sample_.links.emplace_back(link->loss_).site = hash_site(link->connection_);
+}
+
+// A full uplink drops the end of each tick. If the same links came last every time, they would receive nothing, and
+// their loss would look like that of their own last miles.
+void Scheduler::rotate_tick_order() {
+  rotation_ = std::fmod(rotation_ + std::numbers::phi, 1);
+  const auto offset = static_cast<ptrdiff_t>(rotation_ * static_cast<double>(guaranteed_queue_.size()));
+  std::ranges::rotate(guaranteed_queue_, guaranteed_queue_.begin() + offset);
 }
 
 // The peer of a link that gets no turn must not take the worker for dead.

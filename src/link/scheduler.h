@@ -143,6 +143,7 @@ class Scheduler {
   Instant serve_links(Instant now, size_t max_packets);
   void review_outputs(Instant now);
   void sample_loss(std::vector<LinkSender*> links);
+  void rotate_tick_order();
   void probe_waiting_links(Instant now);
   // Lowers the demand for the feed of `entry` to what its streams still need.
   void review_demand(Instant now, Output& entry);
@@ -172,6 +173,8 @@ class Scheduler {
   DataRate demand_;
   Instant review_time_ = kLongAgo;
   Instant probe_time_ = kLongAgo;
+  Instant loss_time_ = kLongAgo;  // Of the last review with more than ordinary loss.
+  double rotation_ = 0;           // As a fraction of the queue.
 
   uint64_t last_link_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkSender*> links_;

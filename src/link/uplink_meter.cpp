@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <numeric>
 #include <utility>
 
 #include "link/path.h"
@@ -17,19 +19,16 @@ constexpr double kMaxLoss = 0.7;
 // Fewer are a burst of loss on a few healthy paths.
 constexpr double kMinLostPackets = 60;
 // Fewer sites say nothing about what they share, however many subscriptions they have.
-constexpr size_t kMinLossySites = 4;
-// A full uplink soon reaches most sites. A cut also ends the loss of a minority with slow last miles.
-constexpr double kMinLossySiteFraction = 0.6;
-constexpr ptrdiff_t kMaxLinksPerLossyLink = 3;
+constexpr size_t kMinSiteCount = 4;
+// The loss of this fraction of the sites may be that of their own last miles, which a cut would end too.
+constexpr double kWeakSiteFraction = 0.4;
 constexpr int kMinLossyReviewCount = 3;
-// A full queue drops the ends of some batches in each tick, and not of all.
-constexpr double kMinLossyFraction = 0.2;
+// Of the sites that are not weak, on an uplink with room.
+constexpr double kMaxResidualLoss = 0.02;
 constexpr double kDrainFactor = 0.97;
 constexpr int kMaxCutCount = 5;
 // A cut to the delivery rate leaves less than this of a full uplink's loss.
 constexpr double kMinLossRatio = 0.8;
-// Such a cut leaves at least this of the estimate of the delivery rate.
-constexpr double kMinDeliveryRatio = 0.75;
 constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
@@ -41,26 +40,25 @@ constexpr double kGrowthAcceleration = 0.04;
 // Beyond this multiple of the demand, a limit has no effect.
 constexpr double kIneffectiveFactor = 8;
 
-}  // namespace
-
-void UplinkSample::add_review(std::vector<LinkLoss> links) {
-  std::ranges::sort(links, {}, &LinkLoss::site);
-  double site_count = 0;
-  double lossy_count = 0;
-  for (auto begin = links.begin(); begin != links.end(); ++site_count) {
-    const auto end = std::ranges::upper_bound(links, begin->site, {}, &LinkLoss::site);
-    sites.insert(begin->site);
-    if (std::ranges::count(begin, end, true, &LinkLoss::is_lossy) * kMaxLinksPerLossyLink >= end - begin) {
-      lossy_sites.insert(begin->site);
-      ++lossy_count;
+// The mean loss of the sites, without the worst ones.
+double compute_common_loss(const std::vector<UplinkSample>& samples) {
+  std::map<uint64_t, LinkLoss> sites;
+  for (const UplinkSample& sample : samples) {
+    for (const LinkLoss& link : sample.links) {
+      sites[link.site].sent_packets += link.sent_packets;
+      sites[link.site].lost_packets += link.lost_packets;
     }
-    begin = end;
   }
-  lossy_review_count = lossy_count > kMinLossyFraction * site_count ? lossy_review_count + 1 : 0;
-  if (lossy_review_count > 0) return;
-  sites.clear();
-  lossy_sites.clear();
+  if (sites.size() < kMinSiteCount) return 0;
+  std::vector<double> losses;
+  losses.reserve(sites.size());
+  for (const auto& [site, sum] : sites) losses.push_back(sum.lost_packets / std::max(sum.sent_packets, 1.0));
+  std::ranges::sort(losses);
+  losses.resize(losses.size() - static_cast<size_t>(kWeakSiteFraction * static_cast<double>(losses.size())));
+  return std::accumulate(losses.begin(), losses.end(), 0.0) / static_cast<double>(losses.size());
 }
+
+}  // namespace
 
 UplinkMeter::Measurement UplinkMeter::measure_window(const std::vector<UplinkSample>& starts,
                                                      const std::vector<UplinkSample>& ends) {
@@ -72,11 +70,7 @@ UplinkMeter::Measurement UplinkMeter::measure_window(const std::vector<UplinkSam
     const UplinkSample& end = ends[index];
     if (end.time > start.time)
       measurement.send_rate += {(end.sent_bytes - start.sent_bytes) / to_seconds(end.time - start.time)};
-    if (end.lossy_review_count >= kMinLossyReviewCount) {
-      affected_links += end.reviewed_links - start.reviewed_links;
-      sum.sites.insert(end.sites.begin(), end.sites.end());
-      sum.lossy_sites.insert(end.lossy_sites.begin(), end.lossy_sites.end());
-    }
+    if (end.lossy_review_count >= kMinLossyReviewCount) affected_links += end.reviewed_links - start.reviewed_links;
     measurement.demand += end.demand;
     measurement.has_waiting_subscriptions |= end.waiting_count > 0;
     for (const auto field : {&UplinkSample::sent_packets, &UplinkSample::lost_packets, &UplinkSample::reviewed_links,
@@ -84,10 +78,9 @@ UplinkMeter::Measurement UplinkMeter::measure_window(const std::vector<UplinkSam
       sum.*field += end.*field - start.*field;
   }
   measurement.loss = std::min(sum.lost_packets / std::max(sum.sent_packets, 1.0), kMaxLoss);
-  measurement.is_common =
-      sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && sum.lossy_sites.size() >= kMinLossySites &&
-      static_cast<double>(sum.lossy_sites.size()) > kMinLossySiteFraction * static_cast<double>(sum.sites.size()) &&
-      2 * affected_links >= sum.reviewed_links;
+  measurement.common_loss = std::min(measurement.loss, compute_common_loss(ends));
+  measurement.is_lasting =
+      sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && 2 * affected_links >= sum.reviewed_links;
   measurement.round_trip = from_seconds(sum.round_trip_seconds / std::max(sum.reviewed_links, 1.0));
   return measurement;
 }
@@ -101,13 +94,18 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   if (std::exchange(settle_time_, 0s) > 0s || elapsed > 3 * kWindow) return;
 
   const Measurement measurement = measure_window(starts, samples);
+  has_common_loss_ = measurement.loss > kCongestionLoss && measurement.common_loss > kMaxResidualLoss;
   const bool is_new_loss =
-      measurement.is_common &&
+      measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
-  if (cut_count_ > 0 ? measurement.loss > kCongestionLoss : is_new_loss) {
+  // Loss is expected during an experiment, and above a confirmed rate, so less evidence suffices.
+  const bool is_expected = cut_count_ > 0 || (confirmed_rate_ > DataRate{} && measurement.send_rate > confirmed_rate_);
+  if (is_expected ? has_common_loss_ : is_new_loss) {
     settle_time_ = kWindow + measurement.round_trip;
     return handle_loss(now, measurement);
   }
+  if (measurement.common_loss <= kMaxResidualLoss && measurement.demand > DataRate{})
+    loss_free_rates_ = {loss_free_rates_[1], std::min(limit_, measurement.demand * kMaxRepairFactor)};
   if (cut_count_ > 0 && now < foreign_loss_expiry_ + kMinForeignLossMemory) {
     // The other cause may just have ended. If not, the loss returns.
     foreign_loss_expiry_ = kLongAgo;
@@ -124,12 +122,10 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   const DataRate delivery_rate = measurement.get_delivery_rate();
   spdlog::debug("the subscribers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss,
                 measurement.send_rate.to_mbps());
-  const DataRate last_delivery_rate = std::exchange(last_delivery_rate_, delivery_rate);
-  has_responded_ =
-      cut_count_ > 0 && measurement.loss < last_loss_ / 2 && delivery_rate > last_delivery_rate * kMinDeliveryRatio;
+  max_loss_ = std::max(measurement.loss, cut_count_ > 0 ? max_loss_ : 0);
+  has_responded_ = measurement.loss < max_loss_ / 2;
   // Loss is reported late, so the first measurement is too low for a comparison.
-  const bool is_unaffected =
-      measurement.loss > std::exchange(last_loss_, measurement.loss) * kMinLossRatio && cut_count_ >= 2;
+  const bool is_unaffected = measurement.loss > max_loss_ * kMinLossRatio && cut_count_ >= 2;
   if (is_unaffected || cut_count_ == kMaxCutCount) {
     const bool is_repeated = now < foreign_loss_expiry_ + kMinForeignLossMemory;
     foreign_loss_memory_ =
@@ -142,8 +138,10 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   const bool is_keeping_up = cut_count_ == 0 && delivery_rate >= measurement.demand &&
                              measurement.send_rate < measurement.demand * kMaxRepairFactor;
   const DataRate burst_limit = std::min(limit_, measurement.send_rate * 2) * 0.75;
-  limit_ = std::min(limit_, std::max(delivery_rate, is_keeping_up ? burst_limit : DataRate{})) * kDrainFactor;
-  // If the limit has just risen too far, the rate before that is more exact than an estimate from loss.
+  // Loss is reported late, and not at all by links that receive nothing. After a rise of the load, the rate before it
+  // is the better estimate.
+  const DataRate estimate = cut_count_ == 0 ? std::min(delivery_rate, loss_free_rates_[0]) : delivery_rate;
+  limit_ = std::min(limit_, is_keeping_up ? std::max(delivery_rate, burst_limit) : estimate) * kDrainFactor;
   if (cut_count_ == 0 && measurement.send_rate > confirmed_rate_) limit_ = std::max(limit_, confirmed_rate_);
   ++cut_count_;
   cut_time_ = now;

@@ -1,8 +1,8 @@
 // Measures the real rate of an edge's uplink, from the loss that its subscribers report together.
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <set>
 #include <vector>
 
 #include "base/units.h"
@@ -10,8 +10,10 @@
 namespace feedrelay {
 
 struct LinkLoss {
-  uint64_t site = 0;      // The same for subscriptions that share a last mile.
-  bool is_lossy = false;  // It has reported more than kCongestionLoss since the last review.
+  uint64_t site = 0;  // The same for subscriptions that share a last mile.
+  // Of the last few ticks.
+  double sent_packets = 0;
+  double lost_packets = 0;
 };
 
 // Of one worker.
@@ -26,14 +28,9 @@ struct UplinkSample {
   double round_trip_seconds = 0;  // The sum over reviewed_links.
   // Current.
   DataRate demand;
-  size_t waiting_count = 0;    // Suspended subscriptions.
-  int lossy_review_count = 0;  // Consecutive reviews at which many sites were lossy.
-  // During those reviews.
-  std::set<uint64_t> sites;
-  std::set<uint64_t> lossy_sites;
-
-  // `links` may be empty if the loss is low.
-  void add_review(std::vector<LinkLoss> links);
+  size_t waiting_count = 0;     // Suspended subscriptions.
+  int lossy_review_count = 0;   // Consecutive reviews with more than ordinary loss.
+  std::vector<LinkLoss> links;  // Empty if that count is 0.
 };
 
 // Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: the
@@ -48,6 +45,8 @@ class UplinkMeter {
   DataRate get_limit() const { return limit_; }
   // True from the first experiment that has ended or halved the loss, until the limit is lifted.
   bool is_confirmed() const { return confirmed_rate_ > DataRate{} || has_responded_; }
+  // True from the first sign of a full uplink, which may be too weak for an experiment.
+  bool has_common_loss() const { return has_common_loss_; }
   // Changes whenever loss has turned out to be the uplink's.
   uint64_t get_confirmation_count() const { return confirmation_count_; }
 
@@ -56,7 +55,8 @@ class UplinkMeter {
     DataRate send_rate;
     DataRate demand;
     double loss = 0;
-    bool is_common = false;  // Many sites share the loss, and it lasts. An interruption is reported all at once.
+    double common_loss = 0;   // The part that most sites share.
+    bool is_lasting = false;  // An interruption is reported all at once.
     bool has_waiting_subscriptions = false;
     Duration round_trip{};
 
@@ -72,12 +72,15 @@ class UplinkMeter {
   Instant start_time_ = kLongAgo;
   Duration settle_time_{};  // Until the reports show a new limit. The window is discarded then.
   DataRate limit_ = kUnlimitedRate;
-  // At the last cut.
-  double last_loss_ = 0;
-  DataRate last_delivery_rate_;
-  bool has_responded_ = false;  // The cut before had halved the loss, and kept the delivery rate.
-  int cut_count_ = 0;           // In the current experiment.
+  bool has_common_loss_ = false;
+  // In the current experiment.
+  double max_loss_ = 0;
+  bool has_responded_ = false;  // Its cuts have halved the loss.
+  int cut_count_ = 0;
   Instant cut_time_ = kLongAgo;
+  // The load in the last two windows without common loss, the older first. Loss is reported a window late, so only that
+  // one is known to have fitted.
+  std::array<DataRate, 2> loss_free_rates_{kUnlimitedRate, kUnlimitedRate};
   DataRate confirmed_rate_;  // The limit that last ended the loss.
   uint64_t confirmation_count_ = 0;
   double foreign_loss_ = 0;  // That an experiment has not ended.

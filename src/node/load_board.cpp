@@ -35,7 +35,7 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
   totals_.uplink_rate =
       std::min(meter_.get_limit(), configured_rate * (configured_rate < kUnlimitedRate ? kMediaShare : 1));
   totals_.is_full =
-      demand_ * kRepairFactor > meter_.get_limit() ||
+      demand_ * kRepairFactor > meter_.get_limit() || meter_.has_common_loss() ||
       std::ranges::any_of(uplink_samples_, [](const UplinkSample& sample) { return sample.waiting_count > 0; });
   totals_.confirmation_count = meter_.get_confirmation_count();
   // What a measured limit gains goes to the catch-up of the served subscriptions before any other resumes.

@@ -71,10 +71,12 @@ class UplinkMeterTest : public testing::Test {
       sample_.sent_bytes += send_rate.get_bytes(100ms);
       sample_.sent_packets += send_rate.get_bytes(100ms) / 1400;
       sample_.lost_packets += send_rate.get_bytes(100ms) / 1400 * loss_;
-      std::vector<LinkLoss> links;
-      for (uint64_t index = 0; index < 40; ++index)
-        links.push_back({std::max(index, first_site_link_count_ - 1), loss_ > 0.08 && index < lossy_link_count_});
-      sample_.add_review(links);
+      sample_.links.clear();
+      for (uint64_t index = 0; index < 40; ++index) {
+        const double loss = index < lossy_link_count_ ? loss_ : other_loss_;
+        sample_.links.push_back({std::max(index, first_site_link_count_ - 1), 1000, 1000 * loss});
+      }
+      sample_.lossy_review_count = loss_ > 0.04 ? sample_.lossy_review_count + 1 : 0;
       sample_.reviewed_links += 40;
       sample_.round_trip_seconds += 40 * 0.03;
       meter_.update(sample_.time, {sample_});
@@ -87,6 +89,7 @@ class UplinkMeterTest : public testing::Test {
   DataRate uplink_rate_ = kUnlimitedRate;
   double random_loss_ = 0;
   size_t lossy_link_count_ = 40;
+  double other_loss_ = 0;               // Of the remaining links.
   uint64_t first_site_link_count_ = 1;  // Every other site has one.
   double loss_ = 0;
   DataRate min_limit_ = kUnlimitedRate;
@@ -124,6 +127,14 @@ TEST_F(UplinkMeterTest, InterruptionsStartNoExperiment) {
 TEST_F(UplinkMeterTest, LossAtOneSiteWithMostOfTheSubscriptionsStartsNoExperiment) {
   random_loss_ = 0.3;
   lossy_link_count_ = first_site_link_count_ = 37;
+  run_for(5s);
+  EXPECT_EQ(min_limit_, kUnlimitedRate);
+}
+
+TEST_F(UplinkMeterTest, WeakSitesBesideTheLossOfHealthyPathsStartNoExperiment) {
+  random_loss_ = 0.6;
+  lossy_link_count_ = 16;
+  other_loss_ = 0.05;
   run_for(5s);
   EXPECT_EQ(min_limit_, kUnlimitedRate);
 }
