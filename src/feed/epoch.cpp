@@ -24,6 +24,10 @@ constexpr double kTypicalPayloadBytes = 1316;
 // Senders pace by the wire rate. Below this one, a single repair would wait for a large part of the delay.
 constexpr DataRate kMinWireRate = DataRate::from_mbps(0.1);
 constexpr size_t kMaxKeyCount = 64;
+// A joiner's first clock offset may be this wrong, and must not make it skip the keyframe that it is owed.
+constexpr Duration kFirstOffsetError = 100ms;
+// Bounds the CPU time that a request can cause.
+constexpr uint64_t kMaxKeyframeSearchCount = 8192;
 
 }  // namespace
 
@@ -116,7 +120,35 @@ Instant Epoch::extend_to_cut(Instant slot) const {
   return std::min(slot, get_slot(info_.cut->successor_start) - kClockNoise);
 }
 
+bool Epoch::is_skippable(const KeyframeInterval& interval, Instant first_slot) const {
+  const WallTime timestamp = get_timestamp(first_slot);
+  return interval.begin < timestamp - kFirstOffsetError && timestamp < interval.end && interval.end <= info_.heartbeat;
+}
+
+std::optional<KeyframeInterval> Epoch::find_skippable_interval(Instant slot) const {
+  // The request may have waited, so the peer's own first slot can be earlier than `slot`.
+  const Packet* const first = ring_.find_last_before(get_timestamp(slot - 3 * kFirstOffsetError));
+  if (first == nullptr) return std::nullopt;
+  const Sequence begin = first->get_header().sequence;
+  // A missing packet may be a keyframe.
+  const Sequence end = std::min(ring_.find_missing(begin), begin + kMaxKeyframeSearchCount);
+  KeyframeInterval interval{first->get_header().timestamp};
+  for (Sequence sequence = begin; sequence < end; ++sequence) {
+    const PacketHeader& header = ring_.find(sequence)->get_header();
+    interval.end = std::min(header.timestamp, info_.heartbeat);
+    if (!header.is_keyframe) continue;
+    if (get_slot(header.timestamp) >= slot - kFirstOffsetError) break;
+    interval.begin = header.timestamp;
+  }
+  return is_skippable(interval, slot) ? std::optional(interval) : std::nullopt;
+}
+
+void Epoch::skip_interval(const KeyframeInterval& interval, Instant first_slot) {
+  if (is_skippable(interval, first_slot)) skip_end_ = interval.end;
+}
+
 Instant Epoch::find_first_missing_slot(Instant slot) const {
+  slot = std::max(slot, get_slot(skip_end_));
   if (info_.cut) slot = std::max(slot, get_slot(info_.cut->successor_start) - kClockNoise);
   if (ring_.is_empty()) return info_.published_end > info_.first_sequence && get_last_slot() >= slot ? slot : kNever;
   const Sequence begin = ring_.get_span().begin;

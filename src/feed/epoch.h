@@ -58,7 +58,12 @@ class Epoch {
   Instant extend_to_cut(Instant slot) const;
   // A lower bound for the slot of the first missing packet from `slot` on, or kNever if none is missing.
   Instant find_first_missing_slot(Instant slot) const;
+  // The interval around `slot` in which the held packets show that there is no keyframe, if a subscriber whose first
+  // slot is `slot` may skip it.
+  std::optional<KeyframeInterval> find_skippable_interval(Instant slot) const;
 
+  // A subscriber starts at a keyframe. If its first slot is within `interval`, no packet before its end is missing.
+  void skip_interval(const KeyframeInterval& interval, Instant first_slot);
   // Takes the newer heartbeat and the unknown keys of `info`.
   void merge_info(Instant now, const EpochInfo& info);
   void update_clock(Instant now, const EpochInfo& info, const HostClock& host_clock);
@@ -89,6 +94,7 @@ class Epoch {
   void measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t payload_bytes);
   // Wire bytes per payload byte in the current rate window.
   double get_header_factor() const;
+  bool is_skippable(const KeyframeInterval& interval, Instant first_slot) const;
   bool is_insertable(Instant now, const Packet& packet) const;
 
   EpochInfo info_;
@@ -96,6 +102,7 @@ class Epoch {
   PacketRing ring_;
   SourceClock clock_;
   Sequence cut_end_ = kNoCut;
+  WallTime skip_end_;
   Duration slot_offset_{};
   Duration arrival_margin_{};
   uint64_t max_payload_bytes_ = 0;

@@ -130,6 +130,8 @@ std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgr
   bool needs_request = is_first_answer || is_renewing;
   for (const EpochProgress& entry : progress.epochs) {
     merge_epoch(now, entry.info, link);
+    if (Epoch* epoch = entry.skipped ? feed_->find_epoch(entry.info.id) : nullptr)
+      epoch->skip_interval(*entry.skipped, feed_->demand.first_slot);
     needs_request |= !entry.info.keys.empty();
   }
   // This message describes an earlier pull.

@@ -58,6 +58,17 @@ Instant SendStream::get_first_slot(const FeedRequest& request, Instant send_time
   return slot != kNever ? slot : send_time + request.margin;
 }
 
+// Most of a joiner's backlog precedes its first keyframe, and would never be released. Returns the slot to start at.
+Instant SendStream::skip_to_keyframe(Instant first_slot, bool is_new_pull) {
+  const auto& epochs = get_feed().get_epochs();
+  if (epochs.size() != 1) {
+    skipped_.reset();
+  } else if (is_new_pull) {
+    skipped_ = epochs.front()->find_skippable_interval(first_slot);
+  }
+  return skipped_ ? std::max(first_slot, epochs.front()->get_slot(skipped_->end)) : first_slot;
+}
+
 bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay) {
   const Duration delay = get_feed().get_parameters().delay;
   const bool is_new_pull = request.mode != mode_ || request.pull_number != pull_number_;
@@ -71,7 +82,13 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
                             get_failure_timeout(delay)};
     return is_new_pull;
   }
-  const Instant first_slot = get_first_slot(request, now - one_way_delay);
+  Instant first_slot = get_first_slot(request, now - one_way_delay);
+  // A subscriber that knows no epoch has released nothing. With a short delay it has no backlog.
+  if (request.epochs.empty() && !request.span && output_.has_regular_ticks()) {
+    first_slot = skip_to_keyframe(std::clamp(first_slot, now - 1h, now + 1h), is_new_pull);
+  } else {
+    skipped_.reset();
+  }
   end_slot_ = request.span ? std::clamp(first_slot, now - 1h, now + 1h) + std::clamp<Duration>(*request.span, -1h, 1h) +
                                  kClockNoise
                            : kNever;
@@ -358,6 +375,7 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
                   info.heartbeat, info.clock_offset,   info.clock_round_trip};
     entry.info.clock_error = info.clock_error;
     entry.info.cut = info.cut;
+    if (feed.get_epochs().size() == 1) entry.skipped = skipped_;
     for (const KeyGeneration& key : info.keys) {
       if (key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
         entry.info.keys.push_back(key);

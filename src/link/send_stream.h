@@ -107,6 +107,7 @@ class SendStream {
 
   EpochState& get_state(EpochId id);
   Instant get_first_slot(const FeedRequest& request, Instant send_time) const;
+  Instant skip_to_keyframe(Instant first_slot, bool is_new_pull);
   void queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon);
   void collect_pending(EpochState& state, const Epoch& epoch) const;
   // The end of the fresh packets that may be sent now.
@@ -127,6 +128,7 @@ class SendStream {
   Instant request_time_;
   Instant margin_end_ = kLongAgo;  // The first slot of the last request that had a margin.
   Instant last_horizon_ = kLongAgo;
+  std::optional<KeyframeInterval> skipped_;  // Until the peer knows the epoch.
   absl::InlinedVector<EpochState, 1> states_;
   size_t next_state_index_ = 0;    // Set by find_next_slot.
   uint64_t feed_batch_count_ = 0;  // At the last take_batch.

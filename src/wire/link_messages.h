@@ -73,16 +73,29 @@ struct EpochInfo {
   }
 };
 
+// No packet with a timestamp after `begin` and before `end` is a keyframe.
+struct KeyframeInterval {
+  WallTime begin;
+  WallTime end;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(begin, end);
+  }
+};
+
 struct EpochProgress {
   EpochInfo info;
   // Packets that were sent early enough to have arrived, and that a repair could still deliver in time.
   SequenceRange settled;
   WallTime first_settled_timestamp;
   std::vector<RangeStep> holes;  // Which the sender lacks itself, and will forward unasked.
+  // For a subscriber that joins within this interval. The sender starts at its end.
+  std::optional<KeyframeInterval> skipped;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(info, settled, first_settled_timestamp, holes);
+    visit(info, settled, first_settled_timestamp, holes, skipped);
   }
 };
 
