@@ -22,7 +22,8 @@ namespace {
 constexpr size_t kChunkBytes = kPacketChunkBytes;
 constexpr size_t kSlabBytes = size_t{2} << 20;
 
-// A node with little traffic stays on small pages, of which it touches few.
+// A node that reserves no more slabs than this stays on small pages. Any other has only huge pages, because renewing a
+// slab of small pages costs ten times as much.
 constexpr size_t kSmallPageSlabCount = 4;
 // The first touch of a huge page can stall a virtual machine's thread beyond the tolerance of a release. So a process
 // of a subscriber's size gets huge pages only from reserve_packet_memory.
@@ -41,8 +42,7 @@ class ChunkPool {
  public:
   ChunkHeader* take_chunk() {
     const std::lock_guard lock(mutex_);
-    if (free_chunks_.empty())
-      add_chunks(released_slabs_.empty() ? allocate_slab(kOnDemandSmallPageSlabCount) : renew_released_slab());
+    if (free_chunks_.empty()) add_chunks(released_slabs_.empty() ? allocate_slab() : renew_released_slab());
     void* chunk = free_chunks_.back();
     free_chunks_.pop_back();
     return new (chunk) ChunkHeader;
@@ -62,19 +62,21 @@ class ChunkPool {
 
   size_t get_slab_count() const { return slab_count_; }
 
+  void enable_huge_pages() { small_page_slab_count_ = 0; }
+
   // Other threads can take chunks while the slab is touched.
   void add_touched_slab() {
-    uint8_t* slab = allocate_slab(kSmallPageSlabCount);
+    uint8_t* slab = allocate_slab();
     madvise(slab, kSlabBytes, MADV_POPULATE_WRITE);
     const std::lock_guard lock(mutex_);
     add_chunks(slab);
   }
 
  private:
-  uint8_t* allocate_slab(size_t small_page_slab_count) {
+  uint8_t* allocate_slab() {
     auto* slab = static_cast<uint8_t*>(std::aligned_alloc(kSlabBytes, kSlabBytes));
     FEEDRELAY_CHECK(slab != nullptr);
-    madvise(slab, kSlabBytes, ++slab_count_ > small_page_slab_count ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    madvise(slab, kSlabBytes, ++slab_count_ > small_page_slab_count_ ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
     return slab;
   }
 
@@ -94,6 +96,7 @@ class ChunkPool {
   }
 
   std::atomic<size_t> slab_count_ = 0;
+  std::atomic<size_t> small_page_slab_count_ = kOnDemandSmallPageSlabCount;
   std::mutex mutex_;
   bool reuses_pages_ = true;
   std::map<uint8_t*, size_t> released_chunk_counts_;  // Of every slab. Zero while pages are reused.
@@ -130,6 +133,7 @@ void reserve_packet_memory(DataRate bitrate, Duration delay, const std::stop_tok
   // A host that is too small for all declared feeds may still carry some of them.
   const double max_bytes = static_cast<double>(sysconf(_SC_AVPHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 8;
   const size_t slab_count = static_cast<size_t>(std::min(bytes, max_bytes)) / kSlabBytes;
+  if (slab_count > kSmallPageSlabCount) get_pool().enable_huge_pages();
   while (get_pool().get_slab_count() < slab_count && !stop.stop_requested()) get_pool().add_touched_slab();
 }
 
