@@ -10,6 +10,8 @@ namespace feedrelay {
 namespace {
 
 constexpr uint64_t kWordBits = 64;
+// The oldest packet that is still being repaired is usually younger.
+constexpr Duration kNearEndAge = 400ms;
 
 constexpr uint64_t get_bit(Sequence sequence) { return uint64_t{1} << (sequence % kWordBits); }
 
@@ -34,10 +36,13 @@ const Packet* PacketRing::find_last_before(WallTime time) const {
   const Packet* result = nullptr;
   Sequence low = span_.begin;
   Sequence high = span_.end;
-  // The answer is often near the start, so the probes gallop from there before they bisect.
+  if (is_empty()) return result;
+  // The answer is usually near one end, so the probes gallop from there before they bisect. The search then reads
+  // packets that are in the CPU cache.
+  const bool is_near_end = find(high - 1)->get_header().timestamp - kNearEndAge < time;
   for (uint64_t step = 0; low < high; step = step * 16 + 1) {
     step = std::min(step, (high - low) / 2);
-    const Sequence probe = low + step;
+    const Sequence probe = is_near_end ? high - 1 - step : low + step;
     const Sequence held = find_held(probe);
     if (held < high && find(held)->get_header().timestamp < time) {
       result = find(held);

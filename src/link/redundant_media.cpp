@@ -12,20 +12,24 @@ FilteredMedia drop_redundant_media(Instant now, std::span<const Datagram> datagr
   uint64_t dropped_wire_bytes = 0;
   Feed* feed = nullptr;
   const Epoch* epoch = nullptr;
-  const auto is_redundant = [&](Bytes body) {
-    if (body.size() < kMediaHeaderBytes || (body[kMediaFlagsOffset] & kParityFlag) != 0) return false;
-    const PacketHeader header = Packet::read_header(body);
+  WallTime expiry_timestamp;
+  const auto is_redundant = [&](const Datagram& datagram) {
+    if (datagram.body.size() < kMediaHeaderBytes) return false;
+    const PacketHeader header =
+        datagram.packet != nullptr ? datagram.packet->get_header() : Packet::read_header(datagram.body);
     if (epoch == nullptr || epoch->get_id() != header.epoch) {
       const auto entry = feeds_by_epoch.find(header.epoch);
       feed = entry != feeds_by_epoch.end() ? entry->second : nullptr;
       epoch = feed != nullptr ? feed->find_epoch(header.epoch) : nullptr;
+      if (epoch == nullptr) return false;
+      expiry_timestamp = epoch->get_timestamp(now - kLateRepairTimeout);
     }
-    return epoch != nullptr && (header.timestamp < epoch->get_timestamp(now - kLateRepairTimeout) ||
-                                epoch->get_ring().find(header.sequence) != nullptr);
+    return (header.timestamp < expiry_timestamp || epoch->get_ring().find(header.sequence) != nullptr) &&
+           (datagram.body[kMediaFlagsOffset] & kParityFlag) == 0;
   };
   for (size_t index = 0; index < datagrams.size(); ++index) {
     const Datagram& datagram = datagrams[index];
-    if (index + 1 < datagrams.size() && is_redundant(datagram.body)) {
+    if (index + 1 < datagrams.size() && is_redundant(datagram)) {
       if (dropped_wire_bytes == 0) kept.assign(datagrams.begin(), datagrams.begin() + static_cast<ptrdiff_t>(index));
       dropped_wire_bytes += datagram.body.size() - kMediaHeaderBytes + kMediaOverheadBytes;
       feed->count_duplicate();
