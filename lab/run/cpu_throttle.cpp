@@ -2,6 +2,8 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <fstream>
+#include <vector>
 
 #include "lab/emulator/thread_setup.h"
 #include "lab/scenario/scenario.h"
@@ -10,6 +12,38 @@ namespace feedrelay::lab {
 namespace {
 
 constexpr Duration kPollInterval = 500us;
+// Of the CPU time that its process has used so far.
+constexpr double kMaxIdleThreadShare = 0.02;
+// Per thread and period. An idle thread that starts to work is charged for the rest.
+constexpr Duration kMaxStopCost = 500us;
+
+// The signals wake every thread of a process, twice per period. For a thread that would have slept, that CPU time is
+// the throttle's and not the process's.
+class StopCostMeter {
+ public:
+  explicit StopCostMeter(const ChildProcess& process) {
+    const Duration max_cpu_time = scale_duration(process.read_cpu_time(), kMaxIdleThreadShare);
+    std::error_code error;  // A process that has exited has no threads.
+    for (const auto& entry :
+         std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process.get_pid()), error)) {
+      const Duration cpu_time = read_thread_cpu_time(entry.path());
+      if (cpu_time < max_cpu_time) idle_threads_.emplace_back(entry.path(), cpu_time);
+    }
+  }
+
+  // Call it once per period.
+  Duration take_cost() {
+    Duration cost{};
+    for (auto& [directory, previous_time] : idle_threads_) {
+      const Duration cpu_time = read_thread_cpu_time(directory);
+      cost += std::clamp<Duration>(cpu_time - std::exchange(previous_time, cpu_time), 0s, kMaxStopCost);
+    }
+    return cost;
+  }
+
+ private:
+  std::vector<std::pair<std::filesystem::path, Duration>> idle_threads_;
+};
 
 void sleep_until(Instant time, const std::stop_token& stop) {
   std::mutex mutex;
@@ -18,6 +52,12 @@ void sleep_until(Instant time, const std::stop_token& stop) {
 }
 
 }  // namespace
+
+Duration read_thread_cpu_time(const std::filesystem::path& task_directory) {
+  int64_t run_ns = 0;
+  std::ifstream(task_directory / "schedstat") >> run_ns;
+  return Duration{run_ns};
+}
 
 CpuThrottle::CpuThrottle(const ChildProcess& process, double cores)
     : process_(process),
@@ -29,13 +69,15 @@ CpuThrottle::CpuThrottle(const ChildProcess& process, double cores)
 void CpuThrottle::run_periods(const std::stop_token& stop) const {
   set_up_thread("cpu-throttle");
   set_priority(Priority::kRealTime);
+  StopCostMeter stop_costs(process_);
   Duration cpu_limit = process_.read_cpu_time();
   Duration run_start_cpu_time = cpu_limit;
   Duration limited_run_time{};  // Of the last period in which the process ran, if it was then stopped.
   bool is_stopped = false;
   for (Instant end = read_monotonic_clock() + kThrottlePeriod; !stop.stop_requested(); end += kThrottlePeriod) {
     const Duration cpu_time = process_.read_cpu_time();
-    cpu_limit = std::min(cpu_limit, cpu_time) + quota_;
+    // A process that was stopped too early has not left its quota unused.
+    cpu_limit = std::min(cpu_limit, cpu_time + (is_stopped ? quota_ : 0s)) + quota_ + stop_costs.take_cost();
     const Instant start = read_monotonic_clock();
     if (cpu_time < cpu_limit && start < end) {
       const Duration used_time = cpu_time - std::exchange(run_start_cpu_time, cpu_time);
