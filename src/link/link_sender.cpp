@@ -336,9 +336,10 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
   const bool is_degraded =
       now - degraded_since_ > degraded_after || paths_.get_best_path().get_state() == PathState::kSmallMtu;
   // A subscriber with a guarantee has been admitted here, so only the cause of its own lag concerns it.
-  const bool is_overloaded = connection_.get_peer().is_node || !is_guaranteed_
-                                 ? scheduler_.lacks_capacity()
-                                 : scheduler_.is_overloaded() || now - lag_time_ < kLagMemory;
+  const bool is_overloaded = connection_.get_peer().is_node
+                                 ? scheduler_.lacks_capacity() || !scheduler_.has_time_for_another_stream()
+                             : is_guaranteed_ ? scheduler_.is_overloaded() || now - lag_time_ < kLagMemory
+                                              : scheduler_.lacks_capacity();
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
           .interval = load_.interval,
           .condition = scheduler_.is_draining() ? LinkCondition::kDraining

@@ -253,6 +253,7 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
 void Scheduler::review_outputs(Instant now) {
   review_time_ = align_deadline(now + kReviewInterval, kReviewInterval);
   demand_ = uplink_sample_.demand = {};
+  stream_count_ = 0;
   uplink_sample_.time = now;
   uplink_sample_.sent_packets = static_cast<double>(sent_packets_);
   uplink_sample_.spare_bytes = static_cast<double>(spare_bytes_);
@@ -264,6 +265,7 @@ void Scheduler::review_outputs(Instant now) {
     for (const auto& [stream, link] : entry.output->get_readers()) {
       entry.last_stream_time = now;
       if (!stream->is_live()) continue;
+      ++stream_count_;
       demand_ += feed.get_wire_rate();
       if (link->is_guaranteed_) uplink_sample_.demand += feed.get_wire_rate();
       if (policy_.is_last_hop) live_links.push_back(link);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <queue>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -42,7 +43,7 @@ class Scheduler {
 
   void set_policy(const LinkPolicy& policy) { policy_ = policy; }
   void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
-  void set_utilization(double busy_fraction) { utilization_ = busy_fraction; }
+  void set_utilization(double busy_fraction) { previous_utilization_ = std::exchange(utilization_, busy_fraction); }
   void set_node_full(bool is_node_full) { is_node_full_ = is_node_full; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Ends every stream of the feed `name`.
@@ -69,6 +70,11 @@ class Scheduler {
   bool is_overloaded() const { return get_load().is_overloaded(); }
   // True already while the overload is being measured, and for as long as the node is full.
   bool lacks_capacity() const { return is_node_full_ || is_overloaded() || (is_late() && !is_pacing()); }
+  // A worker that is busy without any stream is not late yet, but would be with one. Its fixed costs count as a stream.
+  bool has_time_for_another_stream() const {
+    const auto count = static_cast<double>(stream_count_);
+    return std::min(utilization_, previous_utilization_) * (count + 2) / (count + 1) < 1;
+  }
   // Without the utilizations.
   WorkerLoad get_load() const {
     return {.served_fraction = detector_.get_served_fraction(), .is_uplink_limited = detector_.is_uplink_limited()};
@@ -167,6 +173,8 @@ class Scheduler {
   bool is_running_ = false;    // That deadline had passed already.
   Duration lateness_{};
   double utilization_ = 0;
+  double previous_utilization_ = 0;
+  size_t stream_count_ = 0;          // Live ones, at the last review.
   bool is_advance_pending_ = false;  // The last poll has left the feeds' next batches to the following one.
 
   std::vector<Output> outputs_;
