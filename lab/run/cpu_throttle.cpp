@@ -1,5 +1,6 @@
 #include "lab/run/cpu_throttle.h"
 
+#include <algorithm>
 #include <condition_variable>
 #include <csignal>
 #include <fstream>
@@ -14,8 +15,8 @@ namespace {
 constexpr Duration kPollInterval = 500us;
 // Of the CPU time that its process has used so far.
 constexpr double kMaxIdleThreadShare = 0.02;
-// Per thread and period. An idle thread that starts to work is charged for the rest.
-constexpr Duration kMaxStopCost = 500us;
+// Per thread. 100 to 300 microseconds were measured.
+constexpr Duration kMaxStopCost = 400us;
 
 // The signals wake every thread of a process, twice per period. For a thread that would have slept, that CPU time is
 // the throttle's and not the process's.
@@ -31,14 +32,16 @@ class StopCostMeter {
     }
   }
 
-  // Call it once per period.
+  // Call it once per period. Every thread is credited with the lower median, so one that does work is charged for it.
   Duration take_cost() {
-    Duration cost{};
+    std::vector<Duration> costs;
     for (auto& [directory, previous_time] : idle_threads_) {
       const Duration cpu_time = read_thread_cpu_time(directory);
-      cost += std::clamp<Duration>(cpu_time - std::exchange(previous_time, cpu_time), 0s, kMaxStopCost);
+      costs.push_back(std::clamp<Duration>(cpu_time - std::exchange(previous_time, cpu_time), 0s, kMaxStopCost));
     }
-    return cost;
+    if (costs.size() < 2) return 0s;
+    std::ranges::sort(costs);
+    return costs[(costs.size() - 1) / 2] * std::ssize(costs);
   }
 
  private:
@@ -77,7 +80,9 @@ void CpuThrottle::run_periods(const std::stop_token& stop) const {
   for (Instant end = read_monotonic_clock() + kThrottlePeriod; !stop.stop_requested(); end += kThrottlePeriod) {
     const Duration cpu_time = process_.read_cpu_time();
     // A process that was stopped too early has not left its quota unused.
-    cpu_limit = std::min(cpu_limit, cpu_time + (is_stopped ? quota_ : 0s)) + quota_ + stop_costs.take_cost();
+    const Duration stop_cost = stop_costs.take_cost();
+    cpu_limit =
+        quota_ + (is_stopped ? std::min(cpu_limit, cpu_time + quota_) + stop_cost : std::min(cpu_limit, cpu_time));
     const Instant start = read_monotonic_clock();
     if (cpu_time < cpu_limit && start < end) {
       const Duration used_time = cpu_time - std::exchange(run_start_cpu_time, cpu_time);
