@@ -343,7 +343,11 @@ void SubscriptionChecker::count_absent(Duration now, PacketIndex end, Absence ab
     if (absence != Absence::kUnreported && is_packet_excused(excuses_, packets[index].time)) {
       ++counts.excused;
     } else if (absence != Absence::kUnreported && add_to_suspension(index)) {
-      ++counts.suspended;
+      // The rest follows at once. Hundreds of subscriptions resume at one keyframe, on a thread that has to release it.
+      const PacketIndex run_end = excuses_.empty() ? end : index + 1;
+      outcome_.suspensions.back().packets.back().end = run_end;
+      counts.suspended += run_end - index;
+      index = run_end - 1;
       continue;
     } else {
       missed = {std::min(missed.begin, index), index + 1};
