@@ -268,7 +268,7 @@ void Scheduler::review_outputs(Instant now) {
       ++stream_count_;
       demand_ += feed.get_wire_rate();
       if (link->is_guaranteed_) uplink_sample_.demand += feed.get_wire_rate();
-      if (policy_.is_last_hop) live_links.push_back(link);
+      live_links.push_back(link);
     }
     tick_period_ = get_edge_tick_period(feed.get_parameters().delay);
     if (now - entry.last_stream_time > kOutputLinger) unused_feeds.push_back(feed.get_name());
@@ -285,13 +285,14 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
   links.erase(std::unique(links.begin(), links.end()), links.end());
   double lost_count = 0;
   for (LinkSender* link : links) {
-    Path& path = link->paths_.get_path(link->paths_.get_ranking().front());
-    const double lost_packets = path.take_loss_sample().lost;
+    double lost_packets = 0;
+    for (size_t index = 0; index < link->paths_.get_count(); ++index)
+      lost_packets += link->paths_.get_path(index).take_loss_sample().lost;
     lost_count += lost_packets;
     link->loss_.lost_packets += lost_packets;
     link->loss_.lost_packets *= kLossDecay;
     link->loss_.sent_packets *= kLossDecay;
-    uplink_sample_.round_trip_seconds += to_seconds(path.get_round_trip());
+    uplink_sample_.round_trip_seconds += to_seconds(link->paths_.get_best_path().get_round_trip());
   }
   uplink_sample_.lost_packets += lost_count;
   uplink_sample_.reviewed_links += static_cast<double>(links.size());
@@ -303,8 +304,11 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
   }
   ++uplink_sample_.lossy_review_count;
   loss_time_ = uplink_sample_.time;
-  for (const LinkSender* link : links)
-    uplink_sample_.links.emplace_back(link->loss_).site = hash_site(link->connection_);
+  for (const LinkSender* link : links) {
+    // The peers beyond the region may all share one path.
+    const bool has_own_path = policy_.is_last_hop || link->is_regional_;
+    uplink_sample_.links.emplace_back(link->loss_).site = has_own_path ? hash_site(link->connection_) : 0;
+  }
 }
 
 // A full uplink drops the end of each tick. If the same links came last every time, they would receive nothing, and
@@ -312,7 +316,7 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
 void Scheduler::rotate_tick_order() {
   rotation_ = std::fmod(rotation_ + std::numbers::phi, 1);
   const auto offset = static_cast<ptrdiff_t>(rotation_ * static_cast<double>(guaranteed_queue_.size()));
-  std::ranges::rotate(guaranteed_queue_, guaranteed_queue_.begin() + offset);
+  std::rotate(guaranteed_queue_.begin(), guaranteed_queue_.begin() + offset, guaranteed_queue_.end());
 }
 
 // The peer of a link that gets no turn must not take the worker for dead.

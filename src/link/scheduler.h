@@ -79,7 +79,7 @@ class Scheduler {
   WorkerLoad get_load() const {
     return {.served_fraction = detector_.get_served_fraction(), .is_uplink_limited = detector_.is_uplink_limited()};
   }
-  // A few times a second. Counts loss on the last hop only.
+  // A few times a second.
   const UplinkSample& get_uplink_sample() const { return uplink_sample_; }
 
  private:

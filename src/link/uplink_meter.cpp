@@ -33,7 +33,7 @@ constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
 constexpr double kForeignLossNoise = 1.5;
-// Per second. The rate doubles each second for suspended subscriptions. Otherwise it grows slowly near the measured
+// Per second. The rate doubles each second while some demand waits for it. Otherwise it grows slowly near the measured
 // rate, and faster as that measurement ages.
 constexpr double kFastGrowth = 0.7;
 constexpr double kGrowthAcceleration = 0.04;
@@ -120,8 +120,7 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
 
 void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   const DataRate delivery_rate = measurement.get_delivery_rate();
-  spdlog::debug("the subscribers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss,
-                measurement.send_rate.to_mbps());
+  spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss, measurement.send_rate.to_mbps());
   max_loss_ = std::max(measurement.loss, cut_count_ > 0 ? max_loss_ : 0);
   has_responded_ = measurement.loss < max_loss_ / 2;
   // Loss is reported late, so the first measurement is too low for a comparison.
@@ -149,7 +148,8 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
 
 void UplinkMeter::raise_limit(Instant now, Duration elapsed, const Measurement& measurement) {
   const double slow_growth = std::min(kGrowthAcceleration * to_seconds(now - cut_time_), kFastGrowth);
-  limit_ = limit_ * std::exp((measurement.has_waiting_subscriptions ? kFastGrowth : slow_growth) * to_seconds(elapsed));
+  const bool is_short = measurement.has_waiting_subscriptions || measurement.demand > limit_;
+  limit_ = limit_ * std::exp((is_short ? kFastGrowth : slow_growth) * to_seconds(elapsed));
   if (limit_ > measurement.demand * kIneffectiveFactor && !measurement.has_waiting_subscriptions) lift_limit();
 }
 

@@ -1,4 +1,4 @@
-// Measures the real rate of an edge's uplink, from the loss that its subscribers report together.
+// Measures the real rate of a relay's uplink, from the loss that its downstream peers report together.
 #pragma once
 
 #include <array>
@@ -34,14 +34,14 @@ struct UplinkSample {
 };
 
 // Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: the
-// meter limits the edge to the rate that arrives. A full uplink then stops losing packets, and other loss goes on.
+// meter limits the relay to the rate that arrives. A full uplink then stops losing packets, and other loss goes on.
 // Afterwards the limit rises again, quickly while subscriptions wait for it.
 class UplinkMeter {
  public:
   // `samples` has the latest one of each worker.
   void update(Instant now, const std::vector<UplinkSample>& samples);
 
-  // What the edge may send, or kUnlimitedRate.
+  // What the relay may send, or kUnlimitedRate.
   DataRate get_limit() const { return limit_; }
   // True from the first experiment that has ended or halved the loss, until the limit is lifted.
   bool is_confirmed() const { return confirmed_rate_ > DataRate{} || has_responded_; }
