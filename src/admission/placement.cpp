@@ -45,14 +45,18 @@ Option evaluate_edge(EdgeView& edge, const PlacementQuery& query, uint32_t gatew
           has_placed_feed || std::ranges::binary_search(edge.report.feeds, query.feed)};
 }
 
-// Lower is better. `mean_cost` is the region's cost per unit of uplink rate.
-std::tuple<int, double> rank_option(const Option& option, const PlacementQuery& query, double mean_cost) {
+// Lower is better. `mean_cost` and `mean_fill` are the region's cost and load per unit of uplink rate.
+std::tuple<int, double> rank_option(const Option& option, const PlacementQuery& query, double mean_cost,
+                                    double mean_fill) {
   const DataRate uplink_rate = option.edge->report.uplink_rate;
   const DataRate share = uplink_rate * mean_cost;
   if (!option.carries_feed && option.edge->report.bottleneck == Denial::kCpuSaturated &&
       option.edge->report.room < query.bitrate * kFeedStartCost)
     return {4, -option.edge->report.room.bytes_per_second};
-  if (option.load > uplink_rate * kBudgetFill) return {3, option.load / uplink_rate};
+  // The cost alone would fill the uplinks of the edges that carry only a popular feed. Each keeps half of the mean
+  // room.
+  if (option.load > uplink_rate * std::min(kBudgetFill, (mean_fill + kBudgetFill) / 2))
+    return {3, option.load / uplink_rate};
   if (option.carries_feed && option.cost <= share * kToleratedImbalance + query.bitrate * kToleratedSubscriptions) {
     return {0, option.cost / uplink_rate};
   }
@@ -90,14 +94,18 @@ std::vector<NodeContact> draw_by_room(const std::vector<const EdgeView*>& edges,
 EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
   std::vector<Option> options;
   DataRate total_cost;
+  DataRate total_load;
   DataRate total_rate;
   for (EdgeView& edge : region.get_edges()) {
     if (!can_serve(edge, query) || !has_measured_room(edge, query, region.get_gateway_count())) continue;
     total_cost += options.emplace_back(evaluate_edge(edge, query, region.get_gateway_count())).cost;
+    total_load += options.back().load;
     total_rate += edge.report.uplink_rate;
   }
   if (options.empty()) return nullptr;
-  const auto get_rank = [&](const Option& option) { return rank_option(option, query, total_cost / total_rate); };
+  const auto get_rank = [&](const Option& option) {
+    return rank_option(option, query, total_cost / total_rate, total_load / total_rate);
+  };
   return std::ranges::min(options, {}, get_rank).edge;
 }
 

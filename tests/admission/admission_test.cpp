@@ -112,6 +112,19 @@ TEST(Placement, EachFeedStaysOnFewEdges) {
   EXPECT_LE(feed_count, 56);  // A random choice gives about 118.
 }
 
+TEST(Placement, EdgesOfAPopularFeedKeepHalfOfTheMeanRoom) {
+  FakeRegion region({.edge_count = 12, .uplink_mbps = 500, .feed_count = 64});
+  for (int round = 0; round < 60; ++round) {
+    region.add_subscribers(2, 300ms, 1);
+    region.add_subscribers(2, 300ms, 64);
+  }
+  region.run_for(2s);
+  EXPECT_EQ(region.count_accepted(), 240);
+  // The mean is 20, and the budget 40.
+  for (const EdgeLoadStatus& edge : region.get_gateway(0).get_status().edges)
+    EXPECT_LE(edge.subscription_count, 31) << edge.name;
+}
+
 TEST(Placement, BurstForOneFeedSpreadsEvenlyAlthoughFourGatewaysPlaceIt) {
   FakeRegion region({.gateway_count = 4, .edge_count = 6, .uplink_mbps = 10000});
   region.add_subscribers(900, 100ms, 1);
