@@ -95,9 +95,9 @@ class EdgeSelector : public AdmissionService {
   // Empty unless the primary edge has suspended the subscription. The selector keeps the claim, and moves it to an edge
   // with room if there is one.
   virtual std::string_view get_suspension_reason() const = 0;
-  // The subscriber now takes the feed from `current`, and the rest of a handover from `previous`. The selector claims
-  // capacity there.
-  virtual void set_sources(Instant now, std::optional<PeerId> current, std::optional<PeerId> previous) = 0;
+  // The subscriber now takes the feed from `current`, and some of its packets from any other of `pulled_edges`. The
+  // selector claims capacity there.
+  virtual void set_sources(Instant now, std::optional<PeerId> current, std::span<const PeerId> pulled_edges) = 0;
   // `peer` has answered a probe, or the first datagram of a dial.
   virtual void mark_reachable(Instant now, PeerId peer) = 0;
   // The health of an edge has changed, or whether the subscriber needs candidates.

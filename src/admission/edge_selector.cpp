@@ -67,9 +67,9 @@ class Selector final : public EdgeSelector {
 
   std::string_view get_suspension_reason() const override { return get_reason_name(pool_.get_suspension()); }
 
-  void set_sources(Instant now, std::optional<PeerId> current, std::optional<PeerId> previous) override {
+  void set_sources(Instant now, std::optional<PeerId> current, std::span<const PeerId> pulled_edges) override {
     for (EdgeSession& session : pool_.get_sessions())
-      session.is_pulled = session.peer == current || session.peer == previous;
+      session.is_pulled = std::ranges::count(pulled_edges, session.peer) > 0;
     EdgeSession* session = current && current != source_ ? pool_.find_session(*current) : nullptr;
     source_ = current;
     if (session != nullptr) pool_.move_to_front(*session);

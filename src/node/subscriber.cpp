@@ -320,16 +320,17 @@ class Subscriber::State final : public SubscriberHost {
       scheduler_.update(now, candidates_, is_late || awaits_load_shedding(now));
     }
     std::optional<PeerId> current;
-    std::optional<PeerId> previous;
+    absl::InlinedVector<PeerId, 2> pulled_edges;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
       peer->link->set_timing(get_delay(), kStandbyProbeInterval);
       peer->is_pulling = scheduler_.is_assigned(&*peer->link);
-      if (peer->is_pulling) (scheduler_.get_current_source() == &*peer->link ? current : previous) = peer->id;
+      if (peer->is_pulling) pulled_edges.push_back(peer->id);
+      if (scheduler_.get_current_source() == &*peer->link) current = peer->id;
     }
-    if (sources_ == std::pair(current, previous)) return;
-    sources_ = {current, previous};
-    selector_->set_sources(now, current, previous);
+    if (sources_ == std::pair(current, pulled_edges)) return;
+    sources_ = {current, pulled_edges};
+    selector_->set_sources(now, current, pulled_edges);
   }
 
   SubscriberListener& listener_;
@@ -344,7 +345,7 @@ class Subscriber::State final : public SubscriberHost {
   std::vector<std::unique_ptr<Peer>> peers_;
   uint64_t last_peer_id_ = 0;
   std::vector<RangeScheduler::Candidate> candidates_;
-  std::pair<std::optional<PeerId>, std::optional<PeerId>> sources_;  // As the selector was last told.
+  std::pair<std::optional<PeerId>, absl::InlinedVector<PeerId, 2>> sources_;  // As the selector was last told.
   std::optional<Instant> acceptance_time_;
   Instant endpoint_deadline_ = kLongAgo;
   Instant review_time_ = kLongAgo;

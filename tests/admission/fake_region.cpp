@@ -289,8 +289,7 @@ void FakeRegion::update_pull(FakeHost& subscriber) {
     link.answer_time = is_silent && is_working ? std::min(link.answer_time, now_ + options_.round_trip) : kNever;
     if (!source || (source == subscriber.pulled_peer && is_silent && now_ >= link.answer_time)) source = peer;
   }
-  if (source && source != subscriber.pulled_peer)
-    selector.set_sources(now_, subscriber.pulled_peer = source, std::nullopt);
+  if (source && source != subscriber.pulled_peer) selector.set_sources(now_, subscriber.pulled_peer = source, {});
   // An edge that was healthy when the query began counts as down once that has timed out.
   const bool has_pending_query = std::ranges::any_of(edges, [&](PeerId peer) {
     return peer != source && subscriber.query_time - subscriber.links.at(peer).probe_time < kProbeTimeout;
