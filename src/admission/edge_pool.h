@@ -21,9 +21,10 @@ struct EdgeSession {
   Instant dial_time;  // When `stage` began.
   DialStage stage = DialStage::kHandshake;
   bool is_connected = false;
-  bool is_healthy = false;  // As the host said at the last review.
-  bool is_pulled = false;   // It has an assignment.
-  bool is_silent = false;   // Its claims time out. The edge may have restarted, so it may be dialled again.
+  bool is_healthy = false;   // As the host said at the last review.
+  bool is_pulled = false;    // It has an assignment.
+  bool is_fallback = false;  // It has last served the subscription well, and stays connected.
+  bool is_silent = false;    // Its claims time out. The edge may have restarted, so it may be dialled again.
 
   ClaimKind kind = ClaimKind::kStandby;
   uint32_t sequence = 0;       // Changes with the contents of the claim.

@@ -87,7 +87,8 @@ bool EdgeSearch::make_room(Instant now, size_t max_session_count) {
   while (pool_.get_sessions().size() >= max_session_count) {
     EdgeSession* session = pool_.find_session(0, [&](const EdgeSession& held) { return is_dial_overdue(now, held); });
     if (session == nullptr)
-      session = pool_.find_session(2, [](const EdgeSession& held) { return held.is_connected && !held.is_pulled; });
+      session = pool_.find_session(
+          2, [](const EdgeSession& held) { return held.is_connected && !held.is_pulled && !held.is_fallback; });
     if (session == nullptr) return false;
     pool_.close_session(now, *session);
   }

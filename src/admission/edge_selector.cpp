@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admission/directory_client.h"
+#include "admission/edge_fallback.h"
 #include "admission/edge_search.h"
 
 namespace feedrelay {
@@ -232,7 +233,12 @@ class Selector final : public EdgeSelector {
     // The next edge may refuse too, so the search goes on until one has accepted.
     lacks_primary_ = is_primary_refused() || (lacks_primary_ && !sessions[0].is_confirmed);
     follow_replies(now);
+    const bool is_backing_off = fallback_.update(now);
     assign_claims(now);
+    if (is_backing_off) {
+      search_.end_search(now);
+      return edges_.push_back(sessions[0].peer);
+    }
     const bool has_usable_edge = std::ranges::any_of(sessions, &EdgeSession::is_usable);
     const bool is_served = !lacks_primary_ && (!sessions[0].is_silent || has_usable_edge);
     const EdgeSession* standby = pool_.find_session(1, &EdgeSession::is_preferred);
@@ -251,7 +257,7 @@ class Selector final : public EdgeSelector {
     } else {
       search_.end_search(now);
       const auto is_surplus = [peer = standby->peer](const EdgeSession& session) {
-        return session.peer != peer && !session.is_pulled && session.kind != ClaimKind::kMove;
+        return session.peer != peer && !session.is_pulled && !session.is_fallback && session.kind != ClaimKind::kMove;
       };
       // The edges that a search has found stay until they have been tested.
       if (now < search_end_) wakeup_.schedule(search_end_);
@@ -272,6 +278,7 @@ class Selector final : public EdgeSelector {
   EdgePool pool_;
   Wakeup wakeup_;
   EdgeSearch search_{pool_, directory_, host_, wakeup_, random_};
+  EdgeFallback fallback_{pool_, host_, wakeup_, random_};
   std::vector<PeerId> edges_;
   std::optional<PeerId> source_;
   Instant search_end_ = kLongAgo;

@@ -205,6 +205,15 @@ class Subscriber::State final : public SubscriberHost {
     return !state.is_down && !state.is_failing && !state.has_failed && state.train != TestResult::kFailed;
   }
 
+  bool is_down(Instant now, PeerId edge) const override {
+    const Peer* peer = find_peer(edge);
+    return peer == nullptr || !peer->link || !peer->link->is_healthy(now);
+  }
+
+  bool is_missing_slots(Instant now) const override {
+    return feed_.get_first_missing_slot(now) - now < std::min(get_failure_timeout(get_delay()), get_delay() / 10);
+  }
+
   Duration get_delay() const override { return feed_.get_parameters().delay; }
   bool needs_candidates() const override { return scheduler_.needs_candidates(); }
 

@@ -54,7 +54,7 @@ void FakeHost::disconnect(PeerId peer) {
                    [this, link] { region_.close_link(*link.remote, link.remote_peer, CloseReason::kClosedByPeer); });
 }
 
-bool FakeHost::is_healthy(Instant now, PeerId edge) const { return now - links.at(edge).probe_time < kProbeTimeout; }
+bool FakeHost::is_down(Instant now, PeerId edge) const { return now - links.at(edge).probe_time >= kProbeTimeout; }
 
 Duration FakeHost::get_delay() const { return region_.options_.delay; }
 

@@ -18,6 +18,8 @@ class SelectorHost final : public SubscriberHost {
   void start_handshake(Instant /*now*/, PeerId edge) override { dialled_peers.push_back(edge); }
   void disconnect(PeerId peer) override { std::erase(dialled_peers, peer); }
   bool is_healthy(Instant /*now*/, PeerId /*edge*/) const override { return are_edges_healthy; }
+  bool is_down(Instant /*now*/, PeerId /*edge*/) const override { return false; }
+  bool is_missing_slots(Instant /*now*/) const override { return !are_edges_healthy; }
   Duration get_delay() const override { return 1s; }
   bool needs_candidates() const override { return !are_edges_healthy; }
   void report_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}

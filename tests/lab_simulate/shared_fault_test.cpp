@@ -8,17 +8,19 @@ struct RegionTotals {
   uint64_t dial_count = 0;  // Handshakes, and answers to probes.
   uint64_t handshake_count = 0;
   uint64_t failover_count = 0;
+  std::vector<uint64_t> subscription_counts;  // By edge.
 };
 
 class SharedFault {
  public:
-  SharedFault(size_t edge_count, size_t subscription_count, double duration_s, std::string_view fault)
+  SharedFault(size_t edge_count, size_t subscription_count, double duration_s, std::string_view fault,
+              double bitrate_mbps = 0.1)
       : edge_count_(edge_count),
         plan_(SmallNetwork{
             .duration_s = duration_s,
             .topology =
                 fmt::format("ingests_per_venue = 2, gateways_per_region = 2, edges_per_region = {}", edge_count),
-            .feed = "bitrate_mbps = 0.1, gop_ms = 1000",
+            .feed = fmt::format("bitrate_mbps = {}, gop_ms = 1000", bitrate_mbps),
             .subscription_count = 0,
             .events = fmt::format(R"({{at_s = 1, action = "join", count = {}, regions = [1]}}, {{at_s = 10, {}}})",
                                   subscription_count, fault)}
@@ -35,6 +37,7 @@ class SharedFault {
       totals.handshake_count += handshake_count;
       totals.dial_count += handshake_count + counters.cookie_replies;
       totals.failover_count += status.admission.value_or(AdmissionStatus{}).failover_requests;
+      totals.subscription_counts.push_back(status.admission.value_or(AdmissionStatus{}).edges.at(0).subscription_count);
     }
     return totals;
   }
@@ -72,6 +75,23 @@ TEST(SharedFaultTest, AShortStallOfAllEdgesCausesNoHandshakesAndFewFailovers) {
   EXPECT_LE(after.dial_count - before.dial_count, 6 * 100);
   EXPECT_LT(after.failover_count - before.failover_count, 20);
   expect_pass(fault.finish());
+}
+
+TEST(SharedFaultTest, SubscribersWithLossyLinesReturnToTheirEdgeAndSearchRarely) {
+  constexpr size_t kLossyCount = 8;
+  SharedFault fault(8, 4 * kLossyCount, 66,
+                    R"(action = "impair", target = "access:25%", duration_s = 50, loss_percent = 50, )"
+                    R"(direction = "forward", gaps_allowed = true)",
+                    2);
+  const RegionTotals before = fault.run_until(10s);
+  uint64_t moved_count = 0;
+  for (Duration time = 30s; time < 60s; time += 1s) {
+    const RegionTotals totals = fault.run_until(time);
+    for (size_t index = 0; index < totals.subscription_counts.size(); ++index)
+      moved_count += before.subscription_counts[index] == 0 ? totals.subscription_counts[index] : 0;
+  }
+  EXPECT_LT(moved_count, 30 * kLossyCount / 4);
+  EXPECT_EQ(fault.finish()["packets"]["missed"], 0);
 }
 
 }  // namespace
