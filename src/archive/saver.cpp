@@ -17,6 +17,11 @@ constexpr Duration kOfferInterval = 250ms;
 constexpr size_t kRequiredCopies = 2;
 // An archive that has answered no offer of this age, plus a round trip, leaves the backlog to others.
 constexpr Duration kMaxAnswerAge = 750ms;
+// While the live path carries the packets, the timers wait this long for the next frame, which polls the saver anyway.
+// Together with the longest delay of an acknowledgement, it is below the bulk channel's least timeout.
+constexpr Duration kTimerSlack = 25ms;
+// From this save lag on, archives may fetch from the spool, and the timers pace those transfers.
+constexpr Duration kMaxSlackLag = 1500ms;
 constexpr Duration kAlarmLag = 5s;
 // After an outage all publishers start at once, to two archives each, beside their live feeds.
 constexpr double kInitialRateFraction = 0.2;
@@ -67,6 +72,8 @@ class Saver::State {
         archive.server.serve_requests(*channel, spool.get_log(), get_limits);
       deadline = std::min({deadline, archive.offer_time, archive.link.poll(now)});
     }
+    const Duration lag = spool.get_save_lag(now);
+    if (deadline > now && deadline < kNever && lag > 0s && lag < kMaxSlackLag) deadline += kTimerSlack;
     return std::min({deadline, spool.poll(now), endpoint.poll(now)});
   }
 
