@@ -43,8 +43,38 @@ What went wrong on the way:
 - The estimate of the room extrapolates through the origin, fixed costs included. It is too low, and converges in a few steps. A model with
   a cost per feed would be faster, but overshoots eightfold on a host without segmentation offload.
 
-On real processes, `throttle_cpu` leaves less than the model predicts: at 80% of its CPU time an edge sustains 42 to 48% of its
-subscriptions, against about 65% in the simulator. The cause is not known. That host was shared with compilers.
+## Spreading a short shortage
+
+`final-match.toml` suspended 7.8% of its subscriptions and missed 5,666 packets on a machine that was 60% busy on average. Its edges
+have one worker. For 2 s after the crashes, those ran 65 to 75% of the time and waited for a core for another 20 to 30%. The
+deficit was about 0.2 s per subscription, of 2.3 s of margin, but strict priority put all of it on the newest, which have 1.4 s.
+
+The logs of `small-cpu-shortage.toml` showed a second fault. Subscribers of a late edge failed over by themselves, which bypasses the
+sibling's room. They opened two feeds there, its input quadrupled, and seven cuts took it from 109 to 4 Mbit/s.
+
+| Version | `small-cpu-shortage`, 30 seeds: failed | Most suspended, mean and worst |
+|---|---|---|
+| Strict priority after one tick; bounded cuts after 300 ms | 3 | 39%, 69% |
+| A virtual clock per link, and rank only beyond four ticks; one cut; subscribers wait for it | 0 | 36%, 39% |
+
+The three parts were not measured separately: equal lag makes all subscribers fail over at once unless they wait. They replaced the
+discount for bursts of input, the three bounds on a cut, the separate guarantee of a late worker and the state *moving*.
+
+- Charging newly opened feeds against the room until the utilization shows them gained nothing: 5 against 6 of 25 seeds failed in
+  `edge-crash-on-busy-edges.toml` with a `media_cost_factor` of 165, where the remaining edges are full.
+- A gateway that is throttled while idle is 75 to 90% busy and never late, so it looked like the best spare. It now extrapolates its
+  utilization to one more stream.
+
+## The cost of the lab's throttle
+
+On real processes an edge at 80% of its CPU time sustained under 50% of its subscriptions, against 65% in the simulator. A profile showed that
+SIGSTOP and SIGCONT cost its four idle threads 10.6% of the quota, and the worker about 6%. Quota that remained after an early stop was lost
+as well. Beside 16 idle threads, a busy one got 1.8% of a core where 10% were set. The lab now credits each idle thread with the median cost of
+a stop, and the busy one gets 9.2 to 9.8% beside five. This makes `throttle_cpu` milder than it was, and closer to its definition. A fixed
+credit of 150 µs left 5 to 6%, and crediting each thread's own time would have let one work for free.
+
+The checker counted a suspension packet by packet, on the thread that had to release the keyframe at which hundreds of subscriptions
+resume. That made those releases 20 ms late.
 
 ## Uplink
 
@@ -65,6 +95,23 @@ an estimate from loss, raised the packets on time at 300% load from 79–83% to 
 Probing with duplicates, and measuring the dispersion of a tick's burst, were considered and not built: the first loads narrow last miles,
 and the second depends on the receivers' scheduling.
 
+On a cluster with two weak sites of eight, all edges of a region cut themselves again and again. The weak sites kept the run of lossy reviews
+going until every other site had lost a burst, and their loss then prolonged each experiment.
+
+| Change, each added to those above | Failed seeds: weak sites | `uplink-shortage` | Surge of 2 s on a fifth of `uplink_mbps`: lost by existing subscribers |
+|---|---|---|---|
+| None | 16 of 20 | 4 of 30 | 15,155 in 20 seeds |
+| Mean loss without the worst 40% of the sites; the order of a tick rotates | 0 of 20 | 2 of 20 | 20,897 in 20 |
+| Cut to the last load without loss | | 5 of 20 | 11,530 in 20 |
+| Compare with the experiment's largest loss, not its last; count padded probes | 0 of 30 | 3 of 30 | 1,158 in 30 |
+| Common loss makes the edge full at once, which shortens its trains (chosen) | | 2 of 30 | 5,449, in 4 of 30 |
+
+The differences in the last two rows are within the variation between seeds. Reported loss is about two thirds of the real one. Multiplying it by
+1.5 failed 1 of 50 seeds of `uplink-shortage.toml`, but left the limit 18% below the real rate where the reports are exact.
+
+With the same meter on gateways, 18 gateways limited to 55 Mbit/s missed 3,597 packets after a cut of 1.7 s, against 36,228. Four gateways with eight
+edges failed 1 of 10 seeds against 5. Three gateways with only three peers each, which is too few to measure reliably, failed 3 of 10 against 0.
+
 ## Copies for lagging packets
 
 Without any, `join-behind-restarted-gateway.toml` missed packets in 12 of 60 seeds. Ending a relay's ticks at a low margin made that 8, copies of small
@@ -72,8 +119,8 @@ repairs 11, and both 6. Unbounded copies and parity without ticks made it 0. Cop
 
 ## Not solved
 
-- When an uplink shrinks at once, the newest subscribers hear nothing, fail over to a sibling with the same problem, and delay the
-  measurement on both. In 7 of 40 seeds of `uplink-shortage.toml` some miss packets before they are suspended.
+- A surge on an overstated uplink is noticed after about a second. The subscriptions that it has added miss packets before they are
+  suspended, and in a few seeds older ones do.
 - Control messages still share worker 0's socket with the media from upstream.
 - When one machine runs every tier and has too few cores, gateways and ingests starve too, and suspending subscriptions relieves them
-  only once a feed has none left.
+  only once a feed has none left. With every relay at 70% for 10 s, 5 to 30% of the packets arrive in the simulator, and all from 2.4 s after its end.
