@@ -187,7 +187,12 @@ PublishSession::Sample PublishSession::take_sample(Instant now) const {
 
 void PublishSession::handle_verdict(const Verdict& verdict) {
   sample_.verdict = verdict;
-  setup_.events.write_verdict(setup_.feed, verdict);
+  if (is_standby(verdict)) {
+    spdlog::info("this publisher is the standby of feed \"{}\"", setup_.feed);
+    setup_.events.write_event("queued", {{"reason", verdict.reason}});
+  } else {
+    setup_.events.write_verdict(setup_.feed, verdict);
+  }
   if (verdict.decision == Decision::kAccepted) request_real_time_priority();
   // Not at once: this runs inside a call on the publisher.
   if (verdict.is_final_refusal()) loop_.post([this](Instant now) { end_input(now); });

@@ -61,7 +61,7 @@ void Delivery::on_late_packet(Duration lateness) {
 
 void Delivery::on_epoch_changed(Instant now, EpochId epoch) {
   flush_queue(now);
-  spdlog::info("{}the feed's publisher has restarted", log_prefix_);
+  spdlog::info("{}the feed's publisher has restarted, or its standby has taken over", log_prefix_);
   events_.write_event("epoch_changed", {{"epoch", static_cast<uint64_t>(epoch)}});
 }
 

@@ -91,9 +91,9 @@ class Publisher::State final : public FeedProvider {
   }
 
   NodeStatus get_status(Instant now) const {
-    NodeStatus status{.feeds = {describe_feed(now, feed_, nullptr)},
-                      .sent = scheduler_.get_counters(),
-                      .endpoint = endpoint_.get_counters()};
+    NodeStatus status{.sent = scheduler_.get_counters(), .endpoint = endpoint_.get_counters()};
+    // A standby publishes no packets, and that is no fault.
+    if (!standby_) status.feeds.push_back(describe_feed(now, feed_, nullptr));
     for (const auto& session : sessions_) status.links.push_back(session->get_status(now));
     return status;
   }

@@ -1,9 +1,11 @@
 """Real video through two publishers of one feed, of which the active one fails."""
 
 import contextlib
+import json
 import signal
 import subprocess
 import time
+import urllib.request
 
 import pytest
 from host_stalls import assert_no_gap
@@ -30,6 +32,7 @@ class Venue:
         self.network = network
         self.received = received
         self.ports = {"main": find_free_port(), "standby": find_free_port()}
+        self.admin_ports = {name: find_free_port() for name in self.ports}
         network.start_nodes()
         self.profile = network.grant_profile("venue", "--venue", "stadium")
         self.holder = network.grant_profile("holder", "--region", "west", "--feeds", "*", "--not-before", "0")
@@ -48,10 +51,16 @@ class Venue:
 
     def start_publisher(self, name, *options):
         spool = ["--spool-dir", self.network.directory / f"{name}.spool"]
+        options += ("--admin", f"127.0.0.1:{self.admin_ports[name]}")
         self.start_client(
             name, "publish", self.profile, "--input", f"udp://127.0.0.1:{self.ports[name]}", *spool, *options
         )
         self.wait_for_event(name, "ready")
+
+    def fetch_status(self, name):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://127.0.0.1:{self.admin_ports[name]}/status", timeout=5) as response:
+            return json.load(response)
 
     def wait_for_event(self, name, event):
         wait_until(lambda: read_events(self.get_events_path(name), event), f"{name} reports {event}")
@@ -83,6 +92,8 @@ def test_video_is_identical_through_the_sigkill_of_each_publisher(network, venue
     clip = encode_clip(tmp_path / "clip.ts", duration_s=CLIP_DURATION_S)
     with UdpRecorder(*venue.ports.values()) as sent, run_encoder(clip, sent.port, 2) as encoder:
         time.sleep(2)
+        status = venue.fetch_status("standby")
+        assert (status["standby"], status["problems"]) == (True, [])
         network.stop_process("main", signal.SIGKILL)
         venue.wait_for_event("standby", "accepted")
         venue.start_publisher("main")

@@ -18,6 +18,7 @@ IN_NAMESPACES = "setpriv --pdeathsig KILL unshare --map-root-user --net --pid --
 # Without any capability, as an ordinary user would run a client.
 AT_SITE = "ip netns exec site setpriv --bounding-set=-all --inh-caps=-all".split()
 NODE_HOST = "192.0.2.1"
+NODE_IPV6_HOST = "2001:db8::1"
 UPLINK_SUBNETS = ["198.51.100", "203.0.113"]
 INTERFACE_OPTIONS = ["--interface", "uplink0", "--interface", "uplink1"]
 ADMIN_PORTS = {"publisher": 8001, "subscriber": 8002}
@@ -58,14 +59,27 @@ def plug_uplink(index, host_number=2):
     )
 
 
-def start_site(network):
+def add_ipv6_addresses(index):
+    subnet = f"2001:db8:{index + 1}:"
+    run_commands(
+        f"ip address add {subnet}:1/64 dev provider{index} nodad",
+        f"ip -n site address add {subnet}:2/64 dev uplink{index} nodad",
+        f"ip -n site route add default via {subnet}:1 dev uplink{index} metric {100 + index}",
+    )
+
+
+def start_site(network, uses_ipv6=False):
     run_commands("mount -t tmpfs tmpfs /run", "ip link set lo up", f"ip address add {NODE_HOST}/32 dev lo")
     run_commands("ip netns add site", "ip -n site link set lo up")
     # A new namespace inherits the host's reverse path filter.
     run_commands("ip netns exec site sysctl -q net.ipv4.conf.all.rp_filter=2")
     for index in range(2):
         plug_uplink(index)
-    network.edit_config(network.host, NODE_HOST)
+        if uses_ipv6:
+            add_ipv6_addresses(index)
+    if uses_ipv6:
+        run_commands(f"ip address add {NODE_IPV6_HOST}/128 dev lo nodad")
+    network.edit_config(network.host, f"[{NODE_IPV6_HOST}]" if uses_ipv6 else NODE_HOST)
     network.edit_config("bitrate_mbps = 35", "bitrate_mbps = 3")
     for name in ("archive-east", "archive-west"):
         # Archives on one disk count as one copy.
@@ -142,6 +156,25 @@ def test_a_site_loses_either_uplink_and_no_byte(request, network, tmp_path):
     run_commands("ip -n site link set uplink0 down")
     assert_identical_output(network, output_path, clip)
     assert len(decode_frames(output_path.read_bytes())) == duration_s * FRAME_RATE
+
+    options = ["--profile", network.directory / "holder.toml", "--output", tmp_path / "replay.ts"]
+    assert start_client(network, "replay", "replay", *options).wait(timeout=60) == 0
+    assert (tmp_path / "replay.ts").read_bytes() == clip.read_bytes()
+
+
+def test_a_site_bonds_uplinks_over_ipv6(request, network, tmp_path):
+    if not os.path.exists("/proc/net/if_inet6"):
+        pytest.skip("the kernel has no IPv6")
+    if run_in_namespaces(request):
+        return
+    clip = encode_clip(tmp_path / "clip.ts", duration_s=5)
+    start_site(network, uses_ipv6=True)
+    output_path = start_feed(network, clip)
+    wait_for_uplink_health([True, True])
+    # The preferred route stays, so only the choice of the interface can avoid it.
+    run_commands("tc -n site qdisc add dev uplink0 root pfifo limit 0")
+    wait_for_uplink_health([False, True])
+    assert_identical_output(network, output_path, clip)
 
     options = ["--profile", network.directory / "holder.toml", "--output", tmp_path / "replay.ts"]
     assert start_client(network, "replay", "replay", *options).wait(timeout=60) == 0
