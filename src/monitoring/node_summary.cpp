@@ -60,6 +60,8 @@ NodeSummary summarize_node(const NodeConfig& node, const NodeSample& sample, con
   }
   for (const FeedStatus& feed : sample.status.feeds) {
     const FeedFlow& flow = sample.feed_flows.at(feed.name);
+    // A summary may be a second old when its feed goes on air, and must not then show the feed as stalled here.
+    if (flow.is_off_air && !save_lags.contains(feed.name)) continue;
     summary.feeds.push_back({feed.name, flow.is_flowing, flow.bitrate, feed.margin});
     if (const auto lag = save_lags.find(feed.name); lag != save_lags.end()) summary.feeds.back().save_lag = lag->second;
   }

@@ -184,6 +184,15 @@ TEST_F(TelemetryTest, APathIsDownOnlyIfItIsDownOnEveryLink) {
   EXPECT_FALSE(is_network_healthy(get_view()));
 }
 
+TEST(NodeSummaryTest, DoesNotReportAFeedThatIsOffAirAsStalled) {
+  NodeSample sample{.busy_fractions = {0}};
+  sample.status.feeds = {{.name = "off-air"}, {.name = "stalled"}};
+  sample.feed_flows = {{"off-air", {.is_off_air = true}}, {"stalled", {}}};
+  const NodeSummary summary = summarize_node({.role = Role::kGateway}, sample, {}, {});
+  ASSERT_EQ(summary.feeds.size(), 1);
+  EXPECT_EQ(summary.feeds[0].name, "stalled");
+}
+
 TEST_F(TelemetryTest, AFeedShowsItsWorstMarginAndWhereItStalls) {
   summaries_["gateway:c:0"].feeds[0].margin = 400ms;
   summaries_["gateway:b:1"].feeds[0].is_flowing = false;
