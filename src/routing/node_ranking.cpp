@@ -8,8 +8,9 @@
 namespace feedrelay {
 namespace {
 
-// A gateway sends one feed to at most this many edges, while the region has enough gateways for that.
-constexpr size_t kEdgesPerGateway = 8;
+// A gateway sends one feed to at most this many edges, while the region has enough gateways for that. With fewer, the
+// copies between gateways cost more than they spread: journal/fan-out.md.
+constexpr size_t kEdgesPerGateway = 16;
 
 uint64_t get_weight(const NodeConfig& node, std::string_view feed) { return hash_text(node.name, hash_text(feed)); }
 

@@ -62,7 +62,7 @@ TEST(NodeRankingTest, BalancesTheCopiesForOtherRegions) {
 }
 
 TEST(NodeRankingTest, SpreadsTheEdgesOfOneFeedOverGateways) {
-  for (const auto& [edge_count, max_group_size] : {std::pair(8, 8), std::pair(22, 8), std::pair(300, 25)}) {
+  for (const auto& [edge_count, max_group_size] : {std::pair(16, 16), std::pair(40, 16), std::pair(300, 25)}) {
     NetworkConfig config;
     add_nodes(config, Role::kGateway, "a", 12);
     add_nodes(config, Role::kEdge, "a", edge_count);

@@ -142,7 +142,9 @@ class PlanGenerator:
             ("restore_disk", 0.85, 5, 0),
         ]:
             start = fraction * self.plan.duration
-            self.plan.faults.append(Fault(kind, start, start + duration, [archives[archive_index]]))
+            # In a short run, a disk must not be full while it is wiped: the archive could not start.
+            end = start + min(duration, self.plan.duration / 10)
+            self.plan.faults.append(Fault(kind, start, end, [archives[archive_index]]))
 
     def add_random_faults(self, mean_gap: float) -> None:
         plan = self.plan
