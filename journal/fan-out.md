@@ -53,5 +53,5 @@ moved to a random edge then cost two copies in place of one, and input rose to 8
 ## Balance by bytes
 
 Placement balanced CPU cost, in which a feed counts as seven subscriptions. Edges that carried only a popular feed were
-filled to their budget: 1,182 Mbit/s against a mean of 767. An edge now keeps half of the region's mean room, which gave
-1,103 against 775. The ranking of gateways also counts the copies that a feed's own region sends to the others.
+filled to their budget: 1,182 Mbit/s against a mean of 767 on 67 machines. An edge now keeps half of the region's mean room, which gave
+1,103 against 775 on 256. The ranking of gateways also counts the copies that a feed's own region sends to the others.
