@@ -60,7 +60,7 @@ class Feed {
   DataRate get_wire_rate() const;
 
   void set_offer(const Offer& offer) {
-    offer_version_ += offer == offer_ ? 0 : 1;
+    offer_version_ += offer == offer_ && offer.heartbeat_slot == offer_.heartbeat_slot ? 0 : 1;
     offer_ = offer;
   }
   void set_parameters(const FeedParameters& parameters);

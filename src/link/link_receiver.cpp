@@ -420,7 +420,9 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
     if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();
     for (const EpochProgress& entry : progress.epochs) feeds_by_epoch_[entry.info.id] = &pull->get_feed();
   }
-  has_news_ |= pull->set_offer(send_time, progress.offer);
+  Offer offer = progress.offer;
+  offer.heartbeat_slot = now - round_trip_ / 2 + std::chrono::milliseconds(progress.heartbeat_margin_ms);
+  has_news_ |= pull->set_offer(send_time, offer);
   const bool was_failing = pull->is_failing(now, round_trip_, progress_interval_);
   std::optional<FeedRequest> request = pull->apply_progress(now, progress, is_renewing, get_pull_context());
   const bool is_failing = pull->is_failing(now, round_trip_, progress_interval_);

@@ -362,6 +362,11 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
                         .parameters = feed.get_parameters(),
                         .pull_number = pull_number_,
                         .offer = feed.get_offer()};
+  const Epoch* newest = feed.find_newest_epoch();
+  const Instant heartbeat_slot =
+      std::max(progress.offer.heartbeat_slot, newest != nullptr ? newest->get_last_slot() : now);
+  progress.heartbeat_margin_ms =
+      static_cast<uint32_t>(to_milliseconds(std::clamp<Duration>(heartbeat_slot - now, 0s, 1h)));
   if (!is_live()) return progress;
   const FeedOutput::Summary& summary = output_.get_summary(now);
   for (size_t index = 0; index < feed.get_epochs().size(); ++index) {
@@ -382,8 +387,10 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     }
     if (!state.is_open) continue;
     const Sequence end = end_slot_ == kNever ? epoch.get_ring().get_span().end : find_fresh_end(epoch);
-    const auto waiting_count = static_cast<double>(state.repairs.count_members() + state.deferred.count_members() +
-                                                   end - std::min(state.cursor, end));
+    // A publisher's sequence numbers may jump, so the range can be far longer than what is held.
+    const auto waiting_count = static_cast<double>(std::min<uint64_t>(
+        state.repairs.count_members() + state.deferred.count_members() + end - std::min(state.cursor, end),
+        epoch.get_ring().get_packet_count()));
     progress.backlog_ms += static_cast<uint32_t>(
         to_milliseconds(epoch.get_wire_rate().get_duration(waiting_count * epoch.get_mean_wire_size())));
 

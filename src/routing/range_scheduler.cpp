@@ -3,17 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "connection/failure_timeout.h"
 
 namespace feedrelay {
-namespace {
-
-// In delays. A feed whose search has failed is back on its usual route for at least twice as long as it searches.
-constexpr int kMinBackoff = 2;
-constexpr int kMaxBackoff = 8;
-
-}  // namespace
 
 const SourceRating* RangeScheduler::Review::find_rating(const FeedSource* source) const {
   const auto rating = std::ranges::find(ratings, source, &SourceRating::get_source);
@@ -37,7 +31,7 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
     const SourceRole role = is_assigned(candidate.source) ? assigned_role : SourceRole::kSpare;
     if (role == SourceRole::kSpare && is_full(candidate.group, true)) continue;
     SourceRating rating = rate_source(now, candidate, feed_, role, policy_.own_key);
-    if (!share_.has_room) rating.fetch_ms = Offer::kNoRoom;
+    if (!has_room()) rating.fetch_ms = Offer::kNoRoom;
     if (role == SourceRole::kSpare && !rating.state.is_down) {
       const bool is_healthy = rating.get_penalty_bound() < kSuspectPenalty;
       if (is_full(candidate.group, is_healthy)) continue;
@@ -45,7 +39,7 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
     }
     ratings.push_back(rating);
     // No later candidate can be better.
-    if (candidate.source == current_ && second_ == nullptr && now >= search_end_ && ratings.back().penalty == 0) break;
+    if (candidate.source == current_ && pulls_.size() == 1 && now >= search_end_ && ratings.back().penalty == 0) break;
   }
   return ratings;
 }
@@ -54,56 +48,54 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
 // Age is the same at every node, so from then on the nodes of a chain search together, and not one after another.
 bool RangeScheduler::has_fault(const Review& review, const SourceRating& current) const {
   if (!current.has_supply()) return true;
-  // A chain that is only starting, or whose upper part has just moved, is untested but not suspect.
-  const uint32_t penalty = is_guess_ ? current.penalty : current.penalty % Offer::kUntested;
-  return !review.is_overloaded &&
-         (current.link_penalty > 0 || penalty >= (review.is_overdue ? kSuspectPenalty : kFailingPenalty));
+  if (review.is_passive) return false;
+  // A chain that is starting is untested for a while. A query is passed on to the best upstream first, and to all once
+  // that one's offer is late.
+  const bool is_offer_late = current_ != nullptr
+                                 ? review.is_overdue && has_room() && change_count_ > 0
+                                 : review.now - assignment_time_ > current.state.round_trip + get_timeout();
+  return current.link_penalty > 0 || (is_offer_late && !current.is_tested()) ||
+         current.get_fault_penalty() >= (review.is_overdue ? kSuspectPenalty : kFailingPenalty);
 }
 
 // A move for preference alone must cost no margin that a fault may need.
 bool RangeScheduler::is_preferred(const Review& review, const SourceRating& current, const SourceRating& other) const {
-  return other.candidate < current.candidate && other.candidate->has_route && second_ == nullptr &&
-         !review.is_overloaded && current.is_tested() && !current.state.has_backlog &&
+  return other.candidate < current.candidate && other.candidate->has_route && previous_ == nullptr &&
+         !review.is_passive && current.is_tested() && !current.state.has_backlog &&
          review.margin > feed_.get_arrival_margin() - get_delay() / 4;
-}
-
-// Whether `other` may be used before it has been tested. A distant upstream may be waiting for this very node, which
-// would take a round trip to find out.
-bool RangeScheduler::is_safe_guess(Instant now, const SourceRating* current, const SourceRating& other) const {
-  const bool is_near = other.state.round_trip < get_timeout() / 4;
-  if (current == nullptr) return (other.has_supply() || other.candidate->has_route) && (!is_guess_ || is_near);
-  if (current->has_supply() || other.penalty % Offer::kUntested >= kFailingPenalty) return false;
-  const bool is_peer = other.candidate->group == current->candidate->group;
-  if (other.state.offer != nullptr)
-    return other.has_supply() ? is_peer || is_near
-                              : current->state.condition == LinkCondition::kDraining && other.candidate->has_route;
-  return other.has_supply() && is_peer && current->state.is_down && now - other.state.heard_time < get_timeout() / 2;
-}
-
-// A link that has not outlived a silent one may share its fault.
-bool RangeScheduler::may_share_silence(const SourceRating& current, const SourceRating& other) const {
-  return current.state.is_silent && other.state.heard_time < current.state.heard_time + get_timeout() / 2;
-}
-
-void RangeScheduler::update_stalled_sources(const Review& review, const SourceRating* current) {
-  if (current == nullptr || !current->state.is_down) return stalled_sources_.clear();
-  for (const SourceRating& rating : review.ratings) {
-    if (may_share_silence(*current, rating) && !is_pending(review, rating) && !is_stalled(rating.get_source()))
-      stalled_sources_.push_back(rating.get_source());
-  }
 }
 
 // A move cannot mend the last mile, and would open the feed on one edge after another.
 bool RangeScheduler::may_share_last_mile_fault(const SourceRating* current, const SourceRating& other) const {
   return policy_.has_common_last_mile && current != nullptr && current->has_supply() && !current->state.is_silent &&
-         current->link_penalty >= kSuspectPenalty && other.link_penalty >= kSuspectPenalty;
+         current->link_penalty >= kSuspectPenalty && (other.link_penalty >= kSuspectPenalty || !other.is_tested());
+}
+
+// After a fault that all chains share, their offers take a while to say so, and a move to each in turn would open the
+// feed on one node after another. A node whose heartbeat has stopped therefore needs a newer one as proof of supply.
+bool RangeScheduler::has_proof_of_supply(const Review& review, const SourceRating& other) const {
+  const Epoch* epoch = feed_.find_newest_epoch();
+  if (epoch == nullptr || epoch->get_last_slot() > review.now + usual_margin_ - get_timeout() * 2 / 3) return true;
+  if (other.state.offer == nullptr) return has_room() && other.state.heard_time > review.now - get_timeout();
+  return other.state.offer->heartbeat_slot > std::max(epoch->get_last_slot(), review.now) + get_timeout() / 4;
 }
 
 bool RangeScheduler::may_move(const Review& review, const SourceRating* current, const SourceRating& other) const {
   if (other.state.is_down || other.penalty == kLoopPenalty || may_share_last_mile_fault(current, other)) return false;
-  if (current != nullptr && may_share_silence(*current, other)) return false;
-  if (!other.is_tested()) return is_safe_guess(review.now, current, other);
-  if (current == nullptr) return true;
+  // A link that has not outlived a silent one may share its fault.
+  if (current != nullptr && current->state.is_silent &&
+      other.state.heard_time < current->state.heard_time + get_timeout() / 2)
+    return false;
+  if (current == nullptr) return other.has_supply() || other.candidate->has_route;
+  if (!other.has_supply())
+    return current->state.condition == LinkCondition::kDraining && !current->has_supply() &&
+           other.candidate->has_route && other.get_fault_penalty() < kFailingPenalty;
+  // After silence, a peer of the source is used without waiting for its offer.
+  if (other.state.offer == nullptr)
+    return current->state.is_down && other.candidate->group == current->candidate->group &&
+           other.get_fault_penalty() < kFailingPenalty;
+  if (!has_proof_of_supply(review, other)) return false;
+  if (!other.is_tested()) return !current->has_supply() && other.get_fault_penalty() < kFailingPenalty;
   if (fault_since_ == kNever) return is_preferred(review, *current, other);
   // An offer that was sent before the fault may depend on what has failed.
   const bool is_peer = other.candidate->group == current->candidate->group;
@@ -126,51 +118,28 @@ bool RangeScheduler::is_move_due(const Review& review, const SourceRating& curre
   const auto is_awaited = [&](const SourceRating& rating) {
     return &rating != &current && is_pending(review, rating) && rating.get_penalty_bound() < kSuspectPenalty;
   };
-  if (best.penalty % Offer::kUntested >= kSuspectPenalty && std::ranges::any_of(review.ratings, is_awaited))
-    return false;
+  if (best.get_fault_penalty() >= kSuspectPenalty && std::ranges::any_of(review.ratings, is_awaited)) return false;
   const Duration waiting_time = review.now - outbid_since_;
   // Link state has to settle.
   if (fault_since_ == kNever) return waiting_time >= 3 * get_timeout();
   // After a common outage, the links return one after another.
-  if (best.penalty % kDrainingPenalty == kHeldDownPenalty) return waiting_time >= get_timeout() / 2;
-  // The current upstream may be about to report its own recovery. If it is down, that is likely only when `best` has
-  // just recovered from the same stall.
-  return (current.state.is_down && !is_stalled(best.get_source())) || waiting_time >= get_timeout() / 4;
-}
-
-// A search that helps ends within a fraction of the delay. One that does not has a cause that all upstreams share, such
-// as congestion, which its queries and detours prolong.
-void RangeScheduler::review_backoff(Review& review) {
-  const SourceRating* current = review.find_rating(current_);
-  if (review.margin > get_delay() / 3 || review.now - arrival_time_ > get_delay()) {
-    backoff_begin_ = kNever;
-    backoff_ = 0;
-    return;
-  }
-  if (review.margin < get_timeout() && !review.is_overloaded)
-    backoff_begin_ = std::min(backoff_begin_, review.now + get_delay());
-  if (review.now < backoff_begin_) return;
-  if (review.now >= backoff_begin_ + std::max(backoff_, kMinBackoff) * get_delay()) {
-    backoff_ = std::min(2 * std::max(backoff_, kMinBackoff), kMaxBackoff);
-    backoff_begin_ = review.now + get_delay();
-    return;
-  }
-  review.is_backing_off = !review.is_overloaded && current != nullptr && current->has_supply();
-  review.is_overloaded |= review.is_backing_off;
+  if (best.state.is_held_down && current.state.is_down) return waiting_time >= get_timeout() / 2;
+  // The current upstream may be about to report its own recovery. If it is down, that is likely only when `best` was
+  // not available at once, and may have shared its stall.
+  return (current.state.is_down && outbid_since_ - fault_since_ < get_timeout() / 2) ||
+         waiting_time >= get_timeout() / 4;
 }
 
 const SourceRating* RangeScheduler::choose_source(const Review& review) {
   const SourceRating* current = review.find_rating(current_);
   if (current != nullptr && current->penalty == kLoopPenalty) {
     current = nullptr;
-    is_guess_ = true;
     search_end_ = review.now + get_delay() / 4;
   }
   fault_since_ = current == nullptr || has_fault(review, *current) ? std::min(fault_since_, review.now) : kNever;
-  update_stalled_sources(review, current);
   const SourceRating* best = current;
   // The routes of link state need the fewest copies. Each backoff returns to them once.
-  if (review.is_backing_off && assignment_time_ < backoff_begin_) {
+  if (backoff_.is_paused(review.now) && assignment_time_ < backoff_.get_pause_begin()) {
     const auto usual = std::ranges::find_if(
         review.ratings, [](const SourceRating& rating) { return rating.candidate->has_route && rating.has_supply(); });
     if (usual != review.ratings.end()) return &*usual;
@@ -189,48 +158,57 @@ void RangeScheduler::move_to(const Review& review, FeedSource* source) {
                 current_ != nullptr ? current_->get_peer_name() : "nothing",
                 previous != nullptr ? previous->penalty : 0, to_milliseconds(review.margin));
   change_count_ += current_ != nullptr && source != nullptr ? 1 : 0;
-  is_guess_ |= current_ != nullptr || review.margin < 4 * get_timeout();
-  second_ = second_ == nullptr && source != nullptr && previous != nullptr ? current_ : nullptr;
+  previous_ = previous_ == nullptr && source != nullptr && previous != nullptr ? current_ : nullptr;
   current_ = source;
   assignment_time_ = review.now;
   first_slot_ = resume_slot_;
   outbid_since_ = kNever;
   // The previous link keeps what it will have sent when the next one can start.
-  if (second_ != nullptr)
-    second_end_ = review.now + feed_.get_arrival_margin() + previous->state.round_trip + get_timeout();
-  current_begin_ = second_ != nullptr ? second_end_ : kLongAgo;
+  if (previous_ != nullptr)
+    handover_slot_ = review.now + feed_.get_arrival_margin() + previous->state.round_trip + get_timeout();
 }
 
-void RangeScheduler::review_second_source(const Review& review, const SourceRating* current) {
-  const Duration last_rounds = feed_.get_arrival_margin() * 2 / 5;
-  const SourceRating* second = review.find_rating(second_);
-  if (second == nullptr || current == nullptr || !second->has_supply() || review.now + review.margin >= second_end_ ||
-      (review.is_overdue && second->cost >= current->cost + kFailedPenalty) ||
-      (current_begin_ != kLongAgo && review.margin < last_rounds)) {
-    second_ = nullptr;
-    current_begin_ = kLongAgo;
+void RangeScheduler::review_handover(const Review& review, const SourceRating* current) {
+  const SourceRating* previous = review.find_rating(previous_);
+  const Instant missing_slot = review.now + review.margin;
+  if (previous != nullptr && current != nullptr && previous->has_supply() && missing_slot < handover_slot_ &&
+      missing_slot >= hedge_end_ && !(review.is_overdue && previous->cost >= current->cost + kFailedPenalty))
+    return;
+  previous_ = nullptr;
+  handover_slot_ = kLongAgo;
+}
+
+// A feed is late once it has lost two fifths of its margin, and gets one more hedge for each further fifth.
+void RangeScheduler::choose_hedges(const Review& review, const SourceRating* current) {
+  size_t count = hedges_.size();
+  hedges_.clear();
+  if (current == nullptr || review.is_passive) return;
+  // Lateness without a known fault is ordinary while the link catches up, or if the delay is short for the chain. A
+  // subscriber leaves it to its edge.
+  const bool is_unexplained = !current->state.has_backlog && !policy_.has_common_last_mile &&
+                              3 * current->round_trip_ms < to_milliseconds(get_delay());
+  if (is_late_ && (current->penalty > 0 || is_unexplained)) {
+    hedge_end_ = review.now + get_late_margin() + get_timeout();
+    search_end_ = std::max(search_end_, review.now + get_timeout());
+    count = std::max<size_t>(count, 1 + kMaxHedgeCount * (get_late_margin() - review.margin - 1ns) / get_late_margin());
   }
-  // Another upstream is of no use against ordinary repair, unless it lies beyond the ocean and has time to answer.
-  const bool may_help =
-      current != nullptr && (current->penalty % Offer::kUntested > 0 ||
-                             (policy_.own_key && current->cost == 0 && current->state.has_spare_capacity &&
-                              !current->state.has_backlog && review.now - assignment_time_ > get_delay() / 3));
-  if (!may_help || review.is_overloaded || review.margin > last_rounds + feed_.get_arrival_margin() / 5) return;
-  search_end_ = std::max(search_end_, review.now + get_timeout());
-  // A link that is catching up would only share its capacity with the hedge.
-  if (second_ != nullptr || review.margin > last_rounds || current->state.has_backlog) return;
-  const SourceRating* best = nullptr;
+  const bool needs_hedges = review.now + review.margin < hedge_end_;
+  hedge_backoff_.update(review.now, needs_hedges, get_delay());
+  if (!needs_hedges || hedge_backoff_.is_paused(review.now)) return;
+  absl::InlinedVector<const SourceRating*, 8> useful;
   for (const SourceRating& rating : review.ratings) {
-    const bool is_of_use = &rating != current && rating.penalty < kFailingPenalty &&
-                           !may_share_last_mile_fault(current, rating) &&
-                           rating.fetch_ms < to_milliseconds(review.margin);
-    if (is_of_use && (best == nullptr || rating < *best)) best = &rating;
+    if (&rating != current && rating.has_supply() && has_proof_of_supply(review, rating) &&
+        !may_share_last_mile_fault(current, rating) && (current->state.has_spare_capacity || rating.is_tested()) &&
+        rating.fetch_ms < to_milliseconds(review.margin))
+      useful.push_back(&rating);
   }
-  if (best == nullptr) return;
-  spdlog::debug("{}: {} is a hedge at a margin of {:.0f} ms", feed_.get_name(), best->get_source()->get_peer_name(),
-                to_milliseconds(review.margin));
-  second_ = best->get_source();
-  second_end_ = review.now + last_rounds + get_timeout();
+  std::ranges::sort(useful, [](const SourceRating* left, const SourceRating* right) { return *left < *right; });
+  for (const SourceRating* rating : useful | std::views::take(count)) {
+    hedges_.push_back(rating->get_source());
+    if (std::ranges::count(pulls_, std::pair(hedges_.back(), Pull{PullMode::kLive, first_slot_})) == 0)
+      spdlog::debug("{}: {} is a hedge at a margin of {:.0f} ms", feed_.get_name(), hedges_.back()->get_peer_name(),
+                    to_milliseconds(review.margin));
+  }
 }
 
 void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const {
@@ -250,20 +228,34 @@ void RangeScheduler::add_queries(const Review& review, const SourceRating* chose
   }
 }
 
+// It follows a longer route slowly, and a growing queue hardly at all.
+void RangeScheduler::update_usual_margin(Instant now) {
+  const Duration decayed_margin = usual_margin_ - (now - std::exchange(update_time_, now)) / 32;
+  usual_margin_ = feed_.find_newest_epoch() != nullptr
+                      ? std::min(std::max(feed_.get_arrival_margin(), decayed_margin), get_delay())
+                      : 0s;
+}
+
 void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, bool is_overloaded) {
   // Without a demand of its own, a node only passes its peers' queries on.
   const bool is_live = feed_.demand.first_slot != kNever;
   if (!is_live && now >= feed_.demand.query_end) return stop(now);
   if (!is_live) {
-    current_ = second_ = nullptr;
+    current_ = previous_ = nullptr;
+    hedges_.clear();
     if (pulls_.empty()) assignment_time_ = now;
   }
+  update_usual_margin(now);
   const Duration margin = is_live ? feed_.get_first_missing_slot(now) - now : get_delay();
   if (std::exchange(feed_version_, feed_.get_version()) != feed_.get_version()) {
     if (now - std::exchange(arrival_time_, now) > get_delay() && margin == 0s) resume_slot_ = now + get_delay() / 2;
   }
-  Review review{now, margin, !is_live || margin < get_delay() * 3 / 4, is_overloaded, rate_candidates(now, candidates)};
-  review_backoff(review);
+  backoff_.update(now, margin < get_delay() / 3 && now - arrival_time_ < get_delay() && !is_overloaded, get_delay());
+  is_late_ = is_live && margin < get_late_margin();
+  Review review{now, margin, !is_live || margin < get_delay() * 3 / 4, is_overloaded || backoff_.is_paused(now),
+                rate_candidates(now, candidates)};
+  if (const SourceRating* current = review.find_rating(current_); current == nullptr || current->state.offer != nullptr)
+    is_source_busy_ = current != nullptr && current->state.offer->is_busy;
   const SourceRating* chosen = choose_source(review);
   PullList pulls;
   if (is_live) {
@@ -272,18 +264,14 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
       review.ratings = rate_candidates(now, candidates);
       chosen = review.find_rating(current_);
     }
-    review_second_source(review, chosen);
-    if (second_ != nullptr) pulls.emplace_back(second_, Pull{.mode = PullMode::kLive, .end = second_end_});
-    if (current_ != nullptr)
-      pulls.emplace_back(current_, Pull{.mode = PullMode::kLive, .begin = std::max(current_begin_, first_slot_)});
+    choose_hedges(review, chosen);
+    review_handover(review, chosen);
+    if (previous_ != nullptr) pulls.emplace_back(previous_, Pull{.mode = PullMode::kLive, .end = handover_slot_});
+    if (current_ != nullptr) pulls.emplace_back(current_, Pull{PullMode::kLive, std::max(handover_slot_, first_slot_)});
+    for (FeedSource* hedge : hedges_) pulls.emplace_back(hedge, Pull{PullMode::kLive, first_slot_});
   }
   // A fault that comes and goes must not start the search over each time.
   if (chosen != nullptr && has_fault(review, *chosen)) search_end_ = now + get_delay() / 4;
-  const bool is_unconfirmed = chosen == nullptr || !chosen->is_tested();
-  // A query is passed on to the best upstream first, and to all once that one's offer is late.
-  is_guess_ =
-      is_unconfirmed &&
-      (is_live ? is_guess_ : chosen != nullptr && now - assignment_time_ > chosen->state.round_trip + get_timeout());
   add_queries(review, chosen, pulls);
   set_pulls(now, std::move(pulls));
   update_offer(review, chosen);
@@ -306,10 +294,10 @@ void RangeScheduler::log_review(const Review& review, const SourceRating* chosen
   for (const SourceRating& rating : review.ratings) {
     const bool has_pull = std::ranges::count(pulls_, rating.get_source(), &PullList::value_type::first) > 0;
     text += fmt::format("; {}{} {}/{}",
-                        &rating == chosen                ? "*"
-                        : rating.get_source() == second_ ? "+"
-                        : has_pull                       ? "?"
-                                                         : "",
+                        &rating == chosen                  ? "*"
+                        : is_assigned(rating.get_source()) ? "+"
+                        : has_pull                         ? "?"
+                                                           : "",
                         rating.get_source()->get_peer_name(), rating.link_penalty, rating.cost);
   }
   spdlog::trace("{}: margin {:.0f} ms{}", feed_.get_name(), to_milliseconds(review.margin), text);
@@ -321,8 +309,16 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
     // A silent link may share the fault of the peer that asks.
     offer.penalty = std::min(chosen->penalty | (chosen->state.is_silent ? Offer::kUntested : 0), Offer::kNoSupply);
     offer.round_trip_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->round_trip_ms, UINT16_MAX));
+    offer.is_busy = !share_.has_room || (is_source_busy_ && !policy_.own_key);
+    if (offer.is_busy) offer.fetch_ms = Offer::kNoRoom;
     if (current_ == nullptr)
       offer.fetch_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->fetch_ms, Offer::kNoRoom));
+    // A node that has the feed sends its own heartbeat. Each change of this one is announced.
+    if (current_ == nullptr && chosen->state.offer != nullptr && chosen->has_supply()) {
+      const Instant slot = chosen->state.offer->heartbeat_slot;
+      const Instant announced_slot = feed_.get_offer().heartbeat_slot;
+      offer.heartbeat_slot = slot > announced_slot + get_timeout() / 2 ? slot : announced_slot;
+    }
     if (policy_.own_key && chosen->state.offer != nullptr && (current_ != nullptr || chosen->has_supply()))
       offer.path = chosen->state.offer->path;
     const auto is_healthy = [](const SourceRating& rating) { return rating.link_penalty < kSuspectPenalty; };
@@ -352,8 +348,9 @@ Duration RangeScheduler::get_update_interval() const {
 }
 
 void RangeScheduler::stop(Instant now) {
-  current_ = second_ = nullptr;
-  needs_candidates_ = is_guess_ = false;
+  current_ = previous_ = nullptr;
+  hedges_.clear();
+  needs_candidates_ = is_late_ = false;
   fault_since_ = kNever;
   set_pulls(now, {});
   feed_.set_offer({Offer::kUntested});
@@ -361,8 +358,8 @@ void RangeScheduler::stop(Instant now) {
 
 void RangeScheduler::forget_source(const FeedSource* source) {
   if (source == current_) current_ = nullptr;
-  if (source == second_) second_ = nullptr;
-  if (is_stalled(source)) stalled_sources_.erase(std::ranges::find(stalled_sources_, source));
+  if (source == previous_) previous_ = nullptr;
+  if (const auto hedge = std::ranges::find(hedges_, source); hedge != hedges_.end()) hedges_.erase(hedge);
   const auto pull = std::ranges::find(pulls_, source, &PullList::value_type::first);
   if (pull != pulls_.end()) pulls_.erase(pull);
 }

@@ -7,18 +7,20 @@
 #include <optional>
 #include <span>
 
+#include "routing/search_backoff.h"
 #include "routing/source_rating.h"
 
 namespace feedrelay {
 
-// Invariant: the assigned ranges of slots are disjoint, and together cover the feed's demand. So each missing packet is
-// assigned to exactly one link, and a wrong choice costs no bandwidth. The one exception is a hedge, which asks a
-// second link for packets that have less than two repair rounds left.
+// While a feed is on time, the assigned ranges of slots are disjoint and together cover its demand: each missing packet
+// is assigned to exactly one link, and a wrong choice costs no bandwidth. A late feed has no time for another wrong
+// choice, so it also pulls from up to kMaxHedgeCount hedges, whose own data tests them, until it is on time again.
 //
 // Sources that could be better than the current one are queried, which moves no media.
 class RangeScheduler {
  public:
   using Candidate = SourceCandidate;
+  static constexpr int kMaxHedgeCount = 3;
 
   struct Policy {
     std::optional<NodeKey> own_key;  // Set on gateways, which can form loops.
@@ -53,9 +55,11 @@ class RangeScheduler {
 
   // The source of the newest packets, or null.
   const FeedSource* get_current_source() const { return current_; }
-  bool is_searching() const { return pulls_.size() > 1; }
+  bool is_searching() const { return pulls_.size() > 1 || is_late_; }
   bool is_active() const { return !pulls_.empty(); }
-  bool is_assigned(const FeedSource* source) const { return source == current_ || source == second_; }
+  bool is_assigned(const FeedSource* source) const {
+    return source == current_ || source == previous_ || std::ranges::count(hedges_, source) > 0;
+  }
   // True if packets are overdue, and no source is known or being tested that could end that.
   bool needs_candidates() const { return needs_candidates_; }
   uint64_t get_change_count() const { return change_count_; }
@@ -69,30 +73,29 @@ class RangeScheduler {
     Instant now;
     Duration margin;  // Until the slot of the oldest missing packet.
     bool is_overdue = false;
-    bool is_overloaded = false;
+    bool is_passive = false;  // Only a source without supply is left.
     Ratings ratings;
-    bool is_backing_off = false;
 
     const SourceRating* find_rating(const FeedSource* source) const;
   };
 
   Duration get_delay() const { return feed_.get_parameters().delay; }
   Duration get_timeout() const;
+  Duration get_late_margin() const { return usual_margin_ * 3 / 5; }
+  void update_usual_margin(Instant now);
+  bool has_room() const { return share_.has_room && !is_source_busy_; }
   Ratings rate_candidates(Instant now, std::span<const Candidate> candidates) const;
   bool has_fault(const Review& review, const SourceRating& current) const;
   bool is_preferred(const Review& review, const SourceRating& current, const SourceRating& other) const;
-  bool is_safe_guess(Instant now, const SourceRating* current, const SourceRating& other) const;
-  bool may_share_silence(const SourceRating& current, const SourceRating& other) const;
-  void update_stalled_sources(const Review& review, const SourceRating* current);
-  bool is_stalled(const FeedSource* source) const { return std::ranges::count(stalled_sources_, source) > 0; }
   bool may_share_last_mile_fault(const SourceRating* current, const SourceRating& other) const;
+  bool has_proof_of_supply(const Review& review, const SourceRating& other) const;
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool is_pending(const Review& review, const SourceRating& rating) const;
   bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
-  void review_backoff(Review& review);
   const SourceRating* choose_source(const Review& review);
   void move_to(const Review& review, FeedSource* source);
-  void review_second_source(const Review& review, const SourceRating* current);
+  void review_handover(const Review& review, const SourceRating* current);
+  void choose_hedges(const Review& review, const SourceRating* current);
   void add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const;
   void set_pulls(Instant now, PullList pulls);
   void update_offer(const Review& review, const SourceRating* chosen);
@@ -101,28 +104,29 @@ class RangeScheduler {
 
   Feed& feed_;
   Policy policy_;
-  FeedSource* current_ = nullptr;  // Has the slots from current_begin_ on.
-  Instant current_begin_ = kLongAgo;
+  FeedSource* current_ = nullptr;  // Has the slots from handover_slot_ on.
   Instant assignment_time_;
-  // Has the slots before second_end_: as the previous source during a handover, or else as a hedge.
-  FeedSource* second_ = nullptr;
-  Instant second_end_;
+  FeedSource* previous_ = nullptr;  // During a handover, has the slots before handover_slot_.
+  Instant handover_slot_ = kLongAgo;
+  absl::InlinedVector<FeedSource*, 1> hedges_;
+  Instant hedge_end_ = kLongAgo;  // Hedges last until no slot before this is missing.
   // A sender that resumes in a gap starts with newer packets. The next one must not skip ahead a second time, so it is
   // not asked for the slots before this.
   Instant resume_slot_ = kLongAgo;
   Instant first_slot_ = kLongAgo;  // resume_slot_ at the last move.
+  Instant update_time_ = kLongAgo;
+  Duration usual_margin_{};  // Of a fresh packet.
   uint64_t feed_version_ = 0;
   Instant arrival_time_ = kNever;
   PullList pulls_;
   Instant fault_since_ = kNever;
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.
-  // While the current source is down: the sources that have been silent together with it.
-  absl::InlinedVector<const FeedSource*, 2> stalled_sources_;
   Instant search_end_ = kLongAgo;
   Share share_;
-  Instant backoff_begin_ = kNever;
-  int backoff_ = 0;        // Its length in delays, or 0 for the first one.
-  bool is_guess_ = false;  // A source has been left, and no offer has confirmed the next one yet.
+  SearchBackoff backoff_;
+  SearchBackoff hedge_backoff_;
+  bool is_late_ = false;
+  bool is_source_busy_ = false;
   bool needs_candidates_ = false;
   uint64_t change_count_ = 0;
 };

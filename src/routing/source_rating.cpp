@@ -49,6 +49,7 @@ SourceRating rate_source(Instant now, const SourceCandidate& candidate, const Fe
 
   uint32_t offer_penalty = !is_spare || candidate.has_route ? Offer::kUntested : Offer::kNoSupply;
   rating.round_trip_ms = static_cast<uint32_t>(to_milliseconds(state.round_trip));
+  if (state.has_spare_capacity) rating.fetch_ms = rating.round_trip_ms;
   if (const Offer* offer = state.offer) {
     if (own_key && (offer->path.size() >= Offer::kMaxPathSize || std::ranges::count(offer->path, *own_key) > 0)) {
       rating.cost = rating.penalty = kLoopPenalty;
@@ -58,7 +59,7 @@ SourceRating rate_source(Instant now, const SourceCandidate& candidate, const Fe
     // A node that holds these packets may be their only source, so its own offer must not inherit the penalty.
     if ((offer->penalty & Offer::kLacksPacketsBeforeCut) != 0 && feed.find_missing_before_cut(now) != kNever)
       offer_penalty = std::max(offer_penalty, kFailingPenalty);
-    if (state.has_spare_capacity) rating.fetch_ms = rating.round_trip_ms + offer->fetch_ms;
+    rating.fetch_ms += offer->fetch_ms;
     rating.round_trip_ms += offer->round_trip_ms;
   }
   if (is_spare && state.train == TestResult::kPending) offer_penalty = std::max(offer_penalty, Offer::kUntested);

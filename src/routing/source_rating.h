@@ -39,6 +39,8 @@ struct SourceRating {
 
   FeedSource* get_source() const { return candidate->source; }
   bool is_tested() const { return penalty < Offer::kUntested; }
+  // Of the links that have been tested.
+  uint32_t get_fault_penalty() const { return penalty % Offer::kUntested; }
   bool has_supply() const { return penalty < Offer::kNoSupply; }
   bool is_unanswered() const {
     return !state.is_down && (state.offer == nullptr || state.train == TestResult::kPending);

@@ -131,13 +131,20 @@ struct Offer {
   // How much of that a request would take, up to the first node that has the feed. kNoRoom if one of those links has no
   // capacity for a duplicate.
   uint16_t fetch_ms = 0;
+  // Many feeds of the node, or of an edge's gateway, are late. Their duplicates would add up to an overload.
+  bool is_busy = false;
+  // The slot of the newest heartbeat that has reached the chain, on the local clock. It is sent as
+  // FeedProgress::heartbeat_margin_ms.
+  Instant heartbeat_slot = kLongAgo;
 
   uint32_t get_chain_penalty() const { return penalty & ~kLacksPacketsBeforeCut; }
-  // Round trips vary all the time, and are no news.
-  bool operator==(const Offer& other) const { return penalty == other.penalty && path == other.path; }
+  // Times vary all the time, and are no news.
+  bool operator==(const Offer& other) const {
+    return penalty == other.penalty && path == other.path && is_busy == other.is_busy;
+  }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(penalty, path, round_trip_ms, fetch_ms);
+    visit(penalty, path, round_trip_ms, fetch_ms, is_busy);
   }
 };
 
@@ -147,12 +154,13 @@ struct FeedProgress {
   FeedParameters parameters;
   uint32_t pull_number = 0;
   Offer offer;
+  uint32_t heartbeat_margin_ms = 0;
   uint32_t backlog_ms = 0;  // The playing time of the packets that wait to be sent.
   std::vector<EpochProgress> epochs;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, mode, parameters, pull_number, offer, backlog_ms, epochs);
+    visit(feed, mode, parameters, pull_number, offer, heartbeat_margin_ms, backlog_ms, epochs);
   }
 };
 

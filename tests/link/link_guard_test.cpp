@@ -104,7 +104,7 @@ TEST_F(LinkGuardTest, SubscriberGetsNoPacketOrKeyOfAFeedThatIsNotPermitted) {
 TEST_F(LinkGuardTest, OversizedFeedNameIsNotEchoed) {
   publish_packets(0);
   upstream_connection.messages.clear();
-  const LinkProgress progress{.send_time = now, .entries = {{.feed = std::string(kMaxMessageBytes - 32, 'x')}}};
+  const LinkProgress progress{.send_time = now, .entries = {{.feed = std::string(kMaxMessageBytes - 34, 'x')}}};
   ASSERT_LE(encode_message(progress).size(), kMaxMessageBytes);
   EXPECT_FALSE(receive_progress(progress));
   EXPECT_TRUE(upstream_connection.messages.empty());

@@ -40,7 +40,8 @@ void change_source(FakeSource& source, SourceCandidate& candidate) {
       .penalty = draw_element({0U, 0U, 0U, kSuspectPenalty, kFailingPenalty, Offer::kUntested, Offer::kNoSupply}),
       .path = {draw_chance(6) ? SchedulerFixture::kOwnKey : make_node_key("other")},
       .round_trip_ms = draw_element<uint16_t>({0, 150, 600}),
-      .fetch_ms = draw_element<uint16_t>({0, 150, Offer::kNoRoom})};
+      .fetch_ms = draw_element<uint16_t>({0, 150, Offer::kNoRoom}),
+      .is_busy = draw_chance(8)};
   candidate.has_route = !draw_chance(6);
 }
 
@@ -90,7 +91,7 @@ std::vector<Pull> list_live_pulls(const SchedulerFixture& node) {
   return pulls;
 }
 
-RC_GTEST_PROP(RangeInvariantTest, RangesAreDisjointAndCoverTheDemand, ()) {
+RC_GTEST_PROP(RangeInvariantTest, RangesCoverTheDemandAndAreDisjointUnlessTheFeedIsLate, ()) {
   SchedulerFixture node(1 + draw_index(6), draw_policy());
   Instant gap_time = kLongAgo;
   run_random_events(node, [&] {
@@ -101,11 +102,14 @@ RC_GTEST_PROP(RangeInvariantTest, RangesAreDisjointAndCoverTheDemand, ()) {
     // After a gap, the slots of the next half delay may be skipped.
     RC_ASSERT(pulls.front().begin <= std::max(node.now + node.get_margin(), gap_time + kDelay / 2));
     RC_ASSERT(pulls.back().end == kNever);
+    if (node.get_margin() < kDelay * 7 / 10 + SchedulerFixture::kStep) {
+      RC_ASSERT(pulls.size() <= 1U + RangeScheduler::kMaxHedgeCount);
+      if (pulls.front().end == kNever) return;
+    }
     RC_ASSERT(pulls.size() <= 2U);
     if (pulls.size() == 1) return;
+    RC_ASSERT(pulls[1].begin >= pulls[0].end);
     RC_ASSERT(pulls[1].begin <= std::max(pulls[0].end, gap_time + kDelay / 2));
-    const bool is_hedge = pulls[1].begin < pulls[0].end;
-    if (is_hedge) RC_ASSERT(pulls[0].end <= node.now + kDelay / 2);
   });
 }
 

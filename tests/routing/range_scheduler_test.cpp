@@ -166,20 +166,41 @@ TEST_F(RangeSchedulerTest, AnOverloadedNodeLeavesASourceWithoutSupply) {
   EXPECT_EQ(scheduler.get_current_source(), &sources[1]);
 }
 
-TEST_F(RangeSchedulerTest, AHedgeCoversOnlyPacketsNearTheirSlots) {
-  lag = kDelay * 4 / 5;
-  size_t hedge_count = 0;
-  for (const Instant end_time = now + kDelay; now < end_time;) {
-    run_step();
-    ASSERT_EQ(sources[0].pull, Pull{PullMode::kLive});
-    if (!sources[1].is_live()) continue;
-    ++hedge_count;
-    ASSERT_LE(sources[1].pull.end, now + kDelay / 2);
+TEST_F(RangeSchedulerTest, HedgesGrowWithTheLagAndEndWithIt) {
+  for (const auto& [percent, live_count] : {std::pair(35, 1), {50, 2}, {70, 3}}) {
+    lag = kDelay * percent / 100;
+    run_for(kDelay * 2 / 5);
+    EXPECT_EQ(count_pulls(PullMode::kLive), live_count) << percent;
+    EXPECT_EQ(scheduler.get_current_source(), &sources[0]);
   }
-  EXPECT_GT(hedge_count, 0);
   lag = 0s;
-  run_for(kDelay);
-  EXPECT_EQ(count_pulls(PullMode::kNone), 2);
+  run_step();
+  EXPECT_EQ(count_pulls(PullMode::kLive), 1);
+}
+
+TEST_F(RangeSchedulerTest, ALastingLagIsHedgedForAThirdOfTheTimeAtMost) {
+  lag = kDelay / 2;
+  int hedged_step_count = 0;
+  const int step_count = 20 * kDelay / kStep;
+  for (int step = 0; step < step_count; ++step) {
+    run_step();
+    hedged_step_count += count_pulls(PullMode::kLive) > 1 ? 1 : 0;
+  }
+  EXPECT_GT(hedged_step_count, 0);
+  EXPECT_LT(hedged_step_count, step_count / 3);
+}
+
+TEST_F(RangeSchedulerTest, AFaultThatAllChainsShareCausesNoMoveBeforeTheirOffersShowIt) {
+  has_heartbeat = false;
+  lag = 1h;
+  for (FakeSource& source : sources) source.has_heartbeat = false;
+  run_for(kDelay / 10);
+  sources[0].offer.penalty = Offer::kNoSupply;
+  run_for(kDelay / 2);
+  EXPECT_FALSE(sources[1].was_live || sources[2].was_live);
+  sources[2].has_heartbeat = true;
+  run_for(kFailoverTime);
+  EXPECT_EQ(scheduler.get_current_source(), &sources[2]);
 }
 
 TEST_F(RangeSchedulerTest, AForgottenSourceIsNotCalledAgain) {
@@ -219,6 +240,17 @@ TEST_F(EdgeSchedulerTest, HidesAFaultBeyondItsGateways) {
       ASSERT_EQ(feed.get_offer().penalty, 0);
     }
   }
+}
+
+TEST_F(EdgeSchedulerTest, DoesNotHedgeBehindABusyGatewayAndTellsItsSubscribers) {
+  sources[0].offer.is_busy = true;
+  lag = kDelay * 7 / 10;
+  run_for(kDelay);
+  EXPECT_FALSE(sources[1].was_live || sources[2].was_live);
+  EXPECT_TRUE(feed.get_offer().is_busy);
+  sources[0].offer.is_busy = false;
+  run_for(kFailoverTime);
+  EXPECT_GT(count_pulls(PullMode::kLive), 1);
 }
 
 TEST_F(EdgeSchedulerTest, ReportsAFaultOfItsOwnLinks) {

@@ -39,6 +39,7 @@ class FakeSource final : public FeedSource {
   Offer offer;
   Instant heard_time;
   Pull pull;
+  bool has_heartbeat = true;
   bool was_live = false;
   size_t renewal_count = 0;
 
@@ -61,7 +62,8 @@ class SchedulerFixture {
   // Publishes one packet, delivers those that are `lag` old, and updates the scheduler.
   void run_step() {
     now += kStep;
-    merge_test_heartbeat(feed, epoch_, now.time_since_epoch(), ++published_end_);
+    ++published_end_;
+    if (has_heartbeat) merge_test_heartbeat(feed, epoch_, now.time_since_epoch(), published_end_);
     missing_packets_.push_back(make_test_packet(epoch_, published_end_ - 1, now.time_since_epoch()));
     while (!missing_packets_.empty() &&
            now.time_since_epoch() - missing_packets_.front()->get_header().timestamp.time_since_epoch() >= lag) {
@@ -71,6 +73,7 @@ class SchedulerFixture {
     feed.expire(now);
     for (FakeSource& source : sources) {
       if (!source.state.is_down && !source.state.is_silent) source.heard_time = now;
+      if (source.has_heartbeat) source.offer.heartbeat_slot = now + kDelay;
     }
     scheduler.update(now, candidates, is_overloaded);
   }
@@ -90,6 +93,7 @@ class SchedulerFixture {
   std::vector<SourceCandidate> candidates;
   RangeScheduler scheduler;
   Duration lag{};  // From a packet's timestamp to its arrival.
+  bool has_heartbeat = true;
   bool is_overloaded = false;
 
  private:

@@ -75,11 +75,9 @@ class TestRelay : public FeedProvider {
                          .published_end = published_end,
                          .heartbeat = get_wall_time(),
                          .keys = {{get_key_generation(get_wall_time())}}};
-    return {
-        .send_time = now,
-        .echo = Echo{now, now},
-        .interval = 20ms,
-        .entries = {{.feed = feed.get_name(), .mode = PullMode::kLive, .pull_number = 1, .epochs = {{.info = info}}}}};
+    const FeedProgress entry{
+        .feed = feed.get_name(), .mode = PullMode::kLive, .pull_number = 1, .epochs = {{.info = info}}};
+    return {.send_time = now, .echo = Echo{now, now}, .interval = 20ms, .entries = {entry}};
   }
   // What a correct downstream peer that lacks every packet would send now.
   LinkReport make_report() const {
