@@ -9,6 +9,9 @@
 namespace feedrelay {
 namespace {
 
+// Each edge of a region sends its gateways several batches of delivery reports a second, and none is urgent.
+constexpr Duration kControlBatchingInterval = 20ms;
+
 SendToNode make_sender(Relay& relay, Executor& workers) {
   return [&relay, &workers](const std::string& peer, Buffer message) {
     workers.post(0, [&relay, peer, message = std::move(message)](Instant) { relay.send_telemetry(peer, message); });
@@ -27,6 +30,7 @@ TelemetryService::TelemetryService(std::string node_name, std::shared_ptr<const 
         const std::lock_guard lock(mutex_);
         return telemetry_.poll(now);
       }) {
+  control_loop.set_batching_interval(kControlBatchingInterval);
   relay.set_telemetry_handler([this, &control_loop](Instant, const std::string& peer, Bytes message) {
     control_loop.post([this, peer, copy = Buffer(message.begin(), message.end())](Instant) {
       if (copy.front() >= kFirstDeliveryMessageType) return records_.receive_message(peer, copy);

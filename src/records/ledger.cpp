@@ -2,11 +2,18 @@
 
 namespace feedrelay {
 
+Ledger::Entry* Ledger::find_entry(const RecordKey& key) const {
+  const auto position = index_.find(key);
+  return position != index_.end() ? position->second : nullptr;
+}
+
 bool Ledger::merge(const Record& record, uint64_t source) {
   if (!record.is_valid()) return false;
-  const auto [position, is_new] = entries_.try_emplace(record.get_key());
+  const RecordKey key = record.get_key();
+  if (const Record* held = find_record(key); held != nullptr && !record.supersedes(*held)) return false;
+  const auto [position, is_new] = entries_.try_emplace(key);
   Entry& entry = position->second;
-  if (!is_new && !record.supersedes(*entry.record)) return false;
+  if (is_new) index_.emplace(key, &entry);
   *entry.record = record;
   add_change(entry, source);
   const auto next = std::next(position);
@@ -20,16 +27,16 @@ bool Ledger::merge(const Record& record, uint64_t source) {
 }
 
 void Ledger::update(const Record& record) {
-  const auto position = entries_.find(record.get_key());
-  if (position == entries_.end() || position->second.record->status != record.status) {
+  const Entry* entry = find_entry(record.get_key());
+  if (entry == nullptr || entry->record->status != record.status) {
     merge(record);
-  } else if (record.is_valid() && record.supersedes(*position->second.record)) {
-    *position->second.record = record;
+  } else if (record.is_valid() && record.supersedes(*entry->record)) {
+    *entry->record = record;
   }
 }
 
 void Ledger::publish(const RecordKey& key) {
-  if (const auto position = entries_.find(key); position != entries_.end()) add_change(position->second, 0);
+  if (Entry* entry = find_entry(key)) add_change(*entry, 0);
 }
 
 void Ledger::add_change(Entry& entry, uint64_t source) {
@@ -46,18 +53,19 @@ void Ledger::expire(WallTime time, size_t max_count) {
     if (const auto current = current_.find(record.series); current != current_.end() && current->second == &record)
       current_.erase(current);
     changes_.erase(changes_.begin());
+    index_.erase(record.get_key());
     entries_.erase(record.get_key());
   }
 }
 
 const Record* Ledger::find_record(const RecordKey& key) const {
-  const auto position = entries_.find(key);
-  return position != entries_.end() ? position->second.record.get() : nullptr;
+  const Entry* entry = find_entry(key);
+  return entry != nullptr ? entry->record.get() : nullptr;
 }
 
 std::shared_ptr<Record> Ledger::share_current_record(const SeriesKey& series) {
   const auto current = current_.find(series);
-  return current != current_.end() ? entries_.at(current->second->get_key()).record : nullptr;
+  return current != current_.end() ? index_.at(current->second->get_key())->record : nullptr;
 }
 
 std::vector<Record> Ledger::select_records(const RecordQuery& query) const {

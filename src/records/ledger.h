@@ -1,6 +1,8 @@
 // The newest version of each record, and the order in which they changed.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -45,9 +47,12 @@ class Ledger {
     uint64_t source = 0;
   };
 
+  Entry* find_entry(const RecordKey& key) const;
   void add_change(Entry& entry, uint64_t source);
 
   std::map<RecordKey, Entry> entries_;
+  // Most merges repeat a version that another peer has sent, and a search of `entries_` compares a name at each level.
+  absl::flat_hash_map<RecordKey, Entry*> index_;
   std::map<uint64_t, Entry*> changes_;
   std::map<SeriesKey, const Record*> current_;
   uint64_t last_change_ = 0;
