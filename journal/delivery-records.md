@@ -53,3 +53,18 @@ Runs of both kinds missed packets when the host was overloaded. In the last "on"
 Between the runs without a miss, the forwarding threads of edges and gateways differ by 0.14 to 0.20 cores, which is within this host's noise,
 and the control threads by 0.15. At 27.5 Mbit/s, 15,000 subscriptions need about 18 cores of edges, so each part is about 1%. That ratio is
 computed: no full-rate run of this size was made.
+
+## Cost, within one run
+
+Two runs differ by more than the records cost. So the subscribers of one region in three sent no reports, and the silent region rotated
+over three runs: 15,000 subscriptions of 2.75 Mbit/s, 4 edges and 4 gateways per region, on an otherwise idle guest. No packet was
+missed, of 325,294,089. The figures are busy cores per region over 14 s, and the silent region is in bold.
+
+| Run | Edges' workers | Gateways' workers | Gateways' control threads |
+|---|---|---|---|
+| 1 | **2.242** / 2.300 / 2.252 | **0.282** / 0.309 / 0.266 | **0.012** / 0.098 / 0.098 |
+| 2 | 2.246 / **2.174** / 2.168 | 0.300 / **0.275** / 0.256 | 0.096 / **0.010** / 0.094 |
+| 3 | 2.235 / 2.222 / **2.181** | 0.293 / 0.293 / **0.248** | 0.094 / 0.095 / **0.008** |
+
+Forwarding threads take 2.523 cores with reports and 2.467 without, or 2.3% more at a tenth of the full bitrate. That is 11 µs per
+subscription and second, and the control threads take another 17 µs. Neither depends on the bitrate.

@@ -111,3 +111,22 @@ run each:
 A longer interval makes a joiner's clock less exact, so it applies only while the edge waits for a core 3% of the time. It is 20 ms,
 and timers stay exact while a rate limit is waited for. Kernel receive timestamps would keep the clock exact, but they are wall
 clock times, which the scenarios falsify. A join costs 12 ms of CPU time over all its nodes here, a fifth of the machine.
+
+## Why version 2 takes more backbone bytes and gateway time
+
+Two runs of each commit, alternately, with counters of the messages that gateways send. All passed.
+
+| | 2641e3d | `85048f5` |
+|---|---|---|
+| Backbone overhead | 1.591 / 1.581 | 1.680 / 1.664 |
+| Gateways' CPU seconds | 94 / 98 | 164 / 155 |
+| Across the backbone, MB: progress messages | 83 / 82 | 87 / 82 |
+| Padded progress messages and trains | 60 / 59 | 79 / 79 |
+| Reports | 85 / 83 | 56 / 54 |
+| Link state | 13 / 12 | 10 / 9 |
+| MTU probes | | 9 / 8 |
+| Delivery records | | 42 / 42 |
+| Delivery records between the gateways of a region, MB | | 190 / 191 |
+
+We had suspected link state. The cause is the delivery records of 13,500 joins, which every gateway also copies to each sibling. The
+functions that a gateway's profile had gained were those of the ledger, and the wake-ups of its control thread.
