@@ -226,8 +226,9 @@ bool LinkSender::send_batch(Instant now) {
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
-  const DataRate guaranteed_rate =
-      std::max(load_.demand * kGuaranteeFactor, DataRate{bytes / to_seconds(kGuaranteeBurst)});
+  // A late worker guarantees only the rate below which it is overloaded, so no link can starve without an overload.
+  const double factor = scheduler_.is_late() ? kRepairFactor : kGuaranteeFactor;
+  const DataRate guaranteed_rate = std::max(load_.demand * factor, DataRate{bytes / to_seconds(kGuaranteeBurst)});
   if (is_within_guarantee(now)) service_time_ += guaranteed_rate.get_duration(bytes);
   is_paced_ = pacing_bucket_.get_balance() < 0 || paths_.is_paced(*path_index, has_backlog);
   if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);

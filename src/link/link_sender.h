@@ -125,7 +125,8 @@ class LinkSender {
   Instant lag_time_ = kLongAgo;  // When the lag last exceeded a tick.
   LinkLoss loss_;                // Without the site.
   bool is_queued_ = false;
-  bool is_paced_ = false;  // The last batch was cut short by a rate limit, and more packets wait.
+  bool has_backlog_ = false;  // Its last turn has left packets to send.
+  bool is_paced_ = false;     // The last batch was cut short by a rate limit, and more packets wait.
   Instant timer_deadline_ = kNever;
 };
 

@@ -79,8 +79,7 @@ void Scheduler::enqueue_link(Instant now, LinkSender& link) {
 }
 
 void Scheduler::promote_overdue_links(Instant now) {
-  while (!guaranteed_queue_.empty() &&
-         now - guaranteed_queue_.front()->service_time_ > kMaxLagTickCount * tick_period_) {
+  while (!guaranteed_queue_.empty() && now - guaranteed_queue_.front()->service_time_ > get_max_lag()) {
     LinkSender* link = guaranteed_queue_.front();
     guaranteed_queue_.pop_front();
     overdue_queue_.insert(std::ranges::upper_bound(overdue_queue_, link->rank_, {}, &LinkSender::rank_), link);
@@ -96,7 +95,10 @@ Scheduler::LinkQueue& Scheduler::get_first_queue() {
 
 void Scheduler::wake_link(Instant now, LinkSender& link) {
   if (link.is_queued_) return;
-  link.service_time_ = std::max(link.service_time_, now);
+  // A link that has waited for its own rate limit keeps its lag, or it would get one small batch per round of the
+  // queue.
+  const Duration kept_lag = link.has_backlog_ && detector_.is_late() ? get_max_lag() : 0s;
+  link.service_time_ = std::max(link.service_time_, now - kept_lag);
   enqueue_link(now, link);
 }
 
@@ -143,9 +145,11 @@ void Scheduler::detect_overload(Instant now, Input input, bool is_overdue) {
   Backlog backlog = input.is_partial ? Backlog::kInput : Backlog::kNone;
   if (!overdue_queue_.empty() || !guaranteed_queue_.empty() || !paced_queue_.empty() || is_advance_pending_)
     backlog = uplink_bucket_.get_balance() < 0 ? Backlog::kUplink : Backlog::kOutput;
+  // A paced link may be overdue for a moment on a worker that keeps up.
+  const bool exceeds_max_lag =
+      !overdue_queue_.empty() && now - overdue_queue_.back()->service_time_ > get_max_lag() + tick_period_ / 2;
   const bool was_late = detector_.is_late();
-  detector_.record_poll(
-      now, {backlog, sent_bytes_, uplink_sample_.demand, tick_period_, is_overdue, !overdue_queue_.empty()});
+  detector_.record_poll(now, {backlog, sent_bytes_, uplink_sample_.demand, tick_period_, is_overdue, exceeds_max_lag});
   if (was_late || !detector_.is_late()) return;
   guaranteed_queue_.insert(guaranteed_queue_.end(), paced_queue_.begin(), paced_queue_.end());
   paced_queue_.clear();
@@ -224,7 +228,7 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
         counters_.fresh_packets + counters_.repair_packets >= packet_limit)
       return now;
     // A link that waits in the excess queue earns its guarantee again meanwhile.
-    if (!guaranteed_queue_.empty() && !excess_queue_.empty()) {
+    if ((!overdue_queue_.empty() || !guaranteed_queue_.empty()) && !excess_queue_.empty()) {
       LinkSender* waiting = excess_queue_.front();
       excess_queue_.pop_front();
       enqueue_link(now, *waiting);
@@ -243,7 +247,10 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
       ++batch_count;
       const bool has_work = link->has_work(now);
       link->is_paced_ &= has_work;
+      link->has_backlog_ = has_work;
       if (has_work && !link->is_queued_) enqueue_link(now, *link);
+    } else {
+      link->has_backlog_ = link->send_deadline_ != kNever;
     }
     schedule_timer(*link);
   }
@@ -285,9 +292,8 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
   links.erase(std::unique(links.begin(), links.end()), links.end());
   double lost_count = 0;
   for (LinkSender* link : links) {
-    double lost_packets = 0;
-    for (size_t index = 0; index < link->paths_.get_count(); ++index)
-      lost_packets += link->paths_.get_path(index).take_loss_sample().lost;
+    // A full uplink affects the best path too, and the loss of a worse one is that path's own.
+    const double lost_packets = link->paths_.get_path(link->paths_.get_ranking().front()).take_loss_sample().lost;
     lost_count += lost_packets;
     link->loss_.lost_packets += lost_packets;
     link->loss_.lost_packets *= kLossDecay;

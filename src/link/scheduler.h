@@ -66,6 +66,7 @@ class Scheduler {
   const SendCounters& get_counters() const { return counters_; }
   // The sum of the live streams' rates, a few times a second.
   DataRate get_demand() const { return demand_; }
+  DataRate get_uplink_rate() const { return uplink_rate_; }
   bool is_draining() const { return is_draining_; }
   bool is_overloaded() const { return get_load().is_overloaded(); }
   // True already while the overload is being measured, and for as long as the node is full.
@@ -133,6 +134,7 @@ class Scheduler {
   const LinkPolicy& get_policy() const { return policy_; }
 
   LinkSender* find_link(uint64_t id) const;
+  Duration get_max_lag() const { return kMaxLagTickCount * tick_period_; }
   void enqueue_link(Instant now, LinkSender& link);
   void dequeue_link(LinkSender& link);
   void promote_overdue_links(Instant now);

@@ -105,7 +105,9 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
     return handle_loss(now, measurement);
   }
   if (measurement.common_loss <= kMaxResidualLoss && measurement.demand > DataRate{})
-    loss_free_rates_ = {loss_free_rates_[1], std::min(limit_, measurement.demand * kMaxRepairFactor)};
+    loss_free_rates_ = {loss_free_rates_[1],
+                        std::min(limit_, std::max(measurement.demand * kMaxRepairFactor,
+                                                  measurement.send_rate * (1 / kMaxRepairFactor)))};
   if (cut_count_ > 0 && now < foreign_loss_expiry_ + kMinForeignLossMemory) {
     // The other cause may just have ended. If not, the loss returns.
     foreign_loss_expiry_ = kLongAgo;
@@ -148,8 +150,7 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
 
 void UplinkMeter::raise_limit(Instant now, Duration elapsed, const Measurement& measurement) {
   const double slow_growth = std::min(kGrowthAcceleration * to_seconds(now - cut_time_), kFastGrowth);
-  const bool is_short = measurement.has_waiting_subscriptions || measurement.demand > limit_;
-  limit_ = limit_ * std::exp((is_short ? kFastGrowth : slow_growth) * to_seconds(elapsed));
+  limit_ = limit_ * std::exp((measurement.has_waiting_subscriptions ? kFastGrowth : slow_growth) * to_seconds(elapsed));
   if (limit_ > measurement.demand * kIneffectiveFactor && !measurement.has_waiting_subscriptions) lift_limit();
 }
 

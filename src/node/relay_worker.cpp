@@ -164,7 +164,9 @@ LinkSender* RelayWorker::find_node_link(const std::string& name) const {
 
 void RelayWorker::publish_load(Instant now) {
   LoadBoard::Entry entry{scheduler_.get_load(), scheduler_.get_uplink_sample(), scheduler_.get_demand()};
-  entry.uplink.waiting_count = suspended_count_;
+  // A gateway sheds nothing, so its links wait instead.
+  const bool has_waiting_links = self_->role != Role::kEdge && entry.uplink.demand > scheduler_.get_uplink_rate();
+  entry.uplink.waiting_count = has_waiting_links ? 1 : suspended_count_;
   sample_time_ = entry.uplink.time;
   was_overloaded_ = entry.load.is_overloaded();
   const LoadBoard::Totals totals = loads_.publish(now, index_, entry, self_->uplink_rate);
