@@ -313,6 +313,16 @@ class Subscriber::State final : public SubscriberHost {
            feed_.get_first_missing_slot(now) - now > get_delay() / 2;
   }
 
+  // Once another edge has accepted the subscription, an overloaded one owes it nothing, however the two links compare.
+  void remove_left_edge(Instant now) {
+    const FeedSource* source = scheduler_.get_current_source();
+    if (source == nullptr || candidates_.empty() || candidates_.front().source == source ||
+        source->get_state(now, feed_).condition != LinkCondition::kOverloaded ||
+        candidates_.front().source->get_state(now, feed_).is_down)
+      return;
+    std::erase_if(candidates_, [source](const auto& candidate) { return candidate.source == source; });
+  }
+
   void update_pulls(Instant now, bool is_late) {
     candidates_.clear();
     for (const PeerId id : selector_->get_edges()) {
@@ -320,6 +330,7 @@ class Subscriber::State final : public SubscriberHost {
         candidates_.push_back({.source = &*peer->link, .group = static_cast<uint64_t>(id)});
     }
     if (!acceptance_time_ && candidates_.empty()) return;
+    remove_left_edge(now);
 
     if (!acceptance_time_) acceptance_time_ = now;
     feed_.demand.first_slot = std::max(*acceptance_time_ + get_join_margin(), suspension_.get_first_slot());
