@@ -160,6 +160,7 @@ FAMILIES: dict[str, Callable[[int], Table]] = {
     "impaired-backbone": generate_impaired_backbone,
     "narrow-paths": generate_narrow_paths,
     "takeovers": venue_families.generate_takeovers,
+    "slow-uplinks": venue_families.generate_slow_uplinks,
     **{family: partial(generate_faults.generate_scenario, family) for family in generate_faults.FAMILIES},
 }
 

@@ -24,6 +24,9 @@ struct PathStatus {
   Duration round_trip{};
   double loss_fraction = 0;  // Measured by the sending end of the link.
   uint64_t media_bytes = 0;  // Sent or received, with all headers.
+  // At the sending end. The capacity is limited while the path is known to be congested or lossy.
+  DataRate capacity = kUnlimitedRate;
+  DataRate delivery_rate;
 };
 
 struct SendCounters {

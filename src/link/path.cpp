@@ -226,6 +226,8 @@ void Path::update_state(Instant now, const LinkLoad& load, std::optional<double>
   if (state_ == PathState::kHealthy && damper_.is_held_down(now)) state_ = PathState::kDamped;
 }
 
-PathStatus Path::get_status() const { return {state_, round_trip_, get_loss(), media_bytes_}; }
+PathStatus Path::get_status() const {
+  return {state_, round_trip_, get_loss(), media_bytes_, capacity_, delivery_rate_};
+}
 
 }  // namespace feedrelay

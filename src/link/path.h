@@ -60,6 +60,8 @@ class Path {
   double get_loss_burst_length() const { return loss_bursts_.get_burst_length(); }
   // What the path has been seen to carry when it was congested, or kUnlimitedRate.
   DataRate get_capacity() const { return capacity_; }
+  // The recent maximum of what has arrived.
+  DataRate get_delivery_rate() const { return delivery_rate_; }
   Instant get_last_media_time() const { return last_media_time_; }
   // The send time of the newest progress message that is known to have arrived.
   Instant get_confirmed_time() const { return last_echo_ ? last_echo_->send_time : kLongAgo; }

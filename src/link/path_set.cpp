@@ -12,6 +12,11 @@ namespace {
 constexpr double kMinimumRateFactor = 1.15;
 // Healthy paths take load until together they offer this multiple.
 constexpr double kComfortableRateFactor = 2.2;
+// A path that has not carried the demand yet gets this multiple of it, less what the slower paths are known to carry,
+// and at least the second one. Its rate then grows with what it delivers.
+constexpr double kProbingRateFactor = 1.2;
+constexpr double kMinProbingRateFactor = 0.3;
+constexpr double kProbingGain = 1.6;
 // Of a configured capacity. The rest is for control messages.
 constexpr double kMediaShare = 0.98;
 constexpr Duration kBurstDuration = 6ms;
@@ -95,30 +100,45 @@ DataRate PathSet::get_rate_limit(uint8_t index) const {
   return index < path_rates_.size() ? path_rates_[index] * share_ : kUnlimitedRate;
 }
 
+// A path that is slower than the demand would otherwise get the whole backlog, and lose or queue it while the others
+// idle. With a short slack, a keyframe cannot wait for the rate to grow.
+DataRate PathSet::get_probing_rate(uint8_t index, const LinkLoad& load) const {
+  const DataRate delivery_rate = paths_[index].get_delivery_rate();
+  if (ranking_.size() == 1 || load.slack <= kShortSlack || delivery_rate >= load.demand) return kUnlimitedRate;
+  DataRate rate = load.demand * kProbingRateFactor;
+  for (const uint8_t other : ranking_) {
+    if (paths_[other].get_capacity() < load.demand) rate = rate - paths_[other].get_capacity();
+  }
+  return std::max({rate, load.demand * kMinProbingRateFactor, delivery_rate * kProbingGain});
+}
+
 void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
   const DataRate minimum = load.demand * kMinimumRateFactor;
   const DataRate comfortable = bonding == BondingMode::kBackup ? minimum : load.demand * kComfortableRateFactor;
   share_ = kMediaShare * (load.demand.bytes_per_second > 0 ? load.demand / (load.demand + other_demand_) : 1);
   DataRate total;
+  DataRate total_capacity;  // Of the same paths, without their probing rates.
   active_count_ = 0;
+  can_carry_copies_ = true;
   for (const uint8_t index : ranking_) {
     const Path& path = paths_[index];
-    rates_[index] =
+    const DataRate capacity =
         std::min(get_rate_limit(index), std::max(path.get_capacity(), load.demand * 0.01 + DataRate{kFullPacketBytes}));
+    rates_[index] = std::min(capacity, get_probing_rate(index, load));
+    can_carry_copies_ &= capacity >= minimum;
     if (active_count_ > 0 && total >= (path.get_state() == PathState::kHealthy ? comfortable : minimum)) continue;
     ++active_count_;
+    total_capacity += capacity;
     total += rates_[index];
   }
-  is_constrained_ = total < load.demand * 1.6;
-  is_slow_to_catch_up_ = total < load.demand * kComfortableRateFactor;
-  can_carry_copies_ =
-      std::all_of(ranking_.begin(), ranking_.end(), [&](uint8_t index) { return rates_[index] >= minimum; });
+  is_constrained_ = total_capacity < load.demand * 1.6;
+  is_slow_to_catch_up_ = total_capacity < load.demand * kComfortableRateFactor;
   // The links that share the paths are degraded together, idle ones too, so that feeds do not move among them in vain.
   DataRate shared_rate;
   for (const uint8_t index : ranking_) shared_rate += index < path_rates_.size() ? path_rates_[index] : kUnlimitedRate;
   is_narrow_ = shared_rate < (load.demand + other_demand_) * kComfortableRateFactor;
   has_configured_capacity_ = shared_rate >= load.demand + other_demand_;
-  is_degraded_ = total < load.demand || !has_configured_capacity_ || get_tier(get_best_path().get_state()) > 1;
+  is_degraded_ = total_capacity < load.demand || !has_configured_capacity_ || get_tier(get_best_path().get_state()) > 1;
   // Raises the estimated capacities towards the minimum. A path at its configured limit leaves the rest to the others.
   for (size_t round = 0; round < active_count_ && total < minimum; ++round) {
     DataRate adjustable;
@@ -171,8 +191,9 @@ bool PathSet::is_paced(uint8_t index, bool has_backlog) const {
 }
 
 size_t PathSet::get_batch_limit(uint8_t index) const {
-  // Delay without loss shows a queue that is long enough, or a peer that is short of CPU time.
-  const DataRate rate = paths_[index].has_overflowed() ? rates_[index] : get_rate_limit(index);
+  // Delay without loss shows a queue that is long enough, or a peer that is short of CPU time. Among several paths, a
+  // large batch would wait in that queue while another path is free.
+  const DataRate rate = paths_[index].has_overflowed() || paths_.size() > 1 ? rates_[index] : get_rate_limit(index);
   Duration duration = get_burst_duration(index);
   // Spaced batches build no queue, so the peak delay understates what the queue holds. Only loss shows its end.
   if (spaces_batches_ && paths_[index].is_nearly_lossless()) duration = std::max(duration, kMinSpacedBatchDuration);

@@ -74,6 +74,7 @@ class PathSet {
  private:
   void rank_paths(const LinkLoad& load);
   void assign_rates(const LinkLoad& load, BondingMode bonding);
+  DataRate get_probing_rate(uint8_t index, const LinkLoad& load) const;
   DataRate get_rate_limit(uint8_t index) const;
   Duration get_burst_duration(uint8_t index) const;
 

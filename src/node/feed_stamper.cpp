@@ -71,7 +71,7 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
   return header;
 }
 
-void FeedStamper::stamp_history(Instant now, const InputHistory& history, InputHistory::Iterator first,
+void FeedStamper::stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first,
                                 Instant start_time) {
   last_arrival_time_ = start_time;
   reset_checkpoints(start_time, first != history.begin() ? (first - 1)->fingerprint : 0);

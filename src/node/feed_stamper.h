@@ -28,7 +28,7 @@ class FeedStamper {
   Result<uint64_t> admit_input(Instant now, PublisherInput& input, bool is_on_air);
   PacketHeader stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint);
   // Stamps input that has waited. `start_time` is a lower bound for its timestamps.
-  void stamp_history(Instant now, const InputHistory& history, InputHistory::Iterator first, Instant start_time);
+  void stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first, Instant start_time);
   // Inserts the new packets into the feed, and advances its heartbeat.
   void update_feed(Instant now);
   // No packet follows.

@@ -25,6 +25,17 @@ constexpr Duration kDampingMemory = 1min;
 // meanwhile.
 constexpr Duration kNumberingTimeout = 500ms;
 
+// Uplinks stay too narrow for a second copy of the feed for this many delays after the last evidence.
+constexpr int kNarrowMemoryDelays = 4;
+
+// True if a path is full, and the others have not been seen to leave room for a second copy at `rate`.
+bool is_narrow(const LinkStatus& link, DataRate rate) {
+  const auto is_full = [](const PathStatus& path) { return path.capacity < kUnlimitedRate; };
+  DataRate total;
+  for (const PathStatus& path : link.paths) total += is_full(path) ? path.capacity : path.delivery_rate * 2;
+  return link.feed_count > 0 && std::ranges::any_of(link.paths, is_full) && total < rate * 2;
+}
+
 }  // namespace
 
 class Publisher::State final : public FeedProvider {
@@ -72,6 +83,7 @@ class Publisher::State final : public FeedProvider {
       }
       review_replies(now);
       if (is_accepted_) record_air_time();
+      if (environment_.uplinks.size() > 1) review_uplinks(now);
       feed_.expire(now);
       deadline = endpoint_.poll(now);
     }
@@ -249,6 +261,15 @@ class Publisher::State final : public FeedProvider {
     for (const auto& session : sessions_) session->set_request(request_);
   }
 
+  // All ingests share the uplinks, so a request through another one would only add to a lag.
+  void review_uplinks(Instant now) {
+    for (const auto& session : sessions_) {
+      if (is_narrow(session->get_status(now), feed_.get_wire_rate()))
+        narrow_end_ = now + kNarrowMemoryDelays * feed_.get_parameters().delay;
+    }
+    feed_.set_offer(now < narrow_end_ ? Offer{.fetch_ms = Offer::kNoRoom, .is_busy = true} : Offer{});
+  }
+
   // An ingest closes the connection of a publisher that it replaces, so none came between two acceptances on one.
   void record_air_time() {
     for (const auto& session : sessions_) {
@@ -321,6 +342,7 @@ class Publisher::State final : public FeedProvider {
   std::optional<Verdict> verdict_;
   Instant first_acceptance_time_ = kNever;
   Instant last_acceptance_time_ = kLongAgo;
+  Instant narrow_end_ = kLongAgo;
   Instant review_time_ = kLongAgo;
 
   Endpoint endpoint_;

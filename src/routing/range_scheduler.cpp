@@ -309,7 +309,9 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
     // A silent link may share the fault of the peer that asks.
     offer.penalty = std::min(chosen->penalty | (chosen->state.is_silent ? Offer::kUntested : 0), Offer::kNoSupply);
     offer.round_trip_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->round_trip_ms, UINT16_MAX));
-    offer.is_busy = !share_.has_room || (is_source_busy_ && !policy_.own_key);
+    // A gateway passes on only an ingest's flag: a duplicate through any sibling would load that venue too.
+    const bool has_gateway_source = chosen->state.offer == nullptr || !chosen->state.offer->path.empty();
+    offer.is_busy = !share_.has_room || (is_source_busy_ && !(policy_.own_key && has_gateway_source));
     if (offer.is_busy) offer.fetch_ms = Offer::kNoRoom;
     if (current_ == nullptr)
       offer.fetch_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->fetch_ms, Offer::kNoRoom));

@@ -25,6 +25,16 @@ TEST_F(RangeSchedulerTest, AHealthySourceIsTheOnlyPull) {
   EXPECT_EQ(feed.get_offer(), (Offer{0, {kOwnKey}}));
 }
 
+TEST_F(RangeSchedulerTest, PassesOnThatAnIngestIsBusyButNotThatAGatewayIs) {
+  sources[0].offer.is_busy = true;
+  sources[0].offer.path.clear();
+  run_for(kDelay);
+  EXPECT_TRUE(feed.get_offer().is_busy);
+  sources[0].offer.path = {make_node_key("sibling")};
+  run_for(kDelay);
+  EXPECT_FALSE(feed.get_offer().is_busy);
+}
+
 TEST_F(RangeSchedulerTest, ALinkThatIsDownKeepsNoRange) {
   sources[0].state.is_down = true;
   run_for(kFailoverTime);
