@@ -60,6 +60,11 @@ sibling's room. They opened two feeds there, its input quadrupled, and seven cut
 The three parts were not measured separately: equal lag makes all subscribers fail over at once unless they wait. They replaced the
 discount for bursts of input, the three bounds on a cut, the separate guarantee of a late worker and the state *moving*.
 
+- With that order, 5 of 40 other seeds missed packets on served links. A link that waited for its own rate limit had its lag reset, and got one
+  batch per round of the queue. Two guesses before that, a guarantee above the rate of an overload and an excess queue that was not
+  reconsidered, were faults too, but left 3 to 5 of 40. With the lag kept, and subscribers that leave an overloaded edge after an accepted move, 0 of 80 fail.
+- Ordering by whole ticks, to keep the links of a feed together in the cache, with 32 batches per poll, gained nothing on real processes
+  (55% suspended both ways), and failed 3 of 40 seeds against 1.
 - Charging newly opened feeds against the room until the utilization shows them gained nothing: 5 against 6 of 25 seeds failed in
   `edge-crash-on-busy-edges.toml` with a `media_cost_factor` of 165, where the remaining edges are full.
 - A gateway that is throttled while idle is 75 to 90% busy and never late, so it looked like the best spare. It now extrapolates its

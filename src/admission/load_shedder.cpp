@@ -18,7 +18,7 @@ constexpr double kMaxCostSwing = 1.25;
 // A pseudo-sample, so that an edge without load has an estimate: what receiving one feed costs.
 constexpr double kPriorUtilization = 0.02;
 // Of what an overloaded worker has served. The rest lets the remaining subscriptions catch up.
-constexpr double kRetainedFraction = 0.9;
+constexpr double kRetainedFraction = 0.95;
 // Until a worker has measured the effect of a new limit.
 constexpr Duration kSettleTime = OverloadDetector::kMeasurementTime;
 // An uplink's limit rises until it is too high again. Newcomers wait until it has stood for longer than that takes.
