@@ -81,8 +81,8 @@ class SubscriberHost : public AdmissionHost {
   virtual bool is_healthy(Instant now, PeerId edge) const = 0;
   // True while nothing arrives from the edge.
   virtual bool is_down(Instant now, PeerId edge) const = 0;
-  // True if a packet is missing whose slot is imminent.
-  virtual bool is_missing_slots(Instant now) const = 0;
+  // Until the slot of the oldest missing packet.
+  virtual Duration get_margin(Instant now) const = 0;
   // The network's delay, or a default until an edge has told it.
   virtual Duration get_delay() const = 0;
   // True while packets are overdue, and no connected edge offers them over a healthy link.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "admission/directory_client.h"
+#include "connection/failure_timeout.h"
 
 namespace feedrelay {
 namespace {
@@ -50,7 +51,7 @@ bool EdgeFallback::update(Instant now) {
   }
   const Duration delay = host_.get_delay();
   const EdgeSession& primary = pool_.get_sessions().front();
-  const bool is_missing_slots = host_.is_missing_slots(now);
+  const bool is_missing_slots = host_.get_margin(now) < std::min(get_failure_timeout(delay), delay / 10);
   const bool was_healthy = healthy_since_ != kNever;
   if (std::exchange(primary_, primary.peer) != primary.peer) healthy_since_ = kNever;
   healthy_since_ = primary.is_healthy && !is_missing_slots ? std::min(healthy_since_, now) : kNever;

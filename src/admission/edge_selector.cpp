@@ -245,9 +245,11 @@ class Selector final : public EdgeSelector {
     const bool has_lost_standby = !std::exchange(needs_alternatives_, standby == nullptr) && standby == nullptr;
     if (has_lost_standby && has_usable_edge && !pool_.has_candidate(now, false) && sessions[0].unanswered_count == 0)
       sessions[0].send_time = now;
-    // A saturated source delivers too little as well. It sheds load itself, and handshakes would add to the overload.
-    const bool lacks_source =
-        !is_served || (host_.needs_candidates() && (!sessions[0].is_saturated || sessions[0].unanswered_count >= 2));
+    // A saturated source delivers too little as well. It sheds load itself, and handshakes would add to the overload,
+    // so a search is the last resort.
+    const bool awaits_shedding =
+        sessions[0].is_saturated && sessions[0].unanswered_count < 2 && host_.get_margin(now) > host_.get_delay() / 4;
+    const bool lacks_source = !is_served || (host_.needs_candidates() && !awaits_shedding);
     if (lacks_source) search_end_ = now + host_.get_delay();
     // Edges that had to be replaced have spent the margin for another search, so this one goes on to find a standby.
     if (lacks_source || (standby == nullptr && now < search_end_ && search_.has_recent_attempt(now))) {

@@ -92,14 +92,17 @@ bool FeedPull::has_backlog() const {
   return is_live() && backlog_ > tolerance && check_.get_deficit() < tolerance / 2;
 }
 
-bool FeedPull::is_failing(Instant now, Duration round_trip, Duration progress_interval) const {
+bool FeedPull::is_failing(Instant now, Duration active_time, Duration round_trip, Duration progress_interval) const {
   // At 5% loss, four repairs in a row fail for one packet in three million.
   const Duration repair_timeout =
       std::max(std::min(4 * (round_trip + 2 * progress_interval), (feed_->get_first_missing_slot(now) - now) / 2),
                3 * (round_trip + progress_interval));
   const Duration tolerance = get_failure_timeout(feed_->get_parameters().delay);
-  return is_live() && (is_answered_ ? check_.is_failing(tolerance, std::max(repair_timeout, tolerance))
-                                    : now - start_time_ > 2 * round_trip + tolerance);
+  if (!is_live()) return false;
+  if (!is_answered_) return now - start_time_ > 2 * round_trip + tolerance;
+  // The check runs on progress messages, so their absence must not pass for health.
+  return active_time - checked_time_ > tolerance + 2 * progress_interval ||
+         check_.is_failing(tolerance, std::max(repair_timeout, tolerance));
 }
 
 void FeedPull::check_rate(size_t missing_count, const LinkContext& link) {

@@ -43,8 +43,9 @@ class FeedPull {
   // True while the upstream is catching up.
   bool has_backlog() const;
   Instant get_start_time() const { return start_time_; }
-  // True if the pull is live, and the link does not deliver what its upstream holds.
-  bool is_failing(Instant now, Duration round_trip, Duration progress_interval) const;
+  // True if the pull is live, and the link does not deliver what its upstream holds, or its progress messages.
+  // `active_time` is as in LinkContext.
+  bool is_failing(Instant now, Duration active_time, Duration round_trip, Duration progress_interval) const;
   // What the previous link still delivers is no fault of this one.
   bool is_starting(Instant now, Duration round_trip) const { return now - start_time_ < 3 * round_trip; }
   void add_received_bytes(size_t count) { received_bytes_ += count; }

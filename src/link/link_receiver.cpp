@@ -141,7 +141,7 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .train = train,
           .is_silent = is_silent,
           .is_failing = is_silent || is_slow || is_lossy ||
-                        (pull != nullptr && pull->is_failing(now, round_trip, progress_interval_)),
+                        (pull != nullptr && pull->is_failing(now, active_time_, round_trip, progress_interval_)),
           .has_failed = now - delivery_failure_time_ < delay_,
           .is_suspect = has_small_mtu() || (!is_narrow() && now - loss_check_.get_lossy_time() < 3 * delay_) ||
                         (is_held_down && damper_.get_penalty(now) > kFlappingFailureCount),
@@ -423,9 +423,9 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   Offer offer = progress.offer;
   offer.heartbeat_slot = now - round_trip_ / 2 + std::chrono::milliseconds(progress.heartbeat_margin_ms);
   has_news_ |= pull->set_offer(send_time, offer);
-  const bool was_failing = pull->is_failing(now, round_trip_, progress_interval_);
+  const bool was_failing = pull->is_failing(now, active_time_, round_trip_, progress_interval_);
   std::optional<FeedRequest> request = pull->apply_progress(now, progress, is_renewing, get_pull_context());
-  const bool is_failing = pull->is_failing(now, round_trip_, progress_interval_);
+  const bool is_failing = pull->is_failing(now, active_time_, round_trip_, progress_interval_);
   has_news_ |= is_failing != was_failing;
   if (is_failing) delivery_failure_time_ = now;
   return request;

@@ -210,9 +210,7 @@ class Subscriber::State final : public SubscriberHost {
     return peer == nullptr || !peer->link || !peer->link->is_healthy(now);
   }
 
-  bool is_missing_slots(Instant now) const override {
-    return feed_.get_first_missing_slot(now) - now < std::min(get_failure_timeout(get_delay()), get_delay() / 10);
-  }
+  Duration get_margin(Instant now) const override { return feed_.get_first_missing_slot(now) - now; }
 
   Duration get_delay() const override { return feed_.get_parameters().delay; }
   bool needs_candidates() const override { return scheduler_.needs_candidates(); }
@@ -309,8 +307,7 @@ class Subscriber::State final : public SubscriberHost {
   bool awaits_load_shedding(Instant now) const {
     const FeedSource* source = scheduler_.get_current_source();
     return !candidates_.empty() && candidates_.front().source == source &&
-           source->get_state(now, feed_).condition == LinkCondition::kOverloaded &&
-           feed_.get_first_missing_slot(now) - now > get_delay() / 2;
+           source->get_state(now, feed_).condition == LinkCondition::kOverloaded && get_margin(now) > get_delay() / 2;
   }
 
   // Once another edge has accepted the subscription, an overloaded one owes it nothing, however the two links compare.

@@ -65,10 +65,15 @@ bool RangeScheduler::is_preferred(const Review& review, const SourceRating& curr
          review.margin > feed_.get_arrival_margin() - get_delay() / 4;
 }
 
-// A move cannot mend the last mile, and would open the feed on one edge after another.
-bool RangeScheduler::may_share_last_mile_fault(const SourceRating* current, const SourceRating& other) const {
-  return policy_.has_common_last_mile && current != nullptr && current->has_supply() && !current->state.is_silent &&
-         current->link_penalty >= kSuspectPenalty && (other.link_penalty >= kSuspectPenalty || !other.is_tested());
+// A move cannot mend the last mile, and would open the feed on one edge after another. Once the feed is very late, only
+// the present state of `other` counts against it, and not its history.
+bool RangeScheduler::may_share_last_mile_fault(const Review& review, const SourceRating* current,
+                                               const SourceRating& other) const {
+  if (!policy_.has_common_last_mile || current == nullptr || !current->has_supply() || current->state.is_silent ||
+      current->link_penalty < kSuspectPenalty)
+    return false;
+  return !other.is_tested() || other.state.has_lossy_train ||
+         other.link_penalty >= (review.margin < usual_margin_ * 2 / 5 ? kFailedPenalty : kSuspectPenalty);
 }
 
 // After a fault that all chains share, their offers take a while to say so, and a move to each in turn would open the
@@ -81,7 +86,8 @@ bool RangeScheduler::has_proof_of_supply(const Review& review, const SourceRatin
 }
 
 bool RangeScheduler::may_move(const Review& review, const SourceRating* current, const SourceRating& other) const {
-  if (other.state.is_down || other.penalty == kLoopPenalty || may_share_last_mile_fault(current, other)) return false;
+  if (other.state.is_down || other.penalty == kLoopPenalty || may_share_last_mile_fault(review, current, other))
+    return false;
   // A link that has not outlived a silent one may share its fault.
   if (current != nullptr && current->state.is_silent &&
       other.state.heard_time < current->state.heard_time + get_timeout() / 2)
@@ -108,17 +114,8 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   return other.cost + move_cost < current->cost;
 }
 
-// An offer takes a round trip, and its train may have to be repeated.
-bool RangeScheduler::is_pending(const Review& review, const SourceRating& rating) const {
-  return rating.is_unanswered() && fault_since_ != kNever && review.now - fault_since_ < 2 * rating.state.round_trip;
-}
-
 // Evidence of one event arrives over several links, and a move on its first part would have to be undone.
 bool RangeScheduler::is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const {
-  const auto is_awaited = [&](const SourceRating& rating) {
-    return &rating != &current && is_pending(review, rating) && rating.get_penalty_bound() < kSuspectPenalty;
-  };
-  if (best.get_fault_penalty() >= kSuspectPenalty && std::ranges::any_of(review.ratings, is_awaited)) return false;
   const Duration waiting_time = review.now - outbid_since_;
   // Link state has to settle.
   if (fault_since_ == kNever) return waiting_time >= 3 * get_timeout();
@@ -180,8 +177,8 @@ void RangeScheduler::review_handover(const Review& review, const SourceRating* c
 
 // A feed is late once it has lost two fifths of its margin, and gets one more hedge for each further fifth.
 void RangeScheduler::choose_hedges(const Review& review, const SourceRating* current) {
-  size_t count = hedges_.size();
-  hedges_.clear();
+  const std::vector<FeedSource*> running = std::exchange(hedges_, {});
+  size_t count = running.size();
   if (current == nullptr || review.is_passive) return;
   // Lateness without a known fault is ordinary while the link catches up, or if the delay is short for the chain. A
   // subscriber leaves it to its edge.
@@ -197,15 +194,17 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
   if (!needs_hedges || hedge_backoff_.is_paused(review.now)) return;
   absl::InlinedVector<const SourceRating*, 8> useful;
   for (const SourceRating& rating : review.ratings) {
-    if (&rating != current && rating.has_supply() && has_proof_of_supply(review, rating) &&
-        !may_share_last_mile_fault(current, rating) && (current->state.has_spare_capacity || rating.is_tested()) &&
-        rating.fetch_ms < to_milliseconds(review.margin))
-      useful.push_back(&rating);
+    if (&rating == current || !rating.has_supply() || rating.fetch_ms >= Offer::kNoRoom ||
+        may_share_last_mile_fault(review, current, rating))
+      continue;
+    const bool may_start = has_proof_of_supply(review, rating) && rating.fetch_ms < to_milliseconds(review.margin) &&
+                           (current->state.has_spare_capacity || rating.is_tested());
+    if (may_start || std::ranges::count(running, rating.get_source()) > 0) useful.push_back(&rating);
   }
   std::ranges::sort(useful, [](const SourceRating* left, const SourceRating* right) { return *left < *right; });
   for (const SourceRating* rating : useful | std::views::take(count)) {
     hedges_.push_back(rating->get_source());
-    if (std::ranges::count(pulls_, std::pair(hedges_.back(), Pull{PullMode::kLive, first_slot_})) == 0)
+    if (std::ranges::count(running, hedges_.back()) == 0)
       spdlog::debug("{}: {} is a hedge at a margin of {:.0f} ms", feed_.get_name(), hedges_.back()->get_peer_name(),
                     to_milliseconds(review.margin));
   }
@@ -283,9 +282,13 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
 bool RangeScheduler::lacks_source(const Review& review, const SourceRating* chosen) const {
   if (fault_since_ == kNever || !(review.is_overdue || chosen == nullptr || chosen->state.is_down)) return false;
   return std::ranges::none_of(review.ratings, [&](const SourceRating& rating) {
-    const bool is_awaited = review.is_overdue ? is_pending(review, rating) : rating.is_unanswered();
-    return (rating.cost < kFailedPenalty && (&rating == chosen || !may_share_last_mile_fault(chosen, rating))) ||
-           (&rating != chosen && is_awaited);
+    if (&rating == chosen) return rating.cost < kFailedPenalty;
+    if (!rating.is_unanswered())
+      return rating.cost < kFailedPenalty && !may_share_last_mile_fault(review, chosen, rating);
+    // An answer takes up to two round trips. If there is none, a new connection needs five more.
+    const Duration round_trip = rating.state.round_trip;
+    return (!review.is_overdue || review.now - fault_since_ < 2 * round_trip) &&
+           (chosen == nullptr || review.margin > 7 * round_trip);
   });
 }
 

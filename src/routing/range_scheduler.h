@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "routing/search_backoff.h"
 #include "routing/source_rating.h"
@@ -87,10 +88,9 @@ class RangeScheduler {
   Ratings rate_candidates(Instant now, std::span<const Candidate> candidates) const;
   bool has_fault(const Review& review, const SourceRating& current) const;
   bool is_preferred(const Review& review, const SourceRating& current, const SourceRating& other) const;
-  bool may_share_last_mile_fault(const SourceRating* current, const SourceRating& other) const;
+  bool may_share_last_mile_fault(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool has_proof_of_supply(const Review& review, const SourceRating& other) const;
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
-  bool is_pending(const Review& review, const SourceRating& rating) const;
   bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
   const SourceRating* choose_source(const Review& review);
   void move_to(const Review& review, FeedSource* source);
@@ -108,7 +108,7 @@ class RangeScheduler {
   Instant assignment_time_;
   FeedSource* previous_ = nullptr;  // During a handover, has the slots before handover_slot_.
   Instant handover_slot_ = kLongAgo;
-  absl::InlinedVector<FeedSource*, 1> hedges_;
+  std::vector<FeedSource*> hedges_;
   Instant hedge_end_ = kLongAgo;  // Hedges last until no slot before this is missing.
   // A sender that resumes in a gap starts with newer packets. The next one must not skip ahead a second time, so it is
   // not asked for the slots before this.

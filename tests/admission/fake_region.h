@@ -41,7 +41,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   void disconnect(PeerId peer) override;
   bool is_healthy(Instant now, PeerId edge) const override { return !is_down(now, edge); }
   bool is_down(Instant now, PeerId edge) const override;
-  bool is_missing_slots(Instant /*now*/) const override { return false; }
+  Duration get_margin(Instant /*now*/) const override { return get_delay(); }
   Duration get_delay() const override;
   bool needs_candidates() const override { return has_impaired_edges || lacks_source; }
   void report_verdict(Instant now, const Verdict& verdict) override { verdicts.emplace_back(now, verdict); }

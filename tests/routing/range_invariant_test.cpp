@@ -124,9 +124,8 @@ RC_GTEST_PROP(RangeInvariantTest, TheDemandIsAssignedWhileOneSourceIsHealthy, ()
   std::ranges::find(node.candidates, &healthy, &SourceCandidate::source)->has_route = true;
   node.feed.demand = {.first_slot = node.now};
   node.run_for(kDelay / 2);
-  const auto source = std::ranges::find_if(
-      node.sources, [](const FakeSource& entry) { return entry.is_live() && entry.pull.end == kNever; });
-  RC_ASSERT(source != node.sources.end());
+  const auto* source = static_cast<const FakeSource*>(node.scheduler.get_current_source());
+  RC_ASSERT(source != nullptr && source->is_live() && source->pull.end == kNever);
   RC_ASSERT(!source->state.is_down);
   RC_ASSERT(source->offer.penalty < Offer::kNoSupply);
 }

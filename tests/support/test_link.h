@@ -75,9 +75,13 @@ class TestRelay : public FeedProvider {
                          .published_end = published_end,
                          .heartbeat = get_wall_time(),
                          .keys = {{get_key_generation(get_wall_time())}}};
-    const FeedProgress entry{
-        .feed = feed.get_name(), .mode = PullMode::kLive, .pull_number = 1, .epochs = {{.info = info}}};
-    return {.send_time = now, .echo = Echo{now, now}, .interval = 20ms, .entries = {entry}};
+    LinkProgress progress{.send_time = now, .echo = Echo{now, now}, .interval = 20ms};
+    FeedProgress& entry = progress.entries.emplace_back();
+    entry.feed = feed.get_name();
+    entry.mode = PullMode::kLive;
+    entry.pull_number = 1;
+    entry.epochs.emplace_back().info = info;
+    return progress;
   }
   // What a correct downstream peer that lacks every packet would send now.
   LinkReport make_report() const {
