@@ -130,3 +130,11 @@ Two runs of each commit, alternately, with counters of the messages that gateway
 
 We had suspected link state. The cause is the delivery records of 13,500 joins, which every gateway also copies to each sibling. The
 functions that a gateway's profile had gained were those of the ledger, and the wake-ups of its control thread.
+
+The control thread now wakes at most every 20 ms while it is busy, and the ledger has a hash index. In a copy of the scenario whose surge
+and gateway crash come 10 s earlier, the control threads of four gateways took 2,051 profile samples before and 1,500 and 1,419
+after, and all gateways 101 CPU seconds against 94 and 88. Those are the runs that passed.
+
+**Three of those six runs collapsed at the gateway crash, two before that change and one after,** and missed 7.7 to 8.4 million packets.
+The load generator then took 515 to 545 CPU seconds in place of 210. In a simulation with every gateway paused, each subscriber caused 6.5
+handshake datagrams and 165 sends a second at the edges, which for 9,700 subscribers is more than the machine has.

@@ -12,7 +12,7 @@ A third of `tournament.toml` ran with both commits at the same time, under `perf
 
 | Role | 2641e3d, CPU seconds | Version 2 | Cause |
 |---|---|---|---|
-| Edges | 33.2 | 35.4 | Two thirds is the [renewal of spliced pages](spliced-page-reuse.md), in part because four slabs of small pages stayed in rotation |
+| Edges | 33.2 | 35.4 | More than half is the [renewal of spliced pages](spliced-page-reuse.md), in part because four slabs of small pages stayed in rotation |
 | Gateways | 29.4 | 32.1 | No function above 0.7%: searches of the packet ring, offers, wake-ups of the control thread |
 | Ingests | 10.9 | 11.9 | No single function |
 | Publishers | 9.9 | 11.0 | The payload fingerprints for a standby are a third |
