@@ -184,7 +184,11 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
   // subscriber leaves it to its edge.
   const bool is_unexplained = !current->state.has_backlog && !policy_.has_common_last_mile &&
                               3 * current->round_trip_ms < to_milliseconds(get_delay());
-  if (is_late_ && (current->penalty > 0 || is_unexplained)) {
+  // A feed that has just been opened is late by construction.
+  const bool is_opening = review.now - open_time_ < get_delay() / 3;
+  const bool has_cause = is_opening ? !current->has_supply() || current->get_fault_penalty() >= kFailedPenalty
+                                    : current->penalty > 0 || is_unexplained;
+  if (is_late_ && has_cause) {
     hedge_end_ = review.now + get_late_margin() + get_timeout();
     search_end_ = std::max(search_end_, review.now + get_timeout());
     count = std::max<size_t>(count, 1 + kMaxHedgeCount * (get_late_margin() - review.margin - 1ns) / get_late_margin());
@@ -244,6 +248,7 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
     hedges_.clear();
     if (pulls_.empty()) assignment_time_ = now;
   }
+  open_time_ = is_live ? std::min(open_time_, now) : kNever;
   update_usual_margin(now);
   const Duration margin = is_live ? feed_.get_first_missing_slot(now) - now : get_delay();
   if (std::exchange(feed_version_, feed_.get_version()) != feed_.get_version()) {
@@ -356,7 +361,7 @@ void RangeScheduler::stop(Instant now) {
   current_ = previous_ = nullptr;
   hedges_.clear();
   needs_candidates_ = is_late_ = false;
-  fault_since_ = kNever;
+  fault_since_ = open_time_ = kNever;
   set_pulls(now, {});
   feed_.set_offer({Offer::kUntested});
 }

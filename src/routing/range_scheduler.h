@@ -105,6 +105,7 @@ class RangeScheduler {
   Feed& feed_;
   Policy policy_;
   FeedSource* current_ = nullptr;  // Has the slots from handover_slot_ on.
+  Instant open_time_ = kNever;     // Since when there is a demand.
   Instant assignment_time_;
   FeedSource* previous_ = nullptr;  // During a handover, has the slots before handover_slot_.
   Instant handover_slot_ = kLongAgo;

@@ -188,6 +188,18 @@ TEST_F(RangeSchedulerTest, HedgesGrowWithTheLagAndEndWithIt) {
   EXPECT_EQ(count_pulls(PullMode::kLive), 1);
 }
 
+TEST_F(RangeSchedulerTest, AFeedThatHasJustBeenOpenedIsNotHedged) {
+  scheduler.stop(now);
+  lag = kDelay / 2;
+  feed.demand = {};
+  run_for(kDelay);
+  feed.demand = {.first_slot = now + kDelay / 2};
+  run_for(kDelay / 4);
+  EXPECT_FALSE(sources[1].was_live || sources[2].was_live);
+  run_for(kDelay / 4);
+  EXPECT_TRUE(sources[1].was_live);
+}
+
 TEST_F(RangeSchedulerTest, ALastingLagIsHedgedForAThirdOfTheTimeAtMost) {
   lag = kDelay / 2;
   int hedged_step_count = 0;
