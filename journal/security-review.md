@@ -96,3 +96,62 @@ steps of a relay, so they deserve a longer run.
 | `telemetry` | 277,397 | 0 |
 | `ts` | 992,730 | 0 |
 | `url` | 10,558,987 | 0 |
+
+## Second review: the changes since `2641e3d`
+
+Again a model's review, by one that had written none of this code, and not an audit. The claim ledger is its own work, and had no review.
+
+Read in full: resumption and tokens, both ends of the handshake, the connection's frames, datagram parts, version refusal, certificates
+with the new grant fields, revocation and its files, grant records, deletion orders, admission control and the admin server. Read in part:
+the archive's sessions and fetch limits, and the recording of delivery reports. The media parsers, the standby's messages and the
+spool's files were fuzzed and not read. No defect was found in the handshake, the tokens or the signatures.
+
+| Finding | Found by | Result |
+|---|---|---|
+| An entry signed where the grant's record was missing outranked every later one signed where it was present. `suspend` or `resume` then did nothing | Reading | Fixed: an entry keeps its predecessor's node flag |
+| A bitrate near the codec's limit, from a node, caused an undefined conversion in a client | `relay_peer` | Fixed: a feed bounds its parameters |
+| A jump of a publisher's sequence numbers caused an undefined conversion in the reported backlog | `link_receiver` | Fixed: the backlog is at most what is held. The input is a seed |
+| Collected tickets lifted the subscription limit and the budget | Known | Fixed; see [admission.md](admission.md#tickets-outside-the-budget) |
+| A revoked ticket got a burst of 2.5 s of the feed from each edge every 8 s | Real processes, after the first fix | Fixed: an edge remembers it for a ticket's life |
+| The limit on new delivery records is per connection | Reading | Open, under "Known limits" |
+| A client's invalid deletion order costs an archive one signature check, without a rate limit | Reading | Open. The cost was not measured |
+
+Four targets are new: `frame`, `relay_peer`, `archive_peer` and `key_files`. The two peer targets put a proxy with both ends' credentials
+into a real connection, since random bytes never get past a protocol's first exchange. Five others now also cover the spool's files, record
+files, RIST options, SRT stream IDs, the RTP merger and the encoder switch. What libsrt, librist and libmicrohttpd parse has no target, and
+neither has the JSON that `feedrelay status` fetches.
+
+Each target ran for 600 s in the `fuzz` preset, at low priority on a busy host that paused it for an unmeasured part of that time. Eleven ran
+on `70e51b2`, and the others on `752e3dd`. `endpoint`, `link_receiver` and `relay_peer` had a second run, for `link_receiver` with its fix. The
+two peer targets run whole nodes, so their counts are small and they deserve hours.
+
+`endpoint` expected a connection to end within 30 s. Dropping acknowledgements keeps a revocation frame repeating, and with it the connection
+alive. The target now stops disturbing the network after 12 s, and keeps its 30 s.
+
+| Fuzzer | Inputs | Failures |
+|---|---|---|
+| `admission` | 761,481 | 0 |
+| `archive_peer` | 15,721 | 0 |
+| `bulk` | 1,068,029 | 0 |
+| `certificate` | 24,869,570 | 0 |
+| `codec` | 10,343,132 | 0 |
+| `config` | 3,416,350 | 0 |
+| `connection_datagram` | 157,384,004 | 0 |
+| `datagram_parts` | 6,492,174 | 0 |
+| `endpoint` | 104,179 | 1, in the target itself |
+| `frame` | 23,024 | 0 |
+| `key_files` | 855,208 | 0 |
+| `link_receiver` | 497,737 | 1 |
+| `link_sender` | 87,214 | 0 |
+| `media_bundles` | 28,689,579 | 0 |
+| `packet` | 52,579,486 | 0 |
+| `parity` | 1,256,789 | 0 |
+| `records` | 460,884 | 0 |
+| `relay_peer` | 11,297 | 1, in a trial before these runs |
+| `rtp` | 56,614 | 0 |
+| `scenario` | 2,402,023 | 0 |
+| `segment` | 955,799 | 0 |
+| `tag_lists` | 561,617 | 0 |
+| `telemetry` | 191,759 | 0 |
+| `ts` | 925,648 | 0 |
+| `url` | 3,324,389 | 0 |

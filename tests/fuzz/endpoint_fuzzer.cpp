@@ -49,7 +49,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       end->send_text(message, message[0] % 2);
     }
   }
-  network.run_for(30s);
+  // A frame is repeated until it is acknowledged, so the input can keep the connection alive for as long as it lasts.
+  network.run_for(12s);
+  network.filter = nullptr;
+  network.run_for(18s);
   FEEDRELAY_CHECK(server.accepted.size() <= 1 && dialler.close_reason && dialler.sequences.empty());
   check_messages(dialler.messages, messages);
   for (const RecordingHandler& acceptor : server.accepted) check_messages(acceptor.messages, messages);
