@@ -94,7 +94,8 @@ class SubscriberHost : public AdmissionHost {
 class EdgeSelector : public AdmissionService {
  public:
   // Connected edges that have admitted the subscription or are expected to, best first. Empty until it is accepted.
-  // The first has the primary claim. Any call other than set_sources may change the list and disconnect an edge.
+  // The first has the primary claim, or gets it once it is the source. Any call other than set_sources may change the
+  // list and disconnect an edge.
   virtual std::span<const PeerId> get_edges() const = 0;
   // Empty unless the primary edge has suspended the subscription. The selector keeps the claim, and moves it to an edge
   // with room if there is one.

@@ -26,6 +26,34 @@ void EdgeFallback::set_fallback(const EdgeSession& fallback) {
   for (EdgeSession& session : pool_.get_sessions()) session.is_fallback = &session == &fallback;
 }
 
+// Each return waits twice as long as the one before. An edge to which none has succeeded within kMaxBackoff is given
+// up.
+void EdgeFallback::review_fallback(Instant now, const EdgeSession& primary) {
+  const Duration delay = host_.get_delay();
+  const EdgeSession* fallback = pool_.find_session(0, &EdgeSession::is_fallback);
+  // With a short delay, a return to an edge that fails again would cost packets.
+  const bool has_expired =
+      now - std::min(now, healthy_since_) >= (pool_.has_spare_time() ? kMaxBackoff : kProbation) * delay;
+  if (has_expired || fallback == nullptr || fallback->denial == Denial::kEdgeDraining ||
+      (fallback->is_silent && host_.is_down(now, fallback->peer))) {
+    set_fallback(primary);
+    return_count_ = 0;
+  }
+  if (primary.is_fallback) {
+    return_wait_ = 0s;
+  } else if (return_wait_ == 0s) {
+    const Duration wait = apply_backoff(kProbation * delay, return_count_++, kMaxBackoff * delay);
+    return_wait_ = random_.draw_duration(wait, 2 * wait);
+  }
+}
+
+const EdgeSession* EdgeFallback::find_return_target(Instant now) const {
+  if (return_wait_ == 0s || now - std::min(now, healthy_since_) < return_wait_) return nullptr;
+  return pool_.find_session(1, [](const EdgeSession& session) {
+    return session.is_fallback && session.is_preferred() && !session.is_saturated;
+  });
+}
+
 void EdgeFallback::start_backoff(Instant now) {
   EdgeSession* fallback = pool_.find_session(0, &EdgeSession::is_fallback);
   if (can_serve(now, *fallback)) pool_.move_to_front(*fallback);
@@ -57,9 +85,7 @@ bool EdgeFallback::update(Instant now) {
   healthy_since_ = primary.is_healthy && !is_missing_slots ? std::min(healthy_since_, now) : kNever;
   const bool is_proven = now - std::min(now, healthy_since_) >= kProbation * delay;
   if (is_proven) backoff_count_ = 0;
-  const EdgeSession* fallback = pool_.find_session(0, &EdgeSession::is_fallback);
-  if (is_proven || fallback == nullptr || (fallback->is_silent && host_.is_down(now, fallback->peer)))
-    set_fallback(primary);
+  review_fallback(now, primary);
 
   const bool is_eligible = can_serve(now, primary) && pool_.get_suspension() == Denial::kNone;
   if (backoff_end_ != kLongAgo) {
@@ -72,7 +98,7 @@ bool EdgeFallback::update(Instant now) {
   }
   const bool is_backing_off = backoff_end_ != kLongAgo;
   const EdgeSession& front = pool_.get_sessions().front();
-  if (is_backing_off || !front.is_healthy || !front.is_fallback) wakeup_.schedule(now + delay / 20);
+  if (is_backing_off || !front.is_healthy) wakeup_.schedule(now + delay / 20);
   return is_backing_off;
 }
 

@@ -272,6 +272,10 @@ class Selector final : public EdgeSelector {
       if (session.is_connected && (session.denial == Denial::kNone || &session == sessions.data()))
         edges_.push_back(session.peer);
     }
+    if (const EdgeSession* target = fallback_.find_return_target(now)) {
+      const auto position = std::ranges::find(edges_, target->peer);
+      std::rotate(edges_.begin(), position, position + 1);
+    }
   }
 
   SubscriberHost& host_;
