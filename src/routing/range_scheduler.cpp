@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "connection/failure_timeout.h"
 
@@ -96,12 +95,13 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   if (!other.has_supply())
     return current->state.condition == LinkCondition::kDraining && !current->has_supply() &&
            other.candidate->has_route && other.get_fault_penalty() < kFailingPenalty;
-  // After silence, a peer of the source is used without waiting for its offer.
-  if (other.state.offer == nullptr)
-    return current->state.is_down && other.candidate->group == current->candidate->group &&
-           other.get_fault_penalty() < kFailingPenalty;
+  if (!other.is_tested()) {
+    // A peer of a source that is down is used without waiting for its offer.
+    const bool is_peer_guess = current->state.is_down && other.candidate->group == current->candidate->group;
+    return !current->has_supply() && other.get_fault_penalty() < kFailingPenalty &&
+           (is_peer_guess || (other.state.offer != nullptr && has_proof_of_supply(review, other)));
+  }
   if (!has_proof_of_supply(review, other)) return false;
-  if (!other.is_tested()) return !current->has_supply() && other.get_fault_penalty() < kFailingPenalty;
   if (fault_since_ == kNever) return is_preferred(review, *current, other);
   // An offer that was sent before the fault may depend on what has failed.
   const bool is_peer = other.candidate->group == current->candidate->group;
@@ -184,8 +184,8 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
   // subscriber leaves it to its edge.
   const bool is_unexplained = !current->state.has_backlog && !policy_.has_common_last_mile &&
                               3 * current->round_trip_ms < to_milliseconds(get_delay());
-  // A feed that has just been opened is late by construction.
-  const bool is_opening = review.now - open_time_ < get_delay() / 3;
+  // A feed that has just been opened for a joiner is late by construction.
+  const bool is_opening = review.now - open_time_ < get_delay() / 3 && review.margin > 3 * get_timeout();
   const bool has_cause = is_opening ? !current->has_supply() || current->get_fault_penalty() >= kFailedPenalty
                                     : current->penalty > 0 || is_unexplained;
   if (is_late_ && has_cause) {
@@ -206,7 +206,8 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
     if (may_start || std::ranges::count(running, rating.get_source()) > 0) useful.push_back(&rating);
   }
   std::ranges::sort(useful, [](const SourceRating* left, const SourceRating* right) { return *left < *right; });
-  for (const SourceRating* rating : useful | std::views::take(count)) {
+  useful.resize(std::min(useful.size(), count));
+  for (const SourceRating* rating : useful) {
     hedges_.push_back(rating->get_source());
     if (std::ranges::count(running, hedges_.back()) == 0)
       spdlog::debug("{}: {} is a hedge at a margin of {:.0f} ms", feed_.get_name(), hedges_.back()->get_peer_name(),
@@ -286,6 +287,11 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
 
 bool RangeScheduler::lacks_source(const Review& review, const SourceRating* chosen) const {
   if (fault_since_ == kNever || !(review.is_overdue || chosen == nullptr || chosen->state.is_down)) return false;
+  // Two upstreams that answer well but have no supply show a fault beyond all of them.
+  const auto is_unsupplied = [](const SourceRating& rating) {
+    return rating.link_penalty < kFailedPenalty && rating.state.offer != nullptr && !rating.has_supply();
+  };
+  if (std::ranges::count_if(review.ratings, is_unsupplied) >= 2) return false;
   return std::ranges::none_of(review.ratings, [&](const SourceRating& rating) {
     if (&rating == chosen) return rating.cost < kFailedPenalty;
     if (!rating.is_unanswered())
@@ -339,6 +345,11 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
       offer.penalty = chosen->has_supply() || std::ranges::all_of(review.ratings, is_healthy) ? 0 : kSuspectPenalty;
       offer.round_trip_ms = 0;
     }
+    // Its own failover is faster than a search by each of its subscribers.
+    const bool is_failing_over = current_ != nullptr && fault_since_ != kNever && !is_late_ &&
+                                 review.now - fault_since_ < get_timeout() &&
+                                 std::ranges::any_of(review.ratings, is_healthy);
+    if (policy_.hides_shared_faults && is_failing_over) offer.penalty = std::min(offer.penalty, kSuspectPenalty);
   }
   if (policy_.own_key) offer.path.push_back(*policy_.own_key);
   feed_.set_offer(offer);

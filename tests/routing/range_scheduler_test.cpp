@@ -108,6 +108,16 @@ TEST_F(RangeSchedulerTest, NeedsCandidatesOnlyWhileNoSourceWorks) {
   EXPECT_FALSE(scheduler.needs_candidates());
 }
 
+TEST_F(RangeSchedulerTest, NeedsNoCandidatesIfReachableSourcesShareALackOfSupply) {
+  for (FakeSource& source : sources) source.offer.penalty = Offer::kNoSupply;
+  lag = kDelay;
+  run_for(kDelay / 2);
+  EXPECT_FALSE(scheduler.needs_candidates());
+  sources[1].state.is_down = sources[2].state.is_down = true;
+  run_step();
+  EXPECT_TRUE(scheduler.needs_candidates());
+}
+
 TEST_F(RangeSchedulerTest, ASearchThatDoesNotHelpReturnsToTheUsualRouteAndIsRepeatedLater) {
   sources[0].offer.penalty = 2 * kFailingPenalty;
   sources[1].offer.penalty = sources[2].offer.penalty = kFailingPenalty;
@@ -273,6 +283,15 @@ TEST_F(EdgeSchedulerTest, DoesNotHedgeBehindABusyGatewayAndTellsItsSubscribers) 
   sources[0].offer.is_busy = false;
   run_for(kFailoverTime);
   EXPECT_GT(count_pulls(PullMode::kLive), 1);
+}
+
+TEST_F(EdgeSchedulerTest, GivesItsSubscribersNoReasonToSearchWhileItFailsOver) {
+  sources[0].state.is_silent = sources[0].state.is_failing = true;
+  for (const Instant end_time = now + kFailoverTime; now < end_time;) {
+    run_step();
+    ASSERT_LT(feed.get_offer().penalty, kFailedPenalty);
+  }
+  EXPECT_EQ(scheduler.get_current_source(), &sources[1]);
 }
 
 TEST_F(EdgeSchedulerTest, ReportsAFaultOfItsOwnLinks) {
