@@ -29,6 +29,28 @@ every move came after the fault, because the current link stayed suspect for lon
 
 The price: if the subscriber's line recovers while its fallback edge is impaired but up, it misses packets until the backoff ends.
 
+## Moves that were never undone
+
+With that change the cluster held for 215 s of caps and then collapsed. The guess that only capped subscribers scatter was wrong.
+469 of 1,230 uncapped subscriptions had moved at least once, mostly for a brief fault upstream of their edge, and 387 were not on
+their first edge. Copies rose steadily from 264 to 476, and each rise made such faults more frequent.
+
+A subscriber now lists its original edge first once it has been healthy for a probation, and the scheduler's move for preference
+does the rest. A planned move by claim was the alternative. It can leave the claim at one edge and the pull at another.
+
+| Time, s | Copies without a return | With it, on other machines |
+|---|---|---|
+| 30 | 264 | 292 |
+| 45 to 50 | 350 | 373 |
+| 70 to 75 | 358 | 376 |
+| 105 to 110 | 385 | 408 |
+
+The gain is not shown. About 70 subscriptions returned every 15 s, but the number away from their edge settled at 215 to 227. Several
+machines of that run stalled. Many of those away had left edges that had lowered their measured uplink because of capped subscribers:
+the healthy subscribers leave, the capped ones stay, and the edge remains saturated. That is open.
+
+After heavy loss on the link, the first return is undone at once in the simulator, since the link's loss estimate is still the old one.
+
 ## The order of gateways
 
 Upstreams of equal cost, and all upstreams without a route, were in the order of the configuration. So during a partition every

@@ -301,3 +301,18 @@ Before 98 s, 110.6 million packets were released and 4.0 million were in gaps; a
 A run with 900 subscriptions followed, to see whether 64 feeds hold when most client machines keep up. It does not replace the
 failed run. Gateway input stayed at 5.65 Gbit/s throughout. Edge input rose from 7.1 to 9.9 Gbit/s under the caps, and was 10.9
 in the 10 s that began 5 s after their end, so the extra feeds are not closed promptly.
+
+### With 123 and 117 client machines
+
+Eight venues of eight feeds freed machines for clients, so that each has 12 or 13 subscriptions. At 16, two of 24 machines of a
+rehearsal received less than their load for a minute or more. A loopback benchmark did not tell them from the others. Above 256
+machines, the tunnels open on demand, which would delay every failover.
+
+| Run | Commit | Result |
+|---|---|---|
+| 67 machines, 16 feeds, surge and random faults | `752e3dd` with the new order of gateways | 85,880,556 on time. 1,371,916 missed on one slow machine, and 890 in stalls of another. Four machines started late |
+| 27 gateways, caps for 60 s | `73348c1`, before its rebase | Collapse 28 s after the caps began: 300,578,964 on time and 43,734,376 missed. Its surge was stopped unchecked, to save machine time |
+| 36 gateways, caps for 300 s | `ca59dc7` | The caps raised gateway input from 6.0 to 9.1 Gbit/s, and it fell back to 6.5. Collapse at 250 s |
+
+The step from 27 to 36 gateways restored the earlier size, so the longer survival is not the code's alone.
+[fan-out.md](fan-out.md) has the causes and changes, and docs/verification.md the last runs.
