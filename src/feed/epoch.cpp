@@ -148,7 +148,7 @@ void Epoch::skip_interval(const KeyframeInterval& interval, Instant first_slot) 
 }
 
 Instant Epoch::find_first_missing_slot(Instant slot) const {
-  slot = std::max(slot, get_slot(skip_end_));
+  slot = std::max(slot, get_slot(skip_end_) - kClockNoise);
   if (info_.cut) slot = std::max(slot, get_slot(info_.cut->successor_start) - kClockNoise);
   if (ring_.is_empty()) return info_.published_end > info_.first_sequence && get_last_slot() >= slot ? slot : kNever;
   const Sequence begin = ring_.get_span().begin;

@@ -23,7 +23,7 @@ TEST(JoinTest, TheBacklogBeforeTheFirstKeyframeIsNotSent) {
   expect_pass(report);
   // Without skipping, the mean is half of a keyframe interval.
   const double max_unreleased_count = plan.feeds.front().bitrate.get_bytes(200ms) / 1316 * kJoinCount;
-  EXPECT_LT(static_cast<double>(sent_count - report["packets"]["on_time"].get<uint64_t>()), max_unreleased_count);
+  EXPECT_LT(static_cast<double>(sent_count) - report["packets"]["on_time"].get<double>(), max_unreleased_count);
 }
 
 }  // namespace
