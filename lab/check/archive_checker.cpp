@@ -161,7 +161,8 @@ SequenceRange ArchiveChecker::find_unsaved_packets(size_t feed_index) const {
   // A shared encoder goes on while neither publisher can publish its output.
   std::vector<ExcuseWindow> blackouts;
   for (const PlannedEvent& event : plan_.events) {
-    if (plan_.has_standbys() && event.gaps_allowed && !event.targets_subscriptions())
+    if (plan_.has_standbys() && event.gaps_allowed && touches_saving(plan_, event, feed_index) &&
+        event.target.kind != TargetKind::kPath && event.target.kind != TargetKind::kArchive)
       blackouts.push_back(get_excuse_window(plan_, event));
     if (plan_.count_targeted_publishers(event, feed_index) == 0) continue;
     // Archives acknowledge a packet only to its own publisher.

@@ -32,7 +32,8 @@ class StopCostMeter {
     }
   }
 
-  // Call it once per period. Every thread is credited with the lower median, so one that does work is charged for it.
+  // Call it once per period. A thread is credited with the lower median at most, so one that does work is charged for
+  // it.
   Duration take_cost() {
     std::vector<Duration> costs;
     for (auto& [directory, previous_time] : idle_threads_) {
@@ -41,7 +42,10 @@ class StopCostMeter {
     }
     if (costs.size() < 2) return 0s;
     std::ranges::sort(costs);
-    return costs[(costs.size() - 1) / 2] * std::ssize(costs);
+    const Duration median = costs[(costs.size() - 1) / 2];
+    Duration total{};
+    for (const Duration cost : costs) total += std::min(cost, median);
+    return total;
   }
 
  private:

@@ -11,8 +11,9 @@ namespace feedrelay::lab {
 // `task_directory` is /proc/PID/task/TID. Returns 0 for a thread that has ended.
 Duration read_thread_cpu_time(const std::filesystem::path& task_directory);
 
-// The process gets `cores` times kThrottlePeriod of CPU time in each period. What it leaves unused is lost, and what it
-// overdraws is taken from the next periods. What the signals cost its idle threads does not count.
+// The process gets `cores` times kThrottlePeriod of CPU time in each period. What it leaves unused is lost, except
+// after an early stop, and what it overdraws is taken from the next periods. What the signals cost its idle threads
+// does not count.
 class CpuThrottle {
  public:
   // `process` outlives the throttle, whose destruction leaves it running.

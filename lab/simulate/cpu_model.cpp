@@ -42,8 +42,9 @@ NodeCpu::NodeCpu(Role role, double media_cost_factor) : costs_ns_(get_costs_ns(r
   costs_ns_[kMediaSent] *= media_cost_factor;
 }
 
-void NodeCpu::set_limit(std::optional<double> cores) {
+void NodeCpu::set_limit(std::optional<double> cores, Duration end) {
   limit_cores_ = cores;
+  limit_end_ = end;
   quota_used_until_ = -kForever;
 }
 
@@ -55,8 +56,9 @@ Duration NodeCpu::run_operations(Duration start, Operation operation, size_t cou
   quota_used_until_ = std::max(quota_used_until_, get_period_start(start)) + scale_duration(cost, 1 / *limit_cores_);
   const Duration last_period = get_period_start(quota_used_until_);
   // The part of the work that did not fit into earlier periods runs at the start of the last one.
-  return std::max(start + cost, last_period + std::min(cost, scale_duration(quota_used_until_ - last_period,
-                                                                            std::min(1.0, *limit_cores_))));
+  const Duration throttled_end =
+      last_period + std::min(cost, scale_duration(quota_used_until_ - last_period, std::min(1.0, *limit_cores_)));
+  return std::max(start + cost, std::min(throttled_end, limit_end_ + cost));
 }
 
 void WorkerCpu::charge_wake_up(Duration now) {

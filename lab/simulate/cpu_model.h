@@ -31,8 +31,9 @@ class NodeCpu {
  public:
   NodeCpu(Role role, double media_cost_factor);
 
-  // In cores. The quota of each kThrottlePeriod that remains unused is lost.
-  void set_limit(std::optional<double> cores);
+  // In cores. The quota of each kThrottlePeriod that remains unused is lost. Work that is unfinished at `end`
+  // continues at full speed.
+  void set_limit(std::optional<double> cores, Duration end = kForever);
   // Accounts for work that starts at `start`, and returns when it is complete.
   Duration run_operations(Duration start, Operation operation, size_t count);
 
@@ -44,6 +45,7 @@ class NodeCpu {
   OperationCounts counts_{};
   Duration cpu_time_{};
   std::optional<double> limit_cores_;
+  Duration limit_end_ = kForever;
   Duration quota_used_until_ = -kForever;  // The work so far has used the quota that accrues until this time.
 };
 

@@ -204,9 +204,15 @@ void Simulation::step_clock(Host host, Duration offset) {
 Duration Simulation::read_cpu_time(size_t node_index) { return get_cpu(node_index).get_cpu_time(); }
 
 void Simulation::set_cpu_limit(size_t node_index, std::optional<double> cores) {
-  world_->node_machines[node_index]->enter();
+  Machine& machine = *world_->node_machines[node_index];
+  machine.enter();
   spdlog::info("lab: CPU limit {}", cores ? fmt::format("{:.4f} cores", *cores) : "removed");
-  get_cpu(node_index).set_limit(cores);
+  Duration end = -kForever;
+  for (const PlannedEvent& event : plan_.events) {
+    if (event.action == Action::kThrottleCpu && event.targets_node(node_index) && event.time <= machine.get_now())
+      end = std::max(end, event.get_end_time());
+  }
+  get_cpu(node_index).set_limit(cores, end);
 }
 
 void Simulation::request_subscription(size_t subscription_index) {

@@ -67,9 +67,12 @@ void ClaimLedger::update_claims(Instant now, PeerId edge, const ClaimNotice& not
       claims, [&](const HeldClaim& claim) { return claim.edge == edge || now - claim.notice_time >= kNoticeLifetime; });
   if (notice.kind == ClaimKind::kStandby) return;
   claims.push_back({edge, notice.kind, now});
-  auto excess = claims.size() > kMaxClaimCount ? claims.begin() : claims.end();
-  if (std::ranges::count(claims, ClaimKind::kPrimary, &HeldClaim::kind) > kMaxPrimaryClaimCount)
-    excess = std::ranges::find(claims, ClaimKind::kPrimary, &HeldClaim::kind);
+  const auto primary_count = std::ranges::count(claims, ClaimKind::kPrimary, &HeldClaim::kind);
+  auto excess = claims.end();
+  // Hedges add repair claims, which must not end the only primary claim.
+  if (claims.size() > kMaxClaimCount)
+    excess = claims.begin() + (primary_count == 1 && claims.front().kind == ClaimKind::kPrimary ? 1 : 0);
+  if (primary_count > kMaxPrimaryClaimCount) excess = std::ranges::find(claims, ClaimKind::kPrimary, &HeldClaim::kind);
   if (excess == claims.end()) return;
   revocations.push_back({excess->edge, notice.subscription});
   claims.erase(excess);

@@ -35,6 +35,13 @@ TEST_F(ClaimLedgerTest, CopiesOfATicketRevokeItsOldestClaims) {
   EXPECT_EQ(ledger.count_subscriptions(kHolder), 1);
 }
 
+TEST_F(ClaimLedgerTest, RepairClaimsDoNotRevokeTheOnlyPrimaryClaim) {
+  notify(1, 0, ClaimKind::kPrimary, ClaimOrigin::kBudget);
+  for (uint64_t edge = 2; edge <= 4; ++edge)
+    EXPECT_TRUE(notify(edge, 0, ClaimKind::kRepair, ClaimOrigin::kTicket).empty());
+  EXPECT_EQ(notify(5, 0, ClaimKind::kRepair, ClaimOrigin::kTicket), std::vector<uint64_t>{2});
+}
+
 TEST_F(ClaimLedgerTest, KeepsAsManyEndedTicketsValidAsWereAdmittedAtOneTime) {
   for (uint64_t id = 0; id < 3; ++id) admit_and_end(id);
   EXPECT_FALSE(is_honoured(0));

@@ -37,6 +37,14 @@ TEST(CpuModelTest, SharesALimitAmongWorkersAndCountsThrottledTimeAsBusy) {
   EXPECT_NEAR(to_seconds(keep_busy(node, workers, 4s, 5s)), 2, 0.01);
 }
 
+TEST(CpuModelTest, FinishesThrottledWorkAtFullSpeedAfterTheLimit) {
+  NodeCpu node(Role::kEdge, 1);
+  node.set_limit(0.0001, 1s);
+  const Duration end = node.run_operations(0s, kWakeUp, 1000);
+  EXPECT_GT(end, 1s);
+  EXPECT_LE(end, 1s + node.get_cpu_time());
+}
+
 TEST(CpuModelTest, HoldsAThrottledRelayToItsShareSoThatItCannotDeliverEverything) {
   const Plan plan =
       SmallNetwork{

@@ -108,13 +108,12 @@ TEST_F(RangeSchedulerTest, NeedsCandidatesOnlyWhileNoSourceWorks) {
   EXPECT_FALSE(scheduler.needs_candidates());
 }
 
-TEST_F(RangeSchedulerTest, NeedsNoCandidatesIfReachableSourcesShareALackOfSupply) {
+TEST_F(RangeSchedulerTest, NeedsCandidatesOnlyWhenLateIfReachableSourcesShareALackOfSupply) {
   for (FakeSource& source : sources) source.offer.penalty = Offer::kNoSupply;
   lag = kDelay;
-  run_for(kDelay / 2);
+  run_for(kDelay * 7 / 20);
   EXPECT_FALSE(scheduler.needs_candidates());
-  sources[1].state.is_down = sources[2].state.is_down = true;
-  run_step();
+  run_for(kDelay / 10);
   EXPECT_TRUE(scheduler.needs_candidates());
 }
 
