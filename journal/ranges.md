@@ -104,14 +104,53 @@ The four `one-chain` families went from 6 to 11 failures on seeds 0 to 19, and f
 
 Slow links are solved. Scenarios with many simultaneous faults are no better than before.
 
+## Hedges until the feed is on time
+
+The bounded hedge above left 40 of 3,570 scenarios failing (seeds 300,000 to 300,104), 24 of them in four `one-chain` families. Their traces had one shape: a node
+made three or four choices in turn, each defensible, and each cost a detection and a round trip. No rating can prevent that, because the next fault has not happened yet.
+These seeds, and those up to 300,209, guided the work below. `one-chain-grey` and `one-chain-at-limits`, feeds of up to 12 Mbit/s:
+
+| A late feed also pulls from | Failed, of 210 | Mean overhead |
+|---|---|---|
+| Every upstream, which stays rated as a spare | 26 | 7.9 |
+| Every upstream, rated by its data, below 60% of the margin | 1 | 7.8 |
+| The same below 45% | 0 | 6.0 |
+| The best two, below 60% | 1 | 4.7 |
+| The best one, below 60% | 1 | 4.1 |
+
+The first row was a defect of the experiment: a live link gets no train, so it stayed untested and could never become the source. The gain is not from the number of
+copies but from choosing the hedge again at every review, and from letting it run with an open end. Kept: one hedge below 60%, and one more per further fifth.
+This gives up the sketch's invariant for late feeds.
+
+The best variant failed 1 of 420. Each of the following rules then cost some of that, and the final one fails about 3% of these scenarios. They were kept because a
+collapse of the whole network is worse than a miss in a scenario with ten faults.
+
+| Rule | Without it | With it |
+|---|---|---|
+| A subscriber hedges only to a tested edge | `collapse.toml`: relay amplification 2.38 | 1.23 |
+| Offers carry the chain's heartbeat | 18 gateways at 55 Mbit/s, one region cut for 1.7 s: 240 gateway moves during the cut | 1, but the network still collapsed afterwards, with 60,126 of 1,020,123 missed |
+| A busy node says so, together with the gateways' uplink meter ([overload.md](overload.md)) | 60,126 missed; 3,597 with the meter alone | 1,114, and it recovers. Four seeds of the final code: 0 to 1,551 |
+| No hedge on a feed that was just opened | On separate machines, 1,600 hedges in 27 s without a fault | Not measured apart |
+| An edge hides its own failover, and guesses a peer whose offer is untested | A gateway crash with 3,000 subscriptions: 345 of them moved, with 1,296 dials | 1 and 6 |
+
+In that cut, 47 packets are missed if no node ever searches, 707 if only gateways do, and 12,510 if only edges and subscribers do.
+
+| Attempt | Result |
+|---|---|
+| Comparing the offered heartbeat with the first missing packet | One old hole made every stale offer look new. The node's own heartbeat is the reference |
+| Requiring that proof for a guess after the source went down | An edge waited for its second gateway to fetch the feed, and its subscribers began to search |
+| Ending a hedge when the margin falls below its fetch time | It cancelled the only request that was about to arrive |
+| Keeping a running hedge on a narrow path | `dead-gateway-on-narrow-path` failed 6 of 12 seeds, against 1 of 24 |
+| Keeping the fault's start time while the fault comes and goes | Overloaded nodes moved |
+| Dropping the wait for offers that were sent after the fault | `choked-ingest` failed 3 of 12 seeds, against 1 |
+| Waiting for a healthy candidate's answer before a move to a suspect one | No effect beside hedges, so it was removed |
+| Never searching while two reachable edges lack supply | A third edge may be healthy. The search now waits only until the feed is late |
+
 ## What is not solved
 
-- **The tournament on separate machines** still collapses ([independent-check.md](independent-check.md#real-bitrates)). Client machines that lose packets triple the edges' input,
-  presumably through moves to edges that lack the feed, and the busiest gateway reaches its host's limit. Edges always copy from a feed's first gateway, so its output is not balanced.
-- **Size.** The goal was half the lines and a quarter of the constants. Choosing and testing upstreams (`FeedPuller`, its sources, margin monitor,
-  trials, ranking and the impairment detector) went from 1,062 lines and 18 constants to 857 and 16. With pulls, routing, link state and the
-  subscriber's search, it went from 3,199 and 71 to 2,938 and 53, counted with `wc -l` and by `constexpr` definitions. Fractions of the delay and the timeout stand inline and are not counted.
-- **A subscriber with a lossy line** still moves to edges that it has just dialled, whose links have no history. With 40% loss for 30% of the subscribers, relay amplification is 1.9.
-- **Narrow paths** keep one bit of special treatment. Without it, the overlap of moves fills the paths.
+- **Size.** The goal was half the lines and a quarter of the constants of upstream selection. Before the hedges, it had gone from 3,199 lines and 71 constants to 2,938 and 53,
+  counted with `wc -l` and by `constexpr` definitions, and it has grown since. Fractions of the delay and the timeout stand inline and are not counted.
+- **A subscriber with a lossy line** still tries other edges. With 40% loss for 30% of the subscribers, relay amplification is 1.9.
+- **Narrow paths** have no hedge, and keep one bit of special treatment. Without it, the overlap of moves fills the paths.
 - **Path measurements** are not shared within a region. Above 12 gateways, idle links are probed less often instead.
-- **Marginal links.** [docs/simulator.md](../docs/simulator.md#scenario-families) has the rates. No proof exists that these scenarios cannot be met.
+- **Series of faults.** [docs/simulator.md](../docs/simulator.md#scenario-families) has the rates. No proof exists that these scenarios cannot be met.

@@ -240,9 +240,13 @@ class Subscriber::State final : public SubscriberHost {
       }
     }
     feed_.expire(now - kLateRepairTimeout);
+    // A rarely probed standby fails from one burst of loss, and may be the only edge that can still meet the slot.
+    const auto is_up = [&](const auto& peer) { return peer->link && peer->link->is_healthy(now); };
+    const bool needs_standby = needs_candidates() && get_margin(now) > 0s && std::ranges::none_of(peers_, is_up);
     bool has_health_changed = false;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
+      if (needs_standby) peer->restart_count = std::max(peer->restart_count, 1);
       peer->restart_link(now);
       const bool is_peer_healthy = is_healthy(now, peer->id);
       has_health_changed |= std::exchange(peer->was_healthy, is_peer_healthy) != is_peer_healthy;
