@@ -23,3 +23,23 @@ therefore tells it the age of its predecessor's last packet, and it sends nothin
 
 A standby can build on this. It publishes from that age on, with its own arrival times, and may spool all the time: what it
 did not air is superseded. It should refine the age to a payload, as replay does.
+
+## Durability of air time
+
+Random scenario 510400 lost a saved payload. A standby took over, and the standby and all archives were killed within 3 s. Its
+packets were synced and reported saved, but its cut and air time were not: the manifest followed 2 s later, and the spool wrote
+them only with a sync. The replaced epoch's air time had been written, so replay left out the successor's first 7 packets as
+superseded. The replaced epoch lacked one of those payloads. The first guesses, a declined backlog and the damaged disk, were wrong.
+
+The invariant: whatever makes replay return a packet is synced before an archive reports that packet.
+
+| Option | Problem |
+|---|---|
+| Write the manifest before every report | Two more syncs per commit, for air time that almost never decides anything |
+| Store air time in the segments | A new storage format |
+| Fill a hole from superseded packets | It hides the symptom: a replay without the cut can also repeat or omit payloads silently |
+| **Withhold the report while a cut, or air time that overlaps another epoch's, is not synced** | Chosen. It costs a manifest write or two per takeover, and one per report while two clocks overlap |
+
+A crash can still leave a cut with only the start of its epoch's air time, or one archive with neither. The client therefore
+ignores a superseded span that lies within the merged air time of the epoch, or of the epoch that it replaced. The spool writes a
+cut at once, for the case that no archive has received it.

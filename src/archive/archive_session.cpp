@@ -110,9 +110,7 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   if (!offer.epochs.empty()) source_.set_live_stream({offer.feed, offer.epochs.front().epoch});
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
-    // An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.
-    if (!context_.store.get_held(stream).is_empty())
-      context_.store.merge_knowledge(stream, {.epoch_start = epoch.epoch_start, .air_time = epoch.air_time});
+    merge_offered_knowledge(stream, epoch);
     // A publisher that was cut off would otherwise send everything again that its standby has aired.
     if (!epoch.overdue.is_empty()) epoch.overdue.remove(context_.store.find_replaced_packets(stream, epoch));
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
@@ -121,10 +119,16 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   offer_ = std::move(offer);
 }
 
+// An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.
+void ArchiveSession::merge_offered_knowledge(const StreamKey& stream, const OfferedEpoch& offered) {
+  if (!context_.store.get_held(stream).is_empty())
+    context_.store.merge_knowledge(stream, {.epoch_start = offered.epoch_start, .air_time = offered.air_time});
+}
+
 void ArchiveSession::send_report(Instant now) {
   // A reload can change the ID. The publisher has judged this channel's reports by the old one.
   if (report_.serial > 0 && report_.disk_id != context_.disk_id) return channel_.close();
-  const ArchiveStore& store = context_.store;
+  ArchiveStore& store = context_.store;
   const bool is_writable = store.is_writable(now);
   const bool is_due =
       report_.serial == 0 || report_.offer_time != offer_->send_time || report_.is_writable != is_writable;
@@ -133,11 +137,12 @@ void ArchiveSession::send_report(Instant now) {
   std::vector<ReportedEpoch> epochs;
   for (const OfferedEpoch& offered : offer_->epochs) {
     const StreamKey stream{offer_->feed, offered.epoch};
-    const RangeSet unsaved{{offered.first_unsaved, kEndOfSequences}};
+    // The epoch's first packets may have been stored since the offer.
+    merge_offered_knowledge(stream, offered);
+    const SequenceRange unsaved{offered.first_unsaved, kEndOfSequences};
     RangeSet unneeded = store.find_replaced_packets(stream, offered);
     unneeded.add(store.get_knowledge(stream).deleted);
-    epochs.push_back(
-        {offered.epoch, store.get_held(stream).get_intersection(unsaved), unneeded.get_intersection(unsaved)});
+    epochs.push_back({offered.epoch, store.confirm_packets(stream, unsaved), unneeded.get_intersection({unsaved})});
   }
   if (store.get_log().get_write_error()) epochs.clear();
   if (!is_due && epochs == report_.epochs) return;

@@ -52,6 +52,7 @@ class ArchiveSession {
   bool check_grant(const std::vector<std::string>& patterns, const std::string& feed, std::string_view action);
   void send_refusal(std::string reason);
   void process_offer(Instant now, SaveOffer offer);
+  void merge_offered_knowledge(const StreamKey& stream, const OfferedEpoch& offered);
   void process_deletion(const DeleteRequest& request);
   FetchLimits get_fetch_limits(Instant now, const StreamKey& stream) const;
   Sequence find_received_end(const OfferedEpoch& offered) const;

@@ -15,6 +15,7 @@ constexpr size_t kMaxPendingBytes = size_t{1} << 30;
 constexpr Duration kManifestInterval = 10min;
 constexpr Duration kManifestRetryDelay = 1s;
 // Air time grows with every packet. If all archives crash, they lose this much of it, unless a publisher repeats it.
+// confirm_packets has it written earlier where a replay depends on it.
 constexpr Duration kAirTimeWriteDelay = 2s;
 // Shorter than the silence after which an ingest admits another publisher.
 constexpr Duration kMaxAirTimePause = 500ms;
@@ -46,8 +47,10 @@ void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded) {
   manifest_.unsigned_deletions = loaded->manifest->unsigned_deletions;
   for (const Deletion& deletion : manifest_.unsigned_deletions) delete_packets(deletion.stream, deletion.ranges);
   for (const DeletionOrder& order : loaded->manifest->orders) apply_order(order);
-  for (const auto& [stream, air_time] : loaded->manifest->air_times)
-    find_or_add_stream(stream).knowledge.air_time = air_time;
+  for (const auto& [stream, air_time] : loaded->manifest->air_times) {
+    StreamState& state = find_or_add_stream(stream);
+    state.synced_air_time = state.knowledge.air_time = air_time;
+  }
 }
 
 void ArchiveStore::run_completions(Instant now) {
@@ -122,6 +125,32 @@ RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream, const Offe
       replaced.add(intersect_ranges({range.begin + offset, range.end + offset}, {cut->end, covered_end}));
   }
   return replaced;
+}
+
+// A replay needs an epoch's cut, and its air time wherever another epoch was on air too.
+Sequence ArchiveStore::find_confirmable_end(const StreamKey& stream) const {
+  const StreamState& state = get_state(stream);
+  if (state.knowledge.air_time.get_cut() != state.synced_air_time.get_cut()) return 0;
+  const RangeSet unsynced = state.knowledge.air_time.get_ranges().get_difference(state.synced_air_time.get_ranges());
+  if (unsynced.is_empty()) return kEndOfSequences;
+  RangeSet overlap;
+  for (auto other = streams_.lower_bound({stream.feed}); other != streams_.end() && other->first.feed == stream.feed;
+       ++other) {
+    if (&other->second != &state) overlap.add(unsynced.get_intersection(other->second.knowledge.air_time.get_ranges()));
+  }
+  if (overlap.is_empty()) return kEndOfSequences;
+  const IndexEntry* const first =
+      log_.get_index().get_stream(stream).find_entry_at_time(AirTime::to_time(overlap.get_bounds().begin));
+  return first != nullptr ? first->range.begin : kEndOfSequences;
+}
+
+RangeSet ArchiveStore::confirm_packets(const StreamKey& stream, SequenceRange packets) {
+  const RangeSet held = get_held(stream).get_intersection({packets});
+  if (held.is_empty()) return {};
+  const Sequence end = find_confirmable_end(stream);
+  // A write in progress may suffice. Its completion raises the version, so the caller asks again.
+  if (end < held.get_bounds().end && !is_writing_manifest_) manifest_write_time_ = kLongAgo;
+  return held.get_intersection({{0, end}});
 }
 
 void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge) {
@@ -236,11 +265,14 @@ void ArchiveStore::start_manifest_write(Instant now) {
   // Commits do not wait for the two syncs. Only a new deletion is ordered after the freeing of its space.
   const DiskQueue queue = are_deletions_synced() ? DiskQueue::kRead : DiskQueue::kWrite;
   disk_->submit(queue, [this, manifest = std::move(manifest)](FileSystem& file_system) {
-    return [this, count = manifest.orders.size(), saved = save_manifest(file_system, manifest)](Instant now) {
+    return [this, count = manifest.orders.size(), air_times = manifest.air_times,
+            saved = save_manifest(file_system, manifest)](Instant now) {
       is_writing_manifest_ = false;
       manifest_error_.reset();
       if (saved) {
         synced_order_count_ = count;
+        for (const auto& [stream, air_time] : air_times) find_or_add_stream(stream).synced_air_time = air_time;
+        ++version_;
         return;
       }
       manifest_error_ = saved.error();

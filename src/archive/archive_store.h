@@ -51,6 +51,9 @@ class ArchiveStore {
   // The offered packets after the cut of `stream` that no replay would return, because the standby that took over is
   // held well beyond them.
   RangeSet find_replaced_packets(const StreamKey& stream, const OfferedEpoch& offered) const;
+  // The held packets among `packets` that a replay would still return after a crash. The others wait for a write of the
+  // manifest, which this call requests.
+  RangeSet confirm_packets(const StreamKey& stream, SequenceRange packets);
   // Every packet below the result was stamped at least `age` ago, whatever the wall clocks of the hosts say.
   Sequence find_aged_end(Instant now, const StreamKey& stream, Duration age) const;
   StreamSummary summarize_stream(const StreamKey& stream) const;
@@ -73,6 +76,7 @@ class ArchiveStore {
     Instant last_timestamp_time;  // When knowledge.last_timestamp was learned.
     std::vector<DeletedSpan> spans;
     RangeSet claimed_deleted;  // By peers.
+    AirTime synced_air_time;   // As in the manifest on disk.
   };
 
   void adopt_manifest(const Result<LoadedManifest>& loaded);
@@ -81,6 +85,7 @@ class ArchiveStore {
   const StreamState& get_state(const StreamKey& stream) const;
   StreamState& find_or_add_stream(const StreamKey& stream);
   void note_held_packets(const StreamKey& stream);
+  Sequence find_confirmable_end(const StreamKey& stream) const;
   void start_manifest_write(Instant now);
 
   const std::unique_ptr<Disk> disk_;

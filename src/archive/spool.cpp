@@ -160,13 +160,14 @@ EpochRecord Spool::get_record(EpochId epoch) const {
   return record;
 }
 
-// Air time changes continuously, and is written only together with a sync. A change of clock is written at once.
+// Air time changes continuously, and is written only together with a sync. A change of clock and a cut are written at
+// once.
 void Spool::write_records(bool needs_air_time) {
   if (!has_adopted_) return;
   const auto is_saved = [&](const auto& entry) { return !unsaved_.contains(entry.first); };
-  const auto is_clock_stale = [&](const auto& entry) { return !is_clock_stored(entry.first); };
+  const auto is_stale = [&](const auto& entry) { return !is_clock_stored(entry.first) || !is_cut_stored(entry.first); };
   if (!needs_air_time && std::ranges::none_of(record_file_.get_records(), is_saved) &&
-      std::ranges::none_of(unsaved_, is_clock_stale)) {
+      std::ranges::none_of(unsaved_, is_stale)) {
     return;
   }
   EpochRecords records;
@@ -183,6 +184,12 @@ bool Spool::is_clock_stored(EpochId epoch) const {
   const auto stored = record_file_.get_records().find(epoch);
   return get_clock(get_record(epoch)) ==
          get_clock(stored == record_file_.get_records().end() ? EpochRecord{} : stored->second);
+}
+
+bool Spool::is_cut_stored(EpochId epoch) const {
+  const auto stored = record_file_.get_records().find(epoch);
+  return (stored != record_file_.get_records().end() && stored->second.air_time.get_cut()) ||
+         !get_record(epoch).air_time.get_cut();
 }
 
 // A packet that only waits for the archives' disks survives this host's power loss without a sync. Where the spool

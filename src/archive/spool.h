@@ -63,6 +63,7 @@ class Spool {
   OfferedEpoch describe_epoch(EpochId epoch, Sequence overdue_end) const;
   bool needs_sync(Instant now) const;
   bool is_clock_stored(EpochId epoch) const;
+  bool is_cut_stored(EpochId epoch) const;
   void write_records(bool needs_air_time);
   const StreamIndex& get_stream(EpochId epoch) const { return log_.get_index().get_stream({feed_, epoch}); }
   void adopt_recovered_epochs(Instant now, WallTime wall_time);

@@ -8,16 +8,31 @@
 namespace feedrelay {
 namespace {
 
+using MergedEpochs = std::map<StreamKey, MergedEpoch>;
+
 SequenceRange get_recorded_times(const StreamKnowledge& knowledge) {
   return knowledge.known.is_empty() ? SequenceRange{}
                                     : AirTime::make_range(knowledge.first_timestamp, knowledge.last_timestamp);
 }
 
-std::map<StreamKey, std::vector<SupersededSpan>> collect_spans(const ListReplies& replies) {
+// Whether `span` lies within the air time of `stream`, which an archive may have lost in a crash, or within that of the
+// epoch that `stream` replaced, whose packets after the cut do not count.
+bool is_span_refuted(const SupersededSpan& span, const StreamKey& stream, const MergedEpochs& epochs) {
+  const AirTime& air_time = epochs.at(stream).knowledge.air_time;
+  RangeSet times = RangeSet{span.times}.get_difference(air_time.get_ranges());
+  const auto replaced = air_time.get_cut() ? epochs.find({stream.feed, air_time.get_cut()->epoch}) : epochs.end();
+  if (replaced != epochs.end()) times.remove(replaced->second.knowledge.air_time.get_ranges());
+  return times.is_empty();
+}
+
+std::map<StreamKey, std::vector<SupersededSpan>> collect_spans(const ListReplies& replies, const MergedEpochs& epochs) {
   std::map<StreamKey, std::vector<SupersededSpan>> spans;
   for (const auto& [name, reply] : replies) {
-    for (const ListedStream& stream : reply.streams)
-      std::ranges::copy(stream.superseded, std::back_inserter(spans[stream.summary.stream]));
+    for (const ListedStream& stream : reply.streams) {
+      const StreamKey& key = stream.summary.stream;
+      std::ranges::copy_if(stream.superseded, std::back_inserter(spans[key]),
+                           [&](const SupersededSpan& span) { return !is_span_refuted(span, key, epochs); });
+    }
   }
   return spans;
 }
@@ -79,10 +94,9 @@ struct AppliedCut {
 
 // The cuts that count, by successor. One that began after the replaced epoch's end leaves the time between to that
 // epoch.
-std::map<StreamKey, AppliedCut> apply_cuts(const ListReplies& replies,
+std::map<StreamKey, AppliedCut> apply_cuts(const MergedEpochs& epochs,
                                            std::map<StreamKey, std::vector<SupersededSpan>>& spans) {
   std::map<StreamKey, AppliedCut> cuts;
-  const std::map<StreamKey, MergedEpoch> epochs = merge_replies(replies);
   std::set<StreamKey> replaced_streams;
   for (const auto& [stream, epoch] : epochs) {
     if (const std::optional<EpochCut>& cut = epoch.knowledge.air_time.get_cut())
@@ -166,8 +180,9 @@ void SupersededSearch::search_stream(ListedStream stream, const std::function<vo
 
 std::vector<ReplayPart> select_replay_parts(const Selection& selection, const Listing& listing,
                                             const ListReplies& replies) {
-  auto spans = collect_spans(replies);
-  const std::map<StreamKey, AppliedCut> cuts = apply_cuts(replies, spans);
+  const MergedEpochs epochs = merge_replies(replies);
+  auto spans = collect_spans(replies, epochs);
+  const std::map<StreamKey, AppliedCut> cuts = apply_cuts(epochs, spans);
   if (selection.epoch) spans.clear();
   std::vector<ReplayPart> parts;
   for (const RecordedEpoch& epoch : listing.epochs) {

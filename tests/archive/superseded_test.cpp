@@ -9,6 +9,11 @@ namespace {
 constexpr EpochId kFirst{30};
 constexpr EpochId kSecond{20};
 
+EpochCut make_seamless_cut(Sequence end) {
+  const WallTime time = get_recorded_timestamp(end - 1);
+  return {kFirst, end, time, true, time, time};
+}
+
 using Parts = std::vector<std::pair<EpochId, SequenceRange>>;
 
 // Both epochs number their packets alike, so equal sequence numbers have equal timestamps.
@@ -52,17 +57,35 @@ class SupersededTest : public testing::Test {
     host_.node = nullptr;
   }
 
-  void record_live(EpochId epoch, SequenceRange packets) {
+  void send_live(EpochId epoch, SequenceRange packets, Saver* saver = nullptr,
+                 const std::optional<EpochCut>& cut = {}) {
     const PacketRun run = make_recorded_run(epoch, packets);
     for (const PacketRecord record : run) {
+      const PacketHeader header{epoch, record.sequence, record.timestamp, record.is_keyframe};
+      if (saver != nullptr) saver->add_packet(cluster_.network.get_time(), header, record.payload);
       for (const TestCluster::ArchiveHost& host : cluster_.archives) {
-        host.archive->get_tap().on_packet(cluster_.network.get_time(), TestCluster::kFeed,
-                                          {epoch, record.sequence, record.timestamp, record.is_keyframe},
-                                          record.payload);
+        if (cut) host.archive->get_tap().on_cut(TestCluster::kFeed, epoch, *cut);
+        host.archive->get_tap().on_packet(cluster_.network.get_time(), TestCluster::kFeed, header, record.payload);
       }
       cluster_.run_for(kRecordingPacketInterval);
     }
+  }
+
+  void record_live(EpochId epoch, SequenceRange packets) {
+    send_live(epoch, packets);
     cluster_.run_for(1s);
+  }
+
+  // The manifests are up to date before the first packet, so that no periodic write is due before the power loss.
+  void save_live_and_lose_power(EpochId epoch, SequenceRange packets, const std::optional<EpochCut>& cut = {}) {
+    const std::unique_ptr<Saver> saver = start_saver(std::make_shared<SimulatedFileSystem>(1));
+    cluster_.run_for(3s);
+    send_live(epoch, packets, saver.get(), cut);
+    EXPECT_TRUE(cluster_.run_until(
+        [&] { return saver->get_status(cluster_.network.get_time()).saved_packets == packets.get_size(); }, 1s));
+    host_.node = nullptr;
+    for (const size_t index : {0U, 1U}) cluster_.kill_archive(index, true);
+    for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
   }
 
   Parts replay_parts(const Selection& selection = {TestCluster::kFeed}) {
@@ -103,10 +126,8 @@ TEST_F(SupersededTest, TheBacklogOfAReplacedPublisherIsSavedAndNotReplayed) {
 TEST_F(SupersededTest, AReplacedPublisherSavesWhatFollowsTheLastPacketOfItsSuccessor) {
   constexpr Sequence kCutEnd = 300;
   constexpr Sequence kLackedCount = 400;
-  const WallTime cut_time = get_recorded_timestamp(kCutEnd - 1);
   record_live(kFirst, {0, kCutEnd});
-  save_epoch(kSecond, {kCutEnd, 2000}, {{kCutEnd, 2000}}, 0s,
-             EpochCut{kFirst, kCutEnd, cut_time, true, cut_time, cut_time});
+  save_epoch(kSecond, {kCutEnd, 2000}, {{kCutEnd, 2000}}, 0s, make_seamless_cut(kCutEnd));
 
   const std::unique_ptr<Saver> saver = start_saver(std::make_shared<SimulatedFileSystem>(1));
   const PacketRun run = make_recorded_run(kSecond, {kCutEnd + kLackedCount, 2100});
@@ -139,6 +160,51 @@ TEST_F(SupersededTest, AiredPacketsAreReplayedEvenIfThePublishersClocksOverlap) 
   record_live(kFirst, {0, 600});
   record_live(kSecond, {400, 1000});
   EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 600}}, {kSecond, {400, 1000}}}));
+}
+
+TEST_F(SupersededTest, TheAirTimeOfSavedPacketsSurvivesPowerLossIfThePublishersClocksOverlap) {
+  record_live(kFirst, {0, 600});
+  save_live_and_lose_power(kSecond, {550, 650});
+  EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 600}}, {kSecond, {550, 650}}}));
+}
+
+// Only the successor has packet 570.
+TEST_F(SupersededTest, TheCutOfSavedPacketsSurvivesPowerLoss) {
+  record_live(kFirst, {0, 570});
+  record_live(kFirst, {571, 600});
+  save_live_and_lose_power(kSecond, {550, 650}, make_seamless_cut(550));
+  EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 550}}, {kSecond, {550, 650}}}));
+}
+
+// A crash can leave the cut with only the start of the successor's air time.
+TEST_F(SupersededTest, AReplacedEpochDoesNotSupersedeItsSuccessor) {
+  record_live(kFirst, {0, 600});
+  save_epoch(kSecond, {550, 1000}, {{550, 560}}, 0s, make_seamless_cut(550));
+  EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 550}}, {kSecond, {550, 1000}}}));
+}
+
+// The successor is killed before its spool's first sync, and before it reaches an archive.
+TEST_F(SupersededTest, TheSpoolStoresACutAtOnce) {
+  record_live(kFirst, {0, 600});
+  cluster_.run_for(2s);
+  const auto disk = std::make_shared<SimulatedFileSystem>(1);
+  const auto publication = std::make_shared<PublicationState>();
+  publication->are_timestamps_final = true;
+  publication->epochs[kSecond].air_time.set_cut(make_seamless_cut(550));
+  std::unique_ptr<Saver> saver = start_saver(disk, publication);
+  for (const size_t index : {0U, 1U}) cluster_.kill_archive(index);
+  const PacketRun run = make_recorded_run(kSecond, {550, 650});
+  for (const PacketRecord record : run) {
+    saver->add_packet(cluster_.network.get_time(), {kSecond, record.sequence, record.timestamp, record.is_keyframe},
+                      record.payload);
+  }
+  cluster_.run_for(500ms);
+  saver.reset();
+  saver = start_saver(disk);
+  for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
+  ASSERT_TRUE(cluster_.run_until([&] { return saver->is_drained(); }, 10s));
+  host_.node = nullptr;
+  EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 550}}, {kSecond, {550, 650}}}));
 }
 
 TEST_F(SupersededTest, ALaterPublisherAppliesTheSpoolsTimestampCorrection) {
