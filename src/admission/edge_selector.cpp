@@ -247,8 +247,8 @@ class Selector final : public EdgeSelector {
       sessions[0].send_time = now;
     // A saturated source delivers too little as well. It sheds load itself, and handshakes would add to the overload,
     // so a search is the last resort.
-    const bool awaits_shedding =
-        sessions[0].is_saturated && sessions[0].unanswered_count < 2 && host_.get_margin(now) > host_.get_delay() / 4;
+    const bool awaits_shedding = is_served && sessions[0].is_saturated && sessions[0].unanswered_count < 2 &&
+                                 host_.get_margin(now) > host_.get_delay() / 4;
     const bool lacks_source = !is_served || (host_.needs_candidates() && !awaits_shedding);
     if (lacks_source) search_end_ = now + host_.get_delay();
     // Edges that had to be replaced have spent the margin for another search, so this one goes on to find a standby.
