@@ -47,7 +47,7 @@ does the rest. A planned move by claim was the alternative. It can leave the cla
 
 The gain is not shown. About 70 subscriptions returned every 15 s, but the number away from their edge settled at 215 to 227. Several
 machines of that run stalled. Many of those away had left edges that had lowered their measured uplink because of capped subscribers:
-the healthy subscribers leave, the capped ones stay, and the edge remains saturated. That is open.
+the healthy subscribers leave, the capped ones stay, and the edge remains saturated. [overload.md](overload.md#policed-sites) has the cause.
 
 After heavy loss on the link, the first return is undone at once in the simulator, since the link's loss estimate is still the old one.
 

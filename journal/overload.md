@@ -117,6 +117,31 @@ The differences in the last two rows are within the variation between seeds. Rep
 With the same meter on gateways, 18 gateways limited to 55 Mbit/s missed 3,597 packets after a cut of 1.7 s, against 36,228. Four gateways with eight
 edges failed 1 of 10 seeds against 5. Three gateways with only three peers each, which is too few to measure reliably, failed 3 of 10 against 0.
 
+## Policed sites
+
+On a cluster with a sixth of the client machines policed, edges suspended subscriptions 2,315 times, 2,179 of them on those machines.
+Edges fell from over 1,000 to about 150 Mbit/s and stayed there with about six subscriptions. The meter had three faults:
+
+- A worker without loss listed no links, so the healthy sites on it were not counted.
+- The mean without the worst 40% is high once half of the sites are weak. Healthy subscribers leave a limited edge, so that share rises.
+- The size of a cut came from the loss of all sites, weak ones included.
+
+`policed-sites-on-several-workers.toml` reproduces the suspensions. Each row adds to those above it, and counts failed seeds.
+
+| Change | 33% policed | 55% policed | `uplink-shortage` | `ruined-access-recovers` |
+|---|---|---|---|---|
+| None | 9 of 10 | 10 of 10 | 2 of 90 | 24 of 90 |
+| All workers list their links; sites with lasting loss of their own are ignored | 3 of 30 | 28 of 30 | 1 of 30 | 8 of 30 |
+| Common loss is at most four times the lower quartile; weak sites count again when all lose | 0 of 30 | 3 of 30 | 4 of 90 | 31 of 90 |
+| During an experiment, no reclassification and no bound by the quartile (chosen) | 0 of 30 | 3 of 30 | 4 of 90 | 27 of 90 |
+
+Classification alone is too slow: it takes a second, and an experiment starts sooner. The quartile alone would confirm experiments,
+because a path reports no loss until it is paced or queues. `uplink-shortage` missed 1,949 packets in the 90 seeds, against 158 before.
+The cluster run was not repeated. Its first cuts came when a minority of the sites was policed, so some of that loss may have been real.
+
+`ruined-access-recovers` has 50% loss at every site. It fails mostly when that loss ends during an edge's first experiment, and missed
+224,538 packets in the 90 seeds, against 118,941 before. Ignoring a halved loss after recent foreign loss gained nothing (7 against 8 of 30).
+
 ## Copies for lagging packets
 
 Without any, `join-behind-restarted-gateway.toml` missed packets in 12 of 60 seeds. Ending a relay's ticks at a low margin made that 8, copies of small
@@ -126,6 +151,7 @@ repairs 11, and both 6. Unbounded copies and parity without ticks made it 0. Cop
 
 - A surge on an overstated uplink is noticed after about a second. The subscriptions that it has added miss packets before they are
   suspended, and in a few seeds older ones do.
+- Loss at every site that ends during an experiment is taken for the uplink's.
 - Control messages still share worker 0's socket with the media from upstream.
 - When one machine runs every tier and has too few cores, gateways and ingests starve too, and suspending subscriptions relieves them
   only once a feed has none left. With every relay at 70% for 10 s, 5 to 30% of the packets arrive in the simulator, and all from 2.4 s after its end.

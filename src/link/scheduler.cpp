@@ -303,18 +303,18 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
   uplink_sample_.lost_packets += lost_count;
   uplink_sample_.reviewed_links += static_cast<double>(links.size());
   uplink_sample_.links.clear();
-  // Ordinary loss is not worth grouping by site.
+  // A worker without loss lists its links too: they show that the loss on other workers is not the uplink's.
+  for (const LinkSender* link : links) {
+    // The peers beyond the region may all share one path.
+    const bool has_own_path = policy_.is_last_hop || link->is_regional_;
+    uplink_sample_.links.emplace_back(link->loss_).site = has_own_path ? hash_site(link->connection_) : 0;
+  }
   if (lost_count <= uplink_sample_.demand.get_bytes(kReviewInterval) / kFullPacketBytes * kCongestionLoss / 2) {
     uplink_sample_.lossy_review_count = 0;
     return;
   }
   ++uplink_sample_.lossy_review_count;
   loss_time_ = uplink_sample_.time;
-  for (const LinkSender* link : links) {
-    // The peers beyond the region may all share one path.
-    const bool has_own_path = policy_.is_last_hop || link->is_regional_;
-    uplink_sample_.links.emplace_back(link->loss_).site = has_own_path ? hash_site(link->connection_) : 0;
-  }
 }
 
 // A full uplink drops the end of each tick. If the same links came last every time, they would receive nothing, and

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
-#include <numeric>
 #include <utility>
 
 #include "link/path.h"
@@ -18,10 +16,6 @@ constexpr Duration kWindow = 190ms;
 constexpr double kMaxLoss = 0.7;
 // Fewer are a burst of loss on a few healthy paths.
 constexpr double kMinLostPackets = 60;
-// Fewer sites say nothing about what they share, however many subscriptions they have.
-constexpr size_t kMinSiteCount = 4;
-// The loss of this fraction of the sites may be that of their own last miles, which a cut would end too.
-constexpr double kWeakSiteFraction = 0.4;
 constexpr int kMinLossyReviewCount = 3;
 // Of the sites that are not weak, on an uplink with room.
 constexpr double kMaxResidualLoss = 0.02;
@@ -40,27 +34,9 @@ constexpr double kGrowthAcceleration = 0.04;
 // Beyond this multiple of the demand, a limit has no effect.
 constexpr double kIneffectiveFactor = 8;
 
-// The mean loss of the sites, without the worst ones.
-double compute_common_loss(const std::vector<UplinkSample>& samples) {
-  std::map<uint64_t, LinkLoss> sites;
-  for (const UplinkSample& sample : samples) {
-    for (const LinkLoss& link : sample.links) {
-      sites[link.site].sent_packets += link.sent_packets;
-      sites[link.site].lost_packets += link.lost_packets;
-    }
-  }
-  if (sites.size() < kMinSiteCount) return 0;
-  std::vector<double> losses;
-  losses.reserve(sites.size());
-  for (const auto& [site, sum] : sites) losses.push_back(sum.lost_packets / std::max(sum.sent_packets, 1.0));
-  std::ranges::sort(losses);
-  losses.resize(losses.size() - static_cast<size_t>(kWeakSiteFraction * static_cast<double>(losses.size())));
-  return std::accumulate(losses.begin(), losses.end(), 0.0) / static_cast<double>(losses.size());
-}
-
 }  // namespace
 
-UplinkMeter::Measurement UplinkMeter::measure_window(const std::vector<UplinkSample>& starts,
+UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vector<UplinkSample>& starts,
                                                      const std::vector<UplinkSample>& ends) {
   Measurement measurement;
   UplinkSample sum;
@@ -71,14 +47,16 @@ UplinkMeter::Measurement UplinkMeter::measure_window(const std::vector<UplinkSam
     if (end.time > start.time)
       measurement.send_rate += {(end.sent_bytes - start.sent_bytes) / to_seconds(end.time - start.time)};
     if (end.lossy_review_count >= kMinLossyReviewCount) affected_links += end.reviewed_links - start.reviewed_links;
+    sum.links.insert(sum.links.end(), end.links.begin(), end.links.end());
     measurement.demand += end.demand;
     measurement.has_waiting_subscriptions |= end.waiting_count > 0;
     for (const auto field : {&UplinkSample::sent_packets, &UplinkSample::lost_packets, &UplinkSample::reviewed_links,
                              &UplinkSample::round_trip_seconds})
       sum.*field += end.*field - start.*field;
   }
-  measurement.loss = std::min(sum.lost_packets / std::max(sum.sent_packets, 1.0), kMaxLoss);
-  measurement.common_loss = std::min(measurement.loss, compute_common_loss(ends));
+  const SiteLossTracker::Summary sites = sites_.update(now, sum.links, cut_count_ > 0);
+  measurement.loss = std::min(sum.lost_packets / std::max(sum.sent_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
+  measurement.common_loss = std::min(measurement.loss, sites.common_loss);
   measurement.is_lasting =
       sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && 2 * affected_links >= sum.reviewed_links;
   measurement.round_trip = from_seconds(sum.round_trip_seconds / std::max(sum.reviewed_links, 1.0));
@@ -93,7 +71,7 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   // A window that includes a stall says nothing about rates.
   if (std::exchange(settle_time_, 0s) > 0s || elapsed > 3 * kWindow) return;
 
-  const Measurement measurement = measure_window(starts, samples);
+  const Measurement measurement = measure_window(now, starts, samples);
   has_common_loss_ = measurement.loss > kCongestionLoss && measurement.common_loss > kMaxResidualLoss;
   const bool is_new_loss =
       measurement.is_lasting && measurement.common_loss > kCongestionLoss &&

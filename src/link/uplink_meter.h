@@ -6,15 +6,9 @@
 #include <vector>
 
 #include "base/units.h"
+#include "link/site_loss_tracker.h"
 
 namespace feedrelay {
-
-struct LinkLoss {
-  uint64_t site = 0;  // The same for subscriptions that share a last mile.
-  // Of the last few ticks.
-  double sent_packets = 0;
-  double lost_packets = 0;
-};
 
 // Of one worker.
 struct UplinkSample {
@@ -28,9 +22,9 @@ struct UplinkSample {
   double round_trip_seconds = 0;  // The sum over reviewed_links.
   // Current.
   DataRate demand;
-  size_t waiting_count = 0;     // Suspended subscriptions. On a gateway, 1 if the demand exceeds the limit.
-  int lossy_review_count = 0;   // Consecutive reviews with more than ordinary loss.
-  std::vector<LinkLoss> links;  // Empty if that count is 0.
+  size_t waiting_count = 0;    // Suspended subscriptions. On a gateway, 1 if the demand exceeds the limit.
+  int lossy_review_count = 0;  // Consecutive reviews with more than ordinary loss.
+  std::vector<LinkLoss> links;
 };
 
 // Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: the
@@ -54,7 +48,7 @@ class UplinkMeter {
   struct Measurement {
     DataRate send_rate;
     DataRate demand;
-    double loss = 0;
+    double loss = 0;          // Without the weak sites.
     double common_loss = 0;   // The part that most sites share.
     bool is_lasting = false;  // An interruption is reported all at once.
     bool has_waiting_subscriptions = false;
@@ -63,11 +57,13 @@ class UplinkMeter {
     DataRate get_delivery_rate() const { return send_rate * (1 - loss); }
   };
 
-  static Measurement measure_window(const std::vector<UplinkSample>& starts, const std::vector<UplinkSample>& ends);
+  Measurement measure_window(Instant now, const std::vector<UplinkSample>& starts,
+                             const std::vector<UplinkSample>& ends);
   void handle_loss(Instant now, const Measurement& measurement);
   void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
   void lift_limit();
 
+  SiteLossTracker sites_;
   std::vector<UplinkSample> starts_;  // Of the current window.
   Instant start_time_ = kLongAgo;
   Duration settle_time_{};  // Until the reports show a new limit. The window is discarded then.

@@ -139,6 +139,25 @@ TEST_F(UplinkMeterTest, WeakSitesBesideTheLossOfHealthyPathsStartNoExperiment) {
   EXPECT_EQ(min_limit_, kUnlimitedRate);
 }
 
+TEST_F(UplinkMeterTest, LossThatAThirdOfTheSitesDoNotShareStartsNoExperiment) {
+  random_loss_ = 0.4;
+  lossy_link_count_ = 27;
+  run_for(5s);
+  EXPECT_EQ(min_limit_, kUnlimitedRate);
+}
+
+TEST_F(UplinkMeterTest, FullUplinkIsFoundAfterSitesWereWeak) {
+  random_loss_ = 0.4;
+  lossy_link_count_ = 27;
+  run_for(5s);
+  random_loss_ = 0;
+  lossy_link_count_ = 40;
+  uplink_rate_ = kDemand * 0.5;
+  run_for(1500ms);
+  EXPECT_TRUE(meter_.is_confirmed());
+  EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.1);
+}
+
 TEST_F(UplinkMeterTest, LossAtHalfOfTheSitesStartsNoExperiment) {
   random_loss_ = 0.3;
   lossy_link_count_ = 20;
