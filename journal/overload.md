@@ -133,14 +133,16 @@ Edges fell from over 1,000 to about 150 Mbit/s and stayed there with about six s
 | None | 9 of 10 | 10 of 10 | 2 of 90 | 24 of 90 |
 | All workers list their links; sites with lasting loss of their own are ignored | 3 of 30 | 28 of 30 | 1 of 30 | 8 of 30 |
 | Common loss is at most four times the lower quartile; weak sites count again when all lose | 0 of 30 | 3 of 30 | 4 of 90 | 31 of 90 |
-| During an experiment, no reclassification and no bound by the quartile (chosen) | 0 of 30 | 3 of 30 | 4 of 90 | 27 of 90 |
+| During an experiment, no reclassification and no bound by the quartile | 0 of 30 | 3 of 30 | 4 of 90 | 27 of 90 |
+| No shedding just after a lifted experiment, or for a halved loss after recent foreign loss (chosen) | 0 of 30 | 3 of 30 | 2 of 90 | 18 of 90 |
 
 Classification alone is too slow: it takes a second, and an experiment starts sooner. The quartile alone would confirm experiments,
-because a path reports no loss until it is paced or queues. `uplink-shortage` missed 1,949 packets in the 90 seeds, against 158 before.
+because a path reports no loss until it is paced or queues. `uplink-shortage` missed 1,495 packets in the 90 seeds, against 158 before.
 The cluster run was not repeated. Its first cuts came when a minority of the sites was policed, so some of that loss may have been real.
 
 `ruined-access-recovers` has 50% loss at every site. It fails mostly when that loss ends during an edge's first experiment, and missed
-224,538 packets in the 90 seeds, against 118,941 before. Ignoring a halved loss after recent foreign loss gained nothing (7 against 8 of 30).
+186,448 packets in the 90 seeds, against 118,941 before. The last row fixes two other causes: the workers' reports
+from under a lifted limit counted as an overload, and a repeated experiment was confirmed by the end of the foreign loss.
 
 ## Copies for lagging packets
 

@@ -86,9 +86,10 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
     loss_free_rates_ = {loss_free_rates_[1],
                         std::min(limit_, std::max(measurement.demand * kMaxRepairFactor,
                                                   measurement.send_rate * (1 / kMaxRepairFactor)))};
-  if (cut_count_ > 0 && now < foreign_loss_expiry_ + kMinForeignLossMemory) {
+  if (cut_count_ > 0 && has_recent_foreign_loss(now)) {
     // The other cause may just have ended. If not, the loss returns.
     foreign_loss_expiry_ = kLongAgo;
+    settle_time_ = kWindow;
     lift_limit();
   } else if (std::exchange(cut_count_, 0) > 0) {
     confirmed_rate_ = limit_;
@@ -102,13 +103,12 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   const DataRate delivery_rate = measurement.get_delivery_rate();
   spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss, measurement.send_rate.to_mbps());
   max_loss_ = std::max(measurement.loss, cut_count_ > 0 ? max_loss_ : 0);
-  has_responded_ = measurement.loss < max_loss_ / 2;
+  has_responded_ = measurement.loss < max_loss_ / 2 && !has_recent_foreign_loss(now);
   // Loss is reported late, so the first measurement is too low for a comparison.
   const bool is_unaffected = measurement.loss > max_loss_ * kMinLossRatio && cut_count_ >= 2;
   if (is_unaffected || cut_count_ == kMaxCutCount) {
-    const bool is_repeated = now < foreign_loss_expiry_ + kMinForeignLossMemory;
-    foreign_loss_memory_ =
-        is_repeated ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory) : kMinForeignLossMemory;
+    foreign_loss_memory_ = has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory)
+                                                        : kMinForeignLossMemory;
     foreign_loss_ = measurement.loss;
     foreign_loss_expiry_ = now + foreign_loss_memory_;
     return lift_limit();
@@ -130,6 +130,10 @@ void UplinkMeter::raise_limit(Instant now, Duration elapsed, const Measurement& 
   const double slow_growth = std::min(kGrowthAcceleration * to_seconds(now - cut_time_), kFastGrowth);
   limit_ = limit_ * std::exp((measurement.has_waiting_subscriptions ? kFastGrowth : slow_growth) * to_seconds(elapsed));
   if (limit_ > measurement.demand * kIneffectiveFactor && !measurement.has_waiting_subscriptions) lift_limit();
+}
+
+bool UplinkMeter::has_recent_foreign_loss(Instant now) const {
+  return now < foreign_loss_expiry_ + kMinForeignLossMemory;
 }
 
 void UplinkMeter::lift_limit() {

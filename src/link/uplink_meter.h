@@ -39,6 +39,8 @@ class UplinkMeter {
   DataRate get_limit() const { return limit_; }
   // True from the first experiment that has ended or halved the loss, until the limit is lifted.
   bool is_confirmed() const { return confirmed_rate_ > DataRate{} || has_responded_; }
+  // True while an unconfirmed limit holds, and until the workers' reports show that it was lifted.
+  bool is_experiment() const { return !is_confirmed() && (limit_ < kUnlimitedRate || settle_time_ > 0s); }
   // True from the first sign of a full uplink, which may be too weak for an experiment.
   bool has_common_loss() const { return has_common_loss_; }
   // Changes whenever loss has turned out to be the uplink's.
@@ -61,6 +63,7 @@ class UplinkMeter {
                              const std::vector<UplinkSample>& ends);
   void handle_loss(Instant now, const Measurement& measurement);
   void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
+  bool has_recent_foreign_loss(Instant now) const;
   void lift_limit();
 
   SiteLossTracker sites_;

@@ -56,9 +56,8 @@ WorkerLoad LoadBoard::get_load() const {
   WorkerLoad total{.uplink_utilization = uplink_utilization_,
                    .send_ratio = demand_ > DataRate{} ? send_rate_ / demand_ : 1};
   // A limit that is only an experiment moves no subscription.
-  const bool is_experiment = meter_.get_limit() < kUnlimitedRate && !meter_.is_confirmed();
   for (WorkerLoad load : loads_) {
-    if (is_experiment && load.is_uplink_limited) load.served_fraction = 1;
+    if (meter_.is_experiment() && load.is_uplink_limited) load.served_fraction = 1;
     total.merge(load);
   }
   // Links that lose packets have no time to wait until the workers are late as well.

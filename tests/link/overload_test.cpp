@@ -158,6 +158,28 @@ TEST_F(UplinkMeterTest, FullUplinkIsFoundAfterSitesWereWeak) {
   EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.1);
 }
 
+TEST_F(UplinkMeterTest, ExperimentLastsUntilTheWorkersReportWithoutItsLimit) {
+  random_loss_ = 0.2;
+  run_for(1s);
+  ASSERT_LT(meter_.get_limit(), kUnlimitedRate);
+  for (int step = 0; step < 30 && meter_.get_limit() < kUnlimitedRate; ++step) run_for(100ms);
+  ASSERT_EQ(meter_.get_limit(), kUnlimitedRate);
+  EXPECT_TRUE(meter_.is_experiment());
+  run_for(300ms);
+  EXPECT_FALSE(meter_.is_experiment());
+}
+
+TEST_F(UplinkMeterTest, ForeignLossThatDeclinesDuringARepeatedExperimentConfirmsNothing) {
+  random_loss_ = 0.5;
+  run_for(3s);
+  ASSERT_EQ(meter_.get_limit(), kUnlimitedRate);
+  for (int step = 0; step < 50 && meter_.get_limit() == kUnlimitedRate; ++step) run_for(100ms);
+  ASSERT_LT(meter_.get_limit(), kUnlimitedRate);
+  random_loss_ = 0.1;
+  run_for(600ms);
+  EXPECT_FALSE(meter_.is_confirmed());
+}
+
 TEST_F(UplinkMeterTest, LossAtHalfOfTheSitesStartsNoExperiment) {
   random_loss_ = 0.3;
   lossy_link_count_ = 20;
