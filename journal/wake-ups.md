@@ -30,7 +30,7 @@ variants in turn, three times. Each run checked 78.8 million packets and missed 
 |---|---|---|---|---|---|---|---|
 | Whole backlog for joiners | 144.5 / 87.6 / 81.7 | 76.5 / 45.7 / 42.9 | 26.4 / 15.9 / 15.0 | 38.3 / 34.2 / 32.6 | 43.3 / 30.6 / 28.9 | 453 / 331 / 312 | 1.130 to 1.133 |
 | Backlog from the first keyframe | 81.4 / 84.9 / 86.6 | 43.6 / 44.8 / 45.8 | 15.4 / 15.3 / 15.5 | 33.0 / 32.9 / 33.6 | 29.5 / 29.3 / 29.7 | 314 / 320 / 324 | 1.119 to 1.122 |
-| The same, fewer wake-ups (chosen) | 82.6 / 83.1 / 79.8 | 40.7 / 40.4 / 39.9 | 12.6 / 12.4 / 12.1 | 30.7 / 30.5 / 29.8 | 28.4 / 28.0 / 27.3 | 306 / 303 / 295 | 1.119 to 1.121 |
+| The same, fewer wake-ups | 82.6 / 83.1 / 79.8 | 40.7 / 40.4 / 39.9 | 12.6 / 12.4 / 12.1 | 30.7 / 30.5 / 29.8 | 28.4 / 28.0 / 27.3 | 306 / 303 / 295 | 1.119 to 1.121 |
 | The same, but ingests at 10 ms and edges at 8 ms | 84.0 / 81.0 / 79.5 | 42.9 / 41.3 / 39.7 | 14.5 / 13.6 / 13.5 | 32.2 / 30.1 / 29.8 | 29.8 / 27.8 / 27.8 | 321 / 303 / 298 | 1.118 to 1.121 |
 
 The very first run was the first on a new guest, and every role was slower in it.
@@ -41,6 +41,8 @@ The very first run was the first on a new guest, and every role was slower in it
 - **Fewer wake-ups** are 8 ms for gateways and archives, 16 ms for ingests, and 25 ms of slack for the timers of a publisher's saver. Each
   acts on its own role: gateways gain 10%, ingests 19%, publishers 8% and archives 5%. The release error at 99.99% was 4.0 to 4.3 ms,
   against 3.9 to 4.2. The archive's bulk thread ran at 10 ms in this series; it stays at 3 ms, because its transfers measure delay.
+  Only the saver's slack was kept. With the longer intervals of the relays, `test_delivery_resumes_after_hundreds_of_send_errors`, which blocks every send
+  to a relay for half of each 26 ms or so, lost 2 to 45 packets in every run; the commit before passed. The cause is not traced. Commit 85048f5 has the variant.
 - Huge pages for every slab, and the shorter searches of the ring, were in all four variants. They were not timed by themselves.
 
 ## What failed

@@ -14,16 +14,6 @@ constexpr Duration kSharedHostInterval = 20ms;
 constexpr double kMaxSmallEdgeDatagramCount = 20;
 // Of a socket buffer, by the mean input of one interval. The rest is for keyframes.
 constexpr double kMaxBufferFill = 0.125;
-// A worker that is busier gains little from a longer interval, and its scheduler would take it for a lack of CPU time.
-constexpr double kMaxRelaxedBusyFraction = 0.7;
-
-// journal/wake-ups.md has the measurements.
-Duration get_max_interval(const WorkerConditions& worker) {
-  // An edge gains nothing more, and a joiner's first clock offset would be less exact.
-  if (worker.role == Role::kEdge || worker.busy_fraction > kMaxRelaxedBusyFraction) return kLongDelayBatchingInterval;
-  // An ingest has few feeds, so wake-ups are the largest part of its work.
-  return std::min<Duration>(worker.delay, 2560ms) / (worker.role == Role::kIngest ? 160 : 320);
-}
 
 }  // namespace
 
@@ -39,7 +29,7 @@ BatchingPolicy choose_batching_policy(const WorkerConditions& worker) {
   if (is_small_edge) return {kSmallEdgeInterval, kLongDelayBatchingInterval, pacing_slack};
   const DataRate input_rate{std::max(worker.received_per_second, 1.0) * kFullPacketBytes};
   const Duration fill_time = input_rate.get_duration(static_cast<double>(worker.receive_buffer_bytes) * kMaxBufferFill);
-  const Duration interval = std::clamp(fill_time, short_interval, get_max_interval(worker));
+  const Duration interval = std::clamp(fill_time, short_interval, kLongDelayBatchingInterval);
   return {interval, interval, pacing_slack};
 }
 

@@ -13,7 +13,6 @@ struct WorkerConditions {
   double received_per_second = 0;                           // Datagrams.
   size_t receive_buffer_bytes = kDefaultSocketBufferBytes;  // Of each of its sockets.
   bool waits_for_cores = false;
-  double busy_fraction = 0;
 };
 
 // The arguments of EventLoop::set_batching_interval.

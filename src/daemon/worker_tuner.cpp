@@ -16,8 +16,7 @@ void WorkerTuner::set_delay(Duration delay) {
 }
 
 void WorkerTuner::apply_sample(const NodeSample& sample) {
-  worker_.busy_fraction = sample.busy_fractions.front();
-  relay_.set_utilization(worker_.worker_index, worker_.busy_fraction);
+  relay_.set_utilization(worker_.worker_index, sample.busy_fractions.front());
   const Duration elapsed = sample.time - std::exchange(sample_time_, sample.time);
   const uint64_t previous_count = std::exchange(received_count_, sample.udp.received_datagrams);
   worker_.received_per_second = static_cast<double>(received_count_ - previous_count) / to_seconds(elapsed);

@@ -5,27 +5,13 @@
 namespace feedrelay {
 namespace {
 
-constexpr WorkerConditions kBusyGateway{
-    .role = Role::kGateway, .delay = 2500ms, .received_per_second = 100'000, .busy_fraction = 0.9};
+constexpr WorkerConditions kBusyGateway{.role = Role::kGateway, .delay = 2500ms, .received_per_second = 100'000};
 
 TEST(BatchingPolicy, AShortDelayShortensTheInterval) {
   WorkerConditions worker = kBusyGateway;
   EXPECT_EQ(choose_batching_policy(worker).interval, 4ms);
   worker.delay = 160ms;
   EXPECT_EQ(choose_batching_policy(worker).interval, 500us);
-}
-
-TEST(BatchingPolicy, OnlyAWorkerWithSpareTimeAndNoSubscribersExceedsTheSchedulersTolerance) {
-  WorkerConditions worker = kBusyGateway;
-  worker.busy_fraction = 0.3;
-  worker.delay = 10s;
-  EXPECT_EQ(choose_batching_policy(worker).interval, 8ms);
-  worker.role = Role::kEdge;
-  EXPECT_EQ(choose_batching_policy(worker).interval, 4ms);
-  worker.role = Role::kIngest;
-  worker.received_per_second = 10'000;
-  EXPECT_EQ(choose_batching_policy(worker).interval, 16ms);
-  EXPECT_EQ(choose_batching_policy(worker).pacing_timer_slack, 1ms);
 }
 
 TEST(BatchingPolicy, ASmallSocketBufferShortensTheInterval) {
