@@ -12,9 +12,8 @@ bool RangeScheduler::has_fault(const Review& review, const SourceRating& current
   if (review.is_passive) return false;
   // A chain that is starting is untested for a while. A query is passed on to the best upstream first, and to all once
   // that one's offer is late.
-  const bool is_offer_late = current_ != nullptr
-                                 ? review.is_overdue && has_room() && review.now - open_time_ >= get_delay() / 3
-                                 : review.now - assignment_time_ > current.state.round_trip + get_timeout();
+  const bool is_offer_late =
+      current_ == nullptr && review.now - assignment_time_ > current.state.round_trip + get_timeout();
   return current.link_penalty > 0 || (is_offer_late && !current.is_tested()) ||
          current.get_fault_penalty() >= (review.is_overdue ? kSuspectPenalty : kFailingPenalty);
 }
