@@ -77,3 +77,53 @@ moved to a random edge then cost two copies in place of one, and input rose to 8
 Placement balanced CPU cost, in which a feed counts as seven subscriptions. Edges that carried only a popular feed were
 filled to their budget: 1,182 Mbit/s against a mean of 767 on 67 machines. An edge now keeps half of the region's mean room, which gave
 1,103 against 775 on 256. The ranking of gateways also counts the copies that a feed's own region sends to the others.
+
+## Earlier results of the independent check
+
+These runs used the machines that [docs/verification.md](../docs/verification.md#machines) describes. On `eba1931` the 300 s hold no longer
+collapsed, but edges still suspended capped subscribers, and single venues and clients still stayed behind. None of that has been reproduced in the simulator
+from those records.
+
+| Run | Commit | Feeds | Subscriptions | Packets on time | Missed | Late or early |
+|---|---|---|---|---|---|---|
+| Hold, clients capped for 300 s | `ca59dc7` | 64 of 20 to 35 Mbit/s | 1,500 | 1,127,067,607 | **67,902,893** | 1,542 |
+| Hold, clients capped for 90 s | `3e5b3b4` with `41e783b` | The same | 1,500 | 447,893,097 | **7,003,207** | 5,298 |
+| Surge and random faults, 130 s | `ca59dc7` | The same | 150 to 1,500 | 368,474,198 | **2,923,596** | 1,402 |
+
+### Hold with capped clients
+
+| Violation in the 300 s run | Packets | Cause |
+|---|---|---|
+| Missed before 250 s | 3,815,543 | Nine subscribers' machines, eight of which stalled 212 to 12,624 times. The other 108 missed nothing |
+| Missed after 250 s; saved late | 64,087,350; 2,905 | **The product.** Each brief fault left subscribers on other edges, whose input crept from 8 to 15 Gbit/s. The gateways then saturated, their input rose from 6 to 21 Gbit/s, and it stayed there |
+| Out of order, and so unreported | 44 | Probably a stalling client's loopback: the kernel's timestamps of these packets are in order |
+
+Subscribers then began to [return to their edge](../docs/admission.md#failover). The 90 s run has that change, and is too short to show that it suffices:
+the edges' input still rose from 12 to 13 Gbit/s while the caps lasted.
+
+| Violation in the 90 s run | Packets | Cause |
+|---|---|---|
+| Missed on two machines | 5,027,186 | Their own: 10,644 and 1,648 stalls |
+| Missed everywhere for 34 s, in one venue's feeds; saved late | 1,854,183; 102,869 | The venue's machine stalled and reached 94% of its CPU time. **The product** doubled its output then, which probably prolonged that |
+| Missed on capped machines, just after the caps ended | 29,882 | **The product** recovered too slowly |
+| Other misses | 91,956 | 90,416 on one machine with 195 stalls |
+
+Edges that served several capped subscribers also took their loss for that of the uplink. There were 2,315 suspensions, nearly all of
+capped subscribers, and a saturated edge keeps others from returning.
+
+### Surge and random faults on `ca59dc7`
+
+| Faults | Count |
+|---|---|
+| Partitions of paths, machines and regions: both ways; one way | 9; 3 |
+| Kills, of one or two nodes each; pauses; drains | 13; 3; 1 |
+| Freezes of a tenth of the subscribers; wall clock steps | 1; 2 |
+| Gateways throttled to 250 Mbit/s; edges throttled to 400 | 1; 2 |
+| Power loss on all archives; disks wiped; disks full | 1; 2; 3 |
+
+| Violation | Packets | Cause |
+|---|---|---|
+| Missed; late | 2,813,715; 1,350 | One subscriber's machine, with 7,773 stalls |
+| Missed on one machine, for 7 s after a partition of 1.1 s | 104,152 | Probably **the product**: catch-up and hedges took the machine to 493 Mbit/s, after which it received only half of that |
+| Missed in one feed on six machines, after the same partition | 5,629 | **The product** recovered too slowly |
+| Missed; late | 100; 52 | Three subscribers' machines, each in a measured stall |
