@@ -148,6 +148,10 @@ In that cut, 47 packets are missed if no node ever searches, 707 if only gateway
 
 ## What is not solved
 
+- **Two full-size scenarios got worse under `run`,** and the cause is not traced. `weak-subscribers` passed three of three at 6bceb5b and none at eba1931; in the worst run
+  gateways took 895 CPU seconds and delivery stopped before the first fault. `thousand-nodes` passed two of two at 85048f5 and none of three at eba1931. Neither was run between the changes
+  above, and the simulator charges no CPU time for reviews. Suspects: the hedges, the announcements of heartbeats and `is_busy`, detours that are now spread over all gateways
+  ([fan-out.md](fan-out.md)), and three link-state forwarders in place of two at 42 gateways. A 7 s copy of `weak-subscribers` did not collapse.
 - **Size.** The goal was half the lines and a quarter of the constants of upstream selection. Before the hedges, it had gone from 3,199 lines and 71 constants to 2,938 and 53,
   counted with `wc -l` and by `constexpr` definitions, and it has grown since. Fractions of the delay and the timeout stand inline and are not counted.
 - **A subscriber with a lossy line** still tries other edges. With 40% loss for 30% of the subscribers, relay amplification is 1.9.
