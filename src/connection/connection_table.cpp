@@ -121,11 +121,12 @@ const HeldTicket* ConnectionTable::find_ticket(Instant now, const std::string& n
   return !held.issuer || check_certificates(now, *held.issuer) ? &held : nullptr;
 }
 
-void ConnectionTable::report_version_mismatch(const Identity& peer) {
+void ConnectionTable::report_version_mismatch(const Identity& peer, int peer_version) {
   if (!outdated_peers_.insert(peer.name).second) return;
   spdlog::error(
-      "refused the connection with {0}: it speaks protocol version 1, and this program speaks version {1}; upgrade {0}",
-      peer.name, kProtocolVersion);
+      "refused the connection with {0}: it speaks protocol version {1}, and this program speaks version {2}; "
+      "upgrade {0}",
+      peer.name, peer_version, kProtocolVersion);
 }
 
 }  // namespace feedrelay

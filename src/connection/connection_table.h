@@ -63,7 +63,7 @@ class ConnectionTable {
   const HeldTicket* find_ticket(Instant now, const std::string& node_name) const;
 
   // Logs once per peer.
-  void report_version_mismatch(const Identity& peer);
+  void report_version_mismatch(const Identity& peer, int peer_version);
 
  private:
   struct Entry {

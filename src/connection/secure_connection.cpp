@@ -6,6 +6,7 @@
 #include "connection/connection_frames.h"
 #include "connection/media_tags.h"
 #include "connection/version_refusal.h"
+#include "security/protocol_version.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -40,21 +41,20 @@ void SecureConnection::start_accepted(Instant now, AcceptedHandshake handshake,
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
     if (const std::optional<Route>& route = handshake.routes[path_index]) set_route(path_index, *route);
   }
-  const bool has_same_version = handshake.result.has_same_version;
   install_keys(now, std::move(handshake.result));
   poll(now);  // Checks the certificates and sets the deadline.
   if (phase_ == Phase::kClosed) {
     ++table_.get_counters().failed_handshakes;
     return;
   }
-  if (has_same_version) {
+  if (peer_version_ == kProtocolVersion) {
     count_completed_handshake();
     handler_ = accept(now, *this);
     if (handler_ == nullptr) return close(CloseReason::kClosedByPeer);
     if (!is_resumed_) send_own_ticket(now);
   } else {
     ++table_.get_counters().failed_handshakes;
-    table_.report_version_mismatch(peer_);
+    table_.report_version_mismatch(peer_, peer_version_);
   }
   send_frame_on_all_paths(encode_message(ConfirmFrame{}));
 }
@@ -66,6 +66,7 @@ void SecureConnection::count_completed_handshake() {
 
 void SecureConnection::install_keys(Instant now, HandshakeResult result) {
   peer_ = std::move(result.peer);
+  peer_version_ = static_cast<uint8_t>(result.protocol_version);
   is_resumed_ = result.is_resumed;
   if (result.issuer) issuer_ = std::make_unique<Identity>(std::move(*result.issuer));
   send_tag_cipher_ = BlockCipher(result.send_keys.media_tag_key);
@@ -112,8 +113,8 @@ void SecureConnection::complete_dialling(Instant now, HandshakeResult result) {
     fail(now, validity.error());
     return;
   }
-  if (!result.has_same_version) {
-    table_.report_version_mismatch(result.peer);
+  if (result.protocol_version != kProtocolVersion) {
+    table_.report_version_mismatch(result.peer, result.protocol_version);
     return fail(now, CloseReason::kVersionMismatch);
   }
   handshake_->send_last_flight(now);
@@ -151,7 +152,8 @@ void SecureConnection::receive_control(Instant now, const Route& route, const Co
   path.replay_window.insert(header.counter);
   if (handler_ == nullptr) {
     // The connection ends at its idle timeout, which nothing restarts.
-    if (const auto refusal = header.is_frame ? std::nullopt : encode_version_refusal(plaintext))
+    if (header.is_frame) return;
+    if (const auto refusal = encode_version_refusal(plaintext, peer_version_, get_environment().get_wall_time(now)))
       send_on_all_paths(*refusal);
     return;
   }

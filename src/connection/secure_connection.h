@@ -142,6 +142,7 @@ class SecureConnection final : public Connection {
   ConnectionHandler* handler_ = nullptr;  // Null if the dialler speaks another version.
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;
+  uint8_t peer_version_ = 0;
   bool is_resumed_ = false;
   bool accepts_delegated_tickets_ = false;
   bool may_list_packets_ = false;

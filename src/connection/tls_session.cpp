@@ -5,6 +5,7 @@
 
 #include <string_view>
 
+#include "security/protocol_version.h"
 #include "wire/handshake_datagram.h"
 
 namespace feedrelay {
@@ -97,12 +98,13 @@ Result<HandshakeResult> TlsSession::export_result(size_t path_count) const {
   const uint8_t* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(ssl_.get(), &protocol, &protocol_size);
-  return HandshakeResult{.peer = std::move(*peer),
-                         .send_keys = keys[is_dialler ? 0 : 1],
-                         .receive_keys = keys[is_dialler ? 1 : 0],
-                         .has_same_version = protocol_size > 0,
-                         .is_resumed = resumption != nullptr,
-                         .issuer = resumption != nullptr ? resumption->issuer : std::nullopt};
+  return HandshakeResult{
+      .peer = std::move(*peer),
+      .send_keys = keys[is_dialler ? 0 : 1],
+      .receive_keys = keys[is_dialler ? 1 : 0],
+      .protocol_version = parse_protocol_version({reinterpret_cast<const char*>(protocol), protocol_size}),
+      .is_resumed = resumption != nullptr,
+      .issuer = resumption != nullptr ? resumption->issuer : std::nullopt};
 }
 
 bool TlsSession::verify_alert(Bytes record) {

@@ -23,7 +23,7 @@ struct HandshakeResult {
   Identity peer;
   DirectionKeys send_keys;
   DirectionKeys receive_keys;
-  bool has_same_version = false;
+  int protocol_version = 0;  // The newest one that both ends know.
   bool is_resumed = false;
   std::optional<Identity> issuer;  // As in Resumption.
 };

@@ -25,10 +25,12 @@ int verify_peer_certificate(X509_STORE_CTX* verification, void* /*context*/) {
   return 0;
 }
 
-// A dialler of another version completes the handshake without a protocol, so that it can be told why it is refused.
+const uint8_t* get_alpn_bytes() { return reinterpret_cast<const uint8_t*>(kAlpnList.data()); }
+
+// A dialler of an older version completes the handshake, so that it can be told why it is refused.
 int select_protocol(SSL* /*ssl*/, const uint8_t** selected, uint8_t* selected_size, const uint8_t* offered,
                     unsigned offered_size, void* /*context*/) {
-  const int status = SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size, kAlpnList.data(),
+  const int status = SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size, get_alpn_bytes(),
                                            kAlpnList.size(), offered, offered_size);
   return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
 }
@@ -43,7 +45,7 @@ TlsContextPointer create_tls_context(X509& trust_anchor, X509& certificate, EVP_
   FEEDRELAY_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
   FEEDRELAY_CHECK(SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1);
   FEEDRELAY_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
-  FEEDRELAY_CHECK(SSL_CTX_set_alpn_protos(context, kAlpnList.data(), kAlpnList.size()) == 0);
+  FEEDRELAY_CHECK(SSL_CTX_set_alpn_protos(context, get_alpn_bytes(), kAlpnList.size()) == 0);
   SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);

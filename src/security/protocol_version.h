@@ -1,14 +1,19 @@
 // The version of the messages on a connection, which the handshake negotiates by ALPN. Version 1 did not use ALPN.
 #pragma once
 
-#include <array>
-#include <cstdint>
+#include <string_view>
 
 namespace feedrelay {
 
-inline constexpr int kProtocolVersion = 2;
-// A list of one name, in the format of RFC 7301.
-inline constexpr std::array<uint8_t, 12> kAlpnList{11,  'f', 'e', 'e', 'd', 'r',
-                                                   'e', 'l', 'a', 'y', '/', '0' + kProtocolVersion};
+inline constexpr int kProtocolVersion = 3;
+// In the format of RFC 7301, newest first. The older names only serve to learn the version of a peer that is refused.
+inline constexpr std::string_view kAlpnList =
+    "\013feedrelay/3"
+    "\013feedrelay/2";
+
+// `name` is the entry of kAlpnList that the handshake has selected, or empty.
+constexpr int parse_protocol_version(std::string_view name) { return name.empty() ? 1 : name.back() - '0'; }
+
+static_assert(parse_protocol_version(kAlpnList.substr(1, kAlpnList.front())) == kProtocolVersion);
 
 }  // namespace feedrelay
