@@ -4,6 +4,7 @@ include(GoogleTest)
 set(threaded_modules wire storage runtime media monitoring lab_emulator)
 add_custom_target(threaded_tests)
 add_library(test_default_logger OBJECT ${PROJECT_SOURCE_DIR}/tests/support/default_logger.cpp)
+add_library(test_property_seed OBJECT ${PROJECT_SOURCE_DIR}/tests/support/property_seed.cpp)
 target_link_libraries(test_default_logger PUBLIC spdlog::spdlog)
 
 # Builds the static library feedrelay_NAME from the current directory's sources except main.cpp, and the test program
@@ -19,7 +20,11 @@ function(add_module name)
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE feedrelay_${name} test_default_logger GTest::gmock_main rapidcheck)
+    target_link_libraries(${name}_test PRIVATE feedrelay_${name} test_default_logger test_property_seed GTest::gmock_main
+                                               rapidcheck)
+    # CTest starts each test case through this launcher. CMake has TEST_LAUNCHER only from version 3.29 on.
+    set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR
+                                                  ${PROJECT_SOURCE_DIR}/tests/support/isolate_network.sh)
     set(label unit)
     if(name IN_LIST threaded_modules)
       add_dependencies(threaded_tests ${name}_test)

@@ -169,7 +169,9 @@ def test_a_suspended_subscriber_names_its_host_as_the_reason_for_gaps(clients):
                 subscriber.send_signal(signal.SIGCONT)
                 time.sleep(0.02)
             record = clients.stop_subscriber()
-        wait_until(lambda: len(recorder.datagrams) == record["released_packets"], "the released packets arrive")
+        wait_until(lambda: len(recorder.datagrams) >= record["released_packets"], "the released packets arrive")
+    assert set(recorder.datagrams) - set(datagrams) == set(), "datagrams of another sender have arrived"
+    assert len(recorder.datagrams) == record["released_packets"]
     assert {gap.get("reason") for gap in clients.read_events("subscribe", "gap")} == {"host_late"}
 
 
