@@ -3,29 +3,57 @@
 #pragma once
 
 #include <thread>
+#include <vector>
 
 #include "lab/run/child_process.h"
 
 namespace feedrelay::lab {
 
-// `task_directory` is /proc/PID/task/TID. Returns 0 for a thread that has ended.
-Duration read_thread_cpu_time(const std::filesystem::path& task_directory);
+// What a throttle reads and controls: a process and the time.
+class ThrottleTarget {
+ public:
+  virtual ~ThrottleTarget() = default;
+  virtual Instant read_clock() = 0;
+  // Returns early if the throttle ends.
+  virtual void sleep_until(Instant time) = 0;
+  virtual bool has_throttle_ended() = 0;
+  virtual Duration read_cpu_time() = 0;
+  virtual std::vector<pid_t> list_threads() = 0;
+  // Returns 0 for a thread that has ended.
+  virtual Duration read_thread_cpu_time(pid_t thread_id) = 0;
+  virtual void send_signal(int signal_number) = 0;
+};
+
+class ProcessThrottleTarget final : public ThrottleTarget {
+ public:
+  ProcessThrottleTarget(const ChildProcess& process, std::stop_token stop)
+      : process_(process), stop_(std::move(stop)) {}
+
+  Instant read_clock() override;
+  void sleep_until(Instant time) override;
+  bool has_throttle_ended() override { return stop_.stop_requested(); }
+  Duration read_cpu_time() override { return process_.read_cpu_time(); }
+  std::vector<pid_t> list_threads() override;
+  Duration read_thread_cpu_time(pid_t thread_id) override;
+  void send_signal(int signal_number) override;
+
+ private:
+  const ChildProcess& process_;
+  std::stop_token stop_;
+};
 
 // The process gets `cores` times kThrottlePeriod of CPU time in each period. What it leaves unused is lost, except
 // after an early stop, and what it overdraws is taken from the next periods. What the signals cost its idle threads
-// does not count.
+// does not count, up to a limit per thread. Returns when the throttle ends, and leaves the process running.
+void run_throttle(ThrottleTarget& target, double cores);
+
+// Calls run_throttle on a thread of its own, until its destruction.
 class CpuThrottle {
  public:
-  // `process` outlives the throttle, whose destruction leaves it running.
+  // `process` outlives the throttle.
   CpuThrottle(const ChildProcess& process, double cores);
 
  private:
-  void run_periods(const std::stop_token& stop) const;
-  // Lets the process run until its CPU clock reaches `cpu_limit`, or until `deadline`.
-  void wait_for_limit(Duration cpu_limit, Instant deadline, const std::stop_token& stop) const;
-
-  const ChildProcess& process_;
-  Duration quota_;
   std::jthread thread_;
 };
 

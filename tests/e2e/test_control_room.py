@@ -17,10 +17,13 @@ def read_report(config_path, *options):
     return json.loads(run_feedrelay("report", "--config", config_path, "--format", "json", *options).stdout)
 
 
+def is_short_host_gap(gap):
+    """A stall of the test's host causes such a gap at any subscriber."""
+    return gap["cause"] == "host" and gap["seconds"] <= 2
+
+
 def list_gaps(config_path, *options):
-    """Leaves out the short gaps with which a stall of the test's host makes any subscriber late."""
-    gaps = read_report(config_path, *options)["gaps"]
-    return [gap for gap in gaps if gap["cause"] != "host" or gap["seconds"] > 2]
+    return [gap for gap in read_report(config_path, *options)["gaps"] if not is_short_host_gap(gap)]
 
 
 def wait_for_ended_gaps(network, count):
@@ -68,7 +71,16 @@ def test_a_frozen_subscriber_is_never_fine_and_is_found_by_keyboard(browser, net
     ActionChains(browser).send_keys(Keys.TAB, Keys.ENTER).perform()
     network.processes["007"].send_signal(signal.SIGCONT)
     [gap] = wait_for_ended_gaps(network, 1)
-    assert (gap["client"], gap["cause"], gap["packets"]) == ("007", "host", count_gap_packets(frozen))
+    assert (gap["client"], gap["cause"]) == ("007", "host")
+
+    def count_short_gap_packets():
+        gaps = read_report(network.config_path, "--client", "007")["gaps"]
+        return sum(gap["packets"] for gap in gaps if is_short_host_gap(gap))
+
+    wait_until(
+        lambda: gap["packets"] + count_short_gap_packets() == count_gap_packets(frozen),
+        "the report and the gap events have the same number of packets",
+    )
     browser.refresh()
     wait_until(lambda: [row[0] for row in read_rows(browser, "#delivery")] == ["007"], "the lookup survives a reload")
     wait_until(lambda: ["007", "feed-0", "host"] in [row[1:4] for row in read_rows(browser, "#gaps")], "it has the gap")
