@@ -1,5 +1,7 @@
 #include "archive/acknowledgements.h"
 
+#include <algorithm>
+
 namespace feedrelay {
 namespace {
 
@@ -7,6 +9,14 @@ namespace {
 constexpr Duration kReportLifetime = 3s;
 // If a confirmation takes this much longer than two round trips, the other archive must confirm in its turn.
 constexpr Duration kConfirmationSlack = 100ms;
+// Per offer: 1 Gbit/s at the offers' rate, and few enough that a second archive reads them before they expire here.
+constexpr uint64_t kMaxPacketsToVerify = 32768;
+
+const ReportedEpoch* find_epoch(const SaveReport* report, EpochId epoch) {
+  if (report == nullptr) return nullptr;
+  const auto found = std::ranges::find(report->epochs, epoch, &ReportedEpoch::epoch);
+  return found == report->epochs.end() ? nullptr : &*found;
+}
 
 EpochRanges combine_epochs(const EpochRanges& left, EpochRanges right,
                            RangeSet (RangeSet::*combine)(const RangeSet&) const) {
@@ -68,6 +78,30 @@ void Acknowledgements::forget_archive(size_t archive_index) {
 
 bool Acknowledgements::take_confirmation_request(size_t archive_index) {
   return std::exchange(archives_[archive_index].needs_offer, false);
+}
+
+RangeSet Acknowledgements::select_packets_to_verify(Instant now, size_t archive_index, EpochId epoch) const {
+  const SaveReport* const report = find_report(now, archive_index);
+  const ReportedEpoch* const reported = find_epoch(report, epoch);
+  if (reported == nullptr || reported->unverified.is_empty()) return {};
+  RangeSet paired;
+  for (size_t index = 0; index < archives_.size(); ++index) {
+    const SaveReport* const other_report = find_report(now, index);
+    const ReportedEpoch* const other = find_epoch(other_report, epoch);
+    if (other == nullptr || other_report->disk_id == report->disk_id) continue;
+    paired.add(other->synced);
+    paired.add(other->unverified);
+  }
+  paired = paired.get_intersection(reported->unverified);
+  RangeSet selected;
+  uint64_t remaining_count = kMaxPacketsToVerify;
+  for (const SequenceRange& range : paired.get_ranges()) {
+    const uint64_t count = std::min(range.get_size(), remaining_count);
+    if (count == 0) break;
+    selected.add(SequenceRange{range.begin, range.begin + count});
+    remaining_count -= count;
+  }
+  return selected;
 }
 
 const SaveReport* Acknowledgements::find_report(Instant now, size_t archive_index) const {

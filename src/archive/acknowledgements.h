@@ -23,6 +23,8 @@ class Acknowledgements {
   void forget_archive(size_t archive_index);
   // True, once, if the archive should get an offer at once, so that its answer confirms packets.
   bool take_confirmation_request(size_t archive_index);
+  // The oldest of the packets that would be saved if this archive read them again.
+  RangeSet select_packets_to_verify(Instant now, size_t archive_index, EpochId epoch) const;
   // The newest report, unless it is too old to count.
   const SaveReport* find_report(Instant now, size_t archive_index) const;
 

@@ -91,6 +91,7 @@ class Archive::State {
                          .index_entries = log.get_index().get_entry_count(),
                          .commits = log.get_counters().commits,
                          .write_failures = log.get_counters().write_failures,
+                         .read_failures = log.get_counters().read_failures,
                          .damaged_blocks = log.get_counters().damaged_blocks,
                          .scrubbed_bytes = scrubber_.get_scrubbed_bytes(),
                          .live_packets = live_count_,
@@ -178,11 +179,8 @@ class Archive::State {
       status.save_lag = std::max(status.save_lag, session.get_offer()->save_lag);
     }
     for (const StreamKey& stream : store.list_streams(feed)) {
-      const StreamKnowledge& knowledge = store.get_knowledge(stream);
       status.stored_packets += store.get_held(stream).count_members();
-      if (!status.is_replica) continue;
-      status.missing_packets +=
-          knowledge.known.get_difference(knowledge.deleted).get_difference(store.get_held(stream)).count_members();
+      if (status.is_replica) status.missing_packets += store.get_missing(stream).count_members();
     }
     return status;
   }
@@ -192,6 +190,9 @@ class Archive::State {
     const std::optional<Error>& write_error = log.get_write_error();
     alarms_.set_alarm(now, "write_failed",
                       write_error ? write_error->message + "; no packets are acknowledged until a write succeeds" : "");
+    const std::optional<Error> read_error = log.find_read_error();
+    alarms_.set_alarm(now, "read_failed",
+                      read_error ? read_error->message + "; the packets are read again, or fetched from peers" : "");
     alarms_.set_alarm(now, "disk_stalled", log.find_stall(now).value_or(Error{}).message);
     alarms_.set_alarm(now, "manifest_failed", store.get_manifest_error() ? store.get_manifest_error()->message : "");
 

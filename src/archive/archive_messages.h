@@ -23,10 +23,11 @@ struct FetchRequest {
   StreamKey stream;
   SequenceRange range;     // At most kMaxFetchPackets.
   bool is_urgent = false;  // Overtakes the other requests of its channel.
+  RangeSet skipped;        // Packets within `range` that are not requested.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, stream, range, is_urgent);
+    visit(id, stream, range, is_urgent, skipped);
   }
 };
 
@@ -72,10 +73,11 @@ struct OfferedEpoch {
   AirTime air_time;
   RangeSet saved;  // Packets after `first_unsaved` that need no further copy to be saved. It may omit some.
   std::vector<TimeBound> time_bounds;  // Spread over `overdue`.
+  RangeSet to_verify;                  // Those of the archive's unverified packets that another disk has too.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, epoch_start, first_unsaved, overdue, air_time, saved, time_bounds);
+    visit(epoch, epoch_start, first_unsaved, overdue, air_time, saved, time_bounds, to_verify);
   }
 };
 
@@ -95,13 +97,14 @@ struct SaveOffer {
 
 struct ReportedEpoch {
   EpochId epoch{};
-  RangeSet synced;
-  RangeSet deleted;  // Or not needed, because the archive has synced the same payloads from a standby.
+  RangeSet synced;      // And written or read in the last seconds.
+  RangeSet deleted;     // Or not needed, because the archive has synced the same payloads from a standby.
+  RangeSet unverified;  // Synced earlier. They count once the archive has read them again.
 
   bool operator==(const ReportedEpoch&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, synced, deleted);
+    visit(epoch, synced, deleted, unverified);
   }
 };
 

@@ -19,13 +19,15 @@ ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionConte
     : context_(context),
       peer_(connection.get_peer()),
       channel_(now, connection),
-      source_(context.store, context.ledger) {
+      source_(context.store, context.ledger),
+      verifier_(context.store.get_log()) {
   if (!is_peer_an_archive()) channel_.set_receive_limits({kMaxMessageBytesFromClient, kMaxMessageBytesFromClient});
 }
 
 Instant ArchiveSession::poll(Instant now) {
   for (const Buffer& message : channel_.take_messages()) process_message(now, message);
   if (offer_) {
+    if (verifier_.poll()) reported_version_ = 0;
     send_report(now);
     source_.send_requests(now, channel_);
   }
@@ -116,6 +118,7 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
+  verifier_.set_offer(now, offer);
   offer_ = std::move(offer);
 }
 
@@ -142,7 +145,10 @@ void ArchiveSession::send_report(Instant now) {
     const SequenceRange unsaved{offered.first_unsaved, kEndOfSequences};
     RangeSet unneeded = store.find_replaced_packets(stream, offered);
     unneeded.add(store.get_knowledge(stream).deleted);
-    epochs.push_back({offered.epoch, store.confirm_packets(stream, unsaved), unneeded.get_intersection({unsaved})});
+    const RangeSet synced = store.confirm_packets(stream, unsaved);
+    const RangeSet verified = store.get_log().get_verified(now, stream);
+    epochs.push_back({offered.epoch, synced.get_intersection(verified), unneeded.get_intersection({unsaved}),
+                      synced.get_difference(verified)});
   }
   if (store.get_log().get_write_error()) epochs.clear();
   if (!is_due && epochs == report_.epochs) return;

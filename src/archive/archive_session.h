@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "archive/backfill.h"
+#include "archive/packet_verifier.h"
 #include "archive/replica_set.h"
 
 namespace feedrelay {
@@ -65,6 +66,7 @@ class ArchiveSession {
   BulkChannel channel_;
   FetchServer server_;
   BackfillSource source_;
+  PacketVerifier verifier_;
 
   std::optional<SaveOffer> offer_;
   SaveReport report_;  // The last one sent.

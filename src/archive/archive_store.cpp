@@ -209,6 +209,11 @@ Sequence ArchiveStore::find_aged_end(Instant now, const StreamKey& stream, Durat
   return index.find_held_end(recent != nullptr ? recent->range.begin : kEndOfSequences);
 }
 
+RangeSet ArchiveStore::get_missing(const StreamKey& stream) const {
+  const StreamKnowledge& knowledge = get_knowledge(stream);
+  return knowledge.known.get_difference(knowledge.deleted).get_difference(get_held(stream));
+}
+
 // A peer's claim only explains a hole, for instance that of an unsigned deletion after this disk was replaced.
 StreamSummary ArchiveStore::summarize_stream(const StreamKey& stream) const {
   const StreamState& state = get_state(stream);
@@ -276,6 +281,7 @@ void ArchiveStore::start_manifest_write(Instant now) {
         return;
       }
       manifest_error_ = saved.error();
+      log_.forget_verified_packets();
       manifest_write_time_ = manifest_retry_time_ = now + kManifestRetryDelay;
     };
   });

@@ -56,6 +56,8 @@ class ArchiveStore {
   RangeSet confirm_packets(const StreamKey& stream, SequenceRange packets);
   // Every packet below the result was stamped at least `age` ago, whatever the wall clocks of the hosts say.
   Sequence find_aged_end(Instant now, const StreamKey& stream, Duration age) const;
+  // The packets that some archive has held, and that are neither deleted nor held here.
+  RangeSet get_missing(const StreamKey& stream) const;
   StreamSummary summarize_stream(const StreamKey& stream) const;
   // Those of which a packet is known or deleted. An empty `feed` stands for all.
   std::vector<StreamKey> list_streams(const std::string& feed) const;
@@ -63,7 +65,7 @@ class ArchiveStore {
   uint64_t get_version() const { return version_; }
   std::vector<StreamSummary> summarize_changes(uint64_t known_version) const;
   std::vector<DeletionOrder> list_orders(uint64_t known_version = 0) const;
-  bool is_writable(Instant now) const { return !log_.get_write_error() && !log_.find_stall(now); }
+  bool is_writable(Instant now) const { return !log_.get_write_error() && !manifest_error_ && !log_.find_stall(now); }
   bool was_manifest_damaged() const { return was_manifest_damaged_; }
   const std::optional<Error>& get_manifest_error() const { return manifest_error_; }
   SegmentLog& get_log() { return log_; }

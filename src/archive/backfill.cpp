@@ -9,20 +9,28 @@ constexpr size_t kMaxPendingBytes = size_t{96} << 20;
 constexpr Duration kSpooledPacketAge = 2s;
 constexpr size_t kReservedUrgentRequests = 12;
 constexpr Duration kScanInterval = 20ms;
+// Publishers and peers send several messages a second. What a silent one owes is requested from the other sources,
+// such as the next publisher of its spool, long before its channel times out.
+constexpr Duration kMaxSourceSilence = 1s;
 // 1 Gbit/s of full packets. After a blackout every publisher has a backlog, and all of them at full speed would take
 // the CPU time and memory that the live feeds need to catch up.
 constexpr DataRate kMaxBacklogPacketRate{95'000};
 
 }  // namespace
 
-BackfillSource::~BackfillSource() {
-  for (const FetchRequest& request : client_.cancel_requests()) release_request(request);
+BackfillSource::~BackfillSource() { release_all_claims(); }
+
+void BackfillSource::release_claim(const StreamKey& stream, const RangeSet& packets) {
+  const RangeSet claimed = packets.get_intersection(claims_[stream]);
+  for (std::map<StreamKey, RangeSet>* requested : {&claims_, &ledger_.requested}) {
+    RangeSet& ranges = (*requested)[stream];
+    ranges.remove(claimed);
+    if (ranges.is_empty()) requested->erase(stream);
+  }
 }
 
-void BackfillSource::release_request(const FetchRequest& request) {
-  RangeSet& requested = ledger_.requested[request.stream];
-  requested.remove(request.range);
-  if (requested.is_empty()) ledger_.requested.erase(request.stream);
+void BackfillSource::release_all_claims() {
+  for (const auto& [stream, packets] : std::map(claims_)) release_claim(stream, packets);
 }
 
 void BackfillSource::set_available(const StreamKey& stream, RangeSet ranges, std::optional<Sequence> epoch_start) {
@@ -38,7 +46,7 @@ bool BackfillSource::process_reply(Instant now, Bytes message) {
   const std::optional<FetchResult> result = client_.process_reply(now, message);
   if (!result) return false;
   const StreamKey& stream = result->request.stream;
-  release_request(result->request);
+  release_claim(stream, RangeSet{result->request.range}.get_difference(result->request.skipped));
   Availability& availability = available_[stream];
   availability.ranges.remove(result->absent);
   if (!result->runs.empty()) store_.merge_knowledge(stream, {availability.epoch_start});
@@ -71,10 +79,11 @@ void BackfillSource::request_packets(Instant now, BulkChannel& channel, const St
   TokenBucket& bucket = ledger_.backlog_bucket;
   bucket.refill(now, kMaxBacklogPacketRate, kMaxBacklogPacketRate.get_bytes(5 * kScanInterval));
   while (!needed.is_empty() && client_.get_outstanding_count() < limit && (!is_backlog || bucket.get_balance() >= 0)) {
-    const SequenceRange range = client_.send_request(now, channel, stream, needed.get_ranges().front(), is_urgent);
-    if (is_backlog) bucket.consume(static_cast<double>(range.get_size()));
-    needed.remove(range);
-    ledger_.requested[stream].add(range);
+    const RangeSet requested = client_.request_first_packets(now, channel, stream, needed, is_urgent);
+    if (is_backlog) bucket.consume(static_cast<double>(requested.count_members()));
+    needed.remove(SequenceRange{0, requested.get_bounds().end});
+    claims_[stream].add(requested);
+    ledger_.requested[stream].add(requested);
   }
 }
 
@@ -93,6 +102,7 @@ void BackfillSource::send_requests(Instant now, BulkChannel& channel) {
   if (now < scan_time_ + kScanInterval) return;
   scan_time_ = now;
   if (client_.detect_stall(now, channel)) return channel.close();
+  if (now - channel.get_receive_time() > kMaxSourceSilence) return release_all_claims();
   for (auto next = available_.begin(); next != available_.end();) {
     RangeSet& ranges = next->second.ranges;
     ranges.remove(store_.get_held(next->first));

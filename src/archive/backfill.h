@@ -34,8 +34,6 @@ class BackfillSource {
   bool process_reply(Instant now, Bytes message);
   // Closes `channel` if it has stalled.
   void send_requests(Instant now, BulkChannel& channel);
-  // True if the store holds everything that the source has.
-  bool is_exhausted() const { return available_.empty(); }
 
  private:
   struct Availability {
@@ -43,7 +41,8 @@ class BackfillSource {
     std::optional<Sequence> epoch_start;
   };
 
-  void release_request(const FetchRequest& request);
+  void release_claim(const StreamKey& stream, const RangeSet& packets);
+  void release_all_claims();
   size_t get_request_limit(Instant now, bool is_urgent) const;
   void request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
                        bool is_urgent);
@@ -52,6 +51,7 @@ class BackfillSource {
   ArchiveStore& store_;
   BackfillLedger& ledger_;
   FetchClient client_;
+  std::map<StreamKey, RangeSet> claims_;  // This source's part of ledger_.requested.
   std::map<StreamKey, Availability> available_;
   std::optional<StreamKey> live_stream_;  // Set if the source is a publisher.
   std::optional<Sequence> live_begin_;    // Where its backlog ends.

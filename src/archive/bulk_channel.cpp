@@ -45,6 +45,7 @@ void BulkChannel::send_bytes(Buffer message, BulkPriority priority) {
 void BulkChannel::on_message(Instant now, size_t path_index, Bytes message) {
   add_paths(path_index + 1);
   Path& path = paths_[path_index];
+  receive_time_ = now;
   deadline_ = kLongAgo;
   if (const std::optional<BulkFrame> frame = BulkFrame::decode(message)) {
     if (frame->fragment.empty() || incoming_.add_fragment(*frame)) path.receiver.add_frame(now, *frame);

@@ -40,6 +40,8 @@ class BulkChannel final : public ConnectionHandler {
   // The round trip of each path without a queue. A channel that is dialled into a congested path needs to be told.
   std::vector<Duration> get_base_delays();
   void set_base_delays(const std::vector<Duration>& delays);
+  // When the peer last sent anything.
+  Instant get_receive_time() const { return receive_time_; }
   // Of the slowest path.
   Duration get_round_trip() const;
   // Returns `now` if the channel has just closed.
@@ -66,6 +68,7 @@ class BulkChannel final : public ConnectionHandler {
   IncomingMessages incoming_;
   std::vector<Path> paths_;
   Instant ack_time_;
+  Instant receive_time_ = kLongAgo;
   Instant deadline_ = kLongAgo;
 };
 

@@ -37,14 +37,24 @@ std::string compute_network_id(std::string trust_anchor) {
   return fmt::format("{:016x}", hash_text(trust_anchor));
 }
 
-Result<std::unique_ptr<FileSystem>> open_first_unlocked_directory(std::vector<fs::path> directories) {
+Result<std::unique_ptr<FileSystem>> open_first_unlocked_directory(std::vector<fs::path> directories,
+                                                                  bool* is_disk_failure) {
   std::stable_partition(directories.begin(), directories.end(), has_segments);
   for (const fs::path& directory : directories) {
-    Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(directory, PageCache::kUse);
+    Result<std::unique_ptr<FileSystem>> file_system =
+        open_posix_file_system(directory, PageCache::kUse, is_disk_failure);
     if (!file_system || *file_system != nullptr) return file_system;
   }
   return make_error("all {} spools in {} are in use by other publishers", kSpoolsPerFeed,
                     directories.front().parent_path().string());
+}
+
+// A full, read-only or failing disk must not keep the feed off the air, and may recover.
+Result<std::unique_ptr<FileSystem>> open_spool_file_system(const std::vector<fs::path>& directories) {
+  bool is_disk_failure = false;
+  Result<std::unique_ptr<FileSystem>> file_system = open_first_unlocked_directory(directories, &is_disk_failure);
+  if (file_system || !is_disk_failure) return file_system;
+  return make_reopening_file_system([=] { return open_first_unlocked_directory(directories, nullptr); });
 }
 
 std::unique_ptr<Disk> make_spool_disk(std::unique_ptr<FileSystem> file_system) {
@@ -89,7 +99,7 @@ Result<std::unique_ptr<Disk>> open_spool_disk(const fs::path& root, const std::s
                                               const std::string& feed) {
   const Result<std::vector<fs::path>> directories = list_spool_directories(root, trust_anchor, feed);
   if (!directories) return tl::unexpected(directories.error());
-  return open_deferred_file_system([=] { return open_first_unlocked_directory(*directories); }, kSpoolOpenTimeout)
+  return open_deferred_file_system([=] { return open_spool_file_system(*directories); }, kSpoolOpenTimeout)
       .map(make_spool_disk);
 }
 

@@ -23,7 +23,7 @@ bool has_segments(const std::filesystem::path& directory);
 // Creates and locks `directory`. Returns null if it is locked already.
 Result<std::unique_ptr<Disk>> open_spool_directory(const std::filesystem::path& directory);
 // Opens the first of the feed's directories that is not locked, and prefers one that a publisher left packets in.
-// If the disk hangs, it returns all the same, and the jobs wait.
+// If the disk hangs, it returns all the same, and the jobs wait. If it is full or failing, they fail until it works.
 Result<std::unique_ptr<Disk>> open_spool_disk(const std::filesystem::path& root, const std::string& trust_anchor,
                                               const std::string& feed);
 

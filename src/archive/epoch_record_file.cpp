@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kFileName = "epochs.v1";
 constexpr const char* kTemporaryFileName = "epochs.new";
+constexpr Duration kRetryDelay = 1s;
 
 struct StoredRecord {
   EpochId epoch{};
@@ -22,6 +23,7 @@ struct StoredRecord {
   }
 };
 
+// Fails only on an I/O error. Damage costs the records, and must not keep the packets from being saved.
 Result<EpochRecords> load_records(FileSystem& file_system) {
   const Result<std::vector<FileInfo>> files = file_system.list_files();
   if (!files) return tl::unexpected(files.error());
@@ -30,7 +32,10 @@ Result<EpochRecords> load_records(FileSystem& file_system) {
   const Result<Buffer> bytes = file_system.read(kFileName, {0, file->size});
   if (!bytes) return tl::unexpected(bytes.error());
   const auto stored = decode_frame_body<std::vector<StoredRecord>>(find_frame_body(*bytes, {}));
-  if (!stored) return make_error("the checksum of {} is wrong", kFileName);
+  if (!stored) {
+    spdlog::error("the spool's epoch records are lost: the checksum of {} is wrong", kFileName);
+    return EpochRecords{};
+  }
   EpochRecords records;
   for (const StoredRecord& entry : *stored) records[entry.epoch] = entry.record;
   return records;
@@ -47,15 +52,27 @@ Result<> store_records(FileSystem& file_system, const EpochRecords& records) {
 
 }  // namespace
 
-// An error costs the records, and must not keep the packets from being saved.
-EpochRecordFile::EpochRecordFile(Disk& disk) : disk_(disk) {
+EpochRecordFile::EpochRecordFile(Disk& disk) : disk_(disk) { start_load(); }
+
+void EpochRecordFile::start_load() {
+  retry_time_ = kNever;
   disk_.submit(DiskQueue::kWrite, [this](FileSystem& file_system) {
-    return [this, loaded = load_records(file_system)](Instant /*now*/) {
-      is_idle_ = true;
-      records_ = loaded.value_or(EpochRecords{});
-      if (!loaded) spdlog::error("the spool's epoch records are lost: {}", loaded.error().message);
+    return [this, loaded = load_records(file_system)](Instant now) {
+      if (!loaded) {
+        load_error_ = loaded.error();
+        retry_time_ = now + kRetryDelay;
+        return;
+      }
+      load_error_.reset();
+      is_loaded_ = is_idle_ = true;
+      records_ = *loaded;
     };
   });
+}
+
+Instant EpochRecordFile::poll(Instant now) {
+  if (now >= retry_time_) start_load();
+  return retry_time_;
 }
 
 // Uses the read queue, so that its sync does not delay the packets' writes. The log reports a failing disk.

@@ -29,6 +29,18 @@ void remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_before) {
   std::erase_if(runs, [](const PacketRun& run) { return run.get_range().is_empty(); });
 }
 
+void remove_skipped_packets(std::vector<PacketRun>& runs, const RangeSet& skipped) {
+  std::vector<PacketRun> parts;
+  for (const PacketRun& run : runs) {
+    for (const PacketRecord record : run) {
+      if (skipped.contains(record.sequence)) continue;
+      if (parts.empty() || parts.back().get_range().end != record.sequence) parts.emplace_back();
+      parts.back().append(record);
+    }
+  }
+  runs = std::move(parts);
+}
+
 void shift_timestamps(std::vector<PacketRun>& runs, Duration shift) {
   for (PacketRun& run : runs) {
     PacketRun shifted;
@@ -45,7 +57,7 @@ void shift_timestamps(std::vector<PacketRun>& runs, Duration shift) {
 
 void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
   if (request.range.is_empty() || request.range.get_size() > kMaxFetchPackets ||
-      requests_.size() >= kMaxOutstandingFetches) {
+      request.skipped.get_ranges().size() > kMaxFetchPackets || requests_.size() >= kMaxOutstandingFetches) {
     return channel.close();
   }
   requests_.insert(request.is_urgent ? requests_.begin() : requests_.end(), std::move(request));
@@ -84,7 +96,9 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
     // Encoding copies the packets, which the thread that sends them has no time for.
     log.read_and_process(
         request.stream, range,
-        [replies = replies_, id = request.id, priority, limits, withheld_begin](std::vector<PacketRun> runs) {
+        [replies = replies_, id = request.id, skipped = request.skipped, priority, limits,
+         withheld_begin](std::vector<PacketRun> runs) {
+          if (!skipped.is_empty()) remove_skipped_packets(runs, skipped);
           if (limits.not_before != WallTime{}) remove_earlier_packets(runs, limits.not_before);
           if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
           uint64_t count = 0;
@@ -100,11 +114,18 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
 
 SequenceRange FetchClient::send_request(Instant now, BulkChannel& channel, const StreamKey& stream, SequenceRange range,
                                         bool is_urgent) {
+  return request_first_packets(now, channel, stream, {range}, is_urgent).get_bounds();
+}
+
+RangeSet FetchClient::request_first_packets(Instant now, BulkChannel& channel, const StreamKey& stream,
+                                            const RangeSet& packets, bool is_urgent) {
   if (requests_.empty()) progress_time_ = now;
-  range.end = std::min(range.end, range.begin + kMaxFetchPackets);
+  const Sequence begin = packets.get_bounds().begin;
+  RangeSet requested = packets.get_intersection({{begin, begin + kMaxFetchPackets}});
+  const SequenceRange range = requested.get_bounds();
   const uint64_t id = next_id_++;
-  channel.send(requests_[id] = {id, stream, range, is_urgent});
-  return range;
+  channel.send(requests_[id] = {id, stream, range, is_urgent, RangeSet{range}.get_difference(requested)});
+  return requested;
 }
 
 std::optional<FetchResult> FetchClient::process_reply(Instant now, Bytes message) {
@@ -117,7 +138,7 @@ std::optional<FetchResult> FetchClient::process_reply(Instant now, Bytes message
     result.withheld = intersect_ranges(remaining, {*reply->withheld_begin, kEndOfSequences});
     remaining = intersect_ranges(remaining, {0, *reply->withheld_begin});
   }
-  result.absent.add(remaining);
+  result.absent = RangeSet{remaining}.get_difference(result.request.skipped);
   for (PacketRun& run : reply->runs) {
     run.trim(remaining);
     if (run.get_range().is_empty()) continue;

@@ -51,7 +51,7 @@ struct FetchResult {
   FetchRequest request;
   std::vector<PacketRun> runs;  // Within the requested range, and disjoint.
   SequenceRange withheld;       // The end of that range, which the peer may serve later.
-  RangeSet absent;              // The rest of that range.
+  RangeSet absent;              // The rest of that range, without the skipped packets.
 };
 
 // The outstanding requests of one channel.
@@ -61,6 +61,9 @@ class FetchClient {
   // Requests the start of `range`, and returns that part.
   SequenceRange send_request(Instant now, BulkChannel& channel, const StreamKey& stream, SequenceRange range,
                              bool is_urgent = false);
+  // Requests the first of `packets`, which may be many short ranges, and returns those.
+  RangeSet request_first_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& packets,
+                                 bool is_urgent);
   // Returns nullopt unless `message` answers an outstanding request.
   std::optional<FetchResult> process_reply(Instant now, Bytes message);
   // True if the peer keeps the channel alive and sends no data, as with a hung disk.

@@ -33,6 +33,8 @@ Result<LoadedManifest> load_manifest(FileSystem& file_system) {
   if (!files) return tl::unexpected(files.error());
   const auto file = std::ranges::find(*files, kFileName, &FileInfo::name);
   if (file == files->end()) return LoadedManifest{};
+  // Whoever copied it here may not have synced it.
+  if (const Result<> synced = file_system.sync(kFileName); !synced) return tl::unexpected(synced.error());
   Result<Buffer> bytes = file_system.read(kFileName, {0, file->size});
   for (int attempt = 1; !bytes && attempt < kReadAttempts; ++attempt)
     bytes = file_system.read(kFileName, {0, file->size});

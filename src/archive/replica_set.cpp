@@ -14,6 +14,8 @@ constexpr Duration kInventoryInterval = 400ms;
 constexpr Duration kInventoryAging = 1500ms;
 // Longer than a restart. Then the peer's feeds are copied to other archives, if there are any.
 constexpr Duration kLostPeerTimeout = 15s;
+// An I/O error may be transient, and another copy of each block that it hides would only fill the disk.
+constexpr Duration kUnreadableRefetchDelay = 5s;
 
 }  // namespace
 
@@ -22,7 +24,8 @@ ReplicaSet::ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore
       name_(credentials_.get_identity().name),
       endpoint_(endpoint),
       store_(store),
-      ledger_(ledger) {}
+      ledger_(ledger),
+      tracker_(store) {}
 
 void ReplicaSet::set_config(Instant now, const NetworkConfig& config) {
   config_ = &config;
@@ -46,6 +49,7 @@ void ReplicaSet::set_config(Instant now, const NetworkConfig& config) {
   for (Peer& removed : peers_) removed.link.close();
   peers_ = std::move(peers);
   update_placement();
+  update_progress(now);
 }
 
 void ReplicaSet::update_placement() {
@@ -55,13 +59,20 @@ void ReplicaSet::update_placement() {
   for (const Peer& peer : peers_) {
     if (!peer.is_replaced || is_isolated) candidates_.push_back(config_->find_node(peer.link.get_name()));
   }
+  serving_candidates_ = candidates_;
+  std::erase_if(serving_candidates_, [](const NodeConfig* node) { return node->is_draining; });
+  std::vector<std::pair<std::string, bool>> inputs;
+  for (const NodeConfig* node : candidates_) inputs.emplace_back(node->name, node->is_draining);
+  std::ranges::sort(inputs);
+  if (std::exchange(placement_inputs_, inputs) != inputs) tracker_.reset();
   ++placement_version_;
   reconsider_inventories();
 }
 
 bool ReplicaSet::is_replica(const std::string& feed) const {
-  return candidates_.size() <= kReplicaCount ||
-         std::ranges::count(select_replicas(feed, candidates_), candidates_.front()) > 0;
+  const NodeConfig* const self = candidates_.front();
+  const std::vector<const NodeConfig*>& candidates = self->is_draining ? candidates_ : serving_candidates_;
+  return candidates.size() <= kReplicaCount || std::ranges::count(select_replicas(feed, candidates), self) > 0;
 }
 
 bool ReplicaSet::is_deferring(Instant now, const std::string& feed) const {
@@ -69,7 +80,7 @@ bool ReplicaSet::is_deferring(Instant now, const std::string& feed) const {
 }
 
 bool ReplicaSet::holds_third_copy(const std::string& feed) const {
-  const std::vector<const NodeConfig*> replicas = select_replicas(feed, candidates_);
+  const std::vector<const NodeConfig*> replicas = select_replicas(feed, serving_candidates_);
   return replicas.size() == kReplicaCount && replicas.back() == candidates_.front() &&
          count_working_peers() + 1 == candidates_.size();
 }
@@ -84,9 +95,18 @@ void ReplicaSet::reconsider_inventories() {
   }
 }
 
+void ReplicaSet::refetch_quarantined_packets(Instant now) {
+  const LogCounters counters = store_.get_log().get_counters();
+  if (std::exchange(read_failure_count_, counters.read_failures) != counters.read_failures)
+    refetch_time_ = std::min(refetch_time_, now + kUnreadableRefetchDelay);
+  if (std::exchange(damaged_block_count_, counters.damaged_blocks) == counters.damaged_blocks && now < refetch_time_)
+    return;
+  refetch_time_ = kNever;
+  reconsider_inventories();
+}
+
 Instant ReplicaSet::poll(Instant now) {
-  const uint64_t damaged_count = store_.get_log().get_counters().damaged_blocks;
-  if (std::exchange(damaged_block_count_, damaged_count) != damaged_count) reconsider_inventories();
+  refetch_quarantined_packets(now);
   Instant deadline = kNever;
   for (Peer& peer : peers_) {
     deadline = std::min(deadline, poll_peer(now, peer));
@@ -97,7 +117,7 @@ Instant ReplicaSet::poll(Instant now) {
     peer.is_replaced = is_replaced;
     update_placement();
   }
-  if (!is_caught_up_) update_progress();
+  update_progress(now);
   return deadline;
 }
 
@@ -129,7 +149,7 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
     spdlog::error("{}: ignored a deletion from {} that the authority has not signed", name_, peer.link.get_name());
   }
   peer.disk_id = reply.disk_id;
-  peer.has_replied = true;
+  if (!std::exchange(peer.has_replied, true) || peer.is_lost) tracker_.reset();
   peer.contact_time = now;
   if (reply.is_writable) peer.writable_time = now;
   peer.comparison->known_version = reply.version;
@@ -148,14 +168,12 @@ void ReplicaSet::apply_aged_inventories(Instant now, Comparison& comparison) {
   }
 }
 
-void ReplicaSet::update_progress() {
-  has_compared_ |= std::ranges::all_of(peers_, &Peer::has_replied);
-  const auto is_exhausted = [](const Peer& peer) {
-    if (peer.comparison == nullptr) return !peer.has_replied || peer.is_lost;
-    return peer.comparison->held && peer.comparison->source.is_exhausted();
-  };
-  is_caught_up_ = has_compared_ && std::ranges::all_of(peers_, is_exhausted);
-  if (is_caught_up_)
+void ReplicaSet::update_progress(Instant now) {
+  const bool have_all_replied = std::ranges::all_of(peers_, &Peer::has_replied);
+  has_compared_ |= have_all_replied;
+  tracker_.update(now, [this](const std::string& feed) { return is_replica(feed); });
+  const bool is_caught_up = have_all_replied && tracker_.is_caught_up();
+  if (!std::exchange(is_caught_up_, is_caught_up) && is_caught_up)
     spdlog::info("{}: caught up with its peers; fetched {} packets", name_, ledger_.fetched_packet_count);
 }
 

@@ -7,6 +7,7 @@
 
 #include "archive/archive_link.h"
 #include "archive/backfill.h"
+#include "archive/catch_up_tracker.h"
 #include "archive/status.h"
 
 namespace feedrelay {
@@ -20,7 +21,8 @@ class ReplicaSet {
   void set_config(Instant now, const NetworkConfig& config);
   Instant poll(Instant now);
 
-  // A feed need not be in the configuration: the recordings of removed feeds stay replicated.
+  // A feed need not be in the configuration: the recordings of removed feeds stay replicated. A draining archive keeps
+  // its feeds, and counts as none of their replicas.
   bool is_replica(const std::string& feed) const;
   // True if working peers hold the two copies of `feed` that saving needs, and this archive the third.
   bool holds_third_copy(const std::string& feed) const;
@@ -31,7 +33,7 @@ class ReplicaSet {
   // Every peer has sent an inventory since start-up, so the archive knows of every saved packet that it may have
   // acknowledged and lost. Fewer do not suffice: nothing tells a restored snapshot from the disk as it was left.
   bool has_compared() const { return has_compared_; }
-  // It has compared, and has since held all that it should of what its peers had.
+  // Every peer has replied, and the archive holds all packets of its feeds that it knows of, but for the newest.
   bool is_caught_up() const { return is_caught_up_; }
   // Those that are connected and not replaced.
   size_t count_working_peers() const;
@@ -70,7 +72,8 @@ class ReplicaSet {
   void apply_aged_inventories(Instant now, Comparison& comparison);
   void update_placement();
   void reconsider_inventories();
-  void update_progress();
+  void refetch_quarantined_packets(Instant now);
+  void update_progress(Instant now);
 
   const Credentials credentials_;
   const std::string name_;
@@ -79,9 +82,14 @@ class ReplicaSet {
   BackfillLedger& ledger_;
   const NetworkConfig* config_ = nullptr;
   std::list<Peer> peers_;
-  std::vector<const NodeConfig*> candidates_;  // The archives that are not replaced, this one included.
+  std::vector<const NodeConfig*> candidates_;          // The archives that are not replaced, this one included.
+  std::vector<const NodeConfig*> serving_candidates_;  // Those of them that are not draining.
+  std::vector<std::pair<std::string, bool>> placement_inputs_;  // The name of each candidate, and whether it drains.
   uint64_t placement_version_ = 0;
   uint64_t damaged_block_count_ = 0;
+  uint64_t read_failure_count_ = 0;
+  Instant refetch_time_ = kNever;
+  CatchUpTracker tracker_;
   bool has_compared_ = false;
   bool is_caught_up_ = false;
 };

@@ -85,7 +85,7 @@ class Saver::State {
     return {.saved_packets = saved_count_,
             .unsaved_packets = spool.count_unsaved_packets(),
             .unspooled_packets = spool.get_unspooled_count(),
-            .unwritten_packets = spool.count_unwritten_packets(),
+            .unwritten_packets = spool.count_unwritten_packets() + spool.count_damaged_packets(),
             .spool_bytes = spool.get_log().get_index().get_file_bytes(),
             .save_lag = spool.get_save_lag(now),
             .reachable_archives = get_usable_archives(now).size(),
@@ -132,6 +132,7 @@ class Saver::State {
           release_deleted_packets(now, archive_index, epoch);
           // A third copy of saved packets needs no confirmation.
           epoch.synced = spool.select_unsaved(epoch.epoch, epoch.synced);
+          epoch.unverified = spool.select_unsaved(epoch.epoch, epoch.unverified);
         }
         report_saved(now,
                      acknowledgements_.add_report(now, archive_index, std::move(*report), channel->get_round_trip()));
@@ -201,6 +202,10 @@ class Saver::State {
     if (fetchers.size() == kRequiredCopies && std::ranges::count(fetchers, archive_index) == 0) {
       for (OfferedEpoch& epoch : offer.epochs) epoch.overdue = {};
     }
+    for (OfferedEpoch& epoch : offer.epochs) {
+      epoch.to_verify = spool.select_unsaved(
+          epoch.epoch, acknowledgements_.select_packets_to_verify(now, archive_index, epoch.epoch));
+    }
     channel->set_initial_rate(spool.get_input_rate(now) * kInitialRateFraction);
     channel->set_required_rate(spool.get_input_rate(now) * kRequiredRateFactor);
     channel->send(offer);
@@ -233,10 +238,12 @@ class Saver::State {
   void update_alarms(Instant now) {
     alarms_.set_alarm(now, "spool_full", spool.describe_failure(now));
     alarms_.set_alarm(now, "spool_stalled", spool.describe_stall(now));
+    alarms_.set_alarm(now, "spool_unreadable", spool.describe_read_error());
     alarms_.set_alarm(now, "clock_wrong", describe_clock_error());
     const uint64_t damaged_count = spool.get_log().get_counters().damaged_blocks;
     if (damaged_count > 0)
-      alarms_.set_alarm(now, "spool_damaged", fmt::format("{} blocks of the spool are unreadable", damaged_count));
+      alarms_.set_alarm(now, "spool_damaged",
+                        fmt::format("{} blocks of the spool are damaged or missing", damaged_count));
     if (archives_.size() < kRequiredCopies) {
       alarms_.set_alarm(now, "too_few_archives",
                         "the profile lists one archive and saving needs two, so the spool only grows");

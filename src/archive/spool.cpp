@@ -28,6 +28,19 @@ constexpr size_t kMaxOfferedSavedRanges = 8;
 // A smaller change of the host's clock is not worth a write of the epoch records.
 constexpr Duration kMinClockStep = 100ms;
 
+// Fills the smallest gaps until kMaxOfferedRanges remain. An archive usually holds those packets, and skips them.
+RangeSet merge_closest_ranges(RangeSet packets) {
+  const std::vector<SequenceRange>& ranges = packets.get_ranges();
+  if (ranges.size() <= kMaxOfferedRanges) return packets;
+  std::vector<SequenceRange> gaps;
+  for (size_t index = 1; index < ranges.size(); ++index) gaps.push_back({ranges[index - 1].end, ranges[index].begin});
+  std::ranges::nth_element(gaps, gaps.begin() + kMaxOfferedRanges - 1, std::greater{},
+                           [](SequenceRange gap) { return std::pair(gap.get_size(), gap.begin); });
+  RangeSet merged{packets.get_bounds()};
+  for (const SequenceRange& gap : std::span(gaps).first(kMaxOfferedRanges - 1)) merged.remove(gap);
+  return merged;
+}
+
 }  // namespace
 
 Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed,
@@ -42,6 +55,7 @@ Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, u
 void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   if (header.epoch != current_epoch_ || header.sequence != next_sequence_) append_batch(now);
   if (std::exchange(current_epoch_, header.epoch) != header.epoch) {
+    added_epochs_.insert(header.epoch);
     epoch_start_ = header.sequence;
     epoch_start_time_ = now;
     epoch_bytes_ = 0;
@@ -86,7 +100,8 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
 
 void Spool::run_completions(Instant now, WallTime wall_time) {
   disk_.run_completions(now);
-  if (log_.is_open() && !std::exchange(has_adopted_, true)) adopt_recovered_epochs(now, wall_time);
+  has_adopted_ = log_.is_open() && record_file_.is_loaded();
+  if (has_adopted_) adopt_recovered_epochs(now, wall_time);
   if (publication_ != nullptr) {
     const Duration host_offset = wall_time.time_since_epoch() - now.time_since_epoch();
     update_provisional_clock(host_offset);
@@ -94,7 +109,7 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
   }
   // A packet can be released while its write is still under way.
   for (const StreamKey& stream : log_.take_changed_streams()) {
-    if (stream.feed != feed_) continue;
+    if (stream.feed != feed_ || !added_epochs_.contains(stream.epoch)) continue;
     const RangeSet& held = get_stream(stream.epoch).get_held();
     const auto unsaved = unsaved_.find(stream.epoch);
     log_.remove(stream, unsaved == unsaved_.end() ? RangeSet(held) : held.get_difference(unsaved->second));
@@ -102,11 +117,15 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
 }
 
 void Spool::adopt_recovered_epochs(Instant now, WallTime wall_time) {
-  for (const auto& [stream, index] : log_.get_index().get_streams()) {
-    if (stream.feed != feed_ || index.get_held().is_empty()) continue;
-    unsaved_[stream.epoch].add(index.get_held());
-    const Duration age = wall_time - index.find_entry(0)->first_timestamp - get_timestamp_correction(stream.epoch);
-    arrivals_.push_front({now - std::max(age, Duration{}), stream.epoch, index.get_held().get_bounds()});
+  const std::map<StreamKey, RangeSet> recovered = log_.take_recovered_packets();
+  if (recovered.empty()) return;
+  for (const auto& [stream, packets] : recovered) {
+    if (stream.feed != feed_) continue;
+    unsaved_[stream.epoch].add(packets);
+    const IndexEntry* const first = get_stream(stream.epoch).find_entry(packets.get_bounds().begin);
+    const Duration age =
+        first != nullptr ? wall_time - first->first_timestamp - get_timestamp_correction(stream.epoch) : Duration{};
+    arrivals_.push_front({now - std::max(age, Duration{}), stream.epoch, packets.get_bounds()});
   }
   std::ranges::stable_sort(arrivals_, {}, &Arrival::time);
 }
@@ -164,14 +183,16 @@ EpochRecord Spool::get_record(EpochId epoch) const {
 // once.
 void Spool::write_records(bool needs_air_time) {
   if (!has_adopted_) return;
-  const auto is_saved = [&](const auto& entry) { return !unsaved_.contains(entry.first); };
+  const bool keeps_all = log_.has_incomplete_segments();  // They may hold packets of any recorded epoch.
+  const auto is_saved = [&](const auto& entry) { return !keeps_all && !unsaved_.contains(entry.first); };
   const auto is_stale = [&](const auto& entry) { return !is_clock_stored(entry.first) || !is_cut_stored(entry.first); };
   if (!needs_air_time && std::ranges::none_of(record_file_.get_records(), is_saved) &&
       std::ranges::none_of(unsaved_, is_stale)) {
     return;
   }
-  EpochRecords records;
+  EpochRecords records = keeps_all ? record_file_.get_records() : EpochRecords{};
   for (const auto& [epoch, ranges] : unsaved_) {
+    records.erase(epoch);
     if (get_record(epoch) != EpochRecord{}) records[epoch] = get_record(epoch);
   }
   record_file_.start_write(std::move(records));
@@ -212,19 +233,24 @@ Instant Spool::poll(Instant now) {
   }
   write_records(is_syncing);
   if (now >= check_time_ + kAbandonInterval) abandon_lost_packets(now);
-  const Instant log_deadline = log_.poll(now);
+  const Instant record_deadline = record_file_.poll(now);
+  const Instant log_deadline = std::min(record_deadline, log_.poll(now));
   return std::min(log_deadline, disk_.get_deadline(now));
 }
 
 void Spool::abandon_lost_packets(Instant now) {
   check_time_ = now;
+  const auto select_lost = [&](EpochId epoch, const RangeSet& ranges) {
+    return ranges.get_difference(get_stream(epoch).get_held())
+        .get_difference(log_.get_pending({feed_, epoch}))
+        .get_difference(log_.get_index().get_unreadable({feed_, epoch}).get_held());
+  };
+  const uint64_t damaged_count = count_damaged_packets();
   for (const auto& [epoch, ranges] : std::exchange(unspooled_ranges_, {})) {
-    abandoned_count_ += release_packets(epoch, ranges).count_members();
+    abandoned_count_ += release_packets(epoch, select_lost(epoch, ranges)).count_members();
   }
-  for (const auto& [epoch, ranges] : unsaved_) {
-    unspooled_ranges_[epoch] =
-        ranges.get_difference(get_stream(epoch).get_held()).get_difference(log_.get_pending({feed_, epoch}));
-  }
+  refused_count_ += damaged_count - count_damaged_packets();
+  for (const auto& [epoch, ranges] : unsaved_) unspooled_ranges_[epoch] = select_lost(epoch, ranges);
 }
 
 // No archive gets a packet whose timestamp may still change, here or after a crash.
@@ -242,10 +268,7 @@ OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
          std::span(saved.get_ranges()).last(std::min(saved.get_ranges().size(), kMaxOfferedSavedRanges)))
       offered.saved.add(range);
   }
-  offered.overdue = get_stream(epoch).get_held().get_intersection({{0, overdue_end}});
-  const std::vector<SequenceRange>& ranges = offered.overdue.get_ranges();
-  if (ranges.size() > kMaxOfferedRanges)
-    offered.overdue.remove(SequenceRange{ranges[kMaxOfferedRanges].begin, kEndOfSequences});
+  offered.overdue = merge_closest_ranges(get_stream(epoch).get_held().get_intersection({{0, overdue_end}}));
   const SequenceRange bounds = offered.overdue.get_bounds();
   for (Sequence end = bounds.begin; end < bounds.end;) {
     const IndexEntry& entry =
@@ -292,6 +315,18 @@ uint64_t Spool::count_unwritten_packets() const {
   return count;
 }
 
+uint64_t Spool::count_damaged_packets() const {
+  uint64_t count = 0;
+  for (const auto& [stream, index] : log_.get_index().get_damaged_streams()) count += index.get_held().count_members();
+  return count;
+}
+
+std::string Spool::describe_read_error() const {
+  const std::optional<Error> error =
+      record_file_.get_load_error() ? record_file_.get_load_error() : log_.find_read_error();
+  return error && log_.is_open() ? error->message + "; the packets stay in the spool, and are read again" : "";
+}
+
 std::string Spool::describe_stall(Instant now) const {
   const Duration age = disk_.get_max_job_age(now);
   if (age < kStallTimeout) return {};
@@ -301,8 +336,9 @@ std::string Spool::describe_stall(Instant now) const {
 }
 
 bool Spool::is_drained() const {
-  return unsaved_.empty() && (log_.get_open_error() || (has_adopted_ && log_.is_idle() && record_file_.is_idle() &&
-                                                        record_file_.get_records().empty()));
+  return unsaved_.empty() &&
+         (log_.get_open_error() || (has_adopted_ && log_.is_idle() && !log_.has_incomplete_segments() &&
+                                    record_file_.is_idle() && record_file_.get_records().empty()));
 }
 
 std::string Spool::describe_failure(Instant now) const {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "archive/archive_messages.h"
 #include "archive/epoch_record_file.h"
@@ -43,9 +44,13 @@ class Spool {
   uint64_t get_unspooled_count() const { return refused_count_ + log_.get_counters().dropped_packets; }
   // The unsaved packets that no write has stored yet.
   uint64_t count_unwritten_packets() const;
+  // The unsaved packets whose blocks are damaged.
+  uint64_t count_damaged_packets() const;
   bool is_drained() const;
   // Why packets are not being spooled. Empty if they are.
   std::string describe_failure(Instant now) const;
+  // Empty unless an I/O error hides spooled packets.
+  std::string describe_read_error() const;
   // Empty unless the disk hangs.
   std::string describe_stall(Instant now) const;
   SegmentLog& get_log() { return log_; }
@@ -76,14 +81,15 @@ class Spool {
   const uint64_t max_bytes_;
   const std::shared_ptr<const PublicationState> publication_;
   MonitoredDisk disk_;
-  EpochRecordFile record_file_;  // Loaded before the log opens.
+  EpochRecordFile record_file_;
   SegmentLog log_;
   bool has_adopted_ = false;
   std::optional<ProvisionalClock> provisional_clock_;  // Of the epochs of `publication_`.
   EpochRecords finalized_records_;                     // Replace the provisional ones that the file held at first.
 
   std::map<EpochId, RangeSet> unsaved_;
-  std::deque<Arrival> arrivals_;  // From the oldest that has an unsaved packet.
+  std::deque<Arrival> arrivals_;    // From the oldest that has an unsaved packet.
+  std::set<EpochId> added_epochs_;  // Those of add_packet.
   std::optional<EpochId> current_epoch_;
   Sequence epoch_start_ = 0;
   Sequence next_sequence_ = 0;

@@ -18,7 +18,7 @@ struct SaverStatus {
   uint64_t saved_packets = 0;
   uint64_t unsaved_packets = 0;    // Including those that earlier publishers left in the spool.
   uint64_t unspooled_packets = 0;  // Not written, because the spool was full or failing.
-  uint64_t unwritten_packets = 0;  // Unsaved, and waiting for the spool's disk.
+  uint64_t unwritten_packets = 0;  // Unsaved, and waiting for the spool's disk or damaged on it.
   uint64_t spool_bytes = 0;
   Duration save_lag{};  // The age of the oldest unsaved packet.
   size_t reachable_archives = 0;
@@ -42,7 +42,7 @@ struct ArchivePeerStatus {
 
 struct ArchiveStatus {
   bool is_open = false;       // The index is loaded.
-  bool is_caught_up = false;  // It has compared with its peers, and has fetched what it lacked.
+  bool is_caught_up = false;  // It has compared with its peers, and lacks no packet of its feeds now.
   std::vector<Alarm> alarms;
   std::vector<ArchivedFeedStatus> feeds;
   std::vector<ArchivePeerStatus> peers;
@@ -50,6 +50,7 @@ struct ArchiveStatus {
   uint64_t index_entries = 0;
   uint64_t commits = 0;
   uint64_t write_failures = 0;
+  uint64_t read_failures = 0;
   uint64_t damaged_blocks = 0;
   uint64_t scrubbed_bytes = 0;
   uint64_t live_packets = 0;

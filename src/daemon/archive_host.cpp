@@ -14,14 +14,16 @@ namespace {
 
 void write_archive_status(const ArchiveStatus& status, StatusReport& report) {
   const StatusSection section = report.get_root().add_section("archive");
-  section.add_flag("caught_up", "Whether the archive has compared with its peers and fetched what it lacked.",
+  section.add_flag("caught_up", "Whether the archive has compared with its peers, and lacks no packet of its feeds.",
                    status.is_caught_up);
   section.add_gauge("alarms", "Raised alarms.", static_cast<double>(status.alarms.size()));
   section.add_gauge("stored_bytes", "Total size of the segment files.", static_cast<double>(status.stored_bytes));
   section.add_gauge("index_entries", "Blocks in the index.", static_cast<double>(status.index_entries));
   section.add_counter("commits", "Synced writes.", status.commits);
   section.add_counter("write_failures", "Failed writes and syncs.", status.write_failures);
-  section.add_counter("damaged_blocks", "Blocks that were unreadable or failed their checksum.", status.damaged_blocks);
+  section.add_counter("read_failures", "Blocks and segments that an I/O error has hidden.", status.read_failures);
+  section.add_counter("damaged_blocks", "Blocks that were corrupt, missing, or unreadable until they were replaced.",
+                      status.damaged_blocks);
   section.add_counter("scrubbed_bytes", "Bytes reread in search of damage.", status.scrubbed_bytes);
   section.add_counter("live_packets", "Packets recorded from the live path.", status.live_packets);
   section.add_counter("dropped_live_packets", "Live packets that the disk could not take.",

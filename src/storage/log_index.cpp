@@ -55,6 +55,8 @@ void LogIndex::insert_entry(StreamIndex& stream, IndexEntry entry, SequenceRange
 }
 
 void LogIndex::add_block(uint64_t segment_number, const BlockSummary& block) {
+  std::vector<IndexEntry> replaced;
+  for (StreamMap* streams : {&unreadable_, &damaged_}) remove_entries(*streams, block.stream, block.range, replaced);
   StreamIndex& stream = streams_[block.stream];
   if (block.epoch_start) stream.epoch_start_ = block.epoch_start;
   const RangeSet parts = RangeSet{block.range}.get_difference(stream.held_);
@@ -70,10 +72,16 @@ void LogIndex::add_block(uint64_t segment_number, const BlockSummary& block) {
   stream.held_.add(block.range);
 }
 
-std::vector<IndexEntry> LogIndex::remove_range(const StreamKey& key, SequenceRange range) {
+std::vector<IndexEntry> LogIndex::remove_range(const StreamKey& stream, SequenceRange range) {
   std::vector<IndexEntry> unreferenced;
-  const auto found = streams_.find(key);
-  if (found == streams_.end() || range.is_empty()) return unreferenced;
+  for (StreamMap* streams : {&streams_, &unreadable_, &damaged_}) remove_entries(*streams, stream, range, unreferenced);
+  return unreferenced;
+}
+
+void LogIndex::remove_entries(StreamMap& streams, const StreamKey& key, SequenceRange range,
+                              std::vector<IndexEntry>& unreferenced) {
+  const auto found = streams.find(key);
+  if (found == streams.end() || range.is_empty()) return;
   StreamIndex& stream = found->second;
   for (const IndexEntry* next; (next = stream.find_entry(range.begin)) != nullptr && next->range.begin < range.end;) {
     const IndexEntry entry = *next;
@@ -90,14 +98,55 @@ std::vector<IndexEntry> LogIndex::remove_range(const StreamKey& key, SequenceRan
     if (reference_count > 1) extra_references_[block] = reference_count - 1;
   }
   stream.held_.remove(range);
-  if (stream.held_.is_empty()) streams_.erase(found);
-  return unreferenced;
+  if (stream.held_.is_empty()) streams.erase(found);
 }
 
-const StreamIndex& LogIndex::get_stream(const StreamKey& stream) const {
+const IndexEntry& LogIndex::move_entry(const StreamKey& key, SequenceRange range, StreamMap& destination) {
+  StreamMap& origin = get_stream(key).held_.contains(range.begin)       ? streams_
+                      : get_unreadable(key).held_.contains(range.begin) ? unreadable_
+                                                                        : damaged_;
+  FEEDRELAY_CHECK(&origin != &destination);
+  StreamIndex& source = origin.at(key);
+  StreamIndex& target = destination[key];
+  const IndexEntry& entry = target.entries_[range.end] = source.entries_.at(range.end);
+  target.held_.add(range);
+  if (source.epoch_start_) target.epoch_start_ = source.epoch_start_;
+  source.entries_.erase(range.end);
+  source.held_.remove(range);
+  if (source.held_.is_empty()) origin.erase(key);
+  return entry;
+}
+
+void LogIndex::quarantine_entry(const StreamKey& stream, SequenceRange range, bool is_damaged) {
+  move_entry(stream, range, is_damaged ? damaged_ : unreadable_);
+}
+
+void LogIndex::restore_entry(const StreamKey& stream, SequenceRange range) {
+  const IndexEntry& entry = move_entry(stream, range, streams_);
+  // The segment's file may have been missing.
+  const SegmentUsage& usage = segments_.at(entry.segment_number);
+  set_segment_size(usage.id, std::max(usage.size, uint64_t{entry.offset} + entry.size));
+}
+
+std::optional<std::pair<StreamKey, IndexEntry>> LogIndex::find_quarantined_entry(const StreamKey& stream,
+                                                                                 Sequence sequence) const {
+  std::optional<std::pair<StreamKey, IndexEntry>> first;
+  for (const StreamMap* streams : {&unreadable_, &damaged_}) {
+    for (auto next = streams->lower_bound(stream); next != streams->end(); ++next) {
+      const IndexEntry* const entry = next->second.find_entry(next->first == stream ? sequence : 0);
+      if (entry == nullptr) continue;
+      if (!first || std::tie(next->first, entry->range.end) < std::tie(first->first, first->second.range.end))
+        first.emplace(next->first, *entry);
+      break;
+    }
+  }
+  return first;
+}
+
+const StreamIndex& LogIndex::find_stream(const StreamMap& streams, const StreamKey& stream) {
   static const StreamIndex empty_stream;
-  const auto found = streams_.find(stream);
-  return found == streams_.end() ? empty_stream : found->second;
+  const auto found = streams.find(stream);
+  return found == streams.end() ? empty_stream : found->second;
 }
 
 }  // namespace feedrelay

@@ -50,27 +50,47 @@ struct SegmentUsage {
   uint64_t entry_count = 0;
 };
 
+// A packet is in at most one of three sets: held, unreadable because of an I/O error, or damaged. The last two are
+// quarantined: they are not served, and still keep their blocks and segments from being freed.
 class LogIndex {
  public:
+  using StreamMap = std::map<StreamKey, StreamIndex>;
+
   void set_segment_size(SegmentId segment, uint64_t size);
   // The segment must have no entries.
   void remove_segment(uint64_t segment_number);
-  // Indexes the packets of `block` that are not held yet.
+  // Indexes the packets of `block` that are not held yet. They replace quarantined ones.
   void add_block(uint64_t segment_number, const BlockSummary& block);
   // Returns the entries whose blocks no entry refers to any more.
   std::vector<IndexEntry> remove_range(const StreamKey& stream, SequenceRange range);
+  // In these two, `range` is that of an entry.
+  void quarantine_entry(const StreamKey& stream, SequenceRange range, bool is_damaged);
+  void restore_entry(const StreamKey& stream, SequenceRange range);
 
-  // Empty for an unknown stream.
-  const StreamIndex& get_stream(const StreamKey& stream) const;
-  const std::map<StreamKey, StreamIndex>& get_streams() const { return streams_; }
+  // These three are empty for an unknown stream.
+  const StreamIndex& get_stream(const StreamKey& stream) const { return find_stream(streams_, stream); }
+  const StreamIndex& get_unreadable(const StreamKey& stream) const { return find_stream(unreadable_, stream); }
+  const StreamIndex& get_damaged(const StreamKey& stream) const { return find_stream(damaged_, stream); }
+  const StreamMap& get_streams() const { return streams_; }
+  const StreamMap& get_unreadable_streams() const { return unreadable_; }
+  const StreamMap& get_damaged_streams() const { return damaged_; }
+  // The first quarantined entry that ends after `sequence` of `stream`, or is of a later stream.
+  std::optional<std::pair<StreamKey, IndexEntry>> find_quarantined_entry(const StreamKey& stream,
+                                                                         Sequence sequence) const;
   const std::map<uint64_t, SegmentUsage>& get_segments() const { return segments_; }
   uint64_t get_entry_count() const { return entry_count_; }
   uint64_t get_file_bytes() const { return file_bytes_; }
 
  private:
   void insert_entry(StreamIndex& stream, IndexEntry entry, SequenceRange range);
+  void remove_entries(StreamMap& streams, const StreamKey& key, SequenceRange range,
+                      std::vector<IndexEntry>& unreferenced);
+  const IndexEntry& move_entry(const StreamKey& key, SequenceRange range, StreamMap& destination);
+  static const StreamIndex& find_stream(const StreamMap& streams, const StreamKey& stream);
 
-  std::map<StreamKey, StreamIndex> streams_;
+  StreamMap streams_;
+  StreamMap unreadable_;
+  StreamMap damaged_;
   std::map<uint64_t, SegmentUsage> segments_;
   // How many entries beyond the first refer to the block at a segment number and offset. Nearly always empty.
   std::map<std::pair<uint64_t, uint32_t>, uint64_t> extra_references_;

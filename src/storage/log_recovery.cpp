@@ -15,12 +15,31 @@ struct SegmentScan {
   std::vector<BlockSummary> blocks;
   uint64_t intact_end = 0;  // Of the last intact block.
   uint64_t damaged_block_count = 0;
-  bool has_read_error = false;
+  std::vector<bool> zero_sectors;  // Whether each sector up to the end of the current window is all zeros.
+  std::optional<Error> read_error;
 };
+
+void find_zero_sectors(Bytes window, uint64_t offset, SegmentScan& scan) {
+  scan.zero_sectors.resize(offset / kSectorBytes);
+  for (; window.size() >= kSectorBytes; window = window.subspan(kSectorBytes))
+    scan.zero_sectors.push_back(std::ranges::all_of(window.first(kSectorBytes), std::logical_not{}));
+}
+
+// Freeing a block zeroes its whole sectors, and leaves the one that it shares with each neighbour.
+bool is_freed_extent(const SegmentScan& scan, uint64_t begin_offset, uint64_t end_offset) {
+  bool has_zero_sector = false;
+  const uint64_t first = align_to_sector(begin_offset) / kSectorBytes;
+  for (uint64_t sector = first; sector < end_offset / kSectorBytes; ++sector) {
+    if (sector > first && !scan.zero_sectors[sector] && !scan.zero_sectors[sector - 1]) return false;
+    has_zero_sector |= scan.zero_sectors[sector];
+  }
+  return has_zero_sector;
+}
 
 // Collects the blocks that start in the first kScanWindowBytes of `window`. After damage, it resumes at the next
 // occurrence of the magic number.
 void scan_window(Bytes window, FramePosition start, SegmentScan& scan) {
+  find_zero_sectors(window, start.offset, scan);
   size_t position = std::max(scan.intact_end, start.offset) - start.offset;
   while (position < window.size()) {
     const void* const match = ::memmem(&window[position], window.size() - position, &kFrameMagic, sizeof kFrameMagic);
@@ -34,7 +53,9 @@ void scan_window(Bytes window, FramePosition start, SegmentScan& scan) {
       ++position;
       continue;
     }
-    if (offset != scan.intact_end && offset != align_to_sector(scan.intact_end)) ++scan.damaged_block_count;
+    if (offset != scan.intact_end && offset != align_to_sector(scan.intact_end) &&
+        !is_freed_extent(scan, scan.intact_end, offset))
+      ++scan.damaged_block_count;
     scan.blocks.push_back(summarize_block(*block, offset, kFrameHeaderBytes + body->size()));
     position += kFrameHeaderBytes + body->size();
     scan.intact_end = start.offset + position;
@@ -43,102 +64,89 @@ void scan_window(Bytes window, FramePosition start, SegmentScan& scan) {
 
 // Reads an unreadable extent again sector by sector, with zeros for the sectors that still fail.
 Buffer read_around_errors(FileSystem& file_system, const std::string& name, Extent extent, SegmentScan& scan) {
-  if (Result<Buffer> bytes = file_system.read(name, extent)) return std::move(*bytes);
+  if (Result<Buffer> bytes = file_system.read(name, extent)) {
+    bytes->resize(extent.size);
+    return std::move(*bytes);
+  }
   Buffer bytes(extent.size);
   for (size_t offset = 0; offset < extent.size; offset += kSectorBytes) {
     const auto sector =
         file_system.read(name, {extent.offset + offset, std::min<uint64_t>(kSectorBytes, extent.size - offset)});
-    scan.has_read_error |= !sector;
+    if (!sector) scan.read_error = sector.error();
     if (sector) std::ranges::copy(*sector, &bytes[offset]);
   }
   return bytes;
 }
 
-class Recovery {
- public:
-  Recovery(FileSystem& file_system, const std::vector<FileInfo>& files) : file_system_(file_system), files_(files) {}
+std::optional<std::vector<BlockSummary>> read_index_file(FileSystem& file_system, const std::vector<FileInfo>& files,
+                                                         SegmentId segment) {
+  const std::string name = segment.get_index_name();
+  const std::optional<uint64_t> size = find_file_size(files, name);
+  if (!size || *size > kMaxIndexFileBytes) return std::nullopt;
+  const Result<Buffer> bytes = file_system.read(name, {0, *size});
+  if (!bytes) return std::nullopt;
+  return decode_frame_body<std::vector<BlockSummary>>(find_frame_body(*bytes, {segment.salt, 0}));
+}
 
-  void load_segment(SegmentId segment, uint64_t size) {
-    log_.next_segment_number = std::max(log_.next_segment_number, segment.number + 1);
-    std::optional<std::vector<BlockSummary>> blocks = read_index_file(segment);
-    if (!blocks) blocks = scan_segment(segment, size);
-    if (!blocks) return;
-    log_.index.set_segment_size(segment, size);
-    std::reverse(blocks->begin(), blocks->end());
-    for (const BlockSummary& block : *blocks) {
-      if (uint64_t{block.offset} + block.size > size || block.size > kMaxBlockBytes || block.range.is_empty() ||
-          block.range.end > kEndOfSequences) {
-        ++log_.damaged_block_count;
-      } else {
-        log_.index.add_block(segment.number, block);
-      }
-    }
+void scan_segment(FileSystem& file_system, SegmentContents& contents) {
+  const SegmentId segment = contents.segment;
+  const std::string name = segment.get_log_name();
+  SegmentScan scan;
+  for (uint64_t offset = 0; offset < contents.size; offset += kScanWindowBytes) {
+    const Extent extent{offset, std::min<uint64_t>(kScanWindowBytes + kMaxBlockBytes, contents.size - offset)};
+    scan_window(read_around_errors(file_system, name, extent, scan), {segment.salt, offset}, scan);
   }
-
-  RecoveredLog& get_log() { return log_; }
-
- private:
-  std::optional<std::vector<BlockSummary>> read_index_file(SegmentId segment) {
-    const std::string name = segment.get_index_name();
-    const auto file = std::ranges::lower_bound(files_, name, {}, &FileInfo::name);
-    if (file == files_.end() || file->name != name || file->size > kMaxIndexFileBytes) return std::nullopt;
-    const Result<Buffer> bytes = file_system_.read(name, {0, file->size});
-    if (!bytes) return std::nullopt;
-    return decode_frame_body<std::vector<BlockSummary>>(find_frame_body(*bytes, {segment.salt, 0}));
-  }
-
-  // Cuts off a torn tail, which reduces `size`, and writes the index file. Returns nullopt if the segment is unusable.
-  std::optional<std::vector<BlockSummary>> scan_segment(SegmentId segment, uint64_t& size) {
-    const std::string name = segment.get_log_name();
-    // A killed process may have left writes that are readable and not yet durable.
-    if (!file_system_.sync(name)) {
-      ++log_.damaged_block_count;
-      return std::nullopt;
-    }
-    SegmentScan scan;
-    for (uint64_t offset = 0; offset < size; offset += kScanWindowBytes) {
-      const Extent extent{offset, std::min<uint64_t>(kScanWindowBytes + kMaxBlockBytes, size - offset)};
-      scan_window(read_around_errors(file_system_, name, extent, scan), {segment.salt, offset}, scan);
-    }
-    log_.damaged_block_count += scan.damaged_block_count + (scan.has_read_error ? 1 : 0);
-    // The error may be transient, so the files stay as they are for the next start.
-    if (scan.has_read_error) return std::move(scan.blocks);
-    const uint64_t intact_size = align_to_sector(scan.intact_end);
-    if (!scan.blocks.empty() && intact_size < size && file_system_.truncate(name, intact_size)) size = intact_size;
-    if (file_system_.remove(segment.get_index_name())) {
-      write_index_file(file_system_, segment, scan.blocks, Durability::kSynced);
-    }
-    return std::move(scan.blocks);
-  }
-
-  FileSystem& file_system_;
-  const std::vector<FileInfo>& files_;
-  RecoveredLog log_;
-};
+  contents.blocks = std::move(scan.blocks);
+  contents.damaged_block_count = scan.damaged_block_count;
+  contents.error = scan.read_error;
+  if (contents.error) return;
+  const uint64_t intact_size = align_to_sector(scan.intact_end);
+  if (!contents.blocks.empty() && intact_size < contents.size && file_system.truncate(name, intact_size))
+    contents.size = intact_size;
+  if (file_system.remove(segment.get_index_name()))
+    write_index_file(file_system, segment, contents.blocks, Durability::kSynced);
+}
 
 }  // namespace
 
-Result<RecoveredLog> recover_log(FileSystem& file_system) {
-  const Result<std::vector<FileInfo>> files = file_system.list_files();
-  if (!files) return tl::unexpected(files.error());
-  std::vector<std::pair<SegmentId, uint64_t>> segments;
-  for (const FileInfo& file : *files) {
+std::optional<uint64_t> find_file_size(const std::vector<FileInfo>& files, const std::string& name) {
+  const auto file = std::ranges::lower_bound(files, name, {}, &FileInfo::name);
+  return file != files.end() && file->name == name ? std::optional(file->size) : std::nullopt;
+}
+
+Result<std::vector<SegmentId>> find_segments(const std::vector<FileInfo>& files) {
+  std::vector<SegmentId> segments;
+  for (const FileInfo& file : files) {
     const Result<std::optional<SegmentId>> segment = parse_log_name(file.name);
     if (!segment) return tl::unexpected(segment.error());
     if (!*segment) continue;
-    if (!segments.empty() && segments.back().first.number == (*segment)->number) {
+    if (!segments.empty() && segments.back().number == (*segment)->number) {
       return make_error("segments {} and {} have the same number; the directory mixes the files of two logs",
-                        segments.back().first.get_log_name(), file.name);
+                        segments.back().get_log_name(), file.name);
     }
-    segments.emplace_back(**segment, file.size);
+    segments.push_back(**segment);
   }
+  std::reverse(segments.begin(), segments.end());
+  return segments;
+}
 
-  // Segments, and the blocks within each, are loaded newest first, so that a repaired copy hides the damaged one.
-  Recovery recovery(file_system, *files);
-  for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
-    recovery.load_segment(segment->first, segment->second);
+SegmentContents load_segment(FileSystem& file_system, const std::vector<FileInfo>& files, SegmentId segment) {
+  const std::optional<uint64_t> size = find_file_size(files, segment.get_log_name());
+  if (!size) return {.segment = segment, .damaged_block_count = 1};
+  SegmentContents contents{segment, *size};
+  // A killed process, or whoever copied the file here, may have left data that are readable and not yet durable.
+  if (const Result<> synced = file_system.sync(segment.get_log_name()); !synced) {
+    contents.error = synced.error();
+  } else if (auto blocks = read_index_file(file_system, files, segment)) {
+    contents.blocks = std::move(*blocks);
+  } else {
+    scan_segment(file_system, contents);
   }
-  return file_system.sync_directory().map([&] { return std::move(recovery.get_log()); });
+  contents.damaged_block_count += std::erase_if(contents.blocks, [&](const BlockSummary& block) {
+    return uint64_t{block.offset} + block.size > contents.size || block.size > kMaxBlockBytes ||
+           block.range.is_empty() || block.range.end > kEndOfSequences;
+  });
+  return contents;
 }
 
 }  // namespace feedrelay

@@ -1,18 +1,24 @@
-// Rebuilds a log's index at start-up. Its calls block, so it is used only in a job of the write queue.
+// Finds the blocks of a log's segments at start-up. Its calls block, so it is used only in disk jobs.
 #pragma once
 
 #include "storage/disk.h"
-#include "storage/log_index.h"
+#include "storage/segment_format.h"
 
 namespace feedrelay {
 
-struct RecoveredLog {
-  LogIndex index;
-  uint64_t next_segment_number = 1;
-  uint64_t damaged_block_count = 0;  // A lower bound. A torn tail is not damage.
+struct SegmentContents {
+  SegmentId segment;
+  uint64_t size = 0;
+  std::vector<BlockSummary> blocks;  // In the order written. All are synced.
+  uint64_t damaged_block_count = 0;  // A lower bound. Neither a torn tail nor a freed block is damage.
+  std::optional<Error> error;        // If set, the segment may have further blocks, and its files are unchanged.
 };
 
-// Reads the index files, and scans only the segments that lack an intact one. Everything in the result is synced.
-Result<RecoveredLog> recover_log(FileSystem& file_system);
+// Newest first.
+Result<std::vector<SegmentId>> find_segments(const std::vector<FileInfo>& files);
+// Syncs the segment, and reads its index file. Without an intact one, it scans the segment, cuts off a torn tail and
+// writes the index file. `files` is the directory's listing.
+SegmentContents load_segment(FileSystem& file_system, const std::vector<FileInfo>& files, SegmentId segment);
+std::optional<uint64_t> find_file_size(const std::vector<FileInfo>& files, const std::string& name);
 
 }  // namespace feedrelay

@@ -42,12 +42,19 @@ uint8_t* get_aligned_buffer() {
 // A file system without O_DIRECT refuses the flag, and buffered I/O is as correct.
 void bypass_page_cache(const Descriptor& file) { ::fcntl(file.get(), F_SETFL, O_DIRECT); }
 
-Result<> create_directory_durably(const fs::path& directory) {
+tl::unexpected<Error> make_open_error(std::string_view operation, const fs::path& path, bool* is_disk_failure) {
+  if (is_disk_failure != nullptr)
+    *is_disk_failure = errno == ENOSPC || errno == EDQUOT || errno == EROFS || errno == EIO || errno == EUCLEAN;
+  return make_file_error(operation, path);
+}
+
+Result<> create_directory_durably(const fs::path& directory, bool* is_disk_failure) {
   if (::access(directory.c_str(), F_OK) == 0) return {};
-  if (auto created = create_directory_durably(directory.parent_path()); !created) return created;
-  if (::mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) return make_file_error("create", directory);
+  if (auto created = create_directory_durably(directory.parent_path(), is_disk_failure); !created) return created;
+  if (::mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST)
+    return make_open_error("create", directory, is_disk_failure);
   const Descriptor parent(directory.parent_path(), O_RDONLY | O_DIRECTORY);
-  if (!parent || ::fsync(parent.get()) != 0) return make_file_error("sync", directory.parent_path());
+  if (!parent || ::fsync(parent.get()) != 0) return make_open_error("sync", directory.parent_path(), is_disk_failure);
   return {};
 }
 
@@ -62,7 +69,13 @@ class PosixFileSystem final : public FileSystem {
     std::error_code error;
     for (fs::directory_iterator entry(path_, error); !error && entry != fs::end(entry); entry.increment(error)) {
       struct stat status {};
-      if (::stat(entry->path().c_str(), &status) != 0) return make_file_error("inspect", entry->path());
+      if (::stat(entry->path().c_str(), &status) != 0) {
+        // A dangling or cyclic symbolic link, or a file that was removed meanwhile, must not hide the others.
+        const int stat_errno = errno;
+        if (stat_errno == ENOENT || (entry->is_symlink(error) && entry->path().extension() != ".log")) continue;
+        errno = stat_errno;
+        return make_file_error("inspect", entry->path());
+      }
       if (S_ISREG(status.st_mode)) files.push_back({entry->path().filename(), static_cast<uint64_t>(status.st_size)});
     }
     if (error) return make_error("cannot list {}: {}", path_.string(), error.message());
@@ -110,11 +123,10 @@ class PosixFileSystem final : public FileSystem {
 
   // A buffered file is synced only as part of a backlog, which would otherwise fill the host's memory with its pages.
   Result<> sync(const std::string& name) override {
-    return modify_file(name, "sync", [](int file) {
-      const int result = ::fdatasync(file);
-      if (result == 0) ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
-      return result;
-    });
+    const Descriptor file(directory_, name, O_RDONLY);
+    if (!file || ::fdatasync(file.get()) != 0) return make_file_error("sync", path_ / name);
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    return {};
   }
 
   Result<> sync_directory() override {
@@ -157,17 +169,18 @@ class PosixFileSystem final : public FileSystem {
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> open_posix_file_system(const fs::path& directory, PageCache cache) {
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const fs::path& directory, PageCache cache,
+                                                           bool* is_disk_failure) {
   std::error_code error;
   const fs::path path = fs::absolute(directory, error);
   if (error) return make_error("cannot resolve the directory \"{}\": {}", directory.string(), error.message());
-  if (auto created = create_directory_durably(path); !created) return tl::unexpected(created.error());
+  if (auto created = create_directory_durably(path, is_disk_failure); !created) return tl::unexpected(created.error());
   Descriptor descriptor(path, O_RDONLY | O_DIRECTORY);
-  if (!descriptor) return make_file_error("open the directory", path);
-  if (::access(path.c_str(), W_OK) != 0) return make_file_error("write to", path);
+  if (!descriptor) return make_open_error("open the directory", path, is_disk_failure);
+  if (::access(path.c_str(), W_OK) != 0) return make_open_error("write to", path, is_disk_failure);
   if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return nullptr;
-    return make_file_error("lock", path);
+    return make_open_error("lock", path, is_disk_failure);
   }
   return std::make_unique<PosixFileSystem>(path, std::move(descriptor), cache);
 }

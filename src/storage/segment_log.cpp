@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/block_reader.h"
 #include "storage/log_recovery.h"
 
 namespace feedrelay {
@@ -17,23 +18,15 @@ constexpr Duration kStallTime = 2s;
 // Above the duration to which background writes extend a commit.
 constexpr Duration kSlowWriteTime = 500ms;
 constexpr Duration kCongestionHoldTime = 1s;
+constexpr size_t kMaxProbeBytes = size_t{8} << 20;
 
-struct BlockLocation {
-  SegmentId segment;
-  IndexEntry entry;
-};
-
-std::optional<PacketRun> read_block(FileSystem& file_system, const StreamKey& stream, const BlockLocation& location) {
-  const IndexEntry& entry = location.entry;
-  const auto read_bytes = [&] { return file_system.read(location.segment.get_log_name(), {entry.offset, entry.size}); };
-  Result<Buffer> bytes = read_bytes();
-  if (!bytes) bytes = read_bytes();
-  if (!bytes) return std::nullopt;
-  auto block = decode_frame_body<StoredBlock>(find_frame_body(*bytes, {location.segment.salt, entry.offset}));
-  if (!block || block->stream != stream || intersect_ranges(block->run.get_range(), entry.range) != entry.range) {
-    return std::nullopt;
-  }
-  return std::move(block->run);
+Result<std::vector<SegmentContents>> load_segments(FileSystem& file_system) {
+  const Result<std::vector<FileInfo>> files = file_system.list_files();
+  const Result<std::vector<SegmentId>> segments = files.and_then(find_segments);
+  if (!segments) return tl::unexpected(segments.error());
+  std::vector<SegmentContents> loaded;
+  for (const SegmentId& segment : *segments) loaded.push_back(load_segment(file_system, *files, segment));
+  return file_system.sync_directory().map([&] { return std::move(loaded); });
 }
 
 // Frees whole sectors only, because the first and the last may be shared with other blocks.
@@ -49,23 +42,38 @@ void punch_blocks(FileSystem& file_system, SegmentId segment, const std::vector<
 }  // namespace
 
 SegmentLog::SegmentLog(Disk& disk, const LogOptions& options, uint64_t seed)
-    : disk_(disk), options_(options), queue_(options.write_policy) {
+    : disk_(disk),
+      options_(options),
+      seed_(seed),
+      monitor_(disk, index_, changed_streams_, options.durability == Durability::kSynced),
+      queue_(options.write_policy) {
   FEEDRELAY_CHECK(options.segment_bytes <= kMaxSegmentBytes && options.max_pending_bytes <= kMaxPendingBytes);
-  disk_.submit(DiskQueue::kWrite, [this, seed](FileSystem& file_system) -> Disk::Completion {
-    return [this, seed, recovered = recover_log(file_system)](Instant /*now*/) mutable {
-      if (!recovered) {
-        open_error_ = recovered.error();
+  start_recovery();
+}
+
+void SegmentLog::start_recovery() {
+  recovery_time_ = kNever;
+  disk_.submit(DiskQueue::kWrite, [this](FileSystem& file_system) -> Disk::Completion {
+    return [this, segments = load_segments(file_system)](Instant now) mutable {
+      if (!segments) {
+        open_error_ = segments.error();
+        if (options_.durability == Durability::kBuffered) recovery_time_ = now + kPauseAfterFailure;
         return;
       }
-      index_ = std::move(recovered->index);
-      counters_.damaged_blocks = recovered->damaged_block_count;
-      writer_ = std::make_shared<SegmentWriter>(recovered->next_segment_number, options_.segment_bytes,
-                                                options_.durability, seed);
-      for (const auto& [stream, stream_index] : index_.get_streams()) changed_streams_.insert(stream);
-      if (options_.durability == Durability::kSynced) return;
-      for (const auto& [number, usage] : index_.get_segments()) removed_blocks_.try_emplace(number);
+      open_error_.reset();
+      const uint64_t next_number = segments->empty() ? 1 : segments->front().segment.number + 1;
+      writer_ = std::make_shared<SegmentWriter>(next_number, options_.segment_bytes, options_.durability, seed_);
+      // Newest first, so that a repaired copy hides the damaged one.
+      for (SegmentContents& contents : *segments) monitor_.add_segment(std::exchange(contents, {}));
     };
   });
+}
+
+LogCounters SegmentLog::get_counters() const {
+  LogCounters counters = counters_;
+  counters.damaged_blocks = monitor_.get_damaged_count();
+  counters.read_failures = monitor_.get_read_failure_count();
+  return counters;
 }
 
 std::optional<Error> SegmentLog::find_stall(Instant now) const {
@@ -101,7 +109,16 @@ const RangeSet& SegmentLog::get_pending(const StreamKey& stream) const {
 }
 
 Instant SegmentLog::poll(Instant now) {
-  if (!is_open()) return kNever;
+  if (now >= recovery_time_) start_recovery();
+  if (!is_open()) return recovery_time_;
+  for (const uint64_t number : monitor_.take_loaded_segments()) {
+    if (options_.durability == Durability::kBuffered) removed_blocks_.try_emplace(number);
+  }
+  const Instant write_deadline = poll_writes(now);
+  return std::min(write_deadline, monitor_.poll(now));
+}
+
+Instant SegmentLog::poll_writes(Instant now) {
   queue_.stamp_blocks(now);
   if (get_pending_bytes() > kEvictionBytes && now >= eviction_time_) {
     eviction_time_ = now + options_.commit_interval;
@@ -111,8 +128,25 @@ Instant SegmentLog::poll(Instant now) {
   free_removed_blocks();
   if (now < next_commit_time_) return is_pausing_ || !queue_.is_empty() ? next_commit_time_ : kNever;
   is_pausing_ = false;
-  if (!queue_.is_empty()) start_commit(now);
+  if (!queue_.is_empty()) {
+    start_commit(now);
+  } else if (write_error_) {
+    if (now < next_commit_time_ + kPauseAfterFailure) return next_commit_time_ + kPauseAfterFailure;
+    start_probe(now);
+  }
   return kNever;
+}
+
+// Without packets to write, nothing else would show that the disk works again.
+void SegmentLog::start_probe(Instant now) {
+  write_start_time_ = next_commit_time_ = now;
+  const size_t size = std::clamp(failed_write_bytes_, kSectorBytes, kMaxProbeBytes);
+  disk_.submit(DiskQueue::kWrite, [this, size](FileSystem& file_system) {
+    return [this, written = probe_disk(file_system, size)](Instant /*now*/) {
+      write_start_time_.reset();
+      write_error_ = written ? std::nullopt : std::optional(written.error());
+    };
+  });
 }
 
 void SegmentLog::start_commit(Instant now) {
@@ -146,6 +180,7 @@ void SegmentLog::finish_commit(Instant now, const std::vector<StoredBlock>& bloc
   if (now - *write_start_time_ > kSlowWriteTime || queue_.is_behind()) slow_write_time_ = now;
   queue_.record_write_time(now - *write_start_time_);
   write_start_time_.reset();
+  if (!commit) failed_write_bytes_ = writing_bytes_;
   writing_bytes_ = 0;
   const uint64_t packet_count = forget_pending(blocks);
   if (!commit) counters_.dropped_packets += packet_count;
@@ -161,7 +196,9 @@ void SegmentLog::finish_commit(Instant now, const std::vector<StoredBlock>& bloc
   }
   index_.set_segment_size(commit->segment, commit->segment_size);
   for (const BlockSummary& block : commit->blocks) {
+    monitor_.record_replacement(block.stream, block.range);
     index_.add_block(commit->segment.number, block);
+    if (options_.durability == Durability::kSynced) verified_.add_range(now, block.stream, block.range);
     changed_streams_.insert(block.stream);
   }
 }
@@ -195,6 +232,8 @@ void SegmentLog::start_sync() {
 void SegmentLog::record_failure(Instant now, const Error& error) {
   ++counters_.write_failures;
   write_error_ = error;
+  verified_.clear();
+  monitor_.request_file_check();
   is_pausing_ = true;
   next_commit_time_ = now + kPauseAfterFailure;
 }
@@ -218,29 +257,26 @@ void SegmentLog::read_and_process(const StreamKey& stream, SequenceRange range, 
   disk_.submit(DiskQueue::kRead, [this, stream, range, locations = std::move(locations),
                                   process = std::move(process)](FileSystem& file_system) {
     std::vector<PacketRun> runs;
-    std::vector<IndexEntry> damaged;
+    RangeSet intact;
+    std::vector<std::pair<IndexEntry, std::optional<Error>>> failures;
     for (const BlockLocation& location : locations) {
-      if (std::optional<PacketRun> run = read_block(file_system, stream, location)) {
-        runs.emplace_back(std::move(*run)).trim(intersect_ranges(range, location.entry.range));
+      BlockReadResult block = read_block(file_system, stream, location);
+      if (block && *block) {
+        runs.emplace_back(std::move(**block)).trim(intersect_ranges(range, location.entry.range));
+        intact.add(location.entry.range);
       } else {
-        damaged.push_back(location.entry);
+        failures.emplace_back(location.entry, block ? std::nullopt : std::optional(block.error()));
       }
     }
-    return [this, stream, damaged, completion = process(std::move(runs))](Instant now) {
-      for (const IndexEntry& entry : damaged) drop_damaged_entry(stream, entry);
+    return [this, stream, intact, failures, completion = process(std::move(runs))](Instant now) {
+      for (const auto& [entry, error] : failures) monitor_.record_failed_read(stream, entry, error);
+      if (!failures.empty()) verified_.clear();
+      if (options_.durability == Durability::kSynced) {
+        for (const SequenceRange& part : intact.get_ranges()) verified_.add_range(now, stream, part);
+      }
       completion(now);
     };
   });
-}
-
-// The block stays on an archive's disk: only an operator's deletion frees anything there.
-void SegmentLog::drop_damaged_entry(const StreamKey& stream, const IndexEntry& entry) {
-  const IndexEntry* current = index_.get_stream(stream).find_entry(entry.range.begin);
-  if (current == nullptr || current->segment_number != entry.segment_number || current->offset != entry.offset) return;
-  index_.remove_range(stream, current->range);
-  ++counters_.damaged_blocks;
-  changed_streams_.insert(stream);
-  if (options_.durability == Durability::kBuffered) removed_blocks_.try_emplace(entry.segment_number);
 }
 
 void SegmentLog::remove(const StreamKey& stream, const RangeSet& ranges) {
@@ -255,7 +291,7 @@ void SegmentLog::remove(const StreamKey& stream, const RangeSet& ranges) {
 void SegmentLog::free_removed_blocks() {
   for (auto& [number, blocks] : std::exchange(removed_blocks_, {})) {
     const SegmentUsage usage = index_.get_segments().at(number);
-    if (usage.entry_count == 0) {
+    if (usage.entry_count == 0 && !monitor_.is_incomplete(number)) {
       index_.remove_segment(number);
       disk_.submit(DiskQueue::kWrite, [writer = writer_, usage](FileSystem& file_system) {
         writer->remove_segment(file_system, usage.id);

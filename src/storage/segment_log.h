@@ -8,7 +8,9 @@
 
 #include "storage/disk.h"
 #include "storage/log_index.h"
+#include "storage/log_monitor.h"
 #include "storage/segment_writer.h"
+#include "storage/verified_packets.h"
 #include "storage/write_queue.h"
 
 namespace feedrelay {
@@ -28,7 +30,8 @@ struct LogCounters {
   uint64_t commits = 0;
   uint64_t write_failures = 0;
   uint64_t dropped_packets = 0;  // Accepted by append, and lost in a failed write.
-  uint64_t damaged_blocks = 0;
+  uint64_t damaged_blocks = 0;   // Corrupt, in a missing file, or unreadable until they were replaced.
+  uint64_t read_failures = 0;    // Blocks and segments that an I/O error has hidden.
 };
 
 class SegmentLog {
@@ -36,13 +39,18 @@ class SegmentLog {
   using ReadCallback = std::function<void(Instant now, std::vector<PacketRun> runs)>;
   using ReadProcessor = std::function<Disk::Completion(std::vector<PacketRun> runs)>;
 
-  // Starts recovery. The owner of `disk` runs its completions, and not after destroying the log.
+  // Starts recovery. The owner of `disk` runs its completions, and not after destroying the log. A buffered log
+  // repeats a failed recovery every second.
   SegmentLog(Disk& disk, const LogOptions& options, uint64_t seed);
 
   bool is_open() const { return writer_ != nullptr; }
   const std::optional<Error>& get_open_error() const { return open_error_; }
   // Set from a failed write or sync until a write succeeds.
   const std::optional<Error>& get_write_error() const { return write_error_; }
+  // Set while an I/O error hides any packets. They are read again until it ends, or they are removed or replaced.
+  std::optional<Error> find_read_error() const { return monitor_.find_read_error(); }
+  // True while an I/O error keeps the index from listing all packets on the disk.
+  bool has_incomplete_segments() const { return monitor_.has_incomplete_segments(); }
 
   // Set while a write has taken so long that the disk counts as failing.
   std::optional<Error> find_stall(Instant now) const;
@@ -55,7 +63,7 @@ class SegmentLog {
   // Queues the packets of `run` that are neither held nor queued. Returns false, and drops them, unless is_accepting.
   // They are written ahead of packets that have been queued for less than `age`.
   bool append(const StreamKey& stream, std::optional<Sequence> epoch_start, PacketRun run, Duration age = {});
-  // Passes the held packets of `range` to `callback`, in order, from a completion. Damaged blocks leave the index.
+  // Passes the held packets of `range` to `callback`, in order, from a completion. Blocks that fail are quarantined.
   void read(const StreamKey& stream, SequenceRange range, ReadCallback callback);
   // The same, but `process` runs on the disk's thread, and returns the completion.
   void read_and_process(const StreamKey& stream, SequenceRange range, ReadProcessor process);
@@ -68,6 +76,12 @@ class SegmentLog {
   // True if every write and every removal has been submitted, and every write has completed.
   bool is_idle() const { return pending_.empty() && removed_blocks_.empty(); }
   const LogIndex& get_index() const { return index_; }
+  // The packets that the disk has synced or returned intact in the last seconds, and since its last failure.
+  RangeSet get_verified(Instant now, const StreamKey& stream) const { return verified_.get_ranges(now, stream); }
+  // Call it when other I/O on the log's disk has failed.
+  void forget_verified_packets() { verified_.clear(); }
+  // The packets that recovery has found since the last call. After an I/O error, it finds some late.
+  std::map<StreamKey, RangeSet> take_recovered_packets() { return monitor_.take_loaded_packets(); }
   // The packets that are queued or being written.
   const RangeSet& get_pending(const StreamKey& stream) const;
   size_t get_pending_bytes() const { return queue_.get_byte_size() + writing_bytes_; }
@@ -75,22 +89,30 @@ class SegmentLog {
   size_t get_foreground_bytes() const { return get_pending_bytes() - queue_.get_background_bytes(); }
   // The streams whose held packets have changed since the last call, other than by remove.
   std::set<StreamKey> take_changed_streams() { return std::exchange(changed_streams_, {}); }
-  const LogCounters& get_counters() const { return counters_; }
+  LogCounters get_counters() const;
 
  private:
+  void start_recovery();
+  Instant poll_writes(Instant now);
   void start_commit(Instant now);
+  void start_probe(Instant now);
   uint64_t forget_pending(const std::vector<StoredBlock>& blocks);
   void finish_commit(Instant now, const std::vector<StoredBlock>& blocks, const Result<Commit>& commit);
   void record_failure(Instant now, const Error& error);
-  void drop_damaged_entry(const StreamKey& stream, const IndexEntry& entry);
   void free_removed_blocks();
 
   Disk& disk_;
   const LogOptions options_;
+  const uint64_t seed_;
   LogIndex index_;
+  std::set<StreamKey> changed_streams_;
+  LogMonitor monitor_;
+  VerifiedPackets verified_;
   std::shared_ptr<SegmentWriter> writer_;  // Used only inside jobs.
   std::optional<Error> open_error_;
+  Instant recovery_time_ = kNever;  // When to repeat a failed recovery.
   std::optional<Error> write_error_;
+  size_t failed_write_bytes_ = 0;
 
   WriteQueue queue_;
   std::map<StreamKey, RangeSet> pending_;
@@ -104,7 +126,6 @@ class SegmentLog {
 
   std::map<uint64_t, std::vector<Extent>> removed_blocks_;  // By segment number.
   uint64_t first_unsynced_segment_ = 0;
-  std::set<StreamKey> changed_streams_;
   LogCounters counters_;
 };
 

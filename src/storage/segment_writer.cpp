@@ -4,6 +4,7 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxBlockOverheadBytes = kFrameHeaderBytes + 64;
+constexpr const char* kProbeFileName = "write-probe.tmp";
 
 }  // namespace
 
@@ -12,6 +13,14 @@ void write_index_file(FileSystem& file_system, SegmentId segment, const std::vec
   Buffer bytes;
   append_frame(bytes, blocks, {segment.salt, 0});
   file_system.write(segment.get_index_name(), 0, bytes, durability);
+}
+
+Result<> probe_disk(FileSystem& file_system, size_t size) {
+  Result<> written = file_system.remove(kProbeFileName).and_then([&] {
+    return file_system.write(kProbeFileName, 0, Buffer(align_to_sector(size), 0xff), Durability::kSynced);
+  });
+  file_system.remove(kProbeFileName);
+  return written;
 }
 
 SegmentWriter::SegmentWriter(uint64_t first_segment_number, uint64_t segment_bytes, Durability durability,

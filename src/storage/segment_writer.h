@@ -13,6 +13,9 @@ namespace feedrelay {
 void write_index_file(FileSystem& file_system, SegmentId segment, const std::vector<BlockSummary>& blocks,
                       Durability durability);
 
+// Writes, syncs and removes a temporary file of `size` bytes.
+Result<> probe_disk(FileSystem& file_system, size_t size);
+
 struct Commit {
   SegmentId segment;
   uint64_t segment_size = 0;

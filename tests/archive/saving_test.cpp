@@ -50,6 +50,39 @@ TEST(Saving, BackfillsABlackoutAcrossAKilledPublisher) {
   EXPECT_EQ(replay.epoch_order, (std::vector{EpochId{1000}, EpochId{999}}));
 }
 
+TEST(Saving, AKilledPublishersRequestsDoNotDelayItsSuccessor) {
+  TestCluster cluster(2);
+  cluster.is_publisher_cut_off = true;
+  cluster.start_publisher();
+  cluster.publish_for(5s);
+  cluster.is_publisher_cut_off = false;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(0).feeds.at(0).has_publisher; }, 5s));
+  cluster.kill_publisher();
+  cluster.start_publisher();
+  EXPECT_TRUE(cluster.wait_until_saved(5s));
+}
+
+TEST(Saving, FillsManyShortHolesOfAFastFeedWithinFiveSeconds) {
+  constexpr Sequence kPacketsPerStep = 32;
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  for (Sequence sequence = 0; sequence < 2000 * kPacketsPerStep; ++sequence) {
+    const Instant now = cluster.network.get_time();
+    const PacketHeader header{cluster.epoch, sequence, WallTime{now.time_since_epoch()}};
+    const Buffer payload(100);
+    cluster.published[cluster.epoch].add(SequenceRange{sequence, sequence + 1});
+    cluster.saver->add_packet(now, header, payload);
+    if (cluster.random.draw_fraction() < 0.4) {
+      for (const auto& host : cluster.archives)
+        host.archive->get_tap().on_packet(now, TestCluster::kFeed, header, payload);
+    }
+    if (sequence % kPacketsPerStep != 0) continue;
+    cluster.run_for(10ms);
+    ASSERT_LT(cluster.get_saver_status().save_lag, 5s);
+  }
+  EXPECT_TRUE(cluster.wait_until_saved());
+}
+
 TEST(Saving, SavesNewPacketsAheadOfABacklogWithoutALivePath) {
   TestCluster cluster(2);
   for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;

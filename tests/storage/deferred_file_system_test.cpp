@@ -40,5 +40,16 @@ TEST(DeferredFileSystem, EveryCallFailsWithALateError) {
   EXPECT_EQ(file_system->remove("file").error().message, "read-only");
 }
 
+TEST(ReopeningFileSystem, FailsUntilItOpensAndThenStaysOpen) {
+  int attempt_count = 0;
+  const std::unique_ptr<FileSystem> file_system = make_reopening_file_system([&]() -> OpenResult {
+    if (++attempt_count == 1) return make_error("disk full");
+    return std::make_unique<SimulatedFileSystem>(1);
+  });
+  EXPECT_EQ(file_system->list_files().error().message, "disk full");
+  EXPECT_TRUE(file_system->write("file", 0, Buffer{7}, Durability::kSynced));
+  EXPECT_EQ(file_system->read("file", {0, 1}).value(), Buffer{7});
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -39,6 +39,13 @@ TEST_P(PosixFileSystemTest, TruncatesPunchesRenamesAndRemoves) {
   EXPECT_TRUE(file_system_->remove("new") && file_system_->remove("new") && file_system_->list_files()->empty());
 }
 
+TEST_P(PosixFileSystemTest, IgnoresDanglingAndCyclicSymbolicLinks) {
+  std::filesystem::create_symlink("missing", directory_.get_path() / "a/b/dangling");
+  std::filesystem::create_symlink("cyclic", directory_.get_path() / "a/b/cyclic");
+  ASSERT_TRUE(file_system_->write("file", 0, Buffer{1}, Durability::kBuffered));
+  EXPECT_EQ(file_system_->list_files().value().size(), 1U);
+}
+
 TEST_P(PosixFileSystemTest, LocksItsDirectory) {
   EXPECT_EQ(open_posix_file_system(directory_.get_path() / "a/b", GetParam()).value(), nullptr);
   file_system_.reset();

@@ -1,0 +1,107 @@
+// What an operator waits for before removing an archive or its disk.
+#include "tests/archive/test_cluster.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr uint64_t kPacketCount = 12000;
+
+void record_feed(TestCluster& cluster) {
+  cluster.start_publisher();
+  cluster.publish_for(kPacketCount * kRecordingPacketInterval);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.kill_publisher();
+  cluster.run_for(3s);
+}
+
+void slow_down_disk(TestCluster& cluster, size_t index) {
+  cluster.archives[index].file_system->conditions.device =
+      std::make_shared<SimulatedDevice>(SimulatedDevice{DataRate::from_mbps(4)});
+}
+
+void reload_archives(TestCluster& cluster, const std::function<void(NetworkConfig&)>& edit) {
+  cluster.config = std::make_shared<NetworkConfig>(*cluster.config);
+  edit(*cluster.config);
+  for (TestCluster::ArchiveHost& host : cluster.archives) {
+    if (host.archive) host.archive->set_config(cluster.network.get_time(), cluster.config);
+  }
+}
+
+TEST(CatchUp, ReplacingAllReplicasLosesNothingIfTheOthersAreCaughtUpBeforeEachRemoval) {
+  for (const bool drains : {true, false}) {
+    TestCluster cluster(6);
+    record_feed(cluster);
+    std::vector<size_t> old_indexes;
+    std::vector<size_t> new_indexes;
+    for (size_t index = 0; index < 6; ++index)
+      (cluster.count_stored_packets(index) > 0 ? old_indexes : new_indexes).push_back(index);
+    ASSERT_EQ(old_indexes.size(), 3U);
+    for (const size_t index : new_indexes) slow_down_disk(cluster, index);
+    reload_archives(cluster, [&](NetworkConfig& config) {
+      for (const size_t index : old_indexes) config.nodes[index].is_draining = drains;
+    });
+    const auto wait_until_caught_up = [&] {
+      const auto is_caught_up = [&](size_t index) { return cluster.get_status(index).is_caught_up; };
+      ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(new_indexes, is_caught_up); }, 3min));
+      // Reading from a disk that slow would stall the next copy.
+      for (const size_t index : new_indexes) {
+        if (cluster.count_stored_packets(index) > 0) cluster.archives[index].file_system->conditions = {};
+      }
+    };
+    const auto expect_three_copies = [&] {
+      for (const size_t index : new_indexes) EXPECT_EQ(cluster.count_stored_packets(index), kPacketCount);
+    };
+    wait_until_caught_up();
+    if (drains) expect_three_copies();
+    for (const size_t index : old_indexes) {
+      cluster.kill_archive(index);
+      reload_archives(cluster, [&](NetworkConfig& config) {
+        std::erase_if(config.nodes,
+                      [&](const NodeConfig& node) { return node.name == fmt::format("archive-{}", index); });
+      });
+      wait_until_caught_up();
+    }
+    expect_three_copies();
+  }
+}
+
+TEST(CatchUp, ARebuildThatLosesItsPeersIsNotCaughtUp) {
+  TestCluster cluster;
+  record_feed(cluster);
+  cluster.wipe_archive(0);
+  slow_down_disk(cluster, 0);
+  cluster.start_archive(0);
+  cluster.run_for(2500ms);
+  cluster.archives[0].is_cut_off = true;
+  const auto is_caught_up = [&] { return cluster.get_status(0).is_caught_up; };
+  EXPECT_FALSE(cluster.run_until(is_caught_up, 1min));
+  cluster.archives[0].is_cut_off = false;
+  EXPECT_TRUE(cluster.run_until(is_caught_up, 3min));
+  EXPECT_EQ(cluster.count_stored_packets(0), kPacketCount);
+}
+
+TEST(CatchUp, AnArchiveIsNotHealthyAfterAPartitionUntilItHasWhatItMissed) {
+  TestCluster cluster;
+  cluster.run_for(3s);
+  cluster.archives[0].is_cut_off = true;
+  record_feed(cluster);
+  cluster.archives[0].is_cut_off = false;
+  EXPECT_TRUE(cluster.run_until(
+      [&] { return cluster.get_status(0).is_caught_up && cluster.get_status(0).alarms.empty(); }, 1min));
+  EXPECT_EQ(cluster.count_stored_packets(0), kPacketCount);
+}
+
+TEST(CatchUp, LiveRecordingWithHolesStaysCaughtUp) {
+  TestCluster cluster;
+  cluster.live_loss_fraction = 0.01;
+  cluster.loss_fraction = 0.03;
+  cluster.run_for(3s);
+  cluster.start_publisher();
+  for (int step = 0; step < 150; ++step) {
+    cluster.publish_for(200ms);
+    for (size_t index = 0; index < 3; ++index) ASSERT_TRUE(cluster.get_status(index).is_caught_up);
+  }
+}
+
+}  // namespace
+}  // namespace feedrelay
