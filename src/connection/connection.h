@@ -26,6 +26,7 @@ enum class CloseReason : uint8_t {
   kRevoked,      // The peer says that this end's certificate is revoked, or the acceptor knows that the dialler's is.
   kPeerRevoked,  // The dialler knows that the acceptor's certificate is revoked. Never on the wire.
   kVersionMismatch,  // The acceptor speaks another version of the protocol. Never on the wire.
+  kIssuerRevoked,    // The gateway that vouched for the peer is revoked. The peer sees kClosedByPeer.
 };
 
 // Chooses the media datagrams that are worth hashing.
