@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <thread>
 
@@ -15,6 +16,8 @@ namespace {
 
 // 15 s of a feed at 35 Mbit/s.
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+// The queue consists of chunks, so that an append never copies more than this of what is already queued.
+constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr size_t kMaxWriteBytes = size_t{1} << 20;
 constexpr Duration kProgressTimeout = 3s;
 // A pause after a small write collects the next one, which saves wake-ups.
@@ -29,7 +32,7 @@ struct BackgroundWriter::State {
 
   std::mutex mutex;
   std::condition_variable has_changed;
-  Buffer queue;
+  std::deque<Buffer> queue;
   size_t unwritten_bytes = 0;  // In the queue or in a write.
   Result<> result;
   bool is_closed = false;
@@ -52,17 +55,19 @@ struct BackgroundWriter::State {
         if (size < 0) return;
         offset += static_cast<size_t>(size);
       }
-      if (bytes.size() < kMaxWriteBytes) std::this_thread::sleep_for(kWriteInterval);
+      if (bytes.size() < kChunkBytes) std::this_thread::sleep_for(kWriteInterval);
     }
   }
 
-  // Waits for queued bytes. Returns false if the writer is closed.
+  // Waits for the first chunk. Returns false if the writer is closed.
   bool take_queue(Buffer& bytes) {
+    bytes = Buffer();
     std::unique_lock lock(mutex);
     has_changed.wait(lock, [this] { return is_closed || !queue.empty(); });
-    bytes.clear();
-    bytes.swap(queue);
-    return !is_closed;
+    if (is_closed) return false;
+    bytes = std::move(queue.front());
+    queue.pop_front();
+    return true;
   }
 
   void record_write(ssize_t size) {
@@ -107,7 +112,10 @@ Result<bool> BackgroundWriter::append(std::span<const Bytes> parts) {
   if (!state_->result) return tl::unexpected(state_->result.error());
   if (state_->unwritten_bytes > kMaxQueuedBytes) return false;
   for (const Bytes part : parts) {
-    state_->queue.insert(state_->queue.end(), part.begin(), part.end());
+    if (part.empty()) continue;
+    if (state_->queue.empty() || state_->queue.back().size() >= kChunkBytes) state_->queue.emplace_back();
+    Buffer& chunk = state_->queue.back();
+    chunk.insert(chunk.end(), part.begin(), part.end());
     state_->unwritten_bytes += part.size();
   }
   state_->has_changed.notify_all();

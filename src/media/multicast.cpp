@@ -33,6 +33,28 @@ bool has_address(const ifaddrs& entry, const SocketAddress& address) {
   return reinterpret_cast<const NativeAddress*>(entry.ifa_addr)->to_address().ip == address.ip;
 }
 
+// Returns 0 if no interface has `address`.
+unsigned find_index_by_address(const SocketAddress& address) {
+  ifaddrs* entries = nullptr;
+  if (getifaddrs(&entries) != 0) return 0;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(entries, freeifaddrs);
+  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
+    if (has_address(*entry, address)) return if_nametoindex(entry->ifa_name);
+  }
+  return 0;
+}
+
+// Returns the interface of the source address for `group`, or 0 if it has no route. Sends nothing.
+unsigned find_index_by_route(const SocketAddress& group) {
+  NativeAddress native = NativeAddress::from_address(group);
+  socklen_t size = native.get_size();
+  const FileDescriptor probe(socket(native.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (connect(probe.get(), &native.generic, size) != 0 || getsockname(probe.get(), &native.generic, &size) != 0)
+    return 0;
+  if (!group.is_ipv4() && native.ipv6.sin6_scope_id != 0) return native.ipv6.sin6_scope_id;
+  return find_index_by_address(native.to_address());
+}
+
 }  // namespace
 
 bool is_multicast(const SocketAddress& address) {
@@ -40,17 +62,30 @@ bool is_multicast(const SocketAddress& address) {
   return address.is_ipv4() ? IN_MULTICAST(ntohl(native.ipv4.sin_addr.s_addr)) : address.ip[0] == 0xff;
 }
 
-Result<unsigned> find_interface_index(const std::string& interface) {
-  if (const unsigned index = if_nametoindex(interface.c_str()); index != 0) return index;
-  const Result<SocketAddress> address = resolve_address(interface, 0);
-  if (address && is_wildcard(*address)) return 0;
-  ifaddrs* entries = nullptr;
-  if (getifaddrs(&entries) != 0) return make_error("cannot list the network interfaces: {}", describe_errno());
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(entries, freeifaddrs);
-  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
-    if (address && has_address(*entry, *address)) return if_nametoindex(entry->ifa_name);
+Result<MulticastInterface> MulticastInterface::find(const SocketAddress& group, const std::string& interface) {
+  MulticastInterface result;
+  result.group_ = group;
+  result.name_ = interface;
+  if (result.refresh()) return result;
+  if (const Result<SocketAddress> address = resolve_address(interface, 0)) {
+    result.address_ = *address;
+    result.is_routed_ = is_wildcard(*address);
   }
+  if (result.refresh() || result.is_routed_) return result;
   return make_error("no network interface has the name or address \"{}\"", interface);
+}
+
+bool MulticastInterface::refresh() {
+  const unsigned index = is_routed_ ? find_index_by_route(group_)
+                         : address_ ? find_index_by_address(*address_)
+                                    : if_nametoindex(name_.c_str());
+  return index != 0 && index != std::exchange(index_, index);
+}
+
+void ignore_other_memberships(int descriptor) {
+  const int disabled = 0;
+  setsockopt(descriptor, SOL_IP, IP_MULTICAST_ALL, &disabled, sizeof disabled);
+  setsockopt(descriptor, SOL_IPV6, IPV6_MULTICAST_ALL, &disabled, sizeof disabled);
 }
 
 Result<> join_multicast_group(int descriptor, const SocketAddress& group, unsigned interface_index,

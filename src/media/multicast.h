@@ -1,6 +1,7 @@
 // IPv4 and IPv6 multicast on UDP sockets.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,9 +11,27 @@ namespace feedrelay {
 
 bool is_multicast(const SocketAddress& address);
 
-// `interface` is an interface's name or one of its addresses. Empty gives 0, which leaves the choice to the routes.
-Result<unsigned> find_interface_index(const std::string& interface);
+// The interface of a group. Its index changes when it is deleted and created again.
+class MulticastInterface {
+ public:
+  // `interface` is an interface's name or one of its addresses. Empty leaves the choice to the routes.
+  static Result<MulticastInterface> find(const SocketAddress& group, const std::string& interface);
 
+  // 0 leaves the choice to the kernel.
+  unsigned get_index() const { return is_routed_ && group_.is_ipv4() ? 0 : index_; }
+  // Returns true if the interface exists with another index than before. Resolves no name.
+  bool refresh();
+
+ private:
+  SocketAddress group_;
+  std::string name_;
+  std::optional<SocketAddress> address_;
+  bool is_routed_ = false;
+  unsigned index_ = 0;
+};
+
+// By default, Linux also gives a socket the groups that other sockets have joined, on any interface.
+void ignore_other_memberships(int descriptor);
 // With `sources`, the join is source-specific.
 Result<> join_multicast_group(int descriptor, const SocketAddress& group, unsigned interface_index,
                               const std::vector<SocketAddress>& sources);

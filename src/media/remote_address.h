@@ -1,37 +1,43 @@
-// The address of a host that is called by name, and may move.
+// The address of a host that is called by name. The name may not resolve yet, have several addresses, or move.
 #pragma once
 
+#include <functional>
 #include <future>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
-#include "media/url.h"
+#include "runtime/host_resolver.h"
 
 namespace feedrelay {
 
+// No call waits for the resolver, including the destructor.
 class RemoteAddress {
  public:
-  RemoteAddress(std::string host, const SocketAddress& address) : host_(std::move(host)), address_(address) {}
+  using Resolver = std::function<Result<std::vector<SocketAddress>>(const std::string& host)>;
 
-  // Resolves the name again in the background, at most once per second. Returns whether the address has changed.
-  bool refresh(Instant now) {
-    if (!lookup_.valid()) {
-      if (now < next_lookup_time_) return false;
-      next_lookup_time_ = now + 1s;
-      lookup_ = std::async(std::launch::async, resolve_address, host_, address_.port);
-    }
-    if (lookup_.wait_for(0s) != std::future_status::ready) return false;
-    const SocketAddress address = lookup_.get().value_or(address_);
-    return address != std::exchange(address_, address);
-  }
+  RemoteAddress(std::string host, uint16_t port, Resolver resolve = resolve_host);
 
-  const SocketAddress& get_address() const { return address_; }
+  // Call it repeatedly while the host does not answer. Resolves the name at most once per second, and selects the
+  // name's next address every 3 s. Returns whether get_address has changed.
+  bool refresh(Instant now);
+  // Empty until the name has resolved once.
+  std::optional<SocketAddress> get_address() const;
 
  private:
+  void poll_lookup(Instant now);
+
   std::string host_;
-  SocketAddress address_;
+  uint16_t port_;
+  Resolver resolve_;
+  bool is_numeric_ = false;
+  std::vector<SocketAddress> addresses_;  // In the order of attempts, starting with the selected one. Ports are 0.
+  Instant attempt_time_ = kLongAgo;       // Since when the selected address has not answered.
+  Instant refresh_time_ = kLongAgo;
   Instant next_lookup_time_ = kLongAgo;
-  std::future<Result<SocketAddress>> lookup_;
+  std::future<std::vector<SocketAddress>> lookup_;  // Empty if it fails.
+  bool has_lookup_failed_ = false;
 };
 
 }  // namespace feedrelay

@@ -10,8 +10,6 @@
 namespace feedrelay {
 namespace {
 
-// Over a second at 200 Mbit/s. librist needs a power of two.
-constexpr uint32_t kReceiveQueueSize = 32768;
 constexpr int kStatisticsIntervalMs = 100;
 constexpr Duration kSilenceWarningTime = 2s;
 
@@ -43,6 +41,14 @@ rist_logging_settings* get_logging_settings() {
   return &settings;
 }
 
+// librist's clock is CLOCK_MONOTONIC in the format of NTP, plus the 70 years from 1900 to 1970.
+uint64_t to_library_time(Instant time) {
+  constexpr uint64_t kOffsetSeconds = 2'208'988'800;
+  const Duration elapsed = time.time_since_epoch();
+  const uint64_t fraction = (static_cast<uint64_t>((elapsed % 1s).count()) << 32) / 1'000'000'000;
+  return (kOffsetSeconds + static_cast<uint64_t>(elapsed / 1s)) << 32 | fraction;
+}
+
 Result<> start_context(rist_ctx* context) {
   if (context != nullptr && rist_start(context) == 0) return {};
   return make_error("librist cannot start (--log-level debug shows the cause)");
@@ -50,11 +56,25 @@ Result<> start_context(rist_ctx* context) {
 
 }  // namespace
 
-Result<RistContext> start_rist_receiver(const RistOptions& options) {
+Result<RistContext> start_rist_receiver(const RistOptions& options, RistReceiverListener& listener) {
   rist_ctx* created_context = nullptr;
   rist_receiver_create(&created_context, options.profile, get_logging_settings());
   RistContext context(created_context);
-  rist_receiver_set_output_fifo_size(context.get(), kReceiveQueueSize);
+  // librist frees a flow's output queue while another thread may read it, so the callback replaces that queue.
+  rist_receiver_set_output_fifo_size(context.get(), 0);
+  const auto pass_block = [](void* target, rist_data_block* block) {
+    static_cast<RistReceiverListener*>(target)->on_block(*block);
+    rist_receiver_data_block_free2(&block);
+    return 0;
+  };
+  const auto pass_statistics = [](void* target, const rist_stats* statistics) {
+    static_cast<RistReceiverListener*>(target)->on_statistics(statistics->stats.receiver_flow);
+    return rist_stats_free(statistics);
+  };
+  rist_receiver_data_callback_set2(context.get(), pass_block, &listener);
+  // This is librist's default. It abandons all repairs if more packets are missing than received in one interval.
+  rist_stats_callback_set(context.get(), static_cast<int>(options.get_receive_delay() / 1ms), pass_statistics,
+                          &listener);
   return start_context(context.get()).map([&] { return std::move(context); });
 }
 
@@ -91,9 +111,12 @@ Result<std::unique_ptr<RistSender>> RistSender::start(const RistOptions& options
   });
 }
 
-bool RistSender::send_payload(uint64_t sequence, Bytes payload) {
-  const rist_data_block block{
-      .payload = payload.data(), .payload_len = payload.size(), .seq = sequence, .flags = RIST_DATA_FLAGS_USE_SEQ};
+bool RistSender::send_payload(uint64_t sequence, Instant release_time, Bytes payload) {
+  const rist_data_block block{.payload = payload.data(),
+                              .payload_len = payload.size(),
+                              .ts_ntp = to_library_time(release_time),
+                              .seq = sequence,
+                              .flags = RIST_DATA_FLAGS_USE_SEQ};
   return payload.empty() || rist_sender_data_write(context_.get(), &block) >= 0;
 }
 

@@ -15,8 +15,18 @@ struct RistContextDeleter {
 };
 using RistContext = std::unique_ptr<rist_ctx, RistContextDeleter>;
 
-// Has no peer yet.
-Result<RistContext> start_rist_receiver(const RistOptions& options);
+// Called on the threads of librist.
+class RistReceiverListener {
+ public:
+  virtual ~RistReceiverListener() = default;
+  // A packet has left the recovery buffer.
+  virtual void on_block(const rist_data_block& block) = 0;
+  // Every RistOptions::get_receive_delay while a sender's session lasts, whether or not it sends data.
+  virtual void on_statistics(const rist_stats_receiver_flow& statistics) = 0;
+};
+
+// Has no peer yet. `listener` must outlive the context.
+Result<RistContext> start_rist_receiver(const RistOptions& options, RistReceiverListener& listener);
 // Listens at `address` or calls it, as options.is_listener says.
 Result<> add_rist_peer(rist_ctx* context, const RistOptions& options, const SocketAddress& address);
 
@@ -36,7 +46,8 @@ class RistSender {
   // `flow_id` is even and not 0.
   static Result<std::unique_ptr<RistSender>> start(const RistOptions& options, uint32_t flow_id);
 
-  bool send_payload(uint64_t sequence, Bytes payload);
+  // May block. The receiver schedules `payload` by `release_time`.
+  bool send_payload(uint64_t sequence, Instant release_time, Bytes payload);
   // When the receiver last sent RTCP that could be decrypted, to within 100 ms.
   Instant get_response_time() const { return response_time_; }
 

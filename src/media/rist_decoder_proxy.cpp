@@ -45,12 +45,11 @@ void RistDecoderProxy::forward_to_sender(Instant now, const Route& route, std::s
   }
 }
 
-void RistDecoderProxy::forward_to_decoder(const Route& route, Connection& connection) {
-  connection.loopback_socket.receive([&](Instant, const Route& source, std::span<const Datagram> datagrams) {
+void RistDecoderProxy::forward_to_decoder(Connection& connection) {
+  connection.loopback_socket.receive([&](Instant now, const Route& source, std::span<const Datagram> datagrams) {
     if (!connection.sender_route) connection.sender_route = source;
     if (connection.accept_time == kNever || source != connection.sender_route) return;
-    UdpSendCounters counters;
-    send_datagrams(socket_, route, datagrams, counters);
+    connection.peer_socket->send(now, datagrams);
   });
 }
 
@@ -62,6 +61,8 @@ Result<> RistDecoderProxy::add_connection(Instant now, const Route& route) {
     return make_error("{} handshakes are in progress, which is the limit", kMaxHandshakeCount);
   Result<UdpSocket> socket = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0));
   if (!socket) return tl::unexpected(socket.error());
+  Result<UdpSocket> peer_socket = socket_.open_connected(route);
+  if (!peer_socket) return tl::unexpected(peer_socket.error());
   RistOptions options = options_;
   options.is_listener = false;
   options.address = socket->get_address();
@@ -72,9 +73,11 @@ Result<> RistDecoderProxy::add_connection(Instant now, const Route& route) {
   connection.id = next_id_++;
   connection.start_time = now;
   connection.loopback_socket = std::move(*socket);
+  connection.peer_socket.emplace(loop_, std::move(*peer_socket), route,
+                                 std::bind_front(&RistDecoderProxy::forward_to_sender, this));
   connection.sender = std::move(*sender);
   connection.watcher.emplace(loop_, connection.loopback_socket.get_descriptor(),
-                             [this, route, &connection](Instant) { forward_to_decoder(route, connection); });
+                             [&connection](Instant) { forward_to_decoder(connection); });
   return {};
 }
 

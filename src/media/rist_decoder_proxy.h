@@ -8,6 +8,7 @@
 #include <map>
 #include <thread>
 
+#include "media/peer_socket.h"
 #include "media/rist_context.h"
 #include "media/warning_limiter.h"
 #include "runtime/event_loop.h"
@@ -31,6 +32,7 @@ class RistDecoderProxy {
     int32_t id = 0;
     Instant start_time;
     UdpSocket loopback_socket;
+    std::optional<PeerSocket> peer_socket;
     std::optional<Route> sender_route;
     std::shared_ptr<RistSender> sender;
     std::optional<Watcher> watcher;
@@ -38,7 +40,7 @@ class RistDecoderProxy {
   };
 
   void forward_to_sender(Instant now, const Route& route, std::span<const Datagram> datagrams);
-  void forward_to_decoder(const Route& route, Connection& connection);
+  static void forward_to_decoder(Connection& connection);
   Result<> add_connection(Instant now, const Route& route);
   Instant update_connections(Instant now);
   size_t count_accepted_connections() const;

@@ -12,10 +12,29 @@ namespace {
 constexpr uint32_t kDefaultBandwidthKbps = 1'000'000;
 // Five of the longest RTCP intervals that RIST allows.
 constexpr Duration kMinResponseTimeout = 500ms;
+constexpr int64_t kMaxMilliseconds = 60'000;
+// librist divides by the buffer's length. It discards a packet after twice that time, and looks every 5 ms.
+constexpr int64_t kMinBufferMs = 20;
+// librist converts it to bit/s in 32 bits.
+constexpr int64_t kMaxBandwidthKbps = 4'000'000;
 
 template <class Field>
-void read_number(UrlOptions& options, UrlOptions::Names names, int64_t maximum, Field& field) {
-  if (const std::optional<int64_t> value = options.take_integer(names, 0, maximum)) field = static_cast<Field>(*value);
+void read_number(UrlOptions& options, UrlOptions::Names names, int64_t minimum, int64_t maximum, Field& field) {
+  if (const std::optional<int64_t> value = options.take_integer(names, minimum, maximum))
+    field = static_cast<Field>(*value);
+}
+
+// Reads `names`, which sets both bounds, and NAME-min and NAME-max. A default bound yields to the other one.
+void read_interval(UrlOptions& options, UrlOptions::Names names, int64_t minimum, uint32_t& lower, uint32_t& upper) {
+  const std::string lower_name = fmt::format("{}-min", *names.begin());
+  const std::string upper_name = fmt::format("{}-max", *names.begin());
+  if (const std::optional<int64_t> value = options.take_integer(names, minimum, kMaxMilliseconds))
+    lower = upper = static_cast<uint32_t>(*value);
+  const std::optional<int64_t> lower_value = options.take_integer({lower_name}, 0, kMaxMilliseconds);
+  const std::optional<int64_t> upper_value = options.take_integer({upper_name}, minimum, kMaxMilliseconds);
+  upper = static_cast<uint32_t>(upper_value.value_or(std::max<int64_t>(upper, lower_value.value_or(0))));
+  lower = static_cast<uint32_t>(lower_value.value_or(std::min(lower, upper)));
+  if (lower > upper) options.add_error(fmt::format("URL option \"{}\" exceeds \"{}\"", lower_name, upper_name));
 }
 
 void read_text(UrlOptions& options, UrlOptions::Names names, std::span<char> field) {
@@ -28,26 +47,19 @@ void read_text(UrlOptions& options, UrlOptions::Names names, std::span<char> fie
 }
 
 void read_recovery_options(UrlOptions& options, rist_peer_config& peer) {
-  constexpr int64_t kMaxMilliseconds = 60'000;
-  read_number(options, {"buffer", "buffer_size"}, kMaxMilliseconds, peer.recovery_length_max);
-  peer.recovery_length_min = peer.recovery_length_max;
-  read_number(options, {"buffer-min"}, kMaxMilliseconds, peer.recovery_length_min);
-  read_number(options, {"buffer-max"}, kMaxMilliseconds, peer.recovery_length_max);
-  if (const std::optional<int64_t> round_trip = options.take_integer({"rtt"}, 0, kMaxMilliseconds)) {
-    peer.recovery_rtt_min = peer.recovery_rtt_max = static_cast<uint32_t>(*round_trip);
-  }
-  read_number(options, {"rtt-min"}, kMaxMilliseconds, peer.recovery_rtt_min);
-  read_number(options, {"rtt-max"}, kMaxMilliseconds, peer.recovery_rtt_max);
-  read_number(options, {"reorder-buffer"}, kMaxMilliseconds, peer.recovery_reorder_buffer);
-  read_number(options, {"session-timeout"}, kMaxMilliseconds, peer.session_timeout);
-  read_number(options, {"keepalive-interval"}, kMaxMilliseconds, peer.keepalive_interval);
+  read_interval(options, {"buffer", "buffer_size"}, kMinBufferMs, peer.recovery_length_min, peer.recovery_length_max);
+  read_interval(options, {"rtt"}, 0, peer.recovery_rtt_min, peer.recovery_rtt_max);
+  read_number(options, {"reorder-buffer"}, 0, kMaxMilliseconds, peer.recovery_reorder_buffer);
+  read_number(options, {"session-timeout"}, 0, kMaxMilliseconds, peer.session_timeout);
+  read_number(options, {"keepalive-interval"}, 0, kMaxMilliseconds, peer.keepalive_interval);
   peer.recovery_maxbitrate = kDefaultBandwidthKbps;
-  read_number(options, {"bandwidth"}, INT32_MAX, peer.recovery_maxbitrate);
-  read_number(options, {"return-bandwidth"}, INT32_MAX, peer.recovery_maxbitrate_return);
-  read_number(options, {"congestion-control"}, RIST_CONGESTION_CONTROL_MODE_AGGRESSIVE, peer.congestion_control_mode);
-  read_number(options, {"min-retries"}, 255, peer.min_retries);
-  read_number(options, {"max-retries"}, 255, peer.max_retries);
-  read_number(options, {"timing-mode"}, RIST_TIMING_MODE_RTC, peer.timing_mode);
+  read_number(options, {"bandwidth"}, 1, kMaxBandwidthKbps, peer.recovery_maxbitrate);
+  read_number(options, {"congestion-control"}, 0, RIST_CONGESTION_CONTROL_MODE_AGGRESSIVE,
+              peer.congestion_control_mode);
+  // librist replaces other counts with its defaults.
+  read_number(options, {"min-retries"}, 2, 100, peer.min_retries);
+  read_number(options, {"max-retries"}, 2, 100, peer.max_retries);
+  read_number(options, {"timing-mode"}, 0, RIST_TIMING_MODE_RTC, peer.timing_mode);
 }
 
 void read_encryption_options(UrlOptions& options, RistOptions& result) {
@@ -55,18 +67,27 @@ void read_encryption_options(UrlOptions& options, RistOptions& result) {
   read_text(options, {"secret"}, peer.secret);
   const bool has_secret = peer.secret[0] != '\0';
   peer.key_size = has_secret ? 128 : 0;
-  read_number(options, {"aes-type", "encryption"}, 256, peer.key_size);
-  read_number(options, {"key-rotation"}, INT32_MAX, peer.key_rotation);
-  if (has_secret ? peer.key_size != 128 && peer.key_size != 192 && peer.key_size != 256 : peer.key_size != 0) {
-    options.add_error("URL option \"aes-type\" must be 128, 192 or 256, and needs \"secret\"");
+  read_number(options, {"aes-type", "encryption"}, 0, 256, peer.key_size);
+  read_number(options, {"key-rotation"}, 0, INT32_MAX, peer.key_rotation);
+  // The header of a RIST packet has one bit for the key's size.
+  if (has_secret ? peer.key_size != 128 && peer.key_size != 256 : peer.key_size != 0) {
+    options.add_error("URL option \"aes-type\" must be 128 or 256, and needs \"secret\"");
   }
   if (has_secret && result.profile == RIST_PROFILE_SIMPLE) options.add_error("RIST's simple profile has no encryption");
+}
+
+void check_role(UrlOptions& options, const RistOptions& result, RistRole role) {
+  if (result.profile == RIST_PROFILE_SIMPLE && result.is_listener != (role == RistRole::kInput))
+    options.add_error("with RIST's simple profile, an input must listen and an output must call");
+  // In mode 1, librist aborts on a retransmission after reordering. In mode 2, it compares two different clocks.
+  if (role == RistRole::kInput && result.peer.timing_mode != RIST_TIMING_MODE_SOURCE)
+    options.add_error("URL option \"timing-mode\" must be 0 for an input");
 }
 
 }  // namespace
 
 // The options are not left to librist's URL parser, which ignores wrong ones and logs the URL with its secret.
-Result<RistOptions> RistOptions::read(Url& url) {
+Result<RistOptions> RistOptions::read(Url& url, RistRole role) {
   RistOptions result;
   rist_peer_config_defaults_set(&result.peer);
   UrlOptions& options = url.options;
@@ -81,16 +102,24 @@ Result<RistOptions> RistOptions::read(Url& url) {
   read_encryption_options(options, result);
   read_text(options, {"cname"}, result.peer.cname);
   read_text(options, {"miface"}, result.peer.miface);
-  read_number(options, {"virt-dst-port"}, UINT16_MAX, result.peer.virt_dst_port);
-  read_number(options, {"weight"}, INT32_MAX, result.peer.weight);
-  options.ignore_options({"verbose-level", "log_level", "fifo_size", "overrun_nonfatal", "pkt_size"});
+  // RTCP has the next port, and librist aborts if that is 0.
+  read_number(options, {"virt-dst-port"}, 0, UINT16_MAX - 1, result.peer.virt_dst_port);
+  read_number(options, {"weight"}, 0, INT32_MAX, result.peer.weight);
+  options.ignore_options(
+      {"verbose-level", "log_level", "fifo_size", "overrun_nonfatal", "pkt_size", "return-bandwidth"});
   result.is_listener = url.has_at_sign || url.host.empty();
+  check_role(options, result, role);
+  if (!result.is_listener) return options.finish().map([&] { return result; });
   return options.finish()
       .and_then([&] { return resolve_address(url.host, url.port); })
       .map([&](const SocketAddress& address) {
         result.address = address;
         return result;
       });
+}
+
+Duration RistOptions::get_receive_delay() const {
+  return std::chrono::milliseconds((peer.recovery_length_min + peer.recovery_length_max) / 2);
 }
 
 Duration RistOptions::get_response_timeout() const {

@@ -8,14 +8,18 @@
 
 namespace feedrelay {
 
+enum class RistRole : uint8_t { kInput, kOutput };
+
 struct RistOptions {
   rist_profile profile = RIST_PROFILE_MAIN;
   rist_peer_config peer{};  // Without its address.
-  SocketAddress address;
+  SocketAddress address;    // A caller's is set for each attempt.
   bool is_listener = false;
 
   // Fails if `url` has any other option left.
-  static Result<RistOptions> read(Url& url);
+  static Result<RistOptions> read(Url& url, RistRole role);
+  // How long a receiver holds each packet.
+  Duration get_receive_delay() const;
   // A peer that is silent for longer has left: retransmission could not bridge the silence.
   Duration get_response_timeout() const;
 };

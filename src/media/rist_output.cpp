@@ -17,54 +17,75 @@ namespace {
 constexpr Duration kUpdateInterval = 20ms;
 
 // All senders share the flow ID and the sequence numbers, so a decoder that calls two addresses can bond them.
-class RistOutput final : public FanOutOutput {
+class RistTransport final : public DecoderTransport {
  public:
-  explicit RistOutput(const RistOptions& options) : options_(options) {}
+  explicit RistTransport(const RistOptions& options) : options_(options) {}
 
   Result<> start(const Url& url) {
-    if (options_.is_listener && options_.profile != RIST_PROFILE_SIMPLE) {
+    if (options_.is_listener) {
       return UdpSocket::open(options_.address).map([this](UdpSocket socket) {
         proxy_.emplace(options_, flow_id_, std::move(socket),
                        [this](RistSenders senders) { set_senders(std::move(senders)); });
       });
     }
-    return RistSender::start(options_, flow_id_).map([&](std::shared_ptr<RistSender> sender) {
-      // The simple profile has no session, and its receivers need not answer.
-      if (options_.profile == RIST_PROFILE_SIMPLE) return set_senders({{0, std::move(sender)}});
-      thread_ = std::jthread([this, host = url.host, sender = std::move(sender)](const std::stop_token& stop) mutable {
-        follow_receiver(stop, RemoteAddress(host, options_.address), std::move(sender));
-      });
-    });
+    remote_.emplace(url.host, url.port);
+    return start_sender().map(
+        [this] { thread_ = std::jthread([this](const std::stop_token& stop) { follow_receiver(stop); }); });
+  }
+
+  std::vector<DecoderId> list_decoders() const override {
+    const std::lock_guard lock(mutex_);
+    std::vector<DecoderId> decoders;
+    for (const auto& [id, sender] : senders_) decoders.push_back(id);
+    return decoders;
+  }
+
+  SendResult send_payload(DecoderId decoder, const Payload& payload) override {
+    const std::shared_ptr<RistSender> sender = find_sender(decoder);
+    if (!sender) return SendResult::kDisconnected;
+    const Instant now = read_monotonic_clock();
+    if (now - std::chrono::milliseconds(options_.peer.recovery_length_max) > payload.deadline)
+      return SendResult::kExpired;
+    return sender->send_payload(payload.sequence, payload.release_time, payload.bytes) ? SendResult::kSent
+                                                                                       : SendResult::kExpired;
   }
 
   // librist cannot be asked whether its queue is sent. This leaves time for that, and for a round of repair.
-  Result<> finish() override {
-    std::this_thread::sleep_for(300ms);
-    return {};
-  }
+  void finish() override { std::this_thread::sleep_for(300ms); }
 
  private:
-  // Lists `sender` while its receiver answers. Replaces it if the receiver's name resolves to another address.
-  void follow_receiver(const std::stop_token& stop, RemoteAddress remote, std::shared_ptr<RistSender> sender) {
+  // Does nothing until the receiver's name has resolved.
+  Result<> start_sender() {
+    const std::optional<SocketAddress> address = remote_->get_address();
+    if (!address) return {};
+    RistOptions options = options_;
+    options.address = *address;
+    return RistSender::start(options, flow_id_).map([this](std::shared_ptr<RistSender> sender) {
+      calling_sender_ = std::move(sender);
+      if (options_.profile == RIST_PROFILE_SIMPLE) set_senders({{0, calling_sender_}});
+    });
+  }
+
+  // Lists calling_sender_ while its receiver answers. Replaces it if another address of the receiver is selected.
+  void follow_receiver(const std::stop_token& stop) {
     RistSilenceReporter silence_reporter;
     for (DecoderId id = 0; !stop.stop_requested(); std::this_thread::sleep_for(kUpdateInterval)) {
+      // The simple profile has no session, and its receivers need not answer.
+      if (calling_sender_ && options_.profile == RIST_PROFILE_SIMPLE) return;
       const Instant now = read_monotonic_clock();
-      const bool has_answer = now <= sender->get_response_time() + options_.get_response_timeout();
-      silence_reporter.update_state(now, has_answer, remote.get_address());
+      const bool has_answer =
+          calling_sender_ && now <= calling_sender_->get_response_time() + options_.get_response_timeout();
+      if (const std::optional<SocketAddress> address = remote_->get_address())
+        silence_reporter.update_state(now, has_answer, *address);
       if (has_answer) {
-        set_senders({{id, sender}});
+        set_senders({{id, calling_sender_}});
         continue;
       }
-      if (!list_decoders(now).empty()) ++id;
+      if (!list_decoders().empty()) ++id;
       set_senders({});
-      if (!remote.refresh(now)) continue;
-      RistOptions options = options_;
-      options.address = remote.get_address();
-      if (Result<std::unique_ptr<RistSender>> started = RistSender::start(options, flow_id_)) {
-        sender = std::move(*started);
-      } else {
-        spdlog::error("cannot call {}: {}", options.address.to_string(), started.error().message);
-      }
+      if (!remote_->refresh(now)) continue;
+      if (const Result<> started = start_sender(); !started)
+        spdlog::error("cannot call the RIST receiver: {}", started.error().message);
     }
   }
 
@@ -73,35 +94,30 @@ class RistOutput final : public FanOutOutput {
     senders_.swap(senders);
   }
 
-  std::vector<DecoderId> list_decoders(Instant /*now*/) override {
-    const std::lock_guard lock(mutex_);
-    std::vector<DecoderId> decoders;
-    for (const auto& [id, sender] : senders_) decoders.push_back(id);
-    return decoders;
-  }
-
-  bool send_payload(DecoderId decoder, uint64_t sequence, Bytes payload) override {
+  std::shared_ptr<RistSender> find_sender(DecoderId decoder) const {
     const std::lock_guard lock(mutex_);
     const auto entry = senders_.find(decoder);
-    return entry != senders_.end() && entry->second->send_payload(sequence, payload);
+    return entry != senders_.end() ? entry->second : nullptr;
   }
 
   const RistOptions options_;
   const uint32_t flow_id_ = static_cast<uint32_t>(Random::draw_system_seed() << 2) | 2;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;  // Is never held during a call of librist.
   RistSenders senders_;
   std::optional<RistDecoderProxy> proxy_;
+  std::optional<RemoteAddress> remote_;
+  std::shared_ptr<RistSender> calling_sender_;
   std::jthread thread_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Output>> open_rist_output(Url& url) {
-  const Result<RistOptions> options = RistOptions::read(url);
+  const Result<RistOptions> options = RistOptions::read(url, RistRole::kOutput);
   if (!options) return tl::unexpected(options.error());
-  auto output = std::make_unique<RistOutput>(*options);
-  if (Result<> started = output->start(url); !started) return tl::unexpected(started.error());
-  return output;
+  auto transport = std::make_unique<RistTransport>(*options);
+  if (Result<> started = transport->start(url); !started) return tl::unexpected(started.error());
+  return std::make_unique<FanOutOutput>(std::move(transport));
 }
 
 }  // namespace feedrelay

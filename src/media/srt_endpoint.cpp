@@ -67,9 +67,9 @@ class SrtInput final : public Input {
   std::jthread thread_;
 };
 
-class SrtOutput final : public FanOutOutput {
+class SrtTransport final : public DecoderTransport {
  public:
-  explicit SrtOutput(std::unique_ptr<SrtConnector> connector)
+  explicit SrtTransport(std::unique_ptr<SrtConnector> connector)
       : connector_(std::move(connector)), thread_([this](const std::stop_token& stop) {
           std::array<char, SRT_LIVE_MAX_PLSIZE> ignored_message{};
           while (!stop.stop_requested()) {
@@ -80,42 +80,63 @@ class SrtOutput final : public FanOutOutput {
           }
         }) {}
 
-  uint64_t get_dropped_count() const override {
-    return FanOutOutput::get_dropped_count() + connector_->get_peers().get_dropped_count();
+  std::vector<DecoderId> list_decoders() const override { return connector_->get_peers().get_sockets(); }
+  uint64_t get_dropped_count() const override { return connector_->get_peers().get_dropped_count() + dropped_count_; }
+
+  // A payload above the message size is split. Once its first part is sent it is not offered again.
+  SendResult send_payload(DecoderId peer, const Payload& payload) override {
+    const Limits limits = get_limits(peer);
+    if (limits.message_bytes == 0) return SendResult::kDisconnected;
+    for (size_t offset = 0; offset < payload.bytes.size(); offset += limits.message_bytes) {
+      const Instant now = read_monotonic_clock();
+      if (now - limits.latency > payload.deadline) return SendResult::kExpired;
+      SRT_MSGCTRL control = srt_msgctrl_default;
+      // Without a deadline, the wait for a full buffer has no limit, and the decoder would discard so old a message.
+      if (payload.deadline != kNever) control.srctime = srt_time_now() - (now - payload.release_time) / 1us;
+      const auto size = static_cast<int>(std::min(payload.bytes.size() - offset, limits.message_bytes));
+      if (srt_sendmsg2(peer, reinterpret_cast<const char*>(&payload.bytes[offset]), size, &control) != SRT_ERROR)
+        continue;
+      const int error = srt_getlasterror(nullptr);
+      if (error == SRT_EASYNCSND && offset == 0) return SendResult::kBufferFull;
+      return srt_getsockstate(peer) == SRTS_CONNECTED ? SendResult::kExpired : SendResult::kDisconnected;
+    }
+    return SendResult::kSent;
   }
 
   // A receiver discards what it has not released when the connection closes, so this also waits out its latency.
-  Result<> finish() override {
+  void finish() override {
     const Instant deadline = read_monotonic_clock() + kFinishTimeout;
     Duration latency{};
-    for (const SRTSOCKET peer : connector_->get_peers().get_sockets()) {
+    for (const SRTSOCKET peer : list_decoders()) {
       while (get_srt_socket_value(peer, SRTO_SNDDATA) > 0 && read_monotonic_clock() < deadline)
         std::this_thread::sleep_for(10ms);
-      latency = std::max<Duration>(latency, std::chrono::milliseconds(get_srt_socket_value(peer, SRTO_PEERLATENCY)));
+      latency = std::max(latency, get_limits(peer).latency);
     }
     std::this_thread::sleep_for(latency);
-    return {};
+    thread_ = {};
+    for (const SRTSOCKET peer : list_decoders())
+      dropped_count_ += static_cast<uint64_t>(get_srt_socket_value(peer, SRTO_SNDDATA));
   }
 
  private:
-  std::vector<DecoderId> list_decoders(Instant /*now*/) override {
-    std::vector<SRTSOCKET> peers = connector_->get_peers().get_sockets();
-    std::erase_if(peers, [](SRTSOCKET peer) { return srt_getsockstate(peer) != SRTS_CONNECTED; });
-    return peers;
-  }
+  // As negotiated with one decoder.
+  struct Limits {
+    size_t message_bytes = 0;
+    Duration latency{};
+  };
 
-  // A payload above the message size is split. Once its first part is sent it counts as taken, so that none is
-  // repeated.
-  bool send_payload(DecoderId peer, uint64_t /*sequence*/, Bytes payload) override {
-    for (size_t offset = 0; offset < payload.size();) {
-      const size_t size = std::min(payload.size() - offset, connector_->get_options().max_message_bytes);
-      if (srt_send(peer, reinterpret_cast<const char*>(&payload[offset]), static_cast<int>(size)) == SRT_ERROR)
-        return offset > 0;
-      offset += size;
+  Limits get_limits(SRTSOCKET peer) {
+    if (limits_.size() > 2 * kMaxDecoderCount) limits_.clear();
+    const auto [entry, is_new] = limits_.try_emplace(peer);
+    if (is_new) {
+      entry->second = {static_cast<size_t>(get_srt_socket_value(peer, SRTO_PAYLOADSIZE)),
+                       std::chrono::milliseconds(get_srt_socket_value(peer, SRTO_PEERLATENCY))};
     }
-    return true;
+    return entry->second;
   }
 
+  std::map<SRTSOCKET, Limits> limits_;
+  std::atomic<uint64_t> dropped_count_ = 0;  // Unacknowledged at the end.
   std::unique_ptr<SrtConnector> connector_;
   std::jthread thread_;
 };
@@ -131,7 +152,7 @@ Result<std::unique_ptr<Input>> open_srt_input(Url& url, EventLoop& loop, InputLi
 Result<std::unique_ptr<Output>> open_srt_output(Url& url) {
   Result<std::unique_ptr<SrtConnector>> connector = SrtConnector::open(url, SrtRole::kOutput);
   if (!connector) return tl::unexpected(connector.error());
-  return std::make_unique<SrtOutput>(std::move(*connector));
+  return std::make_unique<FanOutOutput>(std::make_unique<SrtTransport>(std::move(*connector)));
 }
 
 }  // namespace feedrelay

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "runtime/host_resolver.h"
 #include "runtime/native_address.h"
 
 namespace feedrelay {
@@ -15,6 +16,20 @@ constexpr size_t kMaxStreamIdBytes = 512;
 // A latency of 20 s at 35 Mbit/s. libsrt's default holds 2.4 s. It allocates packets only as they are queued.
 constexpr int32_t kBufferPackets = 65536;
 constexpr int32_t kBufferBytesPerPacket = 1472;
+// libsrt's default of 64 KiB is less than what Linux queues for one unresolved ARP entry.
+constexpr int32_t kUdpSendBufferBytes = 4 << 20;
+// libsrt does not fragment a handshake, which has up to this many bytes beside the stream ID.
+constexpr int64_t kMaxHandshakeBytes = 400;
+// libsrt accepts a larger option, and then rejects the handshake if both ends have one.
+constexpr int64_t kMaxMssBytes = 1500;
+// libsrt allocates its loss lists for the whole flow window, at both ends.
+constexpr int64_t kMaxFlowWindowPackets = 1 << 21;
+// libsrt rounds the send buffer down to whole packets, and accepts a size of none.
+constexpr int64_t kMinSendBufferBytes = int64_t{32} * kBufferBytesPerPacket;
+// libsrt multiplies a rate by its overhead in percent.
+constexpr int64_t kMaxBytesPerSecond = int64_t{1} << 40;
+// With fewer packets, libsrt uses a key before it has announced it.
+constexpr int64_t kMinKeyRefreshPackets = 16;
 
 // Moves URL options into a list of socket options.
 class SocketOptionReader {
@@ -26,9 +41,11 @@ class SocketOptionReader {
     list_.push_back({std::string(name), id, std::string(reinterpret_cast<const char*>(&value), sizeof value)});
   }
   template <class Integer = int32_t>
-  void read_integer(UrlOptions::Names names, SRT_SOCKOPT id) {
-    const std::optional<int64_t> value = options_.take_integer(names, -1, std::numeric_limits<Integer>::max());
+  std::optional<int64_t> read_integer(UrlOptions::Names names, SRT_SOCKOPT id, int64_t minimum = -1,
+                                      int64_t maximum = INT32_MAX) {
+    const std::optional<int64_t> value = options_.take_integer(names, minimum, maximum);
     if (value) add_value(*names.begin(), id, static_cast<Integer>(*value));
+    return value;
   }
   void read_latency(UrlOptions::Names names, SRT_SOCKOPT id) {
     const std::optional<int64_t> value = options_.take_integer(names, -1, 60'000'000);
@@ -54,10 +71,13 @@ class SocketOptionReader {
 };
 
 // libsrt's buffer sizes depend on mss and fc, so the order matters.
-void read_socket_options(SocketOptionReader& reader) {
-  reader.read_integer({"mss"}, SRTO_MSS);
-  reader.read_integer({"fc", "ffs"}, SRTO_FC);
-  reader.read_integer({"sndbuf"}, SRTO_SNDBUF);
+void read_socket_options(SocketOptionReader& reader, UrlOptions& options, size_t stream_id_bytes) {
+  if (const std::optional<int64_t> mss =
+          options.take_integer({"mss"}, kMaxHandshakeBytes + static_cast<int64_t>(stream_id_bytes), UINT16_MAX)) {
+    reader.add_value("mss", SRTO_MSS, static_cast<int32_t>(std::min(*mss, kMaxMssBytes)));
+  }
+  reader.read_integer({"fc", "ffs"}, SRTO_FC, 32, kMaxFlowWindowPackets);
+  reader.read_integer({"sndbuf"}, SRTO_SNDBUF, kMinSendBufferBytes);
   reader.read_integer({"rcvbuf"}, SRTO_RCVBUF);
   reader.read_integer({"send_buffer_size"}, SRTO_UDP_SNDBUF);
   reader.read_integer({"recv_buffer_size"}, SRTO_UDP_RCVBUF);
@@ -68,15 +88,18 @@ void read_socket_options(SocketOptionReader& reader) {
   reader.read_text({"passphrase"}, SRTO_PASSPHRASE, kMinPassphraseBytes, kMaxPassphraseBytes);
   reader.read_integer({"pbkeylen"}, SRTO_PBKEYLEN);
   reader.read_boolean({"enforcedencryption", "enforced_encryption"}, SRTO_ENFORCEDENCRYPTION);
-  reader.read_integer({"kmrefreshrate"}, SRTO_KMREFRESHRATE);
+  if (const int64_t rate = reader.read_integer({"kmrefreshrate"}, SRTO_KMREFRESHRATE, 0).value_or(0);
+      rate > 0 && rate < kMinKeyRefreshPackets) {
+    options.add_error(fmt::format("URL option \"kmrefreshrate\" must be 0 or at least {}", kMinKeyRefreshPackets));
+  }
   reader.read_integer({"kmpreannounce"}, SRTO_KMPREANNOUNCE);
-  reader.read_integer<int64_t>({"maxbw"}, SRTO_MAXBW);
-  reader.read_integer<int64_t>({"inputbw"}, SRTO_INPUTBW);
-  reader.read_integer<int64_t>({"mininputbw"}, SRTO_MININPUTBW);
+  reader.read_integer<int64_t>({"maxbw"}, SRTO_MAXBW, -1, kMaxBytesPerSecond);
+  reader.read_integer<int64_t>({"inputbw"}, SRTO_INPUTBW, 0, kMaxBytesPerSecond);
+  reader.read_integer<int64_t>({"mininputbw"}, SRTO_MININPUTBW, 0, kMaxBytesPerSecond);
   reader.read_integer({"oheadbw"}, SRTO_OHEADBW);
   reader.read_integer({"ipttl"}, SRTO_IPTTL);
-  reader.read_integer({"iptos"}, SRTO_IPTOS);
-  reader.read_integer({"conntimeo", "connect_timeout"}, SRTO_CONNTIMEO);
+  reader.read_integer({"iptos"}, SRTO_IPTOS, -1, 255);
+  reader.read_integer({"conntimeo", "connect_timeout"}, SRTO_CONNTIMEO, 10);
   reader.read_integer({"peeridletimeo"}, SRTO_PEERIDLETIMEO);
   reader.read_integer({"lossmaxttl"}, SRTO_LOSSMAXTTL);
   reader.read_integer({"minversion"}, SRTO_MINVERSION);
@@ -110,40 +133,42 @@ SrtMode read_mode(Url& url, bool is_wildcard_host) {
 
 Result<> read_local_address(Url& url, SrtOptions& result) {
   const std::optional<std::string> adapter = url.options.take_text({"adapter", "localip"});
-  const std::optional<int64_t> port = url.options.take_integer({"port", "localport"}, 0, UINT16_MAX);
-  const bool is_caller = result.mode == SrtMode::kCaller;
-  if (is_caller && !adapter && !port) return {};
-  std::string host = result.remote_address.is_ipv4() ? "0.0.0.0" : "::";
-  if (result.mode == SrtMode::kListener) host = url.host;
-  return resolve_address(adapter.value_or(host), static_cast<uint16_t>(port.value_or(is_caller ? 0 : url.port)))
-      .map([&](const SocketAddress& address) { result.local_address = address; });
+  result.local_port = static_cast<uint16_t>(url.options.take_integer({"port", "localport"}, 0, UINT16_MAX)
+                                                .value_or(result.mode == SrtMode::kCaller ? 0 : url.port));
+  if (!adapter && result.mode != SrtMode::kListener) return {};
+  return resolve_address(adapter.value_or(url.host), result.local_port).map([&](const SocketAddress& address) {
+    result.local_address = address;
+    result.is_ipv6_only &= !address.is_ipv4();
+  });
 }
 
 }  // namespace
 
-Result<SrtOptions> SrtOptions::read(Url& url) {
-  const Result<SocketAddress> address = resolve_address(url.host, url.port);
-  if (!address) return tl::unexpected(address.error());
-  SrtOptions result{.mode = read_mode(url, is_wildcard(*address)), .remote_address = *address};
+Result<SrtOptions> SrtOptions::read(Url& url, SrtRole role) {
+  const std::optional<SocketAddress> numeric_host = parse_numeric_host(url.host);
+  SrtOptions result{.mode = read_mode(url, url.host.empty() || (numeric_host && is_wildcard(*numeric_host)))};
   UrlOptions& options = url.options;
   result.stream_id = options.take_text({"streamid", "srt_streamid"}).value_or("");
   if (result.stream_id.size() > kMaxStreamIdBytes) {
     options.add_error(fmt::format("URL option \"streamid\" must have at most {} characters", kMaxStreamIdBytes));
   }
-  result.max_message_bytes =
-      static_cast<size_t>(options.take_integer({"payloadsize", "payload_size", "pkt_size"}, 188, SRT_LIVE_MAX_PLSIZE)
-                              .value_or(SRT_LIVE_DEF_PLSIZE));
+  const int64_t message_bytes =
+      options.take_integer({"payloadsize", "payload_size", "pkt_size"}, 188, SRT_LIVE_MAX_PLSIZE)
+          .value_or(SRT_LIVE_DEF_PLSIZE);
 
   SocketOptionReader reader(options, result.socket_options);
   reader.add_value("mode", SRTO_RENDEZVOUS, result.mode == SrtMode::kRendezvous);
   reader.add_value("mode", SRTO_RCVSYN, false);
   reader.add_value("mode", SRTO_SNDSYN, false);
-  reader.add_value("payloadsize", SRTO_PAYLOADSIZE, static_cast<int32_t>(result.max_message_bytes));
+  // A receiver's FEC buffers have this size, and libsrt writes larger packets past their end.
+  reader.add_value("payloadsize", SRTO_PAYLOADSIZE,
+                   static_cast<int32_t>(role == SrtRole::kInput ? SRT_LIVE_MAX_PLSIZE : message_bytes));
+  reader.add_value("send_buffer_size", SRTO_UDP_SNDBUF, kUdpSendBufferBytes);
   reader.add_value("fc", SRTO_FC, kBufferPackets);
   reader.add_value("rcvbuf", SRTO_RCVBUF, kBufferPackets * kBufferBytesPerPacket);
   reader.add_value("sndbuf", SRTO_SNDBUF, kBufferPackets * kBufferBytesPerPacket);
-  result.is_ipv6_only = options.take_integer({"ipv6only"}, -1, 1) == 1 && !address->is_ipv4();
-  read_socket_options(reader);
+  result.is_ipv6_only = options.take_integer({"ipv6only"}, -1, 1) == 1;
+  read_socket_options(reader, options, result.stream_id.size());
   if (result.mode != SrtMode::kListener && !result.stream_id.empty()) {
     result.socket_options.push_back({"streamid", SRTO_STREAMID, result.stream_id});
   }

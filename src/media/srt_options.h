@@ -12,6 +12,7 @@
 namespace feedrelay {
 
 enum class SrtMode : uint8_t { kCaller, kListener, kRendezvous };
+enum class SrtRole : uint8_t { kInput, kOutput };
 
 struct SrtSocketOption {
   std::string name;
@@ -21,15 +22,15 @@ struct SrtSocketOption {
 
 struct SrtOptions {
   SrtMode mode = SrtMode::kCaller;
-  SocketAddress remote_address;  // Unused by a listener.
-  bool is_ipv6_only = false;     // Of a listener on [::].
+  bool is_ipv6_only = false;  // Of a listener on [::].
+  // Of a listener, or from the option `adapter`. Otherwise the wildcard of the remote address's family is bound.
   std::optional<SocketAddress> local_address;
+  uint16_t local_port = 0;
   std::string stream_id;  // A caller sends it. A listener requires it, unless it is empty.
-  size_t max_message_bytes = SRT_LIVE_DEF_PLSIZE;
   std::vector<SrtSocketOption> socket_options;
 
   // Fails if `url` has any other option left.
-  static Result<SrtOptions> read(Url& url);
+  static Result<SrtOptions> read(Url& url, SrtRole role = SrtRole::kOutput);
 };
 
 }  // namespace feedrelay

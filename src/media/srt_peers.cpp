@@ -29,13 +29,6 @@ uint64_t count_dropped_packets(const SRT_TRACEBSTATS& stats) {
 
 }  // namespace
 
-int32_t get_srt_socket_value(SRTSOCKET socket, SRT_SOCKOPT id) {
-  int32_t value = 0;
-  int size = sizeof value;
-  srt_getsockflag(socket, id, &value, &size);
-  return value;
-}
-
 SrtPeers::SrtPeers(std::string name, SrtRole role, size_t max_live_count, int epoll_id)
     : name_(std::move(name)), role_(role), max_live_count_(max_live_count), epoll_id_(epoll_id) {}
 
@@ -54,6 +47,8 @@ void SrtPeers::remove_peers(const Predicate& should_remove) {
     }
     if (peer.is_open())
       spdlog::warn("{}: closed the connection to {} for another one", name_, peer.address.to_string());
+    // A decoder that acknowledged until it closed the connection has left, and misses nothing.
+    if (peer.is_silent) dropped_count_ += peer.unacknowledged_count;
     srt_epoll_remove_usock(epoll_id_, peer.socket);
     srt_close(peer.socket);
     return true;
@@ -84,8 +79,8 @@ void SrtPeers::add_peer(Instant now, SRTSOCKET socket, const SocketAddress& addr
   });
 }
 
-void SrtPeers::update_peers(Instant now) {
-  if (now < next_update_time_) return;
+void SrtPeers::update_peers(Instant now, bool is_urgent) {
+  if (now < next_update_time_ && !is_urgent) return;
   next_update_time_ = now + kUpdateInterval;
   for (Peer& peer : peers_) update_peer(now, peer);
   const Peer* primary = find_sending_primary();
@@ -123,14 +118,18 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
   if (!peer.is_open()) return;
   const bool is_input = role_ == SrtRole::kInput;
   SRT_TRACEBSTATS stats{};
+  // It is 0 once libsrt has removed a broken socket.
+  const auto unacknowledged_count = static_cast<uint64_t>(get_srt_socket_value(peer.socket, SRTO_SNDDATA));
   if (srt_bstats(peer.socket, &stats, 0) != 0) {
+    peer.unacknowledged_count = std::max(peer.unacknowledged_count, unacknowledged_count);
     spdlog::warn("{}: the connection to {} has ended", name_, peer.address.to_string());
     const std::chrono::milliseconds latency(get_srt_socket_value(peer.socket, SRTO_RCVLATENCY));
     peer.removal_time = is_input ? now + latency + kTakeoverTimeout : now;
     return;
   }
   const int64_t count = is_input ? stats.pktRecvTotal : stats.pktRecvACKTotal;
-  const bool is_idle_output = !is_input && get_srt_socket_value(peer.socket, SRTO_SNDDATA) == 0;
+  peer.unacknowledged_count = unacknowledged_count;
+  const bool is_idle_output = !is_input && unacknowledged_count == 0;
   if (count != std::exchange(peer.progress_count, count) || is_idle_output) peer.progress_time = now;
   peer.is_silent = now - peer.progress_time > (is_input ? kTakeoverTimeout : kAcknowledgementTimeout);
   const uint64_t dropped_count = std::max(peer.dropped_count, count_dropped_packets(stats));

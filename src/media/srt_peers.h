@@ -4,22 +4,16 @@
 // it does not depend on the latency.
 #pragma once
 
-#include <srt/srt.h>
-
 #include <atomic>
 #include <mutex>
 #include <string>
 #include <vector>
 
-#include "base/address.h"
 #include "base/units.h"
+#include "media/srt_options.h"
+#include "media/srt_socket.h"
 
 namespace feedrelay {
-
-enum class SrtRole : uint8_t { kInput, kOutput };
-
-// Returns 0 if the socket is closed.
-int32_t get_srt_socket_value(SRTSOCKET socket, SRT_SOCKOPT id);
 
 // Any thread may call get_sockets, has_room and get_dropped_count. One thread calls the rest.
 class SrtPeers {
@@ -31,7 +25,8 @@ class SrtPeers {
 
   // Closes `socket` if there is no room for it.
   void add_peer(Instant now, SRTSOCKET socket, const SocketAddress& address);
-  void update_peers(Instant now);
+  // Does nothing if it was called recently, unless `is_urgent`.
+  void update_peers(Instant now, bool is_urgent);
   // Makes `socket`, which has released a message, the input's source. Returns false if another source is live.
   bool select_source(SRTSOCKET socket);
 
@@ -41,7 +36,7 @@ class SrtPeers {
   size_t count_open_peers() const;
   // The only open connection has carried data, and has stalled since.
   bool is_stalled() const;
-  // Packets that libsrt has given up sending.
+  // Packets that libsrt has given up sending, or still held when a decoder's connection broke.
   uint64_t get_dropped_count() const { return dropped_count_; }
 
  private:
@@ -51,6 +46,7 @@ class SrtPeers {
     Instant progress_time;
     int64_t progress_count = 0;  // Data packets or acknowledgements received.
     uint64_t dropped_count = 0;
+    uint64_t unacknowledged_count = 0;
     bool is_silent = false;
     Instant removal_time = kNever;  // Set when the connection ends.
 

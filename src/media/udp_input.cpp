@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <netinet/udp.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <list>
@@ -26,6 +27,7 @@ constexpr size_t kSlotBytes = 9216;
 constexpr size_t kMaxDatagramsPerPass = 512;
 // While datagrams keep coming, they are read at this interval instead of one per wake-up. Their timestamps stay exact.
 constexpr Duration kReadInterval = 1ms;
+constexpr Duration kInterfaceCheckInterval = 250ms;
 
 struct StampedDatagram {
   WallTime timestamp;
@@ -34,13 +36,19 @@ struct StampedDatagram {
   bool follows_overflow = false;
 };
 
-// Returns a zero value if the kernel has omitted the socket-level control message of `type`.
+// Returns a zero value if the kernel has omitted the control message.
 template <class Value>
-Value read_control_value(msghdr& header, int type) {
+Value read_control_value(msghdr& header, int level, int type) {
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
-    if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == type) return load_integer<Value>(CMSG_DATA(control));
+    if (control->cmsg_level == level && control->cmsg_type == type) return load_integer<Value>(CMSG_DATA(control));
   }
   return {};
+}
+
+// ip(7): the two addresses differ unless the destination is an address of this host.
+bool is_broadcast(msghdr& header) {
+  const auto info = read_control_value<in_pktinfo>(header, SOL_IP, IP_PKTINFO);
+  return info.ipi_addr.s_addr != info.ipi_spec_dst.s_addr;
 }
 
 // Returns how many sockets together queue kMinQueueBytes, under the host's limit for one.
@@ -78,12 +86,12 @@ Result<std::vector<UdpSocket>> open_unicast_sockets(const UdpOptions& options) {
   return steer_randomly(*group).map([&] { return std::move(*group); });
 }
 
-Result<std::vector<UdpSocket>> open_multicast_socket(const UdpOptions& options) {
-  const Result<unsigned> interface_index = find_interface_index(options.interface);
-  if (!interface_index) return tl::unexpected(interface_index.error());
+// An IPv6 socket gets its group from every interface on which any socket has joined it, unless it is bound to one.
+Result<std::vector<UdpSocket>> open_multicast_socket(UdpOptions options, unsigned interface_index) {
+  options.socket.interface_index = interface_index;
   Result<std::vector<UdpSocket>> group = UdpSocket::open_group(options.address, 1, options.socket);
   if (!group) return group;
-  return join_multicast_group(group->front().get_descriptor(), options.address, *interface_index,
+  return join_multicast_group(group->front().get_descriptor(), options.address, interface_index,
                               options.allowed_sources)
       .map([&] { return std::move(*group); });
 }
@@ -106,17 +114,21 @@ class UdpInput final : public Input {
       setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled);
       setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_RXQ_OVFL, &enabled, sizeof enabled);
       setsockopt(socket.get_descriptor(), SOL_UDP, UDP_GRO, &disabled, sizeof disabled);
-
+      if (sockets_.size() > 1) setsockopt(socket.get_descriptor(), SOL_IP, IP_PKTINFO, &enabled, sizeof enabled);
+      ignore_other_memberships(socket.get_descriptor());
       poll_entries_.push_back({socket.get_descriptor(), POLLIN});
     }
     if (sockets_.size() > 1) discard_unstamped_datagrams();
   }
 
+  uint64_t get_read_count() const { return read_count_; }
+
  private:
   struct Slot {
     NativeAddress source;
     iovec vector{};
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(uint32_t))> control{};
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(uint32_t)) +
+                                             CMSG_SPACE(sizeof(in_pktinfo))> control{};
     std::array<uint8_t, kSlotBytes> payload{};
   };
 
@@ -184,8 +196,11 @@ class UdpInput final : public Input {
       const Slot& slot = slots_[index];
       const SocketAddress source = slot.source.to_address();
       if (!is_allowed(source)) continue;
-      const auto time = read_control_value<timespec>(headers[index].msg_hdr, SCM_TIMESTAMPNS);
-      const auto overflow_count = read_control_value<uint32_t>(headers[index].msg_hdr, SO_RXQ_OVFL);
+      // The kernel gives a copy of a broadcast datagram to each socket of the group.
+      was_broadcast_ = is_broadcast(headers[index].msg_hdr);
+      if (was_broadcast_ && descriptor != sockets_[0].get_descriptor()) continue;
+      const auto time = read_control_value<timespec>(headers[index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS);
+      const auto overflow_count = read_control_value<uint32_t>(headers[index].msg_hdr, SOL_SOCKET, SO_RXQ_OVFL);
       datagrams_.push_back({WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)),
                             Buffer(slot.payload.begin(), slot.payload.begin() + headers[index].msg_len), source,
                             std::exchange(last_overflow_count, overflow_count) != overflow_count});
@@ -217,11 +232,14 @@ class UdpInput final : public Input {
 
   Instant report_drops(Instant now) {
     uint64_t drop_count = 0;
-    for (const UdpSocket& socket : sockets_) drop_count += socket.read_drop_count();
-    if (drop_count != drop_count_) {
-      const uint64_t previous_count = std::exchange(drop_count_, drop_count);
+    for (size_t index = 0; index < sockets_.size(); ++index) {
+      const uint64_t total = sockets_[index].read_drop_count();
+      const uint64_t count = total - std::exchange(drop_counts_[index], total);
+      if (index == 0 || !was_broadcast_) drop_count += count;
+    }
+    if (drop_count > 0) {
       listener_.on_discard(
-          now, drop_count - previous_count,
+          now, drop_count,
           fmt::format("the kernel's queue for {} was full; raise net.core.rmem_max", options_.address.to_string()));
     }
     return now + 1s;
@@ -238,12 +256,59 @@ class UdpInput final : public Input {
   std::vector<Slot> slots_{kBatchSize};
   std::vector<StampedDatagram> datagrams_;
   std::vector<pollfd> poll_entries_;
-  uint64_t drop_count_ = 0;
+  bool was_broadcast_ = false;  // Of the last datagram.
+  std::vector<uint64_t> drop_counts_ = std::vector<uint64_t>(sockets_.size());
   std::map<int, uint32_t> overflow_counts_;  // By descriptor: the socket's drops before its last datagram was queued.
   Timer read_timer_;
   Timer drop_timer_;
   std::list<Watcher> watchers_;
 };
+
+// A membership ends with its interface, so this joins again when the interface returns.
+class MulticastInput final : public Input {
+ public:
+  MulticastInput(UdpOptions options, MulticastInterface interface, EventLoop& loop, InputListener& listener)
+      : options_(std::move(options)),
+        interface_(std::move(interface)),
+        loop_(loop),
+        listener_(listener),
+        check_timer_(loop, std::bind_front(&MulticastInput::check_interface, this), kLongAgo) {}
+
+  Result<> join_group() {
+    input_.reset();
+    return open_multicast_socket(options_, interface_.get_index()).map([this](std::vector<UdpSocket> sockets) {
+      input_.emplace(options_, std::move(sockets), loop_, listener_);
+    });
+  }
+
+ private:
+  Instant check_interface(Instant now) {
+    const uint64_t read_count = input_ ? input_->get_read_count() : 0;
+    const bool has_changed = read_count == std::exchange(read_count_, read_count) && interface_.refresh();
+    if (has_changed || !input_) {
+      if (const Result<> joined = join_group(); !joined && has_changed)
+        spdlog::warn("{}; still trying", joined.error().message);
+    }
+    return now + kInterfaceCheckInterval;
+  }
+
+  UdpOptions options_;
+  MulticastInterface interface_;
+  EventLoop& loop_;
+  InputListener& listener_;
+  std::optional<UdpInput> input_;
+  uint64_t read_count_ = 0;  // At the last check. The interface is looked up only while no datagram arrives.
+  Timer check_timer_;
+};
+
+Result<std::unique_ptr<Input>> open_multicast_input(const UdpOptions& options, EventLoop& loop,
+                                                    InputListener& listener) {
+  Result<MulticastInterface> interface = MulticastInterface::find(options.address, options.interface);
+  if (!interface) return tl::unexpected(interface.error());
+  auto input = std::make_unique<MulticastInput>(options, std::move(*interface), loop, listener);
+  if (const Result<> joined = input->join_group(); !joined) return tl::unexpected(joined.error());
+  return input;
+}
 
 }  // namespace
 
@@ -251,8 +316,8 @@ Result<std::unique_ptr<Input>> open_udp_input(Url& url, EventLoop& loop, InputLi
   Result<UdpOptions> options = UdpOptions::read(url);
   if (!options) return tl::unexpected(options.error());
   options->address.port = options->local_port.value_or(options->address.port);
-  Result<std::vector<UdpSocket>> sockets =
-      is_multicast(options->address) ? open_multicast_socket(*options) : open_unicast_sockets(*options);
+  if (is_multicast(options->address)) return open_multicast_input(*options, loop, listener);
+  Result<std::vector<UdpSocket>> sockets = open_unicast_sockets(*options);
   if (!sockets) return tl::unexpected(sockets.error());
   return std::make_unique<UdpInput>(std::move(*options), std::move(*sockets), loop, listener);
 }

@@ -1,5 +1,8 @@
 #include "media/udp_output.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include "media/multicast.h"
 #include "media/udp_options.h"
 #include "media/write_deadline.h"
@@ -13,47 +16,84 @@ namespace {
 constexpr int kDefaultMulticastTimeToLive = 16;
 // The most payloads of the largest size, with RTP headers, that fit one GSO batch.
 constexpr size_t kMaxBatchSize = 44;
+constexpr Duration kInterfaceCheckInterval = 250ms;
+// For one datagram, after errors that concern earlier ones.
+constexpr int kMaxRetryCount = 64;
 
 class UdpOutput final : public Output {
  public:
-  UdpOutput(UdpSocket socket, const SocketAddress& destination)
-      : socket_(std::move(socket)), route_{.remote = destination} {}
+  UdpOutput(UdpSocket socket, const SocketAddress& destination, std::optional<MulticastInterface> interface)
+      : socket_(std::move(socket)), route_{.remote = destination}, interface_(std::move(interface)) {}
 
-  // Each call of the sender is one batch, which the kernel takes or refuses whole.
-  Result<size_t> write(Instant /*now*/, Instant deadline, std::span<const Bytes> payloads) override {
-    const WriteDeadline write_deadline(socket_.get_descriptor(), deadline);
-    UdpSendCounters counters;
-    while (counters.datagrams < payloads.size() && counters.failed_datagrams == 0 && !write_deadline.has_expired()) {
-      batch_.clear();
-      for (const Bytes payload : payloads.subspan(counters.datagrams)) {
-        if (batch_.size() == kMaxBatchSize || (!batch_.empty() && payload.size() != batch_[0].get_size())) break;
-        batch_.push_back({payload});
-      }
-      send_datagrams(socket_, route_, batch_, counters);
+  Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
+    const UdpSendResult result = send_payloads(deadline, payloads);
+    if (result.error != 0) warn_of_send_error(route_, result.error);
+    if (result.error != 0 && interface_ && now >= next_check_time_) {
+      next_check_time_ = now + kInterfaceCheckInterval;
+      // If this fails, so does the next send.
+      if (interface_->refresh())
+        std::ignore = set_multicast_interface(socket_.get_descriptor(), route_.remote, interface_->get_index());
     }
-    return counters.datagrams;
+    return result.sent_count;
   }
 
  private:
+  UdpSendResult send_payloads(Instant deadline, std::span<const Bytes> payloads) {
+    // A queueing discipline that takes a part of a GSO batch reports success, so a backlog gets single datagrams.
+    int unsent_bytes = 0;
+    ioctl(socket_.get_descriptor(), SIOCOUTQ, &unsent_bytes);
+    const WriteDeadline write_deadline(socket_.get_descriptor(), deadline);
+    size_t count = 0;
+    for (int retry_count = 0; count < payloads.size() && !write_deadline.has_expired();) {
+      batch_.clear();
+      for (const Bytes payload : payloads.subspan(count)) {
+        if (batch_.size() == kMaxBatchSize || (!batch_.empty() && payload.size() != batch_[0].get_size())) break;
+        batch_.push_back({payload});
+      }
+      const UdpSendResult result = send_until_error(socket_, route_, batch_, unsent_bytes == 0);
+      count += result.sent_count;
+      if (result.sent_count > 0) retry_count = 0;
+      if (result.error != 0 && (!discard_queued_errors() || ++retry_count > kMaxRetryCount))
+        return {count, result.error};
+    }
+    return {count};
+  }
+
+  // With IP_RECVERR, an ICMP error for an earlier datagram fails one send. Returns whether there was such an error.
+  bool discard_queued_errors() const {
+    bool has_error = false;
+    for (msghdr header{}; recvmsg(socket_.get_descriptor(), &header, MSG_ERRQUEUE) >= 0;) has_error = true;
+    return has_error;
+  }
+
   UdpSocket socket_;
   Route route_;
+  std::optional<MulticastInterface> interface_;
+  Instant next_check_time_ = kLongAgo;
   std::vector<Datagram> batch_;
 };
 
-Result<> configure_socket(int descriptor, const UdpOptions& options) {
+// Returns the interface of a multicast output.
+Result<std::optional<MulticastInterface>> configure_socket(const UdpSocket& socket, const UdpOptions& options) {
+  const int descriptor = socket.get_descriptor();
   const bool is_ipv4 = options.address.is_ipv4();
   const auto set_ip_option = [&](int ipv4_name, int ipv6_name, int value) {
     setsockopt(descriptor, is_ipv4 ? SOL_IP : SOL_IPV6, is_ipv4 ? ipv4_name : ipv6_name, &value, sizeof value);
   };
   const int allows_broadcast = options.allows_broadcast ? 1 : 0;
   setsockopt(descriptor, SOL_SOCKET, SO_BROADCAST, &allows_broadcast, sizeof allows_broadcast);
-  if (options.type_of_service) set_ip_option(IP_TOS, IPV6_TCLASS, *options.type_of_service);
-  if (options.time_to_live) set_ip_option(IP_TTL, IPV6_UNICAST_HOPS, *options.time_to_live);
-  if (!is_multicast(options.address)) return {};
+  // Otherwise Linux reports success for a datagram that the interface's queue drops.
+  set_ip_option(IP_RECVERR, IPV6_RECVERR, 1);
+  if (options.type_of_service) socket.set_type_of_service(*options.type_of_service);
+  if (options.time_to_live) socket.set_time_to_live(*options.time_to_live);
+  if (!is_multicast(options.address)) return std::nullopt;
   set_ip_option(IP_MULTICAST_TTL, IPV6_MULTICAST_HOPS, options.time_to_live.value_or(kDefaultMulticastTimeToLive));
-  return find_interface_index(options.interface).and_then([&](unsigned index) {
-    return set_multicast_interface(descriptor, options.address, index);
-  });
+  return MulticastInterface::find(options.address, options.interface)
+      .and_then([&](const MulticastInterface& interface) {
+        return set_multicast_interface(descriptor, options.address, interface.get_index()).map([&] {
+          return std::optional(interface);
+        });
+      });
 }
 
 Result<SocketAddress> get_local_address(const UdpOptions& options) {
@@ -74,10 +114,9 @@ Result<std::unique_ptr<Output>> open_udp_output(Url& url) {
   Result<UdpSocket> socket = get_local_address(*options).and_then(
       [&](const SocketAddress& address) { return UdpSocket::open(address, options->socket); });
   if (!socket) return tl::unexpected(socket.error());
-  if (Result<> configured = configure_socket(socket->get_descriptor(), *options); !configured) {
-    return tl::unexpected(configured.error());
-  }
-  return std::make_unique<UdpOutput>(std::move(*socket), options->address);
+  Result<std::optional<MulticastInterface>> interface = configure_socket(*socket, *options);
+  if (!interface) return tl::unexpected(interface.error());
+  return std::make_unique<UdpOutput>(std::move(*socket), options->address, std::move(*interface));
 }
 
 }  // namespace feedrelay

@@ -7,9 +7,10 @@
 #include "runtime/native_address.h"
 
 namespace feedrelay {
+namespace {
 
-Result<std::vector<SocketAddress>> resolve_host(const std::string& host) {
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+Result<std::vector<SocketAddress>> list_addresses(const std::string& host, int flags) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_DGRAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {
     return make_error("cannot resolve host \"{}\": {}", host, gai_strerror(error));
@@ -25,6 +26,15 @@ Result<std::vector<SocketAddress>> resolve_host(const std::string& host) {
   if (std::ranges::any_of(addresses, &SocketAddress::is_ipv4))
     std::erase_if(addresses, [](const SocketAddress& address) { return !address.is_ipv4(); });
   return addresses;
+}
+
+}  // namespace
+
+Result<std::vector<SocketAddress>> resolve_host(const std::string& host) { return list_addresses(host, 0); }
+
+std::optional<SocketAddress> parse_numeric_host(const std::string& host) {
+  const Result<std::vector<SocketAddress>> addresses = list_addresses(host, AI_NUMERICHOST);
+  return addresses ? std::optional(addresses->front()) : std::nullopt;
 }
 
 }  // namespace feedrelay

@@ -29,16 +29,6 @@ void warn_of_gso_refusal(const Route& route, int error) {
       route.remote.to_string(), describe_errno(error));
 }
 
-void warn_of_send_error(const Route& route, int error) {
-  if (error == ENOTSOCK) return;  // A WriteDeadline has expired, which its owner reports.
-  thread_local Instant next_warning_time = kLongAgo;
-  const Instant now = read_monotonic_clock();
-  if (now < next_warning_time) return;
-  next_warning_time = now + 60s;
-  spdlog::warn("cannot send from {} to {}: {}; further send errors are only counted for 60 s", route.local.to_string(),
-               route.remote.to_string(), describe_errno(error));
-}
-
 template <class Value>
 void append_control_message(msghdr& header, int level, int type, const Value& value) {
   auto* control = reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(header.msg_control) + header.msg_controllen);
@@ -82,8 +72,13 @@ bool is_contiguous(const Datagram& datagram) {
 // The messages of one sendmmsg call. Its arrays are deliberately left uninitialized.
 class SendBatch {
  public:
-  SendBatch(const UdpSocket& socket, const Route& route, UdpSendCounters& counters)
-      : socket_(socket), route_(route), counters_(counters), destination_(NativeAddress::from_address(route.remote)) {}
+  // With `first_error`, the first failure is stored there and ends the sending.
+  SendBatch(const UdpSocket& socket, const Route& route, UdpSendCounters& counters, int* first_error = nullptr)
+      : socket_(socket),
+        route_(route),
+        counters_(counters),
+        first_error_(first_error),
+        destination_(NativeAddress::from_address(route.remote)) {}
 
   // addresses[i] holds the staged bytes of datagrams[i].
   void send(std::span<const Datagram> datagrams, uint8_t* const* addresses, bool uses_gso) {
@@ -92,7 +87,7 @@ class SendBatch {
       add_message(datagrams.subspan(index, count), addresses + index);
       index += count;
     }
-    for (size_t index = 0; index < message_count_;) {
+    for (size_t index = 0; index < message_count_ && (first_error_ == nullptr || *first_error_ == 0);) {
       const int sent_count =
           sendmmsg(socket_.get_descriptor(), &headers_[index], static_cast<unsigned>(message_count_ - index), 0);
       if (sent_count < 0) handle_error(messages_[index++], errno);
@@ -149,11 +144,13 @@ class SendBatch {
   void handle_error(const Message& message, int error) {
     if (message.datagram_count == 1 || !may_be_gso_refusal(error)) {
       counters_.failed_datagrams += message.datagram_count;
-      warn_of_send_error(route_, error);
+      if (first_error_ == nullptr) return warn_of_send_error(route_, error);
+      *first_error_ = error;
       return;
     }
     const uint64_t previous_count = counters_.datagrams;
-    SendBatch(socket_, route_, counters_).send({message.datagrams, message.datagram_count}, message.addresses, false);
+    SendBatch(socket_, route_, counters_, first_error_)
+        .send({message.datagrams, message.datagram_count}, message.addresses, false);
     if (counters_.datagrams == previous_count) return;
     ++counters_.refused_gso_batches;
     warn_of_gso_refusal(route_, error);
@@ -162,6 +159,7 @@ class SendBatch {
   const UdpSocket& socket_;
   const Route& route_;
   UdpSendCounters& counters_;
+  int* first_error_;
   NativeAddress destination_;
   size_t message_count_ = 0;
   size_t vector_count_ = 0;
@@ -171,17 +169,17 @@ class SendBatch {
 };
 
 void copy_datagrams(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
-                    UdpSendCounters& counters) {
+                    UdpSendCounters& counters, bool uses_gso = true, int* first_error = nullptr) {
   thread_local StagingBuffer staging;
-  while (!datagrams.empty()) {
+  while (!datagrams.empty() && (first_error == nullptr || *first_error == 0)) {
     const std::span<const Datagram> prefix = datagrams.first(StagingBuffer::count_stageable(datagrams));
     FEEDRELAY_CHECK(!prefix.empty());
     std::array<uint8_t*, StagingBuffer::kMaxDatagramCount> addresses;
     const bool needs_staging = !std::all_of(prefix.begin(), prefix.end(), is_contiguous);
     for (size_t index = 0; !needs_staging && index < prefix.size(); ++index)
       addresses[index] = const_cast<uint8_t*>(prefix[index].body.data());
-    SendBatch(socket, route, counters)
-        .send(prefix, needs_staging ? staging.stage(prefix).data() : addresses.data(), true);
+    SendBatch(socket, route, counters, first_error)
+        .send(prefix, needs_staging ? staging.stage(prefix).data() : addresses.data(), uses_gso);
     datagrams = datagrams.subspan(prefix.size());
   }
 }
@@ -196,6 +194,24 @@ void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const
     datagrams = datagrams.subspan(segments.size());
   }
   copy_datagrams(socket, route, datagrams, counters);
+}
+
+UdpSendResult send_until_error(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
+                               bool uses_gso) {
+  UdpSendCounters counters;
+  int error = 0;
+  copy_datagrams(socket, route, datagrams, counters, uses_gso, &error);
+  return {counters.datagrams, error};
+}
+
+void warn_of_send_error(const Route& route, int error) {
+  if (error == ENOTSOCK) return;  // A WriteDeadline has expired, which its owner reports.
+  thread_local Instant next_warning_time = kLongAgo;
+  const Instant now = read_monotonic_clock();
+  if (now < next_warning_time) return;
+  next_warning_time = now + 60s;
+  spdlog::warn("cannot send from {} to {}: {}; further send errors are only counted for 60 s", route.local.to_string(),
+               route.remote.to_string(), describe_errno(error));
 }
 
 }  // namespace feedrelay

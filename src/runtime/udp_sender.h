@@ -21,4 +21,15 @@ struct UdpSendCounters {
 void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
                     UdpSendCounters& counters);
 
+struct UdpSendResult {
+  size_t sent_count = 0;
+  int error = 0;  // The errno value for the datagram after those.
+};
+
+// As send_datagrams, but sends nothing after the first datagram that the kernel refuses, and does not log that error.
+UdpSendResult send_until_error(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
+                               bool uses_gso = true);
+// Logs at most one error per minute and thread.
+void warn_of_send_error(const Route& route, int error);
+
 }  // namespace feedrelay

@@ -24,12 +24,15 @@ bool set_option(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
 }
 
-int read_buffer_size(int descriptor, int name) {
-  int doubled_bytes = 0;  // socket(7): the kernel doubles the value, to allow for its own overhead.
-  socklen_t size = sizeof doubled_bytes;
-  getsockopt(descriptor, SOL_SOCKET, name, &doubled_bytes, &size);
-  return doubled_bytes / 2;
+int read_option(int descriptor, int level, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  getsockopt(descriptor, level, name, &value, &size);
+  return value;
 }
+
+// socket(7): the kernel doubles the value, to allow for its own overhead.
+int read_buffer_size(int descriptor, int name) { return read_option(descriptor, SOL_SOCKET, name) / 2; }
 
 // Returns the size that the host has granted.
 int set_buffer_size(int descriptor, int privileged_name, int name, int bytes) {
@@ -171,7 +174,11 @@ Result<UdpSocket> UdpSocket::create(const SocketAddress& address, const UdpSocke
 
   set_buffer_sizes(descriptor, options);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
-  if (!address.is_ipv4()) set_option(descriptor, SOL_IPV6, IPV6_V6ONLY, 0);
+  if (!address.is_ipv4()) set_option(descriptor, SOL_IPV6, IPV6_V6ONLY, options.is_ipv6_only ? 1 : 0);
+  if (options.interface_index != 0 &&
+      !set_option(descriptor, SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(options.interface_index))) {
+    return make_error("cannot bind UDP address {} to its interface: {}", address.to_string(), describe_errno());
+  }
   if (result.is_wildcard_ && options.reports_local_address) {
     set_option(descriptor, address.is_ipv4() ? SOL_IP : SOL_IPV6, address.is_ipv4() ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
   }
@@ -204,6 +211,32 @@ Result<std::vector<UdpSocket>> UdpSocket::open_group(const SocketAddress& addres
                       describe_errno());
   }
   return group;
+}
+
+// The port is shared only during the call, so that no other process can bind it.
+Result<UdpSocket> UdpSocket::open_connected(const Route& route) const {
+  set_option(get_descriptor(), SOL_SOCKET, SO_REUSEADDR, 1);
+  Result<UdpSocket> result =
+      open(route.local, {.buffer_bytes = read_buffer_size(get_descriptor(), SO_SNDBUF), .reuses_address = true});
+  set_option(get_descriptor(), SOL_SOCKET, SO_REUSEADDR, 0);
+  if (!result) return result;
+  const int descriptor = result->get_descriptor();
+  set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, read_buffer_size(get_descriptor(), SO_RCVBUF));
+  result->set_time_to_live(read_option(get_descriptor(), SOL_IP, IP_TTL));
+  result->set_type_of_service(read_option(get_descriptor(), SOL_IP, IP_TOS));
+  const NativeAddress remote = NativeAddress::from_address(route.remote);
+  if (connect(descriptor, &remote.generic, remote.get_size()) == 0) return result;
+  return make_error("cannot connect a UDP socket to {}: {}", route.remote.to_string(), describe_errno());
+}
+
+void UdpSocket::set_time_to_live(int value) const {
+  set_option(get_descriptor(), SOL_IP, IP_TTL, value);
+  set_option(get_descriptor(), SOL_IPV6, IPV6_UNICAST_HOPS, value);
+}
+
+void UdpSocket::set_type_of_service(int value) const {
+  set_option(get_descriptor(), SOL_IP, IP_TOS, value);
+  set_option(get_descriptor(), SOL_IPV6, IPV6_TCLASS, value);
 }
 
 size_t UdpSocket::read_receive_buffer_bytes() const {

@@ -20,7 +20,9 @@ struct UdpSocketOptions {
   // On a wildcard socket, reports in Route::local the address that each datagram was sent to. If false, Route::local
   // is always the default, so that the host may change its address.
   bool reports_local_address = true;
-  bool reuses_address = false;  // Lets other processes bind the address too, as receivers of a multicast group do.
+  bool reuses_address = false;   // Lets other processes bind the address too, as receivers of a multicast group do.
+  bool is_ipv6_only = false;     // [::] does not receive IPv4.
+  unsigned interface_index = 0;  // If it is not 0, only this interface is used.
 };
 
 class UdpSocket {
@@ -37,6 +39,12 @@ class UdpSocket {
   // if any other socket is bound to the port, including another group.
   static Result<std::vector<UdpSocket>> open_group(const SocketAddress& address, size_t count,
                                                    const UdpSocketOptions& options = {});
+  // Opens another socket on this one's port, with its buffer sizes, TTL and type of service. That socket receives the
+  // datagrams of `route` from then on.
+  Result<UdpSocket> open_connected(const Route& route) const;
+  // Sets the TTL and the type of service of unicast datagrams, for both families.
+  void set_time_to_live(int value) const;
+  void set_type_of_service(int value) const;
 
   int get_descriptor() const { return descriptor_.get(); }
   const SocketAddress& get_address() const { return address_; }

@@ -1,6 +1,7 @@
 // Runs an input on an event loop and keeps what it delivers.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 
@@ -72,6 +73,23 @@ inline std::vector<Buffer> create_numbered_payloads(size_t count, size_t size = 
 
 inline size_t write_payloads(Output& output, const std::vector<Buffer>& payloads) {
   return output.write(read_monotonic_clock(), kNever, std::vector<Bytes>(payloads.begin(), payloads.end())).value();
+}
+
+inline size_t count_payloads(const InputRecorder& recorder, const Buffer& payload) {
+  return static_cast<size_t>(std::count(recorder.payloads.begin(), recorder.payloads.end(), payload));
+}
+
+// Returns 1 if `output` took `payload`, and otherwise 0.
+inline size_t write_if_connected(Output& output, const Buffer& payload) {
+  return output.is_connected(read_monotonic_clock()) ? write_payloads(output, {payload}) : 0;
+}
+
+// Writes `payload` repeatedly until `recorder` has it.
+inline bool send_until_received(Output& output, const Buffer& payload, InputRecorder& recorder) {
+  return recorder.run_until([&] {
+    write_if_connected(output, payload);
+    return count_payloads(recorder, payload) > 0;
+  });
 }
 
 }  // namespace feedrelay

@@ -73,6 +73,37 @@ INSTANTIATE_TEST_SUITE_P(
         UrlPair{"RistSimple", "rist://@127.0.0.1:{}?buffer=100&profile=0", "rist://127.0.0.1:{}?buffer=100&profile=0"}),
     [](const testing::TestParamInfo<UrlPair>& pair) { return pair.param.name; });
 
+// Both ends get the options, which are at the limits of what is accepted.
+class OptionLimitTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(OptionLimitTest, CarriesPackets) {
+  const std::string_view parameter = GetParam();
+  const std::string_view scheme = parameter.substr(0, parameter.find('?'));
+  const std::string url = fmt::format("127.0.0.1:{}{}", find_free_port(), parameter.substr(scheme.size()));
+  InputRecorder recorder(scheme == "srt" ? "srt://" + url + "&mode=listener" : "rist://@" + url);
+  const std::unique_ptr<Output> output = open_test_output(fmt::format("{}://{}", scheme, url));
+  // Longer than two periods of the key.
+  for (uint8_t value = 1; value <= 2; ++value) {
+    const Buffer payload(1452, value);
+    EXPECT_TRUE(recorder.run_until([&] {
+      write_if_connected(*output, payload);
+      return count_payloads(recorder, payload) > 20;
+    }));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Options, OptionLimitTest,
+    testing::Values("srt?payloadsize=1456&mss=400&passphrase=0123456789&pbkeylen=32",
+                    "srt?payloadsize=1456&mss=9000&sndbuf=47104&rcvbuf=1&fc=32&send_buffer_size=0&recv_buffer_size=0",
+                    "srt?payloadsize=1456&fc=2097152&rcvbuf=2147483647&maxbw=0&inputbw=1099511627776&oheadbw=100",
+                    "srt?payloadsize=1456&passphrase=0123456789&kmrefreshrate=16&iptos=255&ipttl=1&peeridletimeo=0",
+                    "srt?payloadsize=1456&packetfilter=fec,cols:2,rows:2&lossmaxttl=-1&snddropdelay=-1",
+                    "srt?payloadsize=1456&tsbpdmode=0&tlpktdrop=0&nakreport=0&drifttracer=0&retransmitalgo=0",
+                    "rist?buffer=20&rtt=0&reorder-buffer=0&bandwidth=1&virt-dst-port=0&session-timeout=0",
+                    "rist?buffer-max=100&rtt=60000&bandwidth=4000000&virt-dst-port=65534&weight=2147483647",
+                    "rist?buffer=100&secret=a&aes-type=256&key-rotation=1&virt-dst-port=1&keepalive-interval=0"));
+
 // Sends one datagram per system call, as an encoder does.
 void send_payloads(const char* source_address, uint16_t port, const std::vector<Buffer>& payloads) {
   const UdpSocket socket = UdpSocket::open(SocketAddress::parse(source_address).value()).value();

@@ -19,23 +19,6 @@ using testing::Each;
 const Buffer kFirstPayload(188, 1);
 const Buffer kSecondPayload(188, 2);
 
-size_t count_payloads(const InputRecorder& recorder, const Buffer& payload) {
-  return static_cast<size_t>(std::count(recorder.payloads.begin(), recorder.payloads.end(), payload));
-}
-
-// Returns 1 if `output` took `payload`, and otherwise 0.
-size_t write_if_connected(Output& output, const Buffer& payload) {
-  return output.is_connected(read_monotonic_clock()) ? write_payloads(output, {payload}) : 0;
-}
-
-// Writes `payload` repeatedly until `recorder` has it.
-bool send_until_received(Output& output, const Buffer& payload, InputRecorder& recorder) {
-  return recorder.run_until([&] {
-    write_if_connected(output, payload);
-    return count_payloads(recorder, payload) > 0;
-  });
-}
-
 class WarningRecorder {
  public:
   WarningRecorder() {
@@ -260,6 +243,34 @@ TEST(SrtInput, CallsAgainBeforeLibsrtGivesUpAStalledConnection) {
   const std::unique_ptr<Output> new_output = open_test_output(format_srt_url(new_port, "mode=listener"));
   forwarder.target_port = new_port;
   EXPECT_TRUE(send_until_received(*new_output, kSecondPayload, recorder));
+}
+
+TEST(SrtOutput, KeepsItsUdpSocketForSuccessiveCalls) {
+  const UdpSocket decoder = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)).value();
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(decoder.get_address().port, "conntimeo=50"));
+  std::set<uint32_t> socket_ids;
+  std::set<SocketAddress> sources;
+  for (const Instant deadline = read_monotonic_clock() + 20s; socket_ids.size() < 3;
+       std::this_thread::sleep_for(10ms)) {
+    ASSERT_LT(read_monotonic_clock(), deadline);
+    decoder.receive([&](Instant, const Route& route, std::span<const Datagram> handshakes) {
+      socket_ids.insert(load_integer<uint32_t>(&handshakes[0].body[40]));
+      sources.insert(route.remote);
+    });
+  }
+  EXPECT_EQ(sources.size(), 1);
+}
+
+TEST(SrtOutput, CountsTheSendBufferOfAConnectionThatBreaks) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener"));
+  LossyForwarder forwarder(port);
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), ""));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  forwarder.is_cut = true;
+  ASSERT_EQ(write_payloads(*output, std::vector(500, kFirstPayload)), 500);
+  ASSERT_TRUE(recorder.run_until([&] { return !output->is_connected(read_monotonic_clock()); }));
+  EXPECT_GE(output->get_dropped_count(), 500);
 }
 
 TEST(SrtOutput, CountsThePacketsThatLibsrtGivesUp) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "media/output.h"
+#include "media/rist_options.h"
 #include "media/srt_options.h"
 
 namespace feedrelay {
@@ -58,6 +59,18 @@ TEST(Url, NamesTheCauseOfEachError) {
       {"srt://127.0.0.1:1?pbkeylen=17", "pbkeylen"},
       {"rist://127.0.0.1:1?profile=simple", "even port"},
       {"rist://127.0.0.1:2?aes-type=128", "needs \"secret\""},
+      {"rist://127.0.0.1:2?secret=a&aes-type=192", "128 or 256"},
+      {"rist://@127.0.0.1:2?profile=simple", "an output must call"},
+      {"rist://127.0.0.1:2?buffer=0", "from 20"},
+      {"rist://127.0.0.1:2?buffer-max=0", "from 20"},
+      {"rist://127.0.0.1:2?buffer-min=500&buffer-max=400", "exceeds"},
+      {"rist://127.0.0.1:2?virt-dst-port=65535", "to 65534"},
+      {"rist://127.0.0.1:2?bandwidth=4294968", "to 4000000"},
+      {"rist://127.0.0.1:2?max-retries=101", "2 to 100"},
+      {"srt://127.0.0.1:1?sndbuf=1000", "sndbuf"},
+      {"srt://127.0.0.1:1?mss=100", "mss"},
+      {"srt://127.0.0.1:1?fc=2000000000", "fc"},
+      {"srt://127.0.0.1:1?kmrefreshrate=2", "kmrefreshrate"},
       {"/nonexistent/feed.ts", "No such file"},
   };
   for (const auto& [text, cause] : causes) EXPECT_THAT(get_output_error(text), HasSubstr(cause)) << text;
@@ -70,6 +83,19 @@ TEST(Url, KeepsSecretsOutOfErrors) {
                            "srt:/127.0.0.1:1?passphrase=hidden", "rist://127.0.0.1:2?secret=hidden&aes-type=1"}) {
     EXPECT_THAT(get_output_error(text), testing::AllOf(Not(HasSubstr("hidden")), Not("no error"))) << text;
   }
+}
+
+TEST(RistOptions, RefusesWhatAReceiverCannotServe) {
+  for (const char* text : {"rist://@:2?timing-mode=1", "rist://@:2?timing-mode=2", "rist://127.0.0.1:2?profile=0"}) {
+    Url url = Url::parse(text).value();
+    EXPECT_FALSE(RistOptions::read(url, RistRole::kInput)) << text;
+  }
+}
+
+// The label's length makes the resolver fail without a query.
+TEST(Url, ACallerOpensAlthoughItsHostDoesNotResolve) {
+  for (const char* scheme : {"srt", "rist"})
+    EXPECT_EQ(get_output_error(fmt::format("{}://{}.invalid:2", scheme, std::string(70, 'a'))), "no error") << scheme;
 }
 
 TEST(SrtOptions, ReadsLatencyInTheUnitsOfEitherTool) {

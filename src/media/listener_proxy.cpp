@@ -1,0 +1,98 @@
+#include "media/listener_proxy.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/udp_sender.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kMaxSessionCount = 64;
+// A library sends a keep-alive each second. Ticks are counted, because a suspension of this process is no idle time.
+constexpr Duration kTickInterval = 1s;
+constexpr size_t kMaxIdleTickCount = 5;
+
+}  // namespace
+
+ListenerProxy::ListenerProxy(UdpSocket socket, const SocketAddress& library_address)
+    : socket_(std::move(socket)),
+      library_route_{.remote = library_address},
+      watcher_(loop_, socket_.get_descriptor(),
+               [this](Instant) { socket_.receive(std::bind_front(&ListenerProxy::forward_to_library, this)); }),
+      idle_timer_(loop_, std::bind_front(&ListenerProxy::remove_idle_sessions, this), kLongAgo),
+      excess_poller_(loop_,
+                     [this](Instant) {
+                       remove_excess_sessions();
+                       return kNever;
+                     }),
+      thread_([this] { loop_.run(); }) {}
+
+// The library's last datagrams tell the callers that it has closed.
+ListenerProxy::~ListenerProxy() {
+  loop_.stop();
+  thread_.join();
+  for (Session& session : sessions_) forward_to_caller(session);
+}
+
+std::optional<SocketAddress> ListenerProxy::find_caller(const SocketAddress& loopback_address) const {
+  const std::lock_guard lock(mutex_);
+  for (const Session& session : sessions_) {
+    if (session.loopback_socket.get_address() == loopback_address) return session.route.remote;
+  }
+  return std::nullopt;
+}
+
+void ListenerProxy::forward_to_library(Instant /*now*/, const Route& route, std::span<const Datagram> datagrams) {
+  const auto entry = std::ranges::find(sessions_, route, &Session::route);
+  const Result<Session*> session = entry != sessions_.end() ? &*entry : add_session(route);
+  if (session) {
+    UdpSendCounters counters;
+    send_datagrams((*session)->loopback_socket, library_route_, datagrams, counters);
+  } else if (warning_limiter_.try_acquire()) {
+    spdlog::warn("cannot answer the caller {}: {}", route.remote.to_string(), session.error().message);
+  }
+}
+
+void ListenerProxy::forward_to_caller(Session& session) const {
+  session.loopback_socket.receive([&](Instant now, const Route& source, std::span<const Datagram> datagrams) {
+    if (source.remote != library_route_.remote) return;
+    session.reply_count += datagrams.size();
+    session.idle_tick_count = 0;
+    session.peer_socket->send(now, datagrams);
+  });
+}
+
+Result<ListenerProxy::Session*> ListenerProxy::add_session(const Route& route) {
+  if (sessions_.size() >= 2 * kMaxSessionCount) return make_error("{} callers are sending", sessions_.size());
+  Result<UdpSocket> loopback_socket = UdpSocket::open({library_route_.remote.ip, 0});
+  if (!loopback_socket) return tl::unexpected(loopback_socket.error());
+  Result<UdpSocket> peer_socket = socket_.open_connected(route);
+  if (!peer_socket) return tl::unexpected(peer_socket.error());
+  const std::lock_guard lock(mutex_);
+  Session& session = sessions_.emplace_back();
+  session.route = route;
+  session.loopback_socket = std::move(*loopback_socket);
+  session.peer_socket.emplace(loop_, std::move(*peer_socket), route,
+                              std::bind_front(&ListenerProxy::forward_to_library, this));
+  session.loopback_watcher.emplace(loop_, session.loopback_socket.get_descriptor(),
+                                   [this, &session](Instant) { forward_to_caller(session); });
+  return &session;
+}
+
+// The oldest of the sessions with the fewest replies go first, so stray datagrams displace no connection.
+void ListenerProxy::remove_excess_sessions() {
+  while (sessions_.size() > kMaxSessionCount) {
+    const std::lock_guard lock(mutex_);
+    sessions_.erase(std::ranges::min_element(sessions_, {}, &Session::reply_count));
+  }
+}
+
+Instant ListenerProxy::remove_idle_sessions(Instant now) {
+  const std::lock_guard lock(mutex_);
+  sessions_.remove_if([](Session& session) { return ++session.idle_tick_count > kMaxIdleTickCount; });
+  return now + kTickInterval;
+}
+
+}  // namespace feedrelay

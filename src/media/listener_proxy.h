@@ -1,0 +1,54 @@
+// Owns the port of a listener whose library listens on loopback. Each caller gets a loopback socket towards the library
+// and a PeerSocket of its own, so the library's shared socket never waits for a caller's link.
+#pragma once
+
+#include <list>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "media/peer_socket.h"
+#include "media/warning_limiter.h"
+
+namespace feedrelay {
+
+class ListenerProxy {
+ public:
+  // The callers' sockets take their options from `socket`.
+  ListenerProxy(UdpSocket socket, const SocketAddress& library_address);
+  ListenerProxy(const ListenerProxy&) = delete;
+  ~ListenerProxy();
+
+  // Returns the caller that the library knows as `loopback_address`. Thread-safe.
+  std::optional<SocketAddress> find_caller(const SocketAddress& loopback_address) const;
+
+ private:
+  struct Session {
+    Route route;
+    UdpSocket loopback_socket;
+    std::optional<Watcher> loopback_watcher;
+    std::optional<PeerSocket> peer_socket;
+    uint64_t reply_count = 0;  // Datagrams of the library.
+    size_t idle_tick_count = 0;
+  };
+
+  void forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams);
+  void forward_to_caller(Session& session) const;
+  Result<Session*> add_session(const Route& route);
+  void remove_excess_sessions();
+  Instant remove_idle_sessions(Instant now);
+
+  const UdpSocket socket_;
+  const Route library_route_;
+  WarningLimiter warning_limiter_;
+  EventLoop loop_;
+  mutable std::mutex mutex_;     // For the changes of sessions_, and for find_caller.
+  std::list<Session> sessions_;  // Oldest first.
+  Watcher watcher_;
+  Timer idle_timer_;
+  Poller excess_poller_;
+  std::jthread thread_;
+};
+
+}  // namespace feedrelay

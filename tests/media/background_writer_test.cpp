@@ -1,0 +1,37 @@
+#include "media/background_writer.h"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <csignal>
+
+namespace feedrelay {
+namespace {
+
+int64_t count_page_faults() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+// A copy of the queue shows as page faults in its new memory.
+TEST(BackgroundWriter, AnAppendNeverCopiesTheWholeQueue) {
+  ASSERT_NE(std::signal(SIGPIPE, SIG_IGN), SIG_ERR);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const FileDescriptor unread_end(ends[0]);
+  BackgroundWriter writer("pipe", FileDescriptor(ends[1]), BackgroundWriter::Mode::kAppend);
+  const Buffer payload(16384, 1);
+  const Bytes part = payload;
+  int64_t max_fault_count = 0;
+  for (bool is_queued = true; is_queued;) {
+    const int64_t previous_count = count_page_faults();
+    is_queued = writer.append({&part, 1}).value();
+    max_fault_count = std::max(max_fault_count, count_page_faults() - previous_count);
+  }
+  EXPECT_LT(max_fault_count, 2048);
+}
+
+}  // namespace
+}  // namespace feedrelay
