@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "archive/deletion_order.h"
+#include "archive/epoch_marks.h"
 #include "base/air_time.h"
 #include "storage/packet_run.h"
 #include "wire/codec.h"
@@ -36,10 +37,11 @@ struct FetchReply {
   uint64_t id = 0;
   std::vector<PacketRun> runs;             // What the sender could read of the range.
   std::optional<Sequence> withheld_begin;  // From here on, the packets' slots may not have come. Ask again.
+  Sequence granted_begin = 0;              // The packets below it are from before the receiver's grant.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, runs, withheld_begin);
+    visit(id, runs, withheld_begin, granted_begin);
   }
 };
 
@@ -71,13 +73,14 @@ struct OfferedEpoch {
   Sequence first_unsaved = 0;
   RangeSet overdue;  // Spooled packets that the live path should have delivered, for the archive to fetch.
   AirTime air_time;
+  std::optional<EpochMarks> marks;  // Not set while its timestamps may change.
   RangeSet saved;  // Packets after `first_unsaved` that need no further copy to be saved. It may omit some.
   std::vector<TimeBound> time_bounds;  // Spread over `overdue`.
   RangeSet to_verify;                  // Those of the archive's unverified packets that another disk has too.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, epoch_start, first_unsaved, overdue, air_time, saved, time_bounds, to_verify);
+    visit(epoch, epoch_start, first_unsaved, overdue, air_time, marks, saved, time_bounds, to_verify);
   }
 };
 
@@ -97,14 +100,15 @@ struct SaveOffer {
 
 struct ReportedEpoch {
   EpochId epoch{};
-  RangeSet synced;      // And written or read in the last seconds.
-  RangeSet deleted;     // Or not needed, because the archive has synced the same payloads from a standby.
-  RangeSet unverified;  // Synced earlier. They count once the archive has read them again.
+  bool has_end = false;  // The epoch is offered as settled, and that is synced.
+  RangeSet synced;       // And written or read in the last seconds.
+  RangeSet deleted;      // Or not needed, because the archive has synced the same payloads from a standby.
+  RangeSet unverified;   // Synced earlier. They count once the archive has read them again.
 
   bool operator==(const ReportedEpoch&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, synced, deleted, unverified);
+    visit(epoch, has_end, synced, deleted, unverified);
   }
 };
 
@@ -135,6 +139,7 @@ struct StreamKnowledge {
   RangeSet known;  // Packets that some archive holds or has held.
   RangeSet deleted;
   AirTime air_time;
+  std::optional<EpochMarks> marks;  // Not set for a recording of version 0.2.0 or earlier.
 
   void merge(const StreamKnowledge& other) {
     if (!epoch_start) epoch_start = other.epoch_start;
@@ -143,11 +148,18 @@ struct StreamKnowledge {
     known.add(other.known);
     deleted.add(other.deleted);
     air_time.merge(other.air_time);
+    if (!other.marks) return;
+    (marks ? *marks : marks.emplace()).merge(*other.marks);
+    if (!epoch_start) epoch_start = marks->first_sequence;
+  }
+  // Zero if no timestamp is known.
+  WallTime get_last_published_time() const {
+    return std::max(last_timestamp, marks ? marks->last_timestamp : WallTime{});
   }
   bool operator==(const StreamKnowledge&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch_start, first_timestamp, last_timestamp, known, deleted, air_time);
+    visit(epoch_start, first_timestamp, last_timestamp, known, deleted, air_time, marks);
   }
 };
 
@@ -230,17 +242,6 @@ struct PacketTime {
   }
 };
 
-// While another epoch was on air, and this one was not.
-struct SupersededSpan {
-  SequenceRange times;    // As in AirTime.
-  SequenceRange packets;  // Proven to be within `times`. If it is empty, it begins at the first later packet.
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(times, packets);
-  }
-};
-
 struct ListedStream {
   StreamSummary summary;
   std::optional<Duration> save_lag;  // Set while the stream is being recorded.
@@ -251,11 +252,12 @@ struct ListedStream {
   std::optional<Sequence> keyframe;  // The last held one that is not after `from`.
   std::optional<PacketTime> first_held;
   std::optional<PacketTime> last_held;
-  std::vector<SupersededSpan> superseded;
+  // The packets on both sides of each hole in `held`, and its ends. Each time is exact, or else further from the hole.
+  std::vector<PacketTime> range_borders;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(summary, save_lag, starts_before_grant, from, to, keyframe, first_held, last_held, superseded);
+    visit(summary, save_lag, starts_before_grant, from, to, keyframe, first_held, last_held, range_borders);
   }
 };
 

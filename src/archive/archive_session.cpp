@@ -1,6 +1,5 @@
 #include "archive/archive_session.h"
 
-#include "archive/superseded_packets.h"
 #include "archive/time_search.h"
 
 namespace feedrelay {
@@ -12,6 +11,16 @@ constexpr size_t kMaxOfferedEpochs = 64;
 constexpr size_t kMaxMessageBytesFromClient = size_t{2} << 20;
 // Each report makes the publisher ask the other archives for confirmation. Below the interval of its offers.
 constexpr Duration kMinReportInterval = 160ms;
+
+void hide_earlier_times(WallTime not_before, ListedStream& listed) {
+  const auto hide_time = [&](WallTime& time) {
+    listed.starts_before_grant |= time < not_before;
+    time = std::max(time, not_before);
+  };
+  StreamKnowledge& knowledge = listed.summary.knowledge;
+  hide_time(knowledge.first_timestamp);
+  if (knowledge.marks && knowledge.marks->first_timestamp) hide_time(*knowledge.marks->first_timestamp);
+}
 
 }  // namespace
 
@@ -122,10 +131,12 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   offer_ = std::move(offer);
 }
 
-// An epoch without a packet leaves no state behind, so offers alone cannot fill the archive's memory.
+// The limit of a feed's epochs bounds the memory that offers can take.
 void ArchiveSession::merge_offered_knowledge(const StreamKey& stream, const OfferedEpoch& offered) {
-  if (!context_.store.get_held(stream).is_empty())
-    context_.store.merge_knowledge(stream, {.epoch_start = offered.epoch_start, .air_time = offered.air_time});
+  ArchiveStore& store = context_.store;
+  if (store.get_held(stream).is_empty() && (!offered.marks || !store.admits_stream(stream))) return;
+  store.merge_knowledge(stream,
+                        {.epoch_start = offered.epoch_start, .air_time = offered.air_time, .marks = offered.marks});
 }
 
 void ArchiveSession::send_report(Instant now) {
@@ -147,7 +158,8 @@ void ArchiveSession::send_report(Instant now) {
     unneeded.add(store.get_knowledge(stream).deleted);
     const RangeSet synced = store.confirm_packets(stream, unsaved);
     const RangeSet verified = store.get_log().get_verified(now, stream);
-    epochs.push_back({offered.epoch, synced.get_intersection(verified), unneeded.get_intersection({unsaved}),
+    epochs.push_back({offered.epoch, offered.marks && store.confirm_end(stream, *offered.marks),
+                      synced.get_intersection(verified), unneeded.get_intersection({unsaved}),
                       synced.get_difference(verified)});
   }
   if (store.get_log().get_write_error()) epochs.clear();
@@ -182,10 +194,14 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
   ListReply reply{.has_compared = context_.replicas.has_compared(),
                   .wall_time = context_.environment.get_wall_time(now)};
   const WallTime not_before = peer_.grant.not_before;
+  const auto is_before_grant = [&](const StreamKey& stream) {
+    const WallTime last_timestamp = context_.store.get_knowledge(stream).get_last_published_time();
+    return last_timestamp != WallTime{} && last_timestamp < not_before;
+  };
   std::erase_if(streams, [&](const StreamKey& stream) {
-    const StreamKnowledge& knowledge = context_.store.get_knowledge(stream);
-    if (knowledge.known.is_empty() || knowledge.last_timestamp >= not_before) return false;
-    reply.has_omitted_streams |= request.from && knowledge.last_timestamp >= *request.from;
+    if (!is_before_grant(stream)) return false;
+    reply.has_omitted_streams |=
+        request.from && context_.store.get_knowledge(stream).get_last_published_time() >= *request.from;
     return true;
   });
   if (request.needs_orders) {
@@ -199,18 +215,13 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
   const auto add_stream = [listing = listing_](ListedStream stream) {
     listing->reply.streams.push_back(std::move(stream));
   };
-  const auto superseded_search = std::make_shared<const SupersededSearch>(
-      context_.store, request.needs_times ? streams : std::vector<StreamKey>{});
-  const auto search_superseded = [=](ListedStream stream) {
-    superseded_search->search_stream(std::move(stream), add_stream);
-  };
   for (const StreamKey& stream : streams) {
     ListedStream listed{context_.store.summarize_stream(stream), context_.find_save_lag(stream)};
-    WallTime& first_timestamp = listed.summary.knowledge.first_timestamp;
-    listed.starts_before_grant = first_timestamp < not_before;
-    first_timestamp = std::max(first_timestamp, not_before);
+    hide_earlier_times(not_before, listed);
+    std::optional<EpochMarks>& marks = listed.summary.knowledge.marks;
+    if (marks && marks->predecessor && is_before_grant({stream.feed, *marks->predecessor})) marks->predecessor.reset();
     if (request.needs_times) {
-      search_times(context_.store, request, not_before, std::move(listed), search_superseded);
+      search_times(context_.store, request, not_before, std::move(listed), add_stream);
     } else {
       add_stream(std::move(listed));
     }

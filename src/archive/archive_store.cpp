@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "archive/splice_filter.h"
-
 namespace feedrelay {
 namespace {
 
@@ -19,6 +17,18 @@ constexpr Duration kManifestRetryDelay = 1s;
 constexpr Duration kAirTimeWriteDelay = 2s;
 // Shorter than the silence after which an ingest admits another publisher.
 constexpr Duration kMaxAirTimePause = 500ms;
+// Of the difference between two publishers' timestamps of one payload that a cut gives.
+constexpr Duration kMaxInputOffsetError = 1s;
+
+// The marks that decide the order of a replay, and whether it needs proof of the epoch's end.
+bool is_same_succession(const std::optional<EpochMarks>& marks, const std::optional<EpochMarks>& other) {
+  return marks.has_value() == other.has_value() && (!marks || marks->predecessor == other->predecessor);
+}
+
+bool is_same_extent(const EpochMarks& marks, const EpochMarks& other) {
+  return marks.is_offered == other.is_offered && marks.has_ended == other.has_ended &&
+         marks.is_settled() == other.is_settled() && (!marks.has_ended || marks.published_end == other.published_end);
+}
 
 }  // namespace
 
@@ -50,6 +60,12 @@ void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded) {
   for (const auto& [stream, air_time] : loaded->manifest->air_times) {
     StreamState& state = find_or_add_stream(stream);
     state.synced_air_time = state.knowledge.air_time = air_time;
+  }
+  for (const auto& [stream, marks] : loaded->manifest->marks) {
+    StreamState& state = find_or_add_stream(stream);
+    state.knowledge.merge({.marks = marks});
+    state.synced_marks = marks;
+    state.version = ++version_;
   }
 }
 
@@ -88,7 +104,8 @@ bool ArchiveStore::store_packets(const StreamKey& stream, PacketRun run, Duratio
 }
 
 // The live path carries only what an ingest has accepted.
-bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, const std::optional<EpochCut>& cut) {
+bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, const std::optional<EpochCut>& cut,
+                                      std::optional<Sequence> epoch_start) {
   WallTime first = (*run.begin()).timestamp;
   WallTime last = first;
   for (const PacketRecord record : run) last = record.timestamp;
@@ -97,6 +114,7 @@ bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, co
   StreamKnowledge knowledge;
   knowledge.air_time.add(first, last);
   knowledge.air_time.set_cut(cut);
+  if (epoch_start) knowledge.marks = {.first_sequence = epoch_start};
   merge_knowledge(stream, std::move(knowledge));
   return store_packets(stream, std::move(run));
 }
@@ -115,7 +133,7 @@ RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream, const Offe
     if (successor.get_held().is_empty()) continue;
     const IndexEntry& last = *successor.find_entry(successor.get_held().get_bounds().end - 1);
     const WallTime covered_time = (last.is_partial ? last.first_timestamp : last.last_timestamp) -
-                                  (cut->successor_start - cut->timestamp) - Splice::kSearchWindow;
+                                  (cut->successor_start - cut->timestamp) - kMaxInputOffsetError;
     Sequence covered_end = cut->end;
     for (const TimeBound& bound : offered.time_bounds) {
       if (bound.timestamp < covered_time) covered_end = std::max(covered_end, bound.end);
@@ -127,9 +145,10 @@ RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream, const Offe
   return replaced;
 }
 
-// A replay needs an epoch's cut, and its air time wherever another epoch was on air too.
+// A replay needs an epoch's succession and cut, and its air time wherever another epoch was on air too.
 Sequence ArchiveStore::find_confirmable_end(const StreamKey& stream) const {
   const StreamState& state = get_state(stream);
+  if (!is_same_succession(state.knowledge.marks, state.synced_marks)) return 0;
   if (state.knowledge.air_time.get_cut() != state.synced_air_time.get_cut()) return 0;
   const RangeSet unsynced = state.knowledge.air_time.get_ranges().get_difference(state.synced_air_time.get_ranges());
   if (unsynced.is_empty()) return kEndOfSequences;
@@ -153,6 +172,12 @@ RangeSet ArchiveStore::confirm_packets(const StreamKey& stream, SequenceRange pa
   return held.get_intersection({{0, end}});
 }
 
+bool ArchiveStore::confirm_end(const StreamKey& stream, const EpochMarks& marks) const {
+  const std::optional<EpochMarks>& synced = get_state(stream).synced_marks;
+  return marks.is_settled() &&
+         (!admits_stream(stream) || (synced && synced->is_settled() && synced->published_end >= marks.published_end));
+}
+
 void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge) {
   StreamState& state = find_or_add_stream(stream);
   const RangeSet new_claims = std::exchange(knowledge.deleted, {}).get_difference(state.claimed_deleted);
@@ -163,6 +188,9 @@ void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge know
   if (state.knowledge.air_time != previous.air_time) {
     manifest_write_time_ = std::min(manifest_write_time_, now_ + kAirTimeWriteDelay);
   }
+  const std::optional<EpochMarks>& marks = state.knowledge.marks;
+  if (!is_same_succession(marks, previous.marks) || (marks && !is_same_extent(*marks, *previous.marks)))
+    manifest_write_time_ = kLongAgo;
   if (state.knowledge != previous || !new_claims.is_empty()) state.version = ++version_;
 }
 
@@ -229,7 +257,7 @@ std::vector<StreamKey> ArchiveStore::list_streams(const std::string& feed) const
   for (auto next = streams_.lower_bound({feed}); next != streams_.end(); ++next) {
     if (!feed.empty() && next->first.feed != feed) break;
     const StreamKnowledge& knowledge = next->second.knowledge;
-    if (!knowledge.known.is_empty() || !knowledge.deleted.is_empty()) streams.push_back(next->first);
+    if (!knowledge.known.is_empty() || !knowledge.deleted.is_empty() || knowledge.marks) streams.push_back(next->first);
   }
   return streams;
 }
@@ -266,17 +294,19 @@ void ArchiveStore::start_manifest_write(Instant now) {
   Manifest manifest = manifest_;
   for (const auto& [stream, state] : streams_) {
     if (state.knowledge.air_time != AirTime{}) manifest.air_times.push_back({stream, state.knowledge.air_time});
+    if (state.knowledge.marks) manifest.marks.push_back({stream, *state.knowledge.marks});
   }
   // Commits do not wait for the two syncs. Only a new deletion is ordered after the freeing of its space.
   const DiskQueue queue = are_deletions_synced() ? DiskQueue::kRead : DiskQueue::kWrite;
   disk_->submit(queue, [this, manifest = std::move(manifest)](FileSystem& file_system) {
-    return [this, count = manifest.orders.size(), air_times = manifest.air_times,
+    return [this, count = manifest.orders.size(), air_times = manifest.air_times, all_marks = manifest.marks,
             saved = save_manifest(file_system, manifest)](Instant now) {
       is_writing_manifest_ = false;
       manifest_error_.reset();
       if (saved) {
         synced_order_count_ = count;
         for (const auto& [stream, air_time] : air_times) find_or_add_stream(stream).synced_air_time = air_time;
+        for (const auto& [stream, marks] : all_marks) find_or_add_stream(stream).synced_marks = marks;
         ++version_;
         return;
       }

@@ -33,7 +33,8 @@ class ArchiveStore {
   // Returns false if the log is not accepting packets. `age` is that of SegmentLog::append.
   bool store_packets(const StreamKey& stream, PacketRun run, Duration age = {});
   // Also records that the packets have aired. `run` is not empty.
-  bool store_live_packets(const StreamKey& stream, PacketRun run, const std::optional<EpochCut>& cut = {});
+  bool store_live_packets(const StreamKey& stream, PacketRun run, const std::optional<EpochCut>& cut = {},
+                          std::optional<Sequence> epoch_start = {});
   // `knowledge.deleted` is a peer's claim without a signature, and deletes nothing.
   void merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge);
   // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced
@@ -54,12 +55,14 @@ class ArchiveStore {
   // The held packets among `packets` that a replay would still return after a crash. The others wait for a write of the
   // manifest, which this call requests.
   RangeSet confirm_packets(const StreamKey& stream, SequenceRange packets);
+  // True once the manifest has the end that `marks` gives, or if this archive does not record the epoch.
+  bool confirm_end(const StreamKey& stream, const EpochMarks& marks) const;
   // Every packet below the result was stamped at least `age` ago, whatever the wall clocks of the hosts say.
   Sequence find_aged_end(Instant now, const StreamKey& stream, Duration age) const;
   // The packets that some archive has held, and that are neither deleted nor held here.
   RangeSet get_missing(const StreamKey& stream) const;
   StreamSummary summarize_stream(const StreamKey& stream) const;
-  // Those of which a packet is known or deleted. An empty `feed` stands for all.
+  // Those of which a packet is known, deleted or offered. An empty `feed` stands for all.
   std::vector<StreamKey> list_streams(const std::string& feed) const;
   // Rises with every change of what is held or known.
   uint64_t get_version() const { return version_; }
@@ -78,7 +81,9 @@ class ArchiveStore {
     Instant last_timestamp_time;  // When knowledge.last_timestamp was learned.
     std::vector<DeletedSpan> spans;
     RangeSet claimed_deleted;  // By peers.
-    AirTime synced_air_time;   // As in the manifest on disk.
+    // As in the manifest on disk.
+    AirTime synced_air_time;
+    std::optional<EpochMarks> synced_marks;
   };
 
   void adopt_manifest(const Result<LoadedManifest>& loaded);

@@ -42,6 +42,11 @@ Result<DeleteRequest> DeletionClient::make_request() {
   const Listing& listing = *survey_.get_listing();
   const Selection& selection = options_.selection;
   if (!listing.problems.empty()) return make_error("nothing was deleted: {}", listing.problems.front());
+  // The next run of a retention deletes what this one cannot decide.
+  if (!listing.unsaved_boundary.empty() && !options_.min_age) {
+    return make_error("nothing was deleted: the time range starts or ends among {}, which are not saved yet",
+                      listing.unsaved_boundary);
+  }
   if (listing.epochs.size() > 1 && (selection.first_sequence || selection.last_sequence)) {
     return make_error("nothing was deleted: a sequence range needs an epoch, because feed {} has {}", selection.feed,
                       listing.epochs.size());
@@ -52,12 +57,11 @@ Result<DeleteRequest> DeletionClient::make_request() {
       return make_error("nothing was deleted: this host's clock is {:.0f} s ahead of that of {}", to_seconds(lead),
                         name);
   }
-  std::map<StreamKey, MergedEpoch> epochs = merge_replies(survey_.get_replies());
+  MergedEpochs epochs = merge_replies(survey_.get_replies());
   DeletionOrder order{selection.feed, selection.from, selection.to};
   for (RecordedEpoch epoch : listing.epochs) {
     // Packets that do not exist yet are not deleted.
-    const Sequence known_end = epochs[{epoch.feed, epoch.epoch}].knowledge.known.get_bounds().end;
-    epoch.range = intersect_ranges(epoch.certain_range, {0, known_end});
+    epoch.range = intersect_ranges(epoch.certain_range, {0, epochs[{epoch.feed, epoch.epoch}].published.end});
     if (epoch.range.is_empty()) continue;
     order.ranges.push_back({epoch.epoch, epoch.range});
     epoch.missing = RangeSet{epoch.range}.get_difference(epochs[{epoch.feed, epoch.epoch}].held).get_ranges();
@@ -97,7 +101,7 @@ void DeletionClient::send_requests(Instant now) {
 }
 
 void DeletionClient::finish(std::optional<Error> error) {
-  result_ = {epochs_, std::move(error)};
+  result_ = {epochs_, std::move(error), survey_.get_listing().value_or(Listing{}).doubts};
   survey_.close();
 }
 

@@ -20,6 +20,7 @@ struct DeletionResult {
   std::vector<RecordedEpoch> epochs;  // What was selected.
   // Set if nothing was deleted, or if fewer than two archives have confirmed it.
   std::optional<Error> error;
+  std::vector<std::string> doubts;  // As in Listing.
 };
 
 // Needs credentials that may replay the feed. It deletes only from a listing that the archives vouch for, so that no

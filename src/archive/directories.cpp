@@ -4,6 +4,7 @@
 #include <cctype>
 #include <cstdlib>
 
+#include "archive/spool_marks.h"
 #include "base/random.h"
 #include "security/identity.h"
 #include "storage/deferred_file_system.h"
@@ -39,7 +40,7 @@ std::string compute_network_id(std::string trust_anchor) {
 
 Result<std::unique_ptr<FileSystem>> open_first_unlocked_directory(std::vector<fs::path> directories,
                                                                   bool* is_disk_failure) {
-  std::stable_partition(directories.begin(), directories.end(), has_segments);
+  std::stable_partition(directories.begin(), directories.end(), has_leftovers);
   for (const fs::path& directory : directories) {
     Result<std::unique_ptr<FileSystem>> file_system =
         open_posix_file_system(directory, PageCache::kUse, is_disk_failure);
@@ -83,10 +84,10 @@ Result<std::vector<fs::path>> list_spool_directories(const fs::path& root, const
   return directories;
 }
 
-bool has_segments(const fs::path& directory) {
+bool has_leftovers(const fs::path& directory) {
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::end(entry); entry.increment(error)) {
-    if (entry->path().extension() == ".log") return true;
+    if (entry->path().extension() == ".log" || entry->path().filename() == SpoolMarks::kFileName) return true;
   }
   return false;
 }

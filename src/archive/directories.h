@@ -19,7 +19,8 @@ Result<std::unique_ptr<Disk>> open_archive_disk(const std::filesystem::path& dir
 Result<std::vector<std::filesystem::path>> list_spool_directories(const std::filesystem::path& root,
                                                                   const std::string& trust_anchor,
                                                                   const std::string& feed);
-bool has_segments(const std::filesystem::path& directory);
+// True if a spool has packets, or an epoch whose end is not saved.
+bool has_leftovers(const std::filesystem::path& directory);
 // Creates and locks `directory`. Returns null if it is locked already.
 Result<std::unique_ptr<Disk>> open_spool_directory(const std::filesystem::path& directory);
 // Opens the first of the feed's directories that is not locked, and prefers one that a publisher left packets in.

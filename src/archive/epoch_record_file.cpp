@@ -1,10 +1,6 @@
 #include "archive/epoch_record_file.h"
 
-#include <spdlog/spdlog.h>
-
-#include <algorithm>
-
-#include "storage/segment_format.h"
+#include "archive/list_file.h"
 
 namespace feedrelay {
 namespace {
@@ -23,31 +19,18 @@ struct StoredRecord {
   }
 };
 
-// Fails only on an I/O error. Damage costs the records, and must not keep the packets from being saved.
 Result<EpochRecords> load_records(FileSystem& file_system) {
-  const Result<std::vector<FileInfo>> files = file_system.list_files();
-  if (!files) return tl::unexpected(files.error());
-  const auto file = std::ranges::find(*files, kFileName, &FileInfo::name);
-  if (file == files->end()) return EpochRecords{};
-  const Result<Buffer> bytes = file_system.read(kFileName, {0, file->size});
-  if (!bytes) return tl::unexpected(bytes.error());
-  const auto stored = decode_frame_body<std::vector<StoredRecord>>(find_frame_body(*bytes, {}));
-  if (!stored) {
-    spdlog::error("the spool's epoch records are lost: the checksum of {} is wrong", kFileName);
-    return EpochRecords{};
-  }
+  const Result<std::vector<StoredRecord>> stored = load_list_file<StoredRecord>(file_system, kFileName);
+  if (!stored) return tl::unexpected(stored.error());
   EpochRecords records;
   for (const StoredRecord& entry : *stored) records[entry.epoch] = entry.record;
   return records;
 }
 
 Result<> store_records(FileSystem& file_system, const EpochRecords& records) {
-  if (records.empty()) return file_system.remove(kFileName);
   std::vector<StoredRecord> stored;
   for (const auto& [epoch, record] : records) stored.push_back({epoch, record});
-  Buffer bytes;
-  append_frame(bytes, stored, {});
-  return replace_file(file_system, kFileName, kTemporaryFileName, bytes);
+  return store_list_file(file_system, kFileName, kTemporaryFileName, stored);
 }
 
 }  // namespace

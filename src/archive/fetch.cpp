@@ -18,15 +18,17 @@ Buffer encode_reply(const FetchReply& reply) {
   return bytes;
 }
 
-void remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_before) {
+// Returns the end of the removed packets.
+Sequence remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_before) {
+  Sequence begin = 0;
   for (PacketRun& run : runs) {
-    Sequence begin = run.get_range().begin;
     for (const PacketRecord record : run) {
       if (record.timestamp < not_before) begin = record.sequence + 1;
     }
     run.trim({begin, kEndOfSequences});
   }
   std::erase_if(runs, [](const PacketRun& run) { return run.get_range().is_empty(); });
+  return begin;
 }
 
 void remove_skipped_packets(std::vector<PacketRun>& runs, const RangeSet& skipped) {
@@ -99,12 +101,14 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
         [replies = replies_, id = request.id, skipped = request.skipped, priority, limits,
          withheld_begin](std::vector<PacketRun> runs) {
           if (!skipped.is_empty()) remove_skipped_packets(runs, skipped);
-          if (limits.not_before != WallTime{}) remove_earlier_packets(runs, limits.not_before);
+          const Sequence granted_begin =
+              limits.not_before != WallTime{} ? remove_earlier_packets(runs, limits.not_before) : 0;
           if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
           uint64_t count = 0;
           for (const PacketRun& run : runs) count += run.get_range().get_size();
-          return [replies, result = ReadResult{encode_reply({id, std::move(runs), withheld_begin}), count, priority}](
-                     Instant) mutable { replies->push_back(std::move(result)); };
+          return
+              [replies, result = ReadResult{encode_reply({id, std::move(runs), withheld_begin, granted_begin}), count,
+                                            priority}](Instant) mutable { replies->push_back(std::move(result)); };
         });
     ++read_count_;
     requests_.pop_front();
@@ -133,6 +137,7 @@ std::optional<FetchResult> FetchClient::process_reply(Instant now, Bytes message
   if (!reply || !requests_.contains(reply->id)) return std::nullopt;
   progress_time_ = now;
   FetchResult result{.request = std::move(requests_.extract(reply->id).mapped())};
+  result.granted_begin = std::min(reply->granted_begin, result.request.range.end);
   SequenceRange remaining = result.request.range;
   if (reply->withheld_begin) {
     result.withheld = intersect_ranges(remaining, {*reply->withheld_begin, kEndOfSequences});

@@ -51,6 +51,7 @@ struct FetchResult {
   FetchRequest request;
   std::vector<PacketRun> runs;  // Within the requested range, and disjoint.
   SequenceRange withheld;       // The end of that range, which the peer may serve later.
+  Sequence granted_begin = 0;   // As in FetchReply.
   RangeSet absent;              // The rest of that range, without the skipped packets.
 };
 

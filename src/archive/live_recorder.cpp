@@ -32,6 +32,12 @@ void LiveRecorder::on_packet(Instant /*now*/, const std::string& feed, const Pac
   buffered_bytes_ += run->get_byte_size();
 }
 
+void LiveRecorder::on_epoch_start(const std::string& feed, EpochId epoch, Sequence first_sequence) {
+  const std::lock_guard lock(mutex_);
+  if (const auto stream = feeds_[feed].find(epoch); stream != feeds_[feed].end())
+    stream->second.epoch_start = first_sequence;
+}
+
 void LiveRecorder::on_cut(const std::string& feed, EpochId epoch, const EpochCut& cut) {
   const std::lock_guard lock(mutex_);
   if (const auto stream = feeds_[feed].find(epoch); stream != feeds_[feed].end()) stream->second.cut = cut;
@@ -52,7 +58,7 @@ std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs(int max_wait_count)
         PacketRun run = std::move(stream.pieces.extract(stream.pieces.begin()).mapped().run);
         stream.next_sequence = std::max(stream.next_sequence, run.get_range().end);
         buffered_bytes_ -= run.get_byte_size();
-        runs.push_back({{feed, epoch}, std::move(run), stream.cut});
+        runs.push_back({{feed, epoch}, std::move(run), stream.cut, stream.epoch_start});
       }
       if (buffered_bytes_ < previous_bytes) stream.taken_bytes = previous_bytes - buffered_bytes_;
     }

@@ -20,9 +20,11 @@ class LiveRecorder final : public FeedTap {
     StreamKey stream;
     PacketRun run;
     std::optional<EpochCut> cut;
+    std::optional<Sequence> epoch_start;
   };
 
   void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) override;
+  void on_epoch_start(const std::string& feed, EpochId epoch, Sequence first_sequence) override;
   void on_cut(const std::string& feed, EpochId epoch, const EpochCut& cut) override;
   // Returns the runs that follow the earlier ones without a hole, or that `max_wait_count` earlier calls have held back
   // for its repair.
@@ -41,6 +43,7 @@ class LiveRecorder final : public FeedTap {
   struct Stream {
     std::map<Sequence, Piece> pieces;  // By first sequence number.
     std::optional<EpochCut> cut;
+    std::optional<Sequence> epoch_start;
     Sequence first_sequence = kEndOfSequences;
     Sequence next_sequence = 0;
     int idle_count = 0;

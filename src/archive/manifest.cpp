@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kFileName = "manifest";
 constexpr const char* kTemporaryFileName = "manifest.new";
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 constexpr int kReadAttempts = 4;
 
 struct VersionedManifest {
@@ -19,6 +19,7 @@ struct VersionedManifest {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(version);
+    if (version == 2) return visit(manifest.unsigned_deletions, manifest.orders, manifest.air_times);
     if (version != 1) return visit(manifest);
     // Neither the disk's ID nor the peers' marks, which follow the deletions, are needed.
     uint64_t disk_id = 0;
@@ -43,8 +44,8 @@ Result<LoadedManifest> load_manifest(FileSystem& file_system) {
   for (const size_t offset : {size_t{0}, bytes->size() / 2}) {
     const std::optional<Bytes> body = find_frame_body(Bytes(*bytes).subspan(offset), {0, offset});
     const std::optional<uint32_t> version = decode_frame_body<uint32_t>(body);
-    if (version && *version != 1 && *version != kFormatVersion) {
-      return make_error("the manifest has format version {}, not 1 or {}; use the version of feedrelay that wrote it",
+    if (version && (*version == 0 || *version > kFormatVersion)) {
+      return make_error("the manifest has format version {}, not 1 to {}; use the version of feedrelay that wrote it",
                         *version, kFormatVersion);
     }
     if (auto decoded = decode_frame_body<VersionedManifest>(body)) return LoadedManifest{std::move(decoded->manifest)};

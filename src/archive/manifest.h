@@ -26,14 +26,25 @@ struct StreamAirTime {
   }
 };
 
+struct StreamMarks {
+  StreamKey stream;
+  EpochMarks marks;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(stream, marks);
+  }
+};
+
 struct Manifest {
   std::vector<Deletion> unsigned_deletions;  // From format version 1. They bind only this archive.
   std::vector<DeletionOrder> orders;
   std::vector<StreamAirTime> air_times;
+  std::vector<StreamMarks> marks;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(unsigned_deletions, orders, air_times);
+    visit(unsigned_deletions, orders, air_times, marks);
   }
 };
 

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kListInterval = 300ms;
 // Long enough for a time range that ends now to be saved. One that ends later is not waited for.
 constexpr Duration kMaxGrowthWait = 5s;
+// A publisher that stopped this recently may be restarting, and is then about to report the end of its last epoch.
+constexpr Duration kMaxRestartTime = 10s;
 // For archives whose replies are not needed for vouching. Longer than a handshake and a listing across an ocean.
 constexpr Duration kMaxReplyWait = 3s;
 
@@ -59,14 +61,23 @@ void RecordingSurvey::process_archive(Instant now, size_t archive_index) {
 
 void RecordingSurvey::update_listing(Instant now) {
   const Duration waited = now - *start_time_;
-  const WallTime wall_time = environment_.get_wall_time(now);
   Listing listing =
-      compute_listing(selection_, replies_, wall_time, environment_.credentials.get_identity().grant.not_before);
-  const bool may_settle =
-      listing.is_still_growing && waited < kMaxGrowthWait && *selection_.to < wall_time + kMaxGrowthWait;
+      compute_listing(selection_, replies_, purpose_, environment_.credentials.get_identity().grant.not_before);
+  const bool awaits_growth = waited < kMaxGrowthWait && may_settle(listing);
   const bool awaits_replies = (purpose_ == SurveyPurpose::kDeletion || listing.lacks_known_packets) &&
                               replies_.size() < archives_.size() && waited < kMaxReplyWait;
-  if (waited >= timeout_ || (listing.problems.empty() && !may_settle && !awaits_replies)) listing_ = std::move(listing);
+  if (waited >= timeout_ || (listing.problems.empty() && !awaits_growth && !awaits_replies))
+    listing_ = std::move(listing);
+}
+
+// This host's clock may be wrong, so the archives' clocks tell what is recent.
+bool RecordingSurvey::may_settle(const Listing& listing) const {
+  if (purpose_ == SurveyPurpose::kDeletion && !listing.unsaved_boundary.empty()) return true;
+  return !listing.doubts.empty() && std::ranges::any_of(replies_, [&](const auto& entry) {
+    const WallTime wall_time = entry.second.wall_time;
+    return (listing.is_still_growing || listing.last_doubt_time > wall_time - kMaxRestartTime) &&
+           (!selection_.to || *selection_.to < wall_time + kMaxGrowthWait);
+  });
 }
 
 Instant RecordingSurvey::poll(Instant now) {

@@ -8,9 +8,6 @@
 
 namespace feedrelay {
 
-// A deletion cannot be undone, so its survey hears every reachable archive. It also lists the earlier deletions.
-enum class SurveyPurpose : uint8_t { kReplay, kDeletion };
-
 class RecordingSurvey {
  public:
   struct Callbacks {
@@ -49,6 +46,7 @@ class RecordingSurvey {
 
   void process_archive(Instant now, size_t archive_index);
   void update_listing(Instant now);
+  bool may_settle(const Listing& listing) const;
 
   const Environment environment_;
   const Selection selection_;

@@ -1,6 +1,7 @@
 #include "archive/saver.h"
 
 #include <algorithm>
+#include <set>
 
 #include "archive/acknowledgements.h"
 #include "archive/alarm_set.h"
@@ -33,6 +34,7 @@ struct ArchiveState {
   FetchServer server;
   std::string refusal;
   Instant offer_time = kLongAgo;
+  Instant answered_offer_time = kLongAgo;
 };
 
 }  // namespace
@@ -126,16 +128,21 @@ class Saver::State {
         archive.server.add_request(*channel, std::move(*request));
       } else if (auto report = decode_message<SaveReport>(message)) {
         archive.refusal.clear();
-        if (options_.publication != nullptr)
+        // Only the first report after an offer is sent at once.
+        if (options_.publication != nullptr &&
+            std::exchange(archive.answered_offer_time, report->offer_time) != report->offer_time)
           options_.publication->clock.add_sample(now, archive.link.get_name(), report->offer_time, report->wall_time);
+        std::vector<EpochId> ended_epochs;
         for (ReportedEpoch& epoch : report->epochs) {
           release_deleted_packets(now, archive_index, epoch);
+          if (epoch.has_end) ended_epochs.push_back(epoch.epoch);
           // A third copy of saved packets needs no confirmation.
           epoch.synced = spool.select_unsaved(epoch.epoch, epoch.synced);
           epoch.unverified = spool.select_unsaved(epoch.epoch, epoch.unverified);
         }
         report_saved(now,
                      acknowledgements_.add_report(now, archive_index, std::move(*report), channel->get_round_trip()));
+        for (const EpochId epoch : ended_epochs) release_end(now, epoch);
       } else if (const auto refusal = decode_message<RequestRefusal>(message)) {
         archive.refusal = refusal->reason;
       }
@@ -153,6 +160,16 @@ class Saver::State {
           spool.release_packets(epoch.epoch, epoch.deleted.get_intersection(other.deleted));
       }
     }
+  }
+
+  void release_end(Instant now, EpochId epoch) {
+    std::set<uint64_t> disk_ids;
+    for (size_t index = 0; index < archives_.size(); ++index) {
+      const SaveReport* const report = acknowledgements_.find_report(now, index);
+      const auto has_end = [&](const ReportedEpoch& reported) { return reported.epoch == epoch && reported.has_end; };
+      if (report != nullptr && std::ranges::any_of(report->epochs, has_end)) disk_ids.insert(report->disk_id);
+    }
+    if (disk_ids.size() >= std::min(kRequiredCopies, archives_.size())) spool.release_end(epoch);
   }
 
   void report_saved(Instant now, const EpochRanges& packets) {
@@ -274,6 +291,8 @@ Saver::~Saver() = default;
 void Saver::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   state_->spool.add_packet(now, header, payload);
 }
+
+void Saver::finish() { state_->spool.finish(); }
 
 void Saver::close() { state_->close(); }
 

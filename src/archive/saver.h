@@ -35,7 +35,10 @@ class Saver final : public Node {
 
   // Call it for every packet that Publisher::publish accepts, in that order. The next poll writes it to the spool.
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
-  // True when every packet is saved and has left the spool. Exiting earlier leaves the rest to the next publisher.
+  // No packet follows. Archives then record the end of the epoch, which proves a replay of it complete.
+  void finish();
+  // True when every packet, and the end of each epoch that has one, is saved and has left the spool. Exiting earlier
+  // leaves the rest to the next publisher.
   bool is_drained() const;
   // Tells the archives that the publisher is gone. Do not poll afterwards.
   void close();

@@ -35,10 +35,15 @@ struct RecordedEpoch {
 };
 
 struct Listing {
-  std::vector<RecordedEpoch> epochs;  // By feed, and then by first timestamp.
+  std::vector<RecordedEpoch> epochs;  // By feed, and then in the order in which they started.
   // Why the listing may lack saved packets. Empty if the archives vouch for it.
   std::vector<std::string> problems;
-  bool is_still_growing = false;     // The feed is being recorded, and has not reached the end of the time range.
+  // Why the selection may have packets that no archive knows of. They are not saved, and may be in a spool.
+  std::vector<std::string> doubts;
+  bool is_still_growing = false;  // The epoch of a doubt is being recorded.
+  WallTime last_doubt_time;       // The last timestamp of such an epoch.
+  // Names unsaved packets among which a time of the selection may lie. Empty if there are none.
+  std::string unsaved_boundary;
   bool starts_before_grant = false;  // The selection explicitly includes packets before Grant::not_before.
   bool lacks_known_packets = false;  // Some selected packets exist, or did, and no archive that replied holds them.
 };

@@ -50,6 +50,7 @@ Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, u
       publication_(std::move(publication)),
       disk_(std::move(disk)),
       record_file_(disk_),
+      marks_(disk_, publication_),
       log_(disk_, {std::min(kSegmentBytes, max_bytes / 4), kCommitInterval, Durability::kBuffered, max_bytes}, seed) {}
 
 void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
@@ -61,6 +62,7 @@ void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
     epoch_bytes_ = 0;
     received_end_ = 0;
   }
+  marks_.add_packet(now, header);
   epoch_bytes_ += payload.size();
   next_sequence_ = header.sequence + 1;
   source_clock_offset_ = header.timestamp.time_since_epoch() - now.time_since_epoch();
@@ -98,6 +100,10 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
   return released;
 }
 
+void Spool::release_end(EpochId epoch) {
+  if (!unsaved_.contains(epoch)) marks_.release_epoch(epoch);
+}
+
 void Spool::run_completions(Instant now, WallTime wall_time) {
   disk_.run_completions(now);
   has_adopted_ = log_.is_open() && record_file_.is_loaded();
@@ -122,6 +128,7 @@ void Spool::adopt_recovered_epochs(Instant now, WallTime wall_time) {
   for (const auto& [stream, packets] : recovered) {
     if (stream.feed != feed_) continue;
     unsaved_[stream.epoch].add(packets);
+    marks_.add_leftover_epoch(stream.epoch, get_stream(stream.epoch), packets.get_bounds().end);
     const IndexEntry* const first = get_stream(stream.epoch).find_entry(packets.get_bounds().begin);
     const Duration age =
         first != nullptr ? wall_time - first->first_timestamp - get_timestamp_correction(stream.epoch) : Duration{};
@@ -232,6 +239,7 @@ Instant Spool::poll(Instant now) {
     if (is_syncing) log_.start_sync();
   }
   write_records(is_syncing);
+  marks_.poll(now);
   if (now >= check_time_ + kAbandonInterval) abandon_lost_packets(now);
   const Instant record_deadline = record_file_.poll(now);
   const Instant log_deadline = std::min(record_deadline, log_.poll(now));
@@ -258,9 +266,17 @@ OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
   const auto unsaved = unsaved_.find(epoch);
   OfferedEpoch offered{.epoch = epoch,
                        .epoch_start = epoch == current_epoch_ ? epoch_start_ : get_stream(epoch).get_epoch_start(),
-                       .first_unsaved = unsaved == unsaved_.end() ? next_sequence_ : unsaved->second.get_bounds().begin,
+                       .first_unsaved = unsaved != unsaved_.end() ? unsaved->second.get_bounds().begin
+                                        : epoch == current_epoch_ ? next_sequence_
+                                                                  : kEndOfSequences,
                        .air_time = get_record(epoch).air_time};
-  if (get_record(epoch).provisional_clock || !is_clock_stored(epoch)) return offered;
+  if (get_record(epoch).provisional_clock || (unsaved != unsaved_.end() && !is_clock_stored(epoch))) return offered;
+  offered.marks = marks_.describe_epoch(epoch, get_timestamp_correction(epoch));
+  if (offered.marks && log_.has_incomplete_segments() && !added_epochs_.contains(epoch)) {
+    offered.marks->has_ended = false;  // The unread segments may hold more of it.
+  } else if (offered.marks) {
+    offered.marks->first_unsaved = offered.first_unsaved;
+  }
   if (unsaved != unsaved_.end()) {
     const RangeSet saved = RangeSet{unsaved->second.get_bounds()}.get_difference(unsaved->second);
     // The newest, which archives may still have queued.
@@ -289,6 +305,10 @@ std::vector<OfferedEpoch> Spool::describe_epochs(Instant now) const {
   }
   for (const auto& [epoch, ranges] : unsaved_) {
     if (epoch != current_epoch_ && epochs.size() < kMaxOfferedEpochs)
+      epochs.push_back(describe_epoch(epoch, kEndOfSequences));
+  }
+  for (const EpochId epoch : has_adopted_ ? marks_.list_ended_epochs() : std::vector<EpochId>{}) {
+    if (epoch != current_epoch_ && !unsaved_.contains(epoch) && epochs.size() < kMaxOfferedEpochs)
       epochs.push_back(describe_epoch(epoch, kEndOfSequences));
   }
   return epochs;
@@ -336,7 +356,7 @@ std::string Spool::describe_stall(Instant now) const {
 }
 
 bool Spool::is_drained() const {
-  return unsaved_.empty() &&
+  return unsaved_.empty() && marks_.is_drained() &&
          (log_.get_open_error() || (has_adopted_ && log_.is_idle() && !log_.has_incomplete_segments() &&
                                     record_file_.is_idle() && record_file_.get_records().empty()));
 }

@@ -8,6 +8,7 @@
 
 #include "archive/archive_messages.h"
 #include "archive/epoch_record_file.h"
+#include "archive/spool_marks.h"
 #include "storage/monitored_disk.h"
 #include "storage/segment_log.h"
 
@@ -22,6 +23,10 @@ class Spool {
         std::shared_ptr<const PublicationState> publication = nullptr);
 
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
+  // No packet follows.
+  void finish() { marks_.end_epoch(); }
+  // Two archives have synced the end of `epoch`.
+  void release_end(EpochId epoch);
   RangeSet select_unsaved(EpochId epoch, const RangeSet& ranges) const;
   // Stops keeping `ranges`, and returns those of them that were unsaved.
   RangeSet release_packets(EpochId epoch, const RangeSet& ranges);
@@ -82,6 +87,7 @@ class Spool {
   const std::shared_ptr<const PublicationState> publication_;
   MonitoredDisk disk_;
   EpochRecordFile record_file_;
+  SpoolMarks marks_;
   SegmentLog log_;
   bool has_adopted_ = false;
   std::optional<ProvisionalClock> provisional_clock_;  // Of the epochs of `publication_`.

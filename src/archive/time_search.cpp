@@ -5,6 +5,8 @@
 namespace feedrelay {
 namespace {
 
+constexpr size_t kMaxRangeBorderCount = 1024;
+
 // What the stream's knowledge and its deletions prove about `time`, without any held packet.
 TimeBoundary infer_boundary(const ArchiveStore& store, const StreamKey& stream, WallTime time) {
   TimeBoundary boundary;
@@ -18,6 +20,20 @@ TimeBoundary infer_boundary(const ArchiveStore& store, const StreamKey& stream, 
     if (span.from && *span.from >= time) boundary.merge({.later_begin = span.range.begin});
   }
   return boundary;
+}
+
+std::vector<PacketTime> list_range_borders(const StreamIndex& index, WallTime not_before) {
+  std::vector<PacketTime> borders;
+  for (const SequenceRange& range : index.get_held().get_ranges()) {
+    if (borders.size() >= kMaxRangeBorderCount) break;
+    const IndexEntry& first = *index.find_entry(range.begin);
+    const IndexEntry& last = *index.find_entry(range.end - 1);
+    borders.push_back(
+        {range.begin, std::max(first.is_partial ? first.last_timestamp : first.first_timestamp, not_before)});
+    borders.push_back(
+        {range.end - 1, std::max(last.is_partial ? last.first_timestamp : last.last_timestamp, not_before)});
+  }
+  return borders;
 }
 
 // Each step may wait for a read, and keeps the search alive until then. A damaged block leaves the index when it is
@@ -126,6 +142,7 @@ class TimeSearch : public std::enable_shared_from_this<TimeSearch> {
   // The client takes the held packets to have been searched, which those in a damaged block have not.
   void finish() {
     stream_.summary.held = stream_.summary.held.get_intersection(get_index().get_held());
+    stream_.range_borders = list_range_borders(get_index(), not_before_);
     on_done_(std::move(stream_));
   }
 

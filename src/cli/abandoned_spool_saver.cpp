@@ -30,7 +30,7 @@ void AbandonedSpoolSaver::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     loop_.run_once(read_monotonic_clock() + kScanInterval);
     std::erase_if(directories_, [&](const std::filesystem::path& directory) {
-      return !stop.stop_requested() && has_segments(directory) && !save_spool(directory, stop);
+      return !stop.stop_requested() && has_leftovers(directory) && !save_spool(directory, stop);
     });
   }
 }
@@ -47,7 +47,7 @@ bool AbandonedSpoolSaver::save_spool(const std::filesystem::path& directory, con
     while (!saver.is_drained() && !stop.stop_requested()) loop_.run_once();
     saver.close();
   }
-  if (stop.stop_requested() || !has_segments(directory)) return true;
+  if (stop.stop_requested() || !has_leftovers(directory)) return true;
   spdlog::error("the spool {} cannot be opened or emptied, and its packets may be unsaved", directory.string());
   return false;
 }

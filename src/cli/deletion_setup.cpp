@@ -1,5 +1,7 @@
 #include "cli/deletion_setup.h"
 
+#include <spdlog/spdlog.h>
+
 #include "admin/config_file.h"
 #include "admin/credential_files.h"
 #include "cli/selection_options.h"
@@ -36,6 +38,8 @@ Result<std::vector<RecordedEpoch>> DeletionSetup::run_deletion(DeletionOptions o
   const HostedNode hosted(loop, **network, client);
   while (!client.get_result()) loop.run_once();
   if (client.get_result()->error) return tl::unexpected(*client.get_result()->error);
+  for (const std::string& doubt : options.min_age ? std::vector<std::string>{} : client.get_result()->doubts)
+    spdlog::warn("{}; repeat the deletion if further packets of the range are saved", doubt);
   return client.get_result()->epochs;
 }
 

@@ -269,7 +269,10 @@ Instant PublishSession::check_drain(Instant now) {
     if (now >= *end_time_ + kDrainCheckInterval) inputs_.close_inputs();
     return now + kDrainCheckInterval;
   }
-  if (!std::exchange(is_publisher_finished_, true)) publisher_.finish(now);
+  if (!std::exchange(is_publisher_finished_, true)) {
+    publisher_.finish(now);
+    if (saver_) saver_->finish();
+  }
   // An input that has ended before the acceptance can still meet its slots.
   const bool is_live = (was_accepted_ || !has_signal_arrived_) && !sample_.verdict.is_final_refusal();
   if (is_live && now < publisher_.get_drain_time()) return now + kDrainCheckInterval;

@@ -37,11 +37,19 @@ struct EpochRecord {
 
 using EpochRecords = std::map<EpochId, EpochRecord>;
 
+// The epoch that the publisher's next packet belongs to.
+struct StampedEpoch {
+  EpochId id{};
+  Duration clock_offset{};  // Its timestamps minus the monotonic clock.
+  uint64_t input_run = 0;   // Epochs with the same number have consecutive parts of the input.
+};
+
 // Both add samples to `clock`. Only the Publisher writes the rest.
 struct PublicationState {
   uint64_t monotonic_clock_id = 0;  // Equal in processes whose monotonic clocks are comparable. Zero if unknown.
   ReferenceClock clock;
   EpochRecords epochs;
+  std::optional<StampedEpoch> stamped_epoch;
   // Until this is set no packet leaves the host, and afterwards no timestamp_correction changes.
   bool are_timestamps_final = false;
   Duration host_clock_error{};  // The host's wall clock minus the network's. Zero unless the host is outvoted.

@@ -24,6 +24,8 @@ class ReferenceClock {
   // `peer` read `peer_time` between `request_time` and `now`.
   void add_sample(Instant now, const std::string& peer, Instant request_time, WallTime peer_time);
   Selection select_clock(Duration host_offset);
+  // By name.
+  const std::map<std::string, Duration>& get_peer_offsets() const { return peer_offsets_; }
 
  private:
   std::map<std::string, Duration> peer_offsets_;  // Kept during an outage, which must not restore a wrong host clock.

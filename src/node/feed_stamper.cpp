@@ -101,6 +101,7 @@ void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence,
 
 void FeedStamper::register_epoch(Instant now) {
   publication_->epochs.try_emplace(epoch_.get_id());
+  publication_->stamped_epoch = {epoch_.get_id(), epoch_.get_clock_offset(), input_run_};
   update_feed(now);
   reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
 }
@@ -110,6 +111,7 @@ void FeedStamper::reset_checkpoints(Instant time, uint64_t fingerprint) {
 }
 
 void FeedStamper::replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const std::optional<EpochCut>& cut) {
+  ++input_run_;
   feed_ = Feed(options_.feed, feed_.get_parameters());
   start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), cut);
   previous_epoch_.reset();

@@ -63,6 +63,7 @@ class FeedStamper {
   const std::shared_ptr<PublicationState> publication_;
   Feed feed_;
   SourceEpoch epoch_;
+  uint64_t input_run_ = 0;  // As in StampedEpoch.
   std::optional<EpochId> previous_epoch_;
   PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
   Instant last_arrival_time_ = kLongAgo;

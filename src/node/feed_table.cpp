@@ -188,6 +188,7 @@ void FeedTable::send_to_tap(Instant now, const Feed& feed) {
     if (key != nullptr) tap_->on_packet(now, feed.get_name(), header, packet->decrypt(*key, payload));
   }
   for (const auto& epoch : feed.get_epochs()) {
+    tap_->on_epoch_start(feed.get_name(), epoch->get_id(), epoch->get_info().first_sequence);
     if (epoch->get_info().cut) tap_->on_cut(feed.get_name(), epoch->get_id(), *epoch->get_info().cut);
   }
 }

@@ -29,6 +29,8 @@ class FeedTap {
   virtual ~FeedTap() = default;
   // Packets come in arrival order. Those that miss their slots never come.
   virtual void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) = 0;
+  // Repeated with the packets of each epoch.
+  virtual void on_epoch_start(const std::string& feed, EpochId epoch, Sequence first_sequence) = 0;
   // Repeated with the packets of a standby's epoch.
   virtual void on_cut(const std::string& feed, EpochId epoch, const EpochCut& cut) = 0;
 };

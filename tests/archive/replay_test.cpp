@@ -67,6 +67,7 @@ TEST_F(Replay, ARangeThatIsStillBeingRecordedIsIncomplete) {
 }
 
 TEST_F(Replay, ARangeThatEndsAfterThePublisherHasLeftIsComplete) {
+  cluster_.saver->finish();
   cluster_.run_for(2s);
   cluster_.saver->close();
   cluster_.kill_publisher();
@@ -106,6 +107,36 @@ TEST_F(Replay, ContinuesFromAnotherArchiveWhenOneDies) {
 TEST_F(Replay, LeavesAnArchiveWhoseDiskHangs) {
   cluster_.archives[0].file_system->conditions = {1h, 1h};
   expect_complete({kFeed}, cluster_.published);
+}
+
+TEST_F(Replay, LeavesAnArchiveWhoseDiskIsSlowerThanRealTime) {
+  ReplayRecord record;
+  Instant start_time = kNever;
+  record.on_each_packet = [&](const PacketHeader&) {
+    cluster_.archives[0].file_system->conditions = {1500ms, 1500ms};
+    start_time = std::min(start_time, cluster_.network.get_time());
+  };
+  cluster_.replay(record);
+  EXPECT_EQ(record.packets, cluster_.published);
+  EXPECT_LT(record.packet_time - start_time, 3s);
+}
+
+TEST_F(Replay, RemembersADeletionAfterItHasLostTheArchivesThatKnowIt) {
+  cluster_.archives[2].is_cut_off = true;
+  ASSERT_FALSE(
+      cluster_.delete_packets({.feed = kFeed, .epoch = kSecondEpoch, .first_sequence = 2400, .last_sequence = 2599})
+          .error);
+  const auto is_archive = [](const SocketAddress& address) { return address.port <= 2; };
+  cluster_.network.filter = [&, filter = cluster_.network.filter](SentDatagram& datagram) {
+    return filter(datagram) && !(is_archive(datagram.source) && is_archive(datagram.destination));
+  };
+  cluster_.archives[2].is_cut_off = false;
+  ReplayRecord record;
+  record.packet_interval = 10ms;
+  record.on_each_packet = [&](const PacketHeader&) { cluster_.archives_hidden_from_client = {0, 1}; };
+  cluster_.replay(record);
+  EXPECT_EQ(record.packets[kSecondEpoch], (RangeSet{{2000, 2400}, {2600, 3000}}));
+  EXPECT_EQ(record.gaps[kSecondEpoch], (RangeSet{{2400, 2600}}));
 }
 
 TEST_F(Replay, EndsWithAGapWhenEveryDiskHangs) {

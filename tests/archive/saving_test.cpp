@@ -10,6 +10,7 @@ TEST(Saving, AcknowledgesLivePacketsWithoutFetchingThemAndEmptiesTheSpool) {
   EXPECT_LT(cluster.get_saver_status().save_lag, 500ms);
   ASSERT_TRUE(cluster.wait_until_saved(500ms));
   EXPECT_EQ(cluster.saved, cluster.published);
+  cluster.saver->finish();
   cluster.run_for(3s);
   EXPECT_EQ(cluster.spool->get_used_bytes(), 0U);
   for (size_t index = 0; index < 3; ++index) EXPECT_EQ(cluster.get_status(index).fetched_packets, 0U);

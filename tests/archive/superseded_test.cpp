@@ -1,6 +1,4 @@
 // Replay of a feed whose publishers ran at the same time.
-#include "archive/overlap_filter.h"
-#include "archive/splice_filter.h"
 #include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
@@ -210,63 +208,6 @@ TEST_F(SupersededTest, TheSpoolStoresACutAtOnce) {
 TEST_F(SupersededTest, ALaterPublisherAppliesTheSpoolsTimestampCorrection) {
   save_epoch(kFirst, {0, 500}, {}, -960h);
   EXPECT_EQ(replay_parts({TestCluster::kFeed, get_recorded_timestamp(100)}), (Parts{{kFirst, {100, 500}}}));
-}
-
-// One packet per character and millisecond. The second epoch starts `overlap` before the first one ends.
-std::string join_epochs(const std::string& first, const std::string& second, Duration overlap) {
-  OverlapFilter filter;
-  std::string output;
-  WallTime time;
-  for (const std::string& payloads : {first, second}) {
-    for (const char payload : payloads) {
-      time += 1ms;
-      if (!filter.is_repeat({.timestamp = time, .payload = Buffer{static_cast<uint8_t>(payload)}})) output += payload;
-    }
-    filter.start_overlap();
-    time -= overlap;
-  }
-  return output;
-}
-
-TEST(OverlapFilter, DropsOnlyThePayloadsThatRepeatTheEndOfThePreviousEpoch) {
-  EXPECT_EQ(join_epochs("abcde", "defgd", 0ms), "abcdefgd");
-  EXPECT_EQ(join_epochs("abcde", "fgde", 0ms), "abcdefgde");
-  EXPECT_EQ(join_epochs("a__b_c", "_cd_", 1ms), "a__b_cd_");
-}
-
-// One packet per character and 20 ms; a space is a datagram that the input lacks. The successor's timestamps are 30 ms
-// later. Returns the payloads of `replaced` that continue `successor`.
-std::string splice_epochs(const std::string& successor, const std::string& replaced, Duration offset_error = 0ms) {
-  const auto get_timestamp = [](size_t index) { return WallTime{1h + 20ms * static_cast<int64_t>(index)}; };
-  SpliceFilter filter({get_timestamp(successor.size() - 1) + 30ms, 30ms + offset_error});
-  for (size_t index = 0; index < successor.size(); ++index) {
-    const Buffer payload{static_cast<uint8_t>(successor[index])};
-    if (successor[index] != ' ')
-      filter.add_successor_packet({.timestamp = get_timestamp(index) + 30ms, .payload = payload});
-  }
-  std::string output;
-  for (size_t index = 0; index < replaced.size(); ++index) {
-    const Buffer payload{static_cast<uint8_t>(replaced[index])};
-    if (replaced[index] != ' ' && !filter.is_covered({.timestamp = get_timestamp(index), .payload = payload}))
-      output += replaced[index];
-  }
-  return output;
-}
-
-TEST(SpliceFilter, ContinuesAfterTheSuccessorsLastPayloadWhicheverInputLacksDatagrams) {
-  for (const Duration offset_error : {0ms, 200ms, -200ms}) {
-    EXPECT_EQ(splice_epochs("abcde", "abcdefg", offset_error), "fg");
-    EXPECT_EQ(splice_epochs("abcde", "a   efg", offset_error), "fg");
-    EXPECT_EQ(splice_epochs("abcde", "ab   fg", offset_error), "fg");
-    EXPECT_EQ(splice_epochs("a  de", "abcdefg", offset_error), "fg");
-    EXPECT_EQ(splice_epochs("abcde", "abc", offset_error), "");
-  }
-  EXPECT_EQ(splice_epochs("abcde", "     fg"), "fg");
-}
-
-TEST(SpliceFilter, KeepsTheNumberOfStuffingPackets) {
-  EXPECT_EQ(splice_epochs("_a__b__", "_a__b____c"), "__c");
-  EXPECT_EQ(splice_epochs("_a__b__", "       __c"), "__c");
 }
 
 }  // namespace

@@ -160,12 +160,20 @@ bool TestCluster::wait_until_saved(Duration timeout) {
 }
 
 void TestCluster::replay(ReplayRecord& record, ReplayOptions options, const Grant& grant) {
+  run_replay(
+      record, [&] { return record.result.has_value(); }, std::move(options), grant);
+}
+
+void TestCluster::run_replay(ReplayListener& listener, const std::function<bool()>& is_finished, ReplayOptions options,
+                             const Grant& grant, Duration clock_error) {
   if (options.selection.feed.empty() && !options.is_listing_only) options.selection.feed = kFeed;
   if (options.archives.empty()) options.archives = contacts_;
-  ReplayClient client(make_host_environment(client_host_, issue_credentials(make_client_identity("holder", grant))),
-                      options, record);
+  Environment environment =
+      make_host_environment(client_host_, issue_credentials(make_client_identity("holder", grant)));
+  environment.start_wall_time += clock_error;
+  ReplayClient client(environment, options, listener);
   client_host_.node = &client;
-  EXPECT_TRUE(run_until([&] { return record.result.has_value(); }, 10min));
+  EXPECT_TRUE(run_until(is_finished, 10min));
   client_host_.node = nullptr;
 }
 

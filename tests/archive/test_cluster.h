@@ -76,6 +76,9 @@ class TestCluster {
   SaverStatus get_saver_status() const { return saver->get_status(network.get_time()); }
 
   void replay(ReplayRecord& record, ReplayOptions options = {}, const Grant& grant = {{}, {}, {"*"}});
+  // `clock_error` is that of the client's wall clock.
+  void run_replay(ReplayListener& listener, const std::function<bool()>& is_finished, ReplayOptions options,
+                  const Grant& grant, Duration clock_error = 0s);
   ReplayRecord replay(const Selection& selection = {kFeed});
   DeletionResult delete_packets(const Selection& selection, const Authority& authority = get_test_authority(),
                                 const Identity& identity = make_client_identity("operator"),

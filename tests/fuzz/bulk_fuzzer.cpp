@@ -34,7 +34,7 @@ void check_listing(Bytes message) {
   const std::optional<ListReply> reply = decode_message<ListReply>(message);
   if (!reply) return;
   const Selection selection{.feed = "a", .from = WallTime{1ns}, .to = WallTime{100ns}};
-  for (const RecordedEpoch& epoch : compute_listing(selection, {{"archive", *reply}}, {}).epochs)
+  for (const RecordedEpoch& epoch : compute_listing(selection, {{"archive", *reply}}).epochs)
     FEEDRELAY_CHECK(!epoch.range.is_empty());
 }
 

@@ -1,0 +1,72 @@
+#include "archive/completeness.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// A publisher stamps its input with the arrival time, and may hold it this long before it publishes it.
+constexpr Duration kMaxInputHoldTime = 1s;
+
+// Both times are exclusive. One that is not set is unbounded.
+bool is_selected(const Selection& selection, std::optional<WallTime> begin, std::optional<WallTime> end) {
+  return (!begin || !end || *begin < *end) && (!begin || !selection.to || *begin + 1ns < *selection.to) &&
+         (!end || !selection.from || *selection.from < *end);
+}
+
+// Without `to`, a replay ends with what is stored, so only the time before a later epoch counts.
+bool may_continue(const Selection& selection, const MergedEpoch& epoch, const EpochTimeline& timeline, EpochId id) {
+  const EpochMarks& marks = *epoch.knowledge.marks;
+  if (marks.has_ended || epoch.knowledge.deleted.get_bounds().end >= epoch.published.end) return false;
+  if (!selection.to && (selection.epoch || !timeline.has_later_epoch(id))) return false;
+  const WallTime begin = std::max(epoch.last_time, marks.published_time - kMaxInputHoldTime);
+  return is_selected(selection, begin, selection.epoch ? std::nullopt : timeline.find_next_start(id, begin));
+}
+
+// A range that also includes stored packets of the epoch reports its missing start as a gap.
+bool lacks_start(const Selection& selection, const MergedEpoch& epoch) {
+  const StreamKnowledge& knowledge = epoch.knowledge;
+  return selection.to && !knowledge.known.is_empty() && knowledge.first_timestamp >= *selection.to &&
+         !knowledge.known.contains(epoch.published.begin) && !knowledge.deleted.contains(epoch.published.begin) &&
+         knowledge.marks->first_timestamp && is_selected(selection, epoch.first_time - 1ns, knowledge.first_timestamp);
+}
+
+// Only an offer tells that the publisher's spool has no earlier epoch.
+bool may_follow_unknown_epoch(const Selection& selection, const MergedEpochs& epochs, const EpochTimeline& timeline,
+                              const StreamKey& stream) {
+  const MergedEpoch& epoch = epochs.at(stream);
+  const EpochMarks& marks = *epoch.knowledge.marks;
+  const std::optional<EpochCut>& cut = epoch.knowledge.air_time.get_cut();
+  const bool is_predecessor_unknown = marks.predecessor && !epochs.contains({stream.feed, *marks.predecessor});
+  const bool is_replaced_unknown = cut && cut->end > 0 && !epochs.contains({stream.feed, cut->epoch}) &&
+                                   cut->timestamp >= selection.from.value_or(WallTime{});
+  if (marks.is_offered && !is_predecessor_unknown && !is_replaced_unknown) return false;
+  if (selection.epoch || epoch.starts_before_grant || epoch.knowledge.deleted.contains(epoch.published.begin))
+    return false;
+  return is_selected(selection, timeline.find_previous_end(stream.epoch), epoch.first_time);
+}
+
+}  // namespace
+
+void add_doubts(const Selection& selection, const MergedEpochs& epochs, const EpochTimeline& timeline,
+                const StreamKey& stream, Listing& listing) {
+  const MergedEpoch& epoch = epochs.at(stream);
+  if (!epoch.knowledge.marks || selection.first_sequence || selection.last_sequence) return;
+  const auto add_doubt = [&](std::string_view text) {
+    listing.doubts.push_back(
+        fmt::format("epoch {} of feed {} {}", static_cast<uint64_t>(stream.epoch), stream.feed, text));
+    listing.is_still_growing |= epoch.save_lag.has_value();
+    listing.last_doubt_time = std::max(listing.last_doubt_time, epoch.last_time);
+  };
+  if (may_continue(selection, epoch, timeline, stream.epoch)) {
+    add_doubt(epoch.save_lag ? "is not recorded and saved to the end of the time range yet"
+                             : "has no recorded end, so its publisher may have further packets in its spool");
+  }
+  if (lacks_start(selection, epoch)) add_doubt("starts in the time range, with packets that are not saved");
+  if (may_follow_unknown_epoch(selection, epochs, timeline, stream))
+    add_doubt("may follow an epoch that is only in its publisher's spool");
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,14 @@
+// Finds the parts of a time range in which packets may exist that no archive knows of.
+#pragma once
+
+#include "archive/epoch_timeline.h"
+#include "archive/selection.h"
+
+namespace feedrelay {
+
+// Adds the doubts that `stream` raises about `selection`, whose `from` is not before the client's grant. An epoch
+// without marks, which version 0.2.0 or earlier has recorded, raises none.
+void add_doubts(const Selection& selection, const MergedEpochs& epochs, const EpochTimeline& timeline,
+                const StreamKey& stream, Listing& listing);
+
+}  // namespace feedrelay

@@ -1,0 +1,44 @@
+#include "archive/epoch_marks.h"
+
+#include <algorithm>
+
+#include "base/range_set.h"
+
+namespace feedrelay {
+
+void EpochMarks::merge(const EpochMarks& other) {
+  is_offered |= other.is_offered;
+  has_ended |= other.has_ended;
+  if (!first_sequence) first_sequence = other.first_sequence;
+  published_end = std::min(std::max(published_end, other.published_end), kEndOfSequences);
+  first_unsaved = std::max(first_unsaved, other.first_unsaved);
+  if (!first_timestamp) first_timestamp = other.first_timestamp;
+  last_timestamp = std::max(last_timestamp, other.last_timestamp);
+  published_time = std::max(published_time, other.published_time);
+  if (!predecessor) predecessor = other.predecessor;
+  for (const ClockLead& lead : other.clock_leads) add_clock_lead(lead);
+}
+
+void EpochMarks::add_clock_lead(const ClockLead& lead) {
+  const auto entry = std::ranges::lower_bound(clock_leads, lead.node_id, {}, &ClockLead::node_id);
+  if (entry != clock_leads.end() && entry->node_id == lead.node_id) {
+    *entry = {lead.node_id, std::min(entry->minimum, lead.minimum), std::max(entry->maximum, lead.maximum)};
+    return;
+  }
+  clock_leads.insert(entry, lead);
+  if (clock_leads.size() > kMaxClockLeadCount) clock_leads.pop_back();
+}
+
+Duration EpochMarks::compare_clock(const EpochMarks& other) const {
+  Duration minimum = Duration::max();
+  Duration maximum = Duration::min();
+  for (const ClockLead& lead : clock_leads) {
+    const auto other_lead = std::ranges::find(other.clock_leads, lead.node_id, &ClockLead::node_id);
+    if (other_lead == other.clock_leads.end()) continue;
+    minimum = std::min(minimum, lead.minimum - other_lead->maximum);
+    maximum = std::max(maximum, lead.maximum - other_lead->minimum);
+  }
+  return minimum <= maximum ? std::clamp(Duration{}, minimum, maximum) : Duration{};
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,55 @@
+// What a publisher has said about one epoch. Replay orders epochs by it, and proves from it that a range is complete.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace feedrelay {
+
+// Bounds of an epoch's clock minus the wall clock of one ingest or archive.
+struct ClockLead {
+  uint64_t node_id = 0;
+  Duration minimum{};
+  Duration maximum{};
+
+  bool operator==(const ClockLead&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(node_id, minimum, maximum);
+  }
+};
+
+// Only grows, so that copies can be merged in any order.
+struct EpochMarks {
+  static constexpr size_t kMaxClockLeadCount = 8;
+
+  bool is_offered = false;  // Otherwise only the live path has described the epoch.
+  bool has_ended = false;   // No packet follows those below `published_end`, or those that an archive has.
+  std::optional<Sequence> first_sequence;
+  Sequence published_end = 0;
+  Sequence first_unsaved = 0;               // The spool has no packet below it.
+  std::optional<WallTime> first_timestamp;  // Of packet `first_sequence`.
+  WallTime last_timestamp;                  // Of the packet before `published_end`.
+  WallTime published_time;                  // The epoch's clock while `published_end` was current.
+  std::optional<EpochId> predecessor;       // It ended on the same host before this epoch's first packet arrived.
+  std::vector<ClockLead> clock_leads;       // By node ID.
+
+  // True if the archives have all that they will ever get of the epoch.
+  bool is_settled() const { return has_ended && first_unsaved >= published_end; }
+  void merge(const EpochMarks& other);
+  void add_clock_lead(const ClockLead& lead);
+  // The least difference, this epoch's clock minus that of `other`, that all common nodes agree on.
+  Duration compare_clock(const EpochMarks& other) const;
+
+  bool operator==(const EpochMarks&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(is_offered, has_ended, first_sequence, published_end, first_unsaved, first_timestamp, last_timestamp,
+          published_time, predecessor, clock_leads);
+  }
+};
+
+}  // namespace feedrelay

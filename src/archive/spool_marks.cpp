@@ -1,0 +1,151 @@
+#include "archive/spool_marks.h"
+
+#include <algorithm>
+
+#include "archive/list_file.h"
+#include "base/random.h"
+#include "feed/reference_clock.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr const char* kTemporaryFileName = "marks.new";
+constexpr Duration kLoadRetryDelay = 1s;
+constexpr Duration kUpdateInterval = 100ms;
+// The error of one comparison with a node's clock, on a path without a queue.
+constexpr Duration kClockLeadError = 20ms;
+
+}  // namespace
+
+SpoolMarks::SpoolMarks(Disk& disk, std::shared_ptr<const PublicationState> publication)
+    : disk_(disk), publication_(std::move(publication)) {
+  start_load();
+}
+
+void SpoolMarks::start_load() {
+  load_time_ = kNever;
+  disk_.submit(DiskQueue::kWrite, [this](FileSystem& file_system) {
+    return [this, loaded = load_list_file<StoredEpoch>(file_system, kFileName)](Instant now) {
+      if (loaded) return adopt_file(*loaded);
+      load_time_ = now + kLoadRetryDelay;
+    };
+  });
+}
+
+void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored) {
+  is_loaded_ = true;
+  stored_ = stored;
+  if (stored.empty()) return;
+  const auto first = std::ranges::find(entries_, first_epoch_, &Entry::epoch);
+  if (first != entries_.end()) first->marks.predecessor = stored.back().epoch;
+  if (!last_epoch_) last_epoch_ = stored.back().epoch;
+  for (const StoredEpoch& epoch : stored) find_or_add_leftover(epoch.epoch).marks.predecessor = epoch.predecessor;
+}
+
+SpoolMarks::Entry& SpoolMarks::find_or_add_leftover(EpochId epoch) {
+  const auto entry = std::ranges::find(entries_, epoch, &Entry::epoch);
+  if (entry != entries_.end()) return *entry;
+  return *entries_.insert(std::ranges::find(entries_, false, &Entry::is_leftover),
+                          {epoch, {.is_offered = true, .has_ended = true}, true});
+}
+
+void SpoolMarks::add_packet(Instant now, const PacketHeader& header) {
+  if (entries_.empty() || entries_.back().epoch != header.epoch) start_epoch(header);
+  EpochMarks& marks = entries_.back().marks;
+  marks.published_end = header.sequence + 1;
+  marks.last_timestamp = header.timestamp;
+  stamping_offset_ = header.timestamp.time_since_epoch() - now.time_since_epoch();
+}
+
+void SpoolMarks::start_epoch(const PacketHeader& header) {
+  end_epoch();
+  const std::optional<StampedEpoch> stamped = publication_ != nullptr ? publication_->stamped_epoch : std::nullopt;
+  Entry entry{header.epoch,
+              {.is_offered = true, .first_sequence = header.sequence, .first_timestamp = header.timestamp}};
+  if (stamped) entry.clock_offset = stamped->clock_offset;
+  const uint64_t input_run = stamped ? stamped->input_run : 0;
+  if (!first_epoch_ || input_run == input_run_) entry.marks.predecessor = last_epoch_;
+  entries_.push_back(std::move(entry));
+  first_epoch_ = first_epoch_.value_or(header.epoch);
+  last_epoch_ = header.epoch;
+  input_run_ = input_run;
+}
+
+void SpoolMarks::end_epoch() {
+  if (!entries_.empty()) entries_.back().marks.has_ended = true;
+}
+
+void SpoolMarks::add_leftover_epoch(EpochId epoch, const StreamIndex& index, Sequence end) {
+  EpochMarks marks{.first_sequence = index.get_epoch_start(), .published_end = end};
+  if (const SequenceRange held = index.get_held().get_bounds(); !held.is_empty()) {
+    marks.last_timestamp = index.find_entry(held.end - 1)->last_timestamp;
+    if (held.begin == index.get_epoch_start()) marks.first_timestamp = index.find_entry(0)->first_timestamp;
+  }
+  find_or_add_leftover(epoch).marks.merge(marks);
+}
+
+void SpoolMarks::release_epoch(EpochId epoch) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.epoch == epoch && entry.marks.has_ended; });
+}
+
+void SpoolMarks::poll(Instant now) {
+  if (now >= load_time_) start_load();
+  const bool is_open = !entries_.empty() && !entries_.back().marks.has_ended;
+  if (is_open) entries_.back().marks.published_time = WallTime{now.time_since_epoch() + stamping_offset_};
+  if (publication_ != nullptr && publication_->stamped_epoch && publication_->stamped_epoch->id != last_epoch_)
+    end_epoch();
+  if (now >= update_time_ + kUpdateInterval) {
+    update_time_ = now;
+    for (Entry& entry : entries_) measure_clock_leads(entry);
+  }
+  if (!is_loaded_ || is_writing_ || stored_ == list_stored_epochs()) return;
+  // Uses the read queue, so that its sync does not delay the packets' writes. The log reports a failing disk.
+  is_writing_ = true;
+  stored_ = list_stored_epochs();
+  disk_.submit(DiskQueue::kRead, [this, stored = stored_](FileSystem& file_system) {
+    store_list_file(file_system, kFileName, kTemporaryFileName, stored);
+    return [this](Instant /*now*/) { is_writing_ = false; };
+  });
+}
+
+void SpoolMarks::measure_clock_leads(Entry& entry) const {
+  if (!entry.clock_offset || !publication_->are_timestamps_final) return;
+  const Duration offset = *entry.clock_offset + publication_->epochs.at(entry.epoch).timestamp_correction;
+  for (const auto& [name, node_offset] : publication_->clock.get_peer_offsets()) {
+    const Duration lead = offset - node_offset;
+    if (std::chrono::abs(lead) <= 2 * ReferenceClock::kTolerance)
+      entry.marks.add_clock_lead({hash_text(name), lead - kClockLeadError, lead + kClockLeadError});
+  }
+}
+
+std::vector<SpoolMarks::StoredEpoch> SpoolMarks::list_stored_epochs() const {
+  std::vector<StoredEpoch> stored;
+  stored.reserve(entries_.size());
+  for (const Entry& entry : entries_) stored.push_back({entry.epoch, entry.marks.predecessor});
+  return stored;
+}
+
+std::optional<EpochMarks> SpoolMarks::describe_epoch(EpochId epoch, Duration timestamp_correction) const {
+  const auto entry = std::ranges::find(entries_, epoch, &Entry::epoch);
+  if (entry == entries_.end()) return {};
+  EpochMarks marks = entry->marks;
+  if (marks.first_timestamp) *marks.first_timestamp += timestamp_correction;
+  for (WallTime* time : {&marks.last_timestamp, &marks.published_time}) {
+    if (*time != WallTime{}) *time += timestamp_correction;
+  }
+  return marks;
+}
+
+std::vector<EpochId> SpoolMarks::list_ended_epochs() const {
+  std::vector<EpochId> epochs;
+  for (const Entry& entry : entries_) {
+    if (entry.marks.has_ended) epochs.push_back(entry.epoch);
+  }
+  return epochs;
+}
+
+bool SpoolMarks::is_drained() const {
+  return list_ended_epochs().empty() && (!is_loaded_ || (!is_writing_ && stored_ == list_stored_epochs()));
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,76 @@
+// The marks of a spool's epochs. Each is kept, also across restarts, until two archives have synced its end.
+#pragma once
+
+#include <memory>
+
+#include "archive/epoch_marks.h"
+#include "feed/publication_state.h"
+#include "storage/disk.h"
+#include "storage/log_index.h"
+#include "wire/packet.h"
+
+namespace feedrelay {
+
+class SpoolMarks {
+ public:
+  static constexpr const char* kFileName = "marks.v1";
+
+  // Starts to load the file. The owner of `disk` runs its completions, and not after destroying this.
+  SpoolMarks(Disk& disk, std::shared_ptr<const PublicationState> publication);
+
+  void add_packet(Instant now, const PacketHeader& header);
+  // No packet of the current epoch follows.
+  void end_epoch();
+  // An earlier publisher has left packets of `epoch` up to `end`. `index` has the readable ones.
+  void add_leftover_epoch(EpochId epoch, const StreamIndex& index, Sequence end);
+  // Forgets `epoch`, if it has ended.
+  void release_epoch(EpochId epoch);
+  void poll(Instant now);
+
+  // `timestamp_correction` is that of the epoch's record.
+  std::optional<EpochMarks> describe_epoch(EpochId epoch, Duration timestamp_correction) const;
+  // The oldest first.
+  std::vector<EpochId> list_ended_epochs() const;
+  // True if no ended epoch is left, in memory or in the file.
+  bool is_drained() const;
+
+ private:
+  struct StoredEpoch {
+    EpochId epoch{};
+    std::optional<EpochId> predecessor;
+
+    bool operator==(const StoredEpoch&) const = default;
+    template <class Visitor>
+    void visit_fields(Visitor& visit) {
+      visit(epoch, predecessor);
+    }
+  };
+  struct Entry {
+    EpochId epoch{};
+    EpochMarks marks;  // Before the correction of timestamps.
+    bool is_leftover = false;
+    std::optional<Duration> clock_offset;  // Its timestamps minus this process's monotonic clock.
+  };
+
+  void start_load();
+  Entry& find_or_add_leftover(EpochId epoch);
+  void adopt_file(const std::vector<StoredEpoch>& stored);
+  std::vector<StoredEpoch> list_stored_epochs() const;
+  void start_epoch(const PacketHeader& header);
+  void measure_clock_leads(Entry& entry) const;
+
+  Disk& disk_;
+  const std::shared_ptr<const PublicationState> publication_;
+  std::vector<Entry> entries_;  // The oldest first. Only the last one can be open.
+  std::optional<EpochId> first_epoch_;
+  std::optional<EpochId> last_epoch_;  // Of this process, or else of the file.
+  uint64_t input_run_ = 0;             // Of `last_epoch_`.
+  Duration stamping_offset_{};         // The last packet's timestamp minus the time at which it was added.
+  bool is_loaded_ = false;
+  Instant load_time_ = kNever;  // Of the next attempt.
+  bool is_writing_ = false;
+  std::vector<StoredEpoch> stored_;
+  Instant update_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

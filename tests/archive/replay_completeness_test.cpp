@@ -1,0 +1,215 @@
+// A replay is complete only on proof, and a deletion leaves nothing of its selection to be served.
+#include "tests/archive/test_publisher.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr const char* kFeed = TestCluster::kFeed;
+constexpr Duration kPacketInterval = 10ms;
+
+class ReplayCompleteness : public testing::Test {
+ protected:
+  ReplayCompleteness() {
+    main_.start();
+    cluster_.run_for(1s);
+  }
+
+  void publish(const std::vector<TestPublisher*>& publishers, uint64_t count, uint64_t encoder = 0) {
+    for (; count > 0; --count) {
+      for (TestPublisher* publisher : publishers) publisher->publish({encoder, times_.size()});
+      times_.push_back(kTestStartWallTime + cluster_.network.get_time().time_since_epoch());
+      cluster_.run_for(kPacketInterval);
+    }
+  }
+  void publish(uint64_t count) { publish({&main_}, count); }
+  static void set_connected(TestPublisher& publisher, bool is_connected) {
+    publisher.is_accepted = publisher.has_live_path = publisher.has_bulk_path = is_connected;
+  }
+  void restart_archives() {
+    for (const size_t index : {0U, 1U}) cluster_.kill_archive(index, true);
+    for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
+  }
+  void expect_replay(const Selection& selection, bool is_complete, std::string_view runs) {
+    const PayloadRecord replay = replay_payloads(cluster_, selection);
+    EXPECT_EQ(replay.is_complete(), is_complete) << testing::PrintToString(replay.result->problems);
+    EXPECT_EQ(replay.format_runs(), runs);
+  }
+
+  TestCluster cluster_{2};
+  TestPublisher main_{cluster_, 110};
+  TestPublisher standby_{cluster_, 111};
+  std::vector<WallTime> times_;  // By payload index.
+};
+
+TEST_F(ReplayCompleteness, ARangeThatEndsInTheSpoolOfAPublisherThatIsCutOffIsIncomplete) {
+  publish(200);
+  set_connected(main_, false);
+  publish(1000);
+  expect_replay({kFeed, times_[100], times_[600]}, false, "100-199");
+  restart_archives();
+  expect_replay({kFeed, times_[100], times_[600]}, false, "100-199");
+  expect_replay({kFeed, times_[50], times_[150]}, true, "50-149");
+  set_connected(main_, true);
+  main_.stop();
+  restart_archives();
+  expect_replay({kFeed, times_[100], times_.back() + 1h}, true, "100-1199");
+}
+
+TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
+  publish(200);
+  cluster_.run_for(3s);
+  expect_replay({kFeed, times_[0], main_.get_time()}, true, "0-199");
+}
+
+TEST_F(ReplayCompleteness, TheClockOfTheClientDoesNotMatter) {
+  publish(200);
+  EXPECT_FALSE(replay_payloads(cluster_, {kFeed, {}, main_.get_time() + 8s}, {{}, {}, {"*"}}, 30s).is_complete());
+}
+
+TEST_F(ReplayCompleteness, TheNextPublisherOfASpoolEndsTheEpochOfAKilledOne) {
+  publish(200);
+  cluster_.run_for(2s);
+  main_.kill();
+  standby_.start();
+  cluster_.run_for(5s);
+  publish({&standby_}, 200);
+  standby_.stop();
+  expect_replay({kFeed}, false, "0-399");
+  expect_replay({kFeed, times_[200]}, true, "200-399");
+  main_.start();
+  main_.stop();
+  expect_replay({kFeed}, true, "0-399");
+  EXPECT_EQ(main_.spool->get_used_bytes(), 0U);
+}
+
+TEST_F(ReplayCompleteness, OfferedPacketsBetweenOthersAreGaps) {
+  publish(200);
+  const EpochId first_epoch = main_.epoch;
+  set_connected(main_, false);
+  publish(200);
+  main_.start_epoch();
+  const EpochId second_epoch = main_.epoch;
+  publish(300);
+  main_.start_epoch();
+  main_.spool->conditions = {1h, 1h};
+  set_connected(main_, true);
+  publish(500);
+  for (const Selection& selection : {Selection{kFeed}, Selection{kFeed, times_[0], times_[1000]}})
+    EXPECT_EQ(replay_payloads(cluster_, selection).gaps,
+              (EpochRanges{{first_epoch, {{200, 400}}}, {second_epoch, {{0, 300}}}}));
+}
+
+TEST_F(ReplayCompleteness, AnEpochThatOnlyTheLivePathHasDescribedMayLackItsStart) {
+  set_connected(main_, false);
+  publish(200);
+  main_.has_live_path = true;
+  publish(200);
+  EXPECT_EQ(replay_payloads(cluster_).gaps, (EpochRanges{{main_.epoch, {{0, 200}}}}));
+}
+
+TEST_F(ReplayCompleteness, PacketsBeforeACutAreAGapAlsoInABoundedRange) {
+  standby_.start();
+  publish(200);
+  cluster_.run_for(1s);
+  set_connected(main_, false);
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  main_.kill();
+  publish({&standby_}, 300);
+  EXPECT_EQ(replay_payloads(cluster_, {kFeed, times_[0], times_[600]}).gaps,
+            (EpochRanges{{main_.epoch, {{200, 400}}}}));
+  expect_replay({kFeed, times_[400], times_[600]}, true, "400-599");
+}
+
+TEST_F(ReplayCompleteness, ADeletionAcrossEpochsIsAGapOnlyBetweenOthers) {
+  for (int count = 0; count < 3; ++count) {
+    if (count > 0) main_.start();
+    publish(200);
+    main_.stop();
+  }
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[100], times_[500]}).error);
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) restart_archives();
+    EXPECT_EQ(replay_payloads(cluster_).result->gap_packet_count, 400U);
+    expect_replay({kFeed, times_[300]}, true, "500-599");
+    expect_replay({kFeed, {}, times_[300]}, true, "0-99");
+  }
+}
+
+TEST_F(ReplayCompleteness, ADeletionFailsIfItsTimeLiesAmongUnsavedPackets) {
+  publish(200);
+  set_connected(main_, false);
+  publish(400);
+  main_.has_live_path = true;
+  publish(200);
+  const Selection selection{kFeed, times_[100], times_[400]};
+  EXPECT_TRUE(cluster_.delete_packets(selection).error);
+  set_connected(main_, true);
+  main_.stop();
+  EXPECT_FALSE(cluster_.delete_packets(selection).error);
+  expect_replay({kFeed}, false, "0-99 400-799");
+}
+
+TEST_F(ReplayCompleteness, ADeletionIncludesOfferedPackets) {
+  publish(200);
+  main_.spool->conditions = {20s, 20s};
+  main_.has_live_path = false;
+  publish(200);
+  cluster_.run_for(1s);
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[100]}).error);
+  main_.spool->conditions = {};
+  cluster_.run_for(1min);
+  expect_replay({kFeed}, true, "0-99");
+}
+
+TEST_F(ReplayCompleteness, AReplayEndsIfTheGrantStartsInAHoleThatIsFilledMeanwhile) {
+  publish(200);
+  set_connected(main_, false);
+  publish(400);
+  main_.has_live_path = true;
+  publish(200);
+  main_.has_bulk_path = true;
+  main_.spool->conditions = {2s, 2s};
+  const PayloadRecord replay = replay_payloads(cluster_, {kFeed}, {.replay_feeds = {"*"}, .not_before = times_[400]});
+  EXPECT_EQ(replay.format_runs(), "400-799");
+  EXPECT_TRUE(replay.gaps.empty());
+}
+
+TEST_F(ReplayCompleteness, TheKeyframeMayLieInTheReplacedEpoch) {
+  standby_.start();
+  publish(110);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  publish({&main_, &standby_}, 10);
+  main_.stop();
+  publish({&standby_}, 80);
+  standby_.stop();
+  for (const size_t index : {105U, 115U, 140U})
+    expect_replay({.feed = kFeed, .from = times_[index], .starts_at_keyframe = true}, true, "100-199");
+  expect_replay({.feed = kFeed, .from = times_[160], .starts_at_keyframe = true}, true, "150-199");
+}
+
+TEST_F(ReplayCompleteness, ARefusedPublisherIsLeftOutWhileTheActiveOnesEncoderIsSilent) {
+  standby_.start();
+  standby_.is_accepted = standby_.has_live_path = false;
+  publish(200);
+  cluster_.run_for(2s);
+  publish({&standby_}, 50, 1);
+  standby_.stop();
+  main_.record_silence();
+  main_.stop();
+  expect_replay({kFeed}, true, "0-199");
+}
+
+TEST_F(ReplayCompleteness, AStreamThatIsPublishedTwiceIsReplayedTwice) {
+  for (const Duration clock_error : {0s, -5s}) {
+    main_.clock_error = clock_error;
+    main_.start_epoch();
+    times_.clear();
+    publish(200);
+  }
+  main_.stop();
+  expect_replay({kFeed}, true, "0-199 0-199");
+}
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,93 @@
+#include "archive/stream_merger.h"
+
+#include <gtest/gtest.h>
+
+namespace feedrelay {
+namespace {
+
+constexpr WallTime kStartTime{1h};
+
+// One packet per character and `interval`. A space is a datagram that the input lacks.
+struct TestInput {
+  std::string payloads;
+  Duration start{};
+  bool has_aired = true;
+  std::optional<Duration> seamless_offset;  // Set if it has replaced the first input.
+};
+
+std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration interval = 20ms) {
+  const RangeSet all_times{kAllSequences};
+  std::vector<MergeInput> inputs;
+  std::vector<PacketRun> runs(test_inputs.size());
+  for (const TestInput& test_input : test_inputs) {
+    WallTime time = kStartTime + test_input.start;
+    inputs.push_back({.start_time = time,
+                      .end_time = time + interval * static_cast<int64_t>(test_input.payloads.size()),
+                      .air_time = test_input.has_aired ? all_times : RangeSet{},
+                      .rival_air_time = test_input.has_aired ? RangeSet{} : all_times,
+                      .replaced_index = test_input.seamless_offset ? std::optional<size_t>(0) : std::nullopt,
+                      .seamless_offset = test_input.seamless_offset});
+    PacketRun& run = runs[inputs.size() - 1];
+    for (const char payload : test_input.payloads) {
+      if (payload != ' ') run.append({run.get_range().end, time, false, Buffer{static_cast<uint8_t>(payload)}});
+      time += interval;
+    }
+  }
+  StreamMerger merger(inputs);
+  std::string output;
+  using Kind = StreamMerger::Step::Kind;
+  for (StreamMerger::Step step = merger.take_step(); step.kind != Kind::kDone; step = merger.take_step()) {
+    if (step.kind == Kind::kPacket) output += static_cast<char>(step.record.payload.front());
+    if (step.kind != Kind::kInputNeeded) continue;
+    merger.add_run(step.input_index, runs[step.input_index]);
+    merger.end_input(step.input_index);
+  }
+  return output;
+}
+
+// The successor's timestamps are 30 ms later.
+std::string splice_epochs(const std::string& successor, const std::string& replaced, Duration offset_error = 0ms) {
+  return merge_inputs({{replaced, 0ms, false}, {successor, 30ms, true, -30ms - offset_error}});
+}
+
+TEST(StreamMerger, ReturnsThePayloadsOfTwoAiredEpochsOnce) {
+  EXPECT_EQ(merge_inputs({{"abcde"}, {"defgd", 4ms}}, 1ms), "abcdefgd");
+  EXPECT_EQ(merge_inputs({{"a__b_c"}, {"_cd_", 5ms}}, 1ms), "a__b_cd_");
+}
+
+TEST(StreamMerger, ReturnsEpochsThatDoNotOverlapInTimeWhole) {
+  EXPECT_EQ(merge_inputs({{"abcde"}, {"fgde", 5ms}}, 1ms), "abcdefgde");
+}
+
+TEST(StreamMerger, ContinuesAfterTheSuccessorsLastPayloadWhicheverInputLacksDatagrams) {
+  for (const Duration offset_error : {0ms, 200ms, -200ms}) {
+    EXPECT_EQ(splice_epochs("abcde", "abcdefg", offset_error), "abcdefg");
+    EXPECT_EQ(splice_epochs("abcde", "a   efg", offset_error), "abcdefg");
+    EXPECT_EQ(splice_epochs("abcde", "ab   fg", offset_error), "abcdefg");
+    EXPECT_EQ(splice_epochs("a  de", "abcdefg", offset_error), "abcdefg");
+    EXPECT_EQ(splice_epochs("abcde", "abc", offset_error), "abcde");
+    EXPECT_EQ(splice_epochs("abc e gh", "ab d fgh", offset_error), "abcdefgh");
+  }
+  EXPECT_EQ(splice_epochs("abcde", "     fg"), "abcdefg");
+}
+
+TEST(StreamMerger, KeepsTheNumberOfStuffingPackets) {
+  EXPECT_EQ(splice_epochs("_a__b__", "_a__b____c"), "_a__b____c");
+  EXPECT_EQ(splice_epochs("_a__b__", "       __c"), "_a__b____c");
+}
+
+TEST(StreamMerger, LeavesOutAnotherStreamOnlyWhereOneHasAired) {
+  EXPECT_EQ(merge_inputs({{"abcdefgh", 0ms, false}, {"WXYZ", 30ms}}), "abWXYZfgh");
+}
+
+TEST(StreamMerger, DoesNotInterleaveTwoStreams) {
+  EXPECT_EQ(merge_inputs({{"abcdef"}, {"WXYZ", 30ms}}), "abcdefWXYZ");
+  EXPECT_EQ(merge_inputs({{"abcdef", 0ms, false}, {"WXYZ", 30ms, false}}), "abcdefWXYZ");
+}
+
+TEST(StreamMerger, ATableThatTwoEncodersShareDoesNotAlignThem) {
+  EXPECT_EQ(merge_inputs({{"ab_#_cdefgh", 0ms, false}, {"UVWX_#_YZ", 30ms}}), "abUVWX_#_YZh");
+}
+
+}  // namespace
+}  // namespace feedrelay
