@@ -43,3 +43,5 @@ The invariant: whatever makes replay return a packet is synced before an archive
 A crash can still leave a cut with only the start of its epoch's air time, or one archive with neither. The client therefore
 ignores a superseded span that lies within the merged air time of the epoch, or of the epoch that it replaced. The spool writes a
 cut at once, for the case that no archive has received it.
+
+The selection by air time that this file describes was later replaced; see [bug-replay-omits-saved-packets.md](bug-replay-omits-saved-packets.md).

@@ -129,7 +129,10 @@ class ReplaySession final : private ReplayListener {
 
   ExitStatus report_outcome() {
     if (is_interrupted_) return report_interruption();
-    if (!written_) return report_failure(ExitStatus::kFailure, written_.error());
+    if (!written_) {
+      setup_.events.write_event("incomplete", {{"problems", {written_.error().message}}});
+      return report_failure(ExitStatus::kFailure, written_.error());
+    }
     if (first_timestamp_) {
       spdlog::info("replayed {} packets from {} to {}: {}", result_.packet_count, format_event_time(*first_timestamp_),
                    format_event_time(last_timestamp_), progress_.describe_throughput(read_monotonic_clock()));
@@ -143,6 +146,7 @@ class ReplaySession final : private ReplayListener {
         setup_.events.write_event("refused", {{"reason", "not_authorized"}});
         return report_failure(ExitStatus::kRefused, {problems});
       case ReplayOutcome::kAmbiguous:
+        setup_.events.write_event("incomplete", {{"problems", result_.problems}});
         return report_failure(ExitStatus::kBadUsage, {problems + "; pass --epoch with one that --list shows"});
       case ReplayOutcome::kIncomplete:
         break;

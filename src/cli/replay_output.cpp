@@ -45,7 +45,10 @@ class FileReplayOutput final : public BufferedOutput {
     return drain_buffer(now).map([&](bool is_drained) { return is_drained ? now : now + kRetryInterval; });
   }
 
-  void write(Instant /*now*/, Bytes payload) override { buffer_.insert(buffer_.end(), payload.begin(), payload.end()); }
+  void write(Instant /*now*/, Bytes payload) override {
+    buffer_.insert(buffer_.end(), payload.begin(), payload.end());
+    has_written_ |= !payload.empty();
+  }
 
   Result<> finish(const std::function<bool()>& is_interrupted) override {
     if (Result<> drained = wait_until_drained(is_interrupted); !drained) return drained;
@@ -61,6 +64,8 @@ class FileReplayOutput final : public BufferedOutput {
     std::error_code error;
     const std::filesystem::path path = std::filesystem::canonical(path_, error);
     if (path_ == "-" || !std::filesystem::is_regular_file(path, error)) return {};
+    // Until the first packet, the file has its earlier contents.
+    if (!has_written_ && std::filesystem::file_size(path, error) > 0) return {};
     const std::string new_path = path.string() + ".partial";
     std::filesystem::rename(path, new_path, error);
     if (error) return make_error("cannot rename \"{}\" to \"{}\": {}", path.string(), new_path, error.message());
@@ -77,6 +82,7 @@ class FileReplayOutput final : public BufferedOutput {
 
   const std::string path_;
   const std::unique_ptr<BackgroundWriter> writer_;
+  bool has_written_ = false;
 };
 
 class PacedReplayOutput final : public BufferedOutput {

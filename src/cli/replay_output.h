@@ -18,7 +18,7 @@ class ReplayOutput {
   // Blocks until everything is written, or `is_interrupted` returns true.
   virtual Result<> finish(const std::function<bool()>& is_interrupted) = 0;
   // Renames a regular file to PATH.partial, so that it cannot pass for a whole recording. Returns the new path, which
-  // is empty for any other output.
+  // is empty for any other output, and for a file that still has its earlier contents.
   virtual Result<std::string> mark_partial() { return {}; }
 };
 
