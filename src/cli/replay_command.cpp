@@ -137,6 +137,10 @@ class ReplaySession final : private ReplayListener {
       spdlog::info("replayed {} packets from {} to {}: {}", result_.packet_count, format_event_time(*first_timestamp_),
                    format_event_time(last_timestamp_), progress_.describe_throughput(read_monotonic_clock()));
     }
+    if (const uint64_t dropped_count = setup_.output != nullptr ? setup_.output->get_dropped_count() : 0) {
+      result_.problems.push_back(fmt::format("the output has dropped {} packets", dropped_count));
+      result_.outcome = ReplayOutcome::kIncomplete;
+    }
     const std::string problems = fmt::format("{}", fmt::join(result_.problems, "; "));
     switch (result_.outcome) {
       case ReplayOutcome::kComplete:

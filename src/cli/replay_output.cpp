@@ -111,6 +111,8 @@ class PacedReplayOutput final : public BufferedOutput {
     return wait_until_drained(is_interrupted).and_then([this] { return output_->finish(); });
   }
 
+  uint64_t get_dropped_count() const override { return output_->get_dropped_count(); }
+
  private:
   Result<bool> drain_buffer(Instant now) override {
     if (error_) return tl::unexpected(*error_);

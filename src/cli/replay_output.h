@@ -17,6 +17,8 @@ class ReplayOutput {
   virtual void write(Instant now, Bytes payload) = 0;
   // Blocks until everything is written, or `is_interrupted` returns true.
   virtual Result<> finish(const std::function<bool()>& is_interrupted) = 0;
+  // The packets that were written, and then given up on the way to the receiver. Final after finish.
+  virtual uint64_t get_dropped_count() const { return 0; }
   // Renames a regular file to PATH.partial, so that it cannot pass for a whole recording. Returns the new path, which
   // is empty for any other output, and for a file that still has its earlier contents.
   virtual Result<std::string> mark_partial() { return {}; }

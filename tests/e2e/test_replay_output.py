@@ -1,6 +1,9 @@
 """The output file and the last event of a replay that does not finish."""
 
 import signal
+import socket
+import subprocess
+import time
 
 from local_network import read_events, wait_until
 from test_archive import Recording
@@ -26,3 +29,28 @@ def test_a_replay_whose_output_fails_ends_with_the_event_incomplete(network):
     recording.run_replay("--output", "/dev/full", "--events", events_path, expected_status=1)
     last_event = read_events(events_path)[-1]
     assert last_event["event"] == "incomplete" and "No space left" in last_event["problems"][0]
+
+
+def test_a_replay_whose_srt_decoder_stalls_is_incomplete(network):
+    recording = Recording(network)
+    network.start_nodes()
+    recording.start_publisher()
+    for _ in range(4):
+        recording.send_packets(100)
+        time.sleep(0.8)
+    recording.wait_until_saved()
+    events_path = recording.directory / "replay.jsonl"
+    url = f"srt://{network.host}:7992"
+    options = ["--profile", recording.holder, "--feed", "feed-0", "--events", events_path]
+    network.start_process("replay", "replay", *options, "--output", f"{url}?mode=listener")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
+        receiver.bind((network.host, 7994))
+        receiver.settimeout(30)
+        with subprocess.Popen(["srt-live-transmit", "-q", url, f"udp://{network.host}:7994"]) as decoder:
+            try:
+                receiver.recv(2000)
+                decoder.send_signal(signal.SIGSTOP)
+                assert network.processes["replay"].wait(60) == 4
+            finally:
+                decoder.kill()
+    assert "the output has dropped" in read_events(events_path, "incomplete")[0]["problems"][0]
