@@ -58,10 +58,13 @@ class SyntheticPublisher {
     const auto on_saved = [this](Instant, EpochId epoch, SequenceRange range) {
       send_notice({.kind = PublisherNotice::Kind::kSaved, .epoch = epoch, .range = range});
     };
-    saver_.emplace(
-        create_host_environment(*saver_network_, environment_.credentials),
-        SaverOptions{.feed = feed, .archives = profile_.archives, .on_saved = on_saved, .publication = publication_},
-        std::move(*spool));
+    saver_.emplace(create_host_environment(*saver_network_, environment_.credentials),
+                   SaverOptions{.feed = feed,
+                                .archives = profile_.archives,
+                                .on_saved = on_saved,
+                                .publication = publication_,
+                                .ingest_count = profile_.ingests.size()},
+                   std::move(*spool));
     hosted_saver_.emplace(loop_, *saver_network_, *saver_);
     return {};
   }

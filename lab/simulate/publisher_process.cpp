@@ -56,7 +56,8 @@ void PublisherProcess::start_saver(const Profile& profile, const Identity& ident
                                    SaverOptions{.feed = world_.plan.feeds[feed_index_].name,
                                                 .archives = profile.archives,
                                                 .on_saved = record_saved,
-                                                .publication = publication_},
+                                                .publication = publication_,
+                                                .ingest_count = profile.ingests.size()},
                                    spool_.open_disk());
   saver_socket_->attach_node(*saver_);
 }

@@ -1,52 +1,85 @@
 #include "admin/certificate_states.h"
 
 #include <algorithm>
-#include <map>
+#include <set>
 
 namespace feedrelay {
 namespace {
 
-const Revocation* find_signed_entry(const NetworkConfig& config, const std::string& serial) {
-  const Revocation* current = nullptr;
-  for (const Revocation& entry : config.revocations) {
-    if (entry.serial == serial && (current == nullptr || entry.supersedes(*current))) current = &entry;
-  }
-  return current;
-}
+// It allows for wrong clocks.
+constexpr Duration kOperatorCertificateLifetime = std::chrono::years(100);
 
 }  // namespace
 
-std::optional<CertificateState> find_certificate_state(const NetworkConfig& config, const std::string& serial) {
-  if (std::ranges::count(config.revoked_serials, serial) > 0) return CertificateState::kRevoked;
-  const Revocation* entry = find_signed_entry(config, serial);
-  return entry != nullptr ? std::optional(entry->state) : std::nullopt;
+std::vector<std::string> StateTarget::list_subjects() const {
+  std::set<std::string> subjects;
+  for (const Identity& certificate : certificates) {
+    subjects.insert(certificate.serial);
+    if (certificate.name.empty()) continue;
+    for (std::string& subject : feedrelay::list_subjects(certificate)) subjects.insert(std::move(subject));
+  }
+  if (!name.empty() && certificates.empty()) return {Revocation{.concerns_node = is_node, .name = name}.get_subject()};
+  return {subjects.begin(), subjects.end()};
 }
 
-std::vector<Revocation> sign_state_changes(const Authority& authority, const NetworkConfig& config,
-                                           std::span<const GrantRecord> records, std::span<const std::string> targets,
-                                           CertificateState state, WallTime now) {
-  std::map<std::string, CertificateState> new_states;
-  for (const std::string& serial : targets) new_states[serial] = state;
-  for (const std::string& serial : config.revoked_serials) new_states[serial] = CertificateState::kRevoked;
+CertificateStates::CertificateStates(const NetworkConfig& config) : unsigned_serials_(config.revoked_serials) {
+  for (const Revocation& entry : config.revocations) signed_entries_.add_entry(entry);
+}
 
+std::optional<CertificateState> CertificateStates::find_state(const Identity& certificate) const {
+  if (std::ranges::count(unsigned_serials_, certificate.serial) > 0) return CertificateState::kRevoked;
+  return signed_entries_.find_state(certificate);
+}
+
+uint64_t CertificateStates::choose_version(std::span<const std::string> subjects, WallTime now) const {
+  uint64_t version = to_version(now);
+  for (const std::string& subject : subjects) {
+    if (const Revocation* entry = signed_entries_.find_entry(subject)) version = std::max(version, entry->version + 1);
+  }
+  return version;
+}
+
+WallTime CertificateStates::choose_issue_time(const Identity& identity, WallTime now) const {
+  const std::chrono::milliseconds version(choose_version(list_subjects(identity), now));
+  return WallTime{std::chrono::ceil<std::chrono::seconds>(version)};
+}
+
+std::vector<Revocation> CertificateStates::sign_changes(const Authority& authority,
+                                                        std::span<const GrantRecord> records, const StateTarget& target,
+                                                        CertificateState state, WallTime now) const {
+  // The time also orders these entries after those of another copy of network.toml.
+  const uint64_t version = choose_version(target.list_subjects(), now);
   std::vector<Revocation> entries;
-  for (const auto& [serial, new_state] : new_states) {
-    const Revocation* current = find_signed_entry(config, serial);
-    if (current != nullptr && (current->state == new_state || current->state == CertificateState::kRevoked)) continue;
+  RevocationSet revised_entries = signed_entries_;
+  const auto sign_entry = [&](Revocation entry) {
+    entry.signature = authority.sign_bytes(entry.encode_signed_bytes());
+    revised_entries.add_entry(entry);
+    entries.push_back(std::move(entry));
+  };
+  const auto sign_serial = [&](const std::string& serial, CertificateState new_state) {
+    const Revocation* const current = revised_entries.find_entry(serial);
+    if (current != nullptr && current->state == CertificateState::kRevoked) return;
     const auto record = std::ranges::find(records, serial, &GrantRecord::serial);
     // An entry without this flag would not supersede one with it.
     const bool concerns_node =
         record == records.end() || record->is_node || (current != nullptr && current->concerns_node);
-    // The time also orders this entry after those of another copy of network.toml.
-    const auto version = static_cast<uint64_t>(now.time_since_epoch() / 1ms);
-    Revocation& entry = entries.emplace_back(
-        Revocation{.serial = serial,
-                   .state = new_state,
-                   .concerns_node = concerns_node,
-                   .version = current != nullptr ? std::max(version, current->version + 1) : version});
-    entry.signature = authority.sign_bytes(entry.encode_signed_bytes());
+    sign_entry({.serial = serial, .state = new_state, .concerns_node = concerns_node, .version = version});
+  };
+  for (const std::string& serial : unsigned_serials_) sign_serial(serial, CertificateState::kRevoked);
+  for (const Identity& certificate : target.certificates) sign_serial(certificate.serial, state);
+  if (!target.name.empty()) {
+    // Issue times are rounded up, so this also covers a certificate of the current second.
+    const uint64_t name_version = std::max(version, to_version(std::chrono::ceil<std::chrono::seconds>(now)));
+    sign_entry({.state = state, .concerns_node = target.is_node, .version = name_version, .name = target.name});
   }
   return entries;
+}
+
+Credentials issue_operator_credentials(const Authority& authority, WallTime now) {
+  // A client may have this name too, and an entry of a name covers no certificate with a later issue time.
+  const WallTime expiry = now + kOperatorCertificateLifetime;
+  return Credentials::load(authority.issue({.name = "operator", .expiry = expiry, .issue_time = expiry}).value())
+      .value();
 }
 
 }  // namespace feedrelay

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/time.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
@@ -35,6 +36,8 @@ GrantRecord parse_record(const std::string& text) {
       record.serial = value;
     } else if (key == "expires") {
       record.expiry = value;
+    } else if (absl::Time time; key == "issued" && absl::ParseTime(absl::RFC3339_full, value, &time, nullptr)) {
+      record.issue_time = absl::ToChronoTime(time);
     } else {
       if (key == "not_before") record.not_before = value;
       record.rights += fmt::format("{}{}={}", record.rights.empty() ? "" : " ", key, value);
@@ -67,11 +70,16 @@ std::string describe_identity(const Identity& identity) {
   return text;
 }
 
-Result<> save_grant_record(const std::filesystem::path& config_path, const Identity& identity) {
+Result<> save_recorded_key(const std::filesystem::path& config_path, const Identity& identity,
+                           const std::filesystem::path& key_path, const std::function<Result<>()>& save_key) {
   const std::filesystem::path path = get_record_directory(config_path) / (identity.serial + ".txt");
-  return create_directory_tree(path.parent_path()).and_then([&] {
-    return create_text_file(path, describe_identity(identity));
-  });
+  const std::string text =
+      describe_identity(identity) + fmt::format("issued: {}\n", format_record_time(identity.issue_time));
+  Result<> saved = create_directory_tree(path.parent_path())
+                       .and_then([&] { return create_text_file(path, text); })
+                       .and_then(save_key);
+  if (std::error_code error; !saved && !exists(key_path, error)) remove(path, error);
+  return saved;
 }
 
 Result<std::vector<GrantRecord>> load_grant_records(const std::filesystem::path& config_path) {

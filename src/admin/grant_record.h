@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,12 @@ struct GrantRecord {
   std::string expiry;
   std::string not_before;
   std::string rights;  // The other properties, on one line.
+  WallTime issue_time;
+
+  // Has only the fields that decide which revocations apply.
+  Identity to_identity() const {
+    return {.name = name, .is_node = is_node, .serial = serial, .issue_time = issue_time};
+  }
 };
 
 // RFC 3339 in UTC, in whole seconds.
@@ -24,8 +31,10 @@ std::string format_record_time(WallTime time);
 // One "key: value" line per property.
 std::string describe_identity(const Identity& identity);
 
-// grants/SERIAL.txt, in the directory of the network.toml at `config_path`.
-Result<> save_grant_record(const std::filesystem::path& config_path, const Identity& identity);
+// Writes grants/SERIAL.txt, in the directory of the network.toml at `config_path`, and then calls `save_key`, so that
+// no key exists whose serial is unknown. If that fails and leaves no file at `key_path`, the record is removed again.
+Result<> save_recorded_key(const std::filesystem::path& config_path, const Identity& identity,
+                           const std::filesystem::path& key_path, const std::function<Result<>()>& save_key);
 // All records beside `config_path`: clients first, then by name and expiry.
 Result<std::vector<GrantRecord>> load_grant_records(const std::filesystem::path& config_path);
 

@@ -55,7 +55,7 @@ std::optional<WallTime> TicketAuthority::verify_ticket(Bytes encoded, const Tick
   const std::optional<Ticket> ticket = decode_message<Ticket>(encoded);
   const Issuer* issuer = ticket ? find_issuer(ticket->certificate_der) : nullptr;
   if (issuer == nullptr || std::ranges::count(config.revoked_serials, issuer->identity.serial) > 0) return std::nullopt;
-  if (credentials_.get_revocations().is_denied(issuer->identity.serial)) return std::nullopt;
+  if (credentials_.get_revocations().is_denied(issuer->identity)) return std::nullopt;
   const NodeConfig* node = config.find_node(issuer->identity.name);
   if (node != nullptr && (node->role != Role::kEdge || node->region != terms.region)) return std::nullopt;
 

@@ -25,8 +25,6 @@ constexpr int kShortHoleWaitCount = 1;
 // Longer than the other two replicas take to save a packet, and the publisher to say so. Whichever archive is this far
 // ahead of another then takes over a part of its work.
 constexpr Duration kThirdCopyDelay = 1500ms;
-// The largest change of the delay takes subscribers five minutes, and the operator may reload their edges later.
-constexpr Duration kDelayChangeTime = 10min;
 
 bool is_trial_network(const NetworkConfig& config) {
   return std::ranges::all_of(config.nodes, [](const NodeConfig& node) {
@@ -41,6 +39,7 @@ class Archive::State {
   State(const Environment& environment, ArchiveOptions options, std::unique_ptr<Disk> disk)
       : endpoint(environment,
                  [this](Instant now, Connection& connection) { return accept_connection(now, connection); }),
+        embargo(*disk),
         store(std::move(disk), options.segment_bytes, environment.seed, options.max_epochs_per_feed,
               [this](const StreamKey& stream) { return get_write_priority(stream); }),
         environment_(environment),
@@ -50,10 +49,6 @@ class Archive::State {
         alarms_(name_) {}
 
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
-    if (context_ && config->delay < config_->delay) {
-      context_->previous_delay = context_->get_embargo(now);
-      context_->previous_delay_end = now + kDelayChangeTime;
-    }
     config_ = std::move(config);
     endpoint.set_revoked_serials(now, config_->revoked_serials);
     disk_id_ = options_.device_id && !is_trial_network(*config_) ? *options_.device_id : hash_text(name_);
@@ -62,6 +57,7 @@ class Archive::State {
   }
 
   Instant poll(Instant now) {
+    embargo.set_delay(now, config_->delay);
     store.run_completions(now);
     if (!store.is_open()) return store.poll(now);
     if (!replicas_) start_service(now);
@@ -70,6 +66,7 @@ class Archive::State {
       collect_time_ = now + LiveRecorder::kCollectInterval;
       store_live_packets(now);
       update_alarms(now);
+      embargo.poll(now);
     }
     // Sessions go first, so that publishers' unsaved packets are requested before rebuilding fills the log's queue.
     Instant deadline = collect_time_;
@@ -104,6 +101,7 @@ class Archive::State {
   }
 
   Endpoint endpoint;
+  ReplayEmbargo embargo;  // Before the store, so that its read completes before the store is open.
   ArchiveStore store;
   LiveRecorder recorder;
 
@@ -111,7 +109,7 @@ class Archive::State {
   void start_service(Instant now) {
     replicas_.emplace(environment_.credentials, endpoint, store, ledger_);
     replicas_->set_config(now, *config_);
-    context_.emplace(SessionContext{store, ledger_, *replicas_, config_, environment_, disk_id_,
+    context_.emplace(SessionContext{store, ledger_, *replicas_, config_, environment_, disk_id_, embargo,
                                     [this](const StreamKey& stream) { return find_save_lag(stream); }});
   }
 

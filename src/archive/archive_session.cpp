@@ -28,7 +28,7 @@ ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionConte
     : context_(context),
       peer_(connection.get_peer()),
       channel_(now, connection),
-      source_(context.store, context.ledger),
+      source_(context.store, context.ledger, peer_.grant.not_before),
       verifier_(context.store.get_log()) {
   if (!is_peer_an_archive()) channel_.set_receive_limits({kMaxMessageBytesFromClient, kMaxMessageBytesFromClient});
 }
@@ -71,8 +71,10 @@ void ArchiveSession::process_message(Instant now, Bytes message) {
 
 void ArchiveSession::process_deletion(const DeleteRequest& request) {
   for (const DeletionOrder& order : request.orders) {
-    if (!context_.store.add_order(order, context_.environment.credentials))
-      return send_refusal("the deletion is not signed by this network's authority");
+    // A peer can cause only one failed signature check per handshake.
+    has_sent_invalid_order_ =
+        has_sent_invalid_order_ || !context_.store.add_order(order, context_.environment.credentials);
+    if (has_sent_invalid_order_) return send_refusal("the deletion is not signed by this network's authority");
   }
   is_deleting_ = true;
 }
@@ -80,7 +82,7 @@ void ArchiveSession::process_deletion(const DeleteRequest& request) {
 // A client gets no packet from before its rights, and none before its slot.
 FetchLimits ArchiveSession::get_fetch_limits(Instant now, const StreamKey& stream) const {
   if (is_peer_an_archive()) return {};
-  return {peer_.grant.not_before, context_.store.find_aged_end(now, stream, context_.get_embargo(now))};
+  return {peer_.grant.not_before, context_.store.find_aged_end(now, stream, context_.embargo.get_duration(now))};
 }
 
 bool ArchiveSession::is_peer_an_archive() const {
@@ -174,6 +176,11 @@ void ArchiveSession::send_report(Instant now) {
   report_.wall_time = context_.environment.get_wall_time(now);
   report_time_ = now;
   channel_.send(report_);
+  const auto has_refused_packets = [&](const OfferedEpoch& offered) {
+    return offered.first_unsaved < source_.get_refused_end({offer_->feed, offered.epoch});
+  };
+  if (std::ranges::any_of(offer_->epochs, has_refused_packets))
+    send_refusal(fmt::format("the spool has packets from before the rights of {} started", peer_.name));
 }
 
 Sequence ArchiveSession::find_received_end(const OfferedEpoch& offered) const {

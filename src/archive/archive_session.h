@@ -5,6 +5,7 @@
 
 #include "archive/backfill.h"
 #include "archive/packet_verifier.h"
+#include "archive/replay_embargo.h"
 #include "archive/replica_set.h"
 
 namespace feedrelay {
@@ -16,18 +17,11 @@ struct SessionContext {
   const std::shared_ptr<const NetworkConfig>& config;
   const Environment& environment;
   const uint64_t& disk_id;
+  const ReplayEmbargo& embargo;
   // Returns the stream's save lag, or nullopt if it is not being recorded.
   std::function<std::optional<Duration>(const StreamKey& stream)> find_save_lag;
   uint64_t served_packet_count = 0;
   uint64_t refused_request_count = 0;
-  // After the delay has been lowered, some subscribers may still have `previous_delay` until `previous_delay_end`.
-  Duration previous_delay{};
-  Instant previous_delay_end = kLongAgo;
-
-  // The age below which a client gets no packet.
-  Duration get_embargo(Instant now) const {
-    return std::max(config->delay, now < previous_delay_end ? previous_delay : 0s);
-  }
 };
 
 class ArchiveSession {
@@ -74,6 +68,7 @@ class ArchiveSession {
   uint64_t reported_version_ = 0;
   std::shared_ptr<PendingListing> listing_;  // Shared with its reads.
   bool is_deleting_ = false;
+  bool has_sent_invalid_order_ = false;
 };
 
 }  // namespace feedrelay

@@ -15,6 +15,8 @@ constexpr Duration kMaxSourceSilence = 1s;
 // 1 Gbit/s of full packets. After a blackout every publisher has a backlog, and all of them at full speed would take
 // the CPU time and memory that the live feeds need to catch up.
 constexpr DataRate kMaxBacklogPacketRate{95'000};
+// More than one offer holds.
+constexpr size_t kMaxRefusedStreamCount = 256;
 
 }  // namespace
 
@@ -43,12 +45,13 @@ void BackfillSource::set_live_stream(const StreamKey& stream) {
 }
 
 bool BackfillSource::process_reply(Instant now, Bytes message) {
-  const std::optional<FetchResult> result = client_.process_reply(now, message);
+  std::optional<FetchResult> result = client_.process_reply(now, message);
   if (!result) return false;
   const StreamKey& stream = result->request.stream;
   release_claim(stream, RangeSet{result->request.range}.get_difference(result->request.skipped));
   Availability& availability = available_[stream];
   availability.ranges.remove(result->absent);
+  if (not_before_ != WallTime{}) refuse_early_packets(stream, result->runs);
   if (!result->runs.empty()) store_.merge_knowledge(stream, {availability.epoch_start});
   for (const PacketRun& run : result->runs) {
     if (!store_.store_packets(stream, run, live_stream_ ? kSpooledPacketAge : Duration{})) continue;
@@ -57,6 +60,19 @@ bool BackfillSource::process_reply(Instant now, Bytes message) {
   }
   scan_time_ = kLongAgo;
   return true;
+}
+
+// Timestamps do not decrease within an epoch, so nothing before a refused packet is fetched either.
+void BackfillSource::refuse_early_packets(const StreamKey& stream, std::vector<PacketRun>& runs) {
+  const Sequence end = remove_earlier_packets(runs, not_before_);
+  if (end <= get_refused_end(stream)) return;
+  if (refused_ends_.size() == kMaxRefusedStreamCount) refused_ends_.clear();
+  refused_ends_[stream] = end;
+}
+
+Sequence BackfillSource::get_refused_end(const StreamKey& stream) const {
+  const auto end = refused_ends_.find(stream);
+  return end != refused_ends_.end() ? end->second : 0;
 }
 
 size_t BackfillSource::get_request_limit(Instant now, bool is_urgent) const {
@@ -106,6 +122,7 @@ void BackfillSource::send_requests(Instant now, BulkChannel& channel) {
   for (auto next = available_.begin(); next != available_.end();) {
     RangeSet& ranges = next->second.ranges;
     ranges.remove(store_.get_held(next->first));
+    ranges.remove(SequenceRange{0, get_refused_end(next->first)});
     ranges.remove(store_.get_knowledge(next->first).deleted);
     next = ranges.is_empty() ? available_.erase(next) : std::next(next);
   }

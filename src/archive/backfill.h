@@ -21,7 +21,9 @@ struct BackfillLedger {
 // One channel over which the archive can fetch.
 class BackfillSource {
  public:
-  BackfillSource(ArchiveStore& store, BackfillLedger& ledger) : store_(store), ledger_(ledger) {}
+  // The source's packets with a timestamp before `not_before` are refused.
+  BackfillSource(ArchiveStore& store, BackfillLedger& ledger, WallTime not_before = {})
+      : store_(store), ledger_(ledger), not_before_(not_before) {}
   BackfillSource(const BackfillSource&) = delete;
   ~BackfillSource();
 
@@ -34,6 +36,8 @@ class BackfillSource {
   bool process_reply(Instant now, Bytes message);
   // Closes `channel` if it has stalled.
   void send_requests(Instant now, BulkChannel& channel);
+  // The packets of `stream` below the result are known to be stamped before `not_before`.
+  Sequence get_refused_end(const StreamKey& stream) const;
 
  private:
   struct Availability {
@@ -43,6 +47,7 @@ class BackfillSource {
 
   void release_claim(const StreamKey& stream, const RangeSet& packets);
   void release_all_claims();
+  void refuse_early_packets(const StreamKey& stream, std::vector<PacketRun>& runs);
   size_t get_request_limit(Instant now, bool is_urgent) const;
   void request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
                        bool is_urgent);
@@ -50,6 +55,8 @@ class BackfillSource {
 
   ArchiveStore& store_;
   BackfillLedger& ledger_;
+  const WallTime not_before_;
+  std::map<StreamKey, Sequence> refused_ends_;
   FetchClient client_;
   std::map<StreamKey, RangeSet> claims_;  // This source's part of ledger_.requested.
   std::map<StreamKey, Availability> available_;

@@ -18,19 +18,6 @@ Buffer encode_reply(const FetchReply& reply) {
   return bytes;
 }
 
-// Returns the end of the removed packets.
-Sequence remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_before) {
-  Sequence begin = 0;
-  for (PacketRun& run : runs) {
-    for (const PacketRecord record : run) {
-      if (record.timestamp < not_before) begin = record.sequence + 1;
-    }
-    run.trim({begin, kEndOfSequences});
-  }
-  std::erase_if(runs, [](const PacketRun& run) { return run.get_range().is_empty(); });
-  return begin;
-}
-
 void remove_skipped_packets(std::vector<PacketRun>& runs, const RangeSet& skipped) {
   std::vector<PacketRun> parts;
   for (const PacketRun& run : runs) {
@@ -56,6 +43,18 @@ void shift_timestamps(std::vector<PacketRun>& runs, Duration shift) {
 }
 
 }  // namespace
+
+Sequence remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_before) {
+  Sequence removed_end = 0;
+  for (PacketRun& run : runs) {
+    for (const PacketRecord record : run) {
+      if (record.timestamp < not_before) removed_end = std::max(removed_end, record.sequence + 1);
+    }
+    run.trim({removed_end, kEndOfSequences});
+  }
+  std::erase_if(runs, [](const PacketRun& run) { return run.get_range().is_empty(); });
+  return removed_end;
+}
 
 void FetchServer::add_request(BulkChannel& channel, FetchRequest request) {
   if (request.range.is_empty() || request.range.get_size() > kMaxFetchPackets ||

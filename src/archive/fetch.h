@@ -22,6 +22,9 @@ struct FetchLimits {
   Duration timestamp_correction{};            // Added to the stored timestamps.
 };
 
+// Removes the packets up to the last one that is stamped before `not_before`. Returns the end of those, or 0.
+Sequence remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_before);
+
 // Answers the requests of one channel from a log, reading only a little ahead of what the channel has sent.
 class FetchServer {
  public:

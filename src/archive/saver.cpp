@@ -28,6 +28,8 @@ constexpr Duration kAlarmLag = 5s;
 constexpr double kInitialRateFraction = 0.2;
 // For headers, retransmissions and the backlog that congestion has left.
 constexpr double kRequiredRateFactor = 1.5;
+// How much later than the second node any other may send its revocations: a handshake over a 300 ms round trip.
+constexpr Duration kRevocationListTimeout = 1s;
 
 struct ArchiveState {
   ArchiveLink link;
@@ -55,6 +57,7 @@ class Saver::State {
   Instant poll(Instant now) {
     endpoint.poll(now);
     spool.run_completions(now, environment_.get_wall_time(now));
+    update_trust_time(now);
     for (size_t index = 0; index < archives_.size(); ++index) process_messages(now, index);
     if (now >= alarm_time_) {
       alarm_time_ = now + kOfferInterval;
@@ -103,6 +106,15 @@ class Saver::State {
     return environment_.credentials.get_revocations().has_source_other_than(archive.link.get_name());
   }
 
+  // Revoked nodes may answer first, and pass as each other's source. So packets and acknowledgements wait until every
+  // node has sent its revocations, or has had the time to.
+  void update_trust_time(Instant now) {
+    if (trust_time_ <= now) return;
+    const size_t source_count = environment_.credentials.get_revocations().count_sources();
+    if (source_count >= kRequiredCopies) trust_time_ = std::min(trust_time_, now + kRevocationListTimeout);
+    if (source_count >= archives_.size() + options_.ingest_count) trust_time_ = now;
+  }
+
   // Two archives have synced or queued all packets of the current epoch below this.
   Sequence find_received_end(Instant now) const {
     std::vector<Sequence> ends(kRequiredCopies);
@@ -125,7 +137,7 @@ class Saver::State {
       BulkChannel* const channel = archive.link.find_channel();
       if (channel == nullptr || !is_revocation_checked(archive)) break;
       if (auto request = decode_message<FetchRequest>(message)) {
-        archive.server.add_request(*channel, std::move(*request));
+        if (now >= trust_time_) archive.server.add_request(*channel, std::move(*request));
       } else if (auto report = decode_message<SaveReport>(message)) {
         archive.refusal.clear();
         // Only the first report after an offer is sent at once.
@@ -133,6 +145,7 @@ class Saver::State {
             std::exchange(archive.answered_offer_time, report->offer_time) != report->offer_time)
           options_.publication->clock.add_sample(now, archive.link.get_name(), report->offer_time, report->wall_time);
         std::vector<EpochId> ended_epochs;
+        if (now < trust_time_) report->epochs.clear();
         for (ReportedEpoch& epoch : report->epochs) {
           release_deleted_packets(now, archive_index, epoch);
           if (epoch.has_end) ended_epochs.push_back(epoch.epoch);
@@ -216,7 +229,7 @@ class Saver::State {
     SaveOffer offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
     std::vector<size_t> fetchers = get_usable_archives(now);
     if (fetchers.size() > kRequiredCopies) fetchers.resize(kRequiredCopies);
-    if (fetchers.size() == kRequiredCopies && std::ranges::count(fetchers, archive_index) == 0) {
+    if (now < trust_time_ || (fetchers.size() == kRequiredCopies && std::ranges::count(fetchers, archive_index) == 0)) {
       for (OfferedEpoch& epoch : offer.epochs) epoch.overdue = {};
     }
     for (OfferedEpoch& epoch : offer.epochs) {
@@ -279,6 +292,7 @@ class Saver::State {
   AlarmSet alarms_;
   Acknowledgements acknowledgements_;
   std::vector<ArchiveState> archives_;
+  Instant trust_time_ = kNever;
   Instant alarm_time_ = kLongAgo;
   uint64_t saved_count_ = 0;
 };

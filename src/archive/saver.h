@@ -25,6 +25,7 @@ struct SaverOptions {
   std::function<void(Instant now, const Alarm& alarm, bool is_raised)> on_alarm;
   // The Publisher's. If it is null, timestamps are final, and archives learn air time only from the live path.
   std::shared_ptr<PublicationState> publication;
+  size_t ingest_count = 0;  // Of the Publisher that shares the credentials, and so the revocations.
 };
 
 // Needs a socket of its own: `environment.network` is not the Publisher's.

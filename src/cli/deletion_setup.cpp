@@ -26,8 +26,11 @@ Result<DeletionSetup> DeletionSetup::load(const std::string& config_path) {
 Result<std::vector<RecordedEpoch>> DeletionSetup::run_deletion(DeletionOptions options) const {
   // Only for the connections: the signature on the order is what authorizes a deletion. The key is never stored.
   const std::string pattern = options.selection.feed.empty() ? "*" : options.selection.feed;
+  // The late issue time keeps the revocation of a client named "operator" from covering this certificate.
+  const WallTime expiry = read_wall_clock() + 48h;
   const Result<Credentials> credentials =
-      authority_.issue({.name = "operator", .grant = {.replay_feeds = {pattern}}, .expiry = read_wall_clock() + 48h})
+      authority_
+          .issue({.name = "operator", .grant = {.replay_feeds = {pattern}}, .expiry = expiry, .issue_time = expiry})
           .and_then(Credentials::load);
   if (!credentials) return tl::unexpected(credentials.error());
   const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();

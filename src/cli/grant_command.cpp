@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "admin/certificate_states.h"
 #include "admin/config_file.h"
 #include "admin/credential_files.h"
 #include "admin/grant_record.h"
@@ -121,7 +122,8 @@ Result<Profile> issue_profile(const GrantOptions& options) {
   if (!start_time) return tl::unexpected(start_time.error());
   grant->is_start_implicit = !options.not_before && !grant->replay_feeds.empty();
   grant->not_before = grant->is_start_implicit ? WallTime{std::chrono::system_clock::now()} : *start_time;
-  const Identity identity{.name = options.name, .grant = *grant, .expiry = *expiry};
+  Identity identity{.name = options.name, .grant = *grant, .expiry = *expiry};
+  identity.issue_time = CertificateStates(*config).choose_issue_time(identity, std::chrono::system_clock::now());
   return load_authority(options.config_path)
       .and_then([&](const Authority& authority) { return authority.issue(identity); })
       .map([&](const CredentialsPem& credentials) {
@@ -145,10 +147,8 @@ ExitStatus run_grant(const GrantOptions& options) {
       check_profile_path(options.output_path).and_then([&] { return issue_profile(options); });
   if (!profile) return report_failure(ExitStatus::kBadUsage, profile.error());
   const Identity identity = Credentials::load(profile->credentials).value().get_identity();
-  // The record comes first, so that no profile exists whose serial is unknown.
-  const Result<> saved = save_grant_record(options.config_path, identity).and_then([&] {
-    return save_profile(options.output_path, *profile);
-  });
+  const Result<> saved = save_recorded_key(options.config_path, identity, options.output_path,
+                                           [&] { return save_profile(options.output_path, *profile); });
   if (!saved) return report_failure(ExitStatus::kFailure, saved.error());
   fmt::print("{}", describe_identity(identity));
   return ExitStatus::kSuccess;

@@ -12,18 +12,18 @@
 namespace feedrelay {
 namespace {
 
-std::string_view describe_state(const NetworkConfig& config, const GrantRecord& record, const std::string& now) {
-  const std::optional<CertificateState> state = find_certificate_state(config, record.serial);
+std::string_view describe_state(const CertificateStates& states, const GrantRecord& record, const std::string& now) {
+  const std::optional<CertificateState> state = states.find_state(record.to_identity());
   if (state && state != CertificateState::kResumed) return get_state_name(*state);
   if (record.expiry <= now) return "expired";
   return now < record.not_before ? "pending" : "active";
 }
 
 // Keeps the grants in force that expire by `deadline`, unless their name has one that lasts longer.
-void select_expiring_grants(const NetworkConfig& config, std::vector<GrantRecord>& records, const std::string& now,
+void select_expiring_grants(const CertificateStates& states, std::vector<GrantRecord>& records, const std::string& now,
                             const std::string& deadline) {
   std::erase_if(records, [&](const GrantRecord& record) {
-    const std::string_view state = describe_state(config, record, now);
+    const std::string_view state = describe_state(states, record, now);
     return state != "active" && state != "pending";
   });
   std::set<std::string> renewed_names;
@@ -38,10 +38,11 @@ ExitStatus run_grants(const std::string& config_path, std::optional<double> expi
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
   Result<std::vector<GrantRecord>> records = load_grant_records(config_path);
   if (!records) return report_failure(ExitStatus::kBadUsage, records.error());
+  const CertificateStates states(*config);
   const WallTime wall_time = std::chrono::system_clock::now();
   const std::string now = format_record_time(wall_time);
   if (expiring_days) {
-    select_expiring_grants(*config, *records, now, format_record_time(wall_time + scale_duration(24h, *expiring_days)));
+    select_expiring_grants(states, *records, now, format_record_time(wall_time + scale_duration(24h, *expiring_days)));
     if (records->empty()) return ExitStatus::kSuccess;
   }
   size_t name_width = std::string_view("NAME").size();
@@ -51,7 +52,7 @@ ExitStatus run_grants(const std::string& config_path, std::optional<double> expi
   };
   print_row("NAME", "SERIAL", "STATE", "EXPIRES", "RIGHTS");
   for (const GrantRecord& record : *records) {
-    print_row(record.name, record.serial, describe_state(*config, record, now), record.expiry,
+    print_row(record.name, record.serial, describe_state(states, record, now), record.expiry,
               record.is_node ? "node" : record.rights);
   }
   return expiring_days ? ExitStatus::kFailure : ExitStatus::kSuccess;

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "admin/certificate_states.h"
 #include "admin/config_file.h"
 #include "admin/credential_files.h"
 #include "admin/grant_record.h"
@@ -35,14 +36,16 @@ Result<Authority> load_or_create_authority(const std::filesystem::path& config_p
 
 Result<> issue_missing_keys(const std::filesystem::path& config_path, const NetworkConfig& config,
                             const Authority& authority) {
-  const WallTime expiry = std::chrono::system_clock::now() + kNodeCertificateLifetime;
+  const WallTime now = std::chrono::system_clock::now();
+  const CertificateStates states(config);
   for (const NodeConfig& node : config.nodes) {
     const std::filesystem::path path = get_node_key_path(config_path, node.name);
     if (exists(path)) continue;
-    const CredentialsPem pem = authority.issue({.name = node.name, .is_node = true, .expiry = expiry}).value();
-    Result<> saved = save_grant_record(config_path, Credentials::load(pem).value().get_identity()).and_then([&] {
-      return save_node_credentials(config_path, node.name, pem);
-    });
+    Identity identity{.name = node.name, .is_node = true, .expiry = now + kNodeCertificateLifetime};
+    identity.issue_time = states.choose_issue_time(identity, now);
+    const CredentialsPem pem = authority.issue(identity).value();
+    Result<> saved = save_recorded_key(config_path, Credentials::load(pem).value().get_identity(), path,
+                                       [&] { return save_node_credentials(config_path, node.name, pem); });
     if (!saved) return saved;
     fmt::print("created {}\n", path.string());
   }

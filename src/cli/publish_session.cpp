@@ -98,7 +98,8 @@ Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesys
     setup_.events.write_event(is_raised ? "alarm" : "alarm_cleared", {{"name", alarm.name}, {"reason", alarm.message}});
   };
   saver_.emplace(network.create_environment(setup_.credentials),
-                 SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, on_saved, on_alarm, publication_},
+                 SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, on_saved, on_alarm, publication_,
+                              setup_.profile.ingests.size()},
                  std::move(*spool));
   spool_root_ = spool_root;
   saver_network_ = &network.get_udp_network();
@@ -110,9 +111,15 @@ Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesys
   publication_->monotonic_clock_id = read_monotonic_clock_id();
   // A copy, because it runs on another thread and collects the archives' clocks by itself.
   const auto clock_state = std::make_shared<PublicationState>(PublicationState{publication_->monotonic_clock_id});
-  abandoned_spool_saver_.emplace(
-      list_spool_directories(spool_root, trust_anchor, setup_.feed).value(), setup_.credentials, setup_.interfaces,
-      SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, post_saved, {}, clock_state});
+  abandoned_spool_saver_.emplace(list_spool_directories(spool_root, trust_anchor, setup_.feed).value(),
+                                 setup_.credentials, setup_.interfaces,
+                                 SaverOptions{setup_.feed,
+                                              setup_.profile.archives,
+                                              max_spool_bytes,
+                                              post_saved,
+                                              {},
+                                              clock_state,
+                                              setup_.profile.ingests.size()});
   return {};
 }
 

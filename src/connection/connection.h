@@ -29,6 +29,9 @@ enum class CloseReason : uint8_t {
   kIssuerRevoked,    // The gateway that vouched for the peer is revoked. The peer sees kClosedByPeer.
 };
 
+struct RevocationAnswerFrame;
+struct RevocationQueryFrame;
+
 // Chooses the media datagrams that are worth hashing.
 class MediaFilter {
  public:
@@ -55,6 +58,7 @@ class ConnectionHandler {
   virtual void on_media(Instant /*now*/, size_t /*path_index*/, std::span<const Packet* const> /*packets*/) {}
   // Null if every media datagram is to be verified.
   virtual MediaFilter* find_media_filter() { return nullptr; }
+  virtual void on_revocation_answer(Instant /*now*/, const RevocationAnswerFrame& /*answer*/) {}
   // The last callback. The Connection must not be used afterwards.
   virtual void on_closed(Instant now, CloseReason reason) = 0;
 };
@@ -118,6 +122,8 @@ class Connection {
 
   // True once the peer has acknowledged all entries of Credentials::get_revocations that it is to be sent.
   virtual bool has_delivered_revocations() const { return false; }
+  // Sends it once. A node answers through on_revocation_answer.
+  virtual void send_revocation_query(const RevocationQueryFrame& /*query*/) {}
 
   // Tells the peer, and ends all callbacks. The Connection must not be used afterwards.
   virtual void close(CloseReason reason = CloseReason::kClosedByPeer) = 0;

@@ -97,24 +97,50 @@ struct DelegationAcknowledgementFrame {
   void visit_fields(Visitor& /*visit*/) {}
 };
 
-// The sender's revocations that follow those which the peer has acknowledged.
+// The entries of one range of the sender's list that the peer is to be sent.
 struct RevocationFrame {
   static constexpr uint8_t kType = 16;
-  size_t end_index = 0;  // In the sender's list.
-  bool is_last = false;
+  SequenceRange range;
+  bool is_last = false;  // The peer has acknowledged all the rest of the list.
   std::vector<Revocation> entries;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(end_index, is_last, entries);
+    visit(range, is_last, entries);
   }
 };
 
 struct RevocationAcknowledgementFrame {
   static constexpr uint8_t kType = 17;
-  size_t end_index = 0;
+  SequenceRange range;
+  bool is_last = false;
+  uint64_t digest = 0;  // Of the list of this frame's sender.
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(end_index);
+    visit(range, is_last, digest);
+  }
+};
+
+// Asks a node to add `entry`, and then to say what it holds for `subject`.
+struct RevocationQueryFrame {
+  static constexpr uint8_t kType = 18;
+  size_t query_index = 0;
+  std::string subject;
+  std::optional<Revocation> entry;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(query_index, subject, entry);
+  }
+};
+
+struct RevocationAnswerFrame {
+  static constexpr uint8_t kType = 19;
+  size_t query_index = 0;
+  std::optional<Revocation> entry;
+  StorageState storage_state{};
+  bool has_unsigned_revocation = false;  // In the node's network.toml.
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(query_index, entry, storage_state, has_unsigned_revocation);
   }
 };
 

@@ -84,9 +84,12 @@ void ConnectionTable::wake_established_connections(Instant now) {
   }
 }
 
+bool ConnectionTable::has_unsigned_revocation(const std::string& serial) const {
+  return std::binary_search(revoked_serials_.begin(), revoked_serials_.end(), serial);
+}
+
 bool ConnectionTable::is_revoked(const Identity& peer) const {
-  return std::binary_search(revoked_serials_.begin(), revoked_serials_.end(), peer.serial) ||
-         environment_.credentials.get_revocations().is_denied(peer.serial);
+  return has_unsigned_revocation(peer.serial) || environment_.credentials.get_revocations().is_denied(peer);
 }
 
 tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant now, const Identity& peer) const {

@@ -52,6 +52,7 @@ class ConnectionTable {
   tl::expected<Duration, CloseReason> check_certificates(Instant now, const Identity& peer) const;
 
   bool is_revoked(const Identity& peer) const;
+  bool has_unsigned_revocation(const std::string& serial) const;
 
   const TokenKeys& get_token_keys();
   // nullopt also if the token's issuer is revoked or expired.

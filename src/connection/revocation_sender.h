@@ -1,30 +1,35 @@
-// Replicates this process's RevocationList to the peer of one connection, one acknowledged frame at a time.
+// Replicates this process's RevocationList to the peer of one connection: the newest entries first, in rounds of frames
+// that double in number while all are acknowledged. It stops as soon as the peer's list has the same digest.
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "base/bytes.h"
+#include "base/range_set.h"
 #include "base/units.h"
 #include "security/identity.h"
 #include "security/revocation_list.h"
 
 namespace feedrelay {
 
+struct RevocationAcknowledgementFrame;
+
 class RevocationSender {
  public:
-  // Returns the frame to send at `now`, if one is due.
-  std::optional<Buffer> poll(Instant now, const RevocationList& list, const Identity& peer);
-  void receive_acknowledgement(size_t end_index);
+  // Returns the frames to send at `now`.
+  std::vector<Buffer> poll(Instant now, const RevocationList& list, const Identity& peer);
+  void receive_acknowledgement(const RevocationAcknowledgementFrame& frame, const RevocationList& list);
 
-  Instant get_deadline() const { return pending_end_index_ ? retransmission_time_ : kNever; }
-  bool is_up_to_date(const RevocationList& list) const { return acknowledged_index_ == list.get_size(); }
+  Instant get_deadline() const { return pending_ranges_.empty() ? kNever : retransmission_time_; }
+  bool is_up_to_date(const RevocationList& list) const { return acknowledged_.count_members() == list.get_size(); }
 
  private:
-  size_t acknowledged_index_ = 0;
-  std::optional<size_t> pending_end_index_;  // Of the frame in flight.
+  RangeSet acknowledged_;                      // Indexes into the list.
+  std::vector<SequenceRange> pending_ranges_;  // Of the frames in flight.
   Instant retransmission_time_;
-  uint8_t transmission_count_ = 0;
-  bool has_acknowledgement_ = false;
+  uint8_t max_frame_count_ = 1;     // Per round.
+  uint8_t silent_round_count_ = 0;  // Since the last acknowledgement.
+  bool has_acknowledged_last_frame_ = false;
 };
 
 }  // namespace feedrelay

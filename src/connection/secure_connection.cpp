@@ -173,11 +173,6 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
     handler_->on_closed(now, translate_peer_reason(close_frame->reason));
   } else if (decode_message<PauseListsFrame>(frame)) {
     list_pause_end_ = now + kListPause;
-  } else if (const auto revocation_frame = decode_message<RevocationFrame>(frame)) {
-    receive_revocations(now, *revocation_frame);
-  } else if (const auto acknowledgement = decode_message<RevocationAcknowledgementFrame>(frame)) {
-    revocation_sender_.receive_acknowledgement(acknowledgement->end_index);
-    table_.set_deadline(local_id_, now);
   } else if (const auto token_frame = decode_message<AddressTokenFrame>(frame)) {
     if (is_dialler()) {
       send_frame(path_index, *path.route, frame);
@@ -186,15 +181,9 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
       set_route(path_index, path.challenge->route);
       path.challenge.reset();
     }
-  } else if (!receive_mtu_frame(now, path_index, frame)) {
+  } else if (!receive_mtu_frame(now, path_index, frame) && !receive_revocation_frame(now, frame)) {
     receive_ticket_frame(frame);
   }
-}
-
-void SecureConnection::receive_revocations(Instant now, const RevocationFrame& frame) {
-  if (!get_revocations().add_entries(frame.entries)) return fail(now, CloseReason::kUntrusted);
-  if (frame.is_last && !get_environment().credentials.get_identity().is_node) get_revocations().add_source(peer_.name);
-  send_frame_on_all_paths(encode_message(RevocationAcknowledgementFrame{frame.end_index}));
 }
 
 void SecureConnection::deliver_listed_packets(Instant now, size_t path_index) {
@@ -290,10 +279,8 @@ void SecureConnection::poll(Instant now) {
         last_input_time_ + (has_long_idle_timeout_ ? kLongIdleTimeout : table_.get_idle_timeout()) - now;
     if (time_to_idle <= 0s) return fail(now, CloseReason::kIdleTimeout);
     deadline = std::min(deadline, now + std::min(time_to_idle, *validity));
-    if (const std::optional<Buffer> frame = revocation_sender_.poll(now, get_revocations(), peer_))
-      send_frame_on_all_paths(*frame);
     poll_delegation(now);
-    deadline = std::min({deadline, revocation_sender_.get_deadline(), delegation_time_, poll_mtu(now)});
+    deadline = std::min({deadline, poll_revocations(now), delegation_time_, poll_mtu(now)});
   }
   table_.set_deadline(local_id_, deadline);
 }

@@ -1,5 +1,5 @@
 // The implementation of Connection. secure_connection.cpp has its life cycle and receive side. The files with the
-// suffixes _send, _mtu and _tickets have the rest.
+// suffixes _send, _mtu, _revocations and _tickets have the rest.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -69,6 +69,7 @@ class SecureConnection final : public Connection {
   bool has_delivered_revocations() const override {
     return is_established() && revocation_sender_.is_up_to_date(get_revocations());
   }
+  void send_revocation_query(const RevocationQueryFrame& query) override;
   void close(CloseReason reason) override;
 
  private:
@@ -102,7 +103,6 @@ class SecureConnection final : public Connection {
   void count_completed_handshake();
   void record_authentic_input(Instant now);
   void receive_frame(Instant now, size_t path_index, Bytes frame);
-  void receive_revocations(Instant now, const RevocationFrame& frame);
   void deliver_listed_packets(Instant now, size_t path_index);
   void observe_route(Instant now, size_t path_index, const Route& route);
   void set_route(size_t path_index, const Route& route);
@@ -131,6 +131,12 @@ class SecureConnection final : public Connection {
   Instant poll_mtu(Instant now);
   // Returns false if `frame` is of another type.
   bool receive_mtu_frame(Instant now, size_t path_index, Bytes frame);
+
+  Instant poll_revocations(Instant now);
+  // Returns false if `frame` is of another type.
+  bool receive_revocation_frame(Instant now, Bytes frame);
+  void receive_revocations(Instant now, const RevocationFrame& frame);
+  void answer_revocation_query(Instant now, const RevocationQueryFrame& query);
 
   void send_own_ticket(Instant now);
   void poll_delegation(Instant now);

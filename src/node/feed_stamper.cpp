@@ -57,6 +57,15 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input, bo
   return input_fingerprint_;
 }
 
+bool FeedStamper::is_before_grant(Instant arrival_time) const {
+  const Identity& identity = environment_.credentials.get_identity();
+  const WallTime timestamp = epoch_.get_timestamp(arrival_time);
+  // A host clock that far before the issue of the certificate is wrong. The timestamps will be corrected.
+  const bool is_clock_wrong =
+      !publication_->are_timestamps_final && timestamp < identity.issue_time - ReferenceClock::kTolerance;
+  return timestamp < identity.grant.not_before && !is_clock_wrong;
+}
+
 PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint) {
   last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
   if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_)))
@@ -179,8 +188,11 @@ void FeedStamper::discard_superseded_packets(Instant time) {
 
 void FeedStamper::record_air_time(Instant first_time, Instant last_time) {
   const Instant begin = std::max(first_time - feed_.get_parameters().delay, live_start_time_);
-  for (const auto& epoch : feed_.get_epochs())
-    publication_->epochs[epoch->get_id()].air_time.add(to_timestamp(*epoch, begin), to_timestamp(*epoch, last_time));
+  const WallTime not_before = environment_.credentials.get_identity().grant.not_before;
+  for (const auto& epoch : feed_.get_epochs()) {
+    publication_->epochs[epoch->get_id()].air_time.add(std::max(to_timestamp(*epoch, begin), not_before),
+                                                       to_timestamp(*epoch, last_time));
+  }
 }
 
 }  // namespace feedrelay

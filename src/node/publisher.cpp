@@ -52,10 +52,11 @@ class Publisher::State final : public FeedProvider {
     send_request();
   }
 
-  // The header is empty if the input waits.
+  // The header is empty if the input waits, or precedes the grant and is discarded.
   Result<std::optional<PacketHeader>> add_input(Instant now, PublisherInput input) {
     const Result<uint64_t> fingerprint = stamper_.admit_input(now, input, is_accepted_);
     if (!fingerprint) return tl::unexpected(fingerprint.error());
+    if (stamper_.is_before_grant(input.arrival_time)) return std::nullopt;
     if (is_paired_ || awaits_numbering_) history_.add_packet(now, input, *fingerprint);
     if (standby_ || awaits_numbering_) return std::nullopt;
     return stamper_.stamp_packet(now, input, *fingerprint);
@@ -360,7 +361,7 @@ Result<> Publisher::add_input(Instant now, const PublisherInput& input) {
 Result<PacketHeader> Publisher::publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe) {
   const Result<std::optional<PacketHeader>> header = state_->add_input(now, {arrival_time, payload, is_keyframe});
   if (!header) return tl::unexpected(header.error());
-  if (!*header) return make_error("the input waits for a takeover or for its numbering");
+  if (!*header) return make_error("the input precedes the grant, or waits for a takeover or for its numbering");
   return **header;
 }
 EpochId Publisher::get_epoch() const { return state_->get_stamper().get_epoch().get_id(); }

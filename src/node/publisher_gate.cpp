@@ -236,6 +236,14 @@ void PublisherGate::record_last_packet(Instant now, const Session& session, cons
 // stays within this one, even if an outage compresses a whole delay of its input into an instant.
 void PublisherGate::receive_media(Instant now, Session& session, size_t path_index,
                                   std::span<const Packet* const> packets) {
+  const WallTime not_before = session.connection->get_peer().grant.not_before;
+  const auto is_early = [&](const Packet* packet) { return packet->get_header().timestamp < not_before; };
+  std::vector<const Packet*> granted_packets;
+  if (std::ranges::any_of(packets, is_early)) {
+    std::ranges::remove_copy_if(packets, std::back_inserter(granted_packets), is_early);
+    invalid_message_count_ += packets.size() - granted_packets.size();
+    packets = granted_packets;
+  }
   const std::string& feed = session.request.feed;
   const DataRate max_rate = config_->find_feed(feed)->bitrate * kMaxBitrateFactor;
   if (!packets.empty()) record_last_packet(now, session, packets.back()->get_header());

@@ -21,14 +21,14 @@ KeyPointer generate_key() {
 }
 
 // Sets everything but the issuer, the extensions and the signature.
-CertificatePointer create_certificate(const std::string& name, EVP_PKEY& key, time_t expiry) {
+CertificatePointer create_certificate(const std::string& name, EVP_PKEY& key, time_t issue_time, time_t expiry) {
   CertificatePointer certificate(X509_new());
   const OpenSslPointer<BIGNUM, BN_free> serial(BN_new());
   FEEDRELAY_CHECK(BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1);
   FEEDRELAY_CHECK(BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate.get())) != nullptr);
   FEEDRELAY_CHECK(X509_set_version(certificate.get(), X509_VERSION_3) == 1);
-  // Valid since 1970, so that a host whose clock is behind accepts a new certificate.
-  FEEDRELAY_CHECK(ASN1_TIME_set(X509_getm_notBefore(certificate.get()), 0) != nullptr);
+  // No peer compares this with its clock, so a host whose clock is behind accepts a new certificate.
+  FEEDRELAY_CHECK(ASN1_TIME_set(X509_getm_notBefore(certificate.get()), issue_time) != nullptr);
   FEEDRELAY_CHECK(ASN1_TIME_set(X509_getm_notAfter(certificate.get()), expiry) != nullptr);
   FEEDRELAY_CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), NID_commonName, MBSTRING_ASC,
                                              reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1, 0) == 1);
@@ -56,7 +56,7 @@ struct Authority::State {
 
 Authority Authority::generate() {
   KeyPointer key = generate_key();
-  CertificatePointer certificate = create_certificate(kAuthorityName, *key, kNoExpiry);
+  CertificatePointer certificate = create_certificate(kAuthorityName, *key, 0, kNoExpiry);
   add_standard_extension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_standard_extension(*certificate, NID_key_usage, "critical,keyCertSign");
   sign_certificate(*certificate, *certificate, *key);
@@ -84,7 +84,8 @@ Result<CredentialsPem> Authority::issue(const Identity& identity) const {
   if (const Result<> valid = validate_name(identity.name); !valid) return tl::unexpected(valid.error());
   const KeyPointer key = generate_key();
   const CertificatePointer certificate =
-      create_certificate(identity.name, *key, std::chrono::system_clock::to_time_t(identity.expiry));
+      create_certificate(identity.name, *key, std::chrono::system_clock::to_time_t(identity.issue_time),
+                         std::chrono::system_clock::to_time_t(identity.expiry));
   if (const Result<> added = add_grant_extension(*certificate, identity); !added) return tl::unexpected(added.error());
   sign_certificate(*certificate, *state_->certificate, *state_->key);
   return CredentialsPem{.trust_anchor = get_certificate_pem(),

@@ -92,6 +92,12 @@ std::string read_common_name(const X509* certificate) {
   return {name.begin(), name.end()};
 }
 
+std::optional<WallTime> read_time(const ASN1_TIME* time) {
+  std::tm fields{};
+  if (ASN1_TIME_to_tm(time, &fields) != 1) return std::nullopt;
+  return WallTime(std::clamp(std::chrono::seconds(timegm(&fields)), 0s, kLatestExpiry));
+}
+
 }  // namespace
 
 Result<CertificatePointer> decode_certificate(const std::string& pem, std::string_view description) {
@@ -160,16 +166,17 @@ Result<Identity> read_identity(const X509* certificate) {
   if (certificate == nullptr) return make_error("certificate is missing");
   std::optional<GrantMessage> message = read_grant_extension(certificate);
   if (!message) return make_error("certificate has no valid feedrelay grant extension");
-  std::tm expiry{};
-  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) != 1) {
-    return make_error("certificate has an invalid expiry time");
-  }
+  const std::optional<WallTime> expiry = read_time(X509_get0_notAfter(certificate));
+  if (!expiry) return make_error("certificate has an invalid expiry time");
+  const std::optional<WallTime> issue_time = read_time(X509_get0_notBefore(certificate));
+  if (!issue_time) return make_error("certificate has an invalid issue time");
   Identity identity{
       .name = read_common_name(certificate),
       .is_node = message->is_node,
       .grant = std::move(message->grant),
       .serial = fmt::format("{:02x}", fmt::join(get_bytes(X509_get0_serialNumber(certificate)), "")),
-      .expiry = WallTime(std::clamp(std::chrono::seconds(timegm(&expiry)), 0s, kLatestExpiry)),
+      .expiry = *expiry,
+      .issue_time = *issue_time,
   };
   const Result<> valid = validate_name(identity.name).and_then([&] { return validate_grant(identity.grant); });
   if (!valid) return make_error("certificate: {}", valid.error().message);

@@ -46,6 +46,8 @@ struct Identity {
   Grant grant;
   std::string serial;  // Lower-case hexadecimal. Revocation lists it.
   WallTime expiry;
+  // In whole seconds. A revocation by name covers the certificates issued until then. Zero up to release 0.2.0.
+  WallTime issue_time;
 };
 
 }  // namespace feedrelay

@@ -14,43 +14,65 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/ids.h"
 #include "security/revocation.h"
 
 namespace feedrelay {
 
-// An append-only log, so that a peer's progress is one index. Thread-safe.
+// An append-only log, so that a peer's progress is a set of indexes. Thread-safe.
 class RevocationList {
  public:
-  // Called with the current entry of each serial, on the thread that has added one and under the list's lock.
-  using Listener = std::function<void(std::vector<Revocation> entries)>;
+  struct Digest {
+    size_t size = 0;     // Of the log.
+    uint64_t value = 0;  // Equal for lists with the same current entries, whatever their order.
+  };
+  struct Snapshot {
+    size_t size = 0;                  // Of the log.
+    std::vector<Revocation> entries;  // The current ones, in the order of the log.
+  };
 
   explicit RevocationList(std::shared_ptr<EVP_PKEY> authority_key) : authority_key_(std::move(authority_key)) {}
 
   // Ignores the entries that are known or superseded. Stops and fails at one that the authority has not signed.
   Result<> add_entries(std::span<const Revocation> entries);
-  void set_listener(Listener listener);
 
-  // True if `serial` is revoked or suspended.
+  // True if the certificate is revoked or suspended.
+  bool is_denied(const Identity& identity) const;
+  // The same, without regard to the entries of names.
   bool is_denied(const std::string& serial) const;
+  std::optional<Revocation> find_entry(const std::string& subject) const;
   // Takes no lock.
   size_t get_size() const { return size_.load(std::memory_order_acquire); }
-  // Returns up to `max_count` current entries from `index` on, and advances `index` past those that it has examined.
-  std::vector<Revocation> read_entries(size_t& index, size_t max_count, bool selects_nodes_only) const;
+  Digest get_digest() const;
+  Snapshot get_snapshot() const;
+  // Returns the last current entries of `range` that fit `max_bytes`, and shortens `range` by those it has examined.
+  std::vector<Revocation> take_last_entries(SequenceRange& range, size_t max_bytes, bool selects_nodes_only) const;
+
+  // `listener` is called on each thread that has added an entry. It has to store a snapshot and to call
+  // record_storage_result. Set it before other threads use the list. Without one, every entry counts as stored.
+  void set_listener(std::function<void()> listener) { listener_ = std::move(listener); }
+  void record_storage_result(size_t snapshot_size, bool is_stored);
+  StorageState get_storage_state(const std::string& subject) const;
 
   // A revoked node does not report itself, so a peer counts as checked only once another node has sent its whole list.
   void add_source(const std::string& node_name);
+  size_t count_sources() const;
   bool has_source_other_than(const std::string& node_name) const;
 
  private:
-  bool is_new(const Revocation& entry) const;
+  void append_entry(const Revocation& entry);
 
   const std::shared_ptr<EVP_PKEY> authority_key_;
   mutable std::mutex mutex_;
-  std::vector<Revocation> log_;
+  RevocationSet current_entries_;
+  std::vector<const Revocation*> log_;     // Into `current_entries_`. Null once the entry is superseded.
+  std::map<std::string, size_t> indexes_;  // Into `log_`, by subject.
   std::atomic<size_t> size_ = 0;
-  std::map<std::string, size_t> current_indexes_;  // By serial.
+  uint64_t digest_ = 0;
+  size_t stored_size_ = 0;
+  size_t failed_size_ = 0;
   std::set<std::string> source_names_;
-  Listener listener_;
+  std::function<void()> listener_;  // Last, because it may own a thread that uses the other members.
 };
 
 }  // namespace feedrelay

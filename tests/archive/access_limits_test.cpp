@@ -61,6 +61,37 @@ TEST(SlotEmbargo, KeepsThePreviousDelayWhileSubscribersApproachALowerOne) {
   EXPECT_EQ(record.packets, cluster.published);
 }
 
+TEST(SlotEmbargo, KeepsThePreviousDelayThroughARestartAndThenForgetsIt) {
+  TestCluster cluster;
+  const auto restart_with_delay = [&](Duration delay) {
+    cluster.config = std::make_shared<NetworkConfig>(*cluster.config);
+    cluster.config->delay = delay;
+    restart_archives(cluster);
+    cluster.run_for(1s);
+  };
+  // Returns how long after the first packet was published a replay has it.
+  const auto measure_embargo = [&] {
+    cluster.kill_publisher();
+    cluster.start_publisher();
+    const Instant start_time = cluster.network.get_time();
+    cluster.publish_for(1s);
+    EXPECT_TRUE(cluster.wait_until_saved());
+    Instant first_time = kNever;
+    ReplayRecord record;
+    record.on_each_packet = [&](const PacketHeader& header) {
+      if (header.epoch == cluster.epoch) first_time = std::min(first_time, cluster.network.get_time());
+    };
+    cluster.replay(record);
+    EXPECT_TRUE(record.is_complete());
+    return first_time - start_time;
+  };
+  for (const Duration delay : {10s, 1s, 1s}) restart_with_delay(delay);
+  EXPECT_GE(measure_embargo(), 10s);
+  cluster.run_for(10min);
+  restart_with_delay(1s);
+  EXPECT_LT(measure_embargo(), 10s);
+}
+
 // Packets 0 to 399 in one epoch, and 400 to 1,399 in a second. The rights start at packet 833.
 class GrantPeriod : public testing::Test {
  protected:

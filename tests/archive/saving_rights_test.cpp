@@ -33,5 +33,43 @@ TEST(SavingRights, RevokedArchiveGetsNoBacklogEvenIfItAnswersFirst) {
   EXPECT_EQ(cluster.count_stored_packets(0), 0U);
 }
 
+TEST(SavingRights, TwoRevokedArchivesThatAnswerFirstDoNotPassAsEachOthersSource) {
+  TestCluster cluster(4);
+  for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+  for (const size_t index : {0, 1}) {
+    const Revocation entry =
+        sign_revocation({cluster.archives[index].credentials.get_identity().serial, CertificateState::kRevoked, true});
+    cluster.kill_archive(index + 2);
+    for (const size_t honest_index : {2, 3})
+      ASSERT_TRUE(cluster.archives[honest_index].credentials.get_revocations().add_entries({&entry, 1}));
+  }
+  cluster.is_publisher_cut_off = true;
+  cluster.start_publisher();
+  cluster.publish_for(6s);
+  cluster.kill_publisher();
+  cluster.is_publisher_cut_off = false;
+  cluster.start_publisher();
+  cluster.publish_for(500ms);
+  for (const size_t index : {2, 3}) {
+    cluster.start_archive(index);
+  }
+  EXPECT_TRUE(cluster.wait_until_saved(20s));
+  EXPECT_EQ(cluster.count_stored_packets(0) + cluster.count_stored_packets(1), 0U);
+}
+
+TEST(SavingRights, PacketsThatAreStampedBeforeTheGrantStayInTheSpool) {
+  TestCluster cluster;
+  for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+  cluster.start_publisher({.publish_feeds = {"*"}, .not_before = get_recorded_timestamp(300)});
+  cluster.publish_for(4s);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.saved[cluster.epoch], (RangeSet{{300, 800}}));
+  EXPECT_EQ(cluster.count_stored_packets(0), 500U);
+  EXPECT_NE(cluster.get_saver_status().alarms.at(0).message.find("before the rights"), std::string::npos);
+  const uint64_t sent_bytes = cluster.sent_bytes;
+  cluster.run_for(2s);
+  EXPECT_LT(cluster.sent_bytes - sent_bytes, 100'000U);
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -130,7 +130,7 @@ TEST_F(ResumptionTest, RevokingTheGatewayEndsItsTicketsAndTheirConnections) {
   revoke_at(edge, gateway);
   revoke_at(client, gateway);
   network.run_for(1s);
-  EXPECT_EQ(dialler.close_reason, CloseReason::kClosedByPeer);
+  EXPECT_EQ(dialler.close_reason, CloseReason::kIssuerRevoked);
   EXPECT_FALSE(connect_resumed(client, other_edge));
 
   client.restart();

@@ -95,7 +95,8 @@ TEST_F(RevocationTest, ResumptionDoesNotUndoARevocationInEitherOrder) {
 
 TEST_F(RevocationTest, AlteredOrForeignEntryIsRejected) {
   const Revocation valid = sign_state(client, CertificateState::kSuspended);
-  std::vector<Revocation> entries(5, valid);
+  std::vector<Revocation> entries(6, valid);
+  entries[5].name = "server";
   entries[0].serial = server.credentials.get_identity().serial;
   entries[1].state = CertificateState::kRevoked;
   entries[2].concerns_node = true;
@@ -111,6 +112,42 @@ TEST_F(RevocationTest, NodeCountsAsCheckedOnlyOnceAnotherHasSentItsList) {
   client.dial(second_node);
   network.run_for(1s);
   EXPECT_TRUE(get_list(client).has_source_other_than("server"));
+}
+
+TEST_F(RevocationTest, TheNewestEntryOfALongListArrivesFirstAndTheRestWithinAFewRoundTrips) {
+  for (const Revocation& entry : sign_revocations(1000)) add_entry(server, entry);
+  add_entry(server, sign_state(client, CertificateState::kRevoked));
+  second_node.dial(server);
+  EXPECT_TRUE(network.run_until([&] { return get_list(second_node).is_denied(client.credentials.get_identity()); },
+                                7 * network.one_way_delay));
+  EXPECT_TRUE(network.run_until([&] { return get_list(second_node).get_size() == 1001; }, 24 * network.one_way_delay));
+}
+
+TEST_F(RevocationTest, EqualListsAreNotSentAgain) {
+  std::vector<Revocation> entries = sign_revocations(200);
+  ASSERT_TRUE(get_list(server).add_entries(entries));
+  std::ranges::reverse(entries);
+  ASSERT_TRUE(get_list(second_node).add_entries(entries));
+  const RecordingHandler& dialler = second_node.dial(server);
+  network.run_for(1s);
+  EXPECT_TRUE(dialler.connection->has_delivered_revocations());
+  EXPECT_LT(std::ranges::count(network.history, DatagramType::kControl, &SentDatagram::get_type), 60);
+}
+
+TEST_F(RevocationTest, AnEntryOfANameRefusesOnlyTheCertificatesIssuedUpToItEvenWithATicket) {
+  Identity identity = make_client_identity("client");
+  identity.issue_time = kTestStartWallTime + 1s;
+  TestEndpoint successor(network, {make_test_address(6)}, issue_credentials(identity));
+  successor.restart();  // For other connection IDs than those of `client`.
+  for (TestEndpoint* dialler : {&client, &successor}) dialler->dial(server);
+  network.run_for(1s);
+  add_entry(server, sign_revocation({.version = to_version(kTestStartWallTime), .name = "client"}));
+  const RecordingHandler& refused = client.dial(server);
+  const RecordingHandler& accepted = successor.dial(server);
+  network.run_for(1s);
+  EXPECT_EQ(refused.close_reason, CloseReason::kRevoked);
+  EXPECT_TRUE(accepted.connect_time && !accepted.close_reason);
+  EXPECT_GT(successor.get_counters().resumed_handshakes, 0U);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import threading
 import time
+import tomllib
 from datetime import datetime, timezone
 
 import pytest
@@ -161,7 +162,9 @@ def test_feed_continues_without_revoked_nodes_and_the_archive_gets_nothing(netwo
 
     assert count_stored_packets("archive-east") >= 500
     assert count_stored_packets("archive-west") == 0
-    assert (network.directory / "venue.toml.revocations").read_text().count("[[revocations]]") == len(revoked_names)
+    entries = tomllib.loads((network.directory / "venue.toml.revocations").read_text())["revocations"]
+    assert sum("serial" in entry for entry in entries) == len(revoked_names)
+    assert sorted(entry["name"] for entry in entries if "name" in entry) == sorted(revoked_names)
 
 
 def test_new_profile_refuses_a_revoked_node_without_hearing_from_another(network, tmp_path):

@@ -44,7 +44,10 @@ void run_steps(Bytes input) {
       NetworkConfig{.nodes = {{"archive", Role::kArchive}}, .feeds = {{"a", "venue", DataRate::from_mbps(1)}}});
   SilentConnection connection(kCredentials);
   Endpoint endpoint(connection.get_environment());
-  ArchiveStore store(make_simulated_disk(std::make_shared<SimulatedFileSystem>(1)), 1 << 20, 1);
+  std::unique_ptr<Disk> disk = make_simulated_disk(std::make_shared<SimulatedFileSystem>(1));
+  ReplayEmbargo embargo(*disk);
+  embargo.set_delay({}, kConfig->delay);
+  ArchiveStore store(std::move(disk), 1 << 20, 1);
   Instant now;
   // Once the store is open, poll may return kNever.
   for (store.run_completions(now); !store.is_open(); store.run_completions(now)) now = store.poll(now);
@@ -54,13 +57,10 @@ void run_steps(Bytes input) {
   replicas.set_config(now, *kConfig);
   ledger.quotas.set_feeds(kConfig->feeds);
   const uint64_t disk_id = 1;
-  SessionContext context{store,
-                         ledger,
-                         replicas,
-                         kConfig,
-                         connection.get_environment(),
-                         disk_id,
-                         [](const StreamKey&) { return std::nullopt; }};
+  SessionContext context{
+      store, ledger, replicas, kConfig, connection.get_environment(), disk_id, embargo, [](const StreamKey&) {
+        return std::nullopt;
+      }};
   ArchiveSession session(now, connection, context);
 
   uint64_t message_id = 0;

@@ -13,7 +13,9 @@ class PublisherGateTest : public testing::Test, protected EndpointPair {
  protected:
   static constexpr size_t kPayloadBytes = 1250 - kMediaOverheadBytes;  // 1,000 packets a second are 10 Mbit/s.
 
-  PublisherGateTest() {
+  explicit PublisherGateTest(const Grant& grant = {{"*"}}) {
+    client.credentials = issue_credentials(make_client_identity("client", grant));
+    client.restart();
     gate_.set_config(std::make_shared<const NetworkConfig>(
         NetworkConfig{.delay = kTestFeedParameters.delay, .feeds = {{"feed", "venue", kTestFeedParameters.bitrate}}}));
     connect();
@@ -60,6 +62,17 @@ TEST_F(PublisherGateTest, DropsWhatExceedsThatRateAfterTheBurst) {
   NodeStatus status;
   gate_.append_status(now_, status);
   EXPECT_GT(status.invalid_messages, 4000U);
+}
+
+// The grant has started by the ingest's clock. The packets' timestamps reach its start after 1 s.
+class PublisherGateGrantTest : public PublisherGateTest {
+ protected:
+  PublisherGateGrantTest() : PublisherGateTest({.publish_feeds = {"*"}, .not_before = WallTime{1001s}}) {}
+};
+
+TEST_F(PublisherGateGrantTest, DropsPacketsThatAreStampedBeforeTheGrant) {
+  EXPECT_EQ(send_for(1s, 1, 1), 0U);
+  EXPECT_EQ(send_for(1s, 1, 1), 1000U);
 }
 
 }  // namespace

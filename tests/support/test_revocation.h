@@ -11,4 +11,11 @@ inline Revocation sign_revocation(Revocation entry, const Authority& authority =
   return entry;
 }
 
+inline std::vector<Revocation> sign_revocations(size_t count) {
+  std::vector<Revocation> entries(count);
+  for (size_t index = 0; index < count; ++index)
+    entries[index] = sign_revocation({.serial = fmt::format("{:016x}", index)});
+  return entries;
+}
+
 }  // namespace feedrelay
