@@ -3,7 +3,8 @@
 #include <map>
 
 #include "admission/admission_service.h"
-#include "admission/admission_ticket.h"
+#include "admission/client_tickets.h"
+#include "admission/displacement_order.h"
 #include "admission/edge_reporter.h"
 #include "admission/load_shedder.h"
 #include "admission/region_clock.h"
@@ -18,7 +19,6 @@ constexpr Duration kLeaseScanInterval = 1s;
 constexpr Duration kBudgetRequestTimeout = 1s;
 constexpr Duration kRequestBatchTime = 5ms;
 constexpr Duration kLoadChangeReportDelay = 50ms;
-constexpr Duration kInvalidTicketPause = 1s;
 constexpr Duration kRenewalTimeout = 2500ms;
 constexpr Duration kLoadSampleInterval = 100ms;
 // An unasked reply is not acknowledged. Its copies are a sample apart, which is longer than a burst of loss.
@@ -39,7 +39,7 @@ class AdmissionControl final : public RelayAdmissionService {
         host_(host),
         random_(environment.seed ^ hash_text("admission control")),
         clock_(environment),
-        tickets_(environment.credentials),
+        tickets_(environment.credentials, clock_),
         reporter_(host, environment.seed ^ hash_text("edge reporter")) {
     node_.name = environment.credentials.get_identity().name;
     AdmissionControl::set_config(environment.start_time, std::move(config));
@@ -57,6 +57,7 @@ class AdmissionControl final : public RelayAdmissionService {
     for (const auto& [peer, identity] : nodes_) update_gateway(peer, identity);
     for (auto& [peer, client] : clients_) {
       if (!client.claim.feed.empty() && config_->find_feed(client.claim.feed) == nullptr) release_claim(client);
+      if (client.service_key) set_silent(client, client.is_silent);  // Its bitrate may have changed.
     }
     update_load();
     if (!node_.is_draining || was_draining) return;
@@ -73,12 +74,20 @@ class AdmissionControl final : public RelayAdmissionService {
     }
   }
 
-  void remove_peer(Instant /*now*/, PeerId peer, CloseReason /*reason*/) override {
+  void remove_peer(Instant now, PeerId peer, CloseReason reason) override {
     nodes_.erase(peer);
     reporter_.remove_gateway(peer);
-    if (const auto client = clients_.find(peer); client != clients_.end()) {
-      release_claim(client->second);
-      clients_.erase(client);
+    const auto entry = clients_.find(peer);
+    if (entry == clients_.end()) return;
+    Client& client = entry->second;
+    if (reason == CloseReason::kIssuerRevoked && is_subscribed(client)) {
+      // The subscriber has not left, and is connecting again. Its share must not go to the queue.
+      hold_claim(client, ClaimKind::kWaiting);
+      client.is_connected = false;
+      client.claim_time = now;
+    } else {
+      release_claim(client);
+      clients_.erase(entry);
     }
   }
 
@@ -96,13 +105,16 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (const std::optional<ReportRequest> request = decode_message<ReportRequest>(message);
                request && reporter_.is_gateway(peer)) {
       return reporter_.receive_request(now, *request);
+    } else if (std::optional<VacancyReport> vacancies = decode_message<VacancyReport>(message);
+               vacancies && reporter_.is_gateway(peer)) {
+      if (reporter_.is_coordinator(now, peer)) reporter_.receive_vacancies(now, std::move(*vacancies));
+      return;
     } else if (const std::optional<ClaimReportReply> audit = decode_message<ClaimReportReply>(message);
                audit && reporter_.is_gateway(peer)) {
-      reporter_.remove_notices(audit->acknowledged_sequences);
-      for (const SubscriptionKey& key : audit->revoked_tickets) {
-        // An unasked reply only ends a claim that newer ones have replaced.
-        audit->acknowledged_sequences.empty() ? end_excess_claim(now, key) : revoke_ticket(now, key);
-      }
+      reporter_.remove_notices(peer, audit->acknowledged_sequences);
+      if (!reporter_.is_coordinator(now, peer)) return;
+      for (const SubscriptionKey& key : audit->revoked_tickets) revoke_ticket(now, key);
+      for (const SubscriptionKey& key : audit->replaced_claims) end_excess_claim(now, key);
       return;
     }
     ++status_.invalid_messages;
@@ -115,7 +127,7 @@ class AdmissionControl final : public RelayAdmissionService {
       sample_load(now);
       expire_claims(now);
     }
-    if (now >= reporter_.get_report_time()) reporter_.send_report(now, build_report(now), holder_counts_);
+    if (now >= reporter_.get_report_time()) reporter_.send_report(now, build_report(now));
     return get_deadline();
   }
 
@@ -128,40 +140,17 @@ class AdmissionControl final : public RelayAdmissionService {
   }
 
  private:
-  struct Client {
-    PeerId peer{};
-    Identity identity;
-    Claim claim;
-    Instant claim_time;
-    ClaimKind held_kind = ClaimKind::kStandby;    // Never kMove.
-    bool is_overflow = false;                     // It took the edge above kTargetFill.
-    uint64_t request_id = 0;                      // Nonzero while a gateway decides.
-    WallTime admitted_until;                      // The expiry of the newest ticket that was verified or issued.
-    std::optional<WallTime> admission_time;       // From its first ticket.
-    std::optional<LoadShedder::Key> service_key;  // While it holds a primary claim.
-    Instant move_denial_time = kLongAgo;
-    Instant next_verification_time = kLongAgo;
-    Buffer issued_ticket;  // Until the subscriber has it.
-  };
+  using Client = EdgeClient;
 
   struct OpenRequest {
     Client* client = nullptr;
-    DataRate bitrate;
+    BudgetRequest request;
     Instant deadline;
   };
 
-  struct TicketRevocation {
-    WallTime time;  // On the region's clock.
-    Instant expiry;
-  };
-
-  static SubscriptionKey get_subscription_key(const Client& client) {
-    return {get_holder_key(client.identity), get_feed_key(client.claim.feed), client.claim.subscription_id};
-  }
-
-  static HolderKey get_count_key(const Client& client, ClaimKind kind) {
-    const HolderKey holder = get_holder_key(client.identity);
-    return kind == ClaimKind::kRepair ? get_repair_key(holder) : holder;
+  // True if it has the subscription's primary claim, whether or not that fits in the uplink.
+  static bool is_subscribed(const Client& client) {
+    return client.held_kind == ClaimKind::kPrimary || client.held_kind == ClaimKind::kWaiting;
   }
 
   // A connection serves one subscription.
@@ -187,21 +176,23 @@ class AdmissionControl final : public RelayAdmissionService {
   }
 
   DataRate get_bitrate(const Client& client) const { return config_->find_feed(client.claim.feed)->bitrate; }
-  bool is_admitted(Instant now, const Client& client) const {
-    return client.admitted_until > clock_.get_time(now) && !is_revoked(client);
-  }
-  // A later admission, at any edge, supersedes the revocation.
-  bool is_revoked(const Client& client) const {
-    const auto revocation = revoked_tickets_.find(get_subscription_key(client));
-    return revocation != revoked_tickets_.end() && client.admission_time <= revocation->second.time;
-  }
   bool has_room(DataRate added_load, double fill) const { return load_ + added_load <= node_.uplink_rate * fill; }
   // Saturation does not count: sending subscribers to look for other edges would add their handshakes to the load.
   bool is_attractive(DataRate added_load) const { return !node_.is_draining && has_room(added_load, kTargetFill); }
 
-  static ServiceRank get_rank(const Client& client) {
-    return {-int64_t{client.identity.grant.priority}, *client.admission_time};
+  // The claims that must yield before `client` fits in the uplink. nullopt if its rank is too low.
+  std::optional<std::vector<PeerId>> select_displaced(const Client& client) const {
+    const DataRate bitrate = get_bitrate(client);
+    // A load that a reload has left above the maximum is no reason to displace more.
+    const DataRate excess = std::min(bitrate, load_ - get_failover_threshold(node_.uplink_rate, bitrate));
+    return displacement_order_.select_displaced(client.get_rank(), excess);
   }
+  // A move leaves the reserve alone, unless the subscription is not being served.
+  bool has_uplink_for_move(const Client& client) const {
+    return is_attractive(get_bitrate(client)) ||
+           (client.claim.is_suspended && !node_.is_draining && select_displaced(client));
+  }
+
   bool is_shed(const Client& client) const { return client.service_key && !shedder_.is_served(*client.service_key); }
   DataRate get_cost(const Client& client) const {
     return shedder_.get_cost(get_feed_key(client.claim.feed), get_bitrate(client));
@@ -212,7 +203,7 @@ class AdmissionControl final : public RelayAdmissionService {
   bool has_capacity_for_move(const Client& client) const {
     return (!shedder_.is_busy() && get_cost(client) <= shedder_.get_room()) ||
            (!opens_feed(client) && client.claim.is_suspended && client.admission_time &&
-            shedder_.can_displace(get_rank(client)));
+            shedder_.can_displace(client.get_rank()));
   }
 
   void handle_claim(Instant now, Client& client, Claim claim) {
@@ -220,16 +211,17 @@ class AdmissionControl final : public RelayAdmissionService {
     const Buffer ticket = std::move(claim.ticket);
     client.claim = std::move(claim);
     client.claim_time = now;
-    silent_bitrates_.erase(client.peer);
+    if (client.is_silent) set_silent(client, false);
     if (const Denial denial =
             check_grant(*config_, client.identity, client.claim.feed, node_.region, environment_.get_wall_time(now));
         denial != Denial::kNone) {
       return send_reply(now, client, denial);
     }
-    verify_ticket(now, client, ticket);
-    if (client.held_kind == ClaimKind::kPrimary || is_admitted(now, client)) {
+    if (!tickets_.verify_ticket(now, client, ticket, node_.region, *config_)) ++status_.invalid_tickets;
+    if (is_subscribed(client) || tickets_.is_admitted(now, client)) {
       send_reply(now, client, apply_admitted_claim(now, client));
-    } else if (client.claim.kind >= ClaimKind::kMove) {
+    } else if (client.claim.kind >= ClaimKind::kMove ||
+               (client.claim.kind == ClaimKind::kRepair && was_admitted(client))) {
       request_budget(now, client);
     } else {
       release_claim(client);
@@ -237,56 +229,57 @@ class AdmissionControl final : public RelayAdmissionService {
     }
   }
 
-  TicketTerms get_ticket_terms(const Client& client, WallTime expiry) const {
-    return {client.identity.serial, client.claim.feed, node_.region, client.claim.subscription_id, expiry};
-  }
-
-  void verify_ticket(Instant now, Client& client, const Buffer& ticket) {
-    const WallTime expiry = client.claim.ticket_expiry;
-    if (ticket.empty() || expiry <= client.admitted_until || now < client.next_verification_time) return;
-    if (const auto admission_time = tickets_.verify_ticket(ticket, get_ticket_terms(client, expiry), *config_)) {
-      client.admission_time = admission_time;
-      client.admitted_until = expiry;
-    } else {
-      ++status_.invalid_tickets;
-      client.next_verification_time = now + kInvalidTicketPause;
-    }
-  }
-
-  // An admitted subscription is outside the region's budget and the queue: only this edge's uplink limits it.
+  // An admitted subscription is outside the region's budget and the queue: only higher ranks on this edge limit it.
   Denial apply_admitted_claim(Instant now, Client& client) {
     const ClaimKind kind = client.claim.kind;
     const bool was_primary = client.held_kind == ClaimKind::kPrimary;
     if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
+    if (client.held_kind == ClaimKind::kWaiting && kind != ClaimKind::kPrimary) release_claim(client);
     // Sending has the lowest priority under a repair claim, but receiving the feed would have the highest. A
     // subscriber that is leaving still needs the repairs of what it was sent.
     const bool is_postponed = kind == ClaimKind::kRepair && client.held_kind == ClaimKind::kStandby &&
                               opens_feed(client) && shedder_.is_saturated();
-    if (kind == ClaimKind::kStandby || is_postponed) release_claim(client);
-    if (is_postponed) return Denial::kNone;
-    if (kind != ClaimKind::kStandby && paused_subscriptions_.contains(get_subscription_key(client)))
-      return Denial::kEdgeFull;
-    // The subscriber may have reconnected, or copied its ticket.
-    const auto previous = subscriptions_.find(get_subscription_key(client));
-    if (kind != ClaimKind::kStandby && previous != subscriptions_.end() && previous->second != &client) {
-      release_claim(*previous->second);
+    if (kind == ClaimKind::kStandby || is_postponed) {
+      release_claim(client);
+      // A suspended subscriber would otherwise alternate between edges that cannot serve it.
+      return client.claim.is_suspended && !select_displaced(client) ? Denial::kEdgeFull : Denial::kNone;
     }
-    const DataRate bitrate = get_bitrate(client);
-    if (client.held_kind != kind && !was_primary && !has_room(bitrate, kMaxFill)) return Denial::kEdgeFull;
-    if (kind == ClaimKind::kMove && !is_attractive(bitrate))
+    if (paused_subscriptions_.contains(client.get_subscription_key())) return Denial::kEdgeFull;
+    // The subscriber may have reconnected, or copied its ticket.
+    const auto previous = subscriptions_.find(client.get_subscription_key());
+    if (previous != subscriptions_.end() && previous->second != &client) release_claim(*previous->second);
+    if (client.held_kind == ClaimKind::kStandby) client.start_time = clock_.get_time(now);
+    const ClaimOrigin origin =
+        client.held_kind == ClaimKind::kStandby ? ClaimOrigin::kTicket : ClaimOrigin::kEarlierNotice;
+    if (kind == ClaimKind::kRepair) {
+      if (client.held_kind == ClaimKind::kStandby && !select_displaced(client)) return Denial::kEdgeFull;
+      hold_claim(client, kind, origin);
+      return Denial::kNone;
+    }
+    if (kind == ClaimKind::kMove && !has_uplink_for_move(client))
       return node_.is_draining ? Denial::kEdgeDraining : Denial::kEdgeFull;
     if (kind == ClaimKind::kMove && !has_capacity_for_move(client)) {
       client.move_denial_time = now;
       return shedder_.get_bottleneck();
     }
-    if (kind >= ClaimKind::kMove) {
-      client.is_overflow = !is_attractive(bitrate);
-      ++status_.failover_requests;
+    return allocate_uplink(now, client, origin);
+  }
+
+  // Gives `client` a primary claim, at the expense of lower ranks if necessary, or lets it wait.
+  Denial allocate_uplink(Instant now, Client& client, ClaimOrigin origin) {
+    const std::optional<std::vector<PeerId>> displaced_peers = select_displaced(client);
+    if (!displaced_peers) {
+      hold_claim(client, ClaimKind::kWaiting, origin);
+      return Denial::kEdgeFull;
     }
-    if (kind == client.held_kind) return Denial::kNone;
-    const ClaimOrigin origin =
-        client.held_kind == ClaimKind::kStandby ? ClaimOrigin::kTicket : ClaimOrigin::kEarlierNotice;
-    hold_claim(client, kind >= ClaimKind::kMove ? ClaimKind::kPrimary : kind, origin);
+    for (const PeerId peer : *displaced_peers) {
+      hold_claim(clients_.at(peer), ClaimKind::kWaiting);
+      send_reply(now, clients_.at(peer), Denial::kEdgeFull);
+      notice_counts_[peer] = kNoticeCount - 1;
+    }
+    client.is_overflow = !is_attractive(get_bitrate(client));
+    ++status_.failover_requests;
+    hold_claim(client, ClaimKind::kPrimary, origin);
     return Denial::kNone;
   }
 
@@ -296,50 +289,64 @@ class AdmissionControl final : public RelayAdmissionService {
     return bitrate <= shedder_.get_room() ? Denial::kNone : shedder_.get_bottleneck();
   }
 
+  // Its ticket may be invalid, have expired or be revoked.
+  static bool was_admitted(const Client& client) { return client.claim.ticket_expiry != WallTime{}; }
+
   void request_budget(Instant now, Client& client) {
     if (client.held_kind != ClaimKind::kStandby) release_claim(client);
     if (client.request_id != 0) return;
-    Denial denial = get_local_denial(get_bitrate(client));
-    if (denial == Denial::kNone && !reporter_.has_gateway(now)) denial = Denial::kEdgeIsolated;
-    if (denial != Denial::kNone) return send_reply(now, client, denial);
+    const DataRate bitrate = get_bitrate(client);
+    const Denial denial = get_local_denial(bitrate);
+    // A subscription that was admitted before gets the region's answer, which holds at every edge.
+    if (!reporter_.has_gateway(now) || (denial != Denial::kNone && !was_admitted(client)))
+      return send_reply(now, client, denial != Denial::kNone ? denial : Denial::kEdgeIsolated);
     client.request_id = ++last_request_id_;
-    requests_[client.request_id] = {&client, get_bitrate(client), now + kBudgetRequestTimeout};
+    const Grant& grant = client.identity.grant;
+    BudgetRequest request{client.request_id, bitrate, get_holder_key(client.identity), grant.max_subscriptions,
+                          grant.priority};
+    // A ticket also fails if its issuer is revoked, or if the region's clock has jumped.
+    if (was_admitted(client) && !tickets_.is_revoked(client)) request.subscription = client.get_subscription_key();
+    request.is_lookup_only = denial != Denial::kNone || client.claim.kind == ClaimKind::kRepair;
+    requests_[client.request_id] = {&client, request, now + kBudgetRequestTimeout};
     reporter_.schedule_report(kRequestBatchTime);
   }
 
   void resolve_request(Instant now, BudgetDecision decision) {
-    const auto request = requests_.find(decision.id);
-    if (request == requests_.end()) return;
-    Client& client = *request->second.client;
+    const auto entry = requests_.find(decision.id);
+    if (entry == requests_.end()) return;
+    Client& client = *entry->second.client;
+    const Denial local_denial =
+        entry->second.request.is_lookup_only ? get_local_denial(get_bitrate(client)) : Denial::kNone;
     release_claim(client);
-    // Failovers that arrived in the meantime go first.
-    if (decision.denial == Denial::kNone && !has_room(get_bitrate(client), kMaxFill)) {
-      decision.denial = Denial::kEdgeFull;
-    }
-    if (decision.denial == Denial::kNone) {
+    if (decision.admission_time) {
+      tickets_.confirm_admission(now, client, *decision.admission_time);
+      decision.denial = apply_admitted_claim(now, client);
+    } else if (decision.denial != Denial::kNone) {
+      if (local_denial != Denial::kNone && decision.denial == Denial::kCapacityUnconfirmed)
+        decision.denial = local_denial;
+    } else if (!has_room(get_bitrate(client), kMaxFill)) {
+      decision.denial = Denial::kEdgeFull;  // Failovers that arrived in the meantime go first.
+    } else {
       client.is_overflow = false;
-      if (!client.admission_time || is_revoked(client)) {
-        client.admission_time = clock_.get_time(now);
-        client.admitted_until = {};  // It needs a ticket with that time.
-      }
-      revoked_tickets_.erase(get_subscription_key(client));
-      hold_claim(client, ClaimKind::kPrimary, ClaimOrigin::kBudget);
+      client.start_time = clock_.get_time(now);
+      tickets_.admit_client(now, client);
+      hold_claim(client, ClaimKind::kPrimary, ClaimOrigin::kBudget, decision.id);
       ++status_.accepted_requests;
     }
-    if (requests_.size() >= EdgeReport::kMaxRequests) reporter_.schedule_report(0s);
+    if (requests_.size() >= EdgeReport::kMaxRequests / (decision.admission_time ? 2 : 1)) reporter_.schedule_report(0s);
     send_reply(now, client, decision.denial);
   }
 
   // The subscription is then admitted like a new one, which gives it the true reason of a refusal.
   void revoke_ticket(Instant now, const SubscriptionKey& key) {
-    revoked_tickets_[key] = {clock_.get_time(now), now + kTicketLifetime};
+    tickets_.revoke_ticket(now, key);
     const auto entry = subscriptions_.find(key);
     if (entry == subscriptions_.end()) return;
     Client& client = *entry->second;
+    const bool awaits_reply = client.claim.kind >= ClaimKind::kMove && client.is_connected && !client.is_silent;
     release_claim(client);
     ++status_.invalid_tickets;
-    if (client.claim.kind >= ClaimKind::kMove && now - client.claim_time < kBudgetRequestTimeout)
-      request_budget(now, client);
+    if (awaits_reply) request_budget(now, client);
   }
 
   // The pause keeps a copied ticket from taking turns at many edges.
@@ -348,47 +355,71 @@ class AdmissionControl final : public RelayAdmissionService {
     if (const auto entry = subscriptions_.find(key); entry != subscriptions_.end()) release_claim(*entry->second);
   }
 
-  void send_notice(const Client& client, ClaimOrigin origin = ClaimOrigin::kEarlierNotice) {
-    reporter_.add_notice(
-        {get_subscription_key(client), client.held_kind, origin, client.identity.grant.max_subscriptions});
-    if (origin == ClaimOrigin::kTicket) reporter_.schedule_report(kLoadChangeReportDelay);
+  void send_notice(const Client& client, ClaimOrigin origin = ClaimOrigin::kEarlierNotice, uint64_t request_id = 0) {
+    const uint32_t limit = client.identity.grant.max_subscriptions;
+    reporter_.add_notice({.subscription = client.get_subscription_key(),
+                          .kind = client.held_kind,
+                          .origin = origin,
+                          .max_subscriptions = limit,
+                          .request_id = request_id,
+                          .admission_time = client.get_rank().admission_time,
+                          .start_time = client.start_time,
+                          .is_silent = client.is_silent});
+    if (origin == ClaimOrigin::kTicket || limit > 0) reporter_.schedule_report(kLoadChangeReportDelay);
+  }
+
+  // `client` holds a claim.
+  void set_silent(Client& client, bool is_silent) {
+    if (std::exchange(client.is_silent, is_silent) != is_silent) {
+      send_notice(client);
+      reporter_.schedule_report(kEdgeReportInterval);
+    }
+    if (!client.service_key) return;
+    displacement_order_.remove_claim(*client.service_key);
+    displacement_order_.add_claim(*client.service_key, is_silent, get_bitrate(client));
   }
 
   void release_claim(Client& client) { hold_claim(client, ClaimKind::kStandby); }
 
   // The only function that changes what a client holds.
-  void hold_claim(Client& client, ClaimKind kind, ClaimOrigin origin = ClaimOrigin::kEarlierNotice) {
+  void hold_claim(Client& client, ClaimKind kind, ClaimOrigin origin = ClaimOrigin::kEarlierNotice,
+                  uint64_t request_id = 0) {
     requests_.erase(std::exchange(client.request_id, 0));
     const ClaimKind previous_kind = std::exchange(client.held_kind, kind);
     if (kind == previous_kind) return;
-    send_notice(client, origin);
+    send_notice(client, origin, request_id);
     if (kind == ClaimKind::kStandby) {
-      const auto entry = subscriptions_.find(get_subscription_key(client));
+      client.is_silent = false;
+      const auto entry = subscriptions_.find(client.get_subscription_key());
       if (entry != subscriptions_.end() && entry->second == &client) subscriptions_.erase(entry);
     } else if (previous_kind == ClaimKind::kStandby) {
-      subscriptions_[get_subscription_key(client)] = &client;
+      subscriptions_[client.get_subscription_key()] = &client;
     }
-    silent_bitrates_.erase(client.peer);
-    if (client.service_key) shedder_.remove_subscription(*std::exchange(client.service_key, std::nullopt));
+    if (const std::optional<LoadShedder::Key> key = std::exchange(client.service_key, std::nullopt)) {
+      shedder_.remove_subscription(*key);
+      displacement_order_.remove_claim(*key);
+    }
     if (kind == ClaimKind::kPrimary) {
-      client.service_key = {get_rank(client), client.peer};
+      client.service_key = {client.get_rank(), client.peer};
       shedder_.add_subscription(*client.service_key, get_feed_key(client.claim.feed), get_bitrate(client));
+      displacement_order_.add_claim(*client.service_key, client.is_silent, get_bitrate(client));
     }
     update_service_terms(client);
-    if (client.identity.grant.max_subscriptions > 0) {
-      if (previous_kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, previous_kind), -1);
-      if (kind != ClaimKind::kStandby) add_to_count(holder_counts_, get_count_key(client, kind), 1);
+    for (const auto& [counted_kind, counts] :
+         {std::pair(ClaimKind::kPrimary, &feed_counts_), std::pair(ClaimKind::kWaiting, &waiting_counts_)}) {
+      if (kind != counted_kind && previous_kind != counted_kind) continue;
+      add_to_count(*counts, client.claim.feed, kind == counted_kind ? 1 : -1);
+      update_load();
     }
-    if (kind != ClaimKind::kPrimary && previous_kind != ClaimKind::kPrimary) return;
-    add_to_count(feed_counts_, client.claim.feed, kind == ClaimKind::kPrimary ? 1 : -1);
-    update_load();
   }
 
   // A repair claim is outside every budget, so it gets only spare capacity.
   void update_service_terms(const Client& client) {
-    if (client.held_kind == ClaimKind::kStandby) return host_.set_service_terms(client.peer, {});
+    if (!client.is_connected) return;
+    if (client.held_kind == ClaimKind::kStandby || client.held_kind == ClaimKind::kWaiting)
+      return host_.set_service_terms(client.peer, {});
     host_.set_service_terms(client.peer, {.feed = client.claim.feed,
-                                          .rank = get_rank(client),
+                                          .rank = client.get_rank(),
                                           .is_guaranteed = client.service_key && !is_shed(client),
                                           .is_suspended = is_shed(client)});
   }
@@ -415,30 +446,27 @@ class AdmissionControl final : public RelayAdmissionService {
       client.is_overflow &= !is_attractive({});
       reply.prefers_move = node_.is_draining || client.is_overflow || is_shed(client);
       if (is_shed(client)) reply.suspension = shedder_.get_bottleneck();
-      attach_ticket(now, client, reply);
+    } else if (client.held_kind == ClaimKind::kWaiting) {
+      reply.suspension = Denial::kEdgeFull;
     } else if (denial == Denial::kNone) {
-      reply.prefers_move = !is_attractive(get_bitrate(client)) || (seeks_capacity && !has_capacity_for_move(client));
+      reply.prefers_move = !has_uplink_for_move(client) || (seeks_capacity && !has_capacity_for_move(client));
     } else if (client.claim.kind != ClaimKind::kStandby) {
       ++status_.refusals[std::string(get_reason_name(denial))];
     }
-    // Handshakes with other saturated edges would only add to their load.
-    const bool has_alternatives = !seeks_capacity || reporter_.has_region_room(now);
-    if (!is_final(denial) && has_alternatives && (reply.prefers_move || client.claim.needs_alternatives)) {
+    if (is_subscribed(client) && tickets_.attach_ticket(now, client, node_.region, reply)) send_notice(client);
+    // Handshakes with other saturated or full edges would only add to their load.
+    const bool has_alternatives = client.held_kind == ClaimKind::kWaiting || !seeks_capacity ||
+                                  (denial != Denial::kEdgeFull && reporter_.has_region_room(now));
+    std::optional<std::vector<NodeContact>> vacancies;
+    if (client.held_kind == ClaimKind::kWaiting)
+      vacancies = reporter_.find_vacancies(now, client.get_rank(), get_bitrate(client));
+    if (vacancies) {
+      if (vacancies->empty()) reply.suspension = Denial::kRegionFull;
+      reply.edges = std::move(*vacancies);
+    } else if (!is_final(denial) && has_alternatives && (reply.prefers_move || client.claim.needs_alternatives)) {
       reply.edges = reporter_.draw_alternatives(now, random_);
     }
     host_.send_message(client.peer, encode_reply(std::move(reply)));
-  }
-
-  void attach_ticket(Instant now, Client& client, ClaimReply& reply) {
-    const WallTime expiry = clock_.get_time(now) + kTicketLifetime;
-    if (client.admitted_until < expiry - kTicketRenewalAge) {
-      client.admitted_until = expiry;
-      send_notice(client);
-      client.issued_ticket = tickets_.issue_ticket(get_ticket_terms(client, expiry), *client.admission_time);
-    }
-    if (client.claim.ticket_expiry == client.admitted_until) client.issued_ticket = Buffer{};
-    reply.ticket = client.issued_ticket;
-    reply.ticket_expiry = client.admitted_until;
   }
 
   void sample_load(Instant now) {
@@ -450,8 +478,8 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     for (auto notice = notice_counts_.begin(); notice != notice_counts_.end();) {
       const auto client = clients_.find(notice->first);
-      const bool is_held = client != clients_.end() && client->second.service_key;
-      if (is_held) send_reply(now, client->second, Denial::kNone);
+      const bool is_held = client != clients_.end() && is_subscribed(client->second);
+      if (is_held) send_reply(now, client->second, client->second.service_key ? Denial::kNone : Denial::kEdgeFull);
       notice = is_held && --notice->second > 0 ? std::next(notice) : notice_counts_.erase(notice);
     }
     if (std::exchange(was_saturated_, shedder_.is_saturated()) != shedder_.is_saturated())
@@ -465,12 +493,14 @@ class AdmissionControl final : public RelayAdmissionService {
     if (now < lease_scan_time_) return;
     lease_scan_time_ = now + kLeaseScanInterval;
     std::erase_if(paused_subscriptions_, [now](const auto& entry) { return entry.second <= now; });
-    std::erase_if(revoked_tickets_, [now](const auto& entry) { return entry.second.expiry <= now; });
+    tickets_.expire_revocations(now);
     for (auto& [peer, client] : clients_) {
+      if (client.held_kind != ClaimKind::kStandby && now - client.claim_time >= kRenewalTimeout)
+        set_silent(client, true);
       if (now - client.claim_time >= kClaimLease) release_claim(client);
-      if (client.service_key && now - client.claim_time >= kRenewalTimeout)
-        silent_bitrates_[peer] = get_bitrate(client);
     }
+    std::erase_if(clients_,
+                  [](const auto& entry) { return !entry.second.is_connected && !is_subscribed(entry.second); });
   }
 
   EdgeReport build_report(Instant now) const {
@@ -478,17 +508,24 @@ class AdmissionControl final : public RelayAdmissionService {
         0, node_.uplink_rate, load_, feed_load_, subscription_count_, node_.is_draining, shedder_.is_saturated()};
     report.room = shedder_.get_room();
     report.bottleneck = shedder_.get_bottleneck();
-    for (const auto& [peer, bitrate] : silent_bitrates_) report.silent_load += bitrate;
+    report.silent_load = displacement_order_.get_silent_load();
+    if (const std::optional<ServiceRank> rank = displacement_order_.find_last_rank())
+      report.last_rank = EncodedRank{*rank};
+    for (const FeedConfig& feed : config_->feeds) {
+      if (feed_counts_.contains(feed.name)) report.bitrates.add_bitrate(feed.bitrate);
+      if (const auto count = waiting_counts_.find(feed.name); count != waiting_counts_.end())
+        report.waiting_load += feed.bitrate * count->second;
+    }
     report.region_time = clock_.get_time(now);
     for (const auto& [feed, count] : feed_counts_) {
       if (report.feeds.size() < EdgeReport::kMaxFeeds) report.feeds.push_back(get_feed_key(feed));
     }
     std::ranges::sort(report.feeds);
-    for (const auto& [id, request] : requests_) {
-      if (report.requests.size() == EdgeReport::kMaxRequests) break;
-      const Identity& identity = request.client->identity;
-      report.requests.push_back(
-          {id, request.bitrate, get_holder_key(identity), identity.grant.max_subscriptions, identity.grant.priority});
+    size_t request_count = 0;
+    for (const auto& [id, entry] : requests_) {
+      request_count += entry.request.subscription ? 2 : 1;
+      if (request_count > EdgeReport::kMaxRequests) break;
+      report.requests.push_back(entry.request);
     }
     return report;
   }
@@ -497,25 +534,24 @@ class AdmissionControl final : public RelayAdmissionService {
   RelayAdmissionHost& host_;
   Random random_;
   RegionClock clock_;
-  TicketAuthority tickets_;
+  ClientTickets tickets_;
   LoadShedder shedder_;
+  DisplacementOrder displacement_order_;
   EdgeReporter reporter_;
   std::shared_ptr<const NetworkConfig> config_;
   NodeConfig node_;
   std::map<PeerId, Identity> nodes_;
   std::map<PeerId, Client> clients_;
-  std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that may pull.
+  std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that hold a claim.
   std::map<uint64_t, OpenRequest> requests_;
   uint64_t last_request_id_ = 0;
-  std::map<SubscriptionKey, TicketRevocation> revoked_tickets_;
   std::map<SubscriptionKey, Instant> paused_subscriptions_;  // Until when their claims are denied.
-  std::map<HolderKey, uint32_t> holder_counts_;              // By get_count_key.
+  std::map<std::string, uint32_t> waiting_counts_;           // By feed.
   // These count primary claims.
   std::map<std::string, uint32_t> feed_counts_;
   uint32_t subscription_count_ = 0;
   DataRate load_;
   DataRate feed_load_;
-  std::map<PeerId, DataRate> silent_bitrates_;  // Of those that have missed a renewal.
   Instant lease_scan_time_ = kLongAgo;
   Instant sample_time_ = kLongAgo;
   bool was_saturated_ = false;           // At sample_time_.

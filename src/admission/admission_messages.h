@@ -2,8 +2,10 @@
 // lost, repeated or reordered; a sequence number identifies the newest.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <numeric>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,6 +13,7 @@
 #include "admission/admission_policy.h"
 #include "base/random.h"
 #include "connection/connection.h"
+#include "link/service_terms.h"
 #include "routing/feed_key.h"
 #include "wire/codec.h"
 
@@ -19,8 +22,26 @@ namespace feedrelay {
 // The hash of a name.
 using HolderKey = uint64_t;
 inline HolderKey get_holder_key(const Identity& client) { return hash_text(client.name); }
-// In a HolderReport, a holder's repair claims are counted like the subscriptions of a second holder.
-inline HolderKey get_repair_key(HolderKey holder) { return ~holder; }
+
+struct SubscriptionKey {
+  HolderKey holder = 0;
+  FeedKey feed = 0;
+  uint64_t id = 0;  // Chosen by the subscriber.
+
+  auto operator<=>(const SubscriptionKey&) const = default;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(holder, feed, id);
+  }
+};
+
+struct EncodedRank : ServiceRank {
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(negated_priority, admission_time);
+  }
+};
 
 // Subscriber to directory. Repeated while it is queued.
 struct PlacementRequest {
@@ -53,6 +74,7 @@ enum class ClaimKind : uint8_t {
   kRepair,   // May pull overdue packets, and holds no capacity.
   kMove,     // Becomes a primary claim only if the edge stays within kTargetFill.
   kPrimary,
+  kWaiting,  // Never in a Claim. What a primary claim holds while the edge's uplink is taken by higher ranks.
 };
 
 // Subscriber to edge. Repeated as a lease renewal.
@@ -65,7 +87,7 @@ struct Claim {
   Buffer ticket;           // Empty before admission, and once this edge has seen it.
   WallTime ticket_expiry;  // Of the ticket that the subscriber holds.
   bool needs_alternatives = false;
-  bool is_suspended = false;  // By its primary edge. The subscription may then displace a newer one.
+  bool is_suspended = false;  // By its primary edge. A move may then displace a lower rank.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
@@ -101,20 +123,42 @@ struct BudgetRequest {
   HolderKey holder = 0;
   uint32_t max_subscriptions = 0;
   uint32_t priority = 0;
+  // Set if the subscriber has a ticket that is invalid or has expired. A subscription that the coordinator knows needs
+  // no share.
+  std::optional<SubscriptionKey> subscription;
+  bool is_lookup_only = false;  // The edge would not admit a new subscription, so no share is granted.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, bitrate, holder, max_subscriptions, priority);
+    visit(id, bitrate, holder, max_subscriptions, priority, subscription, is_lookup_only);
   }
 };
 
 struct BudgetDecision {
   uint64_t id = 0;
   Denial denial = Denial::kNone;
+  std::optional<WallTime> admission_time;  // Set if the coordinator knows the request's subscription.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, denial);
+    visit(id, denial, admission_time);
+  }
+};
+
+// Summarizes a set of declared bitrates, in bytes per second. Both fields are zero for the empty set.
+struct BitrateSet {
+  uint64_t maximum = 0;
+  uint64_t divisor = 0;  // The greatest common one.
+
+  void merge_set(BitrateSet other) { *this = {std::max(maximum, other.maximum), std::gcd(divisor, other.divisor)}; }
+  void add_bitrate(DataRate bitrate) {
+    const auto rate = static_cast<uint64_t>(bitrate.bytes_per_second);
+    merge_set({rate, rate});
+  }
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(maximum, divisor);
   }
 };
 
@@ -122,7 +166,7 @@ struct BudgetDecision {
 struct EdgeReport {
   static constexpr uint8_t kType = kFirstAdmissionMessageType + 4;
   static constexpr size_t kMaxFeeds = 96;
-  static constexpr size_t kMaxRequests = 20;
+  static constexpr size_t kMaxRequests = 20;  // One with a `subscription` counts twice.
   uint64_t sequence = 0;
   DataRate uplink_rate;
   DataRate load;       // Declared bitrates of the primary claims.
@@ -138,11 +182,17 @@ struct EdgeReport {
   Denial bottleneck = Denial::kCpuSaturated;  // What limits `room`.
   DataRate silent_load;                       // The part of `load` whose subscribers have missed a renewal.
   WallTime region_time;
+  DataRate waiting_load;                 // Declared bitrates of the kWaiting claims.
+  BitrateSet bitrates;                   // Of the primary claims.
+  std::optional<EncodedRank> last_rank;  // Of the primary claim that would be displaced first.
+  uint32_t known_edge_count = 0;         // The highest live_edge_count that any gateway has reported to this edge.
+  bool has_unreported_claims = false;    // This gateway's ledger may lack older claims of grants with a limit.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, uplink_rate, load, feed_load, subscription_count, is_draining, is_saturated, waiting_priority,
-          feeds, requests, interval, room, bottleneck, silent_load, region_time);
+          feeds, requests, interval, room, bottleneck, silent_load, region_time, waiting_load, bitrates, last_rank,
+          known_edge_count, has_unreported_claims);
   }
 };
 
@@ -174,42 +224,28 @@ struct ReportRequest {
   }
 };
 
-struct HolderCount {
-  HolderKey holder = 0;
-  uint32_t subscription_count = 0;
+// An edge that a waiting subscription can use if its bitrate fits beside `load`, or its rank is above `last_rank`.
+struct Vacancy {
+  NodeContact contact;
+  DataRate uplink_rate;
+  DataRate load;
+  std::optional<EncodedRank> last_rank;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(holder, subscription_count);
+    visit(contact, uplink_rate, load, last_rank);
   }
 };
 
-// Follows the EdgeReport `sequence`. Replaces the edge's counts for the holders from `first` to `last` inclusive.
-// Only holders whose grants have a subscription limit are counted.
-struct HolderReport {
+// Gateway to edge, after the reply to an EdgeReport with a waiting_load.
+struct VacancyReport {
   static constexpr uint8_t kType = kFirstAdmissionMessageType + 6;
-  static constexpr size_t kMaxCounts = 80;
-  uint64_t sequence = 0;
-  HolderKey first = 0;
-  HolderKey last = 0;
-  std::vector<HolderCount> counts;
+  uint64_t sequence = 0;       // Of the EdgeReport.
+  std::vector<Vacancy> edges;  // Best first.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sequence, first, last, counts);
-  }
-};
-
-struct SubscriptionKey {
-  HolderKey holder = 0;
-  FeedKey feed = 0;
-  uint64_t id = 0;  // Chosen by the subscriber.
-
-  auto operator<=>(const SubscriptionKey&) const = default;
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(holder, feed, id);
+    visit(sequence, edges);
   }
 };
 
@@ -222,18 +258,22 @@ struct ClaimNotice {
   ClaimKind kind = ClaimKind::kStandby;
   ClaimOrigin origin = ClaimOrigin::kEarlierNotice;
   uint32_t max_subscriptions = 0;
-  uint64_t sequence = 0;  // Unique at the edge.
+  uint64_t sequence = 0;    // Unique at the edge.
+  uint64_t request_id = 0;  // Of the BudgetRequest, if `origin` is kBudget.
+  WallTime admission_time;
+  WallTime start_time;     // Since when the connection has held a claim.
+  bool is_silent = false;  // The subscriber has missed a renewal.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(subscription, kind, origin, max_subscriptions, sequence);
+    visit(subscription, kind, origin, max_subscriptions, sequence, request_id, admission_time, start_time, is_silent);
   }
 };
 
-// Edge to the coordinator, after each EdgeReport: the notices that are not acknowledged.
+// Edge to each gateway, after each EdgeReport: the notices that it has not acknowledged.
 struct ClaimReport {
   static constexpr uint8_t kType = kFirstAdmissionMessageType + 8;
-  static constexpr size_t kMaxNotices = 24;
+  static constexpr size_t kMaxNotices = 16;
   uint64_t sequence = 0;  // Of the EdgeReport.
   std::vector<ClaimNotice> notices;
 
@@ -243,15 +283,16 @@ struct ClaimReport {
   }
 };
 
-// Coordinator to edge. Also sent unasked, when a claim at another edge revokes one at this edge.
+// Gateway to edge. Also sent unasked, after an audit. The edge obeys only its coordinator.
 struct ClaimReportReply {
   static constexpr uint8_t kType = kFirstAdmissionMessageType + 9;
   std::vector<uint64_t> acknowledged_sequences;
   std::vector<SubscriptionKey> revoked_tickets;
+  std::vector<SubscriptionKey> replaced_claims;  // By newer ones at other edges.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(acknowledged_sequences, revoked_tickets);
+    visit(acknowledged_sequences, revoked_tickets, replaced_claims);
   }
 };
 

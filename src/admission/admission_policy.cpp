@@ -1,6 +1,13 @@
 #include "admission/admission_policy.h"
 
+#include <algorithm>
+
 namespace feedrelay {
+
+DataRate get_failover_threshold(DataRate uplink_rate, DataRate bitrate) {
+  return std::max(uplink_rate * kMaxFill - bitrate,
+                  std::min(uplink_rate * kBudgetFill - DataRate{1}, uplink_rate * kRoundedMaxFill - bitrate));
+}
 
 std::string_view get_reason_name(Denial denial) {
   switch (denial) {

@@ -15,6 +15,9 @@ namespace feedrelay {
 inline constexpr double kBudgetFill = 0.8;   // Of a region, after the loss of its largest edge.
 inline constexpr double kTargetFill = 0.81;  // Of an edge; above kBudgetFill, since subscriptions are indivisible.
 inline constexpr double kMaxFill = 0.85;     // Of an edge, when no other has room below kTargetFill.
+// Of an edge that takes one more failover while it is below kBudgetFill. The budget relies on that share of each edge,
+// and subscriptions are indivisible.
+inline constexpr double kRoundedMaxFill = 0.9;
 
 // Of an edge's busiest worker or its measured uplink. The rest is for keyframes and catch-up.
 inline constexpr double kSaturatedUtilization = 0.9;
@@ -45,6 +48,9 @@ enum class Denial : uint8_t {
   kEdgeIsolated,     // The edge reaches no gateway.
   kUplinkSaturated,  // The edge's uplink carries less than its configured rate.
 };
+
+// The highest load at which an edge with `uplink_rate` takes a failover of `bitrate`. Negative if it never does.
+DataRate get_failover_threshold(DataRate uplink_rate, DataRate bitrate);
 
 std::string_view get_reason_name(Denial denial);
 bool is_final(Denial denial);

@@ -1,6 +1,8 @@
 #include "admission/claim_ledger.h"
 
 #include <algorithm>
+#include <iterator>
+#include <tuple>
 
 #include "admission/admission_ticket.h"
 
@@ -13,60 +15,73 @@ constexpr size_t kMaxClaimCount = 4;
 // An edge repeats a notice with each renewal of the ticket.
 constexpr Duration kNoticeLifetime = kTicketRenewalAge * 5 / 2;
 constexpr Duration kScanInterval = 10s;
+constexpr Duration kAuditInterval = 2s;
+// An edge repeats a request for at most one second.
+constexpr Duration kGrantLifetime = 1200ms;
+// A claim that its subscriber has left is reported as silent well within this time.
+constexpr Duration kMaxPrimaryOverlap = 6s;
 
 }  // namespace
 
-void ClaimLedger::Holder::set_state(Subscription& subscription, State state) {
-  if (subscription.state == State::kActive) --active_count;
-  if (subscription.state == State::kLapsed) lapsed.erase(subscription.lapsed_position);
-  subscription.state = state;
-  if (state == State::kActive) ++active_count;
-  if (state == State::kLapsed) subscription.lapsed_position = lapsed.insert(lapsed.end(), &subscription);
-  // An outage can interrupt no more subscriptions than the holder has had at one time.
-  if (lapsed.size() <= peak_count) return;
-  lapsed.front()->state = State::kVoid;
-  lapsed.pop_front();
+std::list<ClaimLedger::Subscription*>* ClaimLedger::Holder::find_lapsed(State state) {
+  if (state == State::kEnded) return &ended;
+  return state == State::kInterrupted ? &interrupted : nullptr;
 }
 
-std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, PeerId edge, const ClaimNotice& notice,
-                                                               uint64_t reported_count) {
+void ClaimLedger::Holder::set_state(Subscription& subscription, State state) {
+  if (subscription.state == State::kActive) --active_count;
+  if (auto* previous = find_lapsed(subscription.state)) previous->erase(subscription.lapsed_position);
+  subscription.state = state;
+  if (state == State::kActive) peak_count = std::max(peak_count, ++active_count);
+  auto* lapsed = find_lapsed(state);
+  if (lapsed == nullptr) return;
+  subscription.lapsed_position = lapsed->insert(lapsed->end(), &subscription);
+  // An outage can interrupt no more subscriptions than the holder has had at one time.
+  if (lapsed->size() <= peak_count) return;
+  lapsed->front()->state = State::kVoid;
+  lapsed->pop_front();
+}
+
+std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, PeerId edge, const ClaimNotice& notice) {
   Holder& holder = holders_[notice.subscription.holder];
+  std::erase_if(holder.grants, [&](const PendingGrant& grant) {
+    return grant.expiry <= now || (grant.edge == edge && grant.request_id == notice.request_id);
+  });
   const auto [entry, is_unknown] = holder.subscriptions.try_emplace(notice.subscription);
   Subscription& subscription = entry->second;
   subscription.notice_time = now;
-  if (notice.origin == ClaimOrigin::kTicket && subscription.state != State::kActive) {
-    // This record may have missed ends, and the reports count a subscription at each edge, so both must agree.
-    const uint64_t limit = notice.max_subscriptions;
-    // The notice may overtake the report that counts its claim.
-    const uint64_t min_reported_count = is_unknown ? limit * kMaxClaimCount + 1 : limit;
-    const bool exceeds_limit = limit > 0 && holder.active_count >= limit && reported_count >= min_reported_count;
-    if (exceeds_limit || (!is_unknown && subscription.state == State::kVoid)) {
-      holder.set_state(subscription, State::kVoid);
-      return {{edge, notice.subscription}};
-    }
-  }
+  if (notice.origin == ClaimOrigin::kTicket && !is_unknown && subscription.state == State::kVoid)
+    return {{edge, notice.subscription}};
   const bool is_end = notice.kind == ClaimKind::kStandby;
   if (is_end && !is_unknown && notice.origin == ClaimOrigin::kEarlierNotice && subscription.state != State::kActive)
     return {};
+  // It was admitted before this record began.
+  if (is_unknown && notice.origin != ClaimOrigin::kBudget) ++holder.peak_count;
   holder.set_state(subscription, State::kActive);
-  if (notice.origin == ClaimOrigin::kBudget) {
-    holder.peak_count = std::max(holder.peak_count, holder.active_count);
-  } else if (is_unknown) {
-    ++holder.peak_count;  // Another coordinator has admitted it.
-  }
+  subscription.admission_time = std::max(subscription.admission_time, notice.admission_time);
+  subscription.max_subscriptions = notice.max_subscriptions;
   std::vector<Revocation> revocations;
   update_claims(now, edge, notice, subscription.claims, revocations);
-  if (subscription.claims.empty()) holder.set_state(subscription, State::kLapsed);
+  if (subscription.claims.empty())
+    holder.set_state(subscription, notice.is_silent ? State::kInterrupted : State::kEnded);
   return revocations;
+}
+
+void ClaimLedger::add_grant(Instant now, PeerId edge, const BudgetRequest& request) {
+  if (request.max_subscriptions > 0)
+    holders_[request.holder].grants.push_back({edge, request.id, now + kGrantLifetime});
 }
 
 // The newest claims are kept, because they are the ones that a failover needs.
 void ClaimLedger::update_claims(Instant now, PeerId edge, const ClaimNotice& notice, std::vector<HeldClaim>& claims,
                                 std::vector<Revocation>& revocations) {
+  // A subscriber that reconnects to an edge has held its claim without a break.
+  const auto previous = std::ranges::find(claims, edge, &HeldClaim::edge);
+  const WallTime start_time = previous != claims.end() ? previous->start_time : notice.start_time;
   std::erase_if(
       claims, [&](const HeldClaim& claim) { return claim.edge == edge || now - claim.notice_time >= kNoticeLifetime; });
   if (notice.kind == ClaimKind::kStandby) return;
-  claims.push_back({edge, notice.kind, now});
+  claims.push_back({edge, notice.kind, now, start_time, notice.is_silent});
   const auto primary_count = std::ranges::count(claims, ClaimKind::kPrimary, &HeldClaim::kind);
   auto excess = claims.end();
   // Hedges add repair claims, which must not end the only primary claim.
@@ -74,8 +89,102 @@ void ClaimLedger::update_claims(Instant now, PeerId edge, const ClaimNotice& not
     excess = claims.begin() + (primary_count == 1 && claims.front().kind == ClaimKind::kPrimary ? 1 : 0);
   if (primary_count > kMaxPrimaryClaimCount) excess = std::ranges::find(claims, ClaimKind::kPrimary, &HeldClaim::kind);
   if (excess == claims.end()) return;
-  revocations.push_back({excess->edge, notice.subscription});
+  revocations.push_back({excess->edge, notice.subscription, true});
   claims.erase(excess);
+}
+
+bool ClaimLedger::is_held(Instant now, const HeldClaim& claim, Duration failure_grace) const {
+  const auto failure = failure_times_.find(claim.edge);
+  return now - claim.notice_time < kNoticeLifetime &&
+         (failure == failure_times_.end() || now - failure->second < failure_grace);
+}
+
+bool ClaimLedger::counts_towards_limit(Instant now, const Subscription& subscription, Duration failure_grace) const {
+  return subscription.max_subscriptions > 0 && std::ranges::any_of(subscription.claims, [&](const HeldClaim& claim) {
+           return is_held(now, claim, failure_grace);
+         });
+}
+
+size_t ClaimLedger::count_limited_subscriptions(Instant now, const Holder& holder, Duration failure_grace) const {
+  return static_cast<size_t>(std::ranges::count_if(
+      holder.subscriptions, [&](const auto& entry) { return counts_towards_limit(now, entry.second, failure_grace); }));
+}
+
+Denial ClaimLedger::check_limit(Instant now, HolderKey holder_key, uint32_t max_subscriptions) const {
+  const auto entry = holders_.find(holder_key);
+  if (max_subscriptions == 0 || entry == holders_.end()) return Denial::kNone;
+  const Holder& holder = entry->second;
+  const auto grant_count = static_cast<size_t>(
+      std::ranges::count_if(holder.grants, [now](const PendingGrant& grant) { return now < grant.expiry; }));
+  if (holder.active_count + grant_count < max_subscriptions) return Denial::kNone;
+  if (count_limited_subscriptions(now, holder) >= max_subscriptions) return Denial::kSubscriptionLimit;
+  const size_t possible_count = count_limited_subscriptions(now, holder, kFailoverTime) + grant_count;
+  return possible_count >= max_subscriptions ? Denial::kCapacityUnconfirmed : Denial::kNone;
+}
+
+std::optional<WallTime> ClaimLedger::find_admission_time(Instant now, const SubscriptionKey& key,
+                                                         uint32_t max_subscriptions) const {
+  const auto holder = holders_.find(key.holder);
+  if (holder == holders_.end()) return std::nullopt;
+  const auto entry = holder->second.subscriptions.find(key);
+  if (entry == holder->second.subscriptions.end()) return std::nullopt;
+  const Subscription& subscription = entry->second;
+  if (subscription.state == State::kVoid || now - subscription.notice_time > kTicketLifetime) return std::nullopt;
+  const size_t own_count = counts_towards_limit(now, subscription) ? 1 : 0;
+  if (max_subscriptions > 0 && count_limited_subscriptions(now, holder->second) - own_count >= max_subscriptions)
+    return std::nullopt;
+  return subscription.admission_time;
+}
+
+std::vector<ClaimLedger::Revocation> ClaimLedger::audit_limit(Instant now, HolderKey holder_key) const {
+  const auto holder = holders_.find(holder_key);
+  if (holder == holders_.end()) return {};
+  // Whether all of its claims are silent, and the start of the oldest. In a tie the later admission has replaced the
+  // earlier one.
+  using Seniority = std::tuple<bool, WallTime, Duration, SubscriptionKey>;
+  std::vector<Seniority> order;
+  // The holder may have several grants.
+  size_t limit = 0;
+  for (const auto& [key, subscription] : holder->second.subscriptions) {
+    if (!counts_towards_limit(now, subscription)) continue;
+    limit = std::max<size_t>(limit, subscription.max_subscriptions);
+    if (holder->second.active_count <= limit) return {};
+    const Duration negated_admission_time = -subscription.admission_time.time_since_epoch();
+    Seniority& seniority = order.emplace_back(true, WallTime::max(), negated_admission_time, key);
+    for (const HeldClaim& claim : subscription.claims) {
+      if (is_held(now, claim))
+        seniority = std::min(seniority, {claim.is_silent, claim.start_time, negated_admission_time, key});
+    }
+  }
+  std::ranges::sort(order);
+  std::vector<Revocation> revocations;
+  for (size_t index = limit; index < order.size(); ++index) {
+    const auto& key = std::get<SubscriptionKey>(order[index]);
+    for (const HeldClaim& claim : holder->second.subscriptions.at(key).claims) revocations.push_back({claim.edge, key});
+  }
+  return revocations;
+}
+
+std::vector<ClaimLedger::Revocation> ClaimLedger::audit_subscriptions(Instant now) {
+  if (now - audit_time_ < kAuditInterval) return {};
+  audit_time_ = now;
+  expire_subscriptions(now);
+  const auto is_in_use = [&](const HeldClaim& claim) {
+    return claim.kind == ClaimKind::kPrimary && !claim.is_silent && now - claim.notice_time >= kMaxPrimaryOverlap &&
+           is_held(now, claim);
+  };
+  std::vector<Revocation> revocations;
+  for (const auto& [holder_key, holder] : holders_) {
+    std::ranges::copy(audit_limit(now, holder_key), std::back_inserter(revocations));
+    for (const auto& [key, subscription] : holder.subscriptions) {
+      if (std::ranges::count_if(subscription.claims, is_in_use) < 2) continue;
+      const HeldClaim& oldest = *std::ranges::min_element(subscription.claims, {}, [&](const HeldClaim& claim) {
+        return std::pair(!is_in_use(claim), claim.start_time);
+      });
+      revocations.push_back({oldest.edge, key, true});
+    }
+  }
+  return revocations;
 }
 
 size_t ClaimLedger::count_subscriptions(HolderKey holder) const {
@@ -86,6 +195,7 @@ size_t ClaimLedger::count_subscriptions(HolderKey holder) const {
 void ClaimLedger::expire_subscriptions(Instant now) {
   if (now - scan_time_ < kScanInterval) return;
   scan_time_ = now;
+  std::erase_if(failure_times_, [now](const auto& entry) { return now - entry.second > kTicketLifetime; });
   for (auto holder = holders_.begin(); holder != holders_.end();) {
     auto& subscriptions = holder->second.subscriptions;
     for (auto entry = subscriptions.begin(); entry != subscriptions.end();) {
@@ -93,7 +203,8 @@ void ClaimLedger::expire_subscriptions(Instant now) {
       if (is_expired) holder->second.set_state(entry->second, State::kVoid);
       entry = is_expired ? subscriptions.erase(entry) : std::next(entry);
     }
-    holder = subscriptions.empty() ? holders_.erase(holder) : std::next(holder);
+    std::erase_if(holder->second.grants, [now](const PendingGrant& grant) { return grant.expiry <= now; });
+    holder = subscriptions.empty() && holder->second.grants.empty() ? holders_.erase(holder) : std::next(holder);
   }
 }
 

@@ -1,9 +1,10 @@
-// The coordinator's record of the edges at which each subscription holds a claim. An edge honours a ticket without
-// asking; this record finds afterwards the tickets that no failover or outage explains.
+// A gateway's record of the edges at which each subscription holds a claim. An edge honours a ticket without asking;
+// this record finds afterwards the tickets that no failover or outage explains, and the holders above their limits.
 #pragma once
 
 #include <list>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "admission/admission_messages.h"
@@ -11,19 +12,41 @@
 
 namespace feedrelay {
 
-// The record is incomplete after a change of coordinator, so a ticket is revoked only on evidence, and never for a
-// notice that merely renews a claim.
+// The subscribers of a failed edge appear in other edges' reports within this time.
+inline constexpr Duration kFailoverTime = 3s;
+
+// An edge sends all of its claims on each new connection, and then every change. The record may lack claims, so a
+// ticket is revoked only on evidence. It counts no claim at an edge that is down.
 class ClaimLedger {
  public:
   struct Revocation {
     PeerId edge{};
     SubscriptionKey subscription;
+    bool ends_claim_only = false;  // The ticket stays valid.
   };
 
-  // `reported_count` is the number of the holder's primary and repair claims in the edges' HolderReports.
-  std::vector<Revocation> apply_notice(Instant now, PeerId edge, const ClaimNotice& notice, uint64_t reported_count);
+  std::vector<Revocation> apply_notice(Instant now, PeerId edge, const ClaimNotice& notice);
+  // `request` counts towards its holder's limit until the notice of its claim arrives.
+  void add_grant(Instant now, PeerId edge, const BudgetRequest& request);
+  // Keeps the first `failure_time` until mark_edge_up.
+  void mark_edge_down(PeerId edge, Instant failure_time) { failure_times_.try_emplace(edge, failure_time); }
+  void mark_edge_up(PeerId edge) { failure_times_.erase(edge); }
+
+  // Whether `holder` may have another subscription. kCapacityUnconfirmed if that depends on joins in progress, or on an
+  // edge that has just failed.
+  Denial check_limit(Instant now, HolderKey holder, uint32_t max_subscriptions) const;
+  // Set if `key` is running, or may return from an outage within `max_subscriptions`. It then needs no ticket.
+  std::optional<WallTime> find_admission_time(Instant now, const SubscriptionKey& key,
+                                              uint32_t max_subscriptions) const;
   // The subscriptions of `holder` that hold a claim of any kind, each counted once.
   size_t count_subscriptions(HolderKey holder) const;
+
+  // Revokes the subscriptions above the limit of `holder`: silent ones, and then those whose claims are newest. It
+  // changes no state, so it repeats a revocation until the edge has reported the end of the claim.
+  std::vector<Revocation> audit_limit(Instant now, HolderKey holder) const;
+  // Audits every limit, and ends the older of two primary claims that are both being renewed. Constant time unless an
+  // audit is due.
+  std::vector<Revocation> audit_subscriptions(Instant now);
   void expire_subscriptions(Instant now);
 
  private:
@@ -31,32 +54,51 @@ class ClaimLedger {
     PeerId edge{};
     ClaimKind kind = ClaimKind::kPrimary;
     Instant notice_time;
+    WallTime start_time;
+    bool is_silent = false;
   };
   enum class State : uint8_t {
     kActive,
-    kLapsed,  // It holds no claim, and may return from an outage.
-    kVoid,    // It needs a new admission.
+    kEnded,        // It has given up its claims, and may be moving to another edge.
+    kInterrupted,  // Its lease has expired, and it may return from an outage.
+    kVoid,         // It needs a new admission.
   };
   struct Subscription {
     State state = State::kVoid;
     Instant notice_time;
+    WallTime admission_time;
+    uint32_t max_subscriptions = 0;
     std::vector<HeldClaim> claims;                       // Oldest first.
-    std::list<Subscription*>::iterator lapsed_position;  // In Holder::lapsed, if the state is kLapsed.
+    std::list<Subscription*>::iterator lapsed_position;  // In Holder::find_lapsed(state), if that is not null.
+  };
+  struct PendingGrant {
+    PeerId edge{};
+    uint64_t request_id = 0;
+    Instant expiry;
   };
   struct Holder {
     std::map<SubscriptionKey, Subscription> subscriptions;
-    std::list<Subscription*> lapsed;  // Oldest first.
+    std::list<Subscription*> ended;  // Oldest first.
+    std::list<Subscription*> interrupted;
+    std::vector<PendingGrant> grants;
     size_t active_count = 0;
-    size_t peak_count = 0;  // The most subscriptions that the budget has granted it at one time.
+    size_t peak_count = 0;  // The most subscriptions that it has had at one time.
 
+    std::list<Subscription*>* find_lapsed(State state);
     void set_state(Subscription& subscription, State state);
   };
 
   static void update_claims(Instant now, PeerId edge, const ClaimNotice& notice, std::vector<HeldClaim>& claims,
                             std::vector<Revocation>& revocations);
+  // True if the edge of `claim` is up, or has failed less than `failure_grace` ago.
+  bool is_held(Instant now, const HeldClaim& claim, Duration failure_grace = {}) const;
+  bool counts_towards_limit(Instant now, const Subscription& subscription, Duration failure_grace = {}) const;
+  size_t count_limited_subscriptions(Instant now, const Holder& holder, Duration failure_grace = {}) const;
 
   std::map<HolderKey, Holder> holders_;
+  std::map<PeerId, Instant> failure_times_;
   Instant scan_time_ = kLongAgo;
+  Instant audit_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

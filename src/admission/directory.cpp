@@ -1,7 +1,9 @@
 // The directory of a gateway: directs subscribers to edges, queues those that do not fit, and answers the edges'
 // requests for a share of the region's budget.
 #include <algorithm>
+#include <iterator>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "admission/admission_service.h"
@@ -26,6 +28,8 @@ constexpr Duration kQueueScanInterval = 100ms;
 constexpr Duration kQueuedSilenceTimeout = 3500ms;
 // After leaving the queue, a request keeps lower priorities waiting until it has reached its edge.
 constexpr Duration kPriorityHoldTime = 1s;
+// The gateways of a region notice the same failure or start of an edge within this time of each other.
+constexpr Duration kMaxViewSkew = 2s;
 
 class Directory final : public RelayAdmissionService {
  public:
@@ -58,7 +62,7 @@ class Directory final : public RelayAdmissionService {
   void remove_peer(Instant now, PeerId peer, CloseReason /*reason*/) override {
     if (EdgeView* edge = find_edge(peer); edge != nullptr && edge->peer == peer)
       RegionView::remove_connection(now, *edge);
-    node_names_.erase(peer);
+    if (node_names_.erase(peer) > 0) ledger_.mark_edge_down(peer, now);
     if (const auto client = clients_.find(peer); client != clients_.end()) {
       leave_queue(client->second);
       clients_.erase(client);
@@ -80,7 +84,7 @@ class Directory final : public RelayAdmissionService {
   AdmissionStatus get_status(Instant now) const override {
     AdmissionStatus status = status_;
     const RegionTotals totals = region_.compute_totals(now);
-    status.region_budget = totals.budget;
+    status.region_budget = region_.get_budget(now, totals, {});
     status.region_load = totals.load;
     status.queue_length = queue_.size();
     for (const EdgeView& edge : region_.get_edges()) {
@@ -125,73 +129,115 @@ class Directory final : public RelayAdmissionService {
       handle_report(now, *edge, peer, *report);
       return true;
     }
-    if (const std::optional<ClaimReport> report = decode_message<ClaimReport>(message)) {
-      if (report->notices.size() > ClaimReport::kMaxNotices) return false;
-      // An older report could undo a newer one. Its notices are repeated.
-      if (edge->peer == peer && report->sequence >= edge->report.sequence) audit_claims(now, peer, *report);
-      return true;
-    }
-    const std::optional<HolderReport> holders = decode_message<HolderReport>(message);
-    if (holders && edge->peer == peer) RegionView::apply_holder_report(*edge, *holders);
-    return holders.has_value();
+    const std::optional<ClaimReport> report = decode_message<ClaimReport>(message);
+    if (!report || report->notices.size() > ClaimReport::kMaxNotices) return false;
+    // An older report could undo a newer one. Its notices are repeated.
+    if (edge->peer == peer && report->sequence >= edge->report.sequence) audit_claims(now, peer, *report);
+    return true;
   }
 
   void handle_report(Instant now, EdgeView& edge, PeerId peer, const EdgeReport& report) {
     const bool was_live = edge.is_live(now);
-    if (!RegionView::apply_report(now, edge, peer, report)) return;
+    const std::optional<PeerId> previous_peer = edge.peer;
+    const Instant failure_time = std::min(now, edge.due_time);
+    if (!region_.apply_report(now, edge, peer, report)) return;
+    if (previous_peer && previous_peer != peer) ledger_.mark_edge_down(*previous_peer, failure_time);
+    ledger_.mark_edge_up(peer);
     // A report without requests takes constant time, so that the gateway's work per edge does not grow with the region.
     if (!report.requests.empty() || !was_live || now - totals_time_ >= kQueueScanInterval) update_totals(now);
     EdgeReportReply reply{report.sequence, totals_.live_edge_count, get_waiting_priority(now)};
     reply.report_interval = schedule_.get_report_interval(now);
     schedule_.expect_report(edge, now + reply.report_interval);
-    for (const BudgetRequest& request : report.requests) {
-      const bool is_granted = std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0;
-      const Denial denial = is_granted ? Denial::kNone : check_budget(now, request, true);
-      if (!is_granted && denial == Denial::kNone) {
-        edge.report.requests.push_back(request);
-        totals_.load += request.bitrate;
-      }
-      if (denial != Denial::kNone) schedule_.raise_alert(now);
-      reply.decisions.push_back({request.id, denial});
-    }
+    for (const BudgetRequest& request : report.requests) reply.decisions.push_back(decide_request(now, edge, request));
     const PlacementQuery query{.now = now, .excluded_edges = {&edge.contact.name, 1}};
     reply.edges = sample_roomy_edges(region_, query, kAlternativeEdgeCount, random_);
-    reply.has_room = std::ranges::any_of(
-        reply.edges, [&](const NodeContact& contact) { return !region_.find_edge(contact.name)->report.is_saturated; });
+    reply.has_room = std::ranges::any_of(reply.edges, [&](const NodeContact& contact) {
+      const EdgeView& alternative = *region_.find_edge(contact.name);
+      return !alternative.report.is_saturated && !alternative.is_draining();
+    });
     clock_.merge_time(now, report.region_time);
     reply.region_time = clock_.get_time(now);
     host_.send_message(peer, encode_reply(std::move(reply)));
+    if (report.waiting_load > DataRate{}) {
+      schedule_.raise_alert(now);
+      host_.send_message(peer, encode_reply(VacancyReport{report.sequence, list_vacancies(region_, query)}));
+    }
+    send_revocations(ledger_.audit_subscriptions(now), {});
+  }
+
+  BudgetDecision decide_request(Instant now, EdgeView& edge, const BudgetRequest& request) {
+    if (std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0) return {request.id};
+    if (request.subscription) {
+      if (const auto admission_time =
+              ledger_.find_admission_time(now, *request.subscription, request.max_subscriptions))
+        return {request.id, Denial::kNone, admission_time};
+    }
+    Denial denial = check_budget(now, request, true);
+    if (denial == Denial::kNone && request.is_lookup_only) denial = Denial::kCapacityUnconfirmed;
+    if (denial == Denial::kNone) {
+      edge.report.requests.push_back(request);
+      totals_.load += request.bitrate;
+      totals_.bitrates.add_bitrate(request.bitrate);
+      ledger_.add_grant(now, edge.peer.value_or(PeerId{}), request);
+    } else {
+      schedule_.raise_alert(now);
+    }
+    return {request.id, denial};
   }
 
   void audit_claims(Instant now, PeerId edge, const ClaimReport& report) {
-    ledger_.expire_subscriptions(now);
-    std::map<PeerId, ClaimReportReply> replies;
+    std::vector<ClaimLedger::Revocation> revocations;
+    ClaimReportReply reply;
+    std::set<HolderKey> limited_holders;
     for (const ClaimNotice& notice : report.notices) {
-      const uint64_t reported_count =
-          notice.max_subscriptions > 0 ? region_.count_claims(now, notice.subscription.holder) : 0;
-      for (const ClaimLedger::Revocation& revocation : ledger_.apply_notice(now, edge, notice, reported_count))
-        replies[revocation.edge].revoked_tickets.push_back(revocation.subscription);
-      replies[edge].acknowledged_sequences.push_back(notice.sequence);
+      std::ranges::copy(ledger_.apply_notice(now, edge, notice), std::back_inserter(revocations));
+      if (notice.max_subscriptions > 0) limited_holders.insert(notice.subscription.holder);
+      reply.acknowledged_sequences.push_back(notice.sequence);
     }
-    for (const auto& [peer, reply] : replies) {
-      if (node_names_.contains(peer)) host_.send_message(peer, encode_message(reply));
+    for (const HolderKey holder : limited_holders)
+      std::ranges::copy(ledger_.audit_limit(now, holder), std::back_inserter(revocations));
+    send_revocations(revocations, {{edge, std::move(reply)}});
+  }
+
+  // Adds `revocations` to `replies`, and sends those. The revocations of a ClaimReport's own notices come first, so
+  // they share a message with their acknowledgements.
+  void send_revocations(const std::vector<ClaimLedger::Revocation>& revocations,
+                        std::map<PeerId, ClaimReportReply> replies) {
+    const auto send_audit = [this](PeerId edge, const ClaimReportReply& reply) {
+      if (node_names_.contains(edge)) host_.send_message(edge, encode_message(reply));
+    };
+    for (const ClaimLedger::Revocation& revocation : revocations) {
+      ClaimReportReply& reply = replies[revocation.edge];
+      if (reply.revoked_tickets.size() + reply.replaced_claims.size() == ClaimReport::kMaxNotices)
+        send_audit(revocation.edge, std::exchange(reply, {}));
+      (revocation.ends_claim_only ? reply.replaced_claims : reply.revoked_tickets).push_back(revocation.subscription);
     }
+    for (const auto& [edge, reply] : replies) send_audit(edge, reply);
   }
 
   Denial check_budget(Instant now, const BudgetRequest& request, bool counts_departures) const {
-    // The region's view counts primary claims, and a subscription could live on repair claims alone.
-    const uint32_t limit = request.max_subscriptions;
-    if (limit > 0 && ledger_.count_subscriptions(request.holder) >= limit &&
-        region_.count_claims(now, request.holder) >= limit) {
-      return Denial::kSubscriptionLimit;
-    }
-    return region_.check_budget(now, totals_, request, counts_departures);
+    const Denial limit_denial = ledger_.check_limit(now, request.holder, request.max_subscriptions);
+    if (limit_denial == Denial::kSubscriptionLimit) return limit_denial;
+    const Denial denial = region_.check_budget(now, totals_, request, counts_departures);
+    return denial != Denial::kNone ? denial : limit_denial;
   }
 
   void update_totals(Instant now) {
     totals_ = region_.compute_totals(now);
     totals_time_ = now;
     totals_.waiting_priority = std::max(totals_.waiting_priority, get_waiting_priority(now));
+    partial_view_since_ =
+        totals_.live_edge_count < totals_.known_edge_count ? std::min(partial_view_since_, now) : kNever;
+    for (const EdgeView& edge : region_.get_edges()) {
+      if (edge.peer && !edge.is_live(now)) ledger_.mark_edge_down(*edge.peer, edge.due_time);
+    }
+  }
+
+  // A gateway that hears fewer edges than another cannot judge the region's capacity. kNoEdgeAvailable makes the
+  // subscriber ask the other gateways.
+  bool defers_to_other_gateways(Instant now, Denial denial) const {
+    return now - partial_view_since_ >= kMaxViewSkew &&
+           (denial == Denial::kRegionFull || denial == Denial::kEdgeFull || is_overload(denial));
   }
 
   uint32_t get_waiting_priority(Instant now) const {
@@ -223,6 +269,7 @@ class Directory final : public RelayAdmissionService {
     // The subscribers of an edge whose failure has gone unnoticed are counted twice.
     if (denial != Denial::kNone) schedule_.raise_alert(now);
     if (denial == Denial::kSubscriptionLimit) return refuse_request(client, denial);
+    if (defers_to_other_gateways(now, denial)) return refuse_request(client, Denial::kNoEdgeAvailable);
     if (is_behind_queue || denial != Denial::kNone) enqueue_request(now, client, denial);
   }
 
@@ -245,7 +292,8 @@ class Directory final : public RelayAdmissionService {
     const bool is_last_attempt = has_timed_out(now, client);
     const Denial denial = check_budget(now, request, is_last_attempt);
     const DataRate possible_load = totals_.load + totals_.unaccounted_load + totals_.placed_load + client.bitrate;
-    const DataRate budget = totals_.budget + (is_last_attempt ? totals_.departing_load : DataRate{});
+    const DataRate budget =
+        region_.get_budget(now, totals_, client.bitrate) + (is_last_attempt ? totals_.departing_load : DataRate{});
     const bool is_contested = totals_.placed_load > DataRate{} && possible_load > budget;
     return denial == Denial::kNone && is_contested ? Denial::kCapacityUnconfirmed : denial;
   }
@@ -312,6 +360,8 @@ class Directory final : public RelayAdmissionService {
       if (denial == Denial::kNone) {
         hold_priority(now, client.identity.grant.priority);
         leave_queue(client);
+      } else if (defers_to_other_gateways(now, denial)) {
+        refuse_request(client, Denial::kNoEdgeAvailable);
       } else if (denial == Denial::kSubscriptionLimit || has_timed_out(now, client) ||
                  now - client.request_time >= kQueuedSilenceTimeout) {
         refuse_request(client, denial);
@@ -357,6 +407,7 @@ class Directory final : public RelayAdmissionService {
   ReportSchedule schedule_{region_, host_};
   RegionTotals totals_;
   Instant totals_time_ = kLongAgo;
+  Instant partial_view_since_ = kNever;
   std::map<PeerId, std::string> node_names_;
   std::map<PeerId, Client> clients_;
   std::map<QueueKey, Client*> queue_;

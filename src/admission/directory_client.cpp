@@ -17,6 +17,16 @@ constexpr Duration kMinPause = 400ms;
 constexpr Duration kMaxPause = 8s;
 constexpr Duration kLingerTime = 1500ms;
 constexpr uint32_t kHandshakeRoundTrips = 2;
+// A gateway that has not answered for this long does not contradict another one's refusal. A restart is shorter.
+constexpr Duration kGatewaySilenceTimeout = 3s;
+constexpr Duration kRefusedRedialInterval = 1s;
+constexpr Duration kRefusalLifetime = 3s;
+
+std::string get_rejection_reason(CloseReason reason) {
+  if (reason == CloseReason::kVersionMismatch) return "protocol_version_mismatch";
+  if (reason == CloseReason::kExpired) return "certificate_expired";
+  return reason == CloseReason::kRevoked ? "certificate_revoked" : "untrusted";
+}
 
 }  // namespace
 
@@ -44,6 +54,7 @@ void DirectoryClient::start_request(Instant now, PlacementRequest request, bool 
   close_time_ = kNever;
   request.sequence = ++sequence_;
   request_ = std::move(request);
+  silence_start_ = now;
   dial_count_ = 0;
   hedge_time_ = is_gradual ? std::max(now, pause_end_) : now;
   for (Gateway& gateway : gateways_) {
@@ -68,6 +79,7 @@ void DirectoryClient::close() {
   is_failover_ = false;
   close_time_ = kNever;
   for (Gateway& gateway : gateways_) disconnect_gateway(gateway);
+  clear_refusals();
 }
 
 DirectoryClient::Gateway* DirectoryClient::find_gateway(PeerId peer) {
@@ -81,8 +93,16 @@ void DirectoryClient::disconnect_gateway(Gateway& gateway) {
   gateway.is_connected = false;
 }
 
+void DirectoryClient::mark_heard(Instant now, Gateway& gateway) {
+  gateway.silence_start = now;
+  if (!gateway.has_refused()) silence_start_ = now;
+}
+
 void DirectoryClient::mark_reachable(Instant now, PeerId peer) {
-  if (!is_failover_ && find_gateway(peer) != nullptr) hedge_time_ = std::max(hedge_time_, now + kCookieHedgeDelay);
+  Gateway* gateway = find_gateway(peer);
+  if (gateway == nullptr) return;
+  mark_heard(now, *gateway);
+  if (!is_failover_) hedge_time_ = std::max(hedge_time_, now + kCookieHedgeDelay);
 }
 
 void DirectoryClient::add_peer(Instant now, PeerId peer) {
@@ -90,6 +110,7 @@ void DirectoryClient::add_peer(Instant now, PeerId peer) {
   if (gateway == nullptr) return;
   // A handshake that waited for its gateway to come up says nothing about the round trip.
   round_trip_ = std::min<Duration>((now - gateway->dial_time) / kHandshakeRoundTrips, 500ms);
+  mark_heard(now, *gateway);
   gateway->is_connected = true;
   gateway->send_time = now;
   gateway->unanswered_count = 0;
@@ -101,24 +122,49 @@ void DirectoryClient::remove_peer(Instant now, PeerId peer, CloseReason reason) 
   if (gateway == nullptr) return;
   gateway->peer.reset();
   gateway->is_connected = false;
-  gateway->rejection = is_rejection(reason) ? std::optional(reason) : std::nullopt;
   hedge_time_ = now;
+  if (is_rejection(reason)) record_refusal(now, *gateway, get_rejection_reason(reason));
 }
 
-std::optional<CloseReason> DirectoryClient::find_rejection() const {
-  const auto has_rejected = [](const Gateway& gateway) { return gateway.rejection.has_value(); };
-  return !gateways_.empty() && std::ranges::all_of(gateways_, has_rejected) ? gateways_[0].rejection : std::nullopt;
+// Silence is judged only when a refusal arrives, so an outage of the subscriber's own link confirms none.
+void DirectoryClient::record_refusal(Instant now, Gateway& gateway, std::string reason) {
+  gateway.refusal_time = refusal_time_ = now;
+  const auto has_no_objection = [now](const Gateway& other) {
+    return other.has_refused() || now - other.silence_start >= kGatewaySilenceTimeout;
+  };
+  refusal_ = {std::move(reason), std::ranges::all_of(gateways_, &Gateway::has_refused),
+              std::ranges::all_of(gateways_, has_no_objection)};
+}
+
+void DirectoryClient::clear_refusals() {
+  refusal_.reset();
+  for (Gateway& gateway : gateways_) {
+    gateway.refusal_time = kLongAgo;
+    gateway.silence_start = kNever;
+  }
+}
+
+std::optional<DirectoryClient::Refusal> DirectoryClient::find_refusal(Instant now) const {
+  return now - refusal_time_ < kRefusalLifetime ? refusal_ : std::nullopt;
 }
 
 std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId peer, Bytes message) {
   Gateway* gateway = find_gateway(peer);
   std::optional<PlacementReply> reply = decode_message<PlacementReply>(message);
   if (gateway == nullptr || !request_ || !reply || reply->sequence != sequence_) return std::nullopt;
+  // Only the grant decides `forbidden`. The other final reasons depend on the gateway's configuration.
+  if (reply->verdict.is_final_refusal() && reply->verdict.reason != get_reason_name(Denial::kForbidden)) {
+    disconnect_gateway(*gateway);
+    hedge_time_ = now;
+    record_refusal(now, *gateway, std::move(reply->verdict.reason));
+    return std::nullopt;
+  }
+  clear_refusals();
+  silence_start_ = now + kQueuedRepeatInterval;
   // A gateway that sees no edge may have just started, or be cut off, so that answer counts once all have had a turn.
   const bool is_blind = reply->verdict.reason == get_reason_name(Denial::kNoEdgeAvailable) && gateways_.size() > 1;
   dial_count_ = 0;
   pause_ = kMinPause;
-  gateway->rejection.reset();
   gateway->unanswered_count = 0;
   if (is_blind && is_failover_) {
     // When all edges stall, every subscriber gets here. It keeps asking on its connections, and adds one at a time.
@@ -163,9 +209,12 @@ void DirectoryClient::dial_next_gateway(Instant now) {
       now + (++dial_count_ < gateways_.size() || is_gradual_ ? get_gateway_hedge_delay() : kMinRedialInterval);
   for (size_t step = 0; step < gateways_.size(); ++step) {
     Gateway& gateway = gateways_[next_index_++ % gateways_.size()];
-    if (gateway.peer || now - gateway.dial_time < kMinRedialInterval) continue;
+    if (gateway.peer || now - gateway.dial_time < kMinRedialInterval ||
+        now - gateway.refusal_time < kRefusedRedialInterval)
+      continue;
     spdlog::debug("dialling {}", gateway.contact.name);
     gateway.dial_time = now;
+    gateway.silence_start = std::min(gateway.silence_start, now);
     gateway.peer = host_.connect(now, gateway.contact, Role::kGateway);
     return;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "admission/admission_messages.h"
@@ -23,8 +24,8 @@ class DirectoryClient {
   // Asks the gateways in turn, starting at a random one.
   DirectoryClient(std::vector<NodeContact> gateways, uint64_t seed, SubscriberHost& host);
 
-  // Sets the sequence number of `request`, and repeats it until a reply other than kQueued arrives. A gradual request
-  // dials few gateways, because thousands of subscribers may make one at once.
+  // Sets the sequence number of `request`, and repeats it until a reply other than kQueued or a Refusal arrives. A
+  // gradual request dials few gateways, because thousands of subscribers may make one at once.
   void start_request(Instant now, PlacementRequest request, bool is_gradual);
   bool has_request() const { return request_.has_value(); }
   // After a failover request, established connections stay for a few seconds, in case the new edge fails too.
@@ -41,8 +42,17 @@ class DirectoryClient {
 
   // Estimated from the last handshake.
   Duration get_round_trip() const { return round_trip_; }
-  // Set once every gateway has rejected the credentials.
-  std::optional<CloseReason> find_rejection() const;
+  // Since when the current request has been waiting for a gateway that does not refuse it to answer, or kNever.
+  Instant get_silence_start() const { return request_ ? silence_start_ : kNever; }
+
+  // A refusal that a retry cannot change, unless the gateway's configuration, revocation list or clock is outdated.
+  struct Refusal {
+    std::string reason;
+    bool is_unanimous = false;       // Every gateway has refused.
+    bool is_uncontradicted = false;  // Every other gateway has refused, or has not answered for some seconds.
+  };
+  // The last refusal, if it is recent and no gateway has since given another answer.
+  std::optional<Refusal> find_refusal(Instant now) const;
 
  private:
   struct Gateway {
@@ -52,11 +62,17 @@ class DirectoryClient {
     Instant dial_time = kLongAgo;
     Instant send_time = kNever;
     uint32_t unanswered_count = 0;
-    std::optional<CloseReason> rejection;
+    Instant refusal_time = kLongAgo;
+    Instant silence_start = kNever;  // The first dial since it was last heard, or when it was last heard in this dial.
+
+    bool has_refused() const { return refusal_time != kLongAgo; }
   };
 
   Gateway* find_gateway(PeerId peer);
   void disconnect_gateway(Gateway& gateway);
+  void mark_heard(Instant now, Gateway& gateway);
+  void record_refusal(Instant now, Gateway& gateway, std::string reason);
+  void clear_refusals();
   Duration get_gateway_hedge_delay() const;
   void dial_next_gateway(Instant now);
   void send_request(Instant now, Gateway& gateway);
@@ -76,6 +92,9 @@ class DirectoryClient {
   uint32_t dial_count_ = 0;         // Since the last reply.
   uint32_t blind_reply_count_ = 0;  // Consecutive replies with kNoEdgeAvailable.
   Duration round_trip_ = 40ms;
+  Instant silence_start_ = kNever;
+  std::optional<Refusal> refusal_;
+  Instant refusal_time_ = kLongAgo;
 };
 
 // How long to wait for the answer to a message that has been sent `send_count` times.

@@ -10,6 +10,8 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxCandidates = 8;
+// The primary edge, and all that one VacancyReport names.
+constexpr size_t kMaxWaitingSessions = 7;
 constexpr size_t kMaxExcludedNameBytes = 600;
 constexpr Duration kMinRedialInterval = 250ms;
 // Directories list a failed edge until its reports time out.
@@ -59,7 +61,14 @@ void EdgePool::move_to_front(EdgeSession& session) { std::rotate(sessions_.data(
 
 void EdgePool::add_candidates(std::vector<NodeContact> edges) {
   for (auto edge = edges.rbegin(); edge != edges.rend(); ++edge) {
-    if (edge->addresses.empty() || edge->addresses.size() > kMaxPaths || has_session(edge->name)) continue;
+    if (edge->addresses.empty() || edge->addresses.size() > kMaxPaths) continue;
+    for (EdgeSession& session : sessions_) {
+      const bool is_answering = session.is_connected && !session.is_silent;
+      if (is_answering || session.contact.name != edge->name || session.contact.addresses == edge->addresses) continue;
+      session.contact = *edge;
+      session.has_moved = true;
+    }
+    if (has_session(edge->name)) continue;
     std::erase_if(candidates_, [&](const Candidate& candidate) { return candidate.contact.name == edge->name; });
     candidates_.insert(candidates_.begin(), {std::move(*edge)});
     if (candidates_.size() > kMaxCandidates) candidates_.pop_back();
@@ -97,6 +106,23 @@ void EdgePool::dial_candidate(Instant now, bool includes_failed, DialStage stage
       {contact, is_probe ? host_.probe_edge(now, contact) : host_.connect(now, contact, Role::kEdge), now, stage});
   candidates_.erase(candidate);
   ++dial_count_;
+}
+
+void EdgePool::dial_vacancy(Instant now) {
+  const std::vector<NodeContact> vacancies = std::exchange(vacancies_, {});
+  const auto is_vacancy = [&](const std::string& name) {
+    return std::ranges::count(vacancies, name, &NodeContact::name) > 0;
+  };
+  // The denial has put them before all other candidates.
+  const auto candidate = find_candidate(now, false);
+  if (candidate == candidates_.end() || !is_vacancy(candidate->contact.name)) return;
+  if (sessions_.size() >= kMaxWaitingSessions) {
+    EdgeSession* surplus = find_session(
+        1, [&](const EdgeSession& session) { return session.is_silent || !is_vacancy(session.contact.name); });
+    if (surplus == nullptr) return;
+    close_session(now, *surplus);
+  }
+  dial_candidate(now, false);
 }
 
 void EdgePool::start_handshake(Instant now, EdgeSession& session) {
@@ -137,6 +163,12 @@ void EdgePool::review_silence(Instant now) {
     if (session.is_silent) add_failed_candidate(now - kMinRedialInterval, session.contact);
   }
   for (size_t index = sessions_.size(); index-- > 0;) {
+    if (sessions_[index].has_moved && !sessions_[index].is_connected) {
+      std::vector<NodeContact> moved_edges{sessions_[index].contact};
+      close_session(now, sessions_[index]);
+      add_candidates(std::move(moved_edges));
+      continue;
+    }
     const auto replaces_it = [&](const EdgeSession& other) {
       return &other != &sessions_[index] && other.contact.name == sessions_[index].contact.name && other.is_confirmed &&
              !other.is_silent;
@@ -194,10 +226,8 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.denial = reply.denial;
   session.prefers_move = reply.prefers_move;
   session.is_saturated = reply.is_saturated;
-  if (session.kind >= ClaimKind::kMove && reply.denial == Denial::kNone) suspension_ = reply.suspension;
-  // Only a ticket that is revoked or expired meets these limits.
-  const bool meets_limit = reply.denial == Denial::kSubscriptionLimit || reply.denial == Denial::kRegionFull;
-  if (session.kind == ClaimKind::kPrimary && meets_limit && !ticket_.empty()) suspension_ = reply.denial;
+  session.has_gateway = reply.has_gateway;
+  update_suspension(now, session, reply);
   const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
   const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;
   Duration interval = session.kind == ClaimKind::kStandby ? standby_interval : kRenewalInterval;
@@ -215,6 +245,23 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
     }
   }
   return true;
+}
+
+void EdgePool::update_suspension(Instant now, const EdgeSession& session, const ClaimReply& reply) {
+  if (session.kind >= ClaimKind::kMove && reply.denial == Denial::kNone) {
+    suspension_ = reply.suspension;
+    denial_time_ = kNever;
+    vacancies_.clear();
+    needs_admission_ = false;
+  } else if (session.kind == ClaimKind::kPrimary && !ticket_.empty()) {
+    suspension_ = reply.suspension != Denial::kNone ? reply.suspension : reply.denial;
+    denial_time_ = std::min(denial_time_, now);
+    if (reply.suspension != Denial::kNone) vacancies_ = reply.edges;
+    // Only a ticket that is revoked or expired meets these limits.
+    needs_admission_ |= reply.denial == Denial::kSubscriptionLimit || reply.denial == Denial::kRegionFull;
+    // An edge lets only an admitted subscription wait.
+    if (reply.suspension != Denial::kNone) needs_admission_ = false;
+  }
 }
 
 Duration EdgePool::get_round_trip() const {
@@ -241,7 +288,7 @@ void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternat
   Claim claim{session.sequence, session.kind, feed_, subscription_id_, {}, ticket_expiry_, needs_alternatives};
   claim.is_suspended = suspension_ != Denial::kNone;
   // Each edge would serve a revoked ticket for a moment.
-  if (!session.has_seen_ticket && !is_regional(suspension_)) claim.ticket = ticket_;
+  if (!session.has_seen_ticket && !needs_admission_) claim.ticket = ticket_;
   const Buffer message = encode_message(claim);
   // A start or a failover waits for this message, so one lost datagram must not cost a retransmission delay.
   const bool is_urgent = !session.is_confirmed && session.kind == ClaimKind::kPrimary && session.unanswered_count < 2;

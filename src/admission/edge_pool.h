@@ -25,6 +25,7 @@ struct EdgeSession {
   bool is_pulled = false;    // It has an assignment.
   bool is_fallback = false;  // It has last served the subscription well, and stays connected.
   bool is_silent = false;    // Its claims time out. The edge may have restarted, so it may be dialled again.
+  bool has_moved = false;    // `contact` has newer addresses than those that were dialled.
 
   ClaimKind kind = ClaimKind::kStandby;
   uint32_t sequence = 0;       // Changes with the contents of the claim.
@@ -39,6 +40,7 @@ struct EdgeSession {
   Denial denial = Denial::kNone;
   bool prefers_move = false;
   bool is_saturated = false;
+  bool has_gateway = false;
 
   bool is_reachable() const { return stage == DialStage::kReachable; }
   bool is_usable() const { return is_connected && is_healthy && !is_silent && denial == Denial::kNone; }
@@ -55,8 +57,12 @@ class EdgePool {
   // True once an edge has accepted the subscription.
   bool is_accepted() const { return is_accepted_; }
   void mark_accepted() { is_accepted_ = true; }
-  // As the edge that last confirmed a primary claim said.
+  // Why the edge that last answered the primary claim does not serve it.
   Denial get_suspension() const { return suspension_; }
+  // Since when every answer to the primary claim has been a denial, or kNever.
+  Instant get_denial_time() const { return denial_time_; }
+  // True while the region treats the subscription as a new one, because its ticket is revoked or has expired.
+  bool needs_admission() const { return needs_admission_; }
   // Covers the claims and dials to `edge`, across its sessions. Valid until the next call.
   RetryBudget& get_retry_budget(Instant now, const std::string& edge);
   // The first one has the primary claim.
@@ -78,6 +84,9 @@ class EdgePool {
   bool has_candidate(Instant now, bool includes_failed) const;
   // Dials the best candidate, if there is one.
   void dial_candidate(Instant now, bool includes_failed, DialStage stage = DialStage::kHandshake);
+  // Dials one of the edges that the last denial of the primary claim has named, if one has no session. Each denial
+  // permits one dial. Invalidates references to sessions.
+  void dial_vacancy(Instant now);
   // `session` is kReachable.
   void start_handshake(Instant now, EdgeSession& session);
   // The sessions that are not connected yet.
@@ -87,7 +96,7 @@ class EdgePool {
   // Disconnects the session, unless the host has done so, and remembers its edge as a failed candidate.
   void close_session(Instant now, EdgeSession& session, bool is_disconnected = false);
   // Marks the sessions whose claims have timed out. They stay open, since their edges may only be slow, until a newer
-  // connection to the same edge answers.
+  // connection to the same edge answers. Ends the dials of edges that have moved.
   void review_silence(Instant now);
   // Disconnects everything and forgets the candidates.
   void clear();
@@ -119,6 +128,7 @@ class EdgePool {
   bool has_session(const std::string& name) const;
   void add_failed_candidate(Instant now, NodeContact contact);
   std::vector<Candidate>::const_iterator find_candidate(Instant now, bool includes_failed) const;
+  void update_suspension(Instant now, const EdgeSession& session, const ClaimReply& reply);
   void send_claim(Instant now, EdgeSession& session, bool needs_alternatives);
 
   SubscriberHost& host_;
@@ -126,6 +136,8 @@ class EdgePool {
   const uint64_t subscription_id_;
   bool is_accepted_ = false;
   Denial suspension_ = Denial::kNone;
+  Instant denial_time_ = kNever;
+  bool needs_admission_ = false;
   std::map<std::string, RetryBudget> retry_budgets_;  // By edge. A missing one is full.
   Buffer ticket_;
   WallTime ticket_expiry_;
@@ -133,6 +145,7 @@ class EdgePool {
   Duration min_round_trip_ = Duration::max();
   std::vector<EdgeSession> sessions_;
   std::vector<Candidate> candidates_;  // Best first.
+  std::vector<NodeContact> vacancies_;
   uint64_t dial_count_ = 0;
 };
 

@@ -10,31 +10,16 @@ constexpr Duration kRequestRetransmitInterval = 30ms;
 constexpr Duration kCoordinatorTimeout = 100ms;
 // A gateway that has just started, or is cut off from some edges, knows too little of the load to coordinate.
 constexpr double kMinKnownEdgeFraction = 0.9;
-// Bounds the burst of a report, and the memory of an edge without a gateway.
-constexpr size_t kMaxNoticesPerReport = 8 * ClaimReport::kMaxNotices;
+// Bounds the burst of a report, and the memory for a gateway that does not answer.
+constexpr size_t kMaxNoticesPerReport = 12 * ClaimReport::kMaxNotices;
 constexpr size_t kMaxNoticeCount = 65'536;
-
-// Splits `counts` into pages that together cover every key.
-std::vector<Buffer> encode_holder_reports(uint64_t sequence, const std::map<HolderKey, uint32_t>& counts) {
-  std::vector<Buffer> messages;
-  HolderReport page{sequence};
-  for (const auto& [holder, count] : counts) {
-    if (page.counts.size() == HolderReport::kMaxCounts) {
-      page.last = holder - 1;
-      messages.push_back(encode_message(page));
-      page = {sequence, holder};
-    }
-    page.counts.push_back({holder, count});
-  }
-  page.last = std::numeric_limits<HolderKey>::max();
-  messages.push_back(encode_message(page));
-  return messages;
-}
+constexpr Duration kVacancyLifetime = kEdgeReportInterval + kEdgeReportTimeout;
 
 }  // namespace
 
 void EdgeReporter::add_gateway(PeerId peer, const std::string& name) {
-  gateways_.insert(std::ranges::lower_bound(gateways_, name, {}, &Gateway::name), Gateway{peer, name});
+  gateways_.insert(std::ranges::lower_bound(gateways_, name, {}, &Gateway::name),
+                   Gateway{.peer = peer, .name = name, .notices = held_claims_});
   schedule_report(0s);
 }
 
@@ -46,6 +31,11 @@ bool EdgeReporter::is_gateway(PeerId peer) const { return std::ranges::count(gat
 
 bool EdgeReporter::has_gateway(Instant now) const {
   return std::ranges::any_of(gateways_, [now](const Gateway& gateway) { return gateway.is_live(now); });
+}
+
+bool EdgeReporter::is_coordinator(Instant now, PeerId peer) const {
+  const Gateway* coordinator = select_coordinator(now);
+  return coordinator != nullptr && coordinator->peer == peer;
 }
 
 bool EdgeReporter::has_region_room(Instant now) const {
@@ -80,37 +70,35 @@ Duration EdgeReporter::draw_interval(Instant now) {
   return std::max(kEdgeReportInterval, random_.draw_duration(interval / 2, interval));
 }
 
-void EdgeReporter::send_report(Instant now, EdgeReport report, const std::map<HolderKey, uint32_t>& holder_counts) {
+void EdgeReporter::send_report(Instant now, EdgeReport report) {
   report.sequence = ++sequence_;
   for (const Gateway& gateway : gateways_) {
-    if (gateway.is_live(now))
-      report.waiting_priority = std::max(report.waiting_priority, gateway.reply.waiting_priority);
+    if (!gateway.is_live(now)) continue;
+    report.waiting_priority = std::max(report.waiting_priority, gateway.reply.waiting_priority);
+    report.known_edge_count = std::max(report.known_edge_count, gateway.reply.live_edge_count);
   }
   last_report_time_ = now;
-  report.interval = draw_interval(now);
+  // Vacancies arrive with the replies.
+  report.interval = report.waiting_load > DataRate{} ? kEdgeReportInterval : draw_interval(now);
   repeat_time_ = now + kEdgeReportInterval;
   next_report_time_ = now + (report.requests.empty() ? report.interval : kRequestRetransmitInterval);
-  has_reported_holders_ |= !holder_counts.empty() || std::ranges::any_of(report.requests, [](const auto& request) {
-    return request.max_subscriptions > 0;
-  });
-  const std::vector<Buffer> pages =
-      has_reported_holders_ ? encode_holder_reports(sequence_, holder_counts) : std::vector<Buffer>{};
-  const Buffer coordinator_message = encode_message(report);
-  report.requests.clear();
-  const Buffer message = encode_message(report);
+  const std::vector<BudgetRequest> requests = std::move(report.requests);
   const Gateway* coordinator = select_coordinator(now);
   for (Gateway& gateway : gateways_) {
-    host_.send_message(gateway.peer, &gateway == coordinator ? coordinator_message : message);
-    for (const Buffer& page : pages) host_.send_message(gateway.peer, page);
+    const auto has_limit = [](const auto& entry) { return entry.second.max_subscriptions > 0; };
+    if (gateway.has_unreported_claims) gateway.has_unreported_claims = std::ranges::any_of(gateway.notices, has_limit);
+    report.has_unreported_claims = gateway.has_unreported_claims;
+    report.requests = &gateway == coordinator ? requests : std::vector<BudgetRequest>{};
+    host_.send_message(gateway.peer, encode_message(report));
+    if (gateway.is_live(now)) send_notices(gateway);
     gateway.unanswered_since = std::min(gateway.unanswered_since, now);
   }
-  if (coordinator != nullptr) send_notices(coordinator->peer);
 }
 
-void EdgeReporter::send_notices(PeerId coordinator) {
+void EdgeReporter::send_notices(const Gateway& gateway) {
   std::vector<const ClaimNotice*> notices;
-  notices.reserve(notices_.size());
-  for (const auto& [subscription, notice] : notices_) notices.push_back(&notice);
+  notices.reserve(gateway.notices.size());
+  for (const auto& [subscription, notice] : gateway.notices) notices.push_back(&notice);
   // Oldest first, so that an end precedes the start that replaces it.
   std::ranges::sort(notices, {}, &ClaimNotice::sequence);
   if (notices.size() > kMaxNoticesPerReport) {
@@ -121,37 +109,57 @@ void EdgeReporter::send_notices(PeerId coordinator) {
   for (const ClaimNotice* notice : notices) {
     page.notices.push_back(*notice);
     if (page.notices.size() < ClaimReport::kMaxNotices && notice != notices.back()) continue;
-    host_.send_message(coordinator, encode_message(page));
+    host_.send_message(gateway.peer, encode_message(page));
     page.notices.clear();
   }
 }
 
 void EdgeReporter::add_notice(ClaimNotice notice) {
-  if (notices_.size() >= kMaxNoticeCount) notices_.clear();
-  ClaimNotice& pending = notices_[notice.subscription];
-  // A claim that ends before its admission is reported must not pass as an unknown ticket.
-  if (pending.origin == ClaimOrigin::kBudget || notice.origin == ClaimOrigin::kEarlierNotice)
-    notice.origin = pending.origin;
   notice.sequence = ++notice_sequence_;
-  pending = notice;
+  if (notice.kind == ClaimKind::kStandby) {
+    held_claims_.erase(notice.subscription);
+  } else {
+    (held_claims_[notice.subscription] = notice).origin = ClaimOrigin::kEarlierNotice;
+  }
+  for (Gateway& gateway : gateways_) {
+    if (gateway.notices.size() >= held_claims_.size() + kMaxNoticeCount) gateway.notices = held_claims_;
+    ClaimNotice& pending = gateway.notices[notice.subscription];
+    const ClaimNotice replaced = std::exchange(pending, notice);
+    // A claim that ends before its admission is reported must not pass as an unknown ticket.
+    if (replaced.origin == ClaimOrigin::kBudget || notice.origin == ClaimOrigin::kEarlierNotice)
+      pending.origin = replaced.origin;
+    pending.request_id = std::max(notice.request_id, replaced.request_id);
+  }
 }
 
-void EdgeReporter::remove_notices(const std::vector<uint64_t>& acknowledged_sequences) {
-  std::erase_if(notices_, [&](const auto& entry) {
+void EdgeReporter::remove_notices(PeerId peer, const std::vector<uint64_t>& acknowledged_sequences) {
+  const auto gateway = std::ranges::find(gateways_, peer, &Gateway::peer);
+  if (gateway == gateways_.end()) return;
+  std::erase_if(gateway->notices, [&](const auto& entry) {
     return std::ranges::count(acknowledged_sequences, entry.second.sequence) > 0;
   });
+  if (gateway->has_unreported_claims) schedule_report(kRequestRetransmitInterval);
 }
 
 void EdgeReporter::receive_reply(Instant now, PeerId peer, EdgeReportReply reply) {
   const auto gateway = std::ranges::find(gateways_, peer, &Gateway::peer);
   if (gateway == gateways_.end() || reply.sequence <= gateway->reply.sequence) return;
-  if (reply.waiting_priority != gateway->reply.waiting_priority) schedule_report(kRequestRetransmitInterval);
+  // A gateway that is not live gets no notices.
+  const bool has_withheld_notices = !gateway->is_live(now) && !gateway->notices.empty();
+  if (has_withheld_notices || reply.waiting_priority != gateway->reply.waiting_priority)
+    schedule_report(kRequestRetransmitInterval);
   reply.report_interval = std::clamp(reply.report_interval, kEdgeReportInterval, kMaxEdgeReportInterval);
   schedule_report(reply.report_interval);
   gateway->reply = std::move(reply);
   gateway->unanswered_since = kNever;
   const auto is_behind = [&](const Gateway& other) { return other.is_live(now) && other.reply.sequence < sequence_; };
   if (std::ranges::none_of(gateways_, is_behind)) repeat_time_ = kNever;
+}
+
+void EdgeReporter::receive_vacancies(Instant now, VacancyReport report) {
+  if (report.sequence <= vacancies_.sequence || report.sequence > sequence_) return;
+  vacancies_ = std::move(report);
+  vacancy_time_ = now;
 }
 
 void EdgeReporter::receive_request(Instant now, const ReportRequest& request) {
@@ -171,6 +179,18 @@ std::vector<NodeContact> EdgeReporter::draw_alternatives(Instant now, Random& ra
     return edges;
   }
   return {};
+}
+
+std::optional<std::vector<NodeContact>> EdgeReporter::find_vacancies(Instant now, ServiceRank rank,
+                                                                     DataRate bitrate) const {
+  if (now - vacancy_time_ >= kVacancyLifetime) return std::nullopt;
+  std::vector<NodeContact> edges;
+  for (const Vacancy& vacancy : vacancies_.edges) {
+    if (vacancy.load <= get_failover_threshold(vacancy.uplink_rate, bitrate) ||
+        (vacancy.last_rank && rank < *vacancy.last_rank))
+      edges.push_back(vacancy.contact);
+  }
+  return edges;
 }
 
 }  // namespace feedrelay

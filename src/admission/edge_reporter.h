@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,23 +21,28 @@ class EdgeReporter {
   bool is_gateway(PeerId peer) const;
   // True if a gateway answers the reports.
   bool has_gateway(Instant now) const;
+  bool is_coordinator(Instant now, PeerId peer) const;
 
   // Brings the next report forward to `delay` after the previous one.
   void schedule_report(Duration delay);
   Instant get_report_time() const { return std::min(next_report_time_, repeat_time_); }
   // Completes `report` and sends it to every gateway; its requests go to the coordinator only.
-  void send_report(Instant now, EdgeReport report, const std::map<HolderKey, uint32_t>& holder_counts);
+  void send_report(Instant now, EdgeReport report);
   void receive_reply(Instant now, PeerId peer, EdgeReportReply reply);
+  void receive_vacancies(Instant now, VacancyReport report);
   void receive_request(Instant now, const ReportRequest& request);
 
-  // Sends `notice` to the coordinator with each report, until it is acknowledged or replaced.
+  // Sends `notice` to each gateway with each report, until it is acknowledged or replaced. A gateway that connects
+  // later gets the last notice of each claim that is still held.
   void add_notice(ClaimNotice notice);
-  void remove_notices(const std::vector<uint64_t>& acknowledged_sequences);
+  void remove_notices(PeerId peer, const std::vector<uint64_t>& acknowledged_sequences);
 
   // True if a gateway knows another edge that is not saturated.
   bool has_region_room(Instant now) const;
   // Other edges that had room in a recent reply, in random order.
   std::vector<NodeContact> draw_alternatives(Instant now, Random& random) const;
+  // Other edges that can serve a waiting subscription. nullopt if no gateway has sent a VacancyReport recently.
+  std::optional<std::vector<NodeContact>> find_vacancies(Instant now, ServiceRank rank, DataRate bitrate) const;
 
  private:
   struct Gateway {
@@ -44,24 +50,27 @@ class EdgeReporter {
     std::string name;
     EdgeReportReply reply;
     Instant unanswered_since = kNever;
+    std::map<SubscriptionKey, ClaimNotice> notices;  // Not acknowledged.
+    bool has_unreported_claims = true;               // Until the notices with a limit have first been acknowledged.
 
     bool is_live(Instant now) const { return reply.sequence != 0 && now - unanswered_since < kEdgeReportTimeout; }
   };
 
   Duration draw_interval(Instant now);
-  void send_notices(PeerId coordinator);
+  void send_notices(const Gateway& gateway);
   const Gateway* select_coordinator(Instant now) const;
 
   AdmissionHost& host_;
   Random random_;
   std::vector<Gateway> gateways_;  // Ascending by name.
   uint64_t sequence_ = 0;
-  std::map<SubscriptionKey, ClaimNotice> notices_;
+  std::map<SubscriptionKey, ClaimNotice> held_claims_;
   uint64_t notice_sequence_ = 0;
   Instant last_report_time_ = kLongAgo;
   Instant next_report_time_ = kLongAgo;
   Instant repeat_time_ = kNever;  // Set while a live gateway has not answered the last report.
-  bool has_reported_holders_ = false;
+  VacancyReport vacancies_;
+  Instant vacancy_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -14,12 +14,8 @@ namespace {
 // The subscriber reports a verdict of its own rather than break these limits (2 s and 30 s) when nodes are silent.
 constexpr Duration kAnswerTimeout = 1500ms;
 constexpr Duration kQueueTimeout = 25s;
-
-std::string get_rejection_reason(CloseReason reason) {
-  if (reason == CloseReason::kVersionMismatch) return "protocol_version_mismatch";
-  if (reason == CloseReason::kExpired) return "certificate_expired";
-  return reason == CloseReason::kRevoked ? "certificate_revoked" : "untrusted";
-}
+// Or four round trips, if that is longer.
+constexpr Duration kEdgeSilenceTimeout = 1s;
 
 class Selector final : public EdgeSelector {
  public:
@@ -30,7 +26,10 @@ class Selector final : public EdgeSelector {
         pool_(std::move(feed), random_.draw_bits(), host) {}
 
   void add_peer(Instant now, PeerId peer, const Identity& /*identity*/) override {
-    if (EdgeSession* session = pool_.find_session(peer)) pool_.add_peer(now, *session);
+    if (EdgeSession* session = pool_.find_session(peer)) {
+      pool_.add_peer(now, *session);
+      edge_silence_start_ = now;
+    }
     directory_.add_peer(now, peer);
     reconcile(now);
   }
@@ -40,11 +39,9 @@ class Selector final : public EdgeSelector {
       pool_.close_session(now, *session, true);
       // Only the gateways' refusal is final, and a search whose edges answer its probes does not ask them.
       if (is_rejection(reason) && pool_.is_accepted()) search_.ask_directory(now);
+      has_edge_refused_ |= is_rejection(reason);
     }
     directory_.remove_peer(now, peer, reason);
-    if (const std::optional<CloseReason> rejection = directory_.find_rejection(); rejection && !is_finished_) {
-      report_verdict(now, {Decision::kRefused, get_rejection_reason(*rejection)});
-    }
     reconcile(now);
   }
 
@@ -52,6 +49,7 @@ class Selector final : public EdgeSelector {
     if (EdgeSession* session = pool_.find_session(peer)) {
       std::optional<ClaimReply> reply = decode_message<ClaimReply>(message);
       if (!reply || !pool_.apply_reply(now, *session, std::move(*reply), random_)) return;
+      edge_silence_start_ = now;
       handle_claim_reply(now, *session);
     } else if (std::optional<PlacementReply> reply = directory_.receive_reply(now, peer, message)) {
       handle_placement(now, std::move(*reply));
@@ -66,7 +64,7 @@ class Selector final : public EdgeSelector {
 
   std::span<const PeerId> get_edges() const override { return edges_; }
 
-  std::string_view get_suspension_reason() const override { return get_reason_name(pool_.get_suspension()); }
+  std::string_view get_suspension_reason() const override { return get_reason_name(suspension_); }
 
   void set_sources(Instant now, std::optional<PeerId> current, std::span<const PeerId> pulled_edges) override {
     for (EdgeSession& session : pool_.get_sessions())
@@ -81,7 +79,10 @@ class Selector final : public EdgeSelector {
   }
 
   void mark_reachable(Instant now, PeerId peer) override {
-    if (EdgeSession* session = pool_.find_session(peer)) search_.mark_reachable(now, *session);
+    if (EdgeSession* session = pool_.find_session(peer)) {
+      search_.mark_reachable(now, *session);
+      edge_silence_start_ = now;
+    }
     directory_.mark_reachable(now, peer);
     reconcile(now);
   }
@@ -105,8 +106,10 @@ class Selector final : public EdgeSelector {
     spdlog::debug("the directory names {} edges", reply.edges.size());
     if (verdict.decision == Decision::kAccepted) {
       if (!pool_.is_accepted()) pool_.set_round_trip(directory_.get_round_trip());
+      edge_silence_start_ = std::min(edge_silence_start_, now);
       search_.add_candidates(now, std::move(reply.edges));
     } else if (verdict.decision <= Decision::kRefused && (!pool_.is_accepted() || verdict.is_final_refusal())) {
+      edge_silence_start_ = kNever;
       report_verdict(now, verdict);
     }
     search_.postpone_request(now, verdict);
@@ -115,18 +118,21 @@ class Selector final : public EdgeSelector {
   void handle_claim_reply(Instant now, EdgeSession& session) {
     const Denial denial = session.denial;
     if (pool_.is_accepted()) {
+      has_edge_refused_ = is_final(denial);
       if (session.kind != ClaimKind::kMove) return;
       if (denial == Denial::kNone) return pool_.move_to_front(session);
       session.set_kind(now, ClaimKind::kStandby);
     } else if (session.kind == ClaimKind::kPrimary && denial == Denial::kNone) {
       pool_.move_to_front(session);
       pool_.mark_accepted();
+      has_edge_refused_ = false;
       report_verdict(now, {});
       search_.end_search(now);
     } else if (is_regional(denial) || is_overload(denial)) {
       // The room has gone since the directory answered, and handshakes with its other edges would only add to the load.
       // The directory queues or refuses this request.
       edge_denial_ = denial;
+      edge_silence_start_ = kNever;
       pool_.clear();
     } else if (denial != Denial::kNone) {
       // The reason holds for this edge only.
@@ -139,6 +145,8 @@ class Selector final : public EdgeSelector {
   void reconcile(Instant now) {
     wakeup_.deadline = kNever;
     edges_.clear();
+    if (const auto refusal = directory_.find_refusal(now); refusal && !is_finished_ && is_conclusive(*refusal))
+      report_verdict(now, {Decision::kRefused, refusal->reason});
     if (is_finished_) {
       directory_.close();
       return pool_.clear();
@@ -146,11 +154,31 @@ class Selector final : public EdgeSelector {
     review_health(now);
     if (pool_.is_accepted()) {
       maintain_subscription(now);
+      update_suspension(now);
     } else {
       pursue_admission(now);
     }
     wakeup_.schedule(pool_.send_claims(now, needs_alternatives_));
     wakeup_.schedule(directory_.poll(now));
+  }
+
+  // A final refusal ends the process for good, so no node that answers may contradict it. Edges have served a running
+  // subscription, so their silence is no agreement unless every gateway refuses.
+  bool is_conclusive(const DirectoryClient::Refusal& refusal) {
+    if (!pool_.is_accepted()) return refusal.is_uncontradicted;
+    const auto is_contradicting = [](const EdgeSession& session) {
+      return session.is_confirmed && !session.is_silent && !is_final(session.denial);
+    };
+    return pool_.find_session(0, is_contradicting) == nullptr &&
+           (refusal.is_unanimous || (refusal.is_uncontradicted && has_edge_refused_));
+  }
+
+  // A denial that the next edge does not repeat is part of an ordinary failover.
+  void update_suspension(Instant now) {
+    const Instant denial_time = pool_.get_denial_time();
+    const Instant report_time = denial_time == kNever ? now : denial_time + host_.get_delay() / 4;
+    if (now < report_time) return wakeup_.schedule(report_time);
+    suspension_ = pool_.get_suspension();
   }
 
   void pursue_admission(Instant now) {
@@ -174,13 +202,37 @@ class Selector final : public EdgeSelector {
     search_.search_first_edge(now);
   }
 
+  // Why a request is overdue, if the nodes that it waits for are silent. Otherwise empty.
+  std::string describe_silence(Instant now) {
+    const bool has_edges = !pool_.get_sessions().empty();
+    const Instant start = has_edges ? edge_silence_start_ : directory_.get_silence_start();
+    if (start == kNever) return {};
+    const Instant deadline =
+        start + (has_edges ? std::max(kEdgeSilenceTimeout, 4 * directory_.get_round_trip()) : kAnswerTimeout);
+    if (now < deadline) {
+      wakeup_.schedule(deadline);
+      return {};
+    }
+    if (has_edges) return "edge_unreachable";
+    const std::optional<DirectoryClient::Refusal> refusal = directory_.find_refusal(now);
+    return refusal ? refusal->reason : "gateway_unreachable";
+  }
+
+  // Why a request has no verdict, although nodes answer.
+  std::string describe_progress(Instant now) const {
+    if (edge_denial_ != Denial::kNone) return std::string(get_reason_name(edge_denial_));
+    const std::optional<DirectoryClient::Refusal> refusal = directory_.find_refusal(now);
+    return refusal ? refusal->reason : std::string(get_reason_name(Denial::kCapacityUnconfirmed));
+  }
+
   void enforce_answer_limits(Instant now) {
     if (!verdict_ && verdict_deadline_ == kNever) verdict_deadline_ = now + kAnswerTimeout;
-    if (now >= verdict_deadline_) {
-      const char* silence = pool_.get_sessions().empty() ? "gateway_unreachable" : "edge_unreachable";
-      const std::string reason(edge_denial_ != Denial::kNone ? get_reason_name(edge_denial_) : silence);
-      report_verdict(
-          now, verdict_ ? Verdict{Decision::kRefused, verdict_->reason, 1s} : Verdict{Decision::kQueued, reason, 1s});
+    const std::string silence = describe_silence(now);
+    if (now >= verdict_deadline_ && !verdict_) {
+      report_verdict(now, {Decision::kQueued, silence.empty() ? describe_progress(now) : silence, 1s});
+    } else if (verdict_ && (now >= verdict_deadline_ || !silence.empty())) {
+      const Decision decision = now >= verdict_deadline_ ? Decision::kRefused : verdict_->decision;
+      report_verdict(now, {decision, silence.empty() ? verdict_->reason : silence, 1s});
     }
     wakeup_.schedule(verdict_deadline_);
   }
@@ -209,8 +261,7 @@ class Selector final : public EdgeSelector {
   bool is_primary_refused() {
     const std::vector<EdgeSession>& sessions = pool_.get_sessions();
     if (sessions.empty() || !sessions[0].is_connected) return true;
-    return sessions[0].denial != Denial::kNone &&
-           !(is_regional(sessions[0].denial) && is_regional(pool_.get_suspension()));
+    return sessions[0].denial != Denial::kNone && !(is_regional(sessions[0].denial) && pool_.needs_admission());
   }
 
   // The range scheduler leaves an edge that fails to deliver. This leaves one that refuses or asks for a move.
@@ -221,11 +272,29 @@ class Selector final : public EdgeSelector {
     if (sessions.empty()) return;
     if (is_primary_refused() || (is_suspended && sessions[0].is_silent)) {
       if (best == nullptr) best = pool_.find_session(1, &EdgeSession::is_usable);
+      const auto is_answering = [&](const EdgeSession& session) {
+        return session.is_confirmed && !session.is_silent && !host_.is_down(now, session.peer);
+      };
+      // A suspended subscriber pulls nothing, so an edge cannot disprove an earlier failure to deliver.
+      const auto has_accepted = [&](const EdgeSession& session) {
+        return is_answering(session) && session.denial == Denial::kNone;
+      };
+      if (best == nullptr && suspension_ != Denial::kNone) best = pool_.find_session(1, has_accepted);
+      // A full edge still renews the ticket, and names the edges that get room.
+      if (best == nullptr && (!sessions[0].is_connected || sessions[0].is_silent))
+        best = pool_.find_session(1, is_answering);
       if (best != nullptr) pool_.move_to_front(*best);
     } else if (sessions[0].prefers_move && best != nullptr &&
                std::ranges::count(sessions, ClaimKind::kMove, &EdgeSession::kind) == 0) {
       best->set_kind(now, ClaimKind::kMove);
     }
+  }
+
+  // True if a search has found no room. The primary edge names the edges that get some, and only those are dialled.
+  bool awaits_vacancy(Instant now) {
+    const std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    return now - pool_.get_denial_time() >= host_.get_delay() && !sessions.empty() && sessions[0].is_confirmed &&
+           sessions[0].denial == Denial::kEdgeFull && sessions[0].has_gateway && !sessions[0].is_silent;
   }
 
   void maintain_subscription(Instant now) {
@@ -236,6 +305,12 @@ class Selector final : public EdgeSelector {
     const bool is_backing_off = fallback_.update(now);
     assign_claims(now);
     if (is_backing_off) {
+      search_.end_search(now);
+      return edges_.push_back(sessions[0].peer);
+    }
+    // A search tries the remembered edges, which may all serve higher ranks.
+    if (now - pool_.get_denial_time() >= pool_.get_response_timeout()) pool_.dial_vacancy(now);
+    if (awaits_vacancy(now)) {
       search_.end_search(now);
       return edges_.push_back(sessions[0].peer);
     }
@@ -290,6 +365,9 @@ class Selector final : public EdgeSelector {
   Instant search_end_ = kLongAgo;
   std::optional<Verdict> verdict_;
   Denial edge_denial_ = Denial::kNone;  // The last one before acceptance.
+  Denial suspension_ = Denial::kNone;
+  Instant edge_silence_start_ = kNever;  // Before acceptance: since when the placement's edges have not answered.
+  bool has_edge_refused_ = false;        // Finally, and no edge has answered otherwise since.
   bool is_finished_ = false;
   bool lacks_primary_ = false;
   bool needs_alternatives_ = false;

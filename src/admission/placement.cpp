@@ -16,6 +16,8 @@ constexpr double kToleratedSubscriptions = 2 * kFeedCost;
 constexpr double kMaxStandbyGroupFill = 0.05;
 constexpr size_t kSampledEdgeCount = 16;
 constexpr double kMinRelativeRoom = 0.25;
+// Of each of the two kinds.
+constexpr size_t kVacancyCount = 3;
 
 struct Option {
   EdgeView* edge = nullptr;
@@ -24,10 +26,22 @@ struct Option {
   bool carries_feed = false;
 };
 
+DataRate get_free_rate(const EdgeView& edge) { return edge.report.uplink_rate * kMaxFill - edge.get_load(); }
+
+bool has_failover_room(const EdgeView& edge, const PlacementQuery& query) {
+  return edge.get_load() <= get_failover_threshold(edge.report.uplink_rate, query.bitrate);
+}
+
+bool is_excluded(const EdgeView& edge, const PlacementQuery& query) {
+  return std::ranges::count(query.excluded_edges, edge.contact.name) > 0;
+}
+
+bool can_take_failover(const EdgeView& edge, const PlacementQuery& query) {
+  return edge.is_live(query.now) && has_failover_room(edge, query) && !is_excluded(edge, query);
+}
+
 bool can_serve(const EdgeView& edge, const PlacementQuery& query) {
-  return edge.is_live(query.now) && !edge.is_draining() &&
-         edge.get_load() + query.bitrate <= edge.report.uplink_rate * kMaxFill &&
-         std::ranges::count(query.excluded_edges, edge.contact.name) == 0;
+  return can_take_failover(edge, query) && !edge.is_draining() && query.bitrate <= get_free_rate(edge);
 }
 
 // The placements that no report shows yet may have taken the measured room.
@@ -89,6 +103,12 @@ std::vector<NodeContact> draw_by_room(const std::vector<const EdgeView*>& edges,
   return contacts;
 }
 
+// Fills `contacts` up to `count` with edges that are drawn from `edges`.
+void append_drawn_edges(const std::vector<const EdgeView*>& edges, const PlacementQuery& query, size_t count,
+                        uint64_t seed, std::vector<NodeContact>& contacts) {
+  std::ranges::move(draw_by_room(edges, query, count - contacts.size(), seed), std::back_inserter(contacts));
+}
+
 }  // namespace
 
 EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
@@ -127,33 +147,40 @@ Denial explain_missing_edge(const RegionView& region, const PlacementQuery& quer
 std::vector<NodeContact> draw_standby_edges(const RegionView& region, const PlacementQuery& query, size_t count,
                                             uint64_t placement_index) {
   std::vector<const EdgeView*> edges;
+  std::vector<const EdgeView*> draining_edges;
   DataRate group_load = query.bitrate * (4 * kFeedCost);
   for (const EdgeView& edge : region.get_edges()) {
-    if (!can_serve(edge, query)) continue;
-    edges.push_back(&edge);
+    if (!can_take_failover(edge, query)) continue;
+    (edge.is_draining() ? draining_edges : edges).push_back(&edge);
     group_load = std::min(group_load, edge.report.uplink_rate * kMaxStandbyGroupFill);
   }
   const auto group_size = static_cast<uint64_t>(group_load / query.bitrate) / region.get_gateway_count();
-  return draw_by_room(edges, query, count, mix_bits(query.feed) + placement_index / std::max<uint64_t>(group_size, 1));
+  const uint64_t seed = mix_bits(query.feed) + placement_index / std::max<uint64_t>(group_size, 1);
+  std::vector<NodeContact> contacts = draw_by_room(edges, query, count, seed);
+  append_drawn_edges(draining_edges, query, count, seed, contacts);
+  return contacts;
 }
 
 std::vector<NodeContact> draw_failover_edges(const RegionView& region, const PlacementQuery& query, size_t count,
                                              Random& random) {
-  PlacementQuery unrestricted_query = query;
-  unrestricted_query.excluded_edges = {};
   std::vector<const EdgeView*> recent_edges;
   std::vector<const EdgeView*> other_edges;
   std::vector<const EdgeView*> tried_edges;
+  std::vector<const EdgeView*> last_edges;
   for (const EdgeView& edge : region.get_edges()) {
-    if (edge.is_overdue(query.now) || !can_serve(edge, unrestricted_query)) continue;
-    const bool is_recent = query.now - edge.report_time <= kEdgeReportInterval;
-    (!can_serve(edge, query) ? tried_edges : is_recent ? recent_edges : other_edges).push_back(&edge);
+    if (edge.is_overdue(query.now) || !edge.is_live(query.now)) continue;
+    if (edge.is_draining() || !has_failover_room(edge, query)) {
+      last_edges.push_back(&edge);
+    } else if (is_excluded(edge, query)) {
+      tried_edges.push_back(&edge);
+    } else {
+      (query.now - edge.report_time <= kEdgeReportInterval ? recent_edges : other_edges).push_back(&edge);
+    }
   }
   std::vector<NodeContact> contacts;
-  for (const auto* edges : {&recent_edges, &other_edges, &tried_edges}) {
-    std::ranges::move(draw_by_room(*edges, query, count - contacts.size(), random.draw_bits()),
-                      std::back_inserter(contacts));
-  }
+  for (const auto* edges : {&recent_edges, &other_edges, &tried_edges})
+    append_drawn_edges(*edges, query, count, random.draw_bits(), contacts);
+  append_drawn_edges(last_edges, query, count, last_edges.empty() ? 0 : random.draw_bits(), contacts);
   return contacts;
 }
 
@@ -161,16 +188,39 @@ std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const Plac
                                             Random& random) {
   const std::vector<EdgeView>& all_edges = region.get_edges();
   std::vector<const EdgeView*> edges;
+  std::vector<const EdgeView*> draining_edges;
   double most_room = 0;
   for (size_t step = 0; step < std::min(kSampledEdgeCount, all_edges.size()); ++step) {
     const EdgeView& edge =
         all_edges[all_edges.size() <= kSampledEdgeCount ? step : random.draw_index(all_edges.size())];
-    if (!can_serve(edge, query) || std::ranges::count(edges, &edge) > 0) continue;
-    edges.push_back(&edge);
-    most_room = std::max(most_room, get_room(edge, query));
+    auto& group = edge.is_draining() ? draining_edges : edges;
+    if (!can_take_failover(edge, query) || std::ranges::count(group, &edge) > 0) continue;
+    group.push_back(&edge);
+    if (!edge.is_draining()) most_room = std::max(most_room, get_room(edge, query));
   }
   std::erase_if(edges, [&](const EdgeView* edge) { return get_room(*edge, query) < most_room * kMinRelativeRoom; });
-  return draw_by_room(edges, query, count, random.draw_bits());
+  const uint64_t seed = random.draw_bits();
+  std::vector<NodeContact> contacts = draw_by_room(edges, query, count, seed);
+  append_drawn_edges(draining_edges, query, count, seed, contacts);
+  return contacts;
+}
+
+std::vector<Vacancy> list_vacancies(const RegionView& region, const PlacementQuery& query) {
+  std::vector<const EdgeView*> edges;
+  for (const EdgeView& edge : region.get_edges()) {
+    if (edge.is_live(query.now) && !edge.is_overdue(query.now) && !is_excluded(edge, query)) edges.push_back(&edge);
+  }
+  const auto middle = edges.begin() + static_cast<ptrdiff_t>(std::min(kVacancyCount, edges.size()));
+  const auto end = edges.begin() + static_cast<ptrdiff_t>(std::min(2 * kVacancyCount, edges.size()));
+  std::ranges::partial_sort(edges.begin(), middle, edges.end(), std::greater<>(),
+                            [](const EdgeView* edge) { return get_free_rate(*edge); });
+  std::ranges::partial_sort(middle, end, edges.end(), std::greater<>(),
+                            [](const EdgeView* edge) { return std::optional<ServiceRank>(edge->report.last_rank); });
+  std::vector<Vacancy> vacancies;
+  for (auto edge = edges.begin(); edge != end; ++edge)
+    vacancies.push_back(
+        {(*edge)->contact, (*edge)->report.uplink_rate, (*edge)->get_load(), (*edge)->report.last_rank});
+  return vacancies;
 }
 
 }  // namespace feedrelay

@@ -23,6 +23,8 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query);
 // Why select_primary_edge has returned null.
 Denial explain_missing_edge(const RegionView& region, const PlacementQuery& query);
 
+// The draws below name draining edges last. They take failovers, and are part of the reserve.
+
 // Draws up to `count` distinct edges with a probability proportional to their room, so that the subscribers of a failed
 // edge spread. A few consecutive placements of a feed, counted by `placement_index`, get the same result at every
 // gateway, so that the failure opens the feed on few edges. Linear in the number of edges.
@@ -33,8 +35,10 @@ std::vector<NodeContact> draw_standby_edges(const RegionView& region, const Plac
 std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const PlacementQuery& query, size_t count,
                                             Random& random);
 // Draws independently, for a subscriber whose edges have failed. Leaves out edges whose report is overdue. Those that
-// have just reported come first, and the excluded ones last.
+// have just reported come first, and the excluded ones last. Full ones follow, where it may displace a lower rank.
 std::vector<NodeContact> draw_failover_edges(const RegionView& region, const PlacementQuery& query, size_t count,
                                              Random& random);
+// The edges with the most free rate, and those that serve the lowest ranks. Linear in the number of edges.
+std::vector<Vacancy> list_vacancies(const RegionView& region, const PlacementQuery& query);
 
 }  // namespace feedrelay

@@ -1,21 +1,27 @@
 #include "admission/region_view.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace feedrelay {
 namespace {
 
-// The subscribers of a failed edge appear in other edges' reports within this time.
-constexpr Duration kFailoverTime = 3s;
 constexpr Duration kOverdueFailoverTime = kFailoverTime - kEdgeReportInterval;
 // Until then, a failed edge is the one for which the reserve was kept. Afterwards the region reserves another.
 constexpr Duration kReserveRenewalTime = 120s;
 constexpr Duration kDepartureMemory = 1s;
+// Subscribers that have had no edge at all find the first one that returns within this time.
+constexpr Duration kReturnTime = 5s;
 
 std::string_view get_edge_name(const EdgeView& edge) { return edge.contact.name; }
 
 bool contains_request(const std::vector<BudgetRequest>& requests, uint64_t id) {
   return std::ranges::any_of(requests, [id](const BudgetRequest& request) { return request.id == id; });
+}
+
+// An edge that this gateway has never heard may have been down for any time, so it is no reserve.
+bool is_installed(Instant now, const EdgeView& edge) {
+  return edge.has_reported() ? now - edge.report_time < kReserveRenewalTime : now < edge.unaccounted_until;
 }
 
 }  // namespace
@@ -65,22 +71,24 @@ EdgeView* RegionView::find_edge(std::string_view name) {
 bool RegionView::apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeReport report) {
   // Peer identifiers increase, so a lower one is a connection that the edge has replaced.
   if (edge.peer && (peer < *edge.peer || (peer == *edge.peer && report.sequence <= edge.report.sequence))) return false;
+  if (!edge.is_live(now) && std::ranges::none_of(edges_, [now](const EdgeView& other) { return other.is_live(now); })) {
+    // However long the outage was, nobody has failed over.
+    DataRate load;
+    for (const EdgeView& other : edges_) load += other.report.load + other.report.waiting_load;
+    interrupted_load_ = std::max(interrupted_load_, load);
+    return_deadline_ = now + kReturnTime;
+  } else if (now >= return_deadline_) {
+    interrupted_load_ = {};
+  }
   if (edge.peer != peer) {
     // Only the load that the edge has lost is elsewhere, or on its way there.
     edge.unaccounted_load = std::max(DataRate{}, edge.report.load - report.load);
     edge.unaccounted_until = std::min(edge.due_time, now + kEdgeReportInterval) + kOverdueFailoverTime;
     edge.report.requests.clear();
-    edge.holder_counts.clear();
   }
   if (edge.peer == peer && report.load < edge.report.load) {
     if (now - std::exchange(edge.departure_time, now) >= kDepartureMemory) edge.departed_load = {};
     edge.departed_load += edge.report.load - report.load;
-  }
-  for (const BudgetRequest& granted : edge.report.requests) {
-    // The request has become a subscription. The next HolderReport confirms that.
-    if (granted.max_subscriptions > 0 && !contains_request(report.requests, granted.id)) {
-      ++edge.holder_counts[granted.holder];
-    }
   }
   std::erase_if(report.requests,
                 [&](const BudgetRequest& request) { return !contains_request(edge.report.requests, request.id); });
@@ -93,16 +101,9 @@ bool RegionView::apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeRepo
   return true;
 }
 
-void RegionView::apply_holder_report(EdgeView& edge, const HolderReport& report) {
-  if (report.sequence != edge.report.sequence || report.first > report.last) return;
-  edge.holder_counts.erase(edge.holder_counts.lower_bound(report.first), edge.holder_counts.upper_bound(report.last));
-  for (const HolderCount& count : report.counts) edge.holder_counts[count.holder] = count.subscription_count;
-}
-
 void RegionView::remove_connection(Instant now, EdgeView& edge) {
   edge.due_time = std::min(edge.due_time, now + kEdgeReportInterval);
   edge.peer.reset();
-  edge.holder_counts.clear();
 }
 
 RegionTotals RegionView::compute_totals(Instant now) const {
@@ -113,25 +114,36 @@ RegionTotals RegionView::compute_totals(Instant now) const {
   DataRate departed_load;
   for (const EdgeView& edge : edges_) {
     const DataRate uplink_rate = edge.report.uplink_rate;
-    if (now - edge.report_time < kReserveRenewalTime) {
+    if (is_installed(now, edge)) {
       installed_rate += uplink_rate;
       largest_rate = std::max(largest_rate, uplink_rate);
+      totals.min_uplink_rate = std::min(totals.min_uplink_rate, uplink_rate);
     }
     if (edge.is_live(now)) {
       ++totals.live_edge_count;
       totals.departing_load += edge.report.silent_load;
       if (now - edge.departure_time < kDepartureMemory) departed_load += edge.departed_load;
-      totals.load += edge.get_load();
+      totals.load += edge.get_load() + edge.report.waiting_load;
+      totals.bitrates.merge_set(edge.report.bitrates);
+      for (const BudgetRequest& request : edge.report.requests) totals.bitrates.add_bitrate(request.bitrate);
+      totals.known_edge_count = std::max(totals.known_edge_count, edge.report.known_edge_count);
+      totals.has_unknown_claims |= edge.report.has_unreported_claims;
       totals.placed_load += edge.get_placed_load(now);
       totals.waiting_priority = std::max(totals.waiting_priority, edge.report.waiting_priority);
       if (!edge.is_draining()) serving_rate += uplink_rate;
     } else if (now - edge.due_time < kOverdueFailoverTime) {
-      totals.unaccounted_load += edge.get_load();
+      totals.unaccounted_load += edge.get_load() + edge.report.waiting_load;
+      totals.bitrates.merge_set(edge.report.bitrates);
     }
     if (now < edge.unaccounted_until) {
       totals.unaccounted_load += edge.unaccounted_load;
-      if (edge.report.sequence == 0) serving_rate += uplink_rate;
+      if (!edge.has_reported()) serving_rate += uplink_rate;
+      totals.has_unknown_claims |= !edge.has_reported();
     }
+  }
+  if (now < return_deadline_ && totals.load < interrupted_load_) {
+    totals.unaccounted_load = std::max(totals.unaccounted_load, interrupted_load_ - totals.load);
+    totals.has_unknown_claims = true;
   }
   // A single edge has no other to keep a reserve on.
   const DataRate surviving_rate = installed_rate > largest_rate ? installed_rate - largest_rate : installed_rate;
@@ -141,35 +153,39 @@ RegionTotals RegionView::compute_totals(Instant now) const {
   return totals;
 }
 
+// A subscription finds no edge only if each one is above its failover threshold. Loads are multiples of the divisor.
+DataRate RegionView::get_budget(Instant now, const RegionTotals& totals, DataRate bitrate) const {
+  BitrateSet bitrates = totals.bitrates;
+  bitrates.add_bitrate(bitrate);
+  const DataRate maximum{static_cast<double>(bitrates.maximum)};
+  const DataRate divisor{static_cast<double>(bitrates.divisor)};
+  if (bitrates.divisor == 0 || maximum <= totals.min_uplink_rate * (kRoundedMaxFill - kBudgetFill))
+    return totals.budget;
+  DataRate total_load;
+  DataRate largest_load;
+  size_t edge_count = 0;
+  for (const EdgeView& edge : edges_) {
+    if (!is_installed(now, edge)) continue;
+    // The least load at which the edge denies `maximum`.
+    const DataRate load =
+        divisor * std::max(0.0, std::floor(get_failover_threshold(edge.report.uplink_rate, maximum) / divisor) + 1);
+    total_load += load;
+    largest_load = std::max(largest_load, load);
+    ++edge_count;
+  }
+  return edge_count < 2 ? totals.budget : std::min(totals.budget, total_load - largest_load + maximum - divisor);
+}
+
 Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request,
                                 bool counts_departures) const {
-  if (request.max_subscriptions > 0 &&
-      count_subscriptions(now - kOverdueFailoverTime, request.holder) >= request.max_subscriptions) {
-    return Denial::kSubscriptionLimit;
-  }
   if (totals.live_edge_count == 0 || totals.budget == DataRate{}) return Denial::kNoEdgeAvailable;
   // One byte per second absorbs the rounding of a load that fills the budget exactly.
-  const DataRate room =
-      totals.budget - totals.load + DataRate{1} + (counts_departures ? totals.departing_load : DataRate{});
+  const DataRate room = get_budget(now, totals, request.bitrate) - totals.load + DataRate{1} +
+                        (counts_departures ? totals.departing_load : DataRate{});
   if (request.bitrate > room) return Denial::kRegionFull;
   if (request.priority < totals.waiting_priority) return Denial::kHigherPriorityWaiting;
   if (request.bitrate > room - totals.unaccounted_load) return Denial::kCapacityUnconfirmed;
-  return Denial::kNone;
-}
-
-uint64_t RegionView::count_claims(Instant now, HolderKey holder) const {
-  const Instant oldest_due_time = now - kEdgeReportTimeout;
-  return count_subscriptions(oldest_due_time, holder) + count_subscriptions(oldest_due_time, get_repair_key(holder));
-}
-
-uint64_t RegionView::count_subscriptions(Instant oldest_due_time, HolderKey holder) const {
-  uint64_t count = 0;
-  for (const EdgeView& edge : edges_) {
-    if (edge.due_time <= oldest_due_time) continue;
-    if (const auto entry = edge.holder_counts.find(holder); entry != edge.holder_counts.end()) count += entry->second;
-    count += static_cast<uint64_t>(std::ranges::count(edge.report.requests, holder, &BudgetRequest::holder));
-  }
-  return count;
+  return request.max_subscriptions > 0 && totals.has_unknown_claims ? Denial::kCapacityUnconfirmed : Denial::kNone;
 }
 
 }  // namespace feedrelay

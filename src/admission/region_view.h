@@ -1,11 +1,11 @@
 // A gateway's soft state about the edges of its region, and the regional budget that follows from it.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
 #include "admission/admission_messages.h"
+#include "admission/claim_ledger.h"
 #include "base/ids.h"
 
 namespace feedrelay {
@@ -34,11 +34,11 @@ struct EdgeView {
   // By how much its reports have recently shown subscribers leaving, and when last.
   DataRate departed_load;
   Instant departure_time = kLongAgo;
-  std::map<HolderKey, uint32_t> holder_counts;
   std::vector<RecentPlacement> placements;  // Oldest first.
 
   bool is_live(Instant now) const { return peer && now - due_time < kEdgeReportTimeout; }
   bool is_overdue(Instant now) const { return now - due_time >= kEdgeReportGrace; }
+  bool has_reported() const { return report.sequence != 0; }
   bool is_draining() const { return is_configured_draining || report.is_draining; }
   // Reported load and granted requests.
   DataRate get_load() const;
@@ -47,12 +47,16 @@ struct EdgeView {
 
 struct RegionTotals {
   DataRate budget;
-  DataRate load;              // Of live edges.
+  DataRate load;              // Of live edges, including the subscriptions that wait there.
   DataRate unaccounted_load;  // Of edges that have just failed: their subscribers are moving.
   DataRate placed_load;
-  DataRate departing_load;  // An estimate of the part of `load` whose subscribers have left already.
+  DataRate min_uplink_rate = kUnlimitedRate;  // Of the edges that count for the reserve.
+  DataRate departing_load;                    // An estimate of the part of `load` whose subscribers have left already.
   uint32_t live_edge_count = 0;
-  uint32_t waiting_priority = 0;  // The highest in the queues of the region's gateways.
+  uint32_t waiting_priority = 0;    // The highest in the queues of the region's gateways.
+  uint32_t known_edge_count = 0;    // The most live edges that any gateway of the region sees.
+  BitrateSet bitrates;              // Of `load` and `unaccounted_load`.
+  bool has_unknown_claims = false;  // The ledger may lack running subscriptions of grants with a limit.
 };
 
 class RegionView {
@@ -65,8 +69,7 @@ class RegionView {
   uint32_t get_gateway_count() const { return gateway_count_; }
 
   // Stores `report`, keeping those of its requests that were granted before. Returns false if it is outdated.
-  static bool apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeReport report);
-  static void apply_holder_report(EdgeView& edge, const HolderReport& report);
+  bool apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeReport report);
   static void remove_connection(Instant now, EdgeView& edge);
 
   // Linear in the number of edges.
@@ -75,14 +78,16 @@ class RegionView {
   // departing load counts as room.
   Denial check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request,
                       bool counts_departures) const;
-  // The primary and repair claims at live edges, if the holder's grant has a subscription limit.
-  uint64_t count_claims(Instant now, HolderKey holder) const;
+  // totals.budget, or less if subscriptions with totals.bitrates and `bitrate` might otherwise fit on no edge after the
+  // loss of the largest one.
+  DataRate get_budget(Instant now, const RegionTotals& totals, DataRate bitrate) const;
 
  private:
-  uint64_t count_subscriptions(Instant oldest_due_time, HolderKey holder) const;
-
   std::vector<EdgeView> edges_;  // Ascending by name.
   uint32_t gateway_count_ = 1;
+  // After an outage of all edges: the load before it, and until when its subscribers are expected back.
+  DataRate interrupted_load_;
+  Instant return_deadline_ = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -6,8 +6,15 @@
 #include "feed/feed.h"
 
 namespace feedrelay {
+namespace {
+
+// A subscription that moves between edges passes through other reasons.
+constexpr Duration kReasonSettleTime = 1s;
+
+}  // namespace
 
 void Suspension::begin(std::string_view reason) {
+  if (reason_ != reason || !has_begun()) reason_change_time_ = kNever;
   reason_ = reason;
   resume_slot_ = kNever;
 }
@@ -19,7 +26,8 @@ void Suspension::end(Instant first_slot, bool has_margin) {
 }
 
 Instant Suspension::poll(Instant now, Instant first_missing_slot) {
-  if (!has_begun() || is_stopped_) return kNever;
+  if (!has_begun()) return kNever;
+  if (is_stopped_) return report_changed_reason(now);
   if (first_missing_slot > now) return first_missing_slot;
   stop_delivery(now);
   return kNever;
@@ -69,8 +77,18 @@ void Suspension::on_signal_changed(Instant now, bool has_signal) {
 void Suspension::stop_delivery(Instant now) {
   if (std::exchange(is_stopped_, true)) return;
   resume_slot_ = std::max(resume_slot_, next_resume_slot_);
+  reported_reason_ = reason_;
   listener_.on_suspended(now, reason_);
   report_signal(now, false);
+}
+
+Instant Suspension::report_changed_reason(Instant now) {
+  if (reason_ == reported_reason_) return kNever;
+  reason_change_time_ = std::min(reason_change_time_, now);
+  if (now < reason_change_time_ + kReasonSettleTime) return reason_change_time_ + kReasonSettleTime;
+  reported_reason_ = reason_;
+  listener_.on_suspended(now, reason_);
+  return kNever;
 }
 
 // Nothing is owed before the first release.

@@ -1,4 +1,4 @@
-// What a subscription's listener sees while an overloaded edge does not serve it.
+// What a subscription's listener sees while no edge serves it.
 #pragma once
 
 #include <optional>
@@ -11,6 +11,7 @@ namespace feedrelay {
 class SuspensionListener : public ReleaseListener {
  public:
   // Delivery stops here, because the region has no capacity. `reason` is machine-readable, in snake_case.
+  // Called again if the reason changes.
   virtual void on_suspended(Instant /*now*/, const std::string& /*reason*/) {}
   // Follows the gap that covers the suspension, and precedes the release of a keyframe.
   virtual void on_resumed(Instant /*now*/) {}
@@ -50,6 +51,7 @@ class Suspension final : public ReleaseListener {
 
   bool has_begun() const { return resume_slot_ == kNever; }
   void stop_delivery(Instant now);
+  Instant report_changed_reason(Instant now);
   void extend_gap(EpochId epoch, SequenceRange range);
   void report_gap(Instant now);
   void report_signal(Instant now, bool has_signal);
@@ -63,6 +65,8 @@ class Suspension final : public ReleaseListener {
   bool has_signal_ = true;  // As last reported.
   std::optional<Gap> gap_;
   std::string reason_;
+  std::string reported_reason_;
+  Instant reason_change_time_ = kNever;  // Since when reason_ has differed from reported_reason_.
 };
 
 }  // namespace feedrelay

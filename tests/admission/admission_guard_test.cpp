@@ -200,7 +200,7 @@ TEST(AdmissionGuard, ClaimThatOtherEdgesHaveReplacedIsDeniedForOneLease) {
   const Identity holder = make_holder("alice");
   const PeerId peer = fixture.connect_peer(holder);
   const Claim claim = make_claim(7, send_claim(fixture, peer, make_claim(7)));
-  const ClaimReportReply revocation{.revoked_tickets = {{get_holder_key(holder), get_feed_key("a"), 7}}};
+  const ClaimReportReply revocation{.replaced_claims = {{get_holder_key(holder), get_feed_key("a"), 7}}};
   fixture.edge->receive_message(fixture.now, EdgeFixture::kNodePeer, encode_message(revocation));
   EXPECT_EQ(send_claim(fixture, peer, claim).denial, Denial::kEdgeFull);
   EXPECT_EQ(count_subscriptions(fixture), 0);
@@ -217,7 +217,7 @@ TEST(AdmissionGuard, BurstOfCollectedTicketsDoesNotLiftTheSubscriptionLimit) {
     fixture.edge->receive_message(fixture.now, peer, encode_message(make_claim(id, admission)));
   }
   for (int step = 0; step < 10; ++step) fixture.advance_time(100ms);
-  EXPECT_LE(count_subscriptions(fixture), 4);
+  EXPECT_EQ(count_subscriptions(fixture), 1);
 }
 
 TEST(AdmissionGuard, SubscriptionWithOnlyARepairClaimCountsOnceTowardsTheLimit) {
@@ -258,9 +258,9 @@ TEST(AdmissionGuard, RepairClaimsWithTicketsThatTheCoordinatorDoesNotKnowAreBoun
     }
   };
   add_repair_claims(4);
-  EXPECT_EQ(count_permissions(), 4);
+  EXPECT_EQ(count_permissions(), 1);
   add_repair_claims(26);
-  EXPECT_LE(count_permissions(), 4);
+  EXPECT_EQ(count_permissions(), 1);
 }
 
 TEST(AdmissionGuard, OnlyEdgesReportAndOnlyGatewaysDecide) {
@@ -325,27 +325,32 @@ RC_GTEST_PROP(AdmissionGuard, LoadStaysWithinTheUplinkAndMatchesThePermissions,
 
 TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
   const BudgetRequest request{1ULL << 40, DataRate::from_mbps(1e5), UINT64_MAX, UINT32_MAX, UINT32_MAX};
-  const EdgeReport report{1ULL << 40,
-                          kUnlimitedRate,
-                          kUnlimitedRate,
-                          kUnlimitedRate,
-                          UINT32_MAX,
-                          true,
-                          true,
-                          UINT32_MAX,
-                          std::vector<FeedKey>(EdgeReport::kMaxFeeds, UINT32_MAX),
-                          std::vector(EdgeReport::kMaxRequests, request),
-                          kMaxEdgeReportInterval,
-                          kUnlimitedRate,
-                          Denial::kUplinkSaturated,
-                          kUnlimitedRate,
-                          WallTime::max()};
+  EdgeReport report{1ULL << 40,
+                    kUnlimitedRate,
+                    kUnlimitedRate,
+                    kUnlimitedRate,
+                    UINT32_MAX,
+                    true,
+                    true,
+                    UINT32_MAX,
+                    std::vector<FeedKey>(EdgeReport::kMaxFeeds, UINT32_MAX),
+                    std::vector(EdgeReport::kMaxRequests, request),
+                    kMaxEdgeReportInterval,
+                    kUnlimitedRate,
+                    Denial::kUplinkSaturated,
+                    kUnlimitedRate,
+                    WallTime::max(),
+                    kUnlimitedRate,
+                    {UINT64_MAX, UINT64_MAX},
+                    EncodedRank{{INT64_MIN, WallTime::max()}},
+                    UINT32_MAX};
   EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
-  const HolderReport holders{UINT64_MAX, UINT64_MAX, UINT64_MAX,
-                             std::vector(HolderReport::kMaxCounts, HolderCount{UINT64_MAX, UINT32_MAX})};
-  EXPECT_LE(encode_message(holders).size(), kMaxMessageBytes);
   const SubscriptionKey key{UINT64_MAX, UINT32_MAX, UINT64_MAX};
-  const ClaimNotice notice{key, ClaimKind{UINT8_MAX}, ClaimOrigin{UINT8_MAX}, UINT32_MAX, UINT64_MAX};
+  report.requests.resize(EdgeReport::kMaxRequests / 2);
+  for (BudgetRequest& lookup : report.requests) lookup.subscription = key;
+  EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
+  const ClaimNotice notice{key,        ClaimKind{UINT8_MAX}, ClaimOrigin{UINT8_MAX}, UINT32_MAX,
+                           UINT64_MAX, UINT64_MAX,           WallTime::max(),        WallTime::max()};
   constexpr size_t kCount = ClaimReport::kMaxNotices;
   EXPECT_LE(encode_message(ClaimReport{UINT64_MAX, std::vector(kCount, notice)}).size(), kMaxMessageBytes);
   EXPECT_LE(encode_message(ClaimReportReply{std::vector(kCount, UINT64_MAX), std::vector(kCount, key)}).size(),

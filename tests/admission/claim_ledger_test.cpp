@@ -10,7 +10,7 @@ class ClaimLedgerTest : public testing::Test {
   // Returns the edges at which a ticket is revoked.
   std::vector<uint64_t> notify(uint64_t edge, uint64_t id, ClaimKind kind, ClaimOrigin origin) {
     std::vector<uint64_t> edges;
-    for (const auto& revocation : ledger.apply_notice(now, PeerId{edge}, {{kHolder, 0, id}, kind, origin}, 0))
+    for (const auto& revocation : ledger.apply_notice(now, PeerId{edge}, {{kHolder, 0, id}, kind, origin}))
       edges.push_back(static_cast<uint64_t>(revocation.edge));
     return edges;
   }
@@ -68,6 +68,29 @@ TEST_F(ClaimLedgerTest, ForgetsASubscriptionOnceItsTicketHasExpired) {
   EXPECT_EQ(ledger.count_subscriptions(kHolder), 1);
   ledger.expire_subscriptions(now + 6min);
   EXPECT_EQ(ledger.count_subscriptions(kHolder), 0);
+}
+
+TEST_F(ClaimLedgerTest, EndedSubscriptionsDoNotVoidOneThatAnOutageHasInterrupted) {
+  notify(1, 0, ClaimKind::kPrimary, ClaimOrigin::kBudget);
+  ledger.apply_notice(now, PeerId{1}, {.subscription = {kHolder, 0, 0}, .is_silent = true});
+  for (uint64_t id = 1; id < 5; ++id) admit_and_end(id);
+  EXPECT_TRUE(is_honoured(0));
+}
+
+TEST_F(ClaimLedgerTest, EndsTheOlderOfTwoPrimaryClaimsOnlyIfBothAreRenewed) {
+  ClaimNotice older{.subscription = {kHolder, 0, 0}, .kind = ClaimKind::kPrimary, .start_time = WallTime{1s}};
+  ClaimNotice newer = older;
+  newer.start_time = WallTime{2s};
+  ledger.apply_notice(now, PeerId{2}, newer);
+  ledger.apply_notice(now, PeerId{1}, older);
+  EXPECT_TRUE(ledger.audit_subscriptions(now + 4s).empty());
+  const std::vector<ClaimLedger::Revocation> revocations = ledger.audit_subscriptions(now + 7s);
+  ASSERT_EQ(revocations.size(), 1);
+  EXPECT_EQ(revocations[0].edge, PeerId{1});
+  EXPECT_TRUE(revocations[0].ends_claim_only);
+  older.is_silent = true;
+  ledger.apply_notice(now + 8s, PeerId{1}, older);
+  EXPECT_TRUE(ledger.audit_subscriptions(now + 15s).empty());
 }
 
 }  // namespace

@@ -14,12 +14,6 @@ void add_settled_subscribers(FakeRegion& region, size_t count) {
   region.run_for(4s);
 }
 
-void drain_edge(FakeRegion& region, const FakeHost& edge, bool is_draining) {
-  region.change_config([&](NetworkConfig& config) {
-    std::ranges::find(config.nodes, edge.name, &NodeConfig::name)->is_draining = is_draining;
-  });
-}
-
 // With kAmpleDelay, the standby has to answer first.
 TEST(Failover, UsesTheStandbyAndReportsNoVerdict) {
   for (const Duration delay : {1500ms, 2500ms}) {
@@ -273,11 +267,11 @@ TEST(Draining, RollingRestartOfAFullRegionMovesEverySubscriberWithoutAnOutage) {
   add_settled_subscribers(region, 240);
   for (size_t index = 0; index < 4; ++index) {
     FakeHost& edge = region.get_edge(index);
-    drain_edge(region, edge, true);
+    region.set_draining(edge, true);
     region.run_for(5s);
     EXPECT_EQ(edge.get_status().edges[0].subscription_count, 0) << edge.name;
     region.kill_host(edge);
-    drain_edge(region, edge, false);
+    region.set_draining(edge, false);
     region.start_node(edge);
     region.run_for(1s);
   }
@@ -296,7 +290,7 @@ TEST(Draining, EdgeThatIsRemovedFromTheConfigurationHandsOverItsSubscribers) {
 TEST(Draining, LastEdgeKeepsItsSubscribers) {
   FakeRegion region({.edge_count = 1});
   add_settled_subscribers(region, 10);
-  drain_edge(region, region.get_edge(0), true);
+  region.set_draining(region.get_edge(0), true);
   region.run_for(10s);
   EXPECT_EQ(region.get_edge(0).get_status().edges[0].subscription_count, 10);
 }

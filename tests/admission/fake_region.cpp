@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admission/directory_client.h"
 #include "connection/failure_timeout.h"
 #include "tests/support/test_credentials.h"
 
@@ -34,12 +35,16 @@ void FakeHost::send_message(PeerId peer, Bytes message) {
 
 PeerId FakeHost::connect(Instant /*now*/, const NodeContact& node, Role /*role*/) {
   ++dial_count;
-  return region_.dial_node(*this, *region_.nodes_.at(node.name));
+  const PeerId peer = region_.dial_node(*this, *region_.nodes_.at(node.name));
+  links.at(peer).addresses = node.addresses;
+  return peer;
 }
 
 PeerId FakeHost::probe_edge(Instant /*now*/, const NodeContact& edge) {
   ++dial_count;
-  return region_.dial_node(*this, *region_.nodes_.at(edge.name), FakeRegion::DialPart::kProbe);
+  const PeerId peer = region_.dial_node(*this, *region_.nodes_.at(edge.name), FakeRegion::DialPart::kProbe);
+  links.at(peer).addresses = edge.addresses;
+  return peer;
 }
 
 void FakeHost::start_handshake(Instant /*now*/, PeerId edge) {
@@ -60,6 +65,17 @@ Duration FakeHost::get_delay() const { return region_.options_.delay; }
 
 FakeHost* FakeHost::find_pulled_edge() const {
   return pulled_peer && links.contains(*pulled_peer) ? links.at(*pulled_peer).remote : nullptr;
+}
+
+bool FakeHost::is_served() const {
+  const FakeHost* edge = find_pulled_edge();
+  if (edge == nullptr || !region_.can_deliver(*this, *edge) || edge->is_paused) return false;
+  const auto link = edge->links.find(links.at(pulled_peer.value_or(PeerId{})).remote_peer);
+  return link != edge->links.end() && !link->second.permitted_feed.empty();
+}
+
+std::string FakeHost::get_suspension_reason() const {
+  return std::string(static_cast<const EdgeSelector&>(*service).get_suspension_reason());
 }
 
 size_t FakeHost::count_links(Role remote_role) const {
@@ -97,7 +113,7 @@ FakeHost& FakeRegion::add_node(const std::string& name, Role role) {
     config.nodes.push_back({.name = name,
                             .role = role,
                             .region = "region",
-                            .addresses = {SocketAddress::from_ipv4(0x7f000001, 1)},
+                            .addresses = node.addresses,
                             .uplink_rate = DataRate::from_mbps(options_.uplink_mbps)});
   });
   return node;
@@ -111,7 +127,9 @@ Environment FakeRegion::make_environment(const Credentials& credentials) {
 
 void FakeRegion::start_node(FakeHost& node) {
   const auto create_service = node.role == Role::kEdge ? create_admission_control : create_directory;
-  node.service = create_service(make_environment(*node.credentials), config_, node);
+  Environment environment = make_environment(*node.credentials);
+  environment.start_wall_time += node.clock_error;
+  node.service = create_service(environment, config_, node);
   poll_host(node);
 }
 
@@ -149,6 +167,30 @@ void FakeRegion::kill_host(FakeHost& host) {
   std::erase(subscribers_, &host);
 }
 
+void FakeRegion::close_subscriber_links(FakeHost& node, CloseReason reason) {
+  for (const auto& [peer, link] : std::map(node.links)) {
+    if (link.remote->role) continue;
+    close_link(node, peer, reason);
+    if (!can_deliver(node, *link.remote)) continue;
+    schedule(now_ + draw_latency(node, *link.remote), *link.remote, [this, link = link, reason] {
+      close_link(*link.remote, link.remote_peer, is_rejection(reason) ? reason : CloseReason::kClosedByPeer);
+    });
+  }
+}
+
+void FakeRegion::replace_key(FakeHost& node) {
+  kill_host(node);
+  change_config([&](NetworkConfig& config) { config.revoked_serials.push_back(node.identity.serial); });
+  node.credentials = issue_credentials(make_node_identity(node.name));
+  node.identity = node.credentials->get_identity();
+}
+
+void FakeRegion::set_draining(const FakeHost& edge, bool is_draining) {
+  change_config([&](NetworkConfig& config) {
+    std::ranges::find(config.nodes, edge.name, &NodeConfig::name)->is_draining = is_draining;
+  });
+}
+
 void FakeRegion::change_config(const std::function<void(NetworkConfig&)>& change) {
   auto config = std::make_shared<NetworkConfig>(*config_);
   change(*config);
@@ -165,7 +207,8 @@ Duration FakeRegion::draw_latency(const FakeHost& from, const FakeHost& to) {
 }
 
 bool FakeRegion::can_deliver(const FakeHost& from, const FakeHost& to) const {
-  return !from.is_cut && !to.is_cut && to.service;
+  return !from.is_cut && !to.is_cut && to.service && !from.unreachable_hosts.contains(&to) &&
+         !to.unreachable_hosts.contains(&from);
 }
 
 void FakeRegion::schedule(Instant time, FakeHost& host, std::function<void()> action) {
@@ -227,12 +270,15 @@ void FakeRegion::attempt_handshake(FakeHost& from, PeerId peer, Instant dial_tim
   FakeHost& to = *link.remote;
   // Any of a handshake's four datagrams may be lost.
   const int datagram_count = part == DialPart::kWhole ? 4 : 2;
-  if (!can_deliver(from, to) || to.is_paused || random_.draw_fraction() < datagram_count * options_.loss_fraction) {
+  const bool has_moved = !from.role && link.addresses != to.addresses;
+  if (has_moved || !can_deliver(from, to) || to.is_paused ||
+      random_.draw_fraction() < datagram_count * options_.loss_fraction) {
     if (now_ - dial_time >= kHandshakeTimeout) return close_link(from, peer, CloseReason::kHandshakeTimeout);
     return schedule(now_ + kHandshakeRetransmitDelay, from,
                     [this, &from, peer, dial_time, part] { attempt_handshake(from, peer, dial_time, part); });
   }
   if (part == DialPart::kProbe) return static_cast<EdgeSelector&>(*from.service).mark_reachable(now_, peer);
+  if (!from.role && to.rejection) return close_link(from, peer, *to.rejection);
   ++from.handshake_count;
   link = {&to, PeerId{++last_peer_}, true, now_};
   to.links[link.remote_peer] = {&from, peer, true, now_};
@@ -301,10 +347,7 @@ void FakeRegion::update_pull(FakeHost& subscriber) {
   if (!subscriber.is_accepted()) return;
   subscriber.delivery_time = std::min(subscriber.delivery_time, now_);
   subscriber.longest_outage = std::max(subscriber.longest_outage, now_ - subscriber.delivery_time);
-  const FakeHost* remote = subscriber.find_pulled_edge();
-  if (remote == nullptr || !can_deliver(subscriber, *remote) || remote->is_paused) return;
-  const auto link = remote->links.find(subscriber.links.at(*subscriber.pulled_peer).remote_peer);
-  if (link != remote->links.end() && !link->second.permitted_feed.empty()) subscriber.delivery_time = now_;
+  if (subscriber.is_served()) subscriber.delivery_time = now_;
 }
 
 size_t FakeRegion::count_accepted() const {

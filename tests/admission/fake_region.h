@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,9 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   bool is_accepted() const { return !verdicts.empty() && verdicts.back().second.decision == Decision::kAccepted; }
   // The edge from which a subscriber pulls, or null.
   FakeHost* find_pulled_edge() const;
+  // True if a subscriber's edge works, and permits its pull.
+  bool is_served() const;
+  std::string get_suspension_reason() const;
   size_t count_links(Role role) const;
   AdmissionStatus get_status() const;
 
@@ -59,7 +63,8 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
     Instant probe_time;  // When the link was last seen working.
     std::string permitted_feed;
     bool was_healthy = true;
-    Instant answer_time = kNever;  // When the edge's offer arrives, while the subscriber queries it.
+    Instant answer_time = kNever;          // When the edge's offer arrives, while the subscriber queries it.
+    std::vector<SocketAddress> addresses;  // Those that a subscriber has dialled.
   };
 
   std::string name;
@@ -73,6 +78,11 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   Instant start_time;
   bool is_cut = false;
   bool is_paused = false;
+  std::set<const FakeHost*> unreachable_hosts;  // In both directions.
+  // Nodes only.
+  std::vector<SocketAddress> addresses{SocketAddress::from_ipv4(0x7f000001, 1)};
+  Duration clock_error{};                // From the next start on.
+  std::optional<CloseReason> rejection;  // Of every subscriber's handshake.
   double utilization = 0;
   size_t sent_bytes = 0;
   // Subscribers only.
@@ -107,6 +117,12 @@ class FakeRegion {
   void start_node(FakeHost& node);
   // Sends nothing to the host's peers.
   void kill_host(FakeHost& host);
+  // Closes the subscribers' connections to `node` with `reason`.
+  void close_subscriber_links(FakeHost& node, CloseReason reason);
+  // Revokes the certificate of `node`, and kills it. It has a new one at its next start.
+  void replace_key(FakeHost& node);
+  void set_draining(const FakeHost& edge, bool is_draining);
+  const NetworkConfig& get_config() const { return *config_; }
   void change_config(const std::function<void(NetworkConfig&)>& change);
   void run_for(Duration duration);
 

@@ -47,6 +47,18 @@ TEST_F(SuspensionTest, HasNoEffectIfItEndsBeforeTheHeldPacketsRunOut) {
   EXPECT_THAT(events_, ElementsAre("release 0", "release 1", "release 2", "release 3", "gap 4-6"));
 }
 
+TEST_F(SuspensionTest, ReportsAChangeOfTheReasonOnceItHasLasted) {
+  for (const auto& [time, reason] : {std::pair{1000ms, "subscription_limit"},
+                                     {2000ms, "edge_full"},
+                                     {2500ms, "region_full"},
+                                     {3500ms, "region_full"},
+                                     {9000ms, "region_full"}}) {
+    suspension_.begin(reason);
+    suspension_.poll(Instant{time}, Instant{time});
+  }
+  EXPECT_THAT(events_, ElementsAre("suspended subscription_limit", "lost", "suspended region_full"));
+}
+
 TEST_F(SuspensionTest, CoversAGapUntilTheMarginIsRegained) {
   release_pair(1s, 0);
   suspension_.begin("cpu_saturated");
