@@ -3,8 +3,8 @@
 - **Found by:** the independent admission and operator tests (model-run).
 - **How it showed:** the next failover was treated as a new request, and missed 1 to 9 s in a full region.
 - **Cause:** the ticket was the only proof of admission. A revoked edge's signature cannot be trusted, and the region's clock follows its fastest node.
-- **Fix:** an edge asks the coordinator about a ticket that fails, and the coordinator's ledger confirms the subscription and its rank. An edge that takes a
-  subscription over issues its own ticket at the next renewal. A verified ticket advances the region's clock, so that ranks survive a restart of all nodes.
+- **Fix:** an edge asks the coordinator about a ticket that fails, and the coordinator's ledger confirms the subscription and its rank. The serving edge
+  replaces a ticket whose issuer is revoked at the next renewal. A verified ticket advances the region's clock, so that ranks survive a restart of all nodes.
 - **Tests:** `TicketLoss.*` in `tests/admission/shortage_test.cpp`.
-- **Cost:** one more signature per failover, and a round trip within the region for a ticket that fails.
+- **Cost:** a round trip within the region for a ticket that fails.
 - **Remains:** if the ticket fails and the coordinator has restarted while the subscription had no edge, nothing proves the admission.

@@ -453,7 +453,8 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (client.claim.kind != ClaimKind::kStandby) {
       ++status_.refusals[std::string(get_reason_name(denial))];
     }
-    if (is_subscribed(client) && tickets_.attach_ticket(now, client, node_.region, reply)) send_notice(client);
+    if (is_subscribed(client) && tickets_.attach_ticket(now, client, node_.region, *config_, reply))
+      send_notice(client);
     // Handshakes with other saturated or full edges would only add to their load.
     const bool has_alternatives = client.held_kind == ClaimKind::kWaiting || !seeks_capacity ||
                                   (denial != Denial::kEdgeFull && reporter_.has_region_room(now));

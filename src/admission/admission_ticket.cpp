@@ -54,14 +54,24 @@ std::optional<WallTime> TicketAuthority::verify_ticket(Bytes encoded, const Tick
                                                        const NetworkConfig& config) {
   const std::optional<Ticket> ticket = decode_message<Ticket>(encoded);
   const Issuer* issuer = ticket ? find_issuer(ticket->certificate_der) : nullptr;
-  if (issuer == nullptr || std::ranges::count(config.revoked_serials, issuer->identity.serial) > 0) return std::nullopt;
-  if (credentials_.get_revocations().is_denied(issuer->identity)) return std::nullopt;
+  if (issuer == nullptr || is_revoked(*issuer, config)) return std::nullopt;
   const NodeConfig* node = config.find_node(issuer->identity.name);
   if (node != nullptr && (node->role != Role::kEdge || node->region != terms.region)) return std::nullopt;
 
   const Buffer bytes = encode_signed_bytes(terms, ticket->admission_time);
   const bool is_valid = verify_signature(*issuer->key, bytes, ticket->signature);
   return is_valid ? std::optional(ticket->admission_time) : std::nullopt;
+}
+
+bool TicketAuthority::has_valid_issuer(Bytes encoded, const NetworkConfig& config) {
+  const std::optional<Ticket> ticket = decode_message<Ticket>(encoded);
+  const Issuer* issuer = ticket ? find_issuer(ticket->certificate_der) : nullptr;
+  return issuer != nullptr && !is_revoked(*issuer, config);
+}
+
+bool TicketAuthority::is_revoked(const Issuer& issuer, const NetworkConfig& config) const {
+  return std::ranges::count(config.revoked_serials, issuer.identity.serial) > 0 ||
+         credentials_.get_revocations().is_denied(issuer.identity);
 }
 
 std::optional<TicketAuthority::Issuer> TicketAuthority::load_issuer(const Buffer& certificate_der) const {

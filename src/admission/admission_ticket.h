@@ -41,6 +41,8 @@ class TicketAuthority {
   // The admission time, if an edge whose certificate is not revoked has signed `terms`. The caller checks terms.expiry.
   // The issuer may have been removed from `config`: its subscribers need their tickets at just that time.
   std::optional<WallTime> verify_ticket(Bytes ticket, const TicketTerms& terms, const NetworkConfig& config);
+  // False if verify_ticket would reject `ticket` because its issuer is not trusted or has been revoked.
+  bool has_valid_issuer(Bytes ticket, const NetworkConfig& config);
 
  private:
   struct Issuer {
@@ -49,6 +51,7 @@ class TicketAuthority {
   };
 
   std::optional<Issuer> load_issuer(const Buffer& certificate_der) const;
+  bool is_revoked(const Issuer& issuer, const NetworkConfig& config) const;
   const Issuer* find_issuer(const Buffer& certificate_der);
 
   Credentials credentials_;

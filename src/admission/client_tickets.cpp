@@ -4,9 +4,6 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kInvalidTicketPause = 1s;
-// An edge that takes a subscription over replaces its ticket, whose issuer may be revoked next. The signature waits
-// until the burst of failovers has passed.
-constexpr Duration kTakeoverTicketDelay = 1s;
 // Of an admission without a ticket. A primary claim gets a ticket at once.
 constexpr Duration kConfirmationLifetime = 8s;
 
@@ -37,6 +34,7 @@ bool ClientTickets::verify_ticket(Instant now, EdgeClient& client, const Buffer&
   }
   client.admission_time = admission_time;
   client.admitted_until = expiry;
+  client.verified_ticket = ticket;
   // After a restart of all nodes, only the tickets know how far the region's clock had advanced.
   clock_.merge_time(now, expiry - kTicketLifetime);
   return true;
@@ -55,14 +53,14 @@ void ClientTickets::confirm_admission(Instant now, EdgeClient& client, WallTime 
   client.admitted_until = clock_.get_time(now) + kConfirmationLifetime;
 }
 
-bool ClientTickets::attach_ticket(Instant now, EdgeClient& client, const std::string& region, ClaimReply& reply) const {
-  const WallTime time = clock_.get_time(now);
-  const WallTime expiry = time + kTicketLifetime;
+bool ClientTickets::attach_ticket(Instant now, EdgeClient& client, const std::string& region,
+                                  const NetworkConfig& config, ClaimReply& reply) {
+  const WallTime expiry = clock_.get_time(now) + kTicketLifetime;
   const bool is_due = client.admitted_until < expiry - kTicketRenewalAge ||
-                      (!client.has_own_ticket && time - client.start_time >= kTakeoverTicketDelay);
+                      (!client.verified_ticket.empty() && !authority_.has_valid_issuer(client.verified_ticket, config));
   if (is_due) {
     client.admitted_until = expiry;
-    client.has_own_ticket = true;
+    client.verified_ticket = Buffer{};
     client.issued_ticket =
         authority_.issue_ticket(get_ticket_terms(client, region, expiry), client.get_rank().admission_time);
   }

@@ -25,7 +25,8 @@ class ClientTickets {
   // The coordinator knows the subscription of `client`, whose ticket is invalid or has expired.
   void confirm_admission(Instant now, EdgeClient& client, WallTime admission_time) const;
   // Adds the ticket that `client` lacks, if any, to `reply`. Returns true if it has issued a new one.
-  bool attach_ticket(Instant now, EdgeClient& client, const std::string& region, ClaimReply& reply) const;
+  bool attach_ticket(Instant now, EdgeClient& client, const std::string& region, const NetworkConfig& config,
+                     ClaimReply& reply);
 
   void revoke_ticket(Instant now, const SubscriptionKey& key);
   void expire_revocations(Instant now);

@@ -24,8 +24,8 @@ struct EdgeClient {
   std::optional<LoadShedder::Key> service_key;  // While it holds a primary claim.
   Instant move_denial_time = kLongAgo;
   Instant next_verification_time = kLongAgo;
-  bool has_own_ticket = false;  // This edge has issued one.
-  Buffer issued_ticket;         // Until the subscriber has it.
+  Buffer verified_ticket;  // Until this edge issues one.
+  Buffer issued_ticket;    // Until the subscriber has it.
 
   SubscriptionKey get_subscription_key() const {
     return {get_holder_key(identity), get_feed_key(claim.feed), claim.subscription_id};
