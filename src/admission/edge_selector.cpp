@@ -281,7 +281,7 @@ class Selector final : public EdgeSelector {
       };
       if (best == nullptr && suspension_ != Denial::kNone) best = pool_.find_session(1, has_accepted);
       // A full edge still renews the ticket, and names the edges that get room.
-      if (best == nullptr && (!sessions[0].is_connected || sessions[0].is_silent))
+      if (best == nullptr && is_suspended && (!sessions[0].is_connected || sessions[0].is_silent))
         best = pool_.find_session(1, is_answering);
       if (best != nullptr) pool_.move_to_front(*best);
     } else if (sessions[0].prefers_move && best != nullptr &&
