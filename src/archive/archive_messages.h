@@ -269,11 +269,12 @@ struct ListReply {
   std::vector<ListedStream> streams;
   bool has_omitted_streams = false;  // They are in the time range, and end before Grant::not_before.
   std::vector<DeletionOrder> orders;
+  uint64_t synced_order_count = 0;  // So many at the start of `orders` would survive a restart.
   WallTime wall_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(has_compared, archive_names, streams, has_omitted_streams, orders, wall_time);
+    visit(has_compared, archive_names, streams, has_omitted_streams, orders, synced_order_count, wall_time);
   }
 };
 

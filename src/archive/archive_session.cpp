@@ -211,10 +211,7 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
         request.from && context_.store.get_knowledge(stream).get_last_published_time() >= *request.from;
     return true;
   });
-  if (request.needs_orders) {
-    reply.orders = context_.store.list_orders();
-    std::erase_if(reply.orders, [&](const DeletionOrder& order) { return order.feed != request.feed; });
-  }
+  if (request.needs_orders) add_orders(request, reply);
   listing_ = std::make_shared<PendingListing>(PendingListing{std::move(reply), streams.size()});
   for (const NodeConfig& node : context_.config->nodes) {
     if (node.role == Role::kArchive) listing_->reply.archive_names.push_back(node.name);
@@ -232,6 +229,16 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
     } else {
       add_stream(std::move(listed));
     }
+  }
+}
+
+void ArchiveSession::add_orders(const ListRequest& request, ListReply& reply) const {
+  const std::vector<DeletionOrder> orders = context_.store.list_orders();
+  for (size_t index = 0; index < orders.size(); ++index) {
+    const std::string& feed = orders[index].feed;
+    if (request.feed.empty() ? !matches_feed(peer_.grant.replay_feeds, feed) : feed != request.feed) continue;
+    reply.orders.push_back(orders[index]);
+    if (index < context_.store.get_synced_order_count()) ++reply.synced_order_count;
   }
 }
 

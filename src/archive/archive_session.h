@@ -52,6 +52,7 @@ class ArchiveSession {
   FetchLimits get_fetch_limits(Instant now, const StreamKey& stream) const;
   Sequence find_received_end(const OfferedEpoch& offered) const;
   void start_listing(Instant now, const ListRequest& request);
+  void add_orders(const ListRequest& request, ListReply& reply) const;
   void send_inventory(Instant now, const InventoryRequest& request);
   void send_report(Instant now);
 

@@ -57,10 +57,13 @@ void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded) {
   manifest_.unsigned_deletions = loaded->manifest->unsigned_deletions;
   for (const Deletion& deletion : manifest_.unsigned_deletions) delete_packets(deletion.stream, deletion.ranges);
   for (const DeletionOrder& order : loaded->manifest->orders) apply_order(order);
+  synced_order_count_ = manifest_.orders.size();
   for (const auto& [stream, air_time] : loaded->manifest->air_times) {
     StreamState& state = find_or_add_stream(stream);
     state.synced_air_time = state.knowledge.air_time = air_time;
   }
+  for (const Deletion& claim : loaded->manifest->claimed_deletions)
+    find_or_add_stream(claim.stream).claimed_deleted = claim.ranges;
   for (const auto& [stream, marks] : loaded->manifest->marks) {
     StreamState& state = find_or_add_stream(stream);
     state.knowledge.merge({.marks = marks});
@@ -185,7 +188,7 @@ void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge know
   const StreamKnowledge previous = state.knowledge;
   state.knowledge.merge(knowledge);
   if (state.knowledge.last_timestamp != previous.last_timestamp) state.last_timestamp_time = now_;
-  if (state.knowledge.air_time != previous.air_time) {
+  if (state.knowledge.air_time != previous.air_time || !new_claims.get_difference(state.knowledge.deleted).is_empty()) {
     manifest_write_time_ = std::min(manifest_write_time_, now_ + kAirTimeWriteDelay);
   }
   const std::optional<EpochMarks>& marks = state.knowledge.marks;
@@ -295,6 +298,8 @@ void ArchiveStore::start_manifest_write(Instant now) {
   for (const auto& [stream, state] : streams_) {
     if (state.knowledge.air_time != AirTime{}) manifest.air_times.push_back({stream, state.knowledge.air_time});
     if (state.knowledge.marks) manifest.marks.push_back({stream, *state.knowledge.marks});
+    if (RangeSet claimed = state.claimed_deleted.get_difference(state.knowledge.deleted); !claimed.is_empty())
+      manifest.claimed_deletions.push_back({stream, std::move(claimed)});
   }
   // Commits do not wait for the two syncs. Only a new deletion is ordered after the freeing of its space.
   const DiskQueue queue = are_deletions_synced() ? DiskQueue::kRead : DiskQueue::kWrite;

@@ -40,6 +40,7 @@ class ArchiveStore {
   // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced
   // soon after.
   bool add_order(const DeletionOrder& order, const Credentials& credentials);
+  size_t get_synced_order_count() const { return synced_order_count_; }
   bool are_deletions_synced() const { return synced_order_count_ == manifest_.orders.size(); }
 
   // False for a new epoch of a feed that has too many. What a peer archive holds is stored regardless.

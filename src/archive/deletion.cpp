@@ -70,15 +70,19 @@ Result<DeleteRequest> DeletionClient::make_request() {
   DeleteRequest request;
   order.sign(authority_);
   if (!order.ranges.empty()) request.orders.push_back(std::move(order));
-  // Passing on the orders that only one archive has lets a second run finish one that too few archives confirmed.
-  std::map<Signature, size_t> holder_counts;
+  // Passing on the orders that too few archives have synced lets a second run finish the first.
+  std::map<Signature, size_t> synced_counts;
   for (const auto& [name, reply] : survey_.get_replies()) {
-    for (const DeletionOrder& earlier : reply.orders) ++holder_counts[earlier.signature];
+    for (size_t index = 0; index < reply.orders.size(); ++index)
+      synced_counts[reply.orders[index].signature] += index < reply.synced_order_count ? 1 : 0;
   }
   for (const auto& [name, reply] : survey_.get_replies()) {
     for (const DeletionOrder& earlier : reply.orders) {
-      if (holder_counts[earlier.signature] == 1 && earlier.verify_signature(credentials_))
-        request.orders.push_back(earlier);
+      size_t& synced_count = synced_counts[earlier.signature];
+      if (synced_count >= get_required_count() || !earlier.verify_signature(credentials_)) continue;
+      synced_count = get_required_count();
+      request.orders.push_back(earlier);
+      unconfirmed_feeds_.insert(earlier.feed);
     }
   }
   return request;
@@ -90,7 +94,7 @@ void DeletionClient::send_requests(Instant now) {
     const bool has_replied = link.find_channel() != nullptr && survey_.get_replies().contains(link.get_name());
     if (has_replied && asked_archives_.insert(index).second) link.find_channel()->send(*request_);
   }
-  const size_t required_count = std::min<size_t>(2, survey_.get_archive_count());
+  const size_t required_count = get_required_count();
   const bool has_quorum = confirmed_archives_.size() >= required_count;
   if (has_quorum && (now >= expiry_time_ || std::ranges::includes(confirmed_archives_, asked_archives_)))
     return finish({});
@@ -101,7 +105,7 @@ void DeletionClient::send_requests(Instant now) {
 }
 
 void DeletionClient::finish(std::optional<Error> error) {
-  result_ = {epochs_, std::move(error), survey_.get_listing().value_or(Listing{}).doubts};
+  result_ = {epochs_, std::move(error), survey_.get_listing().value_or(Listing{}).doubts, unconfirmed_feeds_};
   survey_.close();
 }
 

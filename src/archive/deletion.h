@@ -20,7 +20,8 @@ struct DeletionResult {
   std::vector<RecordedEpoch> epochs;  // What was selected.
   // Set if nothing was deleted, or if fewer than two archives have confirmed it.
   std::optional<Error> error;
-  std::vector<std::string> doubts;  // As in Listing.
+  std::vector<std::string> doubts;          // As in Listing.
+  std::set<std::string> unconfirmed_feeds;  // Too few archives had synced an earlier deletion of theirs.
 };
 
 // Needs credentials that may replay the feed. It deletes only from a listing that the archives vouch for, so that no
@@ -37,6 +38,7 @@ class DeletionClient final : public Node {
   Instant poll(Instant now) override;
 
  private:
+  size_t get_required_count() const { return std::min<size_t>(2, survey_.get_archive_count()); }
   Result<DeleteRequest> make_request();
   void send_requests(Instant now);
   void finish(std::optional<Error> error);
@@ -46,6 +48,7 @@ class DeletionClient final : public Node {
   const DeletionOptions options_;
   RecordingSurvey survey_;
   std::vector<RecordedEpoch> epochs_;
+  std::set<std::string> unconfirmed_feeds_;
   std::optional<DeleteRequest> request_;
   Instant expiry_time_;
   std::set<size_t> asked_archives_;

@@ -41,10 +41,11 @@ struct Manifest {
   std::vector<DeletionOrder> orders;
   std::vector<StreamAirTime> air_times;
   std::vector<StreamMarks> marks;
+  std::vector<Deletion> claimed_deletions;  // A peer's unsigned deletions. They only explain holes.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(unsigned_deletions, orders, air_times, marks);
+    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions);
   }
 };
 

@@ -61,8 +61,11 @@ void RecordingSurvey::process_archive(Instant now, size_t archive_index) {
 
 void RecordingSurvey::update_listing(Instant now) {
   const Duration waited = now - *start_time_;
-  Listing listing =
-      compute_listing(selection_, replies_, purpose_, environment_.credentials.get_identity().grant.not_before);
+  if (std::exchange(listed_version_, reply_version_) != reply_version_) {
+    newest_listing_ =
+        compute_listing(selection_, replies_, purpose_, environment_.credentials.get_identity().grant.not_before);
+  }
+  Listing& listing = newest_listing_;
   const bool awaits_growth = waited < kMaxGrowthWait && may_settle(listing);
   const bool awaits_replies = (purpose_ == SurveyPurpose::kDeletion || listing.lacks_known_packets) &&
                               replies_.size() < archives_.size() && waited < kMaxReplyWait;

@@ -58,6 +58,8 @@ class RecordingSurvey {
   std::optional<Instant> start_time_;
   ListReplies replies_;
   uint64_t reply_version_ = 0;
+  Listing newest_listing_;
+  std::optional<uint64_t> listed_version_;  // Of the replies that `newest_listing_` is from.
   std::optional<Listing> listing_;
   std::optional<std::string> refusal_;
 };

@@ -141,10 +141,11 @@ void ReplayFetcher::add_result(Instant now, size_t archive_index, FetchResult re
   for (PacketRun& run : result.runs) {
     const RangeSet needed = reader.missing.get_intersection({run.get_range()});
     reader.missing.remove(needed);
-    for (const SequenceRange& range : needed.get_ranges()) {
-      PacketRun& part = reader.ready[range.begin] = needed.get_ranges().size() == 1 ? std::move(run) : run;
-      part.trim(range);
+    if (needed == RangeSet{run.get_range()}) {
+      reader.ready[needed.get_bounds().begin] = std::move(run);
+      continue;
     }
+    for (const SequenceRange& range : needed.get_ranges()) (reader.ready[range.begin] = run).trim(range);
   }
   if (!result.withheld.is_empty()) {
     reader.withheld_begin =

@@ -30,13 +30,13 @@ ExitStatus run_delete(const DeleteArguments& arguments) {
   if (!selection) return report_failure(ExitStatus::kBadUsage, selection.error());
   const Result<DeletionSetup> setup = DeletionSetup::load(arguments.config_path);
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
-  const Result<std::vector<RecordedEpoch>> epochs =
+  const Result<DeletionResult> result =
       setup->run_deletion({*selection, {}, !arguments.is_confirmed, from_seconds(arguments.selection.timeout_seconds)});
-  if (!epochs) return report_failure(ExitStatus::kFailure, epochs.error());
-  if (epochs->empty()) {
+  if (!result) return report_failure(ExitStatus::kFailure, result.error());
+  if (result->epochs.empty()) {
     fmt::print("nothing of feed {} is recorded in the selected range\n", arguments.feed);
   } else {
-    print_deletion(*epochs, arguments.is_confirmed);
+    print_deletion(result->epochs, arguments.is_confirmed);
   }
   return ExitStatus::kSuccess;
 }

@@ -23,7 +23,7 @@ Result<DeletionSetup> DeletionSetup::load(const std::string& config_path) {
   return DeletionSetup(*authority, std::move(archives));
 }
 
-Result<std::vector<RecordedEpoch>> DeletionSetup::run_deletion(DeletionOptions options) const {
+Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) const {
   // Only for the connections: the signature on the order is what authorizes a deletion. The key is never stored.
   const std::string pattern = options.selection.feed.empty() ? "*" : options.selection.feed;
   // The late issue time keeps the revocation of a client named "operator" from covering this certificate.
@@ -43,7 +43,7 @@ Result<std::vector<RecordedEpoch>> DeletionSetup::run_deletion(DeletionOptions o
   if (client.get_result()->error) return tl::unexpected(*client.get_result()->error);
   for (const std::string& doubt : options.min_age ? std::vector<std::string>{} : client.get_result()->doubts)
     spdlog::warn("{}; repeat the deletion if further packets of the range are saved", doubt);
-  return client.get_result()->epochs;
+  return *client.get_result();
 }
 
 void print_deletion(const std::vector<RecordedEpoch>& epochs, bool is_confirmed) {

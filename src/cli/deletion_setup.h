@@ -11,7 +11,7 @@ class DeletionSetup {
   static Result<DeletionSetup> load(const std::string& config_path);
 
   // Fills in `options.archives`. Returns the selected epochs.
-  Result<std::vector<RecordedEpoch>> run_deletion(DeletionOptions options) const;
+  Result<DeletionResult> run_deletion(DeletionOptions options) const;
 
  private:
   DeletionSetup(Authority authority, std::vector<NodeContact> archives)

@@ -20,16 +20,14 @@ struct PruneArguments {
 };
 
 // A feed that fails does not keep the others from being deleted.
-ExitStatus delete_feeds(const DeletionSetup& setup, DeletionOptions options, const std::vector<RecordedEpoch>& epochs) {
-  std::set<std::string> feeds;
-  for (const RecordedEpoch& epoch : epochs) feeds.insert(epoch.feed);
+ExitStatus delete_feeds(const DeletionSetup& setup, DeletionOptions options, const std::set<std::string>& feeds) {
   ExitStatus status = ExitStatus::kSuccess;
   std::vector<RecordedEpoch> deleted_epochs;
   options.is_dry_run = false;
   for (const std::string& feed : feeds) {
     options.selection.feed = feed;
-    if (const Result<std::vector<RecordedEpoch>> deleted = setup.run_deletion(options)) {
-      deleted_epochs.insert(deleted_epochs.end(), deleted->begin(), deleted->end());
+    if (const Result<DeletionResult> deleted = setup.run_deletion(options)) {
+      deleted_epochs.insert(deleted_epochs.end(), deleted->epochs.begin(), deleted->epochs.end());
     } else {
       status = report_failure(ExitStatus::kFailure, {fmt::format("feed {}: {}", feed, deleted.error().message)});
     }
@@ -47,17 +45,19 @@ ExitStatus run_prune(const PruneArguments& arguments) {
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
   const Duration period = from_seconds(arguments.keep_days * kSecondsPerDay);
   const DeletionOptions options{.selection = {.to = read_wall_clock() - period}, .is_dry_run = true, .min_age = period};
-  Result<std::vector<RecordedEpoch>> epochs = setup->run_deletion(options);
-  if (!epochs) return report_failure(ExitStatus::kFailure, epochs.error());
-  std::erase_if(*epochs,
-                [&](const RecordedEpoch& epoch) { return !matches_feed(arguments.feed_patterns, epoch.feed); });
-  if (epochs->empty()) {
-    fmt::print("nothing is older than {} days\n", arguments.keep_days);
-  } else if (arguments.is_confirmed) {
-    return delete_feeds(*setup, options, *epochs);
-  } else {
-    print_deletion(*epochs, false);
+  Result<DeletionResult> survey = setup->run_deletion(options);
+  if (!survey) return report_failure(ExitStatus::kFailure, survey.error());
+  const auto is_excluded = [&](const std::string& feed) { return !matches_feed(arguments.feed_patterns, feed); };
+  std::erase_if(survey->epochs, [&](const RecordedEpoch& epoch) { return is_excluded(epoch.feed); });
+  std::set<std::string> feeds = survey->unconfirmed_feeds;
+  std::erase_if(feeds, is_excluded);
+  for (const RecordedEpoch& epoch : survey->epochs) feeds.insert(epoch.feed);
+  if (arguments.is_confirmed) {
+    if (const ExitStatus status = delete_feeds(*setup, options, feeds); status != ExitStatus::kSuccess) return status;
+  } else if (!survey->epochs.empty()) {
+    print_deletion(survey->epochs, false);
   }
+  if (survey->epochs.empty()) fmt::print("nothing is older than {} days\n", arguments.keep_days);
   return ExitStatus::kSuccess;
 }
 

@@ -147,6 +147,30 @@ TEST_F(Deleting, AVersion1DeletionIsNoGapOnAReplacedDisk) {
   EXPECT_EQ(replay.packets[cluster_.epoch], (RangeSet{{500, kPacketCount}}));
 }
 
+TEST_F(Deleting, AVersion1DeletionIsNoGapAfterAllDisksHaveBeenReplaced) {
+  cluster_.kill_archive(1);
+  ASSERT_TRUE(save_manifest(*cluster_.archives[1].file_system, {{{{kFeed, cluster_.epoch}, {{0, 500}}}}}));
+  cluster_.wipe_archive(0);
+  for (size_t index = 0; index < 2; ++index) cluster_.start_archive(index);
+  cluster_.run_for(10s);
+  cluster_.wipe_archive(1);
+  cluster_.start_archive(1);
+  cluster_.run_for(10s);
+  for (size_t index = 0; index < 2; ++index) cluster_.kill_archive(index, true);
+  for (size_t index = 0; index < 2; ++index) cluster_.start_archive(index);
+  EXPECT_TRUE(cluster_.replay().is_complete());
+}
+
+TEST_F(Deleting, NamesTheFeedOfADeletionThatOneArchiveHasOnlyInMemory) {
+  cluster_.archives[1].file_system->conditions.sync_failure_fraction = 1;
+  ASSERT_TRUE(cluster_.delete_packets({kFeed}).error);
+  // The first step of a retention lists all feeds, and finds no packets.
+  EXPECT_EQ(cluster_.delete_packets({}).unconfirmed_feeds, std::set<std::string>{kFeed});
+  cluster_.archives[1].file_system->conditions = {};
+  EXPECT_FALSE(cluster_.delete_packets({kFeed}).error);
+  EXPECT_TRUE(cluster_.delete_packets({}).unconfirmed_feeds.empty());
+}
+
 TEST_F(Deleting, FailsWithOneArchiveAndASecondRunFinishesIt) {
   cluster_.kill_archive(1);
   EXPECT_TRUE(cluster_.delete_packets({kFeed}).error);
