@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
 #include <condition_variable>
@@ -22,6 +23,7 @@ constexpr size_t kMaxWriteBytes = size_t{1} << 20;
 constexpr Duration kProgressTimeout = 3s;
 // A pause after a small write collects the next one, which saves wake-ups.
 constexpr Duration kWriteInterval = 5ms;
+constexpr Duration kRetryInterval = 100ms;
 
 }  // namespace
 
@@ -29,12 +31,14 @@ struct BackgroundWriter::State {
   std::string path;
   FileDescriptor descriptor;
   bool must_truncate = false;
+  bool retries_writes = false;
 
   std::mutex mutex;
   std::condition_variable has_changed;
   std::deque<Buffer> queue;
   size_t unwritten_bytes = 0;  // In the queue or in a write.
-  Result<> result;
+  Result<> result;             // Of the last write.
+  uint64_t write_count = 0;
   bool is_closed = false;
 
   void write_queue() {
@@ -52,8 +56,8 @@ struct BackgroundWriter::State {
           continue;
         }
         record_write(size);
-        if (size < 0) return;
-        offset += static_cast<size_t>(size);
+        if (size < 0 && !wait_for_retry()) return;
+        offset += static_cast<size_t>(std::max<ssize_t>(size, 0));
       }
       if (bytes.size() < kChunkBytes) std::this_thread::sleep_for(kWriteInterval);
     }
@@ -70,10 +74,19 @@ struct BackgroundWriter::State {
     return true;
   }
 
+  bool wait_for_retry() {
+    std::unique_lock lock(mutex);
+    return retries_writes && !has_changed.wait_for(lock, kRetryInterval, [this] { return is_closed; });
+  }
+
   void record_write(ssize_t size) {
     const int error = errno;
     const std::lock_guard lock(mutex);
+    const bool has_failed = !std::exchange(result, {});
     if (size < 0) result = make_error("cannot write to \"{}\": {}", path, describe_errno(error));
+    if (size < 0 && retries_writes && !has_failed && !is_closed)
+      spdlog::error("{}; still trying", result.error().message);
+    ++write_count;
     unwritten_bytes -= static_cast<size_t>(std::max<ssize_t>(size, 0));
     has_changed.notify_all();
   }
@@ -98,6 +111,7 @@ BackgroundWriter::BackgroundWriter(std::string path, FileDescriptor descriptor, 
   state_->path = std::move(path);
   state_->descriptor = std::move(descriptor);
   state_->must_truncate = mode == Mode::kReplace;
+  state_->retries_writes = mode == Mode::kRetry;
   std::thread([state = state_] { state->write_queue(); }).detach();
 }
 
@@ -109,7 +123,7 @@ BackgroundWriter::~BackgroundWriter() {
 
 Result<bool> BackgroundWriter::append(std::span<const Bytes> parts) {
   const std::lock_guard lock(state_->mutex);
-  if (!state_->result) return tl::unexpected(state_->result.error());
+  if (!state_->result && !state_->retries_writes) return tl::unexpected(state_->result.error());
   if (state_->unwritten_bytes > kMaxQueuedBytes) return false;
   for (const Bytes part : parts) {
     if (part.empty()) continue;
@@ -133,9 +147,11 @@ Result<bool> BackgroundWriter::append_immediately(Bytes bytes) {
 
 Result<> BackgroundWriter::flush() {
   std::unique_lock lock(state_->mutex);
-  while (state_->result && state_->unwritten_bytes > 0) {
+  // An earlier failure may have passed, so one more write is awaited.
+  for (bool awaits_retry = state_->retries_writes; (state_->result || awaits_retry) && state_->unwritten_bytes > 0;
+       awaits_retry = false) {
     const size_t previous_bytes = state_->unwritten_bytes;
-    const auto has_progressed = [&] { return !state_->result || state_->unwritten_bytes != previous_bytes; };
+    const auto has_progressed = [&, count = state_->write_count] { return state_->write_count != count; };
     if (!state_->has_changed.wait_for(lock, kProgressTimeout, has_progressed)) {
       return make_error("\"{}\" is blocked; its last {} bytes were not written", state_->path, previous_bytes);
     }

@@ -18,6 +18,7 @@ class BackgroundWriter {
  public:
   enum class Mode : uint8_t {
     kAppend,
+    kRetry,    // Appends, and repeats a write that fails, because a disk may get space and a pipe a new reader.
     kReplace,  // A regular file is truncated before the first write, so that it survives a run that writes nothing.
   };
 
@@ -26,11 +27,12 @@ class BackgroundWriter {
   BackgroundWriter(const BackgroundWriter&) = delete;
   ~BackgroundWriter();
 
-  // Queues all of `parts`, or none and returns false if the queue is full. Fails once a write has failed.
+  // Queues all of `parts`, or none and returns false if the queue is full. Fails once a write has failed,
+  // except in kRetry.
   Result<bool> append(std::span<const Bytes> parts);
   // Like append, but writes at once if nothing is queued and the kernel can do so without blocking, as for a socket.
   Result<bool> append_immediately(Bytes bytes);
-  // Waits until the queue is written. Fails if that makes no progress for some seconds.
+  // Waits until the queue is written. Fails if that makes no progress for some seconds, or a write fails.
   Result<> flush();
 
  private:

@@ -94,6 +94,7 @@ Instant Delivery::poll(Instant now) {
   write_timely_packets(now);
   if (!queue_.empty()) update_connection(now);
   update_dropped_count(now);
+  if (record_time_ == kNever) record_time_ = now + kRecordInterval;
   if (record_time_ <= now) {
     write_record(false);
     record_time_ = now + kRecordInterval;
@@ -143,7 +144,6 @@ void Delivery::write_packets(Instant now) {
   }
   if (!first_header_) {
     first_header_ = queue_.front().header;
-    record_time_ = now + kRecordInterval;
     events_.write_event("started", describe_packet(*first_header_));
   }
   last_header_ = queue_[*count - 1].header;

@@ -4,11 +4,23 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+#include <fstream>
 #include <mutex>
 
 #include "runtime/clock.h"
 
 namespace feedrelay {
+namespace {
+
+// An earlier process may have ended while its disk was full.
+bool ends_within_line(const std::string& path) {
+  if (std::error_code error; path == "-" || !std::filesystem::is_regular_file(path, error)) return false;
+  std::ifstream file(path);
+  return file.seekg(-1, std::ios::end) && file.get() != '\n';
+}
+
+}  // namespace
 
 EventFields describe_range(EpochId epoch, SequenceRange range) {
   return {{"epoch", static_cast<uint64_t>(epoch)}, {"first_sequence", range.begin}, {"last_sequence", range.end - 1}};
@@ -29,9 +41,10 @@ struct EventWriter::File {
   BackgroundWriter writer;
   std::mutex mutex;
   Result<> result;
+  bool needs_newline = false;  // Before the first event, so that a run without events leaves the file as it is.
 
   File(const std::string& path, FileDescriptor descriptor)
-      : writer(path, std::move(descriptor), BackgroundWriter::Mode::kAppend) {}
+      : writer(path, std::move(descriptor), BackgroundWriter::Mode::kRetry) {}
 };
 
 Result<EventWriter> EventWriter::open(const std::string& path) {
@@ -40,6 +53,7 @@ Result<EventWriter> EventWriter::open(const std::string& path) {
   Result<FileDescriptor> descriptor = open_for_writing(path, O_APPEND);
   if (!descriptor) return tl::unexpected(descriptor.error());
   events.file_ = std::make_shared<File>(path, std::move(*descriptor));
+  events.file_->needs_newline = ends_within_line(path);
   return events;
 }
 
@@ -54,9 +68,10 @@ void EventWriter::write_event(std::string_view name, const EventFields& fields) 
   EventFields event{{"event", name}, {"time", format_event_time(read_wall_clock())}};
   event.update(common_fields_);
   event.update(fields);
-  const std::string line = event.dump(-1, ' ', false, EventFields::error_handler_t::replace) + '\n';
-  const Bytes bytes(reinterpret_cast<const uint8_t*>(line.data()), line.size());
+  std::string line = event.dump(-1, ' ', false, EventFields::error_handler_t::replace) + '\n';
   const std::lock_guard lock(file_->mutex);
+  if (std::exchange(file_->needs_newline, false)) line.insert(line.begin(), '\n');
+  const Bytes bytes(reinterpret_cast<const uint8_t*>(line.data()), line.size());
   const Result<bool> is_queued = file_->writer.append_immediately(bytes);
   if (is_queued.value_or(false) || !file_->result) return;
   file_->result =

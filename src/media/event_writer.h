@@ -22,7 +22,7 @@ EventFields describe_packet(const PacketHeader& header);
 // RFC 3339 in UTC, with microseconds.
 std::string format_event_time(WallTime time);
 
-// No call blocks, except flush. The first failure to write is logged.
+// No call blocks, except flush. Events that cannot be written wait in a queue, and the failure is logged.
 class EventWriter {
  public:
   // Appends to `path`, so that a restart keeps the record. "-" is the standard output; empty discards the events.

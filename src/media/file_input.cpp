@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "media/named_pipe.h"
 #include "media/stream_pacer.h"
 #include "runtime/clock.h"
 
@@ -25,6 +26,13 @@ constexpr size_t kReadBytes = 48 * kTsDatagramBytes;
 // Saves wake-ups: a pipe is read, and due packets are passed on, at most this often. Scheduled times stay exact.
 constexpr Duration kDeliveryInterval = 1ms;
 
+FileDescriptor open_for_reading(const std::string& path) {
+  // Without O_NONBLOCK, opening a FIFO would wait for its writer.
+  FileDescriptor descriptor(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (descriptor.is_open()) fcntl(descriptor.get(), F_SETPIPE_SZ, kPipeBytes);  // Fails on anything but a pipe.
+  return descriptor;
+}
+
 // Holds scheduled packets on the loop's thread until they are due.
 class DueQueue {
  public:
@@ -33,6 +41,7 @@ class DueQueue {
 
   void add_packets(InputPackets packets) {
     std::move(packets.begin(), packets.end(), std::back_inserter(packets_));
+    end_result_.reset();
     timer_.set_deadline(kLongAgo);
   }
 
@@ -49,7 +58,7 @@ class DueQueue {
     }
     if (!due_packets.empty()) listener_.on_packets(now, std::move(due_packets));
     if (!packets_.empty()) return std::max(packets_.front().arrival_time, now + kDeliveryInterval);
-    if (end_result_) listener_.on_end(now, *end_result_);
+    if (const std::optional<Result<>> result = std::exchange(end_result_, {})) listener_.on_end(now, *result);
     return kNever;
   }
 
@@ -67,7 +76,10 @@ class FileInput final : public Input {
         loop_(loop),
         queue_(std::make_shared<DueQueue>(loop, listener)) {}
 
+  void allow_restart() override { allows_restart_ = is_named_pipe(path_); }
+
   void start_before_acceptance(DataRate assumed_rate) override {
+    if (thread_.joinable()) return;
     struct stat status {};
     if (fstat(descriptor_.get(), &status) == 0 && !S_ISREG(status.st_mode)) start(assumed_rate);
   }
@@ -77,8 +89,11 @@ class FileInput final : public Input {
     if (thread_.joinable()) return;
     thread_ = std::jthread([this](const std::stop_token& stop) {
       StreamPacer pacer(declared_rate_);
-      const Result<> result = read_stream(stop, pacer);
-      post_to_queue([result](DueQueue& queue) { queue.set_end(result); });
+      Result<> result;
+      do {
+        result = read_stream(stop, pacer);
+        post_to_queue([result](DueQueue& queue) { queue.set_end(result); });
+      } while (result && allows_restart_ && wait_for_writer(stop));
     });
   }
 
@@ -109,6 +124,19 @@ class FileInput final : public Input {
       if (size < static_cast<ssize_t>(block.size())) std::this_thread::sleep_for(kDeliveryInterval);
     }
     return {};
+  }
+
+  // A descriptor reports the end of its last writer until it is closed, and the pipe may be created again.
+  bool wait_for_writer(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (FileDescriptor descriptor = open_for_reading(path_); descriptor.is_open() && is_named_pipe(path_))
+        descriptor_ = std::move(descriptor);
+      pollfd entry{descriptor_.get(), POLLIN};
+      if (poll(&entry, 1, kIdleTimeoutMs) <= 0) continue;
+      if ((entry.revents & POLLIN) != 0) return true;
+      std::this_thread::sleep_for(20ms);
+    }
+    return false;
   }
 
   // Chunks have at most 1,316 bytes, and those of MPEG-TS end between its packets. Empty `bytes` flushes.
@@ -143,6 +171,7 @@ class FileInput final : public Input {
   EventLoop& loop_;
   std::shared_ptr<DueQueue> queue_;
   std::atomic<DataRate> declared_rate_;
+  bool allows_restart_ = false;
   // These two belong to the thread.
   Buffer chunk_;
   Instant scheduled_time_ = kLongAgo;
@@ -152,12 +181,10 @@ class FileInput final : public Input {
 }  // namespace
 
 Result<std::unique_ptr<Input>> open_file_input(const std::string& path, EventLoop& loop, InputListener& listener) {
-  // Without O_NONBLOCK, opening a FIFO would wait for its writer.
-  FileDescriptor descriptor(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  FileDescriptor descriptor = open_for_reading(path);
   if (!descriptor.is_open()) return make_error("cannot open \"{}\": {}", path, describe_errno());
   if (std::error_code error; std::filesystem::is_directory(path, error))
     return make_error("\"{}\" is a directory", path);
-  fcntl(descriptor.get(), F_SETPIPE_SZ, kPipeBytes);  // Fails on anything but a pipe.
   return std::make_unique<FileInput>(path, std::move(descriptor), loop, listener);
 }
 

@@ -1,15 +1,20 @@
 #include "media/file_output.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/uio.h>
 
+#include <array>
+#include <atomic>
 #include <climits>
+#include <mutex>
+#include <thread>
 
 #include "media/background_writer.h"
+#include "media/named_pipe.h"
 #include "media/write_deadline.h"
 
 namespace feedrelay {
@@ -39,19 +44,25 @@ class PipeOutput final : public Output {
  public:
   PipeOutput(std::string path, bool is_named) : path_(std::move(path)), is_named_(is_named) {}
   // The standard output shares its flags with the other processes that write to it.
-  ~PipeOutput() override { fcntl(descriptor_.get(), F_SETFL, original_flags_); }
+  ~PipeOutput() override {
+    stop_watching();
+    fcntl(descriptor_.get(), F_SETFL, original_flags_);
+  }
 
   bool is_connected(Instant now) override {
-    if (descriptor_.is_open() || now < reopen_time_) return descriptor_.is_open();
+    if (is_connected_ && has_reader_left_) disconnect_reader(now);
+    if (is_connected_ || now < reopen_time_) return is_connected_;
+    stop_watching();
     reopen_time_ = now + kReopenInterval;
-    // fifo(7): a non-blocking open fails while there is no reader.
-    descriptor_ = open_for_writing(path_, O_NONBLOCK).value_or(FileDescriptor());
+    descriptor_ = open_pipe();
     if (!descriptor_.is_open()) return false;
     original_flags_ = fcntl(descriptor_.get(), F_GETFL);
     fcntl(descriptor_.get(), F_SETFL, original_flags_ | O_NONBLOCK);
     // Each of these fails on the other kind of descriptor.
     fcntl(descriptor_.get(), F_SETPIPE_SZ, kPipeBytes);
     setsockopt(descriptor_.get(), SOL_SOCKET, SO_SNDBUF, &kPipeBytes, sizeof kPipeBytes);
+    if (is_named_) thread_ = std::thread(&PipeOutput::watch_reader, this);
+    is_connected_ = true;
     return true;
   }
 
@@ -74,8 +85,45 @@ class PipeOutput final : public Output {
   }
 
  private:
+  // The reader may have removed the pipe, or replaced it. fifo(7): a non-blocking open fails while there is no reader.
+  FileDescriptor open_pipe() const {
+    if (path_ == "-") return FileDescriptor(dup(STDOUT_FILENO));
+    FileDescriptor descriptor(open(path_.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    struct stat status {};
+    if (fstat(descriptor.get(), &status) != 0 || !S_ISFIFO(status.st_mode)) return {};
+    return descriptor;
+  }
+
+  // A pipe keeps its unread bytes for the next reader while any end is open, so this closes it as soon as the reader
+  // leaves, whether or not a packet is due.
+  void watch_reader() {
+    std::array<pollfd, 2> entries{{{descriptor_.get(), 0}, {stop_event_.get(), POLLIN}}};
+    while (poll(entries.data(), entries.size(), -1) < 0 && errno == EINTR) continue;
+    const std::lock_guard lock(mutex_);
+    descriptor_ = {};
+    has_reader_left_ = true;
+  }
+
+  void stop_watching() {
+    if (!thread_.joinable()) return;
+    eventfd_t count = 1;
+    eventfd_write(stop_event_.get(), count);
+    thread_.join();
+    eventfd_read(stop_event_.get(), &count);
+    has_reader_left_ = false;
+  }
+
+  void disconnect_reader(Instant now) {
+    eventfd_write(stop_event_.get(), 1);
+    is_connected_ = false;
+    // The absence must be seen, so that the next reader starts at a keyframe.
+    reopen_time_ = now + kReopenInterval;
+  }
+
   // Returns 0 or an errno value, which is ETIME after `deadline`.
   int write_vectors(Instant deadline) {
+    const std::lock_guard lock(mutex_);
+    if (has_reader_left_) return EPIPE;
     const WriteDeadline write_deadline(descriptor_.get(), deadline);
     if (write_deadline.has_expired()) return ETIME;
     if (writev(descriptor_.get(), vectors_.data(), static_cast<int>(vectors_.size())) >= 0) return 0;
@@ -85,25 +133,22 @@ class PipeOutput final : public Output {
   Result<size_t> handle_error(Instant now, int error, size_t written_count) {
     if (error == EAGAIN || error == ETIME) return written_count;
     if (error != EPIPE || !is_named_) return make_error("cannot write to \"{}\": {}", path_, describe_errno(error));
-    descriptor_ = {};
-    // The absence must be seen, so that the next reader starts at a keyframe.
-    reopen_time_ = now + kReopenInterval;
+    disconnect_reader(now);
     return written_count;
   }
 
   std::string path_;
   bool is_named_;
+  std::mutex mutex_;  // For descriptor_, while thread_ runs.
   FileDescriptor descriptor_;
+  bool is_connected_ = false;
+  std::atomic<bool> has_reader_left_ = false;
+  const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
+  std::thread thread_;
   int original_flags_ = 0;
   Instant reopen_time_ = kLongAgo;
   std::vector<iovec> vectors_;
 };
-
-// /dev/stdout and a shell's process substitution are paths of anonymous pipes.
-bool is_named_pipe(const std::string& path) {
-  struct statfs file_system {};
-  return path != "-" && statfs(path.c_str(), &file_system) == 0 && file_system.f_type != PIPEFS_MAGIC;
-}
 
 // Node.js and socat, among others, give a child process a socket in place of a pipe.
 bool is_unix_socket(int descriptor) {

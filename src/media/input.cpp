@@ -34,4 +34,11 @@ void PacketPoster::post_packets(InputPackets packets) const {
   });
 }
 
+void PacketPoster::post_loss(uint64_t count) const {
+  if (count == 0) return;
+  loop_.post([weak_listener = std::weak_ptr(listener_), count](Instant now) {
+    if (const auto listener = weak_listener.lock()) (*listener)->on_loss(now, count);
+  });
+}
+
 }  // namespace feedrelay

@@ -17,6 +17,8 @@ class InputListener {
   virtual void on_packets(Instant now, InputPackets packets) = 0;
   // `count` packets reached this host and are not passed on. `reason` is a clause, for the log.
   virtual void on_discard(Instant /*now*/, uint64_t /*count*/, const std::string& /*reason*/) {}
+  // The library has given up `count` packets that no later packet's lost_count includes.
+  virtual void on_loss(Instant /*now*/, uint64_t /*count*/) {}
   // The end of a file, or an error. A network peer that disconnects is neither: it may return.
   virtual void on_end(Instant now, const Result<>& result) = 0;
 };
@@ -24,6 +26,8 @@ class InputListener {
 class Input {
  public:
   virtual ~Input() = default;
+  // Precedes the start. A named pipe then waits for its next writer after each end, and may deliver again.
+  virtual void allow_restart() {}
   // Starts a pipe, whose writer may be a live encoder that cannot wait for the feed's acceptance.
   virtual void start_before_acceptance(DataRate /*assumed_rate*/) {}
   // Called once, when the feed is accepted. A file is read only from then on; a network input is live from the start.
@@ -39,6 +43,7 @@ class PacketPoster {
       : loop_(loop), listener_(std::make_shared<InputListener*>(&listener)) {}
 
   void post_packets(InputPackets packets) const;
+  void post_loss(uint64_t count) const;
 
  private:
   EventLoop& loop_;

@@ -47,6 +47,7 @@ Result<> InputGroup::open_inputs(EventLoop& loop) {
     Result<std::unique_ptr<Input>> input = open_input(url, loop, member);
     if (!input) return make_error("--input {}: {}", url.to_string(), input.error().message);
     member.input = std::move(*input);
+    if (options_.urls.size() > 1) member.input->allow_restart();
   }
   return {};
 }
@@ -144,6 +145,7 @@ void InputGroup::report_switch(const InputSwitch& change) {
 }
 
 void InputGroup::Member::on_packets(Instant now, InputPackets packets) {
+  has_ended = false;
   for (InputPacket& packet : packets) {
     if (packet.payload.size() > kMaxPayloadBytes) {
       group.callbacks_.on_oversized_packet(now, packet.payload.size());

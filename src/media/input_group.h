@@ -73,6 +73,7 @@ class InputGroup {
     Member(InputGroup& owner, size_t input_index) : group(owner), index(input_index) {}
     void on_packets(Instant now, InputPackets packets) override;
     void on_discard(Instant now, uint64_t count, const std::string& reason) override;
+    void on_loss(Instant /*now*/, uint64_t count) override { group.losses_.add_loss(count); }
     void on_end(Instant now, const Result<>& result) override;
 
     InputGroup& group;

@@ -21,6 +21,7 @@ class InputLossReporter {
   explicit InputLossReporter(EventWriter& events) : events_(events) {}
 
   void add_packets(std::span<const InputPacket> packets);
+  void add_loss(uint64_t count) { counters_.lost_packets += count; }
   void add_discard(uint64_t count, const std::string& reason);
   // Reports what is new, at most every 5 s. Returns the deadline of the next call.
   Instant poll(Instant now);

@@ -16,9 +16,10 @@ constexpr size_t kMaxIdleTickCount = 5;
 
 }  // namespace
 
-ListenerProxy::ListenerProxy(UdpSocket socket, const SocketAddress& library_address)
+ListenerProxy::ListenerProxy(UdpSocket socket, const SocketAddress& library_address, RestartDetector detect_restart)
     : socket_(std::move(socket)),
       library_route_{.remote = library_address},
+      detect_restart_(std::move(detect_restart)),
       watcher_(loop_, socket_.get_descriptor(),
                [this](Instant) { socket_.receive(std::bind_front(&ListenerProxy::forward_to_library, this)); }),
       idle_timer_(loop_, std::bind_front(&ListenerProxy::remove_idle_sessions, this), kLongAgo),
@@ -47,12 +48,25 @@ std::optional<SocketAddress> ListenerProxy::find_caller(const SocketAddress& loo
 void ListenerProxy::forward_to_library(Instant /*now*/, const Route& route, std::span<const Datagram> datagrams) {
   const auto entry = std::ranges::find(sessions_, route, &Session::route);
   const Result<Session*> session = entry != sessions_.end() ? &*entry : add_session(route);
-  if (session) {
-    UdpSendCounters counters;
-    send_datagrams((*session)->loopback_socket, library_route_, datagrams, counters);
-  } else if (warning_limiter_.try_acquire()) {
-    spdlog::warn("cannot answer the caller {}: {}", route.remote.to_string(), session.error().message);
+  if (!session) {
+    if (warning_limiter_.try_acquire())
+      spdlog::warn("cannot answer the caller {}: {}", route.remote.to_string(), session.error().message);
+    return;
   }
+  Session& caller = **session;
+  caller.idle_tick_count = 0;
+  UdpSendCounters counters;
+  size_t begin = 0;
+  for (size_t index = 0; caller.detect_restart && index < datagrams.size(); ++index) {
+    if (!caller.detect_restart(datagrams[index])) continue;
+    send_datagrams(caller.loopback_socket, library_route_, datagrams.subspan(begin, index - begin), counters);
+    begin = index;
+    if (Result<UdpSocket> socket = UdpSocket::open({library_route_.remote.ip, 0})) {
+      const std::lock_guard lock(mutex_);
+      set_loopback_socket(caller, std::move(*socket));
+    }
+  }
+  send_datagrams(caller.loopback_socket, library_route_, datagrams.subspan(begin), counters);
 }
 
 void ListenerProxy::forward_to_caller(Session& session) const {
@@ -73,12 +87,18 @@ Result<ListenerProxy::Session*> ListenerProxy::add_session(const Route& route) {
   const std::lock_guard lock(mutex_);
   Session& session = sessions_.emplace_back();
   session.route = route;
-  session.loopback_socket = std::move(*loopback_socket);
+  session.detect_restart = detect_restart_;
+  set_loopback_socket(session, std::move(*loopback_socket));
   session.peer_socket.emplace(loop_, std::move(*peer_socket), route,
                               std::bind_front(&ListenerProxy::forward_to_library, this));
+  return &session;
+}
+
+void ListenerProxy::set_loopback_socket(Session& session, UdpSocket socket) {
+  session.loopback_watcher.reset();
+  session.loopback_socket = std::move(socket);
   session.loopback_watcher.emplace(loop_, session.loopback_socket.get_descriptor(),
                                    [this, &session](Instant) { forward_to_caller(session); });
-  return &session;
 }
 
 // The oldest of the sessions with the fewest replies go first, so stray datagrams displace no connection.

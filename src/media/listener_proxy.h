@@ -3,7 +3,6 @@
 #pragma once
 
 #include <list>
-#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -15,8 +14,11 @@ namespace feedrelay {
 
 class ListenerProxy {
  public:
+  // Each caller has a copy. If it returns true, the library gets that datagram and the later ones from a new address.
+  using RestartDetector = std::function<bool(const Datagram& datagram)>;
+
   // The callers' sockets take their options from `socket`.
-  ListenerProxy(UdpSocket socket, const SocketAddress& library_address);
+  ListenerProxy(UdpSocket socket, const SocketAddress& library_address, RestartDetector detect_restart = {});
   ListenerProxy(const ListenerProxy&) = delete;
   ~ListenerProxy();
 
@@ -26,6 +28,7 @@ class ListenerProxy {
  private:
   struct Session {
     Route route;
+    RestartDetector detect_restart;
     UdpSocket loopback_socket;
     std::optional<Watcher> loopback_watcher;
     std::optional<PeerSocket> peer_socket;
@@ -36,11 +39,13 @@ class ListenerProxy {
   void forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams);
   void forward_to_caller(Session& session) const;
   Result<Session*> add_session(const Route& route);
+  void set_loopback_socket(Session& session, UdpSocket socket);
   void remove_excess_sessions();
   Instant remove_idle_sessions(Instant now);
 
   const UdpSocket socket_;
   const Route library_route_;
+  const RestartDetector detect_restart_;
   WarningLimiter warning_limiter_;
   EventLoop loop_;
   mutable std::mutex mutex_;     // For the changes of sessions_, and for find_caller.

@@ -58,10 +58,12 @@ bool ProgramTracker::add_pmt_packet(PmtState& pmt, const TsPacket& packet) {
   // Otherwise the packet may first end a section that started earlier.
   if (pmt.section.empty()) pmt.follows_pat = starts_after_pat;
   assemble_section(pmt.section, packet, [&](Buffer& section) {
+    const bool follows_pat = pmt.follows_pat;
+    if (packet.is_unit_start) pmt.follows_pat = starts_after_pat;
     if (!read_pmt(section)) return;
     pmt.has_arrived = true;
     const bool is_relevant = !video_stream_ || video_stream_->program_number == pmt_get_program(section.data());
-    is_complete |= pmt.follows_pat && is_relevant;
+    is_complete |= follows_pat && is_relevant;
   });
   if (packet.is_unit_start) pmt.follows_pat = starts_after_pat;
   return is_complete;

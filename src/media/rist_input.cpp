@@ -1,5 +1,6 @@
 #include "media/rist_input.h"
 
+#include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
@@ -7,8 +8,14 @@
 #include <mutex>
 #include <thread>
 
+#include "media/listener_proxy.h"
+#include "media/multicast.h"
+#include "media/outage_estimator.h"
+#include "media/release_stamper.h"
 #include "media/remote_address.h"
+#include "media/rist_caller_proxy.h"
 #include "media/rist_context.h"
+#include "media/rtp_reorder_buffer.h"
 #include "media/wildcard_listener.h"
 #include "runtime/clock.h"
 #include "runtime/native_address.h"
@@ -22,6 +29,9 @@ constexpr Duration kReadInterval = 1ms;
 // How late librist's statistics may be.
 constexpr Duration kStatisticsTimeout = 500ms;
 constexpr size_t kMaxFlowCount = 64;
+// The upper half of a timestamp of librist counts seconds.
+constexpr int kTickShift = 16;
+using Ticks = std::chrono::duration<int64_t, std::ratio<1, 1 << kTickShift>>;
 
 // A packet's arrival time is when librist releases it from its recovery buffer.
 class RistInput final : public Input, private RistReceiverListener {
@@ -30,7 +40,7 @@ class RistInput final : public Input, private RistReceiverListener {
       : options_(options), remote_(url.host, url.port), poster_(loop, listener) {}
 
   Result<> start_receiving() {
-    return open_context().map([this] {
+    return (options_.is_listener ? start_listening() : start_call()).map([this] {
       thread_ = std::jthread([this](const std::stop_token& stop) {
         while (!stop.stop_requested()) forward_packets();
       });
@@ -38,20 +48,60 @@ class RistInput final : public Input, private RistReceiverListener {
   }
 
  private:
-  // Keeps the previous context if it fails to start another.
-  Result<> open_context() {
-    const std::optional<SocketAddress> address = options_.is_listener ? options_.address : remote_.get_address();
-    if (!address) return {};
+  struct Flow {
+    RtpHeader last_header;
+    OutageEstimator outage_estimator;
+  };
+
+  Result<> start_listening() {
     Result<RistContext> context = start_rist_receiver(options_, *this);
     if (!context) return tl::unexpected(context.error());
     context_ = std::move(*context);
-    const auto add_peer = [this](const SocketAddress& peer_address) {
-      return add_rist_peer(context_.get(), options_, peer_address);
+    const auto add_peer = [this](const SocketAddress& address) {
+      return add_rist_peer(context_.get(), options_, address);
     };
-    if (!options_.is_listener || !is_wildcard(options_.address)) return add_peer(*address);
+    if (options_.profile != RIST_PROFILE_SIMPLE && !is_multicast(options_.address))
+      return listen_behind_proxy(add_peer);
+    if (!is_wildcard(options_.address)) return add_peer(options_.address);
     // The simple profile has its RTCP on the next port.
-    return WildcardListener::open(options_.address, options_.profile == RIST_PROFILE_SIMPLE ? 2 : 1, add_peer)
-        .map([this](WildcardListener listener) { wildcard_ = std::move(listener); });
+    return WildcardListener::open(options_.address, 2, add_peer).map([this](WildcardListener listener) {
+      wildcard_ = std::move(listener);
+    });
+  }
+
+  // librist cannot report the port that it has bound, so a socket reserves one until then.
+  Result<> listen_behind_proxy(const WildcardListener::BindCallback& add_peer) {
+    Result<UdpSocket> socket = UdpSocket::open(options_.address);
+    if (!socket) return tl::unexpected(socket.error());
+    const Result<UdpSocket> reservation = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0));
+    if (!reservation) return tl::unexpected(reservation.error());
+    reservation->set_address_reuse(true);
+    return add_peer(reservation->get_address()).map([&] {
+      listener_proxy_.emplace(std::move(*socket), reservation->get_address(),
+                              [detector = RistRestartDetector()](const Datagram& datagram) mutable {
+                                return detector.add_datagram(datagram);
+                              });
+    });
+  }
+
+  // Does nothing until the sender's name has resolved.
+  Result<> start_call() {
+    const std::optional<SocketAddress> address = remote_.get_address();
+    if (!address) return {};
+    caller_proxy_.reset();
+    return RistCallerProxy::open(*address, std::bind_front(&RistInput::add_calling_context, this))
+        .map([this](std::unique_ptr<RistCallerProxy> proxy) { caller_proxy_ = std::move(proxy); });
+  }
+
+  // The previous context stays until it has released what it holds.
+  Result<> add_calling_context(const SocketAddress& address) {
+    Result<RistContext> context = start_rist_receiver(options_, *this);
+    if (!context) return tl::unexpected(context.error());
+    return add_rist_peer(context->get(), options_, address).map([&] {
+      const std::lock_guard lock(draining_mutex_);
+      draining_contexts_.emplace(read_monotonic_clock() + 2 * options_.get_receive_delay(),
+                                 std::exchange(context_, std::move(*context)));
+    });
   }
 
   void forward_packets() {
@@ -62,27 +112,46 @@ class RistInput final : public Input, private RistReceiverListener {
   }
 
   void follow_sender(Instant now) {
+    {
+      const std::lock_guard lock(draining_mutex_);
+      draining_contexts_.erase(draining_contexts_.begin(), draining_contexts_.lower_bound(now));
+    }
     const bool has_answer = now <= session_time_.load() + options_.get_receive_delay() + kStatisticsTimeout;
     if (const std::optional<SocketAddress> address = remote_.get_address())
       silence_reporter_.update_state(now, has_answer, *address);
     if (has_answer || !remote_.refresh(now)) return;
-    if (const Result<> opened = open_context(); !opened)
-      spdlog::error("cannot call the RIST sender: {}", opened.error().message);
+    if (const Result<> started = start_call(); !started)
+      spdlog::error("cannot call the RIST sender: {}", started.error().message);
   }
 
   InputPackets take_packets() {
     std::unique_lock lock(mutex_);
     has_packets_.wait_for(lock, kReadTimeout, [this] { return !packets_.empty(); });
+    stamper_.note_progress(read_monotonic_clock());
     return std::exchange(packets_, {});
   }
 
+  // Unlike librist's statistics, the sequence numbers also show what it dropped as too old or for a full queue.
   void on_block(const rist_data_block& block) override {
     const auto* payload = static_cast<const uint8_t*>(block.payload);
+    InputPacket packet{.payload = Buffer(payload, payload + block.payload_len), .source = {.stream_id = block.flow_id}};
+    const RtpHeader header{block.flow_id, static_cast<uint16_t>(block.seq),
+                           static_cast<uint32_t>(block.ts_ntp >> kTickShift)};
     const std::lock_guard lock(mutex_);
-    packets_.push_back({.arrival_time = read_monotonic_clock(),
-                        .payload = Buffer(payload, payload + block.payload_len),
-                        .source = {.stream_id = block.flow_id},
-                        .lost_count = count_skipped_packets(block)});
+    if (flows_.size() > kMaxFlowCount) flows_.clear();
+    const auto [entry, is_new] = flows_.try_emplace(block.flow_id, Flow{header});
+    const RtpHeader previous = std::exchange(entry->second.last_header, header);
+    const auto step = static_cast<uint16_t>(header.sequence - previous.sequence);
+    const Ticks interval(static_cast<int32_t>(header.timestamp - previous.timestamp));
+    const Instant now = read_monotonic_clock();
+    stamper_.note_progress(now);
+    const Instant due_time = !is_new && stamper_.is_catching_up(now)
+                                 ? stamper_.get_last_arrival_time() + std::chrono::ceil<Duration>(interval)
+                                 : now;
+    stamper_.stamp_packet(now, due_time, step != 1, packet);
+    packet.lost_count = std::max(entry->second.outage_estimator.add_packet(packet.arrival_time, header),
+                                 step > 1 && step <= kMaxRtpDropout ? step - 1U : 0U);
+    packets_.push_back(std::move(packet));
     has_packets_.notify_one();
   }
 
@@ -90,26 +159,22 @@ class RistInput final : public Input, private RistReceiverListener {
     session_time_ = read_monotonic_clock();
   }
 
-  // Unlike librist's statistics, the sequence numbers also show what it dropped as too old or for a full queue.
-  uint32_t count_skipped_packets(const rist_data_block& block) {
-    if (sequences_.size() > kMaxFlowCount) sequences_.clear();
-    const auto sequence = static_cast<uint16_t>(block.seq);
-    uint16_t& previous_sequence = sequences_.try_emplace(block.flow_id, sequence).first->second;
-    const auto step = static_cast<int16_t>(sequence - std::exchange(previous_sequence, sequence));
-    return step > 1 ? static_cast<uint32_t>(step - 1) : 0;
-  }
-
   RistOptions options_;
   RemoteAddress remote_;
   PacketPoster poster_;
   std::atomic<Instant> session_time_ = kLongAgo;  // When librist last had a sender's session.
   RistSilenceReporter silence_reporter_;
-  std::mutex mutex_;  // For packets_ and sequences_.
+  std::mutex mutex_;  // For packets_, flows_ and stamper_.
   std::condition_variable has_packets_;
   InputPackets packets_;
-  std::map<uint32_t, uint16_t> sequences_;  // The last of each flow.
-  RistContext context_;
+  std::map<uint32_t, Flow> flows_;
+  ReleaseStamper stamper_;
+  std::mutex draining_mutex_;
+  std::multimap<Instant, RistContext> draining_contexts_;  // By the time of their removal.
+  RistContext context_;                                    // It belongs to the thread of caller_proxy_ while that runs.
   std::optional<WildcardListener> wildcard_;
+  std::optional<ListenerProxy> listener_proxy_;
+  std::unique_ptr<RistCallerProxy> caller_proxy_;
   std::jthread thread_;
 };
 

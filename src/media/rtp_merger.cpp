@@ -157,13 +157,15 @@ void RtpMerger::release_first_packet(Instant now, size_t leg_index) {
   Entry entry = std::move(leg.entries.front());
   leg.entries.pop_front();
 
-  // A longer step is a restart of the sender.
+  // A longer step is a restart of the sender, or an outage of both legs.
   entry.packet.lost_count = distance <= kMaxRtpDropout ? distance : 0;
   const HistoryEntry skipped{entry.packet.arrival_time, std::nullopt, leg_index};
   for (uint32_t index = 0; index < entry.packet.lost_count; ++index) history_[next_->sequence++] = skipped;
   next_ = entry.packet.rtp;
   history_[next_->sequence++] = {entry.packet.arrival_time, entry.fingerprint, leg_index};
   output_time_ = entry.packet.arrival_time = std::max(output_time_, time);
+  entry.packet.lost_count =
+      std::max(entry.packet.lost_count, outage_estimator_.add_packet(output_time_, *entry.packet.rtp));
   marker_.add_packet(std::move(entry.packet));
 }
 

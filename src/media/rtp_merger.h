@@ -11,6 +11,7 @@
 
 #include "media/input_combiner.h"
 #include "media/keyframe_marker.h"
+#include "media/outage_estimator.h"
 
 namespace feedrelay {
 
@@ -64,6 +65,7 @@ class RtpMerger final : public InputCombiner {
   size_t reference_index_ = 0;
   std::optional<RtpHeader> next_;                              // What continues the output.
   std::vector<HistoryEntry> history_{size_t{UINT16_MAX} + 1};  // By sequence number.
+  OutageEstimator outage_estimator_;
   Instant output_time_ = kLongAgo;
   uint64_t stray_count_ = 0;
   KeyframeMarker marker_;

@@ -148,7 +148,8 @@ void RtpReorderBuffer::release_first_packet(InputPackets& output) {
   auto node = waiting_packets_.extract(waiting_packets_.begin());
   InputPacket& packet = node.mapped().packet;
   release_time_ = packet.arrival_time = std::max(release_time_, packet.arrival_time);
-  packet.lost_count = static_cast<uint32_t>(node.key() - next_sequence_);
+  packet.lost_count = std::max(static_cast<uint32_t>(node.key() - next_sequence_),
+                               outage_estimator_.add_packet(release_time_, packet.rtp.value_or(RtpHeader{})));
   lost_count_ += packet.lost_count;
   for (; next_sequence_ < node.key(); ++next_sequence_)
     history_[static_cast<uint16_t>(next_sequence_)] = {release_time_};

@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "media/input_packet.h"
+#include "media/outage_estimator.h"
 
 namespace feedrelay {
 
 // How far apart two sequence numbers may be and still count as neighbours: MAX_MISORDER of RFC 3550, A.1.
 inline constexpr int kMaxRtpMisorder = 100;
-// A longer step is a restart and no loss: MAX_DROPOUT of the same section.
+// A longer step is a restart, unless OutageEstimator finds a loss: MAX_DROPOUT of the same section.
 inline constexpr uint16_t kMaxRtpDropout = 3000;
 
 struct RtpPacket {
@@ -73,6 +74,7 @@ class RtpReorderBuffer {
   std::vector<Entry> next_run_;        // Packets that do not continue the sequence, in the order of arrival.
   std::vector<HistoryEntry> history_;  // By sequence number.
   Instant release_time_ = kLongAgo;
+  OutageEstimator outage_estimator_;
   uint64_t lost_count_ = 0;
   uint64_t stray_count_ = 0;
 };

@@ -69,16 +69,14 @@ void SrtConnector::wait_for_events() {
   std::array<SRT_EPOLL_EVENT, kMaxEventCount> events{};
   const int count = srt_epoll_uwait(epoll_id_, events.data(), events.size(), kWaitTimeoutMs);
   ready_listeners_.clear();
-  has_failed_socket_ = false;
   for (const SRT_EPOLL_EVENT& event : std::span(events).first(std::clamp<int>(count, 0, events.size()))) {
-    has_failed_socket_ |= (event.events & SRT_EPOLL_ERR) != 0;
     if (std::find(listeners_.begin(), listeners_.end(), event.fd) != listeners_.end())
       ready_listeners_.push_back(event.fd);
   }
 }
 
 void SrtConnector::update_connections(Instant now) {
-  peers_->update_peers(now, has_failed_socket_);
+  peers_->update_peers(now);
   if (options_.mode != SrtMode::kListener) return update_call(now);
   if (wildcard_) wildcard_->bind_dialled_addresses();
   accept_callers(now);

@@ -53,7 +53,6 @@ class SrtConnector {
   SrtRole role_;
   int epoll_id_ = -1;
   std::optional<SrtPeers> peers_;
-  bool has_failed_socket_ = false;
 
   std::vector<SRTSOCKET> listeners_;
   std::vector<SRTSOCKET> ready_listeners_;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "media/fan_out_output.h"
+#include "media/release_stamper.h"
 #include "media/srt_connector.h"
 #include "runtime/clock.h"
 
@@ -11,11 +12,20 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxMessagesPerRead = 256;
-// A message that libsrt releases later than this is not backdated further, which would spend the network's delay.
-constexpr Duration kMaxMessageAge = 10ms;
 constexpr Duration kFinishTimeout = 2s;
 // Message numbers have 26 bits and skip 0.
 constexpr int32_t kMessageNumberCount = (1 << 26) - 1;
+constexpr uint32_t kSequenceMask = INT32_MAX;
+
+// Unlike libsrt's statistics, the numbers also show what a full buffer refused. Each kind alone overstates a loss: a
+// message may have several sequence numbers, and FEC gives every packet that it rebuilds the message number 1.
+uint32_t count_skipped_messages(const SRT_MSGCTRL& previous, const SRT_MSGCTRL& next) {
+  const auto by_message =
+      static_cast<uint32_t>((next.msgno - previous.msgno - 1 + kMessageNumberCount) % kMessageNumberCount);
+  const uint32_t by_sequence =
+      (static_cast<uint32_t>(next.pktseq) - static_cast<uint32_t>(previous.pktseq) - 1) & kSequenceMask;
+  return std::min(by_message, by_sequence);
+}
 
 // A packet's arrival time is when libsrt has it due, so the sender's spacing is kept and its link's jitter is not.
 class SrtInput final : public Input {
@@ -24,10 +34,12 @@ class SrtInput final : public Input {
       : poster_(loop, listener), connector_(std::move(connector)), thread_([this](const std::stop_token& stop) {
           while (!stop.stop_requested()) {
             connector_->wait_for_events();
+            stamper_.note_progress(read_monotonic_clock());
             for (const SRTSOCKET peer : connector_->get_peers().get_sockets()) {
               while (forward_messages(peer) == kMaxMessagesPerRead) continue;
             }
             connector_->update_connections(read_monotonic_clock());
+            poster_.post_loss(connector_->get_peers().take_unread_count());
           }
         }) {}
 
@@ -38,31 +50,26 @@ class SrtInput final : public Input {
     while (packets.size() < kMaxMessagesPerRead) {
       SRT_MSGCTRL control = srt_msgctrl_default;
       const int size = srt_recvmsg2(peer, message.data(), message.size(), &control);
-      if (size <= 0 || !connector_->get_peers().select_source(peer)) break;
+      if (size <= 0 || !connector_->get_peers().select_source(peer, static_cast<size_t>(size))) break;
       // On receiving, srctime is when the message was due, on libsrt's clock.
       const Duration age = std::chrono::microseconds(control.srctime > 0 ? srt_time_now() - control.srctime : 0);
-      arrival_time_ = std::max(arrival_time_, read_monotonic_clock() - std::clamp<Duration>(age, 0ms, kMaxMessageAge));
-      packets.push_back({.arrival_time = arrival_time_,
-                         .payload = Buffer(message.begin(), message.begin() + size),
-                         .lost_count = count_skipped_messages(peer, control.msgno)});
+      const Instant now = read_monotonic_clock();
+      const bool is_new_peer = peer != std::exchange(peer_, peer);
+      InputPacket& packet = packets.emplace_back();
+      packet.payload.assign(message.begin(), message.begin() + size);
+      packet.lost_count = is_new_peer ? 0 : count_skipped_messages(last_control_, control);
+      last_control_ = control;
+      stamper_.stamp_packet(now, now - age, is_new_peer || packet.lost_count > 0, packet);
     }
     const size_t count = packets.size();
     poster_.post_packets(std::move(packets));
     return count;
   }
 
-  // Unlike libsrt's statistics, the message numbers also show what a full buffer refused.
-  uint32_t count_skipped_messages(SRTSOCKET peer, int32_t message_number) {
-    const int32_t step =
-        (message_number - std::exchange(message_number_, message_number) + kMessageNumberCount) % kMessageNumberCount;
-    const bool is_same_peer = peer == std::exchange(peer_, peer);
-    return is_same_peer && step > 0 && step < kMessageNumberCount / 2 ? static_cast<uint32_t>(step - 1) : 0;
-  }
-
   SRTSOCKET peer_ = SRT_INVALID_SOCK;  // Of the last message.
-  int32_t message_number_ = 0;
+  SRT_MSGCTRL last_control_{};
   PacketPoster poster_;
-  Instant arrival_time_ = kLongAgo;
+  ReleaseStamper stamper_;
   std::unique_ptr<SrtConnector> connector_;
   std::jthread thread_;
 };
@@ -81,7 +88,7 @@ class SrtTransport final : public DecoderTransport {
         }) {}
 
   std::vector<DecoderId> list_decoders() const override { return connector_->get_peers().get_sockets(); }
-  uint64_t get_dropped_count() const override { return connector_->get_peers().get_dropped_count() + dropped_count_; }
+  uint64_t get_dropped_count() const override { return connector_->get_peers().get_dropped_count(); }
 
   // A payload above the message size is split. Once its first part is sent it is not offered again.
   SendResult send_payload(DecoderId peer, const Payload& payload) override {
@@ -114,8 +121,7 @@ class SrtTransport final : public DecoderTransport {
     }
     std::this_thread::sleep_for(latency);
     thread_ = {};
-    for (const SRTSOCKET peer : list_decoders())
-      dropped_count_ += static_cast<uint64_t>(get_srt_socket_value(peer, SRTO_SNDDATA));
+    connector_->get_peers().count_unacknowledged_packets();
   }
 
  private:
@@ -136,7 +142,6 @@ class SrtTransport final : public DecoderTransport {
   }
 
   std::map<SRTSOCKET, Limits> limits_;
-  std::atomic<uint64_t> dropped_count_ = 0;  // Unacknowledged at the end.
   std::unique_ptr<SrtConnector> connector_;
   std::jthread thread_;
 };

@@ -8,13 +8,13 @@
 #include <utility>
 
 #include "media/source_selector.h"
+#include "runtime/clock.h"
 
 namespace feedrelay {
 namespace {
 
 // A decoder acknowledges every 10 ms. This covers the first round trip too.
 constexpr Duration kAcknowledgementTimeout = 1s;
-constexpr Duration kUpdateInterval = 20ms;
 // libsrt's byte counts include the IP, UDP and SRT headers.
 constexpr double kHeaderBytes = 44;
 
@@ -40,7 +40,7 @@ SrtPeers::~SrtPeers() {
 template <class Predicate>
 void SrtPeers::remove_peers(const Predicate& should_remove) {
   std::vector<SRTSOCKET> sockets;
-  std::erase_if(peers_, [&](const Peer& peer) {
+  peers_.remove_if([&](Peer& peer) {
     if (!should_remove(peer)) {
       sockets.push_back(peer.socket);
       return false;
@@ -48,7 +48,10 @@ void SrtPeers::remove_peers(const Predicate& should_remove) {
     if (peer.is_open())
       spdlog::warn("{}: closed the connection to {} for another one", name_, peer.address.to_string());
     // A decoder that acknowledged until it closed the connection has left, and misses nothing.
-    if (peer.is_silent) dropped_count_ += peer.unacknowledged_count;
+    if (peer.is_silent) update_dropped_count(peer, peer.dropped_count + peer.unacknowledged_count);
+    if (peer.read_bytes > 0 && peer.received_bytes > peer.read_bytes)
+      unread_count_ +=
+          static_cast<uint64_t>(std::llround((peer.received_bytes / peer.read_bytes - 1) * peer.read_count));
     srt_epoll_remove_usock(epoll_id_, peer.socket);
     srt_close(peer.socket);
     return true;
@@ -73,15 +76,17 @@ void SrtPeers::add_peer(Instant now, SRTSOCKET socket, const SocketAddress& addr
   }
   // A single connection that is silent stays beside its successor: it may resume, or still have packets to release.
   bool needs_room = count_open_peers() >= std::max<size_t>(max_live_count_, 2);
+  for (Peer& peer : peers_) {
+    if (peer.address.ip == address.ip && !peer.max_dropped_count)
+      peer.max_dropped_count = peer.dropped_count + peer.unacknowledged_count;
+  }
   peers_.push_back({socket, address, now});
   remove_peers([&](const Peer& peer) {
     return peer.is_open() && peer.is_silent && peer.socket != source_ && std::exchange(needs_room, false);
   });
 }
 
-void SrtPeers::update_peers(Instant now, bool is_urgent) {
-  if (now < next_update_time_ && !is_urgent) return;
-  next_update_time_ = now + kUpdateInterval;
+void SrtPeers::update_peers(Instant now) {
   for (Peer& peer : peers_) update_peer(now, peer);
   const Peer* primary = find_sending_primary();
   const SRTSOCKET only_socket = primary != nullptr ? primary->socket : SRT_INVALID_SOCK;
@@ -91,11 +96,16 @@ void SrtPeers::update_peers(Instant now, bool is_urgent) {
   });
 }
 
-bool SrtPeers::select_source(SRTSOCKET socket) {
-  if (socket == source_) return true;
-  if (find_sending_primary() != nullptr) return false;
-  const SRTSOCKET previous_source = std::exchange(source_, socket);
-  remove_peers([&](const Peer& peer) { return peer.socket == previous_source; });
+bool SrtPeers::select_source(SRTSOCKET socket, size_t message_bytes) {
+  if (socket != source_) {
+    if (find_sending_primary() != nullptr) return false;
+    const SRTSOCKET previous_source = std::exchange(source_, socket);
+    remove_peers([&](const Peer& peer) { return peer.socket == previous_source; });
+  }
+  if (const auto peer = std::ranges::find(peers_, socket, &Peer::socket); peer != peers_.end()) {
+    peer->read_bytes += static_cast<double>(message_bytes);
+    ++peer->read_count;
+  }
   return true;
 }
 
@@ -130,10 +140,25 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
   const int64_t count = is_input ? stats.pktRecvTotal : stats.pktRecvACKTotal;
   peer.unacknowledged_count = unacknowledged_count;
   const bool is_idle_output = !is_input && unacknowledged_count == 0;
+  if (count != peer.progress_count) peer.max_dropped_count.reset();
+  peer.received_bytes =
+      static_cast<double>(stats.byteRecvUniqueTotal) - kHeaderBytes * static_cast<double>(stats.pktRecvUniqueTotal);
   if (count != std::exchange(peer.progress_count, count) || is_idle_output) peer.progress_time = now;
   peer.is_silent = now - peer.progress_time > (is_input ? kTakeoverTimeout : kAcknowledgementTimeout);
-  const uint64_t dropped_count = std::max(peer.dropped_count, count_dropped_packets(stats));
+  update_dropped_count(peer, count_dropped_packets(stats));
+}
+
+void SrtPeers::update_dropped_count(Peer& peer, uint64_t total_count) {
+  const uint64_t dropped_count =
+      std::max(peer.dropped_count, std::min(total_count, peer.max_dropped_count.value_or(total_count)));
   dropped_count_ += dropped_count - std::exchange(peer.dropped_count, dropped_count);
+}
+
+void SrtPeers::count_unacknowledged_packets() {
+  for (Peer& peer : peers_) {
+    update_peer(read_monotonic_clock(), peer);
+    update_dropped_count(peer, peer.dropped_count + peer.unacknowledged_count);
+  }
 }
 
 // Returns the connection that excludes all others, if it carries data: an input's source, or a caller's first.

@@ -5,8 +5,10 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <mutex>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
@@ -25,10 +27,15 @@ class SrtPeers {
 
   // Closes `socket` if there is no room for it.
   void add_peer(Instant now, SRTSOCKET socket, const SocketAddress& address);
-  // Does nothing if it was called recently, unless `is_urgent`.
-  void update_peers(Instant now, bool is_urgent);
+  void update_peers(Instant now);
   // Makes `socket`, which has released a message, the input's source. Returns false if another source is live.
-  bool select_source(SRTSOCKET socket);
+  bool select_source(SRTSOCKET socket, size_t message_bytes);
+  // Returns how many messages of sources were removed unread since the last call. When a connection ends, libsrt
+  // releases nothing that is behind a missing packet.
+  uint64_t take_unread_count() { return std::exchange(unread_count_, 0); }
+
+  // At the end of an output: counts them as dropped.
+  void count_unacknowledged_packets();
 
   // Oldest first. An input's connection that has ended is listed until its buffer is read.
   std::vector<SRTSOCKET> get_sockets() const;
@@ -47,6 +54,12 @@ class SrtPeers {
     int64_t progress_count = 0;  // Data packets or acknowledgements received.
     uint64_t dropped_count = 0;
     uint64_t unacknowledged_count = 0;
+    // Set while another connection from this host is newer than the last progress. The decoder has then probably
+    // restarted, and misses none of the later packets.
+    std::optional<uint64_t> max_dropped_count;
+    double received_bytes = 0;  // Of payloads.
+    double read_bytes = 0;
+    double read_count = 0;
     bool is_silent = false;
     Instant removal_time = kNever;  // Set when the connection ends.
 
@@ -55,6 +68,7 @@ class SrtPeers {
   };
 
   void update_peer(Instant now, Peer& peer);
+  void update_dropped_count(Peer& peer, uint64_t total_count);
   const Peer* find_sending_primary() const;
   template <class Predicate>
   void remove_peers(const Predicate& should_remove);
@@ -63,9 +77,9 @@ class SrtPeers {
   SrtRole role_;
   size_t max_live_count_;
   int epoll_id_;
-  std::vector<Peer> peers_;
+  std::list<Peer> peers_;
   SRTSOCKET source_ = SRT_INVALID_SOCK;  // Of an input.
-  Instant next_update_time_ = kLongAgo;
+  uint64_t unread_count_ = 0;
   std::atomic<bool> has_room_ = true;
   std::atomic<uint64_t> dropped_count_ = 0;
   mutable std::mutex mutex_;

@@ -16,9 +16,16 @@ constexpr double kMinRateRatio = 0.25;
 // Bound the wait for a PCR. The time bounds it for a live source, which is not read faster than real time.
 constexpr size_t kMaxQueuedBytes = 64'000'000;
 constexpr Duration kMaxQueueTime = 500ms;
-// A source that stalled catches up at this multiple of real time, within the network's headroom, by at most kMaxLag.
+// A source that stalled catches up at this multiple of real time, within the network's headroom.
 constexpr double kCatchUpSpeed = 1.1;
-constexpr Duration kMaxLag = 2s;
+constexpr Duration kStandardPcrInterval = 100ms;
+// Another PID's clock takes over when it has advanced this far alone.
+constexpr Duration kMinTakeoverInterval = 2 * kStandardPcrInterval;
+
+Duration get_pcr_interval(uint64_t first_pcr, uint64_t second_pcr) {
+  const uint64_t tick_count = (second_pcr + kPcrModulus - first_pcr) % kPcrModulus;
+  return std::chrono::duration_cast<Duration>(PcrTicks(static_cast<int64_t>(tick_count)));
+}
 
 }  // namespace
 
@@ -38,22 +45,27 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
     if (!previous_pcr_ || std::max(queue_time_, scheduled_time_) + kMaxQueueTime < now) flush(now, output);
     return;
   }
-  const uint64_t tick_count = (*pcr + kPcrModulus - previous_pcr_.value_or(*pcr)) % kPcrModulus;
-  const auto interval = std::chrono::duration_cast<Duration>(PcrTicks(static_cast<int64_t>(tick_count)));
+  const Duration interval = get_pcr_interval(previous_pcr_.value_or(*pcr), *pcr);
   if (is_continuous(interval)) {
+    const Duration duration = std::max(interval - duration_since_pcr_, Duration{});
+    // A long interval with few bytes is an outage of the source. For a live one, that time has already passed.
+    const Duration byte_duration = rate_.get_duration(static_cast<double>(queued_bytes_));
+    const bool is_outage = has_measured_rate_ && interval > kStandardPcrInterval && 2 * byte_duration < duration;
     has_measured_rate_ = true;
     rate_ = {static_cast<double>(bytes_since_pcr_) / to_seconds(interval)};
-    schedule_chunks(now, std::max(interval - duration_since_pcr_, Duration{}), output);
+    schedule_chunks(now, duration, is_outage ? byte_duration : duration, output);
   } else {
     flush(now, output);
   }
   previous_pcr_ = pcr;
   bytes_since_pcr_ = 0;
+  other_clock_.reset();
   duration_since_pcr_ = {};
 }
 
 void StreamPacer::flush(Instant now, InputPackets& output) {
-  schedule_chunks(now, rate_.get_duration(static_cast<double>(queued_bytes_)), output);
+  const Duration duration = rate_.get_duration(static_cast<double>(queued_bytes_));
+  schedule_chunks(now, duration, duration, output);
 }
 
 bool StreamPacer::is_continuous(Duration pcr_interval) const {
@@ -62,29 +74,45 @@ bool StreamPacer::is_continuous(Duration pcr_interval) const {
          rate_.get_duration(static_cast<double>(bytes_since_pcr_)) >= scale_duration(pcr_interval, kMinRateRatio);
 }
 
-// Returns the last PCR in `chunk` of the first PID that had one.
+// Returns the last PCR in `chunk` of the PID whose clock is followed.
 std::optional<uint64_t> StreamPacer::find_pcr(Bytes chunk) {
   std::optional<uint64_t> pcr;
   for (const FramedPacket& framed : framer_.add_datagram(chunk)) {
-    if (!framed.packet.pcr || pcr_pid_.value_or(framed.packet.pid) != framed.packet.pid) continue;
-    pcr_pid_ = framed.packet.pid;
+    if (!framed.packet.pcr) continue;
+    const uint16_t pid = framed.packet.pid;
+    if (pcr_pid_.value_or(pid) != pid && !take_other_clock(pid, *framed.packet.pcr % kPcrModulus)) continue;
+    pcr_pid_ = pid;
+    other_clock_.reset();
     if (framed.packet.is_discontinuity) previous_pcr_.reset();
     pcr = *framed.packet.pcr % kPcrModulus;
   }
   return pcr;
 }
 
-// Spreads the queued chunks over `duration`.
-void StreamPacer::schedule_chunks(Instant now, Duration duration, InputPackets& output) {
+// Returns true if `pid` takes over. The queued chunks then get the rate between its PCRs.
+bool StreamPacer::take_other_clock(uint16_t pid, uint64_t pcr) {
+  if (other_clock_ && other_clock_->pid != pid) return false;
+  const Duration interval = other_clock_ ? get_pcr_interval(other_clock_->first_pcr, pcr) : Duration{};
+  if (!other_clock_ || interval > kMaxPcrInterval) {
+    other_clock_ = {pid, pcr, bytes_since_pcr_};
+    return false;
+  }
+  if (interval < kMinTakeoverInterval || bytes_since_pcr_ <= other_clock_->first_offset) return false;
+  rate_ = {static_cast<double>(bytes_since_pcr_ - other_clock_->first_offset) / to_seconds(interval)};
+  has_measured_rate_ = true;
+  previous_pcr_.reset();
+  return true;
+}
+
+// Spreads the queued chunks over `duration`. If they are late, they catch up as if they lasted `min_duration`.
+void StreamPacer::schedule_chunks(Instant now, Duration duration, Duration min_duration, InputPackets& output) {
   if (chunks_.empty()) return;
   if (ideal_time_ == kLongAgo) ideal_time_ = now;
-  ideal_time_ = std::max(ideal_time_, now - kMaxLag);
   scheduled_time_ = std::max(scheduled_time_, now);
   for (Buffer& chunk : chunks_) {
-    const Duration step =
-        scale_duration(duration, static_cast<double>(chunk.size()) / static_cast<double>(queued_bytes_));
-    ideal_time_ += step;
-    scheduled_time_ = std::max(ideal_time_, scheduled_time_ + scale_duration(step, 1 / kCatchUpSpeed));
+    const double share = static_cast<double>(chunk.size()) / static_cast<double>(queued_bytes_);
+    ideal_time_ += scale_duration(duration, share);
+    scheduled_time_ = std::max(ideal_time_, scheduled_time_ + scale_duration(min_duration, share / kCatchUpSpeed));
     output.push_back({scheduled_time_, std::move(chunk)});
   }
   duration_since_pcr_ += duration;

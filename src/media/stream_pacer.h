@@ -24,9 +24,17 @@ class StreamPacer {
   void flush(Instant now, InputPackets& output);
 
  private:
+  // The PCRs of another PID since the last one of pcr_pid_.
+  struct OtherClock {
+    uint16_t pid = 0;
+    uint64_t first_pcr = 0;
+    size_t first_offset = 0;  // bytes_since_pcr_ at first_pcr.
+  };
+
   bool is_continuous(Duration pcr_interval) const;
   std::optional<uint64_t> find_pcr(Bytes chunk);
-  void schedule_chunks(Instant now, Duration duration, InputPackets& output);
+  bool take_other_clock(uint16_t pid, uint64_t pcr);
+  void schedule_chunks(Instant now, Duration duration, Duration min_duration, InputPackets& output);
 
   TsFramer framer_;
   DataRate declared_rate_;
@@ -37,6 +45,7 @@ class StreamPacer {
   size_t queued_bytes_ = 0;
   std::optional<uint16_t> pcr_pid_;
   std::optional<uint64_t> previous_pcr_;
+  std::optional<OtherClock> other_clock_;
   size_t bytes_since_pcr_ = 0;
   Duration duration_since_pcr_{};  // Already given to chunks.
   Instant ideal_time_ = kLongAgo;  // When the last chunk was due by the stream's own clock.

@@ -72,9 +72,7 @@ Result<> WildcardListener::bind_once(SocketAddress address) {
 }
 
 void WildcardListener::set_address_reuse(bool is_allowed) const {
-  const int value = is_allowed ? 1 : 0;
-  for (const UdpSocket& socket : sockets_)
-    setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_REUSEADDR, &value, sizeof value);
+  for (const UdpSocket& socket : sockets_) socket.set_address_reuse(is_allowed);
 }
 
 }  // namespace feedrelay

@@ -215,10 +215,10 @@ Result<std::vector<UdpSocket>> UdpSocket::open_group(const SocketAddress& addres
 
 // The port is shared only during the call, so that no other process can bind it.
 Result<UdpSocket> UdpSocket::open_connected(const Route& route) const {
-  set_option(get_descriptor(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_address_reuse(true);
   Result<UdpSocket> result =
       open(route.local, {.buffer_bytes = read_buffer_size(get_descriptor(), SO_SNDBUF), .reuses_address = true});
-  set_option(get_descriptor(), SOL_SOCKET, SO_REUSEADDR, 0);
+  set_address_reuse(false);
   if (!result) return result;
   const int descriptor = result->get_descriptor();
   set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, read_buffer_size(get_descriptor(), SO_RCVBUF));
@@ -227,6 +227,10 @@ Result<UdpSocket> UdpSocket::open_connected(const Route& route) const {
   const NativeAddress remote = NativeAddress::from_address(route.remote);
   if (connect(descriptor, &remote.generic, remote.get_size()) == 0) return result;
   return make_error("cannot connect a UDP socket to {}: {}", route.remote.to_string(), describe_errno());
+}
+
+void UdpSocket::set_address_reuse(bool is_allowed) const {
+  set_option(get_descriptor(), SOL_SOCKET, SO_REUSEADDR, is_allowed ? 1 : 0);
 }
 
 void UdpSocket::set_time_to_live(int value) const {

@@ -42,6 +42,8 @@ class UdpSocket {
   // Opens another socket on this one's port, with its buffer sizes, TTL and type of service. That socket receives the
   // datagrams of `route` from then on.
   Result<UdpSocket> open_connected(const Route& route) const;
+  // Lets further sockets with SO_REUSEADDR bind the address, or stops that.
+  void set_address_reuse(bool is_allowed) const;
   // Sets the TTL and the type of service of unicast datagrams, for both families.
   void set_time_to_live(int value) const;
   void set_type_of_service(int value) const;

@@ -179,5 +179,12 @@ TEST_F(DeliveryTest, StartsALateReceiverAtAKeyframe) {
   EXPECT_EQ(last_event_["unread_packets"], 2);
 }
 
+TEST_F(DeliveryTest, WritesARecordEachMinuteWithoutAReceiver) {
+  output_.has_receiver = false;
+  release_packet(0s, 1, true);
+  release_packet(61s, 2, true);
+  EXPECT_THAT(finish_delivery(), ElementsAre("output_disconnected", "delivery_record", "delivery_record"));
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -1,9 +1,13 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <csignal>
+#include <filesystem>
+#include <thread>
 
+#include "media/event_writer.h"
 #include "tests/media/input_recorder.h"
 #include "tests/media/scratch_file.h"
 #include "tests/media/ts_builder.h"
@@ -82,6 +86,86 @@ TEST(PipeOutput, TakesWholePacketsWithoutBlockingAndOutlivesItsReader) {
     reader = {};
     std::signal(SIGPIPE, SIG_IGN);
     EXPECT_EQ(output->write(Instant(time + 1s), kNever, std::array{Bytes(payloads[0])}).value(), 0);
+  }
+}
+
+bool wait_until(const std::function<bool()>& is_done) {
+  for (const Instant deadline = read_monotonic_clock() + 20s; !is_done(); std::this_thread::sleep_for(1ms)) {
+    if (read_monotonic_clock() > deadline) return false;
+  }
+  return true;
+}
+
+FileDescriptor open_reader(const std::string& path) {
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_NONBLOCK));
+}
+
+int count_unread_bytes(const FileDescriptor& reader) {
+  int count = 0;
+  ioctl(reader.get(), FIONREAD, &count);
+  return count;
+}
+
+TEST(PipeOutput, CreatesNoFileInPlaceOfARemovedPipe) {
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  const std::unique_ptr<Output> output = open_test_output(file.path);
+  std::filesystem::remove(file.path);
+  EXPECT_FALSE(output->is_connected(Instant(1s)));
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  const FileDescriptor reader = open_reader(file.path);
+  EXPECT_TRUE(output->is_connected(Instant(2s)));
+}
+
+TEST(PipeOutput, DiscardsUnreadBytesWhenItsReaderLeavesBetweenWrites) {
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  const std::unique_ptr<Output> output = open_test_output(file.path);
+  FileDescriptor reader = open_reader(file.path);
+  ASSERT_EQ(write_payloads(*output, create_numbered_payloads(10)), 10);
+  reader = {};
+  ASSERT_TRUE(wait_until([&] { return count_unread_bytes(open_reader(file.path)) == 0; }));
+  reader = open_reader(file.path);
+  EXPECT_TRUE(wait_until([&] { return !output->is_connected(read_monotonic_clock()); }));
+  EXPECT_TRUE(wait_until([&] { return output->is_connected(read_monotonic_clock()); }));
+}
+
+TEST(EventWriter, WritesItsEventsWhenAFailureHasPassed) {
+  ASSERT_NE(std::signal(SIGPIPE, SIG_IGN), SIG_ERR);
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  FileDescriptor reader = open_reader(file.path);
+  EventWriter events = EventWriter::open(file.path).value();
+  reader = {};
+  events.write_event("first");
+  EXPECT_FALSE(events.flush());
+  reader = open_reader(file.path);
+  events.write_event("second");
+  ASSERT_TRUE(events.flush());
+  std::string text(1000, ' ');
+  ASSERT_GT(read(reader.get(), text.data(), text.size()), 0);
+  EXPECT_THAT(text, testing::ContainsRegex("first.*second"));
+}
+
+TEST(EventWriter, StartsOnANewLineAfterAnIncompleteOne) {
+  const ScratchFile file;
+  std::ofstream(file.path) << "{";
+  EventWriter events = EventWriter::open(file.path).value();
+  events.write_event("first");
+  ASSERT_TRUE(events.flush());
+  EXPECT_THAT(file.read_text(), testing::StartsWith("{\n{"));
+}
+
+TEST(PipeInput, TakesTheNextWriterIfItMayRestart) {
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  InputRecorder recorder(file.path);
+  recorder.get_input().allow_restart();
+  recorder.get_input().start(DataRate::from_mbps(10));
+  for (size_t run_count = 1; run_count <= 2; ++run_count) {
+    std::ofstream(file.path) << "abc";
+    ASSERT_TRUE(recorder.run_until([&] { return std::exchange(recorder.end_result, {}).has_value(); }));
+    EXPECT_EQ(recorder.payloads.size(), run_count);
   }
 }
 

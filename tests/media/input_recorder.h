@@ -25,6 +25,7 @@ class InputRecorder final : public InputListener {
     }
   }
   void on_discard(Instant /*now*/, uint64_t count, const std::string& /*reason*/) override { discard_count += count; }
+  void on_loss(Instant /*now*/, uint64_t count) override { lost_count += count; }
   void on_end(Instant /*now*/, const Result<>& result) override { end_result = result; }
 
   Input& get_input() { return *input_; }

@@ -213,6 +213,85 @@ TEST(SrtInput, ReleasesWhatItHoldsWhenTheEncoderDisconnects) {
   EXPECT_EQ(recorder.payloads, payloads);
 }
 
+TEST(SrtInput, CountsWhatItHoldsBehindAMissingPacketWhenTheEncoderDisconnects) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener&latency=9000"));
+  LossyForwarder forwarder(port);
+  forwarder.dropped_last_byte = 0;
+  std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), ""));
+  ASSERT_TRUE(recorder.run_until([&] { return output->is_connected(read_monotonic_clock()); }));
+  std::vector<Buffer> payloads = create_numbered_payloads(20);
+  payloads[5].back() = 0;
+  ASSERT_EQ(write_payloads(*output, payloads), payloads.size());
+  // The packet is sent again once the input has reported the hole.
+  ASSERT_TRUE(recorder.run_until([&] { return forwarder.drop_count >= 3; }));
+  recorder.run_until([] { return false; }, 500ms);
+  output.reset();
+  ASSERT_TRUE(recorder.run_until([&] { return recorder.lost_count > 0; }));
+  EXPECT_EQ(recorder.payloads.size(), 5);
+  EXPECT_EQ(recorder.lost_count, 14);
+}
+
+TEST(SrtInput, CountsNoLossForAPacketThatFecRebuilds) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener&latency=1500&packetfilter=fec,cols:4,arq:never"));
+  LossyForwarder forwarder(port);
+  forwarder.dropped_last_byte = 1;
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), ""));
+  ASSERT_TRUE(recorder.run_until([&] { return output->is_connected(read_monotonic_clock()); }));
+  std::vector<Buffer> payloads = create_numbered_payloads(20);
+  payloads[9].back() = 1;
+  ASSERT_EQ(write_payloads(*output, payloads), payloads.size());
+  ASSERT_TRUE(recorder.wait_for_packets(payloads.size()));
+  EXPECT_EQ(forwarder.drop_count, 1);
+  EXPECT_EQ(recorder.lost_count, 0);
+}
+
+// The forwarder gives both runs of the encoder one address.
+void expect_lossless_rist_restart(bool is_input_listener, std::string_view query) {
+  const uint16_t port = find_free_port();
+  LossyForwarder forwarder(port);
+  const std::string listener_url = fmt::format("rist://@127.0.0.1:{}?{}", port, query);
+  const std::string caller_url = fmt::format("rist://127.0.0.1:{}?{}", forwarder.get_port(), query);
+  InputRecorder recorder((is_input_listener ? listener_url : caller_url) + "&buffer=3000");
+  std::unique_ptr<Output> output = open_test_output(is_input_listener ? caller_url : listener_url);
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  const std::vector<Buffer> payloads = create_numbered_payloads(20);
+  ASSERT_EQ(write_payloads(*output, payloads), payloads.size());
+  ASSERT_TRUE(output->finish());
+  output.reset();
+  output = open_test_output(is_input_listener ? caller_url : listener_url);
+  ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+  std::erase_if(recorder.payloads, [](const Buffer& payload) { return payload.size() == kFirstPayload.size(); });
+  EXPECT_EQ(recorder.payloads, payloads);
+}
+
+TEST(RistInput, AListenerLosesNothingWhenItsEncoderRestartsAtOneAddress) { expect_lossless_rist_restart(true, ""); }
+
+TEST(RistInput, AListenerLosesNothingWhenAnEncryptingEncoderRestartsAtOneAddress) {
+  expect_lossless_rist_restart(true, "secret=abc&key-rotation=50");
+}
+
+TEST(RistInput, ACallerLosesNothingWhenItsEncoderRestarts) { expect_lossless_rist_restart(false, ""); }
+
+TEST(SrtOutput, CountsNoDropsForADeadConnectionOnceItsDecoderHasReconnected) {
+  const uint16_t port = find_free_port();
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(port, "mode=listener"));
+  LossyForwarder forwarder(port);
+  InputRecorder first(format_srt_url(forwarder.get_port(), ""));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, first));
+  forwarder.is_cut = true;
+  InputRecorder second(format_srt_url(port, "latency=2000"));
+  size_t early_count = first.payloads.size();
+  ASSERT_TRUE(second.run_until([&] {
+    early_count += write_if_connected(*output, kFirstPayload);
+    return !second.payloads.empty();
+  }));
+  ASSERT_EQ(write_payloads(*output, std::vector(10'000, kSecondPayload)), 10'000);
+  ASSERT_TRUE(output->finish());
+  EXPECT_LT(output->get_dropped_count(), early_count + 5000);
+}
+
 TEST(SrtInput, JudgesAnEncoderByArrivalsWhateverTheLatency) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(format_srt_url(port, "mode=listener&latency=4000"));

@@ -132,6 +132,30 @@ TEST_F(RtpReorderBufferTest, DoesNotMistakeARunOfDuplicatesForARestart) {
   EXPECT_THAT(get_sequences(), ElementsAre(1, 2, 3, 4));
 }
 
+// Returns the loss that is counted for a step after 1,000 packets, at one packet per millisecond and 90 ticks.
+uint64_t count_loss_after_step(int sequence_step, int elapsed_ms, uint32_t tick_step) {
+  RtpReorderBuffer buffer(30ms);
+  InputPackets output;
+  for (int index = 0; index < 1100; ++index) {
+    const int is_late = index >= 1000 ? 1 : 0;
+    const RtpPacket packet{1,
+                           static_cast<uint16_t>(index + is_late * sequence_step),
+                           {},
+                           90 * static_cast<uint32_t>(index) + (is_late != 0 ? tick_step : 0)};
+    buffer.add_packet(Instant((index + is_late * elapsed_ms) * 1ms), packet, output);
+  }
+  EXPECT_EQ(output.size(), 1100);
+  return buffer.get_lost_count();
+}
+
+TEST(RtpReorderBuffer, CountsAnOutageOfAnyLengthAndNoRestartOrPause) {
+  for (const int count : {3325, 40'000, 66'000, 200'000})
+    EXPECT_EQ(count_loss_after_step(count, count, 90 * static_cast<uint32_t>(count)), count);
+  EXPECT_EQ(count_loss_after_step(20'000, 0, 0), 0);
+  EXPECT_EQ(count_loss_after_step(20'000, 20'000, 0x7000'0000), 0);
+  EXPECT_EQ(count_loss_after_step(0, 65'536, 90 * 65'536), 0);
+}
+
 TEST(RtpSourceTracker, SeparatesEncodersWithOneSsrcAndFollowsAStreamToAnotherPort) {
   RtpSourceTracker tracker;
   const auto identify = [&](uint16_t port, uint32_t source_id, uint16_t sequence) {

@@ -71,6 +71,28 @@ TEST_F(StreamPacerTest, CatchesUpGraduallyAfterAStall) {
   EXPECT_NEAR(get_time(0), start + 199 * 44, 0.01);
 }
 
+TEST_F(StreamPacerTest, CatchesUpCompletelyAfterALongStall) {
+  const double start = add_interval(0ms, 0);
+  for (uint64_t index = 1; index < 2000; ++index) add_interval(4s, index * 44 * kTicksPerMillisecond);
+  EXPECT_NEAR(get_time(0), start + 1999 * 44, 0.01);
+}
+
+TEST_F(StreamPacerTest, DoesNotRepeatTheOutageOfALiveSource) {
+  add_interval(0ms, 0);
+  add_interval(40ms, 40 * kTicksPerMillisecond);
+  EXPECT_LT(add_interval(1880ms, 1880 * kTicksPerMillisecond), 1880 + 50);
+}
+
+TEST_F(StreamPacerTest, FollowsThePcrToAnotherPid) {
+  add_interval(0ms, 0);
+  const double start = add_interval(0ms, 400 * kTicksPerMillisecond);
+  for (uint64_t index = 0; index < 100; ++index)
+    pacer_.add_chunk(Instant(), build_ts_packet({.pid = kAudioPid, .pcr = index * 10 * kTicksPerMillisecond}),
+                     packets_);
+  pacer_.flush(Instant(), packets_);
+  EXPECT_NEAR(get_time(0), start + 1000, 0.1);
+}
+
 TEST_F(StreamPacerTest, ReturnsToTheDeclaredRateWhenTheDataIsNotMpegTs) {
   add_interval(0ms, 0);
   const double start = add_interval(0ms, 400 * kTicksPerMillisecond);
