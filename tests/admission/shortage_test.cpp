@@ -86,8 +86,10 @@ TEST(Shortage, RevocationOfAGatewayGivesTheQueueNothing) {
   const SubscriberGroup existing = add_group(region, 8);
   const SubscriberGroup queued = add_group(region, 4, 9);
   region.close_subscriber_links(region.get_edge(0), CloseReason::kIssuerRevoked);
+  region.run_for(60ms);
+  cut_group(region, existing, 1s);  // The queue is faster than their handshakes.
   region.run_for(15s);
-  EXPECT_LT(get_longest_outage(existing), 1s);
+  EXPECT_LT(get_longest_outage(existing), 2s);
   EXPECT_EQ(count_accepted(queued), 0);
 }
 

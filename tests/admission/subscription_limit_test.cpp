@@ -31,6 +31,25 @@ TEST(SubscriptionLimit, SuspendsAReplacedSubscriberWhoseEdgeHasRestarted) {
   EXPECT_LT(successor.longest_outage, 50ms);
 }
 
+TEST(SubscriptionLimit, SuspendedSubscriberAsksOneEdgeAFewTimesASecond) {
+  FakeRegion region({});
+  FakeHost& replaced = add_limited_subscriber(region);
+  region.run_for(5s);
+  add_limited_subscriber(region);
+  cut_group(region, {&replaced}, 20s);
+  region.run_for(5s);
+  ASSERT_EQ(replaced.get_suspension_reason(), "subscription_limit");
+  const auto count_denials = [&] {
+    uint64_t count = 0;
+    for (size_t index = 0; index < 4; ++index)
+      count += region.get_edge(index).get_status().refusals["subscription_limit"];
+    return count;
+  };
+  const uint64_t denial_count = count_denials();
+  region.run_for(10s);
+  EXPECT_LT(count_denials() - denial_count, 50);
+}
+
 TEST(SubscriptionLimit, HoldsThroughAnOutageOfAllGateways) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     FakeRegion region({.seed = seed});
@@ -79,19 +98,21 @@ TEST(SubscriptionLimit, SubscriptionThatHasFailedOverCountsOnce) {
 }
 
 TEST(SubscriptionLimit, ClaimAtACrashedEdgeDoesNotCountAgainstALaterSubscription) {
-  FakeRegion region({.edge_count = 2, .uplink_mbps = 100});
-  FakeHost& first = add_limited_subscriber(region);
-  region.run_for(5s);
-  restart_node(region, *first.find_pulled_edge());
-  region.run_for(6s);
-  region.remove_subscriber(first);
-  region.run_for(1s);
-  FakeHost& second = add_limited_subscriber(region);
-  add_group(region, 9);
-  cut_group(region, {&second}, 12s);
-  region.run_for(5s);
-  EXPECT_TRUE(second.is_served());
-  EXPECT_EQ(second.get_suspension_reason(), "");
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    FakeRegion region({.edge_count = 2, .uplink_mbps = 100, .seed = seed});
+    FakeHost& first = add_limited_subscriber(region);
+    region.run_for(5s);
+    restart_node(region, *first.find_pulled_edge());
+    region.run_for(6s);
+    region.remove_subscriber(first);
+    region.run_for(1s);
+    FakeHost& second = add_limited_subscriber(region);
+    add_group(region, 9);
+    cut_group(region, {&second}, 12s);
+    region.run_for(5s);
+    EXPECT_TRUE(second.is_served()) << "seed " << seed;
+    EXPECT_EQ(second.get_suspension_reason(), "");
+  }
 }
 
 }  // namespace

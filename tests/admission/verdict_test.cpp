@@ -88,10 +88,14 @@ TEST(RefusalReason, IsEdgeUnreachableIfOnlyTheGatewaysAnswer) {
 TEST(RefusalReason, PartlyConnectedGatewayDefersToOneThatHearsMoreEdges) {
   FakeRegion region({.edge_count = 3, .uplink_mbps = 100});
   region.get_gateway(1).unreachable_hosts = {&region.get_edge(1), &region.get_edge(2)};
-  region.run_for(125s);
-  const SubscriberGroup group = add_group(region, 16);
+  for (size_t index = 1; index < 3; ++index) region.kill_host(region.get_edge(index));
+  region.run_for(4s);
+  add_group(region, 8);
+  for (size_t index = 1; index < 3; ++index) region.start_node(region.get_edge(index));
+  region.run_for(5s);
+  const SubscriberGroup group = add_group(region, 8);
   region.run_for(3s);
-  EXPECT_EQ(count_accepted(group), 16);
+  EXPECT_EQ(count_accepted(group), 8);
   for (const FakeHost* subscriber : group) EXPECT_FALSE(has_reported(*subscriber, "region_full"));
 }
 
