@@ -224,7 +224,8 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.is_silent = false;
   session.has_seen_ticket = !ticket_.empty();
   session.denial = reply.denial;
-  session.prefers_move = reply.prefers_move;
+  // Another edge would repeat a regional denial.
+  session.prefers_move = reply.prefers_move && !is_regional(reply.denial);
   session.is_saturated = reply.is_saturated;
   session.has_gateway = reply.has_gateway;
   update_suspension(now, session, reply);
