@@ -39,20 +39,21 @@ TEST(SavingRights, TwoRevokedArchivesThatAnswerFirstDoNotPassAsEachOthersSource)
   for (const size_t index : {0, 1}) {
     const Revocation entry =
         sign_revocation({cluster.archives[index].credentials.get_identity().serial, CertificateState::kRevoked, true});
-    cluster.kill_archive(index + 2);
     for (const size_t honest_index : {2, 3})
       ASSERT_TRUE(cluster.archives[honest_index].credentials.get_revocations().add_entries({&entry, 1}));
   }
+  // The revoked archives are near the publisher.
+  cluster.network.filter = [&cluster, filter = cluster.network.filter](SentDatagram& datagram) {
+    for (const size_t index : {0, 1}) {
+      const auto& ip = cluster.archives[index].host->addresses[0].ip;
+      if (datagram.source.ip == ip || datagram.destination.ip == ip) datagram.delay = 2ms;
+    }
+    return filter(datagram);
+  };
   cluster.is_publisher_cut_off = true;
   cluster.start_publisher();
   cluster.publish_for(6s);
-  cluster.kill_publisher();
   cluster.is_publisher_cut_off = false;
-  cluster.start_publisher();
-  cluster.publish_for(500ms);
-  for (const size_t index : {2, 3}) {
-    cluster.start_archive(index);
-  }
   EXPECT_TRUE(cluster.wait_until_saved(20s));
   EXPECT_EQ(cluster.count_stored_packets(0) + cluster.count_stored_packets(1), 0U);
 }
