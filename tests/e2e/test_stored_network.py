@@ -1,7 +1,8 @@
-"""A whole network's files, as the first release (commit 2641e3d) wrote them, still work. Never change the sample.
+"""A whole network's files, as commits 2641e3d (network-v1) and 13a1e45 (network-v2) wrote them, still work.
 
-Its certificates expire in 2126. Its archives saved packets 0 to 99 of one epoch, of which 0 to 9 were then deleted, and
-packets 100 to 149 are only in the spool of a killed publisher. The grant of revoked.toml is revoked in network.toml.
+Never change the samples. Their certificates expire in 2126 or later. The archives saved packets 0 to 99 of one epoch,
+of which 0 to 9 were then deleted, and packets 100 to 149 are only in the spool of a killed publisher. The grant of
+revoked.toml is revoked in network.toml.
 """
 
 import shutil
@@ -11,7 +12,7 @@ import pytest
 from live_feed import Subscription
 from local_network import REPOSITORY, read_events, run_feedrelay, wait_until
 
-SAMPLE_DIRECTORY = REPOSITORY / "tests/archive/samples/network-v1"
+SAMPLES_DIRECTORY = REPOSITORY / "tests/archive/samples"
 INPUT_PORT = 7990
 
 
@@ -26,10 +27,10 @@ def replay_feed(network, profile_name="holder.toml", expected_status=0):
     return output_path.read_bytes().splitlines(keepends=True) if output_path.exists() else []
 
 
-@pytest.fixture
-def stored_network(network):
+@pytest.fixture(params=["network-v1", "network-v2"])
+def stored_network(network, request):
     shutil.rmtree(network.directory)
-    shutil.copytree(SAMPLE_DIRECTORY, network.directory)
+    shutil.copytree(SAMPLES_DIRECTORY / request.param, network.directory)
     for name in ("network.toml", "venue.toml", "holder.toml", "revoked.toml"):
         path = network.directory / name
         path.write_text(path.read_text().replace("127.0.0.1", network.host))
