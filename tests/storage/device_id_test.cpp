@@ -19,6 +19,28 @@ TEST(DeviceId, IsEqualWithinAFileSystemAndDiffersFromAnother) {
   EXPECT_FALSE(read_device_id(first.get_path() / "missing"));
 }
 
+TEST(DeviceId, FollowsSubvolumesDatasetsExportsAndLayersToTheirHardware) {
+  const TemporaryDirectory directory;
+  const fs::path root = fs::canonical(directory.get_path());
+  // Whether two directories with these entries of the mount table have the same ID. They are on different devices.
+  const auto is_shared = [&](const std::string& first, const std::string& second) {
+    fs::create_directories(root / "with space/data");
+    std::ofstream(root / "mounts") << "1 0 0:50 / " << root.string() << "/with\\040space rw shared:1 - " << first
+                                   << "\n2 0 0:51 / /proc rw - " << second << "\n3 0 0:52 / /pro rw - zfs other rw\n";
+    return read_device_id(root / "with space/data", root / "mounts").value() ==
+           read_device_id("/proc", root / "mounts").value();
+  };
+  EXPECT_TRUE(is_shared("btrfs /dev/sdx rw,subvol=/a", "btrfs /dev/sdx rw,subvol=/b"));
+  EXPECT_FALSE(is_shared("btrfs /dev/sdx rw", "btrfs /dev/sdy rw"));
+  EXPECT_TRUE(is_shared("zfs tank/a rw", "zfs tank/b rw"));
+  EXPECT_FALSE(is_shared("zfs tank/a rw", "zfs pool/a rw"));
+  EXPECT_TRUE(is_shared("nfs4 nas:/a rw,clientaddr=192.0.2.9,addr=192.0.2.1", "nfs alias:/b rw,addr=192.0.2.1"));
+  EXPECT_FALSE(is_shared("nfs4 nas:/a rw,addr=192.0.2.1", "nfs4 other:/a rw,addr=192.0.2.2"));
+  EXPECT_TRUE(is_shared("overlay overlay rw,upperdir=/store/1/diff", "overlay overlay rw,upperdir=/store/2/diff"));
+  EXPECT_TRUE(is_shared("ext4 /dev/sdx rw", "overlay overlay rw,upperdir=" + root.string()));
+  EXPECT_FALSE(is_shared("tmpfs tmpfs rw", "tmpfs tmpfs rw"));
+}
+
 TEST(DeviceId, PartitionsAndLogicalVolumesLeadToTheirDisk) {
   const TemporaryDirectory directory;
   const fs::path root = fs::canonical(directory.get_path());
