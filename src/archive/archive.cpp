@@ -110,7 +110,7 @@ class Archive::State {
     replicas_.emplace(environment_.credentials, endpoint, store, ledger_);
     replicas_->set_config(now, *config_);
     context_.emplace(SessionContext{store, ledger_, *replicas_, config_, environment_, disk_id_, embargo,
-                                    [this](const StreamKey& stream) { return find_save_lag(stream); }});
+                                    [this](const StreamKey& stream) { return find_save_lag(stream); }, &recorder});
   }
 
   ConnectionHandler* accept_connection(Instant now, Connection& connection) {

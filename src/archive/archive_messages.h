@@ -121,12 +121,13 @@ struct SaveReport {
   bool is_writable = false;
   bool is_replica = false;  // It records the feed from the live path.
   std::vector<ReportedEpoch> epochs;
-  Sequence received_end = 0;  // The first epoch's unsaved packets below it are synced, or queued for writing.
-  WallTime wall_time;         // The archive's clock.
+  Sequence received_end = 0;   // The first epoch's unsaved packets below it are synced, or queued for writing.
+  WallTime wall_time;          // The archive's clock.
+  bool has_live_path = false;  // It has delivered a packet of the first epoch lately.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(serial, offer_time, disk_id, is_writable, is_replica, epochs, received_end, wall_time);
+    visit(serial, offer_time, disk_id, is_writable, is_replica, epochs, received_end, wall_time, has_live_path);
   }
 };
 

@@ -172,7 +172,11 @@ void ArchiveSession::send_report(Instant now) {
              is_writable,
              context_.replicas.is_replica(offer_->feed) && !context_.replicas.is_deferring(now, offer_->feed),
              std::move(epochs)};
-  if (!offer_->epochs.empty()) report_.received_end = find_received_end(offer_->epochs.front());
+  if (!offer_->epochs.empty()) {
+    report_.received_end = find_received_end(offer_->epochs.front());
+    report_.has_live_path =
+        context_.recorder != nullptr && context_.recorder->is_receiving({offer_->feed, offer_->epochs.front().epoch});
+  }
   report_.wall_time = context_.environment.get_wall_time(now);
   report_time_ = now;
   channel_.send(report_);

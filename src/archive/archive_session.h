@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "archive/backfill.h"
+#include "archive/live_recorder.h"
 #include "archive/packet_verifier.h"
 #include "archive/replay_embargo.h"
 #include "archive/replica_set.h"
@@ -20,6 +21,7 @@ struct SessionContext {
   const ReplayEmbargo& embargo;
   // Returns the stream's save lag, or nullopt if it is not being recorded.
   std::function<std::optional<Duration>(const StreamKey& stream)> find_save_lag;
+  const LiveRecorder* recorder = nullptr;
   uint64_t served_packet_count = 0;
   uint64_t refused_request_count = 0;
 };

@@ -20,9 +20,10 @@ constexpr Duration kMaxAirTimePause = 500ms;
 // Of the difference between two publishers' timestamps of one payload that a cut gives.
 constexpr Duration kMaxInputOffsetError = 1s;
 
-// The marks that decide the order of a replay, and whether it needs proof of the epoch's end.
+// The marks that decide the order of a replay, whether it needs proof of the epoch's end, and what a retention keeps.
 bool is_same_succession(const std::optional<EpochMarks>& marks, const std::optional<EpochMarks>& other) {
-  return marks.has_value() == other.has_value() && (!marks || marks->predecessor == other->predecessor);
+  return marks.has_value() == other.has_value() &&
+         (!marks || (marks->predecessor == other->predecessor && marks->latest_end_time == other->latest_end_time));
 }
 
 bool is_same_extent(const EpochMarks& marks, const EpochMarks& other) {

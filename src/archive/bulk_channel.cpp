@@ -65,6 +65,25 @@ void BulkChannel::set_required_rate(DataRate rate) {
     path.sender.get_rate_controller().set_required_rate(rate * (1.0 / static_cast<double>(paths_.size())));
 }
 
+void BulkChannel::set_rate_limit(BulkRateLimit limit) {
+  const auto up_count = std::ranges::count_if(paths_, [](const Path& path) { return path.sender.is_up(); });
+  limit.rate = limit.rate * (1.0 / static_cast<double>(std::max<ptrdiff_t>(up_count, 1)));
+  for (Path& path : paths_) path.sender.set_rate_limit(limit);
+  deadline_ = kLongAgo;
+}
+
+DataRate BulkChannel::get_delivery_rate() {
+  DataRate rate;
+  for (Path& path : paths_) rate += path.sender.get_rate_controller().get_delivery_rate();
+  return rate;
+}
+
+Instant BulkChannel::get_congestion_time() {
+  Instant time = kLongAgo;
+  for (Path& path : paths_) time = std::max(time, path.sender.get_rate_controller().get_reduction_time());
+  return time;
+}
+
 std::vector<Duration> BulkChannel::get_base_delays() {
   std::vector<Duration> delays;
   for (Path& path : paths_) delays.push_back(path.sender.get_rate_controller().get_base_delay());

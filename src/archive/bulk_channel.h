@@ -37,6 +37,11 @@ class BulkChannel final : public ConnectionHandler {
   void set_initial_rate(DataRate rate);
   // The rate that keeps up with new data. Below it, a path regains its rate faster after congestion.
   void set_required_rate(DataRate rate);
+  // For the paths together, whatever their congestion control allows.
+  void set_rate_limit(BulkRateLimit limit);
+  DataRate get_delivery_rate();
+  // When a path last reduced its rate.
+  Instant get_congestion_time();
   // The round trip of each path without a queue. A channel that is dialled into a congested path needs to be told.
   std::vector<Duration> get_base_delays();
   void set_base_delays(const std::vector<Duration>& delays);

@@ -48,6 +48,10 @@ bool OutgoingMessages::has_unpaced_fragment() const {
   return message->bytes.size() <= kMaxUnpacedMessageBytes;
 }
 
+BulkPriority OutgoingMessages::get_next_priority() const {
+  return static_cast<BulkPriority>(std::ranges::find_if(queues_, &Queue::has_fragment) - queues_.begin());
+}
+
 OutgoingMessages::Fragment OutgoingMessages::take_fragment() {
   Queue& queue = *std::ranges::find_if(queues_, &Queue::has_fragment);
   if (!queue.lost.empty()) {

@@ -38,6 +38,8 @@ class OutgoingMessages {
   bool has_fragment() const { return std::ranges::any_of(queues_, &Queue::has_fragment); }
   // True if the next fragment belongs to a small control message, which need not wait for the rate.
   bool has_unpaced_fragment() const;
+  // That of the next fragment, which must exist.
+  BulkPriority get_next_priority() const;
   // By priority, and within one, lost fragments first. Pass the result to either add_ack or add_loss, once.
   Fragment take_fragment();
   void add_ack(Fragment fragment);

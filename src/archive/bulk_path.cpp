@@ -116,7 +116,8 @@ Instant BulkPathSender::send_fragments(Instant now, Connection& connection, size
   if (!messages_.has_fragment()) return kNever;
 
   rate_.note_backlog(now);
-  const DataRate rate = rate_.get_rate();
+  const bool is_limited = messages_.get_next_priority() >= limit_.priority && limit_.rate < rate_.get_rate();
+  const DataRate rate = is_limited ? limit_.rate : rate_.get_rate();
   const double interval_bytes =
       std::max(rate.get_bytes(kPacingInterval), std::min(kMinBatchBytes, rate.get_bytes(kMaxPacingInterval)));
   tokens_.refill(now, rate, std::clamp(2 * interval_bytes, 2 * kFullPacketBytes, kMaxBurstBytes));
@@ -128,7 +129,7 @@ Instant BulkPathSender::send_fragments(Instant now, Connection& connection, size
     send_batch(now, connection, path_index, [&] { return can_send() && tokens_.get_balance() >= 0; });
   }
   if (!can_send()) return kNever;
-  rate_.note_rate_limit(now);
+  if (!is_limited) rate_.note_rate_limit(now);
   return tokens_.get_ready_time(batch_bytes);
 }
 

@@ -9,6 +9,12 @@
 
 namespace feedrelay {
 
+// Applies to the messages of `priority` and lower ones.
+struct BulkRateLimit {
+  DataRate rate = kUnlimitedRate;
+  BulkPriority priority = BulkPriority::kData;
+};
+
 class BulkPathSender {
  public:
   explicit BulkPathSender(OutgoingMessages& messages) : messages_(messages) {}
@@ -19,6 +25,8 @@ class BulkPathSender {
   // Sends what the rate allows, or a probe if one is due. `needs_answer`: no path has been heard from lately.
   // Returns the next deadline.
   Instant send_frames(Instant now, Connection& connection, size_t path_index, bool needs_answer);
+
+  void set_rate_limit(BulkRateLimit limit) { limit_ = limit; }
 
   Instant get_send_time() const { return send_time_; }
   bool is_up() const { return is_up_; }
@@ -44,6 +52,7 @@ class BulkPathSender {
 
   OutgoingMessages& messages_;
   BulkRateController rate_;
+  BulkRateLimit limit_;
   TokenBucket tokens_;
   std::deque<SentPacket> sent_;
   uint64_t first_number_ = 0;  // Of sent_.front().

@@ -29,6 +29,8 @@ class BulkRateController {
   void set_base_delay(Duration delay);
 
   DataRate get_rate() const { return rate_; }
+  DataRate get_delivery_rate() const { return delivery_rate_; }
+  Instant get_reduction_time() const { return reduction_time_; }
   // The limit of unacknowledged bytes.
   double get_window_bytes() const;
   Duration get_round_trip() const { return round_trip_; }
@@ -74,7 +76,7 @@ class BulkRateController {
   // After a reduction, the rate holds until the queue has drained.
   std::optional<Instant> drain_check_time_;
   std::optional<Duration> drain_delay_;  // At the last check.
-  Instant reduction_time_;
+  Instant reduction_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

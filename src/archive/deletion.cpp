@@ -60,6 +60,14 @@ Result<DeleteRequest> DeletionClient::make_request() {
   MergedEpochs epochs = merge_replies(survey_.get_replies());
   DeletionOrder order{selection.feed, selection.from, selection.to};
   for (RecordedEpoch epoch : listing.epochs) {
+    const std::optional<EpochMarks>& marks = epochs[{epoch.feed, epoch.epoch}].knowledge.marks;
+    if (selection.to && !selection.epoch && marks && marks->latest_end_time > *selection.to) {
+      kept_epoch_warnings_.push_back(
+          fmt::format("epoch {} of feed {} is kept, because no node could confirm its timestamps and it may be newer; "
+                      "select it with --epoch",
+                      static_cast<uint64_t>(epoch.epoch), epoch.feed));
+      continue;
+    }
     // Packets that do not exist yet are not deleted.
     epoch.range = intersect_ranges(epoch.certain_range, {0, epochs[{epoch.feed, epoch.epoch}].published.end});
     if (epoch.range.is_empty()) continue;
@@ -106,6 +114,7 @@ void DeletionClient::send_requests(Instant now) {
 
 void DeletionClient::finish(std::optional<Error> error) {
   result_ = {epochs_, std::move(error), survey_.get_listing().value_or(Listing{}).doubts, unconfirmed_feeds_};
+  result_->kept_epoch_warnings = kept_epoch_warnings_;
   survey_.close();
 }
 

@@ -20,8 +20,9 @@ struct DeletionResult {
   std::vector<RecordedEpoch> epochs;  // What was selected.
   // Set if nothing was deleted, or if fewer than two archives have confirmed it.
   std::optional<Error> error;
-  std::vector<std::string> doubts;          // As in Listing.
-  std::set<std::string> unconfirmed_feeds;  // Too few archives had synced an earlier deletion of theirs.
+  std::vector<std::string> doubts;               // As in Listing.
+  std::set<std::string> unconfirmed_feeds;       // Too few archives had synced an earlier deletion of theirs.
+  std::vector<std::string> kept_epoch_warnings;  // About selected epochs that may be newer than their timestamps.
 };
 
 // Needs credentials that may replay the feed. It deletes only from a listing that the archives vouch for, so that no
@@ -49,6 +50,7 @@ class DeletionClient final : public Node {
   RecordingSurvey survey_;
   std::vector<RecordedEpoch> epochs_;
   std::set<std::string> unconfirmed_feeds_;
+  std::vector<std::string> kept_epoch_warnings_;
   std::optional<DeleteRequest> request_;
   Instant expiry_time_;
   std::set<size_t> asked_archives_;

@@ -16,6 +16,7 @@ void EpochMarks::merge(const EpochMarks& other) {
   last_timestamp = std::max(last_timestamp, other.last_timestamp);
   published_time = std::max(published_time, other.published_time);
   if (!predecessor) predecessor = other.predecessor;
+  latest_end_time = std::max(latest_end_time, other.latest_end_time);
   for (const ClockLead& lead : other.clock_leads) add_clock_lead(lead);
 }
 

@@ -36,6 +36,8 @@ struct EpochMarks {
   WallTime published_time;                  // The epoch's clock while `published_end` was current.
   std::optional<EpochId> predecessor;       // It ended on the same host before this epoch's first packet arrived.
   std::vector<ClockLead> clock_leads;       // By node ID.
+  // Set if the timestamps may be far too early, because no node could confirm them. The epoch ended before it.
+  std::optional<WallTime> latest_end_time;
 
   // True if the archives have all that they will ever get of the epoch.
   bool is_settled() const { return has_ended && first_unsaved >= published_end; }
@@ -48,7 +50,7 @@ struct EpochMarks {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(is_offered, has_ended, first_sequence, published_end, first_unsaved, first_timestamp, last_timestamp,
-          published_time, predecessor, clock_leads);
+          published_time, predecessor, clock_leads, latest_end_time);
   }
 };
 

@@ -70,9 +70,36 @@ void FetchServer::set_throttled(Instant now, bool is_throttled) {
   throttle_->refill(now, kThrottledPacketRate, kMaxFetchPackets);
 }
 
-uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
-                                     const std::function<FetchLimits(const StreamKey& stream)>& get_limits) {
+FetchServer::ReadResult FetchServer::build_reply(const FetchRequest& request, const FetchLimits& limits,
+                                                 std::optional<Sequence> withheld_begin, std::vector<PacketRun> runs) {
+  if (!request.skipped.is_empty()) remove_skipped_packets(runs, request.skipped);
+  const Sequence granted_begin = limits.not_before != WallTime{} ? remove_earlier_packets(runs, limits.not_before) : 0;
+  if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
+  uint64_t count = 0;
+  for (const PacketRun& run : runs) count += run.get_range().get_size();
+  return {encode_reply({request.id, std::move(runs), withheld_begin, granted_begin}), count,
+          request.is_urgent ? BulkPriority::kUrgentData : BulkPriority::kData};
+}
+
+// A spool's disk may hang, and the reads before these requests with it. The reply omits the packets that are on the
+// disk, and the next offer names them again.
+void FetchServer::serve_from_memory(const BulkChannel& channel, const SegmentLog& log, const LimitGetter& get_limits) {
+  size_t queued_bytes = channel.get_unsent_bytes();
+  std::erase_if(requests_, [&](const FetchRequest& request) {
+    const RangeSet pending = log.get_pending(request.stream).get_intersection({request.range});
+    if (pending.get_difference(request.skipped).is_empty() || (!request.is_urgent && queued_bytes >= kReadAheadBytes))
+      return false;
+    const FetchLimits limits = get_limits ? get_limits(request.stream) : FetchLimits{};
+    replies_->push_back(build_reply(request, limits, {}, log.copy_pending(request.stream, request.range)));
+    queued_bytes += replies_->back().message.size();
+    ++read_count_;
+    return true;
+  });
+}
+
+uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log, const LimitGetter& get_limits) {
   if (read_count_ == 0 && requests_.empty()) return 0;
+  if (log.get_durability() == Durability::kBuffered) serve_from_memory(channel, log, get_limits);
   uint64_t packet_count = 0;
   for (ReadResult& result : std::exchange(*replies_, {})) {
     --read_count_;
@@ -84,7 +111,6 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
     const size_t queued_bytes = (request.is_urgent ? 0 : channel.get_unsent_bytes()) + read_count_ * kMaxReplyBytes;
     if (queued_bytes >= kReadAheadBytes || (throttle_ && throttle_->get_balance() < 0)) break;
     if (throttle_) throttle_->consume(static_cast<double>(request.range.get_size()));
-    const BulkPriority priority = request.is_urgent ? BulkPriority::kUrgentData : BulkPriority::kData;
     const FetchLimits limits = get_limits ? get_limits(request.stream) : FetchLimits{};
     const SequenceRange range = intersect_ranges(request.range, {0, limits.withheld_begin});
     // Only a held packet is withheld. One that is not held is absent, or the peer would wait for it forever.
@@ -96,18 +122,10 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log,
         later && later->begin < request.range.end ? std::optional(limits.withheld_begin) : std::nullopt;
     // Encoding copies the packets, which the thread that sends them has no time for.
     log.read_and_process(
-        request.stream, range,
-        [replies = replies_, id = request.id, skipped = request.skipped, priority, limits,
-         withheld_begin](std::vector<PacketRun> runs) {
-          if (!skipped.is_empty()) remove_skipped_packets(runs, skipped);
-          const Sequence granted_begin =
-              limits.not_before != WallTime{} ? remove_earlier_packets(runs, limits.not_before) : 0;
-          if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
-          uint64_t count = 0;
-          for (const PacketRun& run : runs) count += run.get_range().get_size();
-          return
-              [replies, result = ReadResult{encode_reply({id, std::move(runs), withheld_begin, granted_begin}), count,
-                                            priority}](Instant) mutable { replies->push_back(std::move(result)); };
+        request.stream, range, [replies = replies_, request, limits, withheld_begin](std::vector<PacketRun> runs) {
+          return [replies, result = build_reply(request, limits, withheld_begin, std::move(runs))](Instant) mutable {
+            replies->push_back(std::move(result));
+          };
         });
     ++read_count_;
     requests_.pop_front();

@@ -28,13 +28,14 @@ Sequence remove_earlier_packets(std::vector<PacketRun>& runs, WallTime not_befor
 // Answers the requests of one channel from a log, reading only a little ahead of what the channel has sent.
 class FetchServer {
  public:
+  using LimitGetter = std::function<FetchLimits(const StreamKey& stream)>;
+
   // Closes `channel` if the request is invalid, or exceeds the peer's request window.
   void add_request(BulkChannel& channel, FetchRequest request);
   // While throttled, it reads only a little faster than a feed's real time. Call it before each serve_requests.
   void set_throttled(Instant now, bool is_throttled);
   // Returns the number of packets that it has passed to `channel`. Without `get_limits`, there are no limits.
-  uint64_t serve_requests(BulkChannel& channel, SegmentLog& log,
-                          const std::function<FetchLimits(const StreamKey& stream)>& get_limits = {});
+  uint64_t serve_requests(BulkChannel& channel, SegmentLog& log, const LimitGetter& get_limits = {});
 
  private:
   struct ReadResult {
@@ -42,6 +43,10 @@ class FetchServer {
     uint64_t packet_count;
     BulkPriority priority;
   };
+
+  static ReadResult build_reply(const FetchRequest& request, const FetchLimits& limits,
+                                std::optional<Sequence> withheld_begin, std::vector<PacketRun> runs);
+  void serve_from_memory(const BulkChannel& channel, const SegmentLog& log, const LimitGetter& get_limits);
 
   std::deque<FetchRequest> requests_;  // Urgent ones first.
   size_t read_count_ = 0;

@@ -6,6 +6,7 @@
 #include "archive/acknowledgements.h"
 #include "archive/alarm_set.h"
 #include "archive/archive_link.h"
+#include "archive/backlog_scheduler.h"
 #include "archive/fetch.h"
 #include "archive/spool.h"
 #include "security/revocation_list.h"
@@ -63,6 +64,7 @@ class Saver::State {
       alarm_time_ = now + kOfferInterval;
       update_alarms(now);
       spool.set_received_end(find_received_end(now));
+      limit_backlog(now);
     }
     for (size_t index = 0; index < archives_.size(); ++index) {
       if (acknowledgements_.take_confirmation_request(index) || now >= archives_[index].offer_time)
@@ -127,6 +129,15 @@ class Saver::State {
     return ends[kRequiredCopies - 1];
   }
 
+  void limit_backlog(Instant now) {
+    std::vector<BacklogScheduler::ArchiveView> views;
+    for (size_t index = 0; index < archives_.size(); ++index) {
+      if (BulkChannel* const channel = archives_[index].link.find_channel())
+        views.push_back({*channel, acknowledgements_.find_report(now, index)});
+    }
+    backlog_scheduler_.update(now, views, get_usable_archives(now).size() >= kRequiredCopies);
+  }
+
   void process_messages(Instant now, size_t archive_index) {
     ArchiveState& archive = archives_[archive_index];
     if (archive.link.replace_closed_channel(now, endpoint)) {
@@ -137,6 +148,7 @@ class Saver::State {
       BulkChannel* const channel = archive.link.find_channel();
       if (channel == nullptr || !is_revocation_checked(archive)) break;
       if (auto request = decode_message<FetchRequest>(message)) {
+        backlog_scheduler_.set_priority(now, *request);
         if (now >= trust_time_) archive.server.add_request(*channel, std::move(*request));
       } else if (auto report = decode_message<SaveReport>(message)) {
         archive.refusal.clear();
@@ -232,12 +244,14 @@ class Saver::State {
     if (now < trust_time_ || (fetchers.size() == kRequiredCopies && std::ranges::count(fetchers, archive_index) == 0)) {
       for (OfferedEpoch& epoch : offer.epochs) epoch.overdue = {};
     }
+    backlog_scheduler_.trim_offer(now, offer);
     for (OfferedEpoch& epoch : offer.epochs) {
       epoch.to_verify = spool.select_unsaved(
           epoch.epoch, acknowledgements_.select_packets_to_verify(now, archive_index, epoch.epoch));
     }
     channel->set_initial_rate(spool.get_input_rate(now) * kInitialRateFraction);
-    channel->set_required_rate(spool.get_input_rate(now) * kRequiredRateFactor);
+    channel->set_required_rate(
+        backlog_scheduler_.is_live_path_saving() ? DataRate{} : spool.get_input_rate(now) * kRequiredRateFactor);
     channel->send(offer);
   }
 
@@ -292,6 +306,7 @@ class Saver::State {
   AlarmSet alarms_;
   Acknowledgements acknowledgements_;
   std::vector<ArchiveState> archives_;
+  BacklogScheduler backlog_scheduler_{spool};
   Instant trust_time_ = kNever;
   Instant alarm_time_ = kLongAgo;
   uint64_t saved_count_ = 0;

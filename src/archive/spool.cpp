@@ -23,10 +23,12 @@ constexpr Duration kStallTimeout = 2s;
 constexpr Duration kArrivalInterval = 100ms;
 constexpr size_t kMaxOfferedEpochs = 32;
 constexpr uint64_t kMaxTimeBoundCount = 16;
-constexpr size_t kMaxOfferedRanges = 256;
+constexpr size_t kMaxOfferedRanges = 32;
 constexpr size_t kMaxOfferedSavedRanges = 8;
 // A smaller change of the host's clock is not worth a write of the epoch records.
 constexpr Duration kMinClockStep = 100ms;
+// Unconfirmed timestamps that are younger cannot shorten a retention period by much.
+constexpr Duration kMaxUnconfirmedAge = 1h;
 
 // Fills the smallest gaps until kMaxOfferedRanges remain. An archive usually holds those packets, and skips them.
 RangeSet merge_closest_ranges(RangeSet packets) {
@@ -93,6 +95,8 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
   if (unsaved == unsaved_.end()) return {};
   RangeSet released = unsaved->second.get_intersection(ranges);
   unsaved->second.remove(released);
+  if (!released.get_intersection(log_.get_pending({feed_, epoch})).is_empty())
+    log_.discard_queued({feed_, epoch}, unsaved->second);
   if (unsaved->second.is_empty()) unsaved_.erase(unsaved);
   log_.remove({feed_, epoch}, released);
   while (!arrivals_.empty() && select_unsaved(arrivals_.front().epoch, {arrivals_.front().range}).is_empty())
@@ -157,12 +161,19 @@ void Spool::finalize_leftover_epochs(Duration host_offset, WallTime host_time) {
     const uint64_t clock_id = stored.provisional_clock->monotonic_clock_id;
     const IndexEntry* const first_entry = get_stream(epoch).find_entry(0);
     Duration step{};
-    if (clock_id != 0 && clock_id == publication_->monotonic_clock_id) {
+    const bool is_same_boot = clock_id != 0 && clock_id == publication_->monotonic_clock_id;
+    if (is_same_boot) {
       step = clock.offset - Duration{stored.provisional_clock->offset_ns};
     } else if (first_entry != nullptr && first_entry->first_timestamp + stored.timestamp_correction < host_time) {
       // After a reboot, the only evidence is a host clock that is still behind. A step back on a guess would expose
       // the packets to a routine deletion.
       step = std::max(clock.offset - host_offset, Duration{});
+    }
+    const WallTime network_time = host_time - host_offset + clock.offset;
+    if (!is_same_boot && unsaved_.contains(epoch) &&
+        (first_entry == nullptr ||
+         first_entry->first_timestamp + stored.timestamp_correction + step < network_time - kMaxUnconfirmedAge)) {
+      marks_.set_latest_end_time(epoch, network_time);
     }
     EpochRecord& record = finalized_records_[epoch] = stored;
     record.provisional_clock.reset();
@@ -261,8 +272,17 @@ void Spool::abandon_lost_packets(Instant now) {
   for (const auto& [epoch, ranges] : unsaved_) unspooled_ranges_[epoch] = select_lost(epoch, ranges);
 }
 
+// While the disk hangs, these are served from memory.
+RangeSet Spool::select_overdue_pending(Instant now, EpochId epoch) const {
+  const auto newest = std::find_if(arrivals_.rbegin(), arrivals_.rend(), [&](const Arrival& arrival) {
+    return arrival.epoch == epoch && now - arrival.time >= kOverdueAge;
+  });
+  if (newest == arrivals_.rend()) return {};
+  return select_unsaved(epoch, log_.get_pending({feed_, epoch}).get_intersection({{0, newest->range.end}}));
+}
+
 // No archive gets a packet whose timestamp may still change, here or after a crash.
-OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
+OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_end) const {
   const auto unsaved = unsaved_.find(epoch);
   OfferedEpoch offered{.epoch = epoch,
                        .epoch_start = epoch == current_epoch_ ? epoch_start_ : get_stream(epoch).get_epoch_start(),
@@ -284,7 +304,7 @@ OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
          std::span(saved.get_ranges()).last(std::min(saved.get_ranges().size(), kMaxOfferedSavedRanges)))
       offered.saved.add(range);
   }
-  offered.overdue = merge_closest_ranges(get_stream(epoch).get_held().get_intersection({{0, overdue_end}}));
+  if (!log_.are_reads_stalled(now)) offered.overdue = get_stream(epoch).get_held().get_intersection({{0, overdue_end}});
   const SequenceRange bounds = offered.overdue.get_bounds();
   for (Sequence end = bounds.begin; end < bounds.end;) {
     const IndexEntry& entry =
@@ -292,6 +312,8 @@ OfferedEpoch Spool::describe_epoch(EpochId epoch, Sequence overdue_end) const {
     end = entry.range.end;
     offered.time_bounds.push_back({end, entry.last_timestamp + get_timestamp_correction(epoch)});
   }
+  offered.overdue.add(select_overdue_pending(now, epoch));
+  offered.overdue = merge_closest_ranges(std::move(offered.overdue));
   return offered;
 }
 
@@ -301,21 +323,38 @@ std::vector<OfferedEpoch> Spool::describe_epochs(Instant now) const {
     const IndexEntry* recent =
         get_stream(*current_epoch_)
             .find_entry_at_time(WallTime{now.time_since_epoch() + source_clock_offset_ - kOverdueAge});
-    epochs.push_back(describe_epoch(*current_epoch_, recent != nullptr ? recent->range.begin : kEndOfSequences));
+    epochs.push_back(describe_epoch(now, *current_epoch_, recent != nullptr ? recent->range.begin : kEndOfSequences));
   }
   for (const auto& [epoch, ranges] : unsaved_) {
     if (epoch != current_epoch_ && epochs.size() < kMaxOfferedEpochs)
-      epochs.push_back(describe_epoch(epoch, kEndOfSequences));
+      epochs.push_back(describe_epoch(now, epoch, kEndOfSequences));
   }
   for (const EpochId epoch : has_adopted_ ? marks_.list_ended_epochs() : std::vector<EpochId>{}) {
     if (epoch != current_epoch_ && !unsaved_.contains(epoch) && epochs.size() < kMaxOfferedEpochs)
-      epochs.push_back(describe_epoch(epoch, kEndOfSequences));
+      epochs.push_back(describe_epoch(now, epoch, kEndOfSequences));
   }
   return epochs;
 }
 
 Duration Spool::get_save_lag(Instant now) const {
   return arrivals_.empty() ? Duration{} : now - arrivals_.front().time;
+}
+
+RangeSet Spool::select_unsaved_since(Instant time) const {
+  Sequence begin = kEndOfSequences;
+  for (auto arrival = arrivals_.rbegin();
+       arrival != arrivals_.rend() && arrival->epoch == current_epoch_ && arrival->time >= time; ++arrival) {
+    begin = arrival->range.begin;
+  }
+  return current_epoch_ ? select_unsaved(*current_epoch_, {{begin, kEndOfSequences}}) : RangeSet{};
+}
+
+Duration Spool::find_age(Instant now, const RangeSet& packets) const {
+  if (packets.is_empty()) return {};
+  const auto found = std::find_if(arrivals_.rbegin(), arrivals_.rend(), [&](const Arrival& arrival) {
+    return arrival.epoch == current_epoch_ && arrival.range.contains(packets.get_bounds().begin);
+  });
+  return found == arrivals_.rend() ? Duration{} : now - found->time;
 }
 
 DataRate Spool::get_input_rate(Instant now) const {

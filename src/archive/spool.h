@@ -43,6 +43,10 @@ class Spool {
   Duration get_timestamp_correction(EpochId epoch) const { return get_record(epoch).timestamp_correction; }
   // The age of the oldest unsaved packet, whether or not it is on disk.
   Duration get_save_lag(Instant now) const;
+  // The unsaved packets of the current epoch that were added at about `time` or later.
+  RangeSet select_unsaved_since(Instant time) const;
+  // The age of the first of `packets`, which are unsaved and of the current epoch. Zero if there is none.
+  Duration find_age(Instant now, const RangeSet& packets) const;
   // The mean since the current epoch began.
   DataRate get_input_rate(Instant now) const;
   uint64_t count_unsaved_packets() const;
@@ -70,7 +74,8 @@ class Spool {
   };
 
   EpochRecord get_record(EpochId epoch) const;
-  OfferedEpoch describe_epoch(EpochId epoch, Sequence overdue_end) const;
+  OfferedEpoch describe_epoch(Instant now, EpochId epoch, Sequence overdue_end) const;
+  RangeSet select_overdue_pending(Instant now, EpochId epoch) const;
   bool needs_sync(Instant now) const;
   bool is_clock_stored(EpochId epoch) const;
   bool is_cut_stored(EpochId epoch) const;

@@ -39,7 +39,11 @@ void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored) {
   const auto first = std::ranges::find(entries_, first_epoch_, &Entry::epoch);
   if (first != entries_.end()) first->marks.predecessor = stored.back().epoch;
   if (!last_epoch_) last_epoch_ = stored.back().epoch;
-  for (const StoredEpoch& epoch : stored) find_or_add_leftover(epoch.epoch).marks.predecessor = epoch.predecessor;
+  for (const StoredEpoch& epoch : stored) {
+    EpochMarks& marks = find_or_add_leftover(epoch.epoch).marks;
+    marks.predecessor = epoch.predecessor;
+    marks.latest_end_time = std::max(marks.latest_end_time, epoch.latest_end_time);
+  }
 }
 
 SpoolMarks::Entry& SpoolMarks::find_or_add_leftover(EpochId epoch) {
@@ -121,7 +125,8 @@ void SpoolMarks::measure_clock_leads(Entry& entry) const {
 std::vector<SpoolMarks::StoredEpoch> SpoolMarks::list_stored_epochs() const {
   std::vector<StoredEpoch> stored;
   stored.reserve(entries_.size());
-  for (const Entry& entry : entries_) stored.push_back({entry.epoch, entry.marks.predecessor});
+  for (const Entry& entry : entries_)
+    stored.push_back({entry.epoch, entry.marks.predecessor, entry.marks.latest_end_time});
   return stored;
 }
 

@@ -23,6 +23,8 @@ class SpoolMarks {
   void end_epoch();
   // An earlier publisher has left packets of `epoch` up to `end`. `index` has the readable ones.
   void add_leftover_epoch(EpochId epoch, const StreamIndex& index, Sequence end);
+  // Sets EpochMarks::latest_end_time of an earlier publisher's epoch.
+  void set_latest_end_time(EpochId epoch, WallTime time) { find_or_add_leftover(epoch).marks.latest_end_time = time; }
   // Forgets `epoch`, if it has ended.
   void release_epoch(EpochId epoch);
   void poll(Instant now);
@@ -38,11 +40,12 @@ class SpoolMarks {
   struct StoredEpoch {
     EpochId epoch{};
     std::optional<EpochId> predecessor;
+    std::optional<WallTime> latest_end_time;
 
     bool operator==(const StoredEpoch&) const = default;
     template <class Visitor>
     void visit_fields(Visitor& visit) {
-      visit(epoch, predecessor);
+      visit(epoch, predecessor, latest_end_time);
     }
   };
   struct Entry {

@@ -10,6 +10,8 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kScanInterval = 1s;
+// A spool that cannot be read must not keep the others waiting.
+constexpr Duration kMaxTimeWithoutProgress = 30s;
 
 }  // namespace
 
@@ -42,10 +44,19 @@ bool AbandonedSpoolSaver::save_spool(const std::filesystem::path& directory, con
   if (!network) return true;
   spdlog::info("saving the packets that another publisher left in {}", directory.string());
   {
-    Saver saver((*network)->create_environment(credentials_), options_, std::move(*disk));
+    Instant progress_time = read_monotonic_clock();
+    SaverOptions options = options_;
+    options.on_saved = [&](Instant now, EpochId epoch, SequenceRange range) {
+      progress_time = now;
+      options_.on_saved(now, epoch, range);
+    };
+    Saver saver((*network)->create_environment(credentials_), options, std::move(*disk));
     const HostedNode hosted(loop_, (*network)->get_udp_network(), saver);
-    while (!saver.is_drained() && !stop.stop_requested()) loop_.run_once();
+    while (!saver.is_drained() && !stop.stop_requested() &&
+           read_monotonic_clock() < progress_time + kMaxTimeWithoutProgress)
+      loop_.run_once();
     saver.close();
+    if (!saver.is_drained()) return true;
   }
   if (stop.stop_requested() || !has_leftovers(directory)) return true;
   spdlog::error("the spool {} cannot be opened or emptied, and its packets may be unsaved", directory.string());

@@ -107,27 +107,38 @@ void scan_segment(FileSystem& file_system, SegmentContents& contents) {
     write_index_file(file_system, segment, contents.blocks, Durability::kSynced);
 }
 
-}  // namespace
-
-std::optional<uint64_t> find_file_size(const std::vector<FileInfo>& files, const std::string& name) {
-  const auto file = std::ranges::lower_bound(files, name, {}, &FileInfo::name);
-  return file != files.end() && file->name == name ? std::optional(file->size) : std::nullopt;
-}
-
+// Oldest first.
 Result<std::vector<SegmentId>> find_segments(const std::vector<FileInfo>& files) {
   std::vector<SegmentId> segments;
   for (const FileInfo& file : files) {
     const Result<std::optional<SegmentId>> segment = parse_log_name(file.name);
     if (!segment) return tl::unexpected(segment.error());
-    if (!*segment) continue;
-    if (!segments.empty() && segments.back().number == (*segment)->number) {
-      return make_error("segments {} and {} have the same number; the directory mixes the files of two logs",
-                        segments.back().get_log_name(), file.name);
-    }
-    segments.push_back(**segment);
+    if (*segment) segments.push_back(**segment);
   }
-  std::reverse(segments.begin(), segments.end());
   return segments;
+}
+
+// Checksums depend only on the salt. Returns the listing afterwards.
+Result<std::vector<FileInfo>> renumber_duplicates(FileSystem& file_system, std::vector<FileInfo> files) {
+  const Result<std::vector<SegmentId>> segments = find_segments(files);
+  if (!segments) return tl::unexpected(segments.error());
+  uint64_t renamed_count = 0;
+  for (size_t index = 1; index < segments->size(); ++index) {
+    const SegmentId segment = (*segments)[index];
+    if (segment.number != (*segments)[index - 1].number) continue;
+    const SegmentId renamed{segments->back().number + ++renamed_count, segment.salt};
+    if (const Result<> moved = file_system.rename(segment.get_log_name(), renamed.get_log_name()); !moved)
+      return tl::unexpected(moved.error());
+    file_system.rename(segment.get_index_name(), renamed.get_index_name());  // A scan replaces a missing one.
+  }
+  return renamed_count > 0 ? file_system.list_files() : std::move(files);
+}
+
+}  // namespace
+
+std::optional<uint64_t> find_file_size(const std::vector<FileInfo>& files, const std::string& name) {
+  const auto file = std::ranges::lower_bound(files, name, {}, &FileInfo::name);
+  return file != files.end() && file->name == name ? std::optional(file->size) : std::nullopt;
 }
 
 SegmentContents load_segment(FileSystem& file_system, const std::vector<FileInfo>& files, SegmentId segment) {
@@ -147,6 +158,17 @@ SegmentContents load_segment(FileSystem& file_system, const std::vector<FileInfo
            block.range.is_empty() || block.range.end > kEndOfSequences;
   });
   return contents;
+}
+
+Result<std::vector<SegmentContents>> load_segments(FileSystem& file_system) {
+  const Result<std::vector<FileInfo>> files =
+      file_system.list_files().and_then(std::bind_front(renumber_duplicates, std::ref(file_system)));
+  const Result<std::vector<SegmentId>> segments = files.and_then(find_segments);
+  if (!segments) return tl::unexpected(segments.error());
+  std::vector<SegmentContents> loaded;
+  for (auto segment = segments->rbegin(); segment != segments->rend(); ++segment)
+    loaded.push_back(load_segment(file_system, *files, *segment));
+  return file_system.sync_directory().map([&] { return std::move(loaded); });
 }
 
 }  // namespace feedrelay

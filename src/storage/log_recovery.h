@@ -14,8 +14,9 @@ struct SegmentContents {
   std::optional<Error> error;        // If set, the segment may have further blocks, and its files are unchanged.
 };
 
-// Newest first.
-Result<std::vector<SegmentId>> find_segments(const std::vector<FileInfo>& files);
+// Loads every segment, newest first, and syncs the directory. A segment whose number another one has too, as after
+// copying a peer's files into the directory, is first renamed to a new number.
+Result<std::vector<SegmentContents>> load_segments(FileSystem& file_system);
 // Syncs the segment, and reads its index file. Without an intact one, it scans the segment, cuts off a torn tail and
 // writes the index file. `files` is the directory's listing.
 SegmentContents load_segment(FileSystem& file_system, const std::vector<FileInfo>& files, SegmentId segment);

@@ -19,21 +19,19 @@ constexpr Duration kStallTime = 2s;
 constexpr Duration kSlowWriteTime = 500ms;
 constexpr Duration kCongestionHoldTime = 1s;
 constexpr size_t kMaxProbeBytes = size_t{8} << 20;
+// Commits wait for a job that frees space, so it punches at most this many holes, which takes about 30 ms.
+constexpr uint64_t kMaxFreeingCost = 128;
+// Removing a file costs as much as one hole, plus one for each of these.
+constexpr uint64_t kRemovedBytesPerCost = uint64_t{4} << 20;
 
-Result<std::vector<SegmentContents>> load_segments(FileSystem& file_system) {
-  const Result<std::vector<FileInfo>> files = file_system.list_files();
-  const Result<std::vector<SegmentId>> segments = files.and_then(find_segments);
-  if (!segments) return tl::unexpected(segments.error());
-  std::vector<SegmentContents> loaded;
-  for (const SegmentId& segment : *segments) loaded.push_back(load_segment(file_system, *files, segment));
-  return file_system.sync_directory().map([&] { return std::move(loaded); });
-}
+struct FreedSpace {
+  SegmentId segment;
+  std::optional<std::vector<SequenceRange>> offsets;  // Nullopt for the whole segment.
+};
 
 // Frees whole sectors only, because the first and the last may be shared with other blocks.
-void punch_blocks(FileSystem& file_system, SegmentId segment, const std::vector<Extent>& blocks) {
-  RangeSet offsets;
-  for (const Extent& block : blocks) offsets.add(SequenceRange{block.offset, block.offset + block.size});
-  for (const SequenceRange& range : offsets.get_ranges()) {
+void punch_blocks(FileSystem& file_system, SegmentId segment, const std::vector<SequenceRange>& offsets) {
+  for (const SequenceRange& range : offsets) {
     const SequenceRange sectors{align_to_sector(range.begin), range.end / kSectorBytes * kSectorBytes};
     if (!sectors.is_empty()) file_system.punch_hole(segment.get_log_name(), {sectors.begin, sectors.get_size()});
   }
@@ -82,6 +80,10 @@ std::optional<Error> SegmentLog::find_stall(Instant now) const {
                            to_seconds(now - *write_start_time_))};
 }
 
+bool SegmentLog::are_reads_stalled(Instant now) const {
+  return read_count_ > 0 && now - read_progress_time_ > kStallTime;
+}
+
 bool SegmentLog::is_congested(Instant now) const {
   return now - write_start_time_.value_or(now) > kSlowWriteTime || now - slow_write_time_ < kCongestionHoldTime;
 }
@@ -109,6 +111,7 @@ const RangeSet& SegmentLog::get_pending(const StreamKey& stream) const {
 }
 
 Instant SegmentLog::poll(Instant now) {
+  if (read_count_ > 0) read_progress_time_ = std::min(read_progress_time_, now);
   if (now >= recovery_time_) start_recovery();
   if (!is_open()) return recovery_time_;
   for (const uint64_t number : monitor_.take_loaded_segments()) {
@@ -153,15 +156,25 @@ void SegmentLog::start_commit(Instant now) {
   next_commit_time_ = now + options_.commit_interval;
   write_start_time_ = now;
   const size_t queued_bytes = queue_.get_byte_size();
-  std::vector<StoredBlock> blocks = queue_.take_commit(now);
+  writing_blocks_ = std::make_shared<const std::vector<StoredBlock>>(queue_.take_commit(now));
   writing_bytes_ = queued_bytes - queue_.get_byte_size();
-  disk_.submit(DiskQueue::kWrite,
-               [this, writer = writer_, blocks = std::move(blocks)](FileSystem& file_system) mutable {
-                 Result<Commit> commit = writer->write_blocks(file_system, blocks);
-                 return [this, blocks = std::move(blocks), commit = std::move(commit)](Instant finish_time) {
-                   finish_commit(finish_time, blocks, commit);
-                 };
-               });
+  disk_.submit(DiskQueue::kWrite, [this, writer = writer_, blocks = writing_blocks_](FileSystem& file_system) {
+    return [this, commit = writer->write_blocks(file_system, *blocks)](Instant finish_time) {
+      finish_commit(finish_time, *std::exchange(writing_blocks_, nullptr), commit);
+    };
+  });
+}
+
+std::vector<PacketRun> SegmentLog::copy_pending(const StreamKey& stream, SequenceRange range) const {
+  std::vector<PacketRun> runs;
+  const auto copy_block = [&](const StoredBlock& block) {
+    if (block.stream == stream && !intersect_ranges(block.run.get_range(), range).is_empty())
+      runs.emplace_back(block.run).trim(range);
+  };
+  if (writing_blocks_ != nullptr) std::ranges::for_each(*writing_blocks_, copy_block);
+  queue_.visit_blocks(copy_block);
+  std::ranges::sort(runs, {}, [](const PacketRun& run) { return run.get_range().begin; });
+  return runs;
 }
 
 // Returns the number of packets.
@@ -254,6 +267,7 @@ void SegmentLog::read_and_process(const StreamKey& stream, SequenceRange range, 
        entry = stream_index.find_entry(entry->range.end)) {
     locations.push_back({index_.get_segments().at(entry->segment_number).id, *entry});
   }
+  ++read_count_;
   disk_.submit(DiskQueue::kRead, [this, stream, range, locations = std::move(locations),
                                   process = std::move(process)](FileSystem& file_system) {
     std::vector<PacketRun> runs;
@@ -269,6 +283,8 @@ void SegmentLog::read_and_process(const StreamKey& stream, SequenceRange range, 
       }
     }
     return [this, stream, intact, failures, completion = process(std::move(runs))](Instant now) {
+      --read_count_;
+      read_progress_time_ = kNever;
       for (const auto& [entry, error] : failures) monitor_.record_failed_read(stream, entry, error);
       if (!failures.empty()) verified_.clear();
       if (options_.durability == Durability::kSynced) {
@@ -282,28 +298,39 @@ void SegmentLog::read_and_process(const StreamKey& stream, SequenceRange range, 
 void SegmentLog::remove(const StreamKey& stream, const RangeSet& ranges) {
   for (const SequenceRange& range : ranges.get_ranges()) {
     for (const IndexEntry& entry : index_.remove_range(stream, range)) {
-      removed_blocks_[entry.segment_number].push_back({entry.offset, entry.size});
+      removed_blocks_[entry.segment_number].add(SequenceRange{entry.offset, uint64_t{entry.offset} + entry.size});
     }
   }
 }
 
 // Called only between commits, when the index counts every block of the open segment.
 void SegmentLog::free_removed_blocks() {
-  for (auto& [number, blocks] : std::exchange(removed_blocks_, {})) {
+  if (is_freeing_) return;
+  std::vector<FreedSpace> spaces;
+  for (uint64_t cost = 0; cost < kMaxFreeingCost && !removed_blocks_.empty();) {
+    auto& [number, offsets] = *removed_blocks_.begin();
     const SegmentUsage usage = index_.get_segments().at(number);
     if (usage.entry_count == 0 && !monitor_.is_incomplete(number)) {
       index_.remove_segment(number);
-      disk_.submit(DiskQueue::kWrite, [writer = writer_, usage](FileSystem& file_system) {
-        writer->remove_segment(file_system, usage.id);
-        return nullptr;
-      });
-    } else if (options_.durability == Durability::kSynced) {
-      disk_.submit(DiskQueue::kWrite, [usage, blocks = std::move(blocks)](FileSystem& file_system) {
-        punch_blocks(file_system, usage.id, blocks);
-        return nullptr;
-      });
+      spaces.push_back({usage.id});
+      cost += 1 + usage.size / kRemovedBytesPerCost;
+    } else if (options_.durability == Durability::kSynced && !offsets.is_empty()) {
+      const auto ranges =
+          std::span(offsets.get_ranges()).first(std::min(offsets.get_ranges().size(), kMaxFreeingCost - cost));
+      spaces.push_back({usage.id, std::vector(ranges.begin(), ranges.end())});
+      cost += ranges.size();
+      offsets.remove(SequenceRange{0, ranges.back().end});
+      if (!offsets.is_empty()) break;
     }
+    removed_blocks_.erase(removed_blocks_.begin());
   }
+  if (spaces.empty()) return;
+  is_freeing_ = true;
+  disk_.submit(DiskQueue::kWrite, [this, writer = writer_, spaces = std::move(spaces)](FileSystem& file_system) {
+    for (const auto& [segment, offsets] : spaces)
+      offsets ? punch_blocks(file_system, segment, *offsets) : writer->remove_segment(file_system, segment);
+    return [this](Instant /*now*/) { is_freeing_ = false; };
+  });
 }
 
 }  // namespace feedrelay

@@ -58,6 +58,9 @@ class SegmentLog {
   // True while commits, the current one or one of the last second, are slow or leave unsaved packets in the queue.
   bool is_congested(Instant now) const;
 
+  // True while a read of packets has taken as long.
+  bool are_reads_stalled(Instant now) const;
+
   // False while the log is full, too far behind, or pausing after a failure.
   bool is_accepting() const;
   // Queues the packets of `run` that are neither held nor queued. Returns false, and drops them, unless is_accepting.
@@ -67,6 +70,12 @@ class SegmentLog {
   void read(const StreamKey& stream, SequenceRange range, ReadCallback callback);
   // The same, but `process` runs on the disk's thread, and returns the completion.
   void read_and_process(const StreamKey& stream, SequenceRange range, ReadProcessor process);
+  // The packets of `range` that are queued or being written, in order. It needs no disk.
+  std::vector<PacketRun> copy_pending(const StreamKey& stream, SequenceRange range) const;
+  // Drops the queued blocks of `stream` that have none of `kept`. Only for a log without a write policy.
+  void discard_queued(const StreamKey& stream, const RangeSet& kept) {
+    forget_pending(queue_.take_other_blocks(stream, kept));
+  }
   // Not durable: removed packets can reappear after a restart. Does not affect queued packets.
   void remove(const StreamKey& stream, const RangeSet& ranges);
   // Makes earlier buffered writes durable. Does nothing while a sync is running.
@@ -75,6 +84,7 @@ class SegmentLog {
 
   // True if every write and every removal has been submitted, and every write has completed.
   bool is_idle() const { return pending_.empty() && removed_blocks_.empty(); }
+  Durability get_durability() const { return options_.durability; }
   const LogIndex& get_index() const { return index_; }
   // The packets that the disk has synced or returned intact in the last seconds, and since its last failure.
   RangeSet get_verified(Instant now, const StreamKey& stream) const { return verified_.get_ranges(now, stream); }
@@ -116,6 +126,7 @@ class SegmentLog {
 
   WriteQueue queue_;
   std::map<StreamKey, RangeSet> pending_;
+  std::shared_ptr<const std::vector<StoredBlock>> writing_blocks_;  // Shared with the write, or null.
   size_t writing_bytes_ = 0;
   std::optional<Instant> write_start_time_;  // Set during a write.
   Instant slow_write_time_ = kLongAgo;       // When the last slow write finished.
@@ -124,7 +135,10 @@ class SegmentLog {
   Instant next_commit_time_ = kLongAgo;
   Instant eviction_time_ = kLongAgo;
 
-  std::map<uint64_t, std::vector<Extent>> removed_blocks_;  // By segment number.
+  std::map<uint64_t, RangeSet> removed_blocks_;  // Their offsets, by segment number.
+  bool is_freeing_ = false;
+  size_t read_count_ = 0;
+  Instant read_progress_time_ = kNever;  // While reads are outstanding: since when none has finished.
   uint64_t first_unsynced_segment_ = 0;
   LogCounters counters_;
 };

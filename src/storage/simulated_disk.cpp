@@ -247,6 +247,7 @@ Result<> SimulatedFileSystem::punch_hole(const std::string& name, Extent extent)
   return open_file(name).map([&](File* file) {
     fill_extent(file->bytes, extent, 0);
     file->punched_bytes += extent.size;
+    usage_.sync_count += conditions.syncs_hole_punches ? 1 : 0;
   });
 }
 

@@ -28,6 +28,7 @@ struct DiskConditions {
   bool ignores_syncs = false;
   Duration sync_latency{};                  // Added to a job for each of its syncs.
   std::shared_ptr<SimulatedDevice> device;  // Null for unlimited bandwidth.
+  bool syncs_hole_punches = false;          // Each then adds `sync_latency`.
 };
 
 struct DiskUsage {

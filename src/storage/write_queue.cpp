@@ -145,4 +145,12 @@ std::vector<StoredBlock> WriteQueue::evict_saved_blocks(Instant now, size_t max_
   return take_entries(static_cast<size_t>(first_saved - entries_.begin()), byte_size_ - max_bytes);
 }
 
+std::vector<StoredBlock> WriteQueue::take_other_blocks(const StreamKey& stream, const RangeSet& kept) {
+  FEEDRELAY_CHECK(!policy_);
+  const auto others = std::stable_partition(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+    return entry.block.stream != stream || !kept.get_intersection({entry.block.run.get_range()}).is_empty();
+  });
+  return take_entries(static_cast<size_t>(others - entries_.begin()), std::numeric_limits<size_t>::max());
+}
+
 }  // namespace feedrelay

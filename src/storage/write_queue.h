@@ -30,6 +30,11 @@ class WriteQueue {
   void record_write_time(Duration duration);
   // Removes blocks without unsaved packets, the oldest first, until at most `max_bytes` are queued or none is left.
   std::vector<StoredBlock> evict_saved_blocks(Instant now, size_t max_bytes);
+  // Removes the blocks of `stream` that have none of `kept`. Only for a queue without a policy.
+  std::vector<StoredBlock> take_other_blocks(const StreamKey& stream, const RangeSet& kept);
+  void visit_blocks(const std::function<void(const StoredBlock& block)>& visit) const {
+    for (const Entry& entry : entries_) visit(entry.block);
+  }
   bool is_empty() const { return entries_.empty(); }
   size_t get_byte_size() const { return byte_size_; }
   // As of the last commit.

@@ -103,6 +103,29 @@ TEST(DiskFailure, RemovedOrCorruptBlocksAreWrittenAgainBeforeTheyCount) {
   }
 }
 
+TEST(DiskFailure, AHungSpoolIsSavedFromMemoryWithoutALivePath) {
+  for (const bool hangs_from_start : {true, false}) {
+    TestCluster cluster(2);
+    if (hangs_from_start) cluster.spool->conditions = {1h, 1h};
+    cluster.start_publisher();
+    cluster.publish_for(2s);
+    cluster.run_for(1s);
+    cluster.spool->conditions = {1h, 1h};
+    for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+    cluster.publish_for(10s);
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.saved, cluster.published);
+  }
+}
+
+TEST(DiskFailure, SavedPacketsDoNotFillTheMemoryOfAHungSpool) {
+  TestCluster cluster(2);
+  cluster.spool->conditions = {1h, 1h};
+  cluster.start_publisher({{"*"}}, 2'000'000);
+  cluster.publish_for(30s);
+  EXPECT_EQ(cluster.get_saver_status().unspooled_packets, 0U);
+}
+
 TEST(DiskFailure, ASpoolThatCannotBeOpenedAtFirstIsUsedOnceItsDiskWorks) {
   TestCluster cluster(2);
   cluster.spool->set_remaining_calls(0);

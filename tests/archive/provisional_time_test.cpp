@@ -13,7 +13,8 @@ struct HostState {
 };
 
 // Returns the archived timestamp of a packet minus its true time, in whole seconds.
-Duration measure_timestamp_error(const HostState& recorder, const HostState& successor) {
+Duration measure_timestamp_error(const HostState& recorder, const HostState& successor,
+                                 const std::function<void(TestCluster&, WallTime true_time)>& use_recording = {}) {
   TestCluster cluster;
   TestNetwork::Host& host = cluster.network.add_host({make_test_address(110)});
   const auto disk = std::make_shared<SimulatedFileSystem>(1);
@@ -47,6 +48,7 @@ Duration measure_timestamp_error(const HostState& recorder, const HostState& suc
 
   ReplayRecord record;
   cluster.replay(record, {.selection = {TestCluster::kFeed}, .is_listing_only = true});
+  if (use_recording) use_recording(cluster, true_time);
   return std::chrono::round<std::chrono::seconds>(record.listing.epochs.at(0).first_timestamp - true_time);
 }
 
@@ -64,6 +66,21 @@ TEST(ProvisionalTime, IsCorrectedAfterARebootIfTheClockIsStillBehind) {
 TEST(ProvisionalTime, StaysRightIfTheClockIsWrongOnlyAfterAReboot) {
   for (const Duration later_error : {-kFortyDays, Duration{}, kFortyDays})
     EXPECT_EQ(measure_timestamp_error({1, 0s}, {2, later_error}), 0s);
+}
+
+TEST(ProvisionalTime, ThatNoClockCanCorrectDoesNotExposeANewRecordingToARoutineDeletion) {
+  for (const bool names_epoch : {false, true}) {
+    measure_timestamp_error({1, -kFortyDays}, {2, 0s}, [&](TestCluster& cluster, WallTime true_time) {
+      Selection selection{.feed = TestCluster::kFeed, .to = true_time - 30 * 24h};
+      const DeletionResult result = cluster.delete_packets(selection);
+      EXPECT_TRUE(!result.error && result.epochs.empty() && result.kept_epoch_warnings.size() == 1);
+      EXPECT_EQ(cluster.count_stored_packets(0), 1U);
+      if (names_epoch) selection.epoch = kEpoch;
+      if (!names_epoch) selection.to = true_time + 1min;
+      EXPECT_FALSE(cluster.delete_packets(selection).error);
+      EXPECT_EQ(cluster.count_stored_packets(0), 0U);
+    });
+  }
 }
 
 }  // namespace

@@ -105,6 +105,42 @@ TEST(SegmentLog, SyncsTheIndexedSegmentsThatWereCopiedIntoItsDirectory) {
   EXPECT_EQ(test.read(kStream), (RangeSet{{0, 1000}}));
 }
 
+TEST(SegmentLog, OpensADirectoryWithTheSegmentsOfTwoLogs) {
+  TestLog source;
+  TestLog test(2);
+  for (Sequence first = 0; first < 3000; first += 1000) {
+    source.commit(kStream, {first, first + 1000});
+    test.commit(kOtherStream, {first, first + 1000});
+  }
+  for (const FileInfo& file : source.list_files("")) {
+    const Buffer bytes = source.file_system->read(file.name, {0, file.size}).value();
+    ASSERT_TRUE(test.file_system->write(file.name, 0, bytes, Durability::kBuffered));
+  }
+  for (int count = 0; count < 2; ++count) {
+    test.restart();
+    EXPECT_EQ(test.read(kStream), (RangeSet{{0, 3000}}));
+    EXPECT_EQ(test.read(kOtherStream), (RangeSet{{0, 3000}}));
+  }
+}
+
+TEST(SegmentLog, CommitsWhileItFreesThousandsOfBlocks) {
+  TestLog test(1, Durability::kSynced, 64 << 20);
+  for (Sequence index = 0; index < 2000; ++index) {
+    test.append(kStream, {20 * index, 20 * index + 20});
+    test.append(kOtherStream, {index, index + 1});
+  }
+  test.run_for(1s);
+  const uint64_t used_bytes = test.file_system->get_used_bytes();
+  test.file_system->conditions = {.sync_latency = 1ms, .syncs_hole_punches = true};
+  test.log->remove(kStream, {kAllSequences});
+  test.append(kOtherStream, {2000, 2001});
+  test.run_for(300ms);
+  EXPECT_TRUE(test.get_held(kOtherStream).contains(2000));
+  test.run_for(3s);
+  EXPECT_LT(test.file_system->get_used_bytes(), used_bytes / 2);
+  EXPECT_EQ(test.read(kOtherStream), (RangeSet{{0, 2001}}));
+}
+
 TEST(SegmentLog, TellsFreedBlocksFromZeroedSectorsAfterARestart) {
   TestLog test;
   for (Sequence first = 0; first < 600; first += 100) {
