@@ -27,8 +27,17 @@ ends retransmissions, and libsrt counts neither: a late packet would become a si
 ## Test
 
 `FanOutOutputTest`, `SrtOutput.KeepsItsUdpSocketForSuccessiveCalls`, `BlockedLink.DoesNotAffectAnotherSrtOutput`.
+`test_an_srt_output_sends_no_old_packet_after_a_suspension` shows what remains, and is expected to fail.
 
 ## Cost
+
+One run each of `bench/media/time_endpoints.py` on four cores of a shared host, before and after all fixes of the inputs and
+outputs, in percent of a core. No packet was missed.
+
+| In and out | `publish` at 35 Mbit/s | `subscribe` at 35 | `publish` at 200 | `subscribe` at 200 |
+|---|---|---|---|---|
+| srt | 20, then 29 | 11, then 18 | 52, then 72 | 40, then 56 |
+| rist | 27, then 39 | 11, then 12 | 77, then 80 | 39, then 34 |
 
 One thread and one copy of each packet per output. Two SRT callers of one process can no longer share a local port. A full send
 buffer of libsrt gives `output_packets_dropped` instead of a gap.

@@ -1,8 +1,10 @@
 """Inputs and outputs whose peers misbehave or move."""
 
+import signal
 import socket
 import struct
 import subprocess
+import time
 
 import pytest
 from local_network import FEEDRELAY, read_events, wait_until
@@ -71,3 +73,30 @@ def test_callers_follow_a_host_name_to_a_new_address(network, live_feed, old_hos
     hosts_path.write_text(f"{network.host} peer.test\n")
     for name in ("calling-input", "listening-input"):
         wait_until(lambda: read_events(network.directory / f"{name}.jsonl", "saved"), f"{name} has received packets")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="libsrt and librist send what they hold when the process resumes")
+def test_an_srt_output_sends_no_old_packet_after_a_suspension(network, live_feed):
+    """`maxbw` is below the feed's rate, so that libsrt holds packets at any moment."""
+    network.start_nodes()
+    live_feed.start()
+    url = f"srt://{network.host}:{PEER_PORT}"
+    options = ["--profile", live_feed.profile_path, "--output", f"{url}?mode=listener&maxbw=100000"]
+    network.start_process("srt-output", "subscribe", "--feed", "feed-0", *options)
+    with socket.socket(type=socket.SOCK_DGRAM) as capture:
+        capture.bind((network.host, PEER_PORT + 2))
+        capture.settimeout(30)
+        decoder_arguments = ["srt-live-transmit", "-q", url, f"udp://{network.host}:{PEER_PORT + 2}"]
+        network.processes["decoder"] = subprocess.Popen(decoder_arguments)
+        for _ in range(20):
+            capture.recv(2048)
+        network.processes["srt-output"].send_signal(signal.SIGSTOP)
+        time.sleep(1)
+        released_number = live_feed.read_numbers()[-1]
+        capture.settimeout(0.5)
+        with pytest.raises(TimeoutError):
+            while True:
+                capture.recv(2048)
+        network.processes["srt-output"].send_signal(signal.SIGCONT)
+        capture.settimeout(30)
+        assert int(capture.recv(2048)) > released_number

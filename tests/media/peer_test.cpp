@@ -288,6 +288,9 @@ TEST(SrtOutput, CountsNoDropsForADeadConnectionOnceItsDecoderHasReconnected) {
     return !second.payloads.empty();
   }));
   ASSERT_EQ(write_payloads(*output, std::vector(10'000, kSecondPayload)), 10'000);
+  // libsrt gives packets up in the first write after 1 s.
+  second.run_until([] { return false; }, 1200ms);
+  ASSERT_EQ(write_payloads(*output, {kFirstPayload}), 1);
   ASSERT_TRUE(output->finish());
   EXPECT_LT(output->get_dropped_count(), early_count + 5000);
 }
