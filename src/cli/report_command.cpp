@@ -78,7 +78,9 @@ std::vector<const NodeConfig*> collect_records(const NetworkConfig& config, cons
     if (body && decode_records({reinterpret_cast<const uint8_t*>(body->data()), body->size()}, query, ledger)) {
       sources.push_back(node);
     } else {
-      spdlog::warn("no records from {}: {}", node->name, body ? "the response is malformed" : body.error().message);
+      spdlog::warn("no complete records from {}: {}", node->name,
+                   body ? "it cannot read a record file, which its log names, or the response is malformed"
+                        : body.error().message);
     }
   }
   return sources;
@@ -105,8 +107,9 @@ ExitStatus run_report(const ReportArguments& arguments) {
     fmt::print("{}", arguments.format == "csv" ? format_report_csv(report) : format_report_text(report));
   }
   if (!lacks_archive) return ExitStatus::kSuccess;
-  return report_failure(ExitStatus::kFailure,
-                        {"no archive answers, so the report has only what gateways remember of the last 24 hours"});
+  return report_failure(
+      ExitStatus::kFailure,
+      {"no archive answers completely, so the report may have only what gateways remember of the last 24 hours"});
 }
 
 CommandAction define_command(CLI::App& command) {

@@ -1,6 +1,8 @@
 #include "daemon/record_service.h"
 
+#include <malloc.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <condition_variable>
 #include <nlohmann/json.hpp>
@@ -15,6 +17,8 @@ constexpr Duration kWriteInterval = 1s;
 // The source of the records that were read from the disk. No ledger has this ID.
 constexpr uint64_t kDiskSource = 1;
 constexpr size_t kMaxReportRowCount = 200;
+// Records that are copied while the mutex is held.
+constexpr size_t kRecordsPerPart = 4096;
 
 ClockReading read_clocks() {
   const ClockPair clocks = read_clock_pair();
@@ -38,6 +42,10 @@ void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const s
     monitor.set_off_air_feeds(keeper_.find_off_air_feeds(now));
     return now + RecordKeeper::kReviewInterval;
   };
+  {
+    const std::lock_guard lock(mutex_);
+    keeper_.set_loading(!directory.empty());
+  }
   review_timer_.emplace(control_loop, review, kLongAgo);
   if (directory.empty()) return;
   files_.emplace(directory);
@@ -56,16 +64,27 @@ void RecordService::receive_message(const std::string& peer, Bytes message) {
 }
 
 // The recent records go into the ledger, from which gateways that have restarted get them.
+void RecordService::load_records() {
+  Ledger ledger;
+  RecordReader reader = files_->create_reader({read_wall_clock() - RecordKeeper::kMaxRecordAge});
+  merge_records(reader, ledger);
+  if (reader.get_error()) record_read_error(*reader.get_error());
+  std::vector<Record> stored = ledger.select_records({});
+  std::ranges::sort(stored, {}, &Record::get_end);
+  const std::lock_guard lock(mutex_);
+  for (const Record& record : stored) keeper_.get_ledger().merge(record, kDiskSource);
+  keeper_.set_loading(false);
+}
+
+void RecordService::record_read_error(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(read_error_, error.message) != error.message)
+    spdlog::error("delivery records are incomplete: {}", error.message);
+}
+
 void RecordService::run_writer(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "records");
-  const Result<std::vector<Record>> stored = files_->read_records({read_wall_clock() - RecordKeeper::kMaxRecordAge});
-  if (stored) {
-    std::vector<const Record*> by_end;
-    for (const Record& record : *stored) by_end.push_back(&record);
-    std::ranges::sort(by_end, {}, &Record::get_end);
-    const std::lock_guard lock(mutex_);
-    for (const Record* record : by_end) keeper_.get_ledger().merge(*record, kDiskSource);
-  }
+  load_records();
   std::mutex sleep_mutex;
   std::unique_lock sleep_lock(sleep_mutex);
   std::condition_variable_any wakeup;
@@ -75,7 +94,6 @@ void RecordService::run_writer(const std::stop_token& stop) {
   }
 }
 
-// After a failure the same changes are written again.
 void RecordService::write_changes() {
   std::vector<Record> records;
   std::unique_lock lock(mutex_);
@@ -86,7 +104,7 @@ void RecordService::write_changes() {
   });
   lock.unlock();
   const Result<> written = files_->append_records(records);
-  if (written) written_change_ = last_change;
+  written_change_ = last_change;
   lock.lock();
   disk_problem_ = written ? "" : "delivery records are not saved: " + written.error().message;
 }
@@ -104,30 +122,55 @@ void RecordService::write_status(StatusReport& report) {
 }
 
 Result<std::vector<Record>> RecordService::select_records(const RecordQuery& query) {
+  Ledger merged;
+  if (files_) {
+    RecordReader reader = files_->create_reader(query);
+    if (!merge_records(reader, merged, RecordKeeper::kMaxRecordCount)) {
+      return make_error("the period has more than {} records; select a shorter one, or use feedrelay report",
+                        RecordKeeper::kMaxRecordCount);
+    }
+    if (reader.get_error()) {
+      record_read_error(*reader.get_error());
+      return tl::unexpected(*reader.get_error());
+    }
+  }
   std::unique_lock lock(mutex_);
   std::vector<Record> recent = keeper_.get_ledger().select_records(query);
   lock.unlock();
   if (!files_) return recent;
-  return files_->read_records(query).map([&](const std::vector<Record>& stored) {
-    Ledger merged;
-    for (const Record& record : stored) merged.merge(record);
-    for (const Record& record : recent) merged.merge(record);
-    return merged.select_records(query);
-  });
+  for (const Record& record : recent) merged.merge(record);
+  return merged.select_records(query);
 }
 
-Result<std::string> RecordService::encode_records(const RecordQuery& query) {
-  return select_records(query).map([](const std::vector<Record>& records) {
-    const Buffer bytes = feedrelay::encode_records(records);
-    return std::string(bytes.begin(), bytes.end());
-  });
+// The files, then the ledger, and last the text of a read error, which makes the response malformed.
+BodyReader RecordService::encode_records(const RecordQuery& query) {
+  const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
+  return [this, query, reader, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
+          has_ended = false]() mutable -> std::optional<Buffer> {
+    if (has_ended) return std::nullopt;
+    std::optional<std::vector<Record>> records = reader->read_part();
+    if (!records) {
+      const std::lock_guard lock(mutex_);
+      records = keeper_.get_ledger().select_records(query, last_key, kRecordsPerPart);
+      has_ended = records->empty();
+      if (!has_ended) last_key = records->back().get_key();
+    }
+    if (const std::optional<Error>& error = reader->get_error(); has_ended && error) {
+      record_read_error(*error);
+      return Buffer(error->message.begin(), error->message.end());
+    }
+    Buffer bytes = feedrelay::encode_records(*records, offset);
+    offset += bytes.size();
+    return bytes;
+  };
 }
 
 Result<std::string> RecordService::format_report(const RecordQuery& query) {
+  const std::lock_guard report_lock(report_mutex_);
   std::unique_lock lock(mutex_);
   const std::shared_ptr<const NetworkConfig> config = config_;
   lock.unlock();
-  return select_records(query).map([&](const std::vector<Record>& records) {
+  Result<std::string> text = select_records(query).map([&](const std::vector<Record>& records) {
     nlohmann::json report = create_delivery_report(*config, records, query, read_wall_clock(), kMaxReportRowCount);
     // A row for each client and feed would take megabytes.
     if (query.client.empty() && query.feed.empty()) {
@@ -135,6 +178,8 @@ Result<std::string> RecordService::format_report(const RecordQuery& query) {
     }
     return format_json_text(report);
   });
+  if (files_) malloc_trim(0);
+  return text;
 }
 
 }  // namespace feedrelay

@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "monitoring/admin_server.h"
 #include "monitoring/delivery_view.h"
 #include "monitoring/node_monitor.h"
 #include "records/record_files.h"
@@ -29,19 +30,23 @@ class RecordService {
   // Adds a gateway's counts of subscriptions, and an archive's failure to write.
   void write_status(StatusReport& report);
   // The bodies of /records and /report.
-  Result<std::string> encode_records(const RecordQuery& query);
+  BodyReader encode_records(const RecordQuery& query);
   Result<std::string> format_report(const RecordQuery& query);
 
  private:
   Result<std::vector<Record>> select_records(const RecordQuery& query);
+  void load_records();
+  void record_read_error(const Error& error);
   void run_writer(const std::stop_token& stop);
   void write_changes();
 
   Role role_;
-  std::mutex mutex_;  // Guards the next three.
+  std::mutex mutex_;  // Guards the next four.
   std::shared_ptr<const NetworkConfig> config_;
   RecordKeeper keeper_;
   std::string disk_problem_;
+  std::string read_error_;   // The last one that was logged.
+  std::mutex report_mutex_;  // Only one /report at a time holds its records in memory.
   std::optional<Timer> review_timer_;
   std::optional<RecordFiles> files_;
   uint64_t written_change_ = 0;  // Of the writer's thread.

@@ -14,6 +14,9 @@ namespace {
 
 constexpr unsigned kMaxConnectionCount = 128;
 constexpr unsigned kIdleTimeoutSeconds = 10;
+// For a response whose parts wait for a disk.
+constexpr unsigned kRecordTimeoutSeconds = 300;
+constexpr size_t kStreamBlockBytes = 32 << 10;
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kJson = "application/json";
 
@@ -21,7 +24,36 @@ struct Response {
   unsigned status_code;
   const char* content_type;
   std::string body;
+  BodyReader read_body;  // Replaces `body`.
 };
+
+struct BodyStream {
+  BodyReader read_body;
+  Buffer part;
+  size_t offset = 0;
+};
+
+ssize_t read_stream(void* context, uint64_t /*position*/, char* destination, size_t max_size) {
+  BodyStream& stream = *static_cast<BodyStream*>(context);
+  while (stream.offset == stream.part.size()) {
+    std::optional<Buffer> part = stream.read_body();
+    if (!part) return MHD_CONTENT_READER_END_OF_STREAM;
+    stream.part = std::move(*part);
+    stream.offset = 0;
+  }
+  const size_t size = std::min(max_size, stream.part.size() - stream.offset);
+  std::copy_n(&stream.part[stream.offset], size, destination);
+  stream.offset += size;
+  return static_cast<ssize_t>(size);
+}
+
+MHD_Response* create_reply(Response& response) {
+  if (!response.read_body)
+    return MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY);
+  return MHD_create_response_from_callback(MHD_SIZE_UNKNOWN, kStreamBlockBytes, read_stream,
+                                           new BodyStream{std::move(response.read_body)},
+                                           [](void* stream) { delete static_cast<BodyStream*>(stream); });
+}
 
 Response create_report_response(const AdminOptions& options, std::string_view path) {
   StatusReport report;
@@ -36,8 +68,7 @@ Response create_report_response(const AdminOptions& options, std::string_view pa
   return {MHD_HTTP_SERVICE_UNAVAILABLE, kPlainText, fmt::format("{}\n", fmt::join(report.get_problems(), "\n"))};
 }
 
-Response create_record_response(MHD_Connection* connection, const AdminOptions::RecordFunction& create_body,
-                                const char* content_type) {
+Response create_record_response(const AdminOptions& options, MHD_Connection* connection, std::string_view path) {
   const auto get_parameter = [&](const char* name) {
     const char* value = MHD_lookup_connection_value(connection, MHD_GET_ARGUMENT_KIND, name);
     return std::string(value != nullptr ? value : "");
@@ -51,21 +82,23 @@ Response create_record_response(MHD_Connection* connection, const AdminOptions::
       return {MHD_HTTP_BAD_REQUEST, kPlainText, fmt::format("{}={} is not in Unix seconds\n", name, quote_text(text))};
     *time = WallTime{std::chrono::seconds{seconds}};
   }
-  Result<std::string> body = create_body(query);
+  MHD_set_connection_option(connection, MHD_CONNECTION_OPTION_TIMEOUT, kRecordTimeoutSeconds);
+  if (path == "/records") return {MHD_HTTP_OK, "application/octet-stream", "", options.encode_records(query)};
+  Result<std::string> body = options.format_report(query);
   if (!body) return {MHD_HTTP_INTERNAL_SERVER_ERROR, kPlainText, body.error().message};
-  return {MHD_HTTP_OK, content_type, std::move(*body)};
+  return {MHD_HTTP_OK, kJson, std::move(*body)};
 }
 
-Response create_response(const AdminOptions& options, MHD_Connection* connection, std::string_view method,
+Response create_response(AdminServer::Context& context, MHD_Connection* connection, std::string_view method,
                          std::string_view path) {
+  const AdminOptions& options = context.options;
   if (method != "GET" && method != "HEAD") {
     return {MHD_HTTP_METHOD_NOT_ALLOWED, kPlainText, "only GET and HEAD are allowed\n"};
   }
+  if ((path == "/records" && options.encode_records) || (path == "/report" && options.format_report))
+    return create_record_response(options, connection, path);
+  const std::lock_guard lock(context.status_mutex);
   if (path == "/metrics" || path == "/status" || path == "/health") return create_report_response(options, path);
-  if (path == "/records" && options.encode_records)
-    return create_record_response(connection, options.encode_records, "application/octet-stream");
-  if (path == "/report" && options.format_report)
-    return create_record_response(connection, options.format_report, kJson);
   if (options.format_network_view) {
     if (path == "/network") return {MHD_HTTP_OK, kJson, options.format_network_view()};
     if (const auto asset = find_dashboard_asset(path))
@@ -76,11 +109,10 @@ Response create_response(const AdminOptions& options, MHD_Connection* connection
       "not found; every process serves /metrics, /status and /health, and a gateway also /, /network and /report\n"};
 }
 
-MHD_Result handle_request(void* options, MHD_Connection* connection, const char* path, const char* method,
+MHD_Result handle_request(void* context, MHD_Connection* connection, const char* path, const char* method,
                           const char* /*version*/, const char* /*upload*/, size_t* /*upload_size*/, void** /*state*/) {
-  Response response = create_response(*static_cast<const AdminOptions*>(options), connection, method, path);
-  MHD_Response* reply =
-      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY);
+  Response response = create_response(*static_cast<AdminServer::Context*>(context), connection, method, path);
+  MHD_Response* reply = create_reply(response);
   MHD_add_response_header(reply, "Content-Type", response.content_type);
   MHD_add_response_header(reply, "Allow", "GET, HEAD");
   MHD_add_response_header(reply, "Cache-Control", "no-store");
@@ -103,11 +135,13 @@ SocketAddress get_admin_address(const NodeConfig& node) {
 
 Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminOptions options) {
   std::unique_ptr<AdminServer> server(new AdminServer);
-  server->options_ = std::move(options);
-  SocketAddress& address = server->options_.address;
+  server->context_.options = std::move(options);
+  SocketAddress& address = server->context_.options.address;
   NativeAddress native = NativeAddress::from_address(address);
-  const unsigned flags = MHD_USE_EPOLL_INTERNAL_THREAD | MHD_USE_ITC | (address.is_ipv4() ? 0 : MHD_USE_DUAL_STACK);
-  server->daemon_ = MHD_start_daemon(flags, address.port, nullptr, nullptr, handle_request, &server->options_,  //
+  // A request that reads a month of records delays no other.
+  const unsigned flags = MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC |
+                         (address.is_ipv4() ? 0 : MHD_USE_DUAL_STACK);
+  server->daemon_ = MHD_start_daemon(flags, address.port, nullptr, nullptr, handle_request, &server->context_,  //
                                      MHD_OPTION_SOCK_ADDR, &native.generic,                                     //
                                      MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                          //
                                      MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds, MHD_OPTION_END);
@@ -123,6 +157,6 @@ AdminServer::~AdminServer() {
   if (daemon_ != nullptr) MHD_stop_daemon(daemon_);
 }
 
-std::string AdminServer::get_url() const { return "http://" + options_.address.to_string(); }
+std::string AdminServer::get_url() const { return "http://" + context_.options.address.to_string(); }
 
 }  // namespace feedrelay

@@ -4,6 +4,8 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/address.h"
@@ -16,7 +18,11 @@ struct MHD_Daemon;
 
 namespace feedrelay {
 
-// The callbacks run on the server's own thread. They read other threads' state through a Sampler or a NodeMonitor.
+// Returns the next part of a response, which may be empty, or null after the last.
+using BodyReader = std::function<std::optional<Buffer>()>;
+
+// The callbacks run on the threads of the server's connections, the first two one at a time. They read other threads'
+// state through a Sampler or a NodeMonitor.
 struct AdminOptions {
   SocketAddress address = SocketAddress::from_ipv4(0x7f000001, 0);  // Loopback, on a free port.
   std::string name;
@@ -24,9 +30,8 @@ struct AdminOptions {
   std::function<void(StatusReport& report)> write_status;
   std::function<std::string()> format_network_view;  // Gateways only.
   // Gateways and archives only.
-  using RecordFunction = std::function<Result<std::string>(const RecordQuery& query)>;
-  RecordFunction encode_records;
-  RecordFunction format_report;
+  std::function<BodyReader(const RecordQuery& query)> encode_records;
+  std::function<Result<std::string>(const RecordQuery& query)> format_report;
 };
 
 // The node's admin_address. By default, loopback with the port number of its first UDP address.
@@ -42,10 +47,15 @@ class AdminServer {
   // "http://IP:PORT"
   std::string get_url() const;
 
+  struct Context {
+    AdminOptions options;
+    std::mutex status_mutex;  // Held during write_status and format_network_view.
+  };
+
  private:
   AdminServer() = default;
 
-  AdminOptions options_;
+  Context context_;
   MHD_Daemon* daemon_ = nullptr;
 };
 

@@ -6,6 +6,9 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kOverdueTime = kHeartbeatInterval + 500ms;
+// An open record that is older has had no writer, so nothing is known of the time since.
+constexpr Duration kMaxInheritanceAge = kMaxCheckpointInterval + 15s;
+constexpr Duration kMaxBackdating = 24h;
 
 EventKind get_feed_event(PublisherState state) {
   if (state == PublisherState::kLost) return EventKind::kPublisherLost;
@@ -42,19 +45,32 @@ bool EventRecorder::is_isolated(Instant now) const {
 
 void EventRecorder::review(const ClockReading& time, const NetworkConfig& config, bool is_leader) {
   if (!std::exchange(is_leader_, is_leader)) leadership_time_ = time.now;
+  // Its successor may end them meanwhile.
+  if (!is_leader) own_ids_.clear();
   Conditions conditions;
   find_node_conditions(time.now, config, conditions);
   if (!is_leader) return;
 
   std::map<EventKey, Record> open_events;
-  std::vector<Record> duplicates;
+  std::vector<Record> inherited_events;
   for (const auto& [series, record] : ledger_.get_current_records()) {
     if (!record->is_event()) break;
-    if (record->region == region_ && !open_events.try_emplace({record->event, record->subject}, *record).second)
-      duplicates.push_back(*record);
+    if (record->region != region_) continue;
+    const EventKey key{record->event, record->subject};
+    if (own_ids_.contains(series.id)) {
+      open_events[key] = *record;
+    } else {
+      inherited_events.push_back(*record);
+      open_events.try_emplace(key, *record);
+    }
   }
   find_feed_conditions(time.now, config, open_events, conditions);
-  for (const Record& record : duplicates) continue_event(time, record, true);
+  // Another node may hold a later version. This one is no longer than that, and so cannot replace it.
+  for (Record& record : inherited_events) {
+    record.status = RecordStatus::kFinal;
+    ledger_.merge(record);
+  }
+  const std::set<uint64_t> own_ids = std::exchange(own_ids_, {});
   // A gateway that has just started, or begun to ask other regions, cannot tell yet that an event has ended.
   const auto is_unconfirmed = [&](const Record& record) {
     if (record.event == EventKind::kNodeUnreachable && record.subject != name_)
@@ -62,17 +78,28 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
     return record.event == EventKind::kRegionUnreachable && time.now - leadership_time_ <= kNodeTimeout &&
            !(region_times_.contains(record.subject) && region_times_.at(record.subject) > leadership_time_);
   };
-  for (const auto& [key, record] : open_events)
-    continue_event(time, record, conditions.erase(key) == 0 && !is_unconfirmed(record));
-  for (const auto& [key, start] : conditions) {
-    ledger_.merge({.series = {"", random_.draw_bits()},
-                   .event = key.first,
-                   .subject = key.second,
-                   .region = region_,
-                   .node = name_,
-                   .start = time.wall_time - (time.now - start),
-                   .duration = time.now - start});
+  for (const auto& [key, record] : open_events) {
+    const bool has_ended = conditions.erase(key) == 0 && !is_unconfirmed(record);
+    if (own_ids.contains(record.series.id)) {
+      continue_event(time, record, has_ended);
+    } else if (time.wall_time - record.get_end() <= kMaxInheritanceAge) {
+      start_event(time, key, record.get_end(), has_ended);
+    } else if (!has_ended) {
+      start_event(time, key, time.wall_time, false);
+    }
   }
+  for (const auto& [key, start] : conditions) start_event(time, key, time.wall_time - (time.now - start), false);
+}
+
+void EventRecorder::start_event(const ClockReading& time, const EventKey& key, WallTime start, bool has_ended) {
+  continue_event(time,
+                 {.series = {"", random_.draw_bits()},
+                  .event = key.first,
+                  .subject = key.second,
+                  .region = region_,
+                  .node = name_,
+                  .start = std::max(start, time.wall_time - kMaxBackdating)},
+                 has_ended);
 }
 
 void EventRecorder::find_node_conditions(Instant now, const NetworkConfig& config, Conditions& conditions) {
@@ -137,6 +164,7 @@ void EventRecorder::continue_event(const ClockReading& time, Record record, bool
   const bool is_split = !has_ended && record.duration >= kMaxSpanDuration;
   record.status = has_ended ? RecordStatus::kFinal : is_split ? RecordStatus::kClosed : RecordStatus::kOpen;
   ledger_.update(record);
+  if (!has_ended) own_ids_.insert(record.series.id);
   if (record.duration / kMaxCheckpointInterval != previous_duration / kMaxCheckpointInterval)
     ledger_.publish(record.get_key());
   if (!is_split) return;

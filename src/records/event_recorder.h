@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/random.h"
@@ -26,7 +27,8 @@ class EventRecorder {
   void mark_region_heard(Instant now, const std::string& region) { region_times_[region] = now; }
   // This node could not have received heartbeats until now.
   void restart_timeouts(Instant now) { listen_time_ = now; }
-  // Call it several times a second. Only the region's leader writes records. It continues those of its predecessor.
+  // Call it several times a second. Only the region's leader writes records. It ends those of its predecessor
+  // where they stand, and continues their events in records of its own.
   void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
 
   bool is_reachable(Instant now, const std::string& node) const;
@@ -46,6 +48,7 @@ class EventRecorder {
   void find_node_conditions(Instant now, const NetworkConfig& config, Conditions& conditions);
   void find_feed_conditions(Instant now, const NetworkConfig& config, const std::map<EventKey, Record>& open_events,
                             Conditions& conditions) const;
+  void start_event(const ClockReading& time, const EventKey& key, WallTime start, bool has_ended);
   void continue_event(const ClockReading& time, Record record, bool has_ended);
 
   Ledger& ledger_;
@@ -59,6 +62,7 @@ class EventRecorder {
   Instant heard_time_ = kLongAgo;
   bool is_leader_ = false;
   Instant leadership_time_;
+  std::set<uint64_t> own_ids_;  // Of the open events that this gateway has started.
 };
 
 }  // namespace feedrelay

@@ -13,12 +13,15 @@ bool Ledger::merge(const Record& record, uint64_t source) {
   if (const Record* held = find_record(key); held != nullptr && !record.supersedes(*held)) return false;
   const auto [position, is_new] = entries_.try_emplace(key);
   Entry& entry = position->second;
-  if (is_new) index_.emplace(key, &entry);
+  if (is_new) {
+    index_.emplace(key, &entry);
+    ++counts_by_client_[record.series.client];
+  }
   *entry.record = record;
   add_change(entry, source);
   const auto next = std::next(position);
   if (next != entries_.end() && next->first.first == record.series) return true;
-  if (record.ends_series()) {
+  if (record.ends_series() || record.status == RecordStatus::kClosed) {
     current_.erase(record.series);
   } else {
     current_[record.series] = entry.record.get();
@@ -46,15 +49,33 @@ void Ledger::add_change(Entry& entry, uint64_t source) {
   changes_.emplace_hint(changes_.end(), entry.change, &entry);
 }
 
+void Ledger::erase_entry(const Entry& entry) {
+  const RecordKey key = entry.record->get_key();
+  const auto current = current_.find(key.first);
+  if (current != current_.end() && current->second == entry.record.get()) current_.erase(current);
+  if (--counts_by_client_[key.first.client] == 0) counts_by_client_.erase(key.first.client);
+  changes_.erase(entry.change);
+  index_.erase(key);
+  entries_.erase(key);
+}
+
 void Ledger::expire(WallTime time, size_t max_count) {
   while (!changes_.empty()) {
-    const Record& record = *changes_.begin()->second->record;
-    if (record.get_end() >= time && changes_.size() <= max_count) return;
-    if (const auto current = current_.find(record.series); current != current_.end() && current->second == &record)
-      current_.erase(current);
-    changes_.erase(changes_.begin());
-    index_.erase(record.get_key());
-    entries_.erase(record.get_key());
+    const Entry& entry = *changes_.begin()->second;
+    if (entry.record->get_end() >= time && changes_.size() <= max_count) return;
+    erase_entry(entry);
+  }
+}
+
+void Ledger::limit_client_share(WallTime time, size_t max_count) {
+  if (get_size() <= max_count) return;
+  const auto [client, count] =
+      *std::ranges::max_element(counts_by_client_, {}, [](const auto& entry) { return entry.second; });
+  if (client.empty() || count <= max_count / 2) return;
+  auto position = entries_.lower_bound({{client, 0}, 0});
+  while (get_size() > max_count && position != entries_.end() && position->first.first.client == client) {
+    const Entry& entry = (position++)->second;
+    if (entry.record->get_end() < time) erase_entry(entry);
   }
 }
 
@@ -68,10 +89,12 @@ std::shared_ptr<Record> Ledger::share_current_record(const SeriesKey& series) {
   return current != current_.end() ? index_.at(current->second->get_key())->record : nullptr;
 }
 
-std::vector<Record> Ledger::select_records(const RecordQuery& query) const {
+std::vector<Record> Ledger::select_records(const RecordQuery& query, const std::optional<RecordKey>& previous_key,
+                                           size_t max_count) const {
   std::vector<Record> records;
-  for (const auto& [key, entry] : entries_) {
-    if (query.matches(*entry.record)) records.push_back(*entry.record);
+  for (auto position = previous_key ? entries_.upper_bound(*previous_key) : entries_.begin();
+       position != entries_.end() && records.size() < max_count; ++position) {
+    if (query.matches(*position->second.record)) records.push_back(*position->second.record);
   }
   return records;
 }

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "records/record.h"
@@ -24,14 +25,19 @@ class Ledger {
   void publish(const RecordKey& key);
   // Removes the least recently changed records, while they ended before `time` or more than `max_count` remain.
   void expire(WallTime time, size_t max_count);
+  // While more than `max_count` remain and one client has over half of them, removes its records that ended before
+  // `time`.
+  void limit_client_share(WallTime time, size_t max_count);
 
+  size_t get_size() const { return entries_.size(); }
   const Record* find_record(const RecordKey& key) const;
-  // The last record of each series that has not ended.
+  // The last record of each series that has not ended. A closed record is never one: its successor is still to come.
   const std::map<SeriesKey, const Record*>& get_current_records() const { return current_; }
   // One of those, or null. While it is open, the caller may lengthen it in place, with the effect of `update`.
   std::shared_ptr<Record> share_current_record(const SeriesKey& series);
-  // In the order of their keys.
-  std::vector<Record> select_records(const RecordQuery& query) const;
+  // In the order of their keys: the first `max_count` after `previous_key`.
+  std::vector<Record> select_records(const RecordQuery& query, const std::optional<RecordKey>& previous_key = {},
+                                     size_t max_count = SIZE_MAX) const;
   // The events that are open, or ended after `time`.
   std::vector<Record> select_events(WallTime time) const;
 
@@ -49,12 +55,14 @@ class Ledger {
 
   Entry* find_entry(const RecordKey& key) const;
   void add_change(Entry& entry, uint64_t source);
+  void erase_entry(const Entry& entry);
 
   std::map<RecordKey, Entry> entries_;
   // Most merges repeat a version that another peer has sent, and a search of `entries_` compares a name at each level.
   absl::flat_hash_map<RecordKey, Entry*> index_;
   std::map<uint64_t, Entry*> changes_;
   std::map<SeriesKey, const Record*> current_;
+  std::map<std::string, size_t> counts_by_client_;
   uint64_t last_change_ = 0;
 };
 

@@ -8,27 +8,32 @@
 
 #include "base/error.h"
 #include "records/ledger.h"
+#include "records/record_reader.h"
 
 namespace feedrelay {
 
-Buffer encode_records(std::span<const Record> records);
 // Merges the records of every intact frame of `bytes` that match `query`. Returns false if some bytes are damaged.
 bool decode_records(Bytes bytes, const RecordQuery& query, Ledger& ledger);
+
+// Merges all parts of `reader`. Returns false, and stops, once `ledger` has more than `max_count` records.
+bool merge_records(RecordReader& reader, Ledger& ledger, size_t max_count = SIZE_MAX);
 
 class RecordFiles {
  public:
   explicit RecordFiles(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // Syncs them. One thread at a time may call it.
+  // Syncs them. Records that a file does not take are written again by the next call, and hold up no other file.
+  // One thread at a time may call it.
   Result<> append_records(std::span<const Record> records);
-  // In the order of their keys. Callable from any thread.
-  Result<std::vector<Record>> read_records(const RecordQuery& query) const;
+  // Callable from any thread.
+  RecordReader create_reader(const RecordQuery& query) const;
 
  private:
   Result<> append_to_file(const std::filesystem::path& path, std::span<const Record> records);
 
   std::filesystem::path directory_;
   std::map<std::filesystem::path, uint64_t> compacted_sizes_;
+  std::map<std::string, Ledger> unwritten_records_;  // By file name.
 };
 
 }  // namespace feedrelay

@@ -10,6 +10,8 @@ constexpr Duration kPauseThreshold = 1250ms;
 constexpr Duration kRequestInterval = 500ms;
 // Includes two requests and a round trip.
 constexpr Duration kOverdueTime = 1500ms;
+// A peer whose disk hangs, or whose backlog does not shrink, must not stop the records.
+constexpr Duration kMaxCatchUpTime = 1min;
 // These fit a datagram.
 constexpr size_t kMaxListedFeedCount = 200;
 
@@ -95,7 +97,8 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   }
   if (std::exchange(heartbeat_, heartbeat) != heartbeat || time.now - heartbeat_time_ >= kHeartbeatInterval)
     send_heartbeat(time.now);
-  request_changes(time.now);
+  request_changes(time);
+  ledger_.limit_client_share(time.wall_time - kMaxSilence, kMaxRecordCount);
   ledger_.expire(time.wall_time - kMaxRecordAge, kMaxRecordCount);
   if (self_.role != Role::kGateway) return;
 
@@ -105,7 +108,8 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
     resume_time_ = time.now;
     subscriptions_.restart_timeouts(time.now);
   }
-  const bool is_leader = find_leader(time.now).name == self_.name && time.now - resume_time_ > kOverdueTime;
+  if (catch_up_time_ <= resume_time_ && has_caught_up(time.now)) catch_up_time_ = time.now;
+  const bool is_leader = find_leader(time.now).name == self_.name && catch_up_time_ > resume_time_;
   events_.review(time, *config_, is_leader);
   subscriptions_.review(time, *config_, is_leader);
 }
@@ -117,7 +121,27 @@ void RecordKeeper::send_heartbeat(Instant now) {
   }
 }
 
-void RecordKeeper::request_changes(Instant now) {
+// Each peer has sent all that it has, or does not answer.
+bool RecordKeeper::has_caught_up(Instant now) const {
+  const Duration elapsed = now - resume_time_;
+  const auto is_copied = [&](const NodeConfig* peer) {
+    return replicator_.get_synchronized_time(peer->name) > resume_time_;
+  };
+  const auto is_absent = [&](const NodeConfig* peer) {
+    return now - std::max(replicator_.get_reply_time(peer->name), resume_time_) > kNodeTimeout;
+  };
+  const auto is_region_complete = [&](const auto& entry) {
+    return entry.first == self_.region || std::ranges::any_of(entry.second, is_copied) ||
+           std::ranges::all_of(entry.second, is_absent);
+  };
+  if (elapsed <= kOverdueTime || elapsed > kMaxCatchUpTime) return elapsed > kMaxCatchUpTime;
+  return std::ranges::all_of(ledger_peers_,
+                             [&](const NodeConfig* peer) { return is_copied(peer) || is_absent(peer); }) &&
+         std::ranges::all_of(gateways_, is_region_complete);
+}
+
+void RecordKeeper::request_changes(const ClockReading& time) {
+  const Instant now = time.now;
   for (const NodeConfig* peer : ledger_peers_) replicator_.request_changes(now, peer->name);
   if (self_.role != Role::kGateway || find_leader(now).name != self_.name) return;
   const bool is_due = now - request_time_ >= kRequestInterval;
@@ -130,7 +154,10 @@ void RecordKeeper::request_changes(Instant now) {
     };
     // Tries each gateway in turn, and stays with one that has answered.
     for (size_t step = 0; step <= gateways.size() && is_overdue(); ++step) ++index;
-    if (is_due || is_overdue()) replicator_.request_changes(now, gateways[index % gateways.size()]->name, self_.region);
+    if (!is_due && !is_overdue()) continue;
+    // What this region wrote before this gateway started may have survived only elsewhere.
+    replicator_.request_changes(now, gateways[index % gateways.size()]->name, self_.region,
+                                time.wall_time - (now - resume_time_));
   }
 }
 
@@ -154,7 +181,7 @@ bool RecordKeeper::is_current(Instant now) const {
     return now - replicator_.get_synchronized_time(node->name) <= 2 * kNodeTimeout;
   };
   // By then each subscriber has reported, or is known from other ledgers.
-  if (now - resume_time_ <= SubscriptionRecorder::kSilenceTimeout) return false;
+  if (now - resume_time_ <= SubscriptionRecorder::kSilenceTimeout || catch_up_time_ <= resume_time_) return false;
   const NodeConfig& leader = find_leader(now);
   if (leader.name != self_.name) return is_synchronized(&leader);
   return std::ranges::all_of(gateways_, [&](const auto& entry) {

@@ -30,6 +30,8 @@ class RecordKeeper {
   void review(const ClockReading& time, const std::vector<PublisherStatus>& publishers, bool has_stalled_feeds);
 
   Ledger& get_ledger() { return ledger_; }
+  // Set it while an archive reads its files into the ledger.
+  void set_loading(bool is_loading) { replicator_.set_loading(is_loading); }
   // False while a gateway's ledger may lack the records of a region that is not known to be unreachable.
   bool is_current(Instant now) const;
   std::set<std::string> find_off_air_feeds(Instant now) const;
@@ -38,7 +40,8 @@ class RecordKeeper {
   void detect_pause(Instant now);
   void send_heartbeat(Instant now);
   void receive_heartbeat(Instant now, const NodeConfig& sender, Heartbeat heartbeat);
-  void request_changes(Instant now);
+  void request_changes(const ClockReading& time);
+  bool has_caught_up(Instant now) const;
   const NodeConfig& find_leader(Instant now) const;
   bool has_event(EventKind kind, const std::string& subject) const;
 
@@ -56,7 +59,8 @@ class RecordKeeper {
   Heartbeat heartbeat_;
   Instant heartbeat_time_ = kLongAgo;
   Instant review_time_;
-  Instant resume_time_;  // Of the start, or the end of the last pause or isolation.
+  Instant resume_time_;               // Of the start, or the end of the last pause or isolation.
+  Instant catch_up_time_ = kLongAgo;  // This gateway writes no event unless it is after resume_time_.
   Instant request_time_ = kLongAgo;
   std::map<std::string, size_t> source_indexes_;  // By region: the gateway that the leader copies from.
   std::set<uint32_t> off_air_hashes_;             // As a gateway last told them.

@@ -68,11 +68,13 @@ struct ChangeRequest {
   uint64_t ledger_id = 0;
   uint64_t change = 0;
   uint8_t number = 0;
+  // The requester has the records of this region that end after `excluded_time`.
   std::string excluded_region;
+  WallTime excluded_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(requester_ledger_id, ledger_id, change, number, excluded_region);
+    visit(requester_ledger_id, ledger_id, change, number, excluded_region, excluded_time);
   }
 };
 
@@ -85,10 +87,11 @@ struct ChangeReply {
   uint64_t last_change = 0;
   std::optional<uint8_t> request_number;  // In the last part.
   std::vector<Record> records;
+  bool is_loading = false;  // The sender has yet to read its files.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ledger_id, begin, end, last_change, request_number, records);
+    visit(ledger_id, begin, end, last_change, request_number, records, is_loading);
   }
 };
 

@@ -15,15 +15,17 @@ constexpr size_t kMaxPartBytes = kMaxMessageBytes - 48;
 
 }  // namespace
 
-void Replicator::request_changes(Instant now, const std::string& peer, const std::string& excluded_region) {
+void Replicator::request_changes(Instant now, const std::string& peer, const std::string& excluded_region,
+                                 WallTime excluded_time) {
   Cursor& cursor = cursors_[peer];
   if (cursor.synchronized_time != kLongAgo) cursor.excluded_region = excluded_region;
+  cursor.excluded_time = excluded_time;
   if (now - cursor.continuation_time > kContinuationTimeout) send_request(peer, cursor);
 }
 
 void Replicator::send_request(const std::string& peer, Cursor& cursor) {
   send_(peer, encode_message(ChangeRequest{ledger_id_, cursor.ledger_id, cursor.change, ++cursor.request_number,
-                                           cursor.excluded_region}));
+                                           cursor.excluded_region, cursor.excluded_time}));
 }
 
 bool Replicator::receive_message(Instant now, const std::string& peer, Bytes message) {
@@ -40,11 +42,12 @@ bool Replicator::receive_message(Instant now, const std::string& peer, Bytes mes
 void Replicator::send_changes(const std::string& peer, const ChangeRequest& request) const {
   const uint64_t first = request.ledger_id == ledger_id_ ? request.change : 0;
   ChangeReply part{ledger_id_, first, first, ledger_.get_last_change()};
+  part.is_loading = is_loading_;
   Buffer encoded;  // The records of `part`, and the next one.
   size_t part_count = 1;
   bool is_truncated = false;
   ledger_.visit_changes(first, request.requester_ledger_id, [&](uint64_t change, const Record& record) {
-    if (record.region == request.excluded_region) return true;
+    if (record.region == request.excluded_region && record.get_end() > request.excluded_time) return true;
     const auto previous_size = static_cast<ptrdiff_t>(encoded.size());
     MessageWriter{encoded}(record);
     if (encoded.size() > kMaxPartBytes) {
@@ -75,7 +78,7 @@ void Replicator::apply_changes(Instant now, const std::string& peer, const Chang
     if (own != nullptr && own->supersedes(record)) ledger_.publish(record.get_key());
   }
   if (reply.begin <= cursor.change) cursor.change = std::max(cursor.change, reply.end);
-  if (cursor.change >= reply.last_change) cursor.synchronized_time = now;
+  if (cursor.change >= reply.last_change && !reply.is_loading) cursor.synchronized_time = now;
   if (reply.request_number != cursor.request_number || cursor.change >= reply.last_change) return;
   cursor.continuation_time = now;
   send_request(peer, cursor);

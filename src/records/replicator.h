@@ -16,8 +16,11 @@ class Replicator {
       : ledger_(ledger), ledger_id_(ledger_id), send_(std::move(send)) {}
 
   // Does nothing while a backlog is being copied from `peer`. Once this ledger has caught up with that one, the
-  // records that `excluded_region` writes are left out.
-  void request_changes(Instant now, const std::string& peer, const std::string& excluded_region = {});
+  // records of `excluded_region` that end after `excluded_time` are left out.
+  void request_changes(Instant now, const std::string& peer, const std::string& excluded_region = {},
+                       WallTime excluded_time = {});
+  // While `is_loading`, no peer counts as synchronized with this ledger.
+  void set_loading(bool is_loading) { is_loading_ = is_loading; }
   // Returns false if `message` is of another protocol.
   bool receive_message(Instant now, const std::string& peer, Bytes message);
 
@@ -35,6 +38,7 @@ class Replicator {
     uint8_t request_number = 0;
     Instant continuation_time = kLongAgo;
     std::string excluded_region;
+    WallTime excluded_time;
   };
 
   void send_request(const std::string& peer, Cursor& cursor);
@@ -45,6 +49,7 @@ class Replicator {
   uint64_t ledger_id_;
   SendToNode send_;
   std::map<std::string, Cursor> cursors_;
+  bool is_loading_ = false;
 };
 
 }  // namespace feedrelay

@@ -18,6 +18,11 @@ constexpr Duration kMaxAge = 10 * 365 * 24h;
 // second at most, and repeats a report that exceeds the limit.
 constexpr DataRate kMaxRecordRate{50};
 constexpr double kMaxRecordBurst = 1000;
+// A connection earns records at the rate of a subscription. All connections of a client share an allowance beyond that,
+// whose burst covers a surge.
+constexpr DataRate kEarnedRecordRate{3};
+constexpr DataRate kClientRecordRate{5};
+constexpr double kClientRecordBurst = 30'000;
 
 Record change_status(Record record, RecordStatus status) {
   record.status = status;
@@ -71,6 +76,22 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
   return true;
 }
 
+bool SubscriptionRecorder::admit_records(Instant now, const std::string& edge, const ForwardedReport& forwarded,
+                                         double count) {
+  const auto [position, is_new] = record_limits_.try_emplace({edge, forwarded.peer});
+  RecordLimit& limit = position->second;
+  limit.use_time = now;
+  limit.bucket.refill(now, kMaxRecordRate, kMaxRecordBurst);
+  limit.earned_bucket.refill(now, kEarnedRecordRate, is_new ? 0 : kMaxRecordBurst);
+  TokenBucket& client_bucket = client_buckets_[forwarded.client];
+  client_bucket.refill(now, kClientRecordRate, kClientRecordBurst);
+  TokenBucket& bucket = limit.earned_bucket.get_balance() >= count ? limit.earned_bucket : client_bucket;
+  if (limit.bucket.get_balance() < 0 || bucket.get_balance() < count) return false;
+  limit.bucket.consume(count);
+  bucket.consume(count);
+  return true;
+}
+
 void SubscriptionRecorder::record_report(const ClockReading& time, const std::string& edge,
                                          const ForwardedReport& forwarded, const DeliveryReport& report,
                                          bool publishes_all) {
@@ -78,13 +99,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
   const auto new_count = std::ranges::count_if(report.spans, [&](const DeliverySpan& span) {
     return ledger_.find_record({series, span.index}) == nullptr;
   });
-  if (new_count > 0) {
-    RecordLimit& limit = record_limits_[{edge, forwarded.peer}];
-    limit.bucket.refill(time.now, kMaxRecordRate, kMaxRecordBurst);
-    if (limit.bucket.get_balance() < 0) return;
-    limit.bucket.consume(static_cast<double>(new_count));
-    limit.use_time = time.now;
-  }
+  if (new_count > 0 && !admit_records(time.now, edge, forwarded, static_cast<double>(new_count))) return;
   Subscription& subscription = subscriptions_[series];
   if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
   // Subscribers' clocks may be wrong, so they report only durations.
@@ -151,6 +166,8 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
   std::erase_if(record_limits_, [&](const auto& entry) {
     return time.now - entry.second.use_time > 2 * kMaxRecordRate.get_duration(kMaxRecordBurst);
   });
+  std::erase_if(client_buckets_,
+                [&](const auto& entry) { return time.now > entry.second.get_ready_time(kClientRecordBurst); });
   absl::erase_if(subscriptions_, [&](const auto& entry) {
     return entry.second.record == nullptr && time.now - entry.second.heard_time > 2 * kSilenceTimeout;
   });

@@ -52,10 +52,12 @@ class SubscriptionRecorder {
   };
   struct RecordLimit {
     TokenBucket bucket;
+    TokenBucket earned_bucket;  // Empty at the first record, so that reconnecting gains nothing.
     Instant use_time;
   };
 
   bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
+  bool admit_records(Instant now, const std::string& edge, const ForwardedReport& forwarded, double count);
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
   void record_report(const ClockReading& time, const std::string& edge, const ForwardedReport& forwarded,
                      const DeliveryReport& report, bool publishes_all);
@@ -71,6 +73,7 @@ class SubscriptionRecorder {
   uint64_t applied_change_ = 0;
   std::set<std::pair<std::string, std::string>> rejected_clients_;       // With their edges, since the last review.
   std::map<std::pair<std::string, PeerId>, RecordLimit> record_limits_;  // By edge and connection.
+  std::map<std::string, TokenBucket> client_buckets_;  // For the records that a connection has not earned.
   Instant listen_time_ = kLongAgo;
   bool is_leader_ = false;
 };

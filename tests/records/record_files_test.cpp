@@ -1,6 +1,6 @@
 #include "records/record_files.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cstdlib>
 
@@ -26,10 +26,15 @@ class RecordFilesTest : public testing::Test {
     ASSERT_TRUE(RecordFiles(directory_).append_records(records));
   }
   std::vector<Record> read_records(const RecordQuery& query = {}) {
-    return *RecordFiles(directory_).read_records(query);
+    Ledger ledger;
+    RecordReader reader = RecordFiles(directory_).create_reader(query);
+    merge_records(reader, ledger);
+    read_error_ = reader.get_error().value_or(Error{}).message;
+    return ledger.select_records(query);
   }
 
   fs::path directory_;
+  std::string read_error_;
 };
 
 TEST_F(RecordFilesTest, ATornWriteHidesNoOtherRecord) {
@@ -61,6 +66,36 @@ TEST_F(RecordFilesTest, FindsARecordThatBeganOnTheDayBeforeThePeriod) {
   const std::vector<Record> records = read_records({kNoon + 14h, kNoon + 16h});
   ASSERT_EQ(records.size(), 1);
   EXPECT_EQ(records[0].series.id, 1);
+}
+
+TEST_F(RecordFilesTest, AnUnreadableFileIsReportedAndHidesNoOther) {
+  append_records({make_record(1, kNoon, 1s)});
+  fs::create_directory(directory_ / "2027-01-14.records");
+  EXPECT_EQ(read_records().size(), 1);
+  EXPECT_THAT(read_error_, testing::HasSubstr("2027-01-14.records"));
+}
+
+TEST_F(RecordFilesTest, AnUnwritableFileBlocksNoOtherAndIsWrittenLater) {
+  RecordFiles files(directory_);
+  fs::create_directory(directory_ / "2027-01-14.records");
+  EXPECT_FALSE(files.append_records(std::vector{make_record(1, kNoon - 24h, 1s), make_record(2, kNoon, 1s)}));
+  EXPECT_EQ(read_records().size(), 1);
+  fs::remove(directory_ / "2027-01-14.records");
+  EXPECT_TRUE(files.append_records({}));
+  EXPECT_EQ(read_records().size(), 2);
+}
+
+TEST_F(RecordFilesTest, ReadsALargeFileInBoundedParts) {
+  std::vector<Record> records;
+  for (uint64_t id = 0; id < 100'000; ++id) records.push_back(make_record(id, kNoon, 1s));
+  append_records(records);
+  RecordReader reader = RecordFiles(directory_).create_reader({});
+  size_t record_count = 0;
+  while (const auto part = reader.read_part()) {
+    EXPECT_LT(part->size(), 40'000);
+    record_count += part->size();
+  }
+  EXPECT_EQ(record_count, records.size());
 }
 
 }  // namespace

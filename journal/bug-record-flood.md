@@ -1,0 +1,12 @@
+# A reconnecting client could displace other holders' records
+
+**Found by** the security review (model-run), by reading.
+
+**Cause.** Each connection had its own burst of 1,000 records, and a full ledger dropped the oldest records of anyone.
+
+**Fix.** A connection earns records over time, and all connections of a client share one allowance beyond that. A client with more than half of a full
+ledger loses its own records first.
+
+**Test.** `ReconnectingDoesNotRenewAClientsAllowance`, `Ledger.AClientWithMostRecordsDisplacesOnlyItsOwn`.
+
+**Cost.** A holder that starts more than about 15,000 subscriptions at once has its further records delayed.

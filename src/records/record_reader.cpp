@@ -1,0 +1,93 @@
+#include "records/record_reader.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "storage/segment_format.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr uint64_t kSalt = 0x3176'7364'726f'6372;  // Identifies version 1 of the format.
+constexpr size_t kRecordsPerFrame = 256;
+// Exceeds a frame of kRecordsPerFrame valid records.
+constexpr size_t kMaxFrameBytes = 256 << 10;
+constexpr size_t kPartBytes = 1 << 20;
+// The unit in which a read fails.
+constexpr size_t kPageBytes = 4096;
+
+}  // namespace
+
+Buffer encode_records(std::span<const Record> records, uint64_t offset) {
+  Buffer bytes;
+  for (size_t first = 0; first < records.size(); first += kRecordsPerFrame) {
+    const auto part = records.subspan(first, std::min(kRecordsPerFrame, records.size() - first));
+    append_frame(bytes, std::vector(part.begin(), part.end()), {kSalt, offset + bytes.size()});
+  }
+  return bytes;
+}
+
+// A crash may have left an incomplete frame, which hides no other.
+std::pair<size_t, size_t> decode_record_frames(Bytes bytes, uint64_t offset, size_t scan_size, const RecordQuery& query,
+                                               std::vector<Record>& records) {
+  size_t position = 0;
+  size_t damaged_size = 0;
+  while (position < std::min(scan_size, bytes.size())) {
+    const std::optional<Bytes> body = find_frame_body(bytes.subspan(position), {kSalt, offset + position});
+    const size_t size = body ? kFrameHeaderBytes + body->size() : 1;
+    position += size;
+    auto decoded = decode_frame_body<std::vector<Record>>(body);
+    if (!decoded) {
+      damaged_size += size;
+      continue;
+    }
+    for (Record& record : *decoded) {
+      if (record.is_valid() && query.matches(record)) records.push_back(std::move(record));
+    }
+  }
+  return {position, damaged_size};
+}
+
+std::optional<std::vector<Record>> RecordReader::read_part() {
+  if (path_index_ == paths_.size()) return std::nullopt;
+  if (!file_) file_.emplace(::open(paths_[path_index_].c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (file_->get() < 0) record_error("open");
+  const Buffer bytes = file_->get() < 0 ? Buffer{} : read_bytes(kPartBytes + kMaxFrameBytes);
+  std::vector<Record> records;
+  const size_t consumed_size = decode_record_frames(bytes, offset_, kPartBytes, query_, records).first;
+  offset_ += consumed_size;
+  if (consumed_size == bytes.size() && bytes.size() < kPartBytes + kMaxFrameBytes) {
+    file_.reset();
+    offset_ = 0;
+    ++path_index_;
+  }
+  return records;
+}
+
+// Returns fewer than `size` bytes only at the end of the file. Unreadable pages are zeros.
+Buffer RecordReader::read_bytes(size_t size) {
+  Buffer bytes(size);
+  size_t count = 0;
+  while (count < size) {
+    const auto position = static_cast<off_t>(offset_ + count);
+    const ssize_t result = ::pread(file_->get(), &bytes[count], size - count, position);
+    if (result == 0) break;
+    if (result > 0) {
+      count += static_cast<size_t>(result);
+      continue;
+    }
+    record_error("read");
+    struct stat status {};
+    if (::fstat(file_->get(), &status) != 0 || position >= status.st_size) break;
+    count = std::min(size, count + kPageBytes - (offset_ + count) % kPageBytes);
+  }
+  bytes.resize(count);
+  return bytes;
+}
+
+void RecordReader::record_error(std::string_view operation) {
+  if (!error_) error_ = make_file_error(operation, paths_[path_index_]).value();
+}
+
+}  // namespace feedrelay

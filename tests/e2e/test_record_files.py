@@ -1,0 +1,57 @@
+"""Archives serve stored delivery records, whatever else happens to their files."""
+
+import json
+import os
+import shutil
+import socket
+from pathlib import Path
+
+from local_network import run_feedrelay
+
+SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
+
+
+def start_archive_with_sample(network):
+    """Returns the archive's name and its directory of record files."""
+    name = next(name for name, node in network.get_nodes().items() if node["role"] == "archive")
+    network.start_nodes(name)
+    directory = network.directory / f"{name}.data" / "delivery"
+    directory.mkdir(exist_ok=True)
+    for path in SAMPLE_DIRECTORY.glob("*.records"):
+        shutil.copy(path, directory)
+    return name, directory
+
+
+def read_report(network, expected_status=0):
+    arguments = ["report", "--config", network.config_path, "--format", "json"]
+    return json.loads(run_feedrelay(*arguments, expected_status=expected_status).stdout)
+
+
+def test_record_files_of_the_previous_release_give_the_same_report(network):
+    start_archive_with_sample(network)
+    expected = json.loads((SAMPLE_DIRECTORY / "report.json").read_text())
+    report = read_report(network)
+    assert report["gaps"] == expected["gaps"]
+    assert report["events"] == expected["events"]
+    assert report["clients"] == expected["clients"]
+
+
+def test_an_unreadable_record_file_fails_the_report_and_not_the_archive(network):
+    name, directory = start_archive_with_sample(network)
+    (directory / "2020-01-01.records").mkdir()
+    assert read_report(network, expected_status=1)["gap_count"] > 0
+    assert "2020-01-01.records" in network.read_log(name)
+    assert network.fetch_admin_page(name, "/metrics")
+
+
+def test_a_long_read_of_records_does_not_delay_metrics(network):
+    name, directory = start_archive_with_sample(network)
+    # A sparse file, which takes several seconds to scan.
+    with open(directory / "2020-01-01.records", "wb") as file:
+        os.truncate(file.fileno(), 2 << 30)
+    host, port = network.get_nodes()[name]["admin_address"].split(":")
+    with socket.create_connection((host, int(port))) as connection:
+        connection.sendall(b"GET /records HTTP/1.0\r\n\r\n")
+        assert network.fetch_admin_page(name, "/metrics")
+        connection.settimeout(5)
+        assert connection.recv(12).endswith(b" 200")

@@ -1,0 +1,150 @@
+// Record keepers of three regions in virtual time, as the delivery view and the report show them.
+#pragma once
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "connection/connection.h"
+#include "monitoring/delivery_report.h"
+#include "monitoring/delivery_view.h"
+#include "monitoring/report_text.h"
+#include "records/record_files.h"
+#include "records/record_keeper.h"
+
+namespace feedrelay::records_test {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+inline constexpr Duration kStep = 50ms;
+inline constexpr WallTime kStart{1'800'000'000s};
+inline constexpr double kBytesPerSecond = 1000;
+
+// The node names are REGION-ROLE. The feed's venue is in region a, and the viewer is a's second gateway.
+class DeliveryRecordsTest : public testing::Test {
+ protected:
+  struct Subscriber {
+    std::string client;
+    std::string edge;
+    uint64_t id = 0;
+    Instant acceptance_time;
+    Instant report_time;
+    DeliveryState state = DeliveryState::kDelivering;
+    bool is_reporting = true;
+  };
+  struct Message {
+    std::string sender;
+    std::string receiver;
+    Buffer bytes;
+  };
+
+  void SetUp() override {
+    NetworkConfig config{.feeds = {{"feed", "stadium"}}};
+    for (const std::string region : {"a", "b", "c"}) {
+      config.nodes.push_back({region + "-gateway-0", Role::kGateway, region});
+      config.nodes.push_back({region + "-gateway-1", Role::kGateway, region});
+      config.nodes.push_back({region + "-edge", Role::kEdge, region});
+    }
+    config.nodes.push_back({"a-ingest", Role::kIngest, "a", "stadium"});
+    config.nodes.insert(config.nodes.end(), extra_nodes_.begin(), extra_nodes_.end());
+    config_ = std::make_shared<const NetworkConfig>(config);
+    for (const NodeConfig& node : config.nodes) start_node(node.name);
+    add_subscriber("near", "a-edge");
+    add_subscriber("far", "b-edge");
+    run_for(10s);
+  }
+
+  void start_node(const std::string& name) {
+    keepers_.erase(name);
+    keepers_.try_emplace(name, name, config_, random_.draw_bits(), now_,
+                         [this, name](const std::string& peer, Buffer bytes) {
+                           EXPECT_LE(bytes.size(), kMaxMessageBytes);
+                           messages_.push_back({name, peer, std::move(bytes)});
+                         });
+  }
+  void add_subscriber(const std::string& client, const std::string& edge) {
+    subscribers_.push_back({client, edge, subscribers_.size(), now_, now_ + random_.draw_duration(0s, 1s)});
+  }
+  ClockReading get_time() const { return {now_, kStart + now_.time_since_epoch()}; }
+  bool is_lost() { return random_.draw_fraction() < loss_fraction_; }
+
+  void send_report(Subscriber& subscriber) {
+    subscriber.report_time = now_ + kDeliveryReportInterval;
+    if (!subscriber.is_reporting || !keepers_.contains(subscriber.edge) || is_lost()) return;
+    const Duration age = now_ - subscriber.acceptance_time;
+    const auto bytes = static_cast<uint64_t>(kBytesPerSecond * to_seconds(age));
+    const DeliveryReport report{
+        subscriber.id, "feed", age, false, {{0, subscriber.state, 0s, age, subscriber.edge, 1, bytes}}};
+    const Buffer batch =
+        encode_message(ReportBatch{{{PeerId{subscriber.id}, subscriber.client, 0s, encode_message(report)}}});
+    for (const char* gateway : {"-gateway-0", "-gateway-1"})
+      messages_.push_back({subscriber.edge, subscriber.edge.substr(0, 1) + gateway, batch});
+  }
+
+  void deliver_message(const Message& message) {
+    const bool is_remote = message.sender[0] != message.receiver[0];
+    if (!keepers_.contains(message.receiver) || is_cut_(message.sender, message.receiver) ||
+        is_cut_(message.receiver, message.sender) || (is_remote && is_lost())) {
+      return;
+    }
+    backbone_bytes_ += is_remote ? message.bytes.size() : 0;
+    if (const auto request = decode_message<DeliveryAcknowledgement>(message.bytes)) {
+      if (!is_lost()) subscribers_[request->subscription_id].report_time = now_;
+    } else {
+      keepers_.at(message.receiver).receive_message(get_time(), message.sender, message.bytes);
+    }
+  }
+
+  // Adds what the viewer shows meanwhile to seen_outages_.
+  void run_for(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
+      for (Subscriber& subscriber : subscribers_) {
+        if (now_ >= subscriber.report_time) send_report(subscriber);
+      }
+      for (const Message& message : std::exchange(messages_, {})) deliver_message(message);
+      if (now_.time_since_epoch() % RecordKeeper::kReviewInterval != 0s) continue;
+      for (auto& [name, keeper] : keepers_)
+        keeper.review(get_time(), name == "a-ingest" ? publishers_ : std::vector<PublisherStatus>{}, false);
+      for (const std::string& outage : list_outages()) seen_outages_.insert(outage);
+    }
+  }
+
+  DeliveryView create_view() {
+    RecordKeeper& viewer = keepers_.at("a-gateway-1");
+    return create_delivery_view(*config_, viewer.get_ledger(), get_time().wall_time, viewer.is_current(now_));
+  }
+  std::vector<std::string> list_outages() {
+    std::vector<std::string> outages;
+    for (const Outage& outage : create_view().outages)
+      outages.push_back(fmt::format("{}: {}", get_outcome_name(outage.cause), fmt::join(outage.clients, " ")));
+    return outages;
+  }
+  json create_report(const RecordQuery& query) {
+    const std::vector<Record> records = keepers_.at("a-gateway-1").get_ledger().select_records(query);
+    return create_delivery_report(*config_, records, query, get_time().wall_time);
+  }
+  std::vector<std::string> list_causes(const std::string& client) {
+    const json report = create_report({.client = client});
+    std::vector<std::string> causes;
+    for (const json& gap : report.at("gaps")) causes.push_back(gap.at("cause"));
+    return causes;
+  }
+
+  std::vector<NodeConfig> extra_nodes_;  // A derived fixture sets them in its constructor.
+  Instant now_;
+  Random random_{1};
+  std::shared_ptr<const NetworkConfig> config_;
+  std::map<std::string, RecordKeeper> keepers_;
+  std::vector<Subscriber> subscribers_;
+  std::vector<PublisherStatus> publishers_{{"feed", PublisherState::kSending}};
+  std::vector<Message> messages_;
+  double loss_fraction_ = 0;
+  std::function<bool(const std::string&, const std::string&)> is_cut_ = [](auto&, auto&) { return false; };
+  std::set<std::string> seen_outages_;
+  size_t backbone_bytes_ = 0;
+};
+
+}  // namespace feedrelay::records_test
