@@ -93,13 +93,14 @@ ExitStatus run_report(const ReportArguments& arguments) {
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
   Ledger ledger;
   const std::vector<const NodeConfig*> sources = collect_records(*config, *query, ledger);
-  if (sources.empty()) {
+  if (sources.empty() && ledger.get_size() == 0) {
     return report_failure(ExitStatus::kFailure,
                           {"no archive or gateway answers; run this command on the host of an archive"});
   }
   const bool lacks_archive = std::ranges::count(sources, Role::kArchive, &NodeConfig::role) == 0 &&
                              std::ranges::count(config->nodes, Role::kArchive, &NodeConfig::role) > 0;
   json report = create_delivery_report(*config, ledger.select_records(*query), *query, read_wall_clock());
+  report["sources"] = json::array();
   for (const NodeConfig* source : sources) report["sources"].push_back(source->name);
   if (arguments.format == "json") {
     fmt::print("{}\n", report.dump(2, ' ', false, json::error_handler_t::replace));
