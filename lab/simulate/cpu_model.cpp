@@ -13,17 +13,15 @@ std::array<double, kOperationCount> get_costs_ns(Role role) {
   std::array<double, kOperationCount> costs{};
   costs[kWakeUp] = 100'000;
   costs[kControlReceived] = 8000;
-  costs[kHandshakeSent] = 300'000;
+  costs[kCertificateStep] = 450'000;
+  costs[kKeyExchangeStep] = 150'000;
+  costs[kRouteLink] = 30;
+  costs[kFeedReview] = 1000;
   costs[kSendCall] = 10'000;
   costs[kMediaReceived] = role == Role::kEdge ? 4000 : 2800;
   // An edge sends the same packets many times, from the cache.
   costs[kMediaSent] = role == Role::kEdge ? 250 : 600;
   return costs;
-}
-
-size_t count_datagrams(std::span<const Datagram> datagrams, DatagramType type) {
-  return std::count_if(datagrams.begin(), datagrams.end(),
-                       [&](const Datagram& datagram) { return datagram.has_type(type); });
 }
 
 size_t count_media(std::span<const Datagram> datagrams) {
@@ -76,10 +74,21 @@ void WorkerCpu::charge_receive(Duration now, std::span<const Datagram> datagrams
 
 void WorkerCpu::charge_send(Duration now, std::span<const Datagram> datagrams) {
   if (node_ == nullptr) return;
-  const size_t media_count = count_media(datagrams);
   charge(now, kSendCall, 1);
-  charge(now, kMediaSent, media_count);
-  if (media_count == 0) charge(now, kHandshakeSent, count_datagrams(datagrams, DatagramType::kHandshake));
+  charge(now, kMediaSent, count_media(datagrams));
+}
+
+void WorkerCpu::charge_computation(Duration now, Computation computation, size_t count) {
+  switch (computation) {
+    case Computation::kCertificateStep:
+      return charge(now, kCertificateStep, count);
+    case Computation::kKeyExchangeStep:
+      return charge(now, kKeyExchangeStep, count);
+    case Computation::kRouteLink:
+      return charge(now, kRouteLink, count);
+    case Computation::kFeedReview:
+      return charge(now, kFeedReview, count);
+  }
 }
 
 double WorkerCpu::measure_busy_fraction(Duration now) {

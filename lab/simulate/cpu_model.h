@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "connection/environment.h"
 #include "lab/scenario/scenario.h"
 #include "routing/network_config.h"
 #include "wire/datagram.h"
@@ -13,16 +14,20 @@ namespace feedrelay::lab {
 
 enum Operation : uint8_t {
   kWakeUp,
-  kMediaReceived,  // Per datagram, as are the next three.
+  kMediaReceived,  // Per datagram, as are the next two.
   kControlReceived,
   kMediaSent,
-  kHandshakeSent,
   kSendCall,
+  kCertificateStep,
+  kKeyExchangeStep,
+  kRouteLink,
+  kFeedReview,
   kOperationCount,
 };
 
 inline constexpr std::array<const char*, kOperationCount> kOperationNames = {
-    "wake_ups", "media_received", "control_received", "media_sent", "handshake_sent", "send_calls"};
+    "wake_ups",          "media_received",     "control_received", "media_sent",  "send_calls",
+    "certificate_steps", "key_exchange_steps", "route_links",      "feed_reviews"};
 
 using OperationCounts = std::array<uint64_t, kOperationCount>;
 
@@ -59,6 +64,7 @@ class WorkerCpu {
   void charge_wake_up(Duration now);
   void charge_receive(Duration now, std::span<const Datagram> datagrams);
   void charge_send(Duration now, std::span<const Datagram> datagrams);
+  void charge_computation(Duration now, Computation computation, size_t count);
   // When the worker can take its next call, and when what it has sent so far has left.
   Duration get_ready_time() const { return busy_until_ - kTimeResolution; }
   // The share of the time since the previous call in which the worker ran, or was throttled in the middle of its work.

@@ -60,6 +60,7 @@ void Socket::deliver_batch(SimulatedBatch& batch) {
     poll_node();
   } else if (backlog_bytes_ < kSocketBufferBytes) {
     backlog_bytes_ += batch.get_size_bytes();
+    batch.arrival_time = machine_.enter();
     backlog_.push_back(std::move(batch));
     if (!machine_.is_paused_) wake_at(cpu_.get_ready_time());
   }
@@ -154,10 +155,14 @@ Environment Machine::make_environment(Socket& socket, const Credentials& credent
           .seed = shard_.draw_seed(),
           .start_time = now,
           .start_wall_time = kScenarioWallTime + (now - kUptime) + wall_step_,
-          .read_host_clock = [this] {
-            return HostClock{kScenarioWallTime.time_since_epoch() - kUptime.time_since_epoch() + wall_step_,
-                             wall_step_ == 0s ? get_reported_error(clock_) : kUnsynchronizedClockError};
-          }};
+          .on_computation = [this, &socket](
+                                Computation computation,
+                                size_t count) { socket.cpu_.charge_computation(get_now(), computation, count); },
+          .read_host_clock =
+              [this] {
+                return HostClock{kScenarioWallTime.time_since_epoch() - kUptime.time_since_epoch() + wall_step_,
+                                 wall_step_ == 0s ? get_reported_error(clock_) : kUnsynchronizedClockError};
+              }};
 }
 
 void Machine::close_sockets() {

@@ -38,6 +38,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   void send(const Route& route, std::span<const Datagram> datagrams) override;
   bool has_zero_copy() const override { return true; }
   bool has_unread_input() const override { return !backlog_.empty(); }
+  Instant get_input_time() const override { return backlog_.empty() ? kNever : backlog_.front().arrival_time; }
 
  private:
   friend class Machine;

@@ -10,7 +10,8 @@ namespace feedrelay::lab {
 // Owns its datagrams. Media bodies are held by reference, and everything else is copied.
 class SimulatedBatch {
  public:
-  Route route;  // As the receiver sees it.
+  Route route;           // As the receiver sees it.
+  Instant arrival_time;  // On the receiver's clock. Set while the batch waits in a socket.
 
   void append_datagram(const Datagram& datagram);
   void clear();

@@ -105,6 +105,8 @@ class EdgeSelector : public AdmissionService {
   virtual void set_sources(Instant now, std::optional<PeerId> current, std::span<const PeerId> pulled_edges) = 0;
   // `peer` has answered a probe, or the first datagram of a dial.
   virtual void mark_reachable(Instant now, PeerId peer) = 0;
+  // `peer` has answered a probe or a dial, but has no CPU time for a handshake.
+  virtual void mark_busy(Instant now, PeerId peer) = 0;
   // The health of an edge has changed, or whether the subscriber needs candidates.
   virtual void review_edges(Instant now) = 0;
 };

@@ -7,6 +7,7 @@
 #include "admission/directory_client.h"
 #include "admission/edge_fallback.h"
 #include "admission/edge_search.h"
+#include "admission/search_pause.h"
 
 namespace feedrelay {
 namespace {
@@ -50,6 +51,7 @@ class Selector final : public EdgeSelector {
       std::optional<ClaimReply> reply = decode_message<ClaimReply>(message);
       if (!reply || !pool_.apply_reply(now, *session, std::move(*reply), random_)) return;
       edge_silence_start_ = now;
+      if (session->is_saturated) pause_.record_overload(now, session->contact.name);
       handle_claim_reply(now, *session);
     } else if (std::optional<PlacementReply> reply = directory_.receive_reply(now, peer, message)) {
       handle_placement(now, std::move(*reply));
@@ -84,6 +86,12 @@ class Selector final : public EdgeSelector {
       edge_silence_start_ = now;
     }
     directory_.mark_reachable(now, peer);
+    reconcile(now);
+  }
+
+  void mark_busy(Instant now, PeerId peer) override {
+    if (!pool_.is_accepted()) edge_denial_ = Denial::kCpuSaturated;
+    if (const EdgeSession* session = pool_.find_session(peer)) pause_.record_overload(now, session->contact.name);
     reconcile(now);
   }
 
@@ -297,6 +305,26 @@ class Selector final : public EdgeSelector {
            sessions[0].denial == Denial::kEdgeFull && sessions[0].has_gateway && !sessions[0].is_silent;
   }
 
+  void list_edges() {
+    const std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    for (const EdgeSession& session : sessions) {
+      if (session.is_connected && (session.denial == Denial::kNone || &session == sessions.data()))
+        edges_.push_back(session.peer);
+    }
+  }
+
+  // Keeps the primary edge and the best standby.
+  void pause_search(Instant now) {
+    search_.end_search(now);
+    pool_.cancel_dials(now);
+    std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    EdgeSession* standby = pool_.find_session(
+        1, [](const EdgeSession& session) { return session.kind == ClaimKind::kMove || session.is_preferred(); });
+    if (standby != nullptr) std::swap(sessions[1], *standby);
+    while (sessions.size() > 2) pool_.close_session(now, sessions.back());
+    wakeup_.schedule(now + host_.get_delay() / 10);
+  }
+
   void maintain_subscription(Instant now) {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     // The next edge may refuse too, so the search goes on until one has accepted.
@@ -304,6 +332,12 @@ class Selector final : public EdgeSelector {
     follow_replies(now);
     const bool is_backing_off = fallback_.update(now);
     assign_claims(now);
+    const bool has_edge =
+        std::ranges::any_of(sessions, [&](const EdgeSession& session) { return !host_.is_down(now, session.peer); });
+    if (!is_backing_off && pause_.update(now, {host_.get_delay(), host_.get_margin(now), has_edge}, random_)) {
+      pause_search(now);
+      return list_edges();
+    }
     if (is_backing_off) {
       search_.end_search(now);
       return edges_.push_back(sessions[0].peer);
@@ -343,10 +377,7 @@ class Selector final : public EdgeSelector {
       while (EdgeSession* session = is_settled ? pool_.find_session(1, is_surplus) : nullptr)
         pool_.close_session(now, *session);
     }
-    for (const EdgeSession& session : sessions) {
-      if (session.is_connected && (session.denial == Denial::kNone || &session == sessions.data()))
-        edges_.push_back(session.peer);
-    }
+    list_edges();
     if (const EdgeSession* target = fallback_.find_return_target(now)) {
       const auto position = std::ranges::find(edges_, target->peer);
       std::rotate(edges_.begin(), position, position + 1);
@@ -360,6 +391,7 @@ class Selector final : public EdgeSelector {
   Wakeup wakeup_;
   EdgeSearch search_{pool_, directory_, host_, wakeup_, random_};
   EdgeFallback fallback_{pool_, host_, wakeup_, random_};
+  SearchPause pause_;
   std::vector<PeerId> edges_;
   std::optional<PeerId> source_;
   Instant search_end_ = kLongAgo;

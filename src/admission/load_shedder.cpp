@@ -111,8 +111,9 @@ void LoadShedder::adjust_limit(Instant now, const WorkerLoad& load) {
     return;
   if (load.is_overloaded()) {
     limit_ = served_load_ * (load.served_fraction * kRetainedFraction);
-    spdlog::warn("the edge is overloaded ({}), and reduces its load from {:.0f} to {:.0f} Mbit/s",
-                 get_reason_name(bottleneck_), served_load_.to_mbps(), limit_.to_mbps());
+    spdlog::log(served_counts_.empty() ? spdlog::level::debug : spdlog::level::warn,
+                "the edge is overloaded ({}), and reduces its load from {:.0f} to {:.0f} Mbit/s",
+                get_reason_name(bottleneck_), served_load_.to_mbps(), limit_.to_mbps());
     // A worker that is always busy has measured the cost of what it served, and not of what it was asked for.
     if (!load.is_uplink_limited) {
       mean_utilization_ = 1;

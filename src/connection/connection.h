@@ -47,6 +47,8 @@ class ConnectionHandler {
   virtual ~ConnectionHandler() = default;
   // The peer has answered a dial with a cookie, where one with `is_probe` stops. The answer is not authenticated.
   virtual void on_reachable(Instant /*now*/) {}
+  // The peer has answered a dial, but has no CPU time for a handshake. The dial continues, with rare retransmissions.
+  virtual void on_busy(Instant /*now*/) {}
   // This end has answered a challenge of its new address. The peer's datagrams arrive again a round trip later.
   virtual void on_address_changed(Instant /*now*/) {}
   // The dialled connection is established. Not called for accepted connections. The acceptor is authenticated, but it

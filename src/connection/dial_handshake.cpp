@@ -16,6 +16,7 @@ constexpr Duration kMinFirstInterval = 30ms;
 constexpr Duration kMaxFirstInterval = 80ms;
 constexpr Duration kSlowInterval = 400ms;
 constexpr std::array<Duration, 3> kSlowProbeIntervals{120ms, 300ms, 500ms};
+constexpr Duration kBusyInterval = 1s;
 constexpr int kRetransmissionsBeforeBackoff = 2;
 constexpr int kMaxBackoffExponent = 8;
 
@@ -48,6 +49,7 @@ DialHandshake::Outcome DialHandshake::receive(Instant now, const Route& route, c
     receive_cookie(now, header);
   } else if (header.flight == Flight::kServerHello && header_.flight == Flight::kClientHello && tls_) {
     // The acceptor has answered a token, in place of a cookie.
+    is_peer_busy_ = false;
     if (!round_trip_time_) round_trip_time_ = now - start_time_;
     if (header.cookie != Block{}) paths_[header.path_index].cookie = header.cookie;
     has_small_mtu_ = header_.is_small;
@@ -61,8 +63,9 @@ DialHandshake::Outcome DialHandshake::receive(Instant now, const Route& route, c
 }
 
 void DialHandshake::receive_cookie(Instant now, const HandshakeHeader& header) {
+  if (header.is_busy) return receive_busy_cookie(now, header);
   PathState& path = paths_[header.path_index];
-  if (path.cookie == header.cookie) return;
+  if (!std::exchange(is_peer_busy_, false) && path.cookie == header.cookie) return;
   path.cookie = header.cookie;
   const bool is_first_answer = !round_trip_time_;
   if (is_first_answer) round_trip_time_ = now - start_time_;
@@ -76,7 +79,16 @@ void DialHandshake::receive_cookie(Instant now, const HandshakeHeader& header) {
   if (!std::exchange(path.has_answered_cookie, true)) send_on_path(header.path_index);
 }
 
+// The next retransmission of a dial has the cookie and the ClientHello, because a busy acceptor still starts a few
+// handshakes. That of a probe asks again whether it has time.
+void DialHandshake::receive_busy_cookie(Instant now, const HandshakeHeader& header) {
+  if (header_.flight != Flight::kClientHello || is_suspended()) return;
+  if (!is_probe_) paths_[header.path_index].cookie = header.cookie;
+  if (!std::exchange(is_peer_busy_, true)) restart_timer(now);
+}
+
 void DialHandshake::create_client_hello() {
+  environment_.record_computation(Computation::kKeyExchangeStep);
   std::optional<Resumption> resumption;
   if (ticket_) resumption = {ticket_->ticket.node, ticket_->ticket.secret, ticket_->issuer};
   tls_.emplace(environment_.credentials, get_opposite_id(header_.connection_id), std::move(resumption));
@@ -87,7 +99,7 @@ void DialHandshake::create_client_hello() {
 }
 
 void DialHandshake::resume(Instant now) {
-  is_probe_ = false;
+  is_probe_ = is_peer_busy_ = false;
   expiry_time_ += now - start_time_;
   create_client_hello();
   start_flight(now, Flight::kClientHello);
@@ -95,6 +107,7 @@ void DialHandshake::resume(Instant now) {
 
 DialHandshake::Outcome DialHandshake::process_server_hello(Bytes flight, uint32_t session_id) {
   TlsSession::Step step = tls_->process_flight(flight);
+  environment_.record_computation(tls_->get_computation());
   if (step.status == TlsSession::Status::kUntrusted) return CloseReason::kUntrusted;
   // Corrupt input says nothing about the peer, so the user should dial again, as after a timeout.
   if (step.status != TlsSession::Status::kComplete) return CloseReason::kHandshakeTimeout;
@@ -107,6 +120,7 @@ DialHandshake::Outcome DialHandshake::process_server_hello(Bytes flight, uint32_
 
 void DialHandshake::poll(Instant now) {
   if (now < retransmission_time_) return;
+  if (is_peer_busy_ && !is_probe_ && !tls_) create_client_hello();
   ++retransmission_count_;
   retransmission_time_ = now + compute_interval();
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
@@ -122,6 +136,7 @@ void DialHandshake::start_flight(Instant now, Flight flight) {
 }
 
 Duration DialHandshake::compute_interval() const {
+  if (is_peer_busy_) return kBusyInterval;
   if (retransmits_slowly_ && is_probe_) return kSlowProbeIntervals[std::min<size_t>(retransmission_count_, 2)];
   if (retransmits_slowly_) return retransmission_count_ == 0 ? kSlowInterval / 2 : kSlowInterval;
   const Duration first_interval =
@@ -147,7 +162,7 @@ void DialHandshake::send_on_path(size_t path_index) {
   const Buffer& flight = is_hello && !header_.is_small && !resumed_flight_.empty() ? resumed_flight_ : flight_;
   // Several nodes are probed at a time, which makes up for the copies.
   const bool has_copies = paths_.size() == 1 && retransmission_count_ <= kRetransmissionsBeforeBackoff &&
-                          !(is_probe_ && retransmits_slowly_);
+                          !is_peer_busy_ && !(is_probe_ && retransmits_slowly_);
   send_flight(*environment_.network, paths_[path_index].route, header_, flight, has_copies ? kCopyCount : 1);
 }
 

@@ -24,8 +24,10 @@ class DialHandshake {
 
   Outcome receive(Instant now, const Route& route, const HandshakeDatagram& datagram);
   const std::string& get_peer_name() const { return peer_name_; }
-  // True from the acceptor's first answer on.
+  // True from the acceptor's first answer on that was not busy.
   bool has_cookie() const { return round_trip_time_.has_value(); }
+  // True while the acceptor's last answer says that it has no CPU time for a handshake.
+  bool is_peer_busy() const { return is_peer_busy_; }
   // True from the first cookie of a probe until resume.
   bool is_suspended() const { return is_probe_ && has_cookie(); }
   // Sends the ClientHello, and restarts the handshake timeout.
@@ -48,6 +50,7 @@ class DialHandshake {
   };
 
   void receive_cookie(Instant now, const HandshakeHeader& header);
+  void receive_busy_cookie(Instant now, const HandshakeHeader& header);
   void create_client_hello();
   Outcome process_server_hello(Bytes flight, uint32_t session_id);
   void start_flight(Instant now, Flight flight);
@@ -74,6 +77,7 @@ class DialHandshake {
   bool retransmits_slowly_;
   bool is_probe_;
   bool is_failover_;
+  bool is_peer_busy_ = false;
   bool has_small_mtu_ = false;  // An answer has followed a small datagram, after large ones got none.
 };
 

@@ -16,6 +16,14 @@ namespace feedrelay {
 
 class DelegatedKeys;
 
+// Work whose cost does not follow from the datagrams that a node sends and receives.
+enum class Computation : uint8_t {
+  kCertificateStep,  // A TLS flight that signs or verifies.
+  kKeyExchangeStep,  // Any other: a ClientHello, or a flight of a resumed handshake.
+  kRouteLink,        // One link of the graph, in the computation of one feed's route.
+  kFeedReview,       // One update of a range scheduler.
+};
+
 struct Environment {
   Network* network = nullptr;  // Outlives the node.
   Credentials credentials;
@@ -25,6 +33,8 @@ struct Environment {
   WallTime start_wall_time;
   // If set, sees each range that a loss report asks for, so that the simulator can check it against the true slots.
   std::function<void(EpochId epoch, SequenceRange range)> on_packets_requested;
+  // If set, is told of each computation, so that the simulator can charge its CPU time.
+  std::function<void(Computation computation, size_t count)> on_computation;
   // Unset if the wall clock is never stepped, and is not known to be synchronized.
   std::function<HostClock()> read_host_clock;
   // Set at an edge: the nodes that it dials may issue resumption tickets for it.
@@ -34,6 +44,9 @@ struct Environment {
   // At a client that bonds uplinks: the Route::local by which `network` selects each of them.
   std::vector<SocketAddress> uplinks;
 
+  void record_computation(Computation computation, size_t count = 1) const {
+    if (on_computation) on_computation(computation, count);
+  }
   // Follows steps of the wall clock, so it can decrease. No timeout or slot may be computed from it.
   WallTime get_wall_time(Instant now) const {
     // A smaller difference is the error of reading two clocks.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "connection/input_wait.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -29,23 +30,43 @@ HandshakeAcceptor::HandshakeAcceptor(ConnectionTable& table)
 
 bool HandshakeAcceptor::validate_address(Instant now, const Route& route, const HandshakeHeader& header) {
   if (cookies_.verify_cookie(now, header.connection_id, route.remote, header.cookie)) return true;
-  if (header.fragment_index != 0) return false;
+  if (header.fragment_index == 0) send_cookie(now, route, header, false);
+  return false;
+}
+
+void HandshakeAcceptor::send_busy_cookie(Instant now, const Route& route, const HandshakeHeader& header) {
+  if (now >= busy_window_end_) {
+    busy_window_end_ = now + kBusyInterval;
+    busy_reply_ids_.clear();
+  }
+  if (busy_reply_ids_.size() < kMaxBusyRepliesPerInterval && busy_reply_ids_.insert(header.connection_id).second)
+    send_cookie(now, route, header, true);
+}
+
+void HandshakeAcceptor::send_cookie(Instant now, const Route& route, const HandshakeHeader& header, bool is_busy) {
   ++counters_.cookie_replies;
   const HandshakeHeader reply{.connection_id = get_opposite_id(header.connection_id),
                               .path_index = header.path_index,
                               .path_count = header.path_count,
                               .flight = Flight::kCookie,
-                              .cookie = cookies_.issue_cookie(now, header.connection_id, route.remote)};
+                              .cookie = cookies_.issue_cookie(now, header.connection_id, route.remote),
+                              .is_busy = is_busy};
   send_flight(*environment_.network, route, reply, {}, 1);
-  return false;
 }
 
 void HandshakeAcceptor::receive(Instant now, const Route& route, const HandshakeDatagram& datagram) {
   const HandshakeHeader& header = datagram.header;
   const auto entry = handshakes_by_id_.find(header.connection_id);
   if (entry == handshakes_by_id_.end()) {
-    if (header.flight == Flight::kClientHello) return receive_first_hello(now, route, datagram);
-    validate_address(now, route, header);
+    const bool is_cookie_request = datagram.fragment.size() == 1;
+    if (header.flight != Flight::kClientHello) {
+      validate_address(now, route, header);
+    } else if (is_input_late(*environment_.network, now) &&
+               (is_cookie_request || now - last_enqueue_time_ < kBusyInterval)) {
+      send_busy_cookie(now, route, header);
+    } else {
+      receive_first_hello(now, route, datagram);
+    }
     return;
   }
   HalfOpen& handshake = *entry->second;
@@ -119,6 +140,7 @@ HandshakeAcceptor::HalfOpen* HandshakeAcceptor::enqueue_handshake(Instant now, c
   handshake->is_small = header.is_small;
   handshakes_by_id_.emplace(header.connection_id, handshake);
   queue.push_back(handshake);
+  last_enqueue_time_ = now;
   if (!is_failover) ++queued_counts_[source_network];
   return &*handshake;
 }
@@ -184,6 +206,7 @@ void HandshakeAcceptor::start_handshake(Iterator handshake) {
   dequeue_handshake(handshake);
   handshake->tls.emplace(environment_.credentials, handshake->accepted.local_id, std::move(handshake->resumption));
   TlsSession::Step step = handshake->tls->process_flight(std::exchange(handshake->input_flight, {}));
+  environment_.record_computation(handshake->tls->get_computation());
   if (step.status != TlsSession::Status::kInProgress) {
     ++counters_.failed_handshakes;
     erase_handshake(handshake);
@@ -197,6 +220,7 @@ void HandshakeAcceptor::start_handshake(Iterator handshake) {
 
 std::optional<AcceptedHandshake> HandshakeAcceptor::finish_handshake(Iterator handshake) {
   std::optional<AcceptedHandshake> accepted;
+  environment_.record_computation(handshake->tls->get_computation());
   const TlsSession::Step step = handshake->tls->process_flight(handshake->input_flight);
   if (step.status == TlsSession::Status::kUntrusted) {
     send_on_all_paths(*handshake, Flight::kAlert, step.output);

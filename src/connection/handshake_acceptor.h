@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <list>
@@ -37,6 +38,11 @@ class HandshakeAcceptor {
   static constexpr int kHandshakeBurst = 1000;
   // While the worker is saturated.
   static constexpr int kMinHandshakesPerSecond = 50;
+  // A worker whose input is late is busy: a handshake would make it later, and complete after its dialler has turned to
+  // another node. It starts one per interval, so that peers can reconnect during a lasting overload, and tells each
+  // other dialler once per interval that it is busy.
+  static constexpr Duration kBusyInterval = 500ms;
+  static constexpr size_t kMaxBusyRepliesPerInterval = 4096;
   // Two seconds of work. Once the queue is half full, one source network may hold only kQueueShare entries.
   static constexpr size_t kMaxQueuedHandshakes = 1024;
   static constexpr size_t kQueueShare = 32;
@@ -91,6 +97,8 @@ class HandshakeAcceptor {
 
   Instant get_start_time() const { return std::max(next_start_time_, yield_end_); }
   Instant get_failover_time() const { return failover_queue_.empty() ? kNever : next_failover_time_; }
+  void send_busy_cookie(Instant now, const Route& route, const HandshakeHeader& header);
+  void send_cookie(Instant now, const Route& route, const HandshakeHeader& header, bool is_busy);
   void receive_first_hello(Instant now, const Route& route, const HandshakeDatagram& datagram);
   bool count_token_use(Instant now, const Resumption& resumption);
   // Null if the queue is full.
@@ -119,6 +127,9 @@ class HandshakeAcceptor {
   Instant next_start_time_ = kLongAgo;
   Instant last_start_time_ = kLongAgo;
   Instant yield_end_ = kLongAgo;
+  Instant last_enqueue_time_ = kLongAgo;
+  absl::flat_hash_set<ConnectionId> busy_reply_ids_;  // Until busy_window_end_.
+  Instant busy_window_end_ = kLongAgo;
   int handshakes_per_second_ = kHandshakesPerSecond;
   bool was_saturated_ = false;
 };

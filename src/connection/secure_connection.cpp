@@ -88,6 +88,7 @@ void SecureConnection::receive_handshake(Instant now, const Route& route, const 
   }
   if (!handshake_) return;
   const bool had_cookie = handshake_->has_cookie();
+  const bool was_peer_busy = handshake_->is_peer_busy();
   DialHandshake::Outcome outcome = handshake_->receive(now, route, datagram);
   if (const auto* reason = std::get_if<CloseReason>(&outcome)) {
     fail(now, *reason);
@@ -97,6 +98,7 @@ void SecureConnection::receive_handshake(Instant now, const Route& route, const 
   } else {
     poll(now);  // A cookie moves the deadline.
     if (phase_ == Phase::kDialling && !had_cookie && handshake_->has_cookie()) handler_->on_reachable(now);
+    if (phase_ == Phase::kDialling && !was_peer_busy && handshake_->is_peer_busy()) handler_->on_busy(now);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "connection/connection.h"
+#include "connection/environment.h"
 #include "connection/resumption.h"
 #include "security/credentials.h"
 #include "wire/connection_id.h"
@@ -50,6 +51,10 @@ class TlsSession {
   // `flight` is the peer's whole flight; it is empty in the dialler's first step.
   Step process_flight(Bytes flight);
   bool is_resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
+  // What the peer's flight has cost.
+  Computation get_computation() const {
+    return is_resumed() ? Computation::kKeyExchangeStep : Computation::kCertificateStep;
+  }
   // The following two require a complete handshake. The keys depend on the connection ID and on `path_count`.
   Result<HandshakeResult> export_result(size_t path_count) const;
   // True if `record` is an authentic alert: the acceptor has refused this dialler's certificate.

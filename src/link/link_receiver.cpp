@@ -52,6 +52,7 @@ void LinkReceiver::attach(Instant now, Connection* connection) {
   min_round_trip_ = Duration::max();
   last_heard_time_ = kLongAgo;
   if (connection_ == nullptr) return;
+  network_ = connection_->get_environment().network;
   connection_->enable_media_input();
   restart_timeouts(now);
 }
@@ -87,7 +88,7 @@ void LinkReceiver::set_pull(Instant now, Feed& feed, const Pull& new_pull) {
     if (pulls_.empty() && is_responsive(now)) progress_interval_ = idle_interval_;
     return;
   }
-  if (pulls_.empty() && is_healthy(now)) {
+  if (is_idle() && is_healthy(now)) {
     // A link that is probed often keeps its timeout.
     if (progress_interval_ > get_failure_timeout(delay_) / 3) first_pull_time_ = now;
     first_unechoed_time_ = kNever;
@@ -117,7 +118,7 @@ int LinkReceiver::count_lossy_probes() const {
 
 SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
   const Duration timeout = get_failure_timeout(delay_);
-  const bool is_silent = !is_responsive(now) && now - last_heard_time_ > timeout * 2 / 3;
+  const bool is_silent = !is_responsive(now) && get_input_time(now) - last_heard_time_ > timeout * 2 / 3;
   if (!is_healthy(now)) return {.heard_time = last_heard_time_, .is_down = true, .is_silent = is_silent};
   const size_t index = find_pull_index(feed);
   const FeedPull* pull = index < pulls_.size() ? &pulls_[index] : nullptr;
@@ -140,8 +141,9 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .condition = condition_,
           .train = train,
           .is_silent = is_silent,
-          .is_failing = is_silent || is_slow || is_lossy ||
-                        (pull != nullptr && pull->is_failing(now, active_time_, round_trip, progress_interval_)),
+          .is_failing =
+              is_silent || is_slow || is_lossy ||
+              (pull != nullptr && pull->is_failing(get_input_time(now), active_time_, round_trip, progress_interval_)),
           .has_failed = now - delivery_failure_time_ < delay_,
           .is_suspect = has_small_mtu() || (!is_narrow() && now - loss_check_.get_lossy_time() < 3 * delay_) ||
                         (is_held_down && damper_.get_penalty(now) > kFlappingFailureCount),
@@ -152,9 +154,16 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .has_backlog = pull != nullptr && pull->has_backlog()};
 }
 
+// True if the upstream need not send more than its idle probes: it has no live pull, and has slowed down after it has
+// answered the queries.
+bool LinkReceiver::is_idle() const {
+  return pulls_.empty() || (progress_interval_ > get_failure_timeout(delay_) / 2 && !has_unanswered_pull() &&
+                            std::ranges::none_of(pulls_, &FeedPull::is_live));
+}
+
 Duration LinkReceiver::get_keepalive_period() const {
   const Duration period = get_keepalive_interval(delay_);
-  if (pulls_.empty()) return std::max(period, idle_interval_);
+  if (is_idle()) return std::max(period, idle_interval_);
   // A pull that the upstream has not answered was lost or is not permitted yet, or else the upstream is overloaded.
   // Edges and subscribers are many, and fail over together.
   const bool can_wait = paths_.size() == 1 && idle_interval_ > period && delay_ > kLongDelay;
@@ -170,7 +179,16 @@ Instant LinkReceiver::get_overdue_time() const {
   // message.
   const std::optional<Echo>& progress = paths_.front().last_progress;
   const Instant heard_time = paths_.size() == 1 && progress ? progress->receive_time : last_heard_time_;
-  return heard_time + progress_interval_ * (pulls_.empty() ? 6 : 11) / 4;
+  return heard_time + progress_interval_ * (is_idle() ? 6 : 11) / 4;
+}
+
+// An upstream that is overloaded answers late, and would have to read every repetition. The first report after a change
+// of the pulls or an outage is none.
+Instant LinkReceiver::get_next_repetition_time() const {
+  const Instant change_time = std::max(pull_change_time_, recovery_time_ == kNever ? kLongAgo : recovery_time_);
+  const bool is_repetition = report_time_ >= change_time && cancelled_feeds_.empty();
+  return condition_ == LinkCondition::kOverloaded && is_repetition ? report_time_ + get_failure_timeout(delay_)
+                                                                   : kLongAgo;
 }
 
 void LinkReceiver::excuse_silence(Instant now, Duration lateness) {
@@ -185,7 +203,7 @@ Instant LinkReceiver::get_failure_time() const {
   // The first answer may wait for the end of the handshake.
   const Duration round_trip = round_trip_ > 0s ? round_trip_ : pulls_.empty() ? 1s : timeout;
   Instant silence_time = last_heard_time_ + std::clamp(progress_interval_ * 7 / 2, timeout, timeout * 5 / 4);
-  if (pulls_.empty() && progress_interval_ > timeout / 3) {
+  if (is_idle() && progress_interval_ > timeout / 3) {
     // A rarely probed link asks for frequent probes as soon as one is overdue.
     silence_time = last_heard_time_ + progress_interval_ * 3 / 2 + round_trip + timeout;
   } else if (last_heard_time_ <= first_pull_time_) {
@@ -194,7 +212,7 @@ Instant LinkReceiver::get_failure_time() const {
   // An edge that is short of CPU time reads reports late. Failing over from it would add to everybody's load.
   const Duration read_timeout = timeout * (adopts_feed_parameters_ && delay_ > kLongDelay ? 3 : 1);
   const Duration echo_timeout =
-      round_trip + read_timeout + (pulls_.empty() ? 3 * get_keepalive_period() : progress_interval_);
+      round_trip + read_timeout + (is_idle() ? 3 * get_keepalive_period() : progress_interval_);
   return std::min({silence_time, first_unechoed_time_ + echo_timeout, known_failure_time_});
 }
 
@@ -362,8 +380,9 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   // Renewing in answer to a progress message gives the sender a fresh sample, and saves a timer.
   // An upstream that answers late is often short of CPU time, so with a long delay it is not reminded at every message.
   const bool may_remind =
-      paths_.size() > 1 || delay_ <= kLongDelay || now - report_time_ >= get_failure_timeout(delay_) / 2;
-  const bool is_unechoed = may_remind && now - first_unechoed_time_ > round_trip_ + progress_interval_;
+      (paths_.size() > 1 || delay_ <= kLongDelay || now - report_time_ >= get_failure_timeout(delay_) / 2) &&
+      now >= get_next_repetition_time();
+  const bool is_unechoed = may_remind && get_input_time(now) - first_unechoed_time_ > round_trip_ + progress_interval_;
   const bool has_wrong_interval =
       may_remind && pulls_.empty() && progress->entries.empty() && progress->interval < idle_interval_;
   const bool is_renewal_due = has_wrong_interval || now - keepalive_time_ >= get_keepalive_period() * 3 / 4;
@@ -453,7 +472,7 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
                     .echo = path.last_progress,
                     .counts = path.echoed_counts,
                     .settle_time = path.settle_time,
-                    .idle_interval = now < get_overdue_time() && is_healthy(now)
+                    .idle_interval = get_input_time(now) < get_overdue_time() && is_healthy(now)
                                          ? idle_interval_
                                          : std::min(idle_interval_, get_failure_timeout(delay_) / 4)};
   for (const FeedPull& pull : pulls_) {
@@ -486,9 +505,11 @@ Instant LinkReceiver::poll(Instant now) {
   // An idle link renews in answer to its probes, so the timer waits a little longer than they do.
   const auto get_due_time = [&] {
     // Silence may mean that this end's address has changed, which only a message from here can tell the upstream.
-    const Instant check_time = std::max(get_overdue_time(), keepalive_time_ + get_failure_timeout(delay_) / 4);
-    const bool needs_check = paths_.size() == 1 && check_time < get_failure_time();
-    return std::min(keepalive_time_ + (pulls_.empty() ? period * 5 / 4 : period), needs_check ? check_time : kNever);
+    const Instant check_time =
+        std::max(get_overdue_time() + (now - get_input_time(now)), keepalive_time_ + get_failure_timeout(delay_) / 4);
+    const bool needs_check = paths_.size() == 1 && check_time < get_failure_time() + (now - get_input_time(now));
+    return std::max(get_next_repetition_time(), std::min(keepalive_time_ + (is_idle() ? period * 5 / 4 : period),
+                                                         needs_check ? check_time : kNever));
   };
   if (now >= get_due_time()) send_keepalive(now);
   return align_deadline(get_due_time(), get_failure_timeout(delay_) / 2);

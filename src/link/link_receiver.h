@@ -58,15 +58,22 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
 
   // The upstream is healthy until this time: it is heard, and it hears this end.
   Instant get_failure_time() const;
-  bool is_healthy(Instant now) const { return now < get_failure_time(); }
+  bool is_healthy(Instant now) const { return get_input_time(now) < get_failure_time(); }
   // True once a progress message on the current connection has echoed a report.
   bool is_confirmed() const { return clock_.get_offset().has_value(); }
   // False once a progress message is overdue, which is well before the link counts as failed.
-  bool is_responsive(Instant now) const { return now - last_heard_time_ < progress_interval_ * 5 / 2 + 10ms; }
+  bool is_responsive(Instant now) const {
+    return get_input_time(now) - last_heard_time_ < progress_interval_ * 5 / 2 + 10ms;
+  }
   // This end was not running for `lateness`, so what the upstream sent meanwhile may still wait in the socket.
   void excuse_silence(Instant now, Duration lateness);
   // The upstream is known to be up, but could not reach this end until now. Renews the pulls.
   void restart_timeouts(Instant now);
+  // The clock of every timeout that waits for the upstream: `now`, less the time for which this node's input has
+  // waited.
+  Instant get_input_time(Instant now) const {
+    return network_ != nullptr ? std::min(now, network_->get_input_time()) : now;
+  }
   Instant get_last_heard_time() const { return last_heard_time_; }
   LinkCondition get_condition() const { return condition_; }
   Duration get_delay() const { return delay_; }
@@ -107,11 +114,14 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   FeedPull::LinkContext get_pull_context() const;
   void send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries);
   void send_keepalive(Instant now);
+  bool is_idle() const;
   Duration get_keepalive_period() const;
   Instant get_overdue_time() const;
+  Instant get_next_repetition_time() const;
 
   std::string peer_name_;
   Connection* connection_ = nullptr;
+  const Network* network_ = nullptr;  // Of the last connection.
   Duration delay_;
   Duration idle_interval_;
   bool adopts_feed_parameters_ = false;

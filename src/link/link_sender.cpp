@@ -82,7 +82,10 @@ void LinkSender::update_load(Instant now) {
     return now - stream->get_request_time() >
            get_pull_timeout(stream->get_feed().get_parameters().delay, scheduler_.get_policy().is_last_hop);
   });
-  load_ = {.slack = 1h, .interval = idle_interval_, .margin = 1h};
+  load_ = {
+      .slack = 1h,
+      .interval = scheduler_.is_short_of_cpu(now) ? std::max(usual_idle_interval_, idle_interval_) : idle_interval_,
+      .margin = 1h};
   for (const auto& stream : streams_) {
     const Feed& feed = stream->get_feed();
     // A feed that is catching up has little margin, but must not make the link frantic.
@@ -94,27 +97,41 @@ void LinkSender::update_load(Instant now) {
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
     stream->defer_backlog(now);
   }
-  update_interval();
+  update_interval(now);
   // Parity is sized for packets that are lost independently.
   connection_.set_bundling(load_.slack > kShortSlack);
   // With one path, the peer answers only when it has something to say.
   LinkLoad probed_load = load_;
   if (paths_.get_count() == 1) probed_load.interval += get_relaxed_keepalive_interval(load_.slack);
   const uint8_t previous_best = paths_.get_ranking().front();
+  probed_load.input_wait = scheduler_.get_input_wait();
   paths_.update(now, probed_load, scheduler_.get_policy());
   // Here, and not with the padded messages: a busy link appends its progress to batches, and sends none of those.
   for (size_t index = 0; index < paths_.get_count(); ++index) {
     const PathState state = paths_.get_path(index).get_state();
-    if (state == PathState::kSmallMtu || state == PathState::kLossy || state == PathState::kCongested)
+    if (state == PathState::kSmallMtu || state == PathState::kLossy ||
+        (state == PathState::kCongested && !scheduler_.is_short_of_cpu(now)))
       connection_.probe_mtu(index);
   }
   if (has_live_streams() && paths_.get_ranking().front() != previous_best) ++scheduler_.get_counters().path_changes;
   degraded_since_ = paths_.is_degraded() ? std::min(degraded_since_, now) : kNever;
 }
 
-void LinkSender::update_interval() {
+// Frequent probes let a peer test the link that it queries, and would cost as much as a live stream for as long as the
+// search lasts. The offer needs none: announce_offer sends each change. A subscriber goes on testing an edge with
+// supply.
+bool LinkSender::keeps_idle_interval(Instant now) const {
+  if (streams_.empty()) return true;
+  if (has_live_streams()) return false;
+  const Feed& feed = streams_.front()->get_feed();
+  const bool is_test = !connection_.get_peer().is_node && feed.get_offer().get_chain_penalty() < Offer::kNoSupply;
+  return scheduler_.is_short_of_cpu(now) || (!is_test && now - query_start_time_ > feed.get_parameters().delay);
+}
+
+void LinkSender::update_interval(Instant now) {
   has_time_for_ticks_ = false;
-  if (streams_.empty()) return;
+  query_start_time_ = streams_.empty() || has_live_streams() ? kNever : std::min(query_start_time_, now);
+  if (keeps_idle_interval(now)) return;
   load_.is_progress_in_batches = load_.slack < kShortSlack && is_single_stream() && load_.demand > kMinBatchedRate;
   // More messages must not follow from a lag, which they would prolong if CPU time is short.
   const Duration usual_slack = std::max(load_.slack, streams_.front()->get_feed().get_parameters().delay * 2 / 3);
@@ -343,10 +360,10 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
                                               : scheduler_.lacks_capacity();
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
           .interval = load_.interval,
-          .condition = scheduler_.is_draining() ? LinkCondition::kDraining
-                       : is_overloaded          ? LinkCondition::kOverloaded
-                       : is_degraded            ? LinkCondition::kDegraded
-                                                : LinkCondition::kGood,
+          .condition = scheduler_.is_draining()                          ? LinkCondition::kDraining
+                       : is_overloaded || scheduler_.has_late_input(now) ? LinkCondition::kOverloaded
+                       : is_degraded                                     ? LinkCondition::kDegraded
+                                                                         : LinkCondition::kGood,
           .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
           .is_narrow = paths_.is_narrow()};
 }

@@ -67,8 +67,9 @@ class LinkSender {
 
   void apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest);
   bool may_send_train(Instant now, const SendStream& stream);
+  bool keeps_idle_interval(Instant now) const;
   void update_load(Instant now);
-  void update_interval();
+  void update_interval(Instant now);
   Duration get_one_way_delay() const { return paths_.get_best_path().get_round_trip() / 2; }
   // One feed on one path, as towards a subscriber.
   bool is_single_stream() const { return streams_.size() == 1 && paths_.get_count() == 1; }
@@ -104,7 +105,9 @@ class LinkSender {
   TokenBucket rescue_bucket_;
 
   Duration idle_interval_ = 1s;
+  Duration usual_idle_interval_{};  // The longest one that the peer has asked for.
   Instant last_report_time_;
+  Instant query_start_time_ = kNever;  // Since when the link has had queries, and no live stream.
   Instant last_progress_time_ = kLongAgo;
   Instant last_batch_time_ = kLongAgo;
   Instant progress_loss_time_ = kLongAgo;  // When a report last showed that several progress messages were lost.

@@ -46,7 +46,7 @@ void LinkSender::remove_streams_of(const FeedOutput& output) {
 }
 
 bool LinkSender::may_send_train(Instant now, const SendStream& stream) {
-  return requests_.is_train_due(now, stream) &&
+  return requests_.is_train_due(now, stream) && !scheduler_.has_late_input(now) &&
          (!connection_.get_peer().is_node || scheduler_.has_train_budget(now, stream.get_feed().get_wire_rate()));
 }
 
@@ -85,10 +85,13 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
 
   last_report_time_ = now;
   const Duration idle_interval = std::clamp<Duration>(report->idle_interval, 5ms, 2s);
-  // Until the peer has echoed a progress message it has no clock offset, and this end no round trip.
-  needs_progress_ |= !has_report_ || idle_interval < idle_interval_;
+  // Until the peer has echoed a progress message it has no clock offset, and this end no round trip. A worker that is
+  // short of CPU time answers each request for frequent probes with a single one.
+  needs_progress_ |=
+      !has_report_ || idle_interval < (scheduler_.is_short_of_cpu(now) ? usual_idle_interval_ : idle_interval_);
   has_report_ = true;
   idle_interval_ = idle_interval;
+  usual_idle_interval_ = std::max(usual_idle_interval_, idle_interval);
   const bool had_round_trip = paths_.get_best_path().has_round_trip();
   // The echo of the arrival time is the peer's sample of this clock.
   paths_.receive_report(now - connection_.get_message_wait(), path_index, *report, load_);
@@ -111,8 +114,9 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   for (const auto& stream : streams_) {
     if (may_send_train(now, *stream)) announce_offer(now, *stream);
   }
-  if (needs_progress_) send_progress(now);
-  if (!report->entries.empty()) scheduler_.wake_link(now, *this);
+  // A worker that is behind reads many reports of the peer in a row, and answers only the last.
+  if (needs_progress_ && !scheduler_.is_input_late()) send_progress(now);
+  if (!report->entries.empty() || needs_progress_) scheduler_.wake_link(now, *this);
   scheduler_.schedule_timer(*this);
   return true;
 }

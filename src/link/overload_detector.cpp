@@ -13,12 +13,21 @@ namespace {
 constexpr Duration kMaxPollInterval = 100ms;
 // How much input waits is unknown, so the load is reduced in steps.
 constexpr double kInputStepFraction = 0.75;
+// In seconds of input wait per second.
+constexpr double kMinCatchUpRate = 0.1;
+// A worker that kept up before a stall gets twice as long to read what has arrived, and what its peers send in
+// reaction.
+constexpr Duration kMaxRecoveryTime = 4s;
 
 }  // namespace
 
 void OverloadDetector::record_poll(Instant now, const Poll& poll) {
-  const Duration interval = std::min(now - std::exchange(poll_time_, now), kMaxPollInterval);
+  const Duration elapsed = now - std::exchange(poll_time_, now);
+  const Duration interval = std::min(elapsed, kMaxPollInterval);
+  if (!is_late_ && elapsed > kMaxPollInterval && now >= recovery_end_)
+    recovery_end_ = now + std::min(2 * std::min(elapsed, poll.input_wait), kMaxRecoveryTime);
   const auto sent_bytes = static_cast<double>(poll.sent_bytes - std::exchange(sent_bytes_, poll.sent_bytes));
+  const Duration input_wait_growth = poll.input_wait - std::exchange(input_wait_, poll.input_wait);
   const Backlog previous_backlog = std::exchange(backlog_, poll.backlog);
   const bool is_busy = previous_backlog != Backlog::kNone || poll.is_overdue;
   busy_time_ = is_busy ? busy_time_ + interval : 0s;
@@ -36,6 +45,7 @@ void OverloadDetector::record_poll(Instant now, const Poll& poll) {
   sum.seconds = sum.seconds * decay + seconds;
   sum.uplink_seconds = sum.uplink_seconds * decay + (previous_backlog == Backlog::kUplink ? seconds : 0);
   sum.input_seconds = sum.input_seconds * decay + (previous_backlog == Backlog::kInput ? seconds : 0);
+  sum.input_wait_growth = sum.input_wait_growth * decay + to_seconds(input_wait_growth);
   sum.sent_bytes = sum.sent_bytes * decay + sent_bytes;
   if (sum.duration < kMeasurementTime) return;
 
@@ -44,6 +54,9 @@ void OverloadDetector::record_poll(Instant now, const Poll& poll) {
   const bool is_lagging = poll.exceeds_max_lag || served_fraction_ < 1;
   served_fraction_ = is_lagging && sum.sent_bytes < required_bytes ? sum.sent_bytes / required_bytes : 1;
   if (2 * sum.input_seconds > sum.seconds) served_fraction_ = std::min(served_fraction_, kInputStepFraction);
+  // Old input takes the time that output lacks only until it has been read. Shedding would not make that end sooner.
+  const bool is_stall_backlog = now < recovery_end_ && poll.input_wait > 0s;
+  if (is_stall_backlog || sum.input_wait_growth < -kMinCatchUpRate * sum.seconds) served_fraction_ = 1;
 }
 
 }  // namespace feedrelay

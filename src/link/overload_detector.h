@@ -28,6 +28,7 @@ class OverloadDetector {
     Duration tick_period{};
     bool is_overdue = false;       // The worker has reached this poll after its deadline, for lack of CPU time.
     bool exceeds_max_lag = false;  // Some guaranteed link does.
+    Duration input_wait{};         // Of the oldest unread datagram.
   };
 
   void record_poll(Instant now, const Poll& poll);
@@ -44,12 +45,15 @@ class OverloadDetector {
     double seconds = 0;
     double uplink_seconds = 0;
     double input_seconds = 0;
+    double input_wait_growth = 0;  // In seconds.
     double sent_bytes = 0;
   };
 
   Backlog backlog_ = Backlog::kNone;
   Instant poll_time_;
   uint64_t sent_bytes_ = 0;
+  Duration input_wait_{};
+  Instant recovery_end_ = kLongAgo;  // Until then, late input is what has arrived during a stall.
   Duration busy_time_{};
   Measurement measurement_;
   bool is_late_ = false;

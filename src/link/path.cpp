@@ -206,7 +206,8 @@ Duration Path::get_probe_timeout(const LinkLoad& load) const {
 
 PathState Path::classify(Instant now, const LinkLoad& load) const {
   // A growing queue delays the echoes, but they keep coming.
-  if (now - std::max(echo_arrival_time_, frequent_echo_time_) > get_probe_timeout(load)) return PathState::kDown;
+  if (now - std::max(echo_arrival_time_, frequent_echo_time_) > get_probe_timeout(load) + load.input_wait)
+    return PathState::kDown;
   if (unconfirmed_padding_count_ > kMaxUnconfirmedPadding) return PathState::kSmallMtu;
   if (load.demand.bytes_per_second > 0 && round_trip_ > 2 * load.margin) return PathState::kTooSlow;
   if (get_queue_delay() > get_unhealthy_queue_delay(load)) return PathState::kCongested;

@@ -130,7 +130,13 @@ void Scheduler::close_output(Instant now, const std::string& name) {
   provider_.close_feed(now, feed);
 }
 
+void Scheduler::record_input_wait(Instant now, Duration wait) {
+  input_wait_ = wait;
+  if (is_input_late()) late_input_time_ = shortage_time_ = now;
+}
+
 Instant Scheduler::poll(Instant now, Input input) {
+  if ((is_overloaded() && !detector_.is_uplink_limited()) || !has_time_for_another_stream()) shortage_time_ = now;
   const bool is_overdue = utilization_ >= kFullUtilization && now - deadline_ > kLongDelayBatchingInterval;
   lateness_ = std::clamp(now - deadline_, is_running_ ? lateness_ : 0ms, kMaxCompensatedLateness);
   deadline_ =
@@ -149,7 +155,8 @@ void Scheduler::detect_overload(Instant now, Input input, bool is_overdue) {
   const bool exceeds_max_lag =
       !overdue_queue_.empty() && now - overdue_queue_.back()->service_time_ > get_max_lag() + tick_period_ / 2;
   const bool was_late = detector_.is_late();
-  detector_.record_poll(now, {backlog, sent_bytes_, uplink_sample_.demand, tick_period_, is_overdue, exceeds_max_lag});
+  detector_.record_poll(
+      now, {backlog, sent_bytes_, uplink_sample_.demand, tick_period_, is_overdue, exceeds_max_lag, input_wait_});
   if (was_late || !detector_.is_late()) return;
   guaranteed_queue_.insert(guaranteed_queue_.end(), paced_queue_.begin(), paced_queue_.end());
   paced_queue_.clear();

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "connection/input_wait.h"
 #include "link/link_sender.h"
 #include "link/overload_detector.h"
 #include "link/uplink_meter.h"
@@ -44,6 +45,8 @@ class Scheduler {
   void set_policy(const LinkPolicy& policy) { policy_ = policy; }
   void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
   void set_utilization(double busy_fraction) { previous_utilization_ = std::exchange(utilization_, busy_fraction); }
+  // Call it before the worker acts on its input. `wait` is as from get_input_wait.
+  void record_input_wait(Instant now, Duration wait);
   void set_node_full(bool is_node_full) { is_node_full_ = is_node_full; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Ends every stream of the feed `name`.
@@ -71,6 +74,11 @@ class Scheduler {
   bool is_overloaded() const { return get_load().is_overloaded(); }
   // True already while the overload is being measured, and for as long as the node is full.
   bool lacks_capacity() const { return is_node_full_ || is_overloaded() || (is_late() && !is_pacing()); }
+  // True while the input is late, and for a moment afterwards: the peers' reaction to the lateness is still to come.
+  bool has_late_input(Instant now) const { return now - late_input_time_ < kLateInputMemory; }
+  // True while it is late with its input, overloaded or nearly so, and for some seconds afterwards. It then spends no
+  // CPU time on making a failover faster.
+  bool is_short_of_cpu(Instant now) const { return now - shortage_time_ < kShortageMemory; }
   // A worker that is busy without any stream is not late yet, but would be with one. Its fixed costs count as a stream.
   bool has_time_for_another_stream() const {
     const auto count = static_cast<double>(stream_count_);
@@ -88,6 +96,8 @@ class Scheduler {
 
   // Below this, a late poll is one that the host has batched with others.
   static constexpr double kFullUtilization = 0.97;
+  static constexpr Duration kLateInputMemory = 500ms;
+  static constexpr Duration kShortageMemory = 2500ms;
   static constexpr Duration kUplinkBurst = 4ms;
   // Leaves a subscription that has just started, and then fails over, the time for its repairs.
   static constexpr int kMaxLagTickCount = 4;
@@ -125,6 +135,8 @@ class Scheduler {
   void extend_pacing(Instant deadline) { pacing_end_ = std::max(pacing_end_, deadline); }
   uint64_t draw_seed() { return random_.draw_bits(); }
   bool is_late() const { return detector_.is_late(); }
+  bool is_input_late() const { return input_wait_ > kMaxInputWait; }
+  Duration get_input_wait() const { return input_wait_; }
   Duration get_tick_period() const { return tick_period_; }
   // By how much the worker has missed its deadline, at the start of its current run of polls or since.
   Duration get_lateness() const { return lateness_; }
@@ -174,6 +186,9 @@ class Scheduler {
   Instant deadline_ = kNever;  // What the last poll returned.
   bool is_running_ = false;    // That deadline had passed already.
   Duration lateness_{};
+  Duration input_wait_{};
+  Instant late_input_time_ = kLongAgo;
+  Instant shortage_time_ = kLongAgo;
   double utilization_ = 0;
   double previous_utilization_ = 0;
   size_t stream_count_ = 0;          // Live ones, at the last review.

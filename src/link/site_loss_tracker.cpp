@@ -51,6 +51,7 @@ SiteLossTracker::Summary SiteLossTracker::update(Instant now, std::span<const Li
   if (compute_loss(total) > 0)
     summary.healthy_loss_ratio = std::clamp(compute_loss(healthy) / compute_loss(total), 0.0, 1.0);
   if (losses.size() < kMinSiteCount) return summary;
+  summary.has_enough_sites = true;
   std::ranges::sort(losses);
   const double max_common_loss = get_lower_quartile(losses) * kMaxWindowLossSpread;
   losses.resize(losses.size() - static_cast<size_t>(kTrimmedFraction * static_cast<double>(losses.size())));

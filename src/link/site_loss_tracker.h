@@ -23,6 +23,7 @@ class SiteLossTracker {
   struct Summary {
     double common_loss = 0;         // The part that most healthy sites share. 0 if there are too few to tell.
     double healthy_loss_ratio = 1;  // The loss of the healthy sites over that of all sites, at most 1.
+    bool has_enough_sites = false;
   };
 
   // Call once per measurement window, with the links of all workers. While `is_experiment`, the sites keep their

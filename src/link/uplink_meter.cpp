@@ -23,6 +23,7 @@ constexpr double kDrainFactor = 0.97;
 constexpr int kMaxCutCount = 5;
 // A cut to the delivery rate leaves less than this of a full uplink's loss.
 constexpr double kMinLossRatio = 0.8;
+constexpr double kMinDeliveryRatio = 0.7;
 constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
@@ -57,6 +58,7 @@ UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vec
   const SiteLossTracker::Summary sites = sites_.update(now, sum.links, cut_count_ > 0);
   measurement.loss = std::min(sum.lost_packets / std::max(sum.sent_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
   measurement.common_loss = std::min(measurement.loss, sites.common_loss);
+  measurement.has_enough_sites = sites.has_enough_sites;
   measurement.is_lasting =
       sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && 2 * affected_links >= sum.reviewed_links;
   measurement.round_trip = from_seconds(sum.round_trip_seconds / std::max(sum.reviewed_links, 1.0));
@@ -86,8 +88,8 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
     loss_free_rates_ = {loss_free_rates_[1],
                         std::min(limit_, std::max(measurement.demand * kMaxRepairFactor,
                                                   measurement.send_rate * (1 / kMaxRepairFactor)))};
-  if (cut_count_ > 0 && has_recent_foreign_loss(now)) {
-    // The other cause may just have ended. If not, the loss returns.
+  if (cut_count_ > 0 && (has_recent_foreign_loss(now) || (!measurement.has_enough_sites && !is_confirmed()))) {
+    // The other cause may just have ended, or too few sites are left to tell. If neither, the loss returns.
     foreign_loss_expiry_ = kLongAgo;
     settle_time_ = kWindow;
     lift_limit();
@@ -106,7 +108,10 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   has_responded_ = measurement.loss < max_loss_ / 2 && !has_recent_foreign_loss(now);
   // Loss is reported late, so the first measurement is too low for a comparison.
   const bool is_unaffected = measurement.loss > max_loss_ * kMinLossRatio && cut_count_ >= 2;
-  if (is_unaffected || cut_count_ == kMaxCutCount) {
+  // A full uplink delivers the same after a cut. Other loss leaves a fraction of each lower limit.
+  const bool has_lost_throughput = cut_count_ >= 2 && delivery_rate < delivery_rate_ * kMinDeliveryRatio;
+  delivery_rate_ = measurement.loss < kMaxLoss ? delivery_rate : DataRate{};
+  if (is_unaffected || has_lost_throughput || cut_count_ == kMaxCutCount) {
     foreign_loss_memory_ = has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory)
                                                         : kMinForeignLossMemory;
     foreign_loss_ = measurement.loss;

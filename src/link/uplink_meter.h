@@ -53,6 +53,7 @@ class UplinkMeter {
     double loss = 0;          // Without the weak sites.
     double common_loss = 0;   // The part that most sites share.
     bool is_lasting = false;  // An interruption is reported all at once.
+    bool has_enough_sites = false;
     bool has_waiting_subscriptions = false;
     Duration round_trip{};
 
@@ -74,6 +75,7 @@ class UplinkMeter {
   bool has_common_loss_ = false;
   // In the current experiment.
   double max_loss_ = 0;
+  DataRate delivery_rate_;      // After the previous cut. 0 if that is unknown.
   bool has_responded_ = false;  // Its cuts have halved the loss.
   int cut_count_ = 0;
   Instant cut_time_ = kLongAgo;

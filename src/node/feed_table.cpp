@@ -108,7 +108,7 @@ void FeedTable::forget_link(const FeedSource* link) {
 RangeScheduler::Share FeedTable::get_search_share() const {
   const ptrdiff_t active_count =
       std::ranges::count_if(entries_, [](const auto& held) { return held.second.scheduler.is_active(); });
-  RangeScheduler::Share share{.has_room = searching_count_ <= kFewFeeds};
+  RangeScheduler::Share share{.has_room = searching_count_ <= kFewFeeds, .has_spare_cpu = !is_short_of_cpu_};
   share.search_width =
       std::clamp(kTotalSearchWidth / std::max(static_cast<int>(active_count), 1), kMinSearchWidth, share.search_width);
   return share;

@@ -45,6 +45,8 @@ class FeedTable {
 
   // Whether worker 0 is short of CPU time.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  // Whether it has been so, or nearly so, within the last seconds.
+  void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   void forget_link(const FeedSource* link);
   // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
   Instant review(Instant now, const CandidateFinder& find_candidates);
@@ -89,6 +91,7 @@ class FeedTable {
   FeedTap* tap_ = nullptr;
   int searching_count_ = 0;  // The feeds that had several pulls at the last review.
   bool needs_review_ = false;
+  bool is_short_of_cpu_ = false;
   bool is_saturated_ = false;
 };
 

@@ -39,13 +39,15 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
     }
 
     Instant poll(Instant now) override {
+      worker.measure_input_wait(now);
       if (replicas) {
         apply_updates(now);
         const Instant deadline = worker.poll(now);
         return updates.is_empty() ? deadline : now;
       }
       state_.core_time_ = now;
-      state_.feeds.set_saturated(worker.is_overloaded());
+      state_.feeds.set_saturated(worker.is_overloaded(now));
+      state_.core->set_short_of_cpu(worker.is_short_of_cpu(now));
       // The core passes new packets to the other workers before this one starts to send. It runs again for the demand
       // that this worker's peers have added.
       state_.core->poll(now);

@@ -31,6 +31,11 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
             RelayWorker& worker, DownstreamPeers& peers);
 
   void set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config);
+  // See Scheduler::is_short_of_cpu.
+  void set_short_of_cpu(bool is_short_of_cpu) {
+    feeds_.set_short_of_cpu(is_short_of_cpu);
+    router_.set_short_of_cpu(is_short_of_cpu);
+  }
   Instant poll(Instant now);
   void append_status(Instant now, NodeStatus& status) const;
 

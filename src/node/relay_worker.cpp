@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admission/admission_messages.h"
+#include "connection/input_wait.h"
 
 namespace feedrelay {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr DataRate kMaxClientMessageRate{500};
 // An edge that has been removed from the configuration needs its feeds until its subscribers have moved.
 constexpr Duration kUnlistedNodeTimeout = 30s;
+constexpr Duration kRepetitionWindow = 500ms;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ class RelayWorker::Peer final : public ConnectionHandler {
  private:
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (message.front() >= kFirstAdmissionMessageType && is_within_rate(now)) {
-      worker_.owner_.on_peer_message(now, id, message);
+      if (!is_stale_repetition(now, message)) worker_.owner_.on_peer_message(now, id, message);
     } else if (!link || !link->receive_message(now, path_index, message)) {
       ++worker_.invalid_message_count_;
     }
@@ -43,8 +45,19 @@ class RelayWorker::Peer final : public ConnectionHandler {
     return true;
   }
 
+  // A worker that is behind reads all the repetitions of a request in a row. One answer serves them all.
+  bool is_stale_repetition(Instant now, Bytes message) {
+    if (!is_input_late(worker_.network_, now)) return false;
+    if (now - late_message_time_ < kRepetitionWindow && std::ranges::equal(message, late_message_)) return true;
+    late_message_.assign(message.begin(), message.end());
+    late_message_time_ = now;
+    return false;
+  }
+
   RelayWorker& worker_;
   TokenBucket message_bucket_;
+  Buffer late_message_;  // The last one that was passed on while the input was late.
+  Instant late_message_time_ = kLongAgo;
 };
 
 RelayWorker::RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner,

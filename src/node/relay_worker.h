@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "connection/input_wait.h"
 #include "link/scheduler.h"
 #include "node/load_board.h"
 #include "node/status.h"
@@ -41,10 +42,15 @@ class RelayWorker {
     scheduler_.set_utilization(busy_fraction);
     loads_.set_utilization(index_, busy_fraction);
   }
-  bool is_overloaded() const { return scheduler_.is_overloaded(); }
+  // True if late packets may be this worker's own fault.
+  bool is_overloaded(Instant now) const { return scheduler_.is_overloaded() || scheduler_.has_late_input(now); }
+  bool is_short_of_cpu(Instant now) const { return scheduler_.is_short_of_cpu(now); }
+  // Call it before poll, and before is_overloaded.
+  void measure_input_wait(Instant now) { scheduler_.record_input_wait(now, get_input_wait(network_, now)); }
   bool is_pacing() const { return scheduler_.is_pacing(); }
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     received_count_ += datagrams.size();
+    measure_input_wait(now);
     endpoint_.receive(now, route, datagrams);
   }
   Instant poll(Instant now);

@@ -89,6 +89,10 @@ class Subscriber::State final : public SubscriberHost {
       state.review_time_ = now;
       state.selector_->mark_reachable(now, id);
     }
+    void on_busy(Instant now) override {
+      state.review_time_ = now;
+      state.selector_->mark_busy(now, id);
+    }
     void on_address_changed(Instant now) override {
       if (!link) return;
       state.review_time_ = now;

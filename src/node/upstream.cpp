@@ -7,8 +7,9 @@ bool Upstream::review_health(Instant now) {
 }
 
 Instant Upstream::poll(Instant now) {
-  const Instant failure_time = link_.get_failure_time();
-  const Instant silence_time = std::min(failure_time, message_deadline_);
+  const Duration input_wait = now - link_.get_input_time(now);
+  const Instant failure_time = link_.get_failure_time() + input_wait;
+  const Instant silence_time = std::min(link_.get_failure_time(), message_deadline_) + input_wait;
   return std::min({link_.poll(now), dialer_.poll(now, silence_time, link_.get_delay()),
                    failure_time > now ? failure_time : kNever});
 }

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kLinkStateInterval = 500ms;
 // A changed link state is sent this many more times, at consecutive reviews, against loss.
 constexpr int kLinkStateRepeats = 2;
+// In tokens of a RetryBudget: one per failure timeout. A new version invalidates the route of every feed.
+constexpr int kLinkStateCost = 2;
+constexpr int kRouteComputationCost = 2;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
   return left.source == right.source && left.demand <= right.demand * 1.05 && right.demand <= left.demand * 1.05;
@@ -124,6 +127,8 @@ void UpstreamRouter::publish_link_state(Instant now) {
 }
 
 void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
+  // Each version is input for every gateway. If that makes them late, their links flap too.
+  if (now < part.budget.get_ready_time()) return;
   state.version = std::max(state.version, part.state.version + 1ns);
   if (!std::ranges::equal(state.links, part.state.links, is_similar)) {
     part.repeat_count = kLinkStateRepeats;
@@ -133,6 +138,7 @@ void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
     --part.repeat_count;
   }
   part.send_time = now + (part.repeat_count > 0 ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
+  if (is_short_of_cpu_) part.budget.spend(now, config_->delay, kLinkStateCost);
   part.state = std::move(state);
   link_states_->update(now, part.state);
   send_link_state(part.state, encode_message(part.state));
@@ -145,6 +151,10 @@ Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
   if (!link_states_) return kNever;
   link_states_->expire(now);
   publish_link_state(now);
+  if (route_version_ != link_states_->get_version() && now >= route_budget_.get_ready_time()) {
+    route_version_ = link_states_->get_version();
+    if (is_short_of_cpu_) route_budget_.spend(now, config_->delay, kRouteComputationCost);
+  }
   for (const NodeConfig* gateway : gateways_) {
     LinkSender* link =
         gateway->region != self_->region && !config_->path_rates.empty() ? find_downstream_(gateway->name) : nullptr;
@@ -160,6 +170,8 @@ Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
 std::vector<RangeScheduler::Candidate> UpstreamRouter::rank_upstreams(const FeedConfig& feed) const {
   std::vector<RangeScheduler::Candidate> candidates;
   if (link_states_) {
+    // Every gateway has about as many links as this one.
+    environment_.record_computation(Computation::kRouteLink, (gateways_.size() + 1) * upstreams_.size());
     for (const auto& [node, cost] : link_states_->rank_upstreams(feed, node_ranking_)) {
       if (Upstream* upstream = find_upstream(node->name))
         candidates.push_back(
@@ -173,8 +185,9 @@ std::vector<RangeScheduler::Candidate> UpstreamRouter::rank_upstreams(const Feed
 }
 
 std::span<const RangeScheduler::Candidate> UpstreamRouter::find_candidates(const std::string& feed) {
+  environment_.record_computation(Computation::kFeedReview);
   Ranking& ranking = rankings_[feed];
-  const uint64_t version = 1 + (link_states_ ? link_states_->get_version() : 0);
+  const uint64_t version = 1 + route_version_;
   if (ranking.version != version) {
     const FeedConfig* config = config_->find_feed(feed);
     ranking = {version, config != nullptr ? rank_upstreams(*config) : std::vector<RangeScheduler::Candidate>{}};

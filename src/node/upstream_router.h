@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "connection/retry_budget.h"
 #include "link/link_sender.h"
 #include "node/upstream.h"
 #include "routing/link_state.h"
@@ -34,6 +35,8 @@ class UpstreamRouter {
   // Returns false if `message` is no valid LinkState. Sets `has_changed` if routes may have changed.
   bool receive_link_state(Instant now, const Upstream& sender, Bytes message, bool& has_changed);
 
+  // While this is set, link state is sent and routes are computed at a limited rate.
+  void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   // Updates the links' health and the link state. Returns when to call it again.
   Instant review(Instant now, bool& has_health_changed);
   // Valid until the next call.
@@ -52,6 +55,7 @@ class UpstreamRouter {
     LinkState state;
     Instant send_time = kLongAgo;
     int repeat_count = 0;
+    RetryBudget budget;
   };
 
   bool is_upstream(const NodeConfig& node) const;
@@ -73,6 +77,9 @@ class UpstreamRouter {
   std::optional<LinkStateTable> link_states_;  // On gateways.
   std::vector<OwnPart> own_parts_;
 
+  uint64_t route_version_ = 0;  // That of `link_states_`, as often as route_budget_ allows.
+  RetryBudget route_budget_;
+  bool is_short_of_cpu_ = false;
   std::map<std::string, Ranking> rankings_;
 };
 

@@ -7,6 +7,14 @@
 #include "connection/failure_timeout.h"
 
 namespace feedrelay {
+namespace {
+
+// In gateways. An ingest's offer has none.
+bool has_path_length(const SourceRating& rating, size_t length) {
+  return rating.state.offer != nullptr && rating.state.offer->path.size() == length;
+}
+
+}  // namespace
 
 const SourceRating* RangeScheduler::Review::find_rating(const FeedSource* source) const {
   const auto rating = std::ranges::find(ratings, source, &SourceRating::get_source);
@@ -96,6 +104,9 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
     if (&rating == current || !rating.has_supply() || rating.fetch_ms >= Offer::kNoRoom ||
         may_share_last_mile_fault(review, current, rating))
       continue;
+    // The gateway that pulls from the venue hedges there itself. A second one would double the load of the venue's
+    // link.
+    if (current->link_penalty == 0 && has_path_length(*current, 1) && has_path_length(rating, 0)) continue;
     const bool may_start = has_proof_of_supply(review, rating) && rating.fetch_ms < to_milliseconds(review.margin) &&
                            (current->state.has_spare_capacity || rating.is_tested());
     if (may_start || std::ranges::count(running, rating.get_source()) > 0) useful.push_back(&rating);
@@ -152,7 +163,8 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   }
   backoff_.update(now, margin < get_delay() / 3 && now - arrival_time_ < get_delay() && !is_overloaded, get_delay());
   is_late_ = is_live && margin < get_late_margin();
-  Review review{now, margin, !is_live || margin < get_delay() * 3 / 4, is_overloaded || backoff_.is_paused(now),
+  Review review{now, margin, !is_live || margin < get_delay() * 3 / 4,
+                is_overloaded || backoff_.is_paused(now) || (!is_live && !share_.has_spare_cpu),
                 rate_candidates(now, candidates)};
   if (const SourceRating* current = review.find_rating(current_); current == nullptr || current->state.offer != nullptr)
     is_source_busy_ = current != nullptr && current->state.offer->is_busy;

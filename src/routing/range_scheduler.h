@@ -35,6 +35,8 @@ class RangeScheduler {
     // How many upstreams of each group are considered beside the assigned ones, and as many again with suspect links.
     int search_width = 4;
     bool has_room = true;  // For duplicates. Without it, every link counts as narrow.
+    // Without it, a peer's query is passed on to the best upstream only, unless that has no supply.
+    bool has_spare_cpu = true;
   };
 
   RangeScheduler(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy) {}

@@ -80,6 +80,9 @@ bool RangeScheduler::is_move_due(const Review& review, const SourceRating& curre
   const Duration waiting_time = review.now - outbid_since_;
   // Link state has to settle.
   if (fault_since_ == kNever) return waiting_time >= 3 * get_timeout();
+  // The next source needs one round trip of its chain to start, and two for repairs.
+  if (!current.has_supply() && review.margin > 0s && to_milliseconds(review.margin) < 3 * best.round_trip_ms)
+    return true;
   // After a common outage, the links return one after another.
   if (best.state.is_held_down && current.state.is_down) return waiting_time >= get_timeout() / 2;
   // The current upstream may be about to report its own recovery. If it is down, that is likely only when `best` was

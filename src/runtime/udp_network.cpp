@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "runtime/input_timestamps.h"
+
 namespace feedrelay {
 namespace {
 
 // As many media packets as a node sends in one poll. One that is short of CPU time then falls behind with sending,
 // where packets can wait, and not with receiving, where they are dropped.
 constexpr size_t kDatagramsPerIteration = 2048;
+
+// A call that is later than this may follow a stall, during which datagrams have arrived.
+constexpr Duration kMaxCallLateness = 20ms;
 
 // Higher is better.
 int rank_socket(const UdpSocket& socket, const Route& route) {
@@ -59,19 +64,34 @@ UdpCounters UdpNetwork::read_counters() const {
 }
 
 HostedNode::HostedNode(EventLoop& loop, UdpNetwork& network, Node& node)
-    : on_receive_([&node](Instant now, const Route& route, std::span<const Datagram> datagrams) {
+    : network_(network),
+      on_receive_([&node](Instant now, const Route& route, std::span<const Datagram> datagrams) {
         node.receive(now, route, datagrams);
       }),
-      poller_(loop, [&node, &network](Instant now) {
+      poller_(loop, [this, &node, &network](Instant now) {
+        update_input_time(now);
         const Instant deadline = node.poll(now);
+        expected_time_ = std::max(now, deadline);
         network.has_unread_input_ = false;
         return deadline;
       }) {
   for (const UdpSocket& socket : network.sockets_) {
-    watchers_.emplace_back(loop, socket.get_descriptor(), [this, &network, &socket](Instant) {
+    enable_input_timestamps(socket.get_descriptor());
+    watchers_.emplace_back(loop, socket.get_descriptor(), [this, &network, &socket](Instant now) {
+      update_input_time(now);
       network.counters_.received_datagrams +=
           socket.receive(on_receive_, kDatagramsPerIteration, &network.has_unread_input_);
     });
+  }
+}
+
+// Costs a system call per socket, but only while the host is behind.
+void HostedNode::update_input_time(Instant now) {
+  if (!network_.has_unread_input_ && network_.input_time_ == kNever && now - expected_time_ < kMaxCallLateness) return;
+  network_.input_time_ = kNever;
+  for (const UdpSocket& socket : network_.sockets_) {
+    if (const std::optional<Duration> wait = peek_input_wait(socket.get_descriptor()))
+      network_.input_time_ = std::min(network_.input_time_, now - *wait);
   }
 }
 

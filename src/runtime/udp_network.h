@@ -32,6 +32,7 @@ class UdpNetwork final : public Network {
   void send(const Route& route, std::span<const Datagram> datagrams) override;
   bool has_zero_copy() const override { return can_splice_packets(); }
   bool has_unread_input() const override { return has_unread_input_; }
+  Instant get_input_time() const override { return input_time_; }
 
   const std::vector<UdpSocket>& get_sockets() const { return sockets_; }
   UdpCounters read_counters() const;
@@ -43,6 +44,7 @@ class UdpNetwork final : public Network {
   std::vector<UdpSocket> sockets_;
   UdpCounters counters_;
   bool has_unread_input_ = false;  // Since the last poll.
+  Instant input_time_ = kNever;
 };
 
 // Runs `node` on `loop`: passes it what `network` receives, and polls it at its deadlines and at the end of every
@@ -52,6 +54,10 @@ class HostedNode {
   HostedNode(EventLoop& loop, UdpNetwork& network, Node& node);
 
  private:
+  void update_input_time(Instant now);
+
+  UdpNetwork& network_;
+  Instant expected_time_ = kLongAgo;  // A host that keeps up calls the node again by then.
   UdpSocket::ReceiveCallback on_receive_;
   std::list<Watcher> watchers_;
   Poller poller_;

@@ -67,6 +67,9 @@ class Network {
   virtual bool has_zero_copy() const { return false; }
   // During a poll: true if the host has left datagrams unread, so that the node could be polled.
   virtual bool has_unread_input() const { return false; }
+  // When the oldest datagram arrived that the node has not finished receiving, or kNever if the host keeps up. A peer's
+  // silence is measured up to this time, because its answer may be among the later datagrams.
+  virtual Instant get_input_time() const { return kNever; }
 };
 
 // A host that is still receiving after this long polls its node, so that timers and control stay responsive.

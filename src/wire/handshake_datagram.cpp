@@ -15,6 +15,8 @@ constexpr size_t kFragmentCountOffset = 14;
 constexpr size_t kSessionIdOffset = 15;
 constexpr size_t kCookieOffset = 19;
 constexpr size_t kFragmentSizeOffset = 35;
+// In the byte at kFlightOffset.
+constexpr uint8_t kBusyFlag = 0x80;
 
 uint8_t get_type_byte(Flight flight) {
   return static_cast<uint8_t>(flight == Flight::kCookie ? DatagramType::kCookie : DatagramType::kHandshake);
@@ -23,7 +25,8 @@ uint8_t get_type_byte(Flight flight) {
 bool is_valid_header(const HandshakeHeader& header) {
   const bool is_from_dialler = header.flight == Flight::kClientHello || header.flight == Flight::kClientFinished;
   return header.flight <= Flight::kAlert && is_from_dialler != is_dialler_id(header.connection_id) &&
-         header.path_index < header.path_count && header.fragment_index < header.fragment_count &&
+         (!header.is_busy || header.flight == Flight::kCookie) && header.path_index < header.path_count &&
+         header.fragment_index < header.fragment_count &&
          header.fragment_count <= (header.flight <= Flight::kClientHello ? 1 : kMaxFragmentCount);
 }
 
@@ -35,7 +38,7 @@ Buffer encode_datagram(const HandshakeHeader& header, Bytes fragment) {
   store_integer(&bytes[kConnectionIdOffset], header.connection_id);
   bytes[kPathIndexOffset] = header.path_index;
   bytes[kPathCountOffset] = header.path_count;
-  store_integer(&bytes[kFlightOffset], header.flight);
+  bytes[kFlightOffset] = static_cast<uint8_t>(header.flight) | (header.is_busy ? kBusyFlag : 0);
   bytes[kFragmentIndexOffset] = header.fragment_index;
   bytes[kFragmentCountOffset] = header.fragment_count;
   store_integer(&bytes[kSessionIdOffset], header.session_id);
@@ -53,17 +56,18 @@ std::optional<HandshakeDatagram> HandshakeDatagram::parse(const Datagram& datagr
   std::array<uint8_t, kMaxHandshakeDatagramBytes> bytes;
   std::copy_n(datagram.tag, kTagBytes, std::copy(datagram.body.begin(), datagram.body.end(), bytes.begin()));
 
-  const HandshakeHeader header{
-      .worker_index = bytes[kWorkerByteOffset],
-      .connection_id = load_integer<ConnectionId>(&bytes[kConnectionIdOffset]),
-      .path_index = bytes[kPathIndexOffset],
-      .path_count = bytes[kPathCountOffset],
-      .flight = Flight{bytes[kFlightOffset]},
-      .fragment_index = bytes[kFragmentIndexOffset],
-      .fragment_count = bytes[kFragmentCountOffset],
-      .session_id = load_integer<uint32_t>(&bytes[kSessionIdOffset]),
-      .cookie = load_integer<Block>(&bytes[kCookieOffset]),
-      .is_small = Flight{bytes[kFlightOffset]} == Flight::kClientHello && size == kMinPathDatagramBytes};
+  const Flight flight{static_cast<uint8_t>(bytes[kFlightOffset] & ~kBusyFlag)};
+  const HandshakeHeader header{.worker_index = bytes[kWorkerByteOffset],
+                               .connection_id = load_integer<ConnectionId>(&bytes[kConnectionIdOffset]),
+                               .path_index = bytes[kPathIndexOffset],
+                               .path_count = bytes[kPathCountOffset],
+                               .flight = flight,
+                               .fragment_index = bytes[kFragmentIndexOffset],
+                               .fragment_count = bytes[kFragmentCountOffset],
+                               .session_id = load_integer<uint32_t>(&bytes[kSessionIdOffset]),
+                               .cookie = load_integer<Block>(&bytes[kCookieOffset]),
+                               .is_small = flight == Flight::kClientHello && size == kMinPathDatagramBytes,
+                               .is_busy = (bytes[kFlightOffset] & kBusyFlag) != 0};
   if (!is_valid_header(header) || bytes[0] != get_type_byte(header.flight)) return std::nullopt;
   if (header.flight == Flight::kClientHello && !header.is_small && size != kMaxHandshakeDatagramBytes)
     return std::nullopt;

@@ -33,6 +33,8 @@ struct HandshakeHeader {
   Block cookie{};
   // The datagrams have at most kMinPathDatagramBytes. Only the padding of a kClientHello shows this to the receiver.
   bool is_small = false;
+  // Only in a kCookie: the acceptor has no CPU time for a handshake.
+  bool is_busy = false;
 
   bool operator==(const HandshakeHeader&) const = default;
 };

@@ -128,6 +128,34 @@ TEST_F(HandshakeAcceptorTest, SaturatedWorkerAcceptsFewerHandshakesUntilItRecove
   EXPECT_GE(count_handshakes_after({0.5, 0.5, 0.5, 0.5}), 300);
 }
 
+TEST_F(HandshakeAcceptorTest, WorkerWithLateInputSaysThatItIsBusyAndStartsFewHandshakes) {
+  constexpr size_t kDialCount = 40;
+  server.host.input_wait = 1s;
+  std::vector<const RecordingHandler*> dials(kDialCount);
+  for (const RecordingHandler*& dial : dials) dial = &client.dial(server);
+  network.run_for(3s);
+  for (const RecordingHandler* dial : dials) EXPECT_EQ(dial->busy_count, 1);
+  EXPECT_GT(server.accepted.size(), 0);
+  EXPECT_LE(server.accepted.size(), 3s / HandshakeAcceptor::kBusyInterval);
+  EXPECT_LE(server.get_counters().cookie_replies, 4 * kDialCount);
+  server.host.input_wait = 0s;
+  network.run_for(1500ms);
+  EXPECT_EQ(server.accepted.size(), kDialCount);
+}
+
+TEST_F(HandshakeAcceptorTest, BusyWorkerIsNotReachableForAProbeUntilItHasTime) {
+  server.host.input_wait = 1s;
+  DialOptions options = TestEndpoint::make_dial_options(server);
+  options.is_probe = true;
+  const RecordingHandler& probe = client.dial(options);
+  network.run_for(2s);
+  EXPECT_EQ(probe.busy_count, 1);
+  EXPECT_EQ(probe.reachable_count, 0);
+  server.host.input_wait = 0s;
+  network.run_for(1200ms);
+  EXPECT_EQ(probe.reachable_count, 1);
+}
+
 TEST_F(HandshakeAcceptorTest, BacklogOfControlDatagramsLeavesHandshakesTheLowestRate) {
   enqueue_handshakes(stranger, 100, invalid_hello);
   Buffer control(kControlHeaderBytes + 1 + kTagBytes, static_cast<uint8_t>(DatagramType::kControl));

@@ -15,7 +15,8 @@ class OverloadDetectorTest : public testing::Test {
   void run_for(Duration duration, Backlog backlog, double fraction) {
     for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
       sent_bytes_ += static_cast<uint64_t>(kDemand.get_bytes(1ms) * fraction);
-      detector_.record_poll(now_, {backlog, sent_bytes_, kDemand, 86ms, false, exceeds_max_lag_});
+      detector_.record_poll(now_, {backlog, sent_bytes_, kDemand, 86ms, false, exceeds_max_lag_, input_wait_});
+      input_wait_ += input_wait_step_;
     }
   }
 
@@ -23,6 +24,8 @@ class OverloadDetectorTest : public testing::Test {
   Instant now_{1h};
   uint64_t sent_bytes_ = 0;
   bool exceeds_max_lag_ = true;
+  Duration input_wait_{};
+  Duration input_wait_step_{};  // Per poll.
 };
 
 TEST_F(OverloadDetectorTest, MeasuresTheServedFractionAfterATickAnd300Milliseconds) {
@@ -58,6 +61,19 @@ TEST_F(OverloadDetectorTest, NeitherAStallNorItsCatchUpIsAnOverload) {
 TEST_F(OverloadDetectorTest, InputThatStaysUnreadIsAnOverloadEvenIfAllIsSent) {
   run_for(400ms, Backlog::kInput, 1.1);
   EXPECT_LT(detector_.get_served_fraction(), 1);
+}
+
+TEST_F(OverloadDetectorTest, InputFromAStallIsAnOverloadOnlyIfItLastsAndDoesNotShrink) {
+  run_for(10ms, Backlog::kNone, 1);
+  now_ += 1s;
+  input_wait_ = 1s;
+  run_for(1900ms, Backlog::kInput, 0.5);
+  EXPECT_EQ(detector_.get_served_fraction(), 1);
+  run_for(200ms, Backlog::kInput, 0.5);
+  EXPECT_LT(detector_.get_served_fraction(), 1);
+  input_wait_step_ = -500us;
+  run_for(200ms, Backlog::kInput, 0.5);
+  EXPECT_EQ(detector_.get_served_fraction(), 1);
 }
 
 // 40 subscribers whose repairs raise the send rate to `kDemand / (1 - loss)`, as far as the meter allows.

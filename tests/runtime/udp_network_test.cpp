@@ -6,7 +6,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "base/random.h"
+#include "connection/input_wait.h"
+#include "runtime/clock.h"
 #include "tests/runtime/loopback.h"
 
 namespace feedrelay {
@@ -39,6 +43,36 @@ TEST(UdpNetwork, SplitsRunsIntoTheFewestGsoBatches) {
   EXPECT_EQ(count_messages({1359, 60, 1359}), 2);
   EXPECT_EQ(count_messages({60, 1359, 1359}), 2);
   EXPECT_EQ(count_messages({5, 5, 0, 0, 65507}), 4);
+}
+
+TEST(UdpNetwork, TellsANodeAfterAStallWhenItsInputArrived) {
+  struct RecordingNode final : Node {
+    void receive(Instant now, const Route& /*route*/, std::span<const Datagram> /*datagrams*/) override {
+      wait = get_input_wait(*network, now);
+    }
+    Instant poll(Instant now) override {
+      poll_input_time = network->get_input_time();
+      return now + 1ms;
+    }
+    const Network* network = nullptr;
+    Duration wait{};
+    Instant poll_input_time;
+  } node;
+  constexpr Duration kStall = 100ms;
+  const auto network = open_network();
+  node.network = network.get();
+  EventLoop loop;
+  const HostedNode hosted(loop, *network, node);
+  // The kernel turns timestamps on asynchronously.
+  for (int attempt = 0; attempt < 50 && node.wait < kStall / 2; ++attempt) {
+    const Instant send_time = read_monotonic_clock();
+    network->send({.remote = network->get_sockets().front().get_address()}, to_datagrams(create_payloads({100})));
+    std::this_thread::sleep_for(kStall);
+    loop.run_once();
+    EXPECT_LT(node.wait, read_monotonic_clock() - send_time + 1ms);
+  }
+  EXPECT_GE(node.wait, kStall / 2);
+  EXPECT_EQ(node.poll_input_time, kNever);
 }
 
 TEST(UdpNetwork, DeliversAnyMixOfSizesInOrder) {

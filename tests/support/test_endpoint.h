@@ -14,6 +14,7 @@ namespace feedrelay {
 
 struct RecordingHandler final : ConnectionHandler {
   void on_reachable(Instant /*now*/) override { ++reachable_count; }
+  void on_busy(Instant /*now*/) override { ++busy_count; }
   void on_connected(Instant now) override {
     connect_time = now;
     if (connect_action) connect_action();
@@ -48,6 +49,7 @@ struct RecordingHandler final : ConnectionHandler {
   size_t last_path_index = 0;
   size_t media_call_count = 0;
   size_t reachable_count = 0;
+  size_t busy_count = 0;
 };
 
 // Accepts every connection.

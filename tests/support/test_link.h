@@ -17,7 +17,7 @@ class RecordingConnection final : public Connection {
  public:
   explicit RecordingConnection(bool is_node) : peer{.name = "peer", .is_node = is_node} {}
 
-  const Environment& get_environment() const override { return environment_; }
+  const Environment& get_environment() const override { return environment; }
   bool is_established() const override { return true; }
   const Identity& get_peer() const override { return peer; }
   const Route* find_route(size_t /*path_index*/) const override { return &route_; }
@@ -36,13 +36,13 @@ class RecordingConnection final : public Connection {
   void enable_media_input() override {}
   void close(CloseReason /*reason*/) override {}
 
+  Environment environment;
   Identity peer;
   std::vector<Buffer> messages;
   std::vector<PacketRef> packets;
   size_t batch_count = 0;
 
  private:
-  Environment environment_;
   Route route_;
 };
 

@@ -45,9 +45,11 @@ class TestNetwork {
     }
 
     bool has_zero_copy() const override { return true; }
+    Instant get_input_time() const override { return input_wait > 0s ? network_.now_ - input_wait : kNever; }
 
     std::vector<SocketAddress> addresses;  // The first is the default source address.
     Node* node = nullptr;                  // While it is null, the host is down.
+    Duration input_wait{};                 // What the host reports. It delays nothing.
 
    private:
     TestNetwork& network_;

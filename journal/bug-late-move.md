@@ -1,0 +1,15 @@
+# A failover waited when it had no time, and two gateways hedged over one venue link
+
+**Found by** running the regression scenarios with new seeds (model-run).
+
+**How it showed.** `join-behind-restarted-gateway.toml` missed packets with 11 of 103 seeds, and `choked-ingest.toml` with 14 of 143.
+
+**Cause.** A node whose source had no supply waited a quarter of a failure timeout before each move, at every hop, even with two round trips of margin left. And a gateway that
+copied a late feed from its sibling hedged at the other ingest, as the sibling did, which overflowed a venue link with room for 1.4 copies.
+
+**Fix.** No wait below three round trips of the next chain: 3 of 103 seeds fail. Only the gateway that pulls from the venue hedges there: 10 of 143 fail.
+Ending hedges whose link queues changed nothing, and treating the venue link as narrow for all its feeds together tripled the failures.
+
+**Tests.** Both scenarios, with the seeds of `ctest -L scenarios`.
+
+**Still open.** The remaining seeds. Also, a subscriber that joins at an edge whose link is cut for half of every 300 ms can lose over a second of margin before it calls the link failing.

@@ -1,0 +1,36 @@
+#include "admission/search_pause.h"
+
+#include <utility>
+
+#include "admission/directory_client.h"
+
+namespace feedrelay {
+namespace {
+
+// In delays.
+constexpr int kMaxPause = 8;
+// Longer than the interval between the replies to a primary claim.
+constexpr Duration kOverloadMemory = 2500ms;
+// A search takes a probe, a handshake and a claim. An edge that is up reports its overload within as long.
+constexpr Duration kSearchTime = 500ms;
+
+}  // namespace
+
+void SearchPause::record_overload(Instant now, const std::string& edge) {
+  if (std::exchange(last_edge_, edge) != edge) other_overload_time_ = overload_time_;
+  overload_time_ = now;
+}
+
+bool SearchPause::update(Instant now, const Status& status, Random& random) {
+  const bool is_late = status.margin < status.delay / 4;
+  if (is_late) late_time_ = now;
+  if (now - late_time_ > status.delay) pause_count_ = 0;
+  const bool has_searched = pause_count_ == 0 || now >= end_time_ + kSearchTime;
+  if (is_late && now >= end_time_ && has_searched && now - other_overload_time_ < kSearchTime) {
+    const Duration pause = apply_backoff(2 * status.delay, pause_count_++, kMaxPause * status.delay);
+    end_time_ = now + random.draw_duration(pause / 2, pause);
+  }
+  return now < end_time_ && now - overload_time_ < (status.has_edge ? kOverloadMemory : kSearchTime);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,36 @@
+// Stops a subscriber's search for edges while the region has no CPU time for it.
+#pragma once
+
+#include <string>
+
+#include "base/random.h"
+#include "base/units.h"
+
+namespace feedrelay {
+
+// When all edges are late, all subscribers search, and their probes, handshakes and queries keep the edges late. The
+// pauses double, so that load decays. A pause needs the word of two edges, and ends when that is outdated: silence may
+// mean failed edges, which only a search replaces, and a single slow edge has siblings with room.
+class SearchPause {
+ public:
+  struct Status {
+    Duration delay;
+    Duration margin;       // Until the slot of the oldest missing packet.
+    bool has_edge = true;  // Some connected edge is up.
+  };
+
+  // `edge` has said that it is short of CPU time.
+  void record_overload(Instant now, const std::string& edge);
+  // Returns true during a pause.
+  bool update(Instant now, const Status& status, Random& random);
+
+ private:
+  std::string last_edge_;
+  Instant overload_time_ = kLongAgo;        // Of `last_edge_`.
+  Instant other_overload_time_ = kLongAgo;  // Of any other edge.
+  Instant late_time_ = kLongAgo;
+  Instant end_time_ = kLongAgo;
+  uint32_t pause_count_ = 0;
+};
+
+}  // namespace feedrelay
