@@ -4,10 +4,10 @@
 
 **How it showed.** `join-behind-restarted-gateway.toml` missed packets with 11 of 103 seeds, and `choked-ingest.toml` with 14 of 143.
 
-**Cause.** A node whose source had no supply waited a quarter of a failure timeout before each move, at every hop, even with two round trips of margin left. And a gateway that
+**Cause.** A node whose source had no supply waited a quarter of a failure timeout before each move, at every hop, even with two round trips of margin left. Each relay then held the late packets for its next tick. And a gateway that
 copied a late feed from its sibling hedged at the other ingest, as the sibling did, which overflowed a venue link with room for 1.4 copies.
 
-**Fix.** No wait below three round trips of the next chain: 3 of 103 seeds fail. Only the gateway that pulls from the venue hedges there: 10 of 143 fail.
+**Fix.** No wait below three round trips of the next chain: 3 of 103 seeds fail. A relay with spare CPU time also forwards a packet that fills a hole at once if it is within three ticks of its slot: 2 of 103. Only the gateway that pulls from the venue hedges there: 10 of 143 fail.
 Ending hedges whose link queues changed nothing, and treating the venue link as narrow for all its feeds together tripled the failures.
 
 **Tests.** Both scenarios, with the seeds of `ctest -L scenarios`.

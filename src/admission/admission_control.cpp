@@ -201,7 +201,7 @@ class AdmissionControl final : public RelayAdmissionService {
   // The region suspends its newest subscriptions, not those of one edge, so a suspended one may displace a newer one.
   // It does not open another feed for that, which would displace several.
   bool has_capacity_for_move(const Client& client) const {
-    return (!shedder_.is_busy() && get_cost(client) <= shedder_.get_room()) ||
+    return (!shedder_.is_busy() && get_cost(client) <= shedder_.get_room_for_moves()) ||
            (!opens_feed(client) && client.claim.is_suspended && client.admission_time &&
             shedder_.can_displace(client.get_rank()));
   }

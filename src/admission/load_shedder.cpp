@@ -17,6 +17,9 @@ constexpr Duration kPeakCostMemory = 1s;
 constexpr double kMaxCostSwing = 1.25;
 // A pseudo-sample, so that an edge without load has an estimate: what receiving one feed costs.
 constexpr double kPriorUtilization = 0.02;
+// A worker's own utilization shows nothing of a shared host until that is full, and then all its nodes are late at
+// once. The rest is for what a path cut or a crash costs them.
+constexpr double kMaxHostUtilization = 0.85;
 // Of what an overloaded worker has served. The rest lets the remaining subscriptions catch up.
 constexpr double kRetainedFraction = 0.95;
 // Until a worker has measured the effect of a new limit.
@@ -63,6 +66,10 @@ DataRate LoadShedder::get_cost(FeedKey feed, DataRate bitrate) const {
 }
 
 DataRate LoadShedder::get_room() const {
+  return std::min(get_room_for_moves(), std::max(DataRate{}, host_capacity_ - served_load_));
+}
+
+DataRate LoadShedder::get_room_for_moves() const {
   const bool is_probing = sample_time_ - uplink_overload_time_ < kUplinkProbeTime;
   return shed_count_ > 0 || is_probing ? DataRate{} : std::max(DataRate{}, capacity_ - served_load_);
 }
@@ -70,11 +77,11 @@ DataRate LoadShedder::get_room() const {
 std::vector<PeerId> LoadShedder::update(Instant now, const WorkerLoad& load) {
   estimate_capacity(now, load);
   adjust_limit(now, load);
-  spdlog::log(
-      is_saturated() ? spdlog::level::debug : spdlog::level::trace,
-      "CPU {:.2f}, uplink {:.2f}, served fraction {:.2f}; serves {:.1f} of {:.1f} Mbit/s, and has shed {} of {}",
-      load.cpu_utilization, load.uplink_utilization, load.served_fraction, served_load_.to_mbps(), capacity_.to_mbps(),
-      shed_count_, subscriptions_.size());
+  spdlog::log(is_saturated() ? spdlog::level::debug : spdlog::level::trace,
+              "CPU {:.2f}, host {:.2f}, uplink {:.2f}, served fraction {:.2f}; serves {:.1f} of {:.1f} Mbit/s, and has "
+              "shed {} of {}",
+              load.cpu_utilization, load.host_utilization, load.uplink_utilization, load.served_fraction,
+              served_load_.to_mbps(), capacity_.to_mbps(), shed_count_, subscriptions_.size());
   displaceable_rank_.reset();
   if (limit_ >= kUnlimitedRate) return {};
   return apply_limit(now);
@@ -99,6 +106,10 @@ void LoadShedder::estimate_capacity(Instant now, const WorkerLoad& load) {
   const DataRate uplink_capacity =
       has_uplink_sample ? served_load_ * (kSaturatedUtilization / load.uplink_utilization) : kUnlimitedRate;
   capacity_ = load.is_overloaded() ? DataRate{} : std::min(cpu_capacity, uplink_capacity);
+  // The other processes are taken to grow with this one.
+  host_capacity_ = load.host_utilization > 0
+                       ? (mean_load_ + prior_load_) * (kMaxHostUtilization / load.host_utilization) - prior_load_
+                       : kUnlimitedRate;
   const bool is_uplink_limited = load.is_overloaded() ? load.is_uplink_limited : uplink_capacity < cpu_capacity;
   if (load.is_overloaded()) overload_time_ = now;
   if (load.is_overloaded() && is_uplink_limited) uplink_overload_time_ = now;

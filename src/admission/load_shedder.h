@@ -36,6 +36,8 @@ class LoadShedder {
   std::vector<PeerId> update(Instant now, const WorkerLoad& load);
 
   // The declared bitrate that the edge can add before its next measurement.
+  DataRate get_room_for_moves() const;
+  // The part of that for new subscriptions. The rest is the reserve of a shared host.
   DataRate get_room() const;
   // What serving another subscription takes of the room. Where CPU time is short, that includes opening its feed.
   DataRate get_cost(FeedKey feed, DataRate bitrate) const;
@@ -43,7 +45,7 @@ class LoadShedder {
   // True if the latest sample alone shows no room. Siblings often lose their capacity together.
   bool is_busy() const { return is_busy_; }
   // kCpuSaturated or kUplinkSaturated: the resource that limits the room.
-  Denial get_bottleneck() const { return bottleneck_; }
+  Denial get_bottleneck() const { return host_capacity_ < capacity_ ? Denial::kCpuSaturated : bottleneck_; }
   // True if a subscription with `rank` would still be served after it has displaced later ones.
   bool can_displace(ServiceRank rank) const { return displaceable_rank_ && rank < *displaceable_rank_; }
 
@@ -78,6 +80,7 @@ class LoadShedder {
   DataRate mean_sent_load_;
   double peak_cost_ = 0;  // Utilization per byte per second. A maximum that decays.
   DataRate capacity_ = kUnlimitedRate;
+  DataRate host_capacity_ = kUnlimitedRate;
   Instant overload_time_ = kLongAgo;
   Instant uplink_overload_time_ = kLongAgo;
   Denial bottleneck_ = Denial::kCpuSaturated;

@@ -1,14 +1,6 @@
 #include "daemon/worker_tuner.h"
 
-#include "runtime/host_load.h"
-
 namespace feedrelay {
-namespace {
-
-constexpr double kSharedHostRunQueueFraction = 0.03;
-constexpr Duration kSharedHostMemory = 10s;
-
-}  // namespace
 
 void WorkerTuner::set_delay(Duration delay) {
   worker_.delay = delay;
@@ -20,12 +12,9 @@ void WorkerTuner::apply_sample(const NodeSample& sample) {
   const Duration elapsed = sample.time - std::exchange(sample_time_, sample.time);
   const uint64_t previous_count = std::exchange(received_count_, sample.udp.received_datagrams);
   worker_.received_per_second = static_cast<double>(received_count_ - previous_count) / to_seconds(elapsed);
-  if (worker_.role == Role::kEdge && worker_.worker_index == 0) {
-    const Duration previous_time = std::exchange(run_queue_time_, read_run_queue_time());
-    if (run_queue_time_ - previous_time > scale_duration(elapsed, kSharedHostRunQueueFraction))
-      contention_time_ = sample.time;
-  }
-  worker_.waits_for_cores = sample.time - contention_time_ < kSharedHostMemory;
+  if (worker_.role == Role::kEdge && worker_.worker_index == 0)
+    relay_.set_host_utilization(host_load_.measure_load(read_thread_times(sample.time), read_cpu_ticks));
+  worker_.waits_for_cores = host_load_.has_contention();
   update_batching_interval();
 }
 

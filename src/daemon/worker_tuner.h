@@ -4,6 +4,7 @@
 #include "daemon/batching_policy.h"
 #include "monitoring/node_monitor.h"
 #include "node/relay.h"
+#include "runtime/host_load.h"
 
 namespace feedrelay {
 
@@ -28,10 +29,8 @@ class WorkerTuner {
   EventLoop& loop_;
   WorkerConditions worker_;
   Instant sample_time_ = kLongAgo;
-  // At sample_time_.
-  uint64_t received_count_ = 0;
-  Duration run_queue_time_{};
-  Instant contention_time_ = kLongAgo;
+  uint64_t received_count_ = 0;  // At sample_time_.
+  HostLoadMeter host_load_;
 };
 
 }  // namespace feedrelay

@@ -55,7 +55,7 @@ Instant FeedOutput::get_next_tick(Instant time) const {
   return time + get_tick_period() - (time.time_since_epoch() + tick_phase_) % get_tick_period();
 }
 
-bool FeedOutput::advance(Instant now) {
+bool FeedOutput::advance(Instant now, bool has_spare_cpu) {
   const bool is_tick = now >= tick_time_;
   if (!is_tick && now < deadline_ && seen_version_ == feed_.get_version()) return false;
   tick_time_ = has_regular_ticks() ? get_next_tick(now) : kNever;
@@ -63,7 +63,7 @@ bool FeedOutput::advance(Instant now) {
   deadline_ = kNever;
   if (waiting_since_ == kNever) waiting_since_ = now;
   bool has_advanced = false;
-  for (const auto& epoch : feed_.get_epochs()) has_advanced |= advance_epoch(now, *epoch);
+  for (const auto& epoch : feed_.get_epochs()) has_advanced |= advance_epoch(now, *epoch, has_spare_cpu);
   if (deadline_ == kNever) {
     waiting_since_ = kNever;
   } else if (has_advanced) {
@@ -101,7 +101,17 @@ FeedOutput::BatchRule FeedOutput::select_batch_rule(const Epoch& epoch, bool has
           .deadline = std::max(bucket_.get_ready_time(), waiting_since_ + timeout)};
 }
 
-bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
+// A gateway, the next one and an edge may each hold a packet for a tick.
+bool FeedOutput::has_urgent_late_arrival(Instant now, const Epoch& epoch) const {
+  const Duration delay = feed_.get_parameters().delay;
+  return delay > kLongDelay && std::ranges::any_of(epoch.late_arrivals, [&](Sequence sequence) {
+           const Packet* packet = epoch.get_ring().find(sequence);
+           return packet != nullptr &&
+                  epoch.get_slot(*packet) - now - feed_.demand.reserve < 3 * get_edge_tick_period(delay);
+         });
+}
+
+bool FeedOutput::advance_epoch(Instant now, Epoch& epoch, bool has_spare_cpu) {
   const PacketRing& ring = epoch.get_ring();
   const Sequence begin = ring.find_held(epoch.sendable_end);
   const Sequence end = ring.get_span().end;
@@ -123,7 +133,7 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch) {
   const size_t fresh_packets = rule.packet_count - late_packets;
   const bool is_full = rule.full_percent && end - begin >= fresh_packets * *rule.full_percent / 100;
   const Instant ready_time = is_full ? bucket_.get_ready_time() : rule.deadline;
-  if (ready_time > now) {
+  if (ready_time > now && !(has_spare_cpu && has_urgent_late_arrival(now, epoch))) {
     deadline_ = std::min(deadline_, align_deadline(ready_time, get_batch_timeout(margin) / 8));
     return false;
   }

@@ -44,7 +44,8 @@ class FeedOutput {
   bool has_regular_ticks() const { return is_last_hop_ && feed_.get_parameters().delay > kLongDelay; }
   Duration get_tick_period() const;
   // Makes the next batch sendable if it is full or has waited long enough, and returns true if so.
-  bool advance(Instant now);
+  // Without `has_spare_cpu`, even packets that are nearly due wait for their batch.
+  bool advance(Instant now, bool has_spare_cpu);
   // How often advance has returned true.
   uint64_t get_batch_count() const { return batch_count_; }
   // When advance has to be called again, unless packets arrive before.
@@ -65,7 +66,8 @@ class FeedOutput {
 
   BatchRule select_batch_rule(const Epoch& epoch, bool has_fresh_packets, Duration margin, DataRate rate) const;
   Instant get_next_tick(Instant time) const;
-  bool advance_epoch(Instant now, Epoch& epoch);
+  bool advance_epoch(Instant now, Epoch& epoch, bool has_spare_cpu);
+  bool has_urgent_late_arrival(Instant now, const Epoch& epoch) const;
   Instant get_short_slack_send_time(const Epoch& epoch, bool has_fresh_packets, Duration timeout) const;
   void forward_late_arrivals(Epoch& epoch);
 

@@ -192,7 +192,7 @@ Instant Scheduler::advance_outputs(Instant now) {
   bool has_advanced = false;
   for (Output& entry : outputs_) {
     announce_offer(now, entry);
-    if (entry.output->advance(now)) {
+    if (entry.output->advance(now, !is_short_of_cpu(now) && !is_late())) {
       has_advanced = true;
       for (const FeedOutput::Reader& reader : entry.output->get_readers()) wake_link(now, *reader.link);
     }

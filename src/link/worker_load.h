@@ -21,6 +21,8 @@ struct WorkerLoad {
   bool is_uplink_limited = false;  // The cause of the overload is not CPU time.
   // What the node has recently sent, as a multiple of its guaranteed load. Above 1 while links catch up.
   double send_ratio = 1;
+  // The busy fraction of the cores that the node shares with other processes, or 0 if it does not compete for them.
+  double host_utilization = 0;
 
   bool is_overloaded() const { return served_fraction < 1; }
   // Keeps the worse of each value.

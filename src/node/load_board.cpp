@@ -51,10 +51,16 @@ void LoadBoard::set_utilization(size_t worker_index, double busy_fraction) {
   loads_[worker_index].cpu_utilization = busy_fraction;
 }
 
+void LoadBoard::set_host_utilization(double busy_fraction) {
+  const std::lock_guard lock(mutex_);
+  host_utilization_ = busy_fraction;
+}
+
 WorkerLoad LoadBoard::get_load() const {
   const std::lock_guard lock(mutex_);
   WorkerLoad total{.uplink_utilization = uplink_utilization_,
-                   .send_ratio = demand_ > DataRate{} ? send_rate_ / demand_ : 1};
+                   .send_ratio = demand_ > DataRate{} ? send_rate_ / demand_ : 1,
+                   .host_utilization = host_utilization_};
   // A limit that is only an experiment moves no subscription.
   for (WorkerLoad load : loads_) {
     if (meter_.is_experiment() && load.is_uplink_limited) load.served_fraction = 1;

@@ -33,6 +33,7 @@ class LoadBoard {
   // `configured_rate` is the node's uplink rate, or kUnlimitedRate.
   Totals publish(Instant now, size_t worker_index, const Entry& entry, DataRate configured_rate);
   void set_utilization(size_t worker_index, double busy_fraction);
+  void set_host_utilization(double busy_fraction);
   WorkerLoad get_load() const;
   DataRate get_stream_rate() const;
 
@@ -47,6 +48,7 @@ class LoadBoard {
   std::vector<DataRate> send_rates_;
   std::vector<DataRate> guaranteed_rates_;  // The part of send_rates_ on links with a guarantee.
   double uplink_utilization_ = 0;
+  double host_utilization_ = 0;
   DataRate demand_;
   DataRate send_rate_;
 };

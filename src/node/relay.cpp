@@ -209,6 +209,8 @@ void Relay::set_utilization(size_t worker_index, double busy_fraction) {
   state_->shards.at(worker_index)->worker.set_utilization(busy_fraction);
 }
 
+void Relay::set_host_utilization(double busy_fraction) { state_->loads.set_host_utilization(busy_fraction); }
+
 bool Relay::is_pacing(size_t worker_index) const { return state_->shards.at(worker_index)->worker.is_pacing(); }
 
 void Relay::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {

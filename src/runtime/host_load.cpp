@@ -1,12 +1,23 @@
 #include "runtime/host_load.h"
 
 #include <array>
+#include <cmath>
 #include <fstream>
 #include <limits>
 #include <numeric>
 #include <string>
+#include <utility>
 
 namespace feedrelay {
+namespace {
+
+constexpr double kContentionFraction = 0.03;
+constexpr Duration kContentionMemory = 10s;
+constexpr double kMinRunFraction = 0.12;
+// Keyframes make the load swing, and /proc/stat counts in steps of 10 ms.
+constexpr Duration kAveragingTime = 700ms;
+
+}  // namespace
 
 CpuTicks parse_cpu_ticks(std::istream& text, const cpu_set_t& cores) {
   CpuTicks ticks;
@@ -35,11 +46,31 @@ double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end) {
   return 1 - idle_count / static_cast<double>(end.total_count - start.total_count);
 }
 
-Duration read_run_queue_time() {
+ThreadTimes read_thread_times(Instant now) {
   int64_t run_ns = 0;
   int64_t run_queue_ns = 0;
   std::ifstream("/proc/thread-self/schedstat") >> run_ns >> run_queue_ns;
-  return Duration{run_queue_ns};
+  return {now, Duration{run_ns}, Duration{run_queue_ns}};
+}
+
+double HostLoadMeter::measure_load(const ThreadTimes& times, const std::function<CpuTicks()>& read_ticks) {
+  const ThreadTimes previous = std::exchange(times_, times);
+  const double elapsed = to_seconds(times.time - previous.time);
+  if (elapsed <= 0) return load_;
+  const double weight = 1 - std::exp(-elapsed / to_seconds(kAveragingTime));
+  if (to_seconds(times.run_queue_time - previous.run_queue_time) > kContentionFraction * elapsed)
+    contention_time_ = times.time;
+  run_fraction_ += (to_seconds(times.run_time - previous.run_time) / elapsed - run_fraction_) * weight;
+  const bool is_affected = has_contention() && run_fraction_ >= kMinRunFraction;
+  const std::optional<CpuTicks> previous_ticks =
+      std::exchange(ticks_, is_affected ? std::optional(read_ticks()) : std::nullopt);
+  if (!previous_ticks || !ticks_) return load_ = 0;
+  const double load = compute_busy_fraction(*previous_ticks, *ticks_);
+  return load_ += (load - load_) * (load_ > 0 ? weight : 1);
+}
+
+bool HostLoadMeter::has_contention() const {
+  return times_.time - contention_time_ < kContentionMemory && contention_time_ != kLongAgo;
 }
 
 }  // namespace feedrelay

@@ -3,7 +3,9 @@
 
 #include <sched.h>
 
+#include <functional>
 #include <istream>
+#include <optional>
 
 #include "base/units.h"
 
@@ -21,7 +23,32 @@ CpuTicks parse_cpu_ticks(std::istream& text, const cpu_set_t& cores);
 CpuTicks read_cpu_ticks();
 double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end);
 
-// How long the calling thread has waited for a core since it started.
-Duration read_run_queue_time();
+// Of one thread, since it started.
+struct ThreadTimes {
+  Instant time;
+  Duration run_time{};
+  Duration run_queue_time{};  // It has waited for a core.
+};
+
+// Of the calling thread.
+ThreadTimes read_thread_times(Instant now);
+
+// Tells a thread how busy the cores are that it competes for.
+class HostLoadMeter {
+ public:
+  // Returns their busy fraction, or 0 unless the thread waits for them and needs a considerable share of one. Work of a
+  // lower priority can fill the cores without harm, and a thread that needs little still gets it. Only then is
+  // `read_ticks` called.
+  double measure_load(const ThreadTimes& times, const std::function<CpuTicks()>& read_ticks);
+  // True if the thread has recently waited for a core.
+  bool has_contention() const;
+
+ private:
+  ThreadTimes times_{.time = kLongAgo};
+  Instant contention_time_ = kLongAgo;
+  double run_fraction_ = 0;  // A mean.
+  std::optional<CpuTicks> ticks_;
+  double load_ = 0;
+};
 
 }  // namespace feedrelay

@@ -89,5 +89,18 @@ TEST_F(LoadShedderTest, PriorityPrecedesAdmissionTime) {
   EXPECT_FALSE(shedder_.is_served(make_key(501)));
 }
 
+TEST_F(LoadShedderTest, ANearlyFullSharedHostStopsNewcomersButNoMoves) {
+  const auto update = [&](double host_utilization) {
+    EXPECT_TRUE(shedder_.update(now_ += 100ms, {.cpu_utilization = 0.5, .host_utilization = host_utilization}).empty());
+  };
+  update(0.8);
+  EXPECT_GT(shedder_.get_room(), kBitrate);
+  EXPECT_LT(shedder_.get_room(), kBitrate * 10);
+  update(0.87);
+  EXPECT_TRUE(shedder_.is_saturated());
+  EXPECT_EQ(shedder_.get_bottleneck(), Denial::kCpuSaturated);
+  EXPECT_GT(shedder_.get_room_for_moves(), kBitrate * 50);
+}
+
 }  // namespace
 }  // namespace feedrelay

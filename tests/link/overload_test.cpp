@@ -196,6 +196,26 @@ TEST_F(UplinkMeterTest, ForeignLossThatDeclinesDuringARepeatedExperimentConfirms
   EXPECT_FALSE(meter_.is_confirmed());
 }
 
+TEST_F(UplinkMeterTest, LossWhoseThroughputFallsWithEachCutConfirmsNothing) {
+  // Links that are sent little report little loss.
+  for (int step = 0; step < 50; ++step) {
+    const double limit_fraction = std::min(1.0, meter_.get_limit() / kDemand);
+    random_loss_ = limit_fraction > 0.6 ? 0.6 : limit_fraction > 0.2 ? 0.45 : limit_fraction > 0.1 ? 0.33 : 0;
+    run_for(100ms);
+    EXPECT_FALSE(meter_.is_confirmed());
+  }
+}
+
+TEST_F(UplinkMeterTest, AnExperimentThatLosesItsSitesConfirmsNothing) {
+  random_loss_ = 0.4;
+  run_for(1s);
+  ASSERT_TRUE(meter_.is_experiment());
+  first_site_link_count_ = 38;
+  run_for(2s);
+  EXPECT_EQ(meter_.get_confirmation_count(), 0);
+  EXPECT_EQ(meter_.get_limit(), kUnlimitedRate);
+}
+
 TEST_F(UplinkMeterTest, LossAtHalfOfTheSitesStartsNoExperiment) {
   random_loss_ = 0.3;
   lossy_link_count_ = 20;

@@ -22,5 +22,27 @@ TEST(HostLoadTest, ReadsTheKernelsCounters) {
   EXPECT_GT(ticks.total_count, ticks.idle_count);
 }
 
+// Of cores that are 90% busy, after five seconds.
+double measure_host_load(double run_fraction, double run_queue_fraction) {
+  constexpr Duration kInterval = 250ms;
+  HostLoadMeter meter;
+  ThreadTimes times;
+  CpuTicks ticks;
+  double load = 0;
+  for (int sample = 0; sample < 20; ++sample) {
+    times = {times.time + kInterval, times.run_time + scale_duration(kInterval, run_fraction),
+             times.run_queue_time + scale_duration(kInterval, run_queue_fraction)};
+    ticks = {ticks.idle_count + 10, ticks.total_count + 100};
+    load = meter.measure_load(times, [&] { return ticks; });
+  }
+  return load;
+}
+
+TEST(HostLoadMeter, ReportsTheHostOnlyToABusyThreadThatWaitsForCores) {
+  EXPECT_NEAR(measure_host_load(0.3, 0.1), 0.9, 0.001);
+  EXPECT_EQ(measure_host_load(0.3, 0.01), 0);
+  EXPECT_EQ(measure_host_load(0.03, 0.5), 0);
+}
+
 }  // namespace
 }  // namespace feedrelay

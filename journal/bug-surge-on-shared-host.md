@@ -1,0 +1,20 @@
+# A surge filled a shared host, and the next path cut suspended half of the subscriptions
+
+**Found by** the independent review of `full-surge.toml` (model-run): 89 to 110 million packets missed, 6 to 7 million of them by the subscriptions from before the surge.
+
+**Cause.** Since a786e81 an edge admitted until its own worker was 90% utilized. On a host that several nodes share, a worker reaches that only when the host is full. Nothing was left
+for the catch-up after a cut, and all nodes were late at once.
+
+**Fix.** An edge that waits for cores admits newcomers only until they are 85% busy. Moves and resumptions may use the rest, and the host's load sheds nothing. An edge that needs less than an eighth
+of a core ignores the host, so that other programs cannot close a small relay to newcomers.
+
+| A fifth of `full-surge.toml` on six cores | Served at the peak | Missed | Suspended |
+|---|---|---|---|
+| Before | 2,022 | 29 million | 72% |
+| After | 1,455 | 0 | 0 |
+
+**Tests.** `HostLoadMeter.ReportsTheHostOnly…`, `LoadShedderTest.ANearlyFullSharedHost…`.
+
+**Cost.** About a quarter fewer subscriptions are admitted on a shared host.
+
+**Still open.** CPU room is measured, so subscriptions to a feed that is off the air count as nearly free.
