@@ -10,6 +10,8 @@ copied a late feed from its sibling hedged at the other ingest, as the sibling d
 **Fix.** No wait below three round trips of the next chain: 3 of 103 seeds fail. A relay with spare CPU time also forwards a packet that fills a hole at once if it is within three ticks of its slot: 2 of 103. Only the gateway that pulls from the venue hedges there: 10 of 143 fail.
 Ending hedges whose link queues changed nothing, and treating the venue link as narrow for all its feeds together tripled the failures.
 
-**Tests.** Both scenarios, with the seeds of `ctest -L scenarios`.
+A subscriber that joined at a flapping edge also waited up to half a delay to dial its standby, while its margin ran out. It now dials at once below a quarter of the delay.
 
-**Still open.** The remaining seeds. Also, a subscriber that joins at an edge whose link is cut for half of every 300 ms can lose over a second of margin before it calls the link failing.
+**Tests.** Both scenarios, with the seeds of `ctest -L scenarios`, and seed 33 of `RandomSeedTest`.
+
+**Still open.** The remaining seeds.

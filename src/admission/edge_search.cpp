@@ -129,6 +129,12 @@ void EdgeSearch::search_standby(Instant now) {
                           : host_.get_delay() >= kAmpleDelay   ? host_.get_delay() / 2
                                                                : host_.get_delay() / 8;
   if (dial_time_ > now + kMaxBackoff * 2) dial_time_ = now + random_.draw_duration(spread / 4, spread);
+  // One that is losing its margin has no such time. An edge that is saturated sheds load by itself.
+  const Duration spare_margin = host_.get_margin(now) - host_.get_delay() / 4;
+  if (now >= standby_attempts_.expiry && pool_.has_candidate(now, false) && !pool_.get_sessions()[0].is_saturated) {
+    if (spare_margin <= 0s) dial_time_ = now;
+    if (spare_margin > 0s) wakeup_.schedule(now + std::max(spare_margin, kResumeSpread));
+  }
   if (now >= dial_time_) {
     const Duration backoff = dial_edge(now, false) ? count_attempt(now, standby_attempts_) : 0s;
     dial_time_ =

@@ -13,6 +13,8 @@ constexpr size_t kCopyCount = 2;
 constexpr size_t kMaxRetransmissions = 160;
 // Longer than a round of forwarding.
 constexpr Duration kYieldTime = 2ms;
+// A dialler has given its verdict, or turned to another node, before a later reply arrives.
+constexpr Duration kMaxBusyReplyWait = 1500ms;
 constexpr double kSaturatedUtilization = 0.95;
 
 // An IPv4 address or an IPv6 /64 prefix.
@@ -35,6 +37,7 @@ bool HandshakeAcceptor::validate_address(Instant now, const Route& route, const 
 }
 
 void HandshakeAcceptor::send_busy_cookie(Instant now, const Route& route, const HandshakeHeader& header) {
+  if (get_input_wait(*environment_.network, now) > kMaxBusyReplyWait) return;
   if (now >= busy_window_end_) {
     busy_window_end_ = now + kBusyInterval;
     busy_reply_ids_.clear();

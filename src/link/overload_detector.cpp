@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "connection/input_wait.h"
 #include "link/worker_load.h"
 
 namespace feedrelay {
@@ -24,7 +25,7 @@ constexpr Duration kMaxRecoveryTime = 4s;
 void OverloadDetector::record_poll(Instant now, const Poll& poll) {
   const Duration elapsed = now - std::exchange(poll_time_, now);
   const Duration interval = std::min(elapsed, kMaxPollInterval);
-  if (!is_late_ && elapsed > kMaxPollInterval && now >= recovery_end_)
+  if (!is_late_ && std::min(elapsed, poll.input_wait) > kMaxInputWait && now >= recovery_end_)
     recovery_end_ = now + std::min(2 * std::min(elapsed, poll.input_wait), kMaxRecoveryTime);
   const auto sent_bytes = static_cast<double>(poll.sent_bytes - std::exchange(sent_bytes_, poll.sent_bytes));
   const Duration input_wait_growth = poll.input_wait - std::exchange(input_wait_, poll.input_wait);
@@ -55,8 +56,8 @@ void OverloadDetector::record_poll(Instant now, const Poll& poll) {
   served_fraction_ = is_lagging && sum.sent_bytes < required_bytes ? sum.sent_bytes / required_bytes : 1;
   if (2 * sum.input_seconds > sum.seconds) served_fraction_ = std::min(served_fraction_, kInputStepFraction);
   // Old input takes the time that output lacks only until it has been read. Shedding would not make that end sooner.
-  const bool is_stall_backlog = now < recovery_end_ && poll.input_wait > 0s;
-  if (is_stall_backlog || sum.input_wait_growth < -kMinCatchUpRate * sum.seconds) served_fraction_ = 1;
+  const bool is_catching_up = poll.input_wait > kMaxInputWait && sum.input_wait_growth < -kMinCatchUpRate * sum.seconds;
+  if (now < recovery_end_ || is_catching_up) served_fraction_ = 1;
 }
 
 }  // namespace feedrelay

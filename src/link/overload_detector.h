@@ -53,7 +53,7 @@ class OverloadDetector {
   Instant poll_time_;
   uint64_t sent_bytes_ = 0;
   Duration input_wait_{};
-  Instant recovery_end_ = kLongAgo;  // Until then, late input is what has arrived during a stall.
+  Instant recovery_end_ = kLongAgo;  // Until then, the backlog is that of a stall.
   Duration busy_time_{};
   Measurement measurement_;
   bool is_late_ = false;
