@@ -38,6 +38,8 @@ bool TagList::read_frame(Bytes frame) {
   std::copy_n(frame.begin() + kHeaderBytes, byte_count, tags_.begin());
   tag_count_ = frame[1];
   next_index_ = 0;
+  charge_credit(missing_credit_, missing_tags_.count());
+  missing_tags_.set() >>= kMaxListedPackets - std::min(tag_count_, kPacketsPerSend);
   return true;
 }
 
@@ -46,7 +48,9 @@ bool TagList::find_tag(const Block& tag) {
   for (size_t step = 0; step < tag_count_; ++step) {
     const size_t index = std::exchange(next_index_, next_index_ + 1 < tag_count_ ? next_index_ + 1 : 0);
     if (std::memcmp(&tags_[index * kListedTagBytes], tag.data(), kListedTagBytes) != 0) continue;
-    credit_ = std::min(credit_ + 1, kMaxCredit);
+    missing_tags_[index] = false;
+    unlisted_credit_ = std::min(unlisted_credit_ + 1, kMaxCredit);
+    missing_credit_ = std::min(missing_credit_ + 1, kMaxCredit);
     return true;
   }
   return false;
@@ -54,13 +58,17 @@ bool TagList::find_tag(const Block& tag) {
 
 void TagList::count_unlisted_packet() {
   ++unlisted_count_;
-  credit_ = std::max(credit_ - kUnlistedPacketCost, -kMaxCredit);
+  charge_credit(unlisted_credit_, 1);
+}
+
+void TagList::charge_credit(int& credit, size_t packet_count) {
+  credit = std::max(credit - static_cast<int>(packet_count) * kUnlistedPacketCost, -kMaxCredit);
 }
 
 bool TagList::verify_packet(const Packet& packet, const Block& expected_tag) {
   if (find_tag(expected_tag)) return true;
   if (waiting_packets_.size() < kMaxListedPackets) {
-    waiting_packets_.push_back({PacketRef(&packet), expected_tag});
+    waiting_packets_.push_back({Buffer(packet.get_body().begin(), packet.get_body().end()), expected_tag});
   } else {
     count_unlisted_packet();
   }
@@ -71,7 +79,7 @@ std::vector<PacketRef> TagList::take_listed_packets() {
   std::vector<PacketRef> packets;
   for (WaitingPacket& waiting : std::exchange(waiting_packets_, {})) {
     if (find_tag(waiting.expected_tag)) {
-      packets.push_back(std::move(waiting.packet));
+      packets.push_back(Packet::parse(waiting.body));
     } else if (++waiting.list_count < kMaxListsPerBatch) {
       waiting_packets_.push_back(std::move(waiting));
     } else {
@@ -82,8 +90,8 @@ std::vector<PacketRef> TagList::take_listed_packets() {
 }
 
 bool TagList::take_pause_request() {
-  if (credit_ >= 0) return false;
-  credit_ = kMaxCredit;
+  if (unlisted_credit_ >= 0 || missing_credit_ >= 0) return false;
+  unlisted_credit_ = missing_credit_ = kMaxCredit;
   return true;
 }
 

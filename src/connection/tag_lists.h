@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <span>
 #include <vector>
 
@@ -35,7 +36,8 @@ class TagList {
   bool verify_packet(const Packet& packet, const Block& expected_tag);
   // Returns the waiting packets that the list has. Drops those that have waited for a whole batch.
   std::vector<PacketRef> take_listed_packets();
-  // True once after too many packets have arrived without their list, as they do on a path that reorders.
+  // True once after too many packets have arrived without their list, as they do on a path that reorders. Anyone can
+  // forge such packets, so as many that authentic lists have announced must have stayed unverified.
   bool take_pause_request();
 
  private:
@@ -44,11 +46,12 @@ class TagList {
   static constexpr int kMaxCredit = 3 * kPacketsPerSend * kUnlistedPacketCost;
 
   struct WaitingPacket {
-    PacketRef packet;
+    Buffer body;  // A Packet would retain its whole chunk of packet memory.
     Block expected_tag{};
     size_t list_count = 0;  // Of the lists that did not have it.
   };
 
+  static void charge_credit(int& credit, size_t packet_count);
   bool find_tag(const Block& tag);
   void count_unlisted_packet();
 
@@ -56,7 +59,9 @@ class TagList {
   std::vector<WaitingPacket> waiting_packets_;
   size_t tag_count_ = 0;
   size_t next_index_ = 0;
-  int credit_ = kMaxCredit;
+  int unlisted_credit_ = kMaxCredit;
+  int missing_credit_ = kMaxCredit;
+  std::bitset<kMaxListedPackets> missing_tags_;  // Those of the list's own send that no packet has matched.
   std::array<uint8_t, kMaxListedPackets * kListedTagBytes> tags_{};
 };
 

@@ -9,6 +9,7 @@
 #include "tests/support/test_endpoint.h"
 #include "tests/support/test_feed.h"
 #include "wire/codec.h"
+#include "wire/packet_memory.h"
 
 namespace feedrelay {
 namespace {
@@ -123,6 +124,39 @@ TEST_F(TagListsTest, HeavyReorderingPausesTheLists) {
   for (int batch = 0; batch < 5; ++batch) send_batch();
   EXPECT_EQ(send_batch(), kPacketCount);
   EXPECT_EQ(count_sent(is_untagged), 0U);
+}
+
+TEST(TagList, UnlistedPacketsCauseNoPauseWhileTheListedOnesArrive) {
+  uint64_t unlisted_count = 0;
+  TagList list(unlisted_count);
+  const PacketRef packet = make_test_packet(EpochId{1}, 0, 1s);
+  std::vector<Block> tags(kPacketsPerSend);
+  for (size_t index = 0; index < tags.size(); ++index) tags[index][0] = static_cast<uint8_t>(index);
+  std::array<uint8_t, kMaxMessageBytes> frame{};
+  write_tag_list(tags, 0, frame);
+  for (int batch = 0; batch < 20; ++batch) {
+    ASSERT_TRUE(list.read_frame(frame));
+    EXPECT_TRUE(list.take_listed_packets().empty());
+    EXPECT_FALSE(list.take_pause_request());
+    for (const Block& tag : tags) {
+      EXPECT_TRUE(list.verify_packet(*packet, tag));
+      EXPECT_FALSE(list.verify_packet(*packet, Block{0xff}));
+    }
+  }
+  EXPECT_GT(unlisted_count, 10 * kPacketsPerSend);
+}
+
+TEST(TagList, WaitingPacketsRetainNoPacketMemory) {
+  uint64_t unlisted_count = 0;
+  TagList list(unlisted_count);
+  std::set<uintptr_t> chunk_numbers;
+  for (size_t index = 0; index < kMaxListedPackets; ++index) {
+    const PacketRef packet = make_test_packet(EpochId{1}, index, 1s);
+    chunk_numbers.insert(reinterpret_cast<uintptr_t>(packet.get()) / kPacketChunkBytes);
+    EXPECT_FALSE(list.verify_packet(*packet, Block{}));
+    for (int half = 0; half < 2; ++half) allocate_packet_memory(0, kPacketChunkBytes / 2);
+  }
+  EXPECT_LT(chunk_numbers.size(), kMaxListedPackets / 2);
 }
 
 TEST(TagList, RejectsAFrameThatIsShorterThanItsCountOrTooLong) {
