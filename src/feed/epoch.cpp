@@ -87,6 +87,10 @@ void Epoch::merge_info(Instant now, const EpochInfo& info) {
     info_.published_end = info.published_end;
     info_.clock_error = info.clock_error;
     arrival_margin_ = get_last_slot() - now;
+    start_ = std::min(start_, info.heartbeat - std::chrono::milliseconds(info.age_ms));
+    // A standby has received the input since before its takeover.
+    if (info_.cut) start_ = std::min(start_, info_.cut->successor_start);
+    info_.age_ms = static_cast<uint32_t>(std::min<Duration>(info.heartbeat - start_, 1h) / 1ms);
   }
   for (const KeyGeneration& key : info.keys) {
     const auto position = std::partition_point(info_.keys.begin(), info_.keys.end(), [&](const KeyGeneration& held) {
@@ -95,6 +99,17 @@ void Epoch::merge_info(Instant now, const EpochInfo& info) {
     const bool is_known = position != info_.keys.end() && position->generation == key.generation;
     if (!is_known && info_.keys.size() < kMaxKeyCount) info_.keys.insert(position, key);
   }
+}
+
+EpochSummary Epoch::get_summary() const {
+  EpochSummary summary{
+      info_.id, {info_.first_sequence, info_.published_end}, get_last_slot(), cut_end_ != kNoCut, info_.cut};
+  if (const Packet* last = ring_.find(ring_.get_span().end - 1);
+      last != nullptr && ring_.get_span().end <= kEndOfSequences) {
+    summary.published.end = std::max(summary.published.end, ring_.get_span().end);
+    summary.last_slot = std::max(summary.last_slot, get_slot(*last));
+  }
+  return summary;
 }
 
 double Epoch::get_mean_wire_size() const {

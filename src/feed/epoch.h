@@ -42,6 +42,10 @@ class Epoch {
   WallTime get_timestamp(Instant slot) const { return WallTime{(slot - slot_offset_).time_since_epoch()}; }
   // The slot of the newest moment at which the publisher is known to have run.
   Instant get_last_slot() const { return get_slot(info_.heartbeat); }
+  // The slot of the earliest moment at which it is known to have run.
+  Instant get_start_slot() const { return get_slot(start_); }
+  // Includes the held packets that are newer than the heartbeat.
+  EpochSummary get_summary() const;
   // Time to the slot when the last heartbeat arrived: what the hops up to here have left of the delay.
   Duration get_arrival_margin() const { return arrival_margin_; }
   // The declared bitrate, or the measured one if that is higher, with all headers.
@@ -102,6 +106,7 @@ class Epoch {
   PacketRing ring_;
   SourceClock clock_;
   Sequence cut_end_ = kNoCut;
+  WallTime start_{kNever.time_since_epoch()};
   WallTime skip_end_;
   Duration slot_offset_{};
   Duration arrival_margin_{};

@@ -13,6 +13,12 @@ constexpr double kDelaySlewRate = 0.2;
 // sizes that derive from them in range.
 constexpr DataRate kMaxBitrate = DataRate::from_mbps(1e6);
 Duration clamp_delay(Duration delay) { return std::clamp<Duration>(delay, 0s, 1h); }
+// A feed holds this many epochs, and one more for each kEpochInterval of its delay, up to kMaxEpochCount.
+constexpr size_t kMinEpochCount = 8;
+constexpr Duration kEpochInterval = 250ms;
+constexpr size_t kMaxEpochCount = 256;
+// A jump of the sequence numbers enlarges a ring's index without any payload, and many epochs must not multiply that.
+constexpr uint64_t kMaxIndexCapacity = 3 * PacketRing::kMaxSpan;
 
 }  // namespace
 
@@ -29,6 +35,17 @@ const Epoch* Feed::find_newest_epoch() const {
     if (newest == nullptr || epoch->get_last_slot() > newest->get_last_slot()) newest = epoch.get();
   }
   return newest;
+}
+
+size_t Feed::get_max_epoch_count() const {
+  return std::min(kMaxEpochCount, kMinEpochCount + static_cast<size_t>(parameters_.delay / kEpochInterval));
+}
+
+std::optional<EpochSummary> Feed::find_summary(EpochId id) const {
+  const Epoch* epoch = find_epoch(id);
+  const EpochSummary* recorded = history.find_summary(id);
+  if (epoch == nullptr) return recorded != nullptr ? std::optional(*recorded) : std::nullopt;
+  return recorded != nullptr ? merge_summaries(epoch->get_summary(), *recorded) : epoch->get_summary();
 }
 
 Instant Feed::get_first_missing_slot(Instant now) const {
@@ -79,6 +96,12 @@ void Feed::change_parameters(const FeedParameters& parameters) {
   target_delay_ = clamp_delay(parameters.delay);
 }
 
+void Feed::adopt_upstream_delay(Instant now, Duration delay) {
+  if (!epochs_.empty()) return;
+  parameters_.delay = clamp_delay(delay);
+  slew_time_ = now;
+}
+
 void Feed::slew_delay(Instant now, Duration max_step) {
   if (now <= slew_time_) return;
   const Duration elapsed = now - std::exchange(slew_time_, now);
@@ -91,11 +114,7 @@ void Feed::slew_delay(Instant now, Duration max_step) {
 void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock, const HostClock& host_clock) {
   Epoch* epoch = find_epoch(info.id);
   if (epoch == nullptr) {
-    if (epochs_.size() == kMaxEpochCount) {
-      epochs_.erase(std::min_element(epochs_.begin(), epochs_.end(), [](const auto& left, const auto& right) {
-        return left->get_last_slot() < right->get_last_slot();
-      }));
-    }
+    if (epochs_.size() >= get_max_epoch_count()) evict_epoch();
     epoch = epochs_.emplace_back(std::make_unique<Epoch>(info, parameters_)).get();
   }
   if (updates_clock) epoch->update_clock(now, info, host_clock);
@@ -106,6 +125,31 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock, c
     if (!cut || cut->epoch == successor->get_id() || successor->get_last_slot() < now) continue;
     if (Epoch* replaced = find_epoch(cut->epoch)) replaced->truncate(*cut);
   }
+  record_ended_epochs(now);
+}
+
+// Subscribers report the packets of the evicted epoch as a gap, so it is the one that holds the fewest.
+void Feed::evict_epoch() {
+  const Epoch* newest = find_newest_epoch();
+  const auto evicted = std::ranges::min_element(epochs_, {}, [&](const auto& epoch) {
+    return std::pair(epoch.get() == newest, epoch->get_ring().get_packet_count());
+  });
+  history.add_summary((*evicted)->get_summary());
+  epochs_.erase(evicted);
+}
+
+void Feed::record_ended_epochs(Instant now) {
+  if (epochs_.size() < 2) return;
+  const Epoch* newest = find_newest_epoch();
+  for (const auto& epoch : epochs_) {
+    if (epoch.get() != newest && epoch->get_last_slot() < now) history.add_summary(epoch->get_summary());
+  }
+}
+
+bool Feed::has_index_capacity(const Epoch& epoch) const {
+  uint64_t capacity = 0;
+  for (const auto& other : epochs_) capacity += other.get() != &epoch ? other->get_ring().get_capacity() : 0;
+  return capacity < kMaxIndexCapacity;
 }
 
 size_t Feed::insert(Instant now, std::span<const Packet* const> packets) {
@@ -118,7 +162,7 @@ size_t Feed::insert(Instant now, std::span<const Packet* const> packets) {
     std::span<const Packet* const> run = epoch->append_run(now, packets);
     if (!run.empty()) {
       counters_.received_payload_bytes += epoch->get_ring().get_payload_bytes() - previous_bytes;
-    } else if (epoch->insert(now, *packets.front())) {
+    } else if (has_index_capacity(*epoch) && epoch->insert(now, *packets.front())) {
       run = packets.first(1);
       counters_.received_payload_bytes += packets.front()->get_payload_size();
     } else {
@@ -135,6 +179,7 @@ void Feed::expire(Instant now) {
   slew_delay(now);
   for (const auto& epoch : epochs_) epoch->expire(now);
   if (epochs_.size() < 2) return;
+  record_ended_epochs(now);
   // The last packets of an epoch can be newer than its last heartbeat, by at most a few progress intervals.
   const Epoch* newest = find_newest_epoch();
   const auto has_ended = [&](const auto& epoch) { return epoch.get() != newest && epoch->get_last_slot() + 1s < now; };

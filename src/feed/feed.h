@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "feed/epoch.h"
+#include "feed/epoch_history.h"
 
 namespace feedrelay {
 
@@ -33,8 +34,7 @@ struct FeedCounters {
 
 class Feed {
  public:
-  static constexpr size_t kMaxEpochCount = 3;
-  using EpochList = absl::InlinedVector<std::unique_ptr<Epoch>, kMaxEpochCount>;
+  using EpochList = absl::InlinedVector<std::unique_ptr<Epoch>, kMaxEpochsPerMessage>;
 
   Feed(std::string name, const FeedParameters& parameters) : name_(std::move(name)), parameters_(parameters) {}
 
@@ -50,6 +50,10 @@ class Feed {
   Epoch* find_epoch(EpochId id) const;
   // The epoch with the newest heartbeat, or null.
   const Epoch* find_newest_epoch() const;
+  // An epoch stays until its last slot, so the limit grows with the delay.
+  size_t get_max_epoch_count() const;
+  // What the held epoch and `history` together say about `id`.
+  std::optional<EpochSummary> find_summary(EpochId id) const;
 
   // A lower bound for the slot of the oldest packet that `demand` covers and the feed lacks, published or not.
   Instant get_first_missing_slot(Instant now) const;
@@ -67,6 +71,8 @@ class Feed {
   // As set_parameters, but a feed that has epochs approaches the new delay through slew_delay. A step would expire
   // packets before their release, or make expired ones seem missing.
   void change_parameters(const FeedParameters& parameters);
+  // A feed without epochs starts at the delay that its upstream has reached, and slews from there to its own.
+  void adopt_upstream_delay(Instant now, Duration delay);
   // Also called by expire, without a `max_step`.
   void slew_delay(Instant now, Duration max_step = Duration::max());
   // Adds or updates an epoch. An existing epoch keeps its clock offset unless `updates_clock`.
@@ -82,11 +88,17 @@ class Feed {
   void expire(Instant now);
 
   Demand demand;
+  // Has every epoch whose last slot has passed, except the newest, and every epoch that was evicted.
+  EpochHistory history;
   // While `logs_arrivals` is set, insert appends each new packet to `arrivals`, for the owner to take.
   bool logs_arrivals = false;
   std::vector<PacketRef> arrivals;
 
  private:
+  void evict_epoch();
+  void record_ended_epochs(Instant now);
+  bool has_index_capacity(const Epoch& epoch) const;
+
   std::string name_;
   FeedParameters parameters_;
   Duration target_delay_ = parameters_.delay;

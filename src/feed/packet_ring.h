@@ -23,6 +23,8 @@ class PacketRing {
   SequenceRange get_span() const { return span_; }
   uint64_t get_packet_count() const { return packet_count_; }
   uint64_t get_payload_bytes() const { return payload_bytes_; }
+  // The size of the index, in sequence numbers. It never shrinks.
+  uint64_t get_capacity() const { return slots_.size(); }
 
   const Packet* find(Sequence sequence) const { return span_.contains(sequence) ? slots_[sequence & mask_] : nullptr; }
   // The first held, or missing, sequence number from `sequence` on; get_span().end if the span has none.

@@ -14,12 +14,10 @@ constexpr Duration kMaxLatenessAfterStall = 10ms;
 // After a gap, further holes are likely to stay, and waiting for each would only make the releases late.
 constexpr Duration kGapMemory = 1s;
 constexpr Duration kCheckpointInterval = 200ms;
-// Longer than the time between heartbeats, so that a silent encoder is not taken for a lost signal.
-constexpr Duration kSignalTimeout = 400ms;
+// An epoch whose next packet is due this soon is entered with that packet.
+constexpr Duration kFirstPacketTimeout = 100ms;
 // Well below kMaxLateness, so that a shrinking delay makes no packet late.
 constexpr Duration kMaxDelayStep = 8ms;
-// Longer than any pause between the frames of a running encoder.
-constexpr Duration kSourceTimeout = 500ms;
 constexpr size_t kMaxRunPackets = 256;
 
 }  // namespace
@@ -32,70 +30,131 @@ Instant ReleaseBuffer::poll(Instant now) {
   Instant deadline = release_stream(now);
   const Epoch* epoch = find_current_epoch();
   if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
-  deadline_ = std::min({deadline, update_signal(now, epoch), detect_silent_source(now, epoch)});
+  deadline_ = std::min(deadline, current_ ? signal_.poll(now, epoch, current_->next) : signal_.poll_before_start(now));
   return deadline_;
 }
 
 // Releases what is due, in the current epoch and then in its successors. Returns when to look again.
 Instant ReleaseBuffer::release_stream(Instant now) {
   if (const Epoch* epoch = find_current_epoch()) {
+    last_slot_ = epoch->get_last_slot();
     if (const Instant deadline = release_due_packets(now, *epoch); deadline != kNever) return deadline;
-    if (epoch->get_last_slot() > now + lookahead_) return epoch->get_last_slot() - lead_;
-  }
-  return find_next_epoch(now);
-}
-
-// Enters the epoch of the first packet that is due and may start it. Returns when to look again.
-Instant ReleaseBuffer::find_next_epoch(Instant now) {
-  // A keyframe just before the first slot is not repaired, so a correction of the clock must not make it the first one.
-  const Instant first_start_slot = feed_.demand.first_slot + (current_ ? 0ms : 2 * kClockNoise);
-  Instant deadline = kNever;
-  for (const auto& epoch : feed_.get_epochs()) {
-    if (current_ && epoch->get_id() == current_->epoch) continue;
-    const PacketRing& ring = epoch->get_ring();
-    const auto left = std::find_if(left_positions_.begin(), left_positions_.end(),
-                                   [&](const Position& position) { return position.epoch == epoch->get_id(); });
-    const Sequence resume_sequence = left != left_positions_.end() ? left->next : get_first_sequence(*epoch);
-    const Packet* expired = ring.find_last_before(epoch->get_timestamp(std::max(first_start_slot, first_timely_slot_)));
-    const Sequence first = std::max(resume_sequence, expired != nullptr ? expired->get_header().sequence + 1 : 0);
-    for (Sequence sequence = ring.find_held(first); sequence < ring.get_span().end;
-         sequence = ring.find_held(sequence + 1)) {
-      const Packet& packet = *ring.find(sequence);
-      // Looking no further ahead keeps the scan short.
-      if (epoch->get_slot(packet) > now + lookahead_) {
-        deadline = std::min(deadline, epoch->get_slot(packet) - lead_);
-        break;
-      }
-      if (!current_ && (!packet.get_header().is_keyframe || epoch->find_key(packet.get_header().timestamp) == nullptr))
-        continue;
-      enter_epoch(now, *epoch, current_ ? resume_sequence : sequence);
-      return std::min(release_stream(now), now + kCheckpointInterval);
+    if (last_slot_ > now + lookahead_) {
+      // The remaining heartbeats of a silent publisher must not cost its successor a packet.
+      const bool is_complete = epoch->get_info().published_end <= current_->next;
+      const Instant deadline = last_slot_ - lead_;
+      return std::min(deadline, is_complete ? find_next_epoch(now, last_slot_) : kNever);
     }
   }
-  return deadline;
+  return find_next_epoch(now, kLongAgo);
+}
+
+// Enters the epoch of the first packet that is due and may start it, or else one whose publisher ran at this slot.
+// Ignores the epochs that end before `min_last_slot`. Returns when to look again.
+Instant ReleaseBuffer::find_next_epoch(Instant now, Instant min_last_slot) {
+  Candidate first_packet;
+  Candidate first_heartbeat;
+  for (const auto& epoch : feed_.get_epochs()) {
+    if ((current_ && epoch->get_id() == current_->epoch) || epoch->get_last_slot() < min_last_slot) continue;
+    const Candidate packet = find_first_packet(now, *epoch);
+    if (packet.time < first_packet.time) first_packet = packet;
+    const Instant time = std::max(epoch->get_start_slot(), last_slot_ + kMaxLateness);
+    if (current_ && epoch->get_last_slot() > std::max(time, now) && time < first_heartbeat.time)
+      first_heartbeat = {time, epoch.get()};
+  }
+  const bool awaits_packet =
+      first_packet.time <= std::max(now + lookahead_, std::max(first_heartbeat.time, now) + kFirstPacketTimeout);
+  const Candidate& candidate = awaits_packet ? first_packet : first_heartbeat;
+  if (candidate.epoch == nullptr) return kNever;
+  if (candidate.time > now + (awaits_packet ? lookahead_ : 0s)) return candidate.time - (awaits_packet ? lead_ : 0s);
+
+  const EpochSummary successor = candidate.epoch->get_summary();
+  if (current_) enter_skipped_epochs(now, successor);
+  enter_epoch(now, successor, current_ ? get_resume_sequence(successor) : candidate.next);
+  candidate.epoch->start_slewing();
+  return std::min(release_stream(now), now + kCheckpointInterval);
+}
+
+// The first packet of `epoch` that may start it, or the first one that is not due.
+ReleaseBuffer::Candidate ReleaseBuffer::find_first_packet(Instant now, Epoch& epoch) const {
+  // A keyframe just before the first slot is not repaired, so a correction of the clock must not make it the first one.
+  const Instant first_start_slot = feed_.demand.first_slot + (current_ ? 0ms : 2 * kClockNoise);
+  const PacketRing& ring = epoch.get_ring();
+  // What a stall has made late since the end of the current epoch has to be reported before it expires.
+  const Instant first_slot =
+      current_ ? std::clamp(last_slot_, previous_timely_slot_, first_timely_slot_) : first_timely_slot_;
+  const Packet* expired = ring.find_last_before(epoch.get_timestamp(std::max(first_start_slot, first_slot)));
+  const Sequence first =
+      std::max(get_resume_sequence(epoch.get_summary()), expired != nullptr ? expired->get_header().sequence + 1 : 0);
+  for (Sequence sequence = ring.find_held(first); sequence < ring.get_span().end;
+       sequence = ring.find_held(sequence + 1)) {
+    const PacketHeader& header = ring.find(sequence)->get_header();
+    const Instant slot = epoch.get_slot(header.timestamp);
+    // Looking no further ahead keeps the scan short.
+    if (current_ || slot > now + lookahead_ || (header.is_keyframe && epoch.find_key(header.timestamp) != nullptr))
+      return {slot, &epoch, sequence};
+  }
+  return {};
 }
 
 // If the news of a takeover comes late, the first payloads of `epoch` have been released or reported already.
-Sequence ReleaseBuffer::get_first_sequence(const Epoch& epoch) const {
-  const EpochInfo& info = epoch.get_info();
-  const bool is_past_cut = current_ && info.cut && info.cut->is_seamless && info.cut->epoch == current_->epoch &&
-                           current_->next > info.cut->end;
-  return info.first_sequence + (is_past_cut ? current_->next - info.cut->end : 0);
+Sequence ReleaseBuffer::get_resume_sequence(const EpochSummary& epoch) const {
+  const auto left = std::ranges::find(left_positions_, epoch.id, &Position::epoch);
+  if (left != left_positions_.end()) return left->next;
+  const std::optional<EpochCut>& cut = epoch.cut;
+  const bool is_past_cut =
+      current_ && cut && cut->is_seamless && cut->epoch == current_->epoch && current_->next > cut->end;
+  return epoch.published.begin + (is_past_cut ? current_->next - cut->end : 0);
 }
 
-void ReleaseBuffer::enter_epoch(Instant now, Epoch& epoch, Sequence next) {
-  std::erase_if(left_positions_, [&](const Position& position) { return position.epoch == epoch.get_id(); });
-  if (current_) {
-    const std::optional<EpochCut>& cut = epoch.get_info().cut;
-    if (cut && cut->epoch == current_->epoch) report_gap(now, cut->end);
-    if (left_positions_.size() > Feed::kMaxEpochCount) left_positions_.erase(left_positions_.begin());
-    left_positions_.push_back(*current_);
-    listener_.on_epoch_changed(now, epoch.get_id());
+// The first epoch that has ended since the current one did, and has packets that are neither released nor reported.
+std::optional<EpochSummary> ReleaseBuffer::find_skipped_epoch(Instant now, const EpochSummary& successor) const {
+  // The successor of a takeover carries the input from the cut on, whoever else has claimed the feed.
+  if (successor.cut && successor.cut->epoch == current_->epoch) return std::nullopt;
+  std::optional<EpochSummary> first;
+  const auto consider_epoch = [&](EpochId id) {
+    if (id == current_->epoch || id == successor.id) return;
+    const std::optional<EpochSummary> epoch = feed_.find_summary(id);
+    if (epoch && epoch->last_slot > last_slot_ && epoch->last_slot <= std::min(now + lookahead_, successor.last_slot) &&
+        (!first || epoch->last_slot < first->last_slot) && epoch->published.end > get_resume_sequence(*epoch))
+      first = epoch;
+  };
+  for (const auto& epoch : feed_.get_epochs()) consider_epoch(epoch->get_id());
+  for (const EpochHistory::Entry& entry : feed_.history.get_entries()) {
+    if (entry.summary.last_slot > last_slot_) consider_epoch(entry.summary.id);
   }
-  current_ = {epoch.get_id(), next};
+  return first;
+}
+
+void ReleaseBuffer::enter_skipped_epochs(Instant now, const EpochSummary& successor) {
+  // In a blackout, the heartbeats of the current epoch stopped arriving before it ended.
+  if (const std::optional<EpochSummary> current = feed_.find_summary(current_->epoch))
+    last_slot_ = std::max(last_slot_, current->last_slot);
+  while (const std::optional<EpochSummary> skipped = find_skipped_epoch(now, successor)) {
+    enter_epoch(now, *skipped, get_resume_sequence(*skipped));
+    if (const Epoch* epoch = find_current_epoch()) release_due_packets(now, *epoch);
+  }
+}
+
+void ReleaseBuffer::enter_epoch(Instant now, const EpochSummary& epoch, Sequence next) {
+  std::erase_if(left_positions_, [&](const Position& position) { return position.epoch == epoch.id; });
+  if (current_) leave_epoch(now, epoch);
+  current_ = {epoch.id, next};
+  last_slot_ = epoch.last_slot;
   checkpoints_.clear();
   published_end_ = 0;
-  epoch.start_slewing();
+  signal_.record_epoch_change(now);
+}
+
+void ReleaseBuffer::leave_epoch(Instant now, const EpochSummary& successor) {
+  if (successor.cut && successor.cut->epoch == current_->epoch) {
+    report_gap(now, successor.cut->end);
+  } else if (const std::optional<EpochSummary> current = feed_.find_summary(current_->epoch)) {
+    report_gap(now, current->published.end);
+  }
+  if (left_positions_.size() > EpochHistory::kMaxEntryCount) left_positions_.erase(left_positions_.begin());
+  left_positions_.push_back(*current_);
+  listener_.on_epoch_changed(now, successor.id);
 }
 
 // Returns the slot of the next held packet, or kNever.
@@ -110,10 +169,13 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     const Instant hole_deadline = now - gap_time_ > kGapMemory ? slot + kLateRepairTimeout : slot - lead_;
     if (sequence != current_->next && hole_deadline > now) return hole_deadline;
     if (slot > now + lookahead_) return slot - lead_;
+    if (is_host_late(epoch, &first)) {
+      report_late_packets(now, epoch, sequence);
+      sequence = ring.find_held(current_->next);
+      continue;
+    }
     const MediaKey* key = epoch.find_key(first.get_header().timestamp);
     if (slot < first_timely_slot_ || key == nullptr) {
-      // A slot that had passed at the previous poll was moved by a correction of the clock, not missed by the host.
-      if (key != nullptr && slot >= previous_timely_slot_) listener_.on_late_packet(now - slot);
       const Sequence next_held = ring.find_held(sequence + 1);
       const bool ends_gap = next_held == ring.get_span().end || epoch.get_slot(*ring.find(next_held)) > now;
       if (ends_gap) report_gap(now, sequence + 1);
@@ -121,8 +183,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
       continue;
     }
     report_gap(now, sequence);
-    set_signal(now, true);
-    record_source_packet(now);
+    signal_.record_release(now);
 
     const WallTime key_end{kKeyPeriod * static_cast<int64_t>(get_key_generation(first.get_header().timestamp) + 1)};
     const WallTime last_due = std::min(epoch.get_timestamp(now + lookahead_), key_end - 1ns);
@@ -134,12 +195,25 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     }
     current_->next = sequence + run_size;
     last_run_size_ = run_size;
-    last_release_time_ = now;
-    is_in_gap_ = false;
     listener_.on_release(now, slot + kMaxLateness, {run.data(), run_size}, *key);
     sequence = ring.find_held(current_->next);
   }
   return kNever;
+}
+
+// A slot that had passed at the previous poll was moved by a correction of the clock, not missed by the host.
+bool ReleaseBuffer::is_host_late(const Epoch& epoch, const Packet* packet) const {
+  return packet != nullptr && epoch.get_slot(*packet) < first_timely_slot_ &&
+         epoch.get_slot(*packet) >= previous_timely_slot_ && epoch.find_key(packet->get_header().timestamp) != nullptr;
+}
+
+// Each gap has one cause: the packets before `begin` did not arrive, and the run from there on is the host's fault.
+void ReleaseBuffer::report_late_packets(Instant now, const Epoch& epoch, Sequence begin) {
+  report_gap(now, begin);
+  Sequence end = begin;
+  for (; is_host_late(epoch, epoch.get_ring().find(end)); ++end)
+    listener_.on_late_packet(now - epoch.get_slot(*epoch.get_ring().find(end)));
+  report_gap(now, end);
 }
 
 // Reports packets that heartbeats have announced and whose slots have passed, without waiting for a later packet.
@@ -167,63 +241,12 @@ Instant ReleaseBuffer::report_lost_tail(Instant now, const Epoch& epoch) {
   return kNever;
 }
 
-Instant ReleaseBuffer::update_signal(Instant now, const Epoch* epoch) {
-  if (!current_) return kNever;
-  // A silent encoder keeps the signal: its heartbeats go on, and they announce no packet.
-  const bool is_complete = epoch != nullptr && epoch->get_ring().find(current_->next) != nullptr;
-  const bool is_silent = epoch != nullptr && epoch->get_info().published_end <= current_->next;
-  const Instant vouched_until = is_silent || (is_complete && !is_in_gap_)
-                                    ? std::max(last_release_time_, epoch->get_last_slot())
-                                    : last_release_time_;
-  const Instant timeout = vouched_until + kSignalTimeout;
-  if (now >= timeout) {
-    set_signal(now, false);
-  } else if (is_silent && epoch->get_last_slot() > now) {
-    last_release_time_ = now;
-    set_signal(now, true);
-  }
-  return has_signal_ ? timeout : kNever;
-}
-
-// The encoder is blamed only on proof: the publisher ran at this slot, and its next packet, if any, has a later one.
-Instant ReleaseBuffer::detect_silent_source(Instant now, const Epoch* epoch) {
-  Duration timeout = kSourceTimeout;
-  if (!current_) {
-    epoch = feed_.find_newest_epoch();
-    if (epoch == nullptr) return kNever;
-    const Sequence end = epoch->get_info().published_end;
-    if (std::exchange(published_end_, end) != end || source_packet_time_ == kNever) record_source_packet(now);
-    // Until then, the slot of a published packet may be ahead.
-    timeout += feed_.get_parameters().delay;
-  }
-  if (is_source_silent_ || epoch == nullptr) return kNever;
-  if (now < source_packet_time_ + timeout) return source_packet_time_ + timeout;
-  const Sequence next = current_ ? current_->next : published_end_;
-  const Packet* next_packet = epoch->get_ring().find(next);
-  is_source_silent_ = next_packet != nullptr ? epoch->get_slot(*next_packet) > now + lookahead_
-                                             : epoch->get_info().published_end <= next && epoch->get_last_slot() > now;
-  if (is_source_silent_) listener_.on_source_changed(now, true);
-  return kNever;
-}
-
-void ReleaseBuffer::record_source_packet(Instant now) {
-  source_packet_time_ = now;
-  if (std::exchange(is_source_silent_, false)) listener_.on_source_changed(now, false);
-}
-
 void ReleaseBuffer::report_gap(Instant now, Sequence end) {
   if (end <= current_->next) return;
-  record_source_packet(now);
+  signal_.record_gap(now);
   listener_.on_gap(now, current_->epoch, {current_->next, end});
   current_->next = end;
-  is_in_gap_ = true;
   gap_time_ = now;
-}
-
-void ReleaseBuffer::set_signal(Instant now, bool has_signal) {
-  if (has_signal == has_signal_) return;
-  has_signal_ = has_signal;
-  listener_.on_signal_changed(now, has_signal);
 }
 
 }  // namespace feedrelay

@@ -1,6 +1,7 @@
 #include "link/feed_pull.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/range_set.h"
 #include "link/timing.h"
@@ -53,6 +54,21 @@ void set_missing_ranges(FeedRequest& request, EpochId epoch, const std::vector<S
   }
   if (!environment.on_packets_requested) return;
   for (const SequenceRange range : missing) environment.on_packets_requested(epoch, range);
+}
+
+// The epochs that a request lists: those of `progress`, then the newest, then the oldest that reach `first_slot`.
+std::vector<const Epoch*> select_epochs(const Feed& feed, const FeedProgress& progress, Instant first_slot) {
+  std::vector<const Epoch*> epochs;
+  for (const auto& epoch : feed.get_epochs()) epochs.push_back(epoch.get());
+  if (epochs.size() <= kMaxEpochsPerMessage) return epochs;
+  const Epoch* const newest = feed.find_newest_epoch();
+  std::ranges::stable_sort(epochs, {}, [&](const Epoch* epoch) {
+    const auto is_same = [&](const EpochProgress& entry) { return entry.info.id == epoch->get_id(); };
+    return std::tuple(std::ranges::none_of(progress.epochs, is_same), epoch != newest,
+                      epoch->get_last_slot() < first_slot, epoch->get_last_slot());
+  });
+  epochs.resize(kMaxEpochsPerMessage);
+  return epochs;
 }
 
 }  // namespace
@@ -130,7 +146,10 @@ std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgr
   if (!is_live()) return is_renewing ? std::optional(build_request(now)) : std::nullopt;
   backlog_ = std::chrono::milliseconds(progress.backlog_ms);
 
-  bool needs_request = is_first_answer || is_renewing;
+  // An upstream that cannot describe all epochs at once selects them by what the requests say.
+  bool needs_request =
+      is_first_answer || is_renewing || progress.history || feed_->get_epochs().size() > kMaxEpochsPerMessage;
+  if (progress.history) merge_history(now, *progress.history, link);
   for (const EpochProgress& entry : progress.epochs) {
     merge_epoch(now, entry.info, link);
     if (Epoch* epoch = entry.skipped ? feed_->find_epoch(entry.info.id) : nullptr)
@@ -139,7 +158,7 @@ std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgr
   }
   // This message describes an earlier pull.
   if (!is_answered_) return is_renewing ? std::optional(build_keepalive(now, link)) : std::nullopt;
-  std::optional<FeedRequest> request = needs_request ? std::optional(build_request(now)) : std::nullopt;
+  std::optional<FeedRequest> request = needs_request ? std::optional(build_request(now, progress)) : std::nullopt;
   size_t missing_count = 0;
   for (const EpochProgress& entry : progress.epochs) {
     const Epoch* epoch = feed_->find_epoch(entry.info.id);
@@ -152,7 +171,7 @@ std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgr
     for (const SequenceRange range : lost) missing_count += std::min(range.get_size(), PacketRing::kMaxSpan);
     limit_ranges(now, missing, kMaxMissingRanges / progress.epochs.size(), link.round_trip);
     if (missing.empty()) continue;
-    if (!request) request = build_request(now);
+    if (!request) request = build_request(now, progress);
     set_missing_ranges(*request, entry.info.id, missing, link.environment);
   }
   check_rate(missing_count, link);
@@ -188,12 +207,23 @@ void FeedPull::merge_epoch(Instant now, EpochInfo info, const LinkContext& link)
                      host_clock);
 }
 
+void FeedPull::merge_history(Instant now, const HistoryPart& history, const LinkContext& link) {
+  for (EpochSummary summary : history.epochs) {
+    const bool is_possible = summary.id == make_epoch_id(feed_->get_name(), static_cast<uint64_t>(summary.id)) &&
+                             summary.published.begin <= summary.published.end &&
+                             summary.published.end <= kEndOfSequences;
+    summary.last_slot = std::clamp(summary.last_slot + link.clock.get_offset().value_or(0s), kLongAgo, now + 1h);
+    if (is_possible) feed_->history.add_summary(summary);
+  }
+}
+
 FeedRequest FeedPull::build_keepalive(Instant now, const LinkContext& link) {
   FeedRequest request = build_request(now);
   if (is_answered_ || !is_live()) return request;
   // The holes that another upstream has left would otherwise wait a round trip for this one's first progress message.
   const Instant first_slot = now + std::max<Duration>(request.margin, link.round_trip + 3ms);
-  for (const auto& epoch : feed_->get_epochs()) {
+  for (const EpochRequest& epoch_request : request.epochs) {
+    const Epoch* const epoch = feed_->find_epoch(epoch_request.id);
     const EpochProgress held{.settled = epoch->get_ring().get_span()};
     std::vector<SequenceRange> missing = find_missing(*epoch, held, first_slot);
     limit_ranges(now, missing, kMaxMissingRanges / request.epochs.size(), link.round_trip);
@@ -202,7 +232,7 @@ FeedRequest FeedPull::build_keepalive(Instant now, const LinkContext& link) {
   return request;
 }
 
-FeedRequest FeedPull::build_request(Instant now) const {
+FeedRequest FeedPull::build_request(Instant now, const FeedProgress& progress) const {
   const Feed& feed = *feed_;
   FeedRequest request{.feed = feed.get_name(), .mode = pull_.mode, .pull_number = number_};
   if (!is_live()) {
@@ -214,7 +244,8 @@ FeedRequest FeedPull::build_request(Instant now) const {
   request.margin = first_slot - now;
   request.reserve = feed.demand.reserve;
   if (pull_.end != kNever) request.span = pull_.end - first_slot;
-  for (const auto& epoch : feed.get_epochs()) {
+  if (progress.history) request.history_revisions = progress.history->revisions;
+  for (const Epoch* epoch : select_epochs(feed, progress, first_slot)) {
     const PacketRing& ring = epoch->get_ring();
     const WallTime first_timestamp = epoch->get_timestamp(first_slot);
     const Packet* before = ring.find_last_before(first_timestamp);

@@ -59,7 +59,9 @@ class FeedPull {
  private:
   void limit_ranges(Instant now, std::vector<SequenceRange>& missing, size_t max_count, Duration round_trip);
   void merge_epoch(Instant now, EpochInfo info, const LinkContext& link);
-  FeedRequest build_request(Instant now) const;
+  void merge_history(Instant now, const HistoryPart& history, const LinkContext& link);
+  // `progress` is the message that the request answers, if any.
+  FeedRequest build_request(Instant now, const FeedProgress& progress = {}) const;
   void restart(Instant now);
   void check_rate(size_t missing_count, const LinkContext& link);
 

@@ -416,12 +416,16 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
 
 // These values come from a publisher, through any number of nodes. They must not cost other feeds their progress.
 size_t LinkReceiver::remove_impossible_epochs(Instant now, FeedProgress& progress) const {
+  const auto is_permitted = [&](EpochId id) {
+    return !permitted_epochs_ || id == permitted_epochs_->first || id == permitted_epochs_->second;
+  };
+  // A correct publisher may remember more of its epochs than are permitted.
+  if (progress.history)
+    std::erase_if(progress.history->epochs, [&](const auto& epoch) { return !is_permitted(epoch.id); });
   return std::erase_if(progress.epochs, [&](const EpochProgress& entry) {
     const EpochInfo& info = entry.info;
     const Instant source_time = now - *clock_.get_offset() + info.clock_offset;
-    const bool is_permitted =
-        !permitted_epochs_ || info.id == permitted_epochs_->first || info.id == permitted_epochs_->second;
-    return info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(info.id)) || !is_permitted ||
+    return info.id != make_epoch_id(progress.feed, static_cast<uint64_t>(info.id)) || !is_permitted(info.id) ||
            info.published_end > kEndOfSequences || info.first_sequence > info.published_end ||
            source_time < Instant{-24h} || source_time > kNever - kClockHeadroom;
   });
@@ -431,9 +435,12 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
                                                         bool is_renewing) {
   FeedPull* pull = find_pull(progress.feed);
   if (pull == nullptr) return FeedRequest{.feed = progress.feed};
-  if (adopts_feed_parameters_ && progress.parameters.delay > 0s && progress.parameters.delay < 1h) {
+  const bool has_delay = progress.parameters.delay > 0s && progress.parameters.delay < 1h;
+  if (has_delay && adopts_feed_parameters_) {
     pull->get_feed().change_parameters(progress.parameters);
     delay_ = progress.parameters.delay;
+  } else if (has_delay && connection_->get_peer().is_node && !progress.epochs.empty()) {
+    pull->get_feed().adopt_upstream_delay(now, progress.parameters.delay);
   }
   if (pull->is_live()) {
     if (feeds_by_epoch_.size() > kMaxKnownEpochs) feeds_by_epoch_.clear();

@@ -22,7 +22,7 @@ constexpr Duration kMaxClientReserve = 500ms;
 bool is_possible_report(const LinkReport& report, const Identity& peer) {
   return (peer.is_node || report.entries.size() <= 1) &&
          std::all_of(report.entries.begin(), report.entries.end(),
-                     [&](const FeedRequest& request) { return request.epochs.size() <= Feed::kMaxEpochCount; });
+                     [&](const FeedRequest& request) { return request.epochs.size() <= kMaxEpochsPerMessage; });
 }
 
 }  // namespace
@@ -62,11 +62,15 @@ void LinkSender::announce_offer(Instant now, const SendStream& stream) {
   if (!sends_train) return;
   requests_.train_time = now;
   requests_.sent_train_id = requests_.train.id;
-  Buffer message = encode_message(LinkProgress{.send_time = now, .train_id = requests_.train.id, .is_train = true});
-  message.resize(kMaxMessageBytes);
   // All subscribers of a slow sibling ask at once. An edge that reports kOverloaded is not chosen for its train.
   const size_t max_length = !is_guaranteed_ && scheduler_.lacks_capacity() ? 1 : kPacketsPerSend;
-  const std::vector<Bytes> messages(std::min<size_t>(requests_.train.length, max_length), message);
+  std::vector<Buffer> train(std::min<size_t>(requests_.train.length, max_length));
+  for (size_t index = 0; index < train.size(); ++index) {
+    train[index] = encode_message(
+        LinkProgress{.send_time = now, .sent_count = index, .train_id = requests_.train.id, .is_train = true});
+    train[index].resize(kMaxMessageBytes);
+  }
+  const std::vector<Bytes> messages(train.begin(), train.end());
   for (size_t rank = 0; rank < std::min(kTrainPathCount, paths_.get_ranking().size()); ++rank) {
     const uint8_t path_index = paths_.get_ranking()[rank];
     connection_.send_messages(path_index, messages);

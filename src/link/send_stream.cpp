@@ -14,6 +14,8 @@ constexpr uint64_t kMaxBatchSpan = 4096;
 constexpr size_t kMaxKeysPerMessage = 5;
 // No settle time is longer, except at delays where a spurious repair is of no concern.
 constexpr size_t kMaxFreshSends = 256;
+// A request with this margin does not follow a blackout. A joiner's margin does not grow with the delay.
+constexpr Duration kSufficientMargin = 125ms;
 
 // The first packet that is needed from `first_slot` on and has a slot from `reachable_slot` on.
 Sequence find_first_useful(const Epoch& epoch, Instant first_slot, Instant reachable_slot) {
@@ -40,7 +42,7 @@ SendStream::EpochState& SendStream::get_state(EpochId id) {
     if (state.id == id) return state;
   }
   // States of unknown epochs are kept while there is room: they say where a peer continues once the epoch is known.
-  if (states_.size() >= 2 * Feed::kMaxEpochCount) {
+  if (states_.size() >= get_feed().get_epochs().size() + 2 * kMaxEpochsPerMessage) {
     const auto is_unknown = [&](const EpochState& state) { return get_feed().find_epoch(state.id) == nullptr; };
     erase_if(states_, is_unknown);
   }
@@ -82,6 +84,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
                             get_failure_timeout(delay)};
     return is_new_pull;
   }
+  announcer_.apply_request(get_feed(), request);
   Instant first_slot = get_first_slot(request, now - one_way_delay);
   // A subscriber that knows no epoch has released nothing. With a short delay it has no backlog.
   if (request.epochs.empty() && !request.span && output_.has_regular_ticks()) {
@@ -97,7 +100,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
   // A healthy chain takes less. A peer that is short of CPU time seems far away, and would make every upstream link
   // send small batches and parity, to it and to all others.
   if (delay > kLongDelay) limit_reserve(delay / 10);
-  if (demand_.first_slot - now >= delay / 32) margin_end_ = demand_.first_slot;
+  if (demand_.first_slot - now >= std::min(delay / 32, kSufficientMargin)) margin_end_ = demand_.first_slot;
   for (EpochState& state : states_) state.needed = 0;
   for (const EpochRequest& epoch_request : request.epochs) {
     EpochState& state = get_state(epoch_request.id);
@@ -369,17 +372,16 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
       static_cast<uint32_t>(to_milliseconds(std::clamp<Duration>(heartbeat_slot - now, 0s, 1h)));
   if (!is_live()) return progress;
   const FeedOutput::Summary& summary = output_.get_summary(now);
-  for (size_t index = 0; index < feed.get_epochs().size(); ++index) {
+  for (const size_t index : announcer_.select_epochs(now, feed, demand_.first_slot)) {
     const Epoch& epoch = *feed.get_epochs()[index];
     const EpochInfo& info = epoch.get_info();
-    // The heartbeat of the newest epoch still tells a subscriber how long its gap is.
-    if (epoch.get_last_slot() + 500ms < now && &epoch != feed.find_newest_epoch()) continue;
     EpochState& state = get_state(info.id);
     EpochProgress& entry = progress.epochs.emplace_back();
     entry.info = {info.id,        info.first_sequence, info.published_end,
                   info.heartbeat, info.clock_offset,   info.clock_round_trip};
     entry.info.clock_error = info.clock_error;
     entry.info.cut = info.cut;
+    if (!announcer_.is_known_to_peer(info.id)) entry.info.age_ms = info.age_ms;
     if (feed.get_epochs().size() == 1) entry.skipped = skipped_;
     for (const KeyGeneration& key : info.keys) {
       if (key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
@@ -409,6 +411,7 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     if (first != nullptr) entry.first_settled_timestamp = first->get_header().timestamp;
     if (advertises_holes) entry.holes = summary.holes[index];
   }
+  announcer_.append_history(feed, progress);
   return progress;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/range_set.h"
+#include "link/epoch_announcer.h"
 #include "link/feed_output.h"
 #include "link/link_status.h"
 #include "link/timing.h"
@@ -130,6 +131,7 @@ class SendStream {
   Instant last_horizon_ = kLongAgo;
   std::optional<KeyframeInterval> skipped_;  // Until the peer knows the epoch.
   absl::InlinedVector<EpochState, 1> states_;
+  EpochAnnouncer announcer_;
   size_t next_state_index_ = 0;    // Set by find_next_slot.
   uint64_t feed_batch_count_ = 0;  // At the last take_batch.
 };

@@ -1,13 +1,14 @@
 #include "link/train_meter.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "link/timing.h"
 
 namespace feedrelay {
 namespace {
 
-// At the feed's rate. It is several times the jitter of a path, and fits a short queue.
+// At the feed's rate. It is several times the jitter of most paths, and fits a short queue.
 constexpr Duration kTrainDuration = 20ms;
 constexpr double kMinTrainLength = 5;
 // A healthy path has 1.25 times the feed's rate. The difference is for the error of the measurement.
@@ -18,6 +19,33 @@ constexpr Duration kFailureMemory = 10s;
 Duration get_result_lifetime(Duration delay) { return std::max<Duration>(delay / 2, 500ms); }
 
 }  // namespace
+
+// A bottleneck keeps the order of the messages, so the time by which one is overtaken is jitter. It may have added as
+// much to the spread. Within those bounds, the least-squares slope of the arrival times decides, less its standard
+// error.
+Duration TrainMeter::estimate_spread(const Arrivals& arrivals) {
+  const Duration spread = arrivals.back().time - arrivals.front().time;
+  const auto count = static_cast<double>(arrivals.size());
+  Duration jitter{};
+  double mean_index = 0;
+  for (const Arrival& arrival : arrivals) {
+    const auto first =
+        std::ranges::find_if(arrivals, [&](const Arrival& other) { return other.index >= arrival.index; });
+    if (first->index != arrival.index) jitter = std::max(jitter, arrival.time - first->time);
+    mean_index += arrival.index / count;
+  }
+  if (jitter == 0s) return spread;
+
+  Duration covariance{};
+  double variance = 0;
+  for (const Arrival& arrival : arrivals) {
+    const double deviation = arrival.index - mean_index;
+    covariance += scale_duration(arrival.time - arrivals.front().time, deviation);
+    variance += deviation * deviation;
+  }
+  const Duration standard_error = scale_duration(jitter, 1 / std::sqrt(count));
+  return std::clamp(scale_duration(covariance, (count - 1) / variance) - standard_error, spread - jitter, spread);
+}
 
 bool TrainMeter::needs_request(Instant now, Duration delay) const {
   return !is_pending_ && (needs_repeat_ || now - result_time_ >= get_result_lifetime(delay));
@@ -42,8 +70,7 @@ bool TrainMeter::receive_progress(Instant now, size_t path_index, const LinkProg
   if (progress.is_train) {
     paths_.resize(std::max(paths_.size(), path_index + 1));
     Arrivals& path = paths_[path_index];
-    if (path.count++ == 0) path.first_time = now;
-    path.last_time = now;
+    if (path.size() < kPacketsPerSend) path.push_back({static_cast<uint8_t>(progress.sent_count), now});
   }
   // A slower path adds its part after the first one has completed the measurement.
   if (progress.is_train && is_pending_) return false;
@@ -53,11 +80,11 @@ bool TrainMeter::receive_progress(Instant now, size_t path_index, const LinkProg
   }
   rate_ = {};
   for (const Arrivals& path : paths_) {
-    if (path.count < 2) continue;
-    const Duration spread = std::max<Duration>(path.last_time - path.first_time, 1us);
-    rate_ += DataRate{static_cast<double>(path.count - 1) * kFullPacketBytes / to_seconds(spread)};
+    if (path.size() < 2) continue;
+    const Duration spread = std::max<Duration>(estimate_spread(path), 1us);
+    rate_ += DataRate{static_cast<double>(path.size() - 1) * kFullPacketBytes / to_seconds(spread)};
   }
-  is_lossy_ = std::ranges::all_of(paths_, [&](const Arrivals& path) { return 4 * path.count < 3 * length_; });
+  is_lossy_ = std::ranges::all_of(paths_, [&](const Arrivals& path) { return 4 * path.size() < 3 * length_; });
   if (!std::exchange(is_pending_, false)) {
     result_time_ = now;
     return true;

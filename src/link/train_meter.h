@@ -4,6 +4,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <vector>
+
 #include "link/feed_source.h"
 
 namespace feedrelay {
@@ -30,11 +32,13 @@ class TrainMeter {
   bool needs_request(Instant now, Duration delay) const;
 
  private:
-  struct Arrivals {
-    size_t count = 0;
-    Instant first_time;
-    Instant last_time;
+  struct Arrival {
+    uint8_t index = 0;
+    Instant time;
   };
+  using Arrivals = std::vector<Arrival>;  // Of one train on one path, in the order of `time`.
+
+  static Duration estimate_spread(const Arrivals& arrivals);
 
   uint32_t train_id_ = 0;
   bool is_pending_ = false;

@@ -226,6 +226,7 @@ void Delivery::report_pending_gap(Instant now) {
 }
 
 void Delivery::report_gap(Instant now, const Gap& gap) {
+  output_.describe_gap(gap.range.get_size());
   EventFields fields = describe_range(gap.epoch, gap.range);
   std::string explanation = "they did not arrive";
   if (gap.cause == GapCause::kOutputBlocked) {

@@ -90,6 +90,7 @@ class RtpOutput final : public Output {
       : udp_output_(std::move(udp_output)), source_id_(source_id) {}
 
   void describe_payloads(std::span<const PacketHeader> headers) override { headers_ = headers; }
+  void describe_gap(uint64_t packet_count) override { numbering_.skip_packets(packet_count); }
 
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
     const std::span<const PacketHeader> headers = std::exchange(headers_, {});

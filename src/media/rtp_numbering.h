@@ -19,11 +19,14 @@ class RtpNumbering {
  public:
   // Call it in stream order; a packet may be repeated. A gap of the feed is a gap of the numbers.
   uint16_t assign_sequence(const PacketHeader& header);
+  // Reports a gap before the next packet. Without it, a step forward by half the number space would seem a step back.
+  void skip_packets(uint64_t packet_count) { skipped_count_ += packet_count; }
 
  private:
   std::optional<EpochId> epoch_;
   uint16_t offset_ = 0;  // Not zero if the epoch would have stepped back.
   uint16_t next_sequence_ = 0;
+  uint64_t skipped_count_ = 0;  // Since the last packet.
 };
 
 }  // namespace feedrelay

@@ -29,6 +29,7 @@ void ReplicaFeedProvider::apply_update(Instant now, const FeedUpdate& update) {
   Feed& feed = replica->second;
   feed.set_parameters(update.parameters);
   feed.set_offer(update.offer);
+  feed.history.add_changes(update.history);
   for (const EpochInfo& info : update.epochs) feed.merge_epoch(now, info, true);
   for (const PacketRef& packet : update.packets) feed.insert(now, *packet);
   if (!update.is_snapshot) return;

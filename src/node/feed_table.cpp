@@ -149,6 +149,7 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
 std::shared_ptr<FeedUpdate> FeedTable::make_update(const Feed& feed) const {
   auto update = std::make_shared<FeedUpdate>(FeedUpdate{feed.get_name(), feed.get_parameters(), feed.get_offer()});
   for (const auto& epoch : feed.get_epochs()) update->epochs.push_back(epoch->get_info());
+  update->history = feed.history;
   return update;
 }
 

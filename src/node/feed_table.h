@@ -19,6 +19,7 @@ struct FeedUpdate {
   std::vector<EpochInfo> epochs;
   std::vector<PacketRef> packets;
   bool is_snapshot = false;
+  EpochHistory history;
 };
 
 class FeedTable {

@@ -156,8 +156,11 @@ Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
     if (is_short_of_cpu_) route_budget_.spend(now, config_->delay, kRouteComputationCost);
   }
   for (const NodeConfig* gateway : gateways_) {
-    LinkSender* link =
-        gateway->region != self_->region && !config_->path_rates.empty() ? find_downstream_(gateway->name) : nullptr;
+    LinkSender* link = gateway->region != self_->region ? find_downstream_(gateway->name) : nullptr;
+    if (link != nullptr && config_->path_rates.empty()) {
+      link->set_shared_rates({}, {});
+      continue;
+    }
     // During an outage the last shares stay, or every link would resume at the paths' whole rate.
     if (link != nullptr &&
         (!link->has_shared_rates() || link_states_->has_link(make_node_key(self_->name), make_node_key(gateway->name))))

@@ -15,6 +15,23 @@
 
 namespace feedrelay {
 
+// Encodes the presence of `value` in the lowest bit of `number`, so that a rare field adds no byte to other messages.
+template <class Number, class Value>
+void visit_packed(MessageWriter& writer, Number number, const std::optional<Value>& value) {
+  writer(static_cast<uint64_t>(number) << 1 | (value ? 1U : 0U));
+  if (value) writer(*value);
+}
+
+template <class Number, class Value>
+void visit_packed(MessageReader& reader, Number& number, std::optional<Value>& value) {
+  uint64_t bits = 0;
+  reader(bits);
+  number = static_cast<Number>(bits >> 1);
+  if (static_cast<uint64_t>(number) != bits >> 1) reader.reject();
+  value.reset();
+  if (bits % 2 == 1) reader(value.emplace());
+}
+
 // A hash of a node's name, which keeps lists of nodes within one message.
 enum class NodeKey : uint32_t {};
 constexpr NodeKey make_node_key(std::string_view name) { return static_cast<NodeKey>(hash_text(name)); }
@@ -66,10 +83,38 @@ struct EpochInfo {
   std::vector<KeyGeneration> keys;
   Duration clock_error = kUnsynchronizedClockError;  // How far the publisher's clock may be from true time.
   std::optional<EpochCut> cut;                       // If its publisher has taken over as a standby.
+  // From the start of the epoch to `heartbeat`. Saturates. 0 in a message to a peer that knows the epoch.
+  uint32_t age_ms = 0;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys, clock_error, cut);
+    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys, clock_error);
+    visit_packed(visit, age_ms, cut);
+  }
+};
+
+// What remains known of an epoch after its last slot.
+struct EpochSummary {
+  EpochId id{};
+  SequenceRange published;
+  Instant last_slot;          // In a message, on the sender's clock.
+  bool is_truncated = false;  // By the cut of a successor.
+  std::optional<EpochCut> cut;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(id, published, last_slot, is_truncated, cut);
+  }
+};
+
+// The entries of the sender's history with `revisions`, except those that the receiver has acknowledged.
+struct HistoryPart {
+  SequenceRange revisions;
+  std::vector<EpochSummary> epochs;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(revisions, epochs);
   }
 };
 
@@ -148,6 +193,9 @@ struct Offer {
   }
 };
 
+// Of one feed, in a FeedProgress or a FeedRequest. More would not fit a datagram.
+inline constexpr size_t kMaxEpochsPerMessage = 3;
+
 struct FeedProgress {
   std::string feed;
   PullMode mode = PullMode::kNone;
@@ -157,10 +205,12 @@ struct FeedProgress {
   uint32_t heartbeat_margin_ms = 0;
   uint32_t backlog_ms = 0;  // The playing time of the packets that wait to be sent.
   std::vector<EpochProgress> epochs;
+  std::optional<HistoryPart> history;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, mode, parameters, pull_number, offer, heartbeat_margin_ms, backlog_ms, epochs);
+    visit(feed, parameters, pull_number, offer, heartbeat_margin_ms, backlog_ms, epochs);
+    visit_packed(visit, mode, history);
   }
 };
 
@@ -186,7 +236,7 @@ struct LinkProgress {
   bool requests_report = false;
   bool is_narrow = false;  // The paths, which other links share, have no room for duplicates.
   uint32_t train_id = 0;   // Of the last train that was sent.
-  bool is_train = false;   // Part of that train: it has full size, and no other field counts.
+  bool is_train = false;   // Part of that train: it has full size, sent_count is its index, and no other field counts.
   std::vector<FeedProgress> entries;
 
   template <class Visitor>
@@ -219,10 +269,13 @@ struct FeedRequest {
   std::vector<EpochRequest> epochs;
   uint32_t pull_number = 0;      // Changes when the sender has to start over from this request.
   std::optional<Duration> span;  // From that slot to the end of the requested range, unless the range is open.
+  // Acknowledges a HistoryPart.
+  std::optional<SequenceRange> history_revisions;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, mode, margin, reserve, epochs, pull_number, span);
+    visit(feed, margin, reserve, epochs, pull_number, span);
+    visit_packed(visit, mode, history_revisions);
   }
 };
 

@@ -1,5 +1,6 @@
 #include "feed/release_buffer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
@@ -208,6 +209,73 @@ TEST_F(ReleaseBufferTest, ReleasesEveryPacketWhileTheDelayChanges) {
   for (size_t index = 0; index < log.size(); ++index)
     EXPECT_TRUE(log[index].ends_with(fmt::format(" packet {}", index)));
   EXPECT_TRUE(latenesses.empty());
+}
+
+TEST_F(ReleaseBufferTest, RestoresTheSignalWhenARestartedPublisherHasASilentEncoder) {
+  receive(0, 0ms, true);
+  merge_test_heartbeat(feed, kFirstEpoch, 10ms, 1);
+  for (Duration time = 2s; time <= 5s; time += 100ms) {
+    run_until(time);
+    merge_test_heartbeat(feed, kSecondEpoch, time, 0);
+  }
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1410 lost", "3000 epoch", "3000 restored"}));
+  EXPECT_EQ(source_log, Log{"3500 silent"});
+}
+
+TEST_F(ReleaseBufferTest, KeepsTheSignalWhenTheEncoderResumesAfterAGap) {
+  receive(0, 0ms, true);
+  run_heartbeats(100ms, 1500ms, 1);
+  run_heartbeats(1600ms, 4s, 2);
+  receive(2, 4s);
+  run_heartbeats(4100ms, 6s, 3);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "2618 gap 1-1", "5000 packet 2"}));
+}
+
+TEST_F(ReleaseBufferTest, KeepsTheSignalThroughAPauseWhoseNextPacketIsLost) {
+  receive(0, 0ms, true);
+  run_heartbeats(100ms, 2s, 1);
+  receive(2, 2050ms);
+  run_heartbeats(2100ms, 4s, 3);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "3058 gap 1-1", "3058 packet 2"}));
+}
+
+TEST_F(ReleaseBufferTest, LosesTheSignalAfterAGapThatPrecedesAPauseAndABlackout) {
+  receive(0, 0ms, true);
+  run_heartbeats(100ms, 1500ms, 1);
+  run_heartbeats(1600ms, 2100ms, 2);
+  run_until(4s);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "2618 gap 1-1", "3018 lost"}));
+}
+
+TEST_F(ReleaseBufferTest, ReportsABlackoutBeforeTheFirstPacket) {
+  run_heartbeats(100ms, 2s, 0);
+  run_heartbeats(5s, 5100ms, 0);
+  EXPECT_EQ(log, (Log{"3400 lost", "5000 restored"}));
+}
+
+TEST_F(ReleaseBufferTest, ReportsNoLossForTheOldHeartbeatOfAnIdleEdge) {
+  now = Instant{10s};
+  feed.demand.first_slot = now;
+  run_heartbeats(10500ms, 11s, 0);
+  EXPECT_EQ(log, Log{});
+}
+
+TEST_F(ReleaseBufferTest, ReportsLatePacketsBeforeItWaitsForTheNextOne) {
+  for (int index = 0; index < 5; ++index) receive(index, index * 50ms, index == 0);
+  run_until(1010ms);
+  now = Instant{1201ms};
+  run_until(1300ms);
+  EXPECT_EQ(log, (Log{"1000 packet 0", "1201 gap 1-3", "1201 packet 4"}));
+  EXPECT_EQ(latenesses.size(), 3);
+}
+
+// An expected failure: a process that does not run within the tolerance of a slot can only report the packet.
+TEST_F(ReleaseBufferTest, KnownFailureReleasesEveryPacketThroughAHostStall) {
+  for (int index = 0; index < 3; ++index) receive(index, index * 50ms, index == 0);
+  run_until(1010ms);
+  now = Instant{1090ms};
+  run_until(1200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log, (Log{"1000 packet 0", "1050 packet 1", "1100 packet 2"})), "gap 1-1");
 }
 
 // The first epoch lacks packet 2 and has packets 3 and 5. A standby replaces it from packet 2 on.

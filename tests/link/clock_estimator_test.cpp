@@ -1,5 +1,6 @@
 #include "link/clock_estimator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/random.h"
@@ -80,6 +81,15 @@ TEST(ClockEstimatorRouteTest, IgnoresAShorterDirectionOfAllPathsAfterASteadyRoun
 // The samples are those of the shorter direction above. Only the wall clocks differ.
 TEST(ClockEstimatorRouteTest, CorrectsTheOffsetOnceAConstantQueueOfAllPathsHasDrained) {
   EXPECT_EQ(estimate_offset_after_shortening(5s, 0ms, 1257ms), 1259ms);
+}
+
+// An expected failure: a symmetric path with an offset of 1,284 ms gives the same samples.
+TEST(ClockEstimatorRouteTest, KnownFailureFindsTheOffsetOfAnInitiallyAsymmetricPath) {
+  ClockEstimator estimator;
+  for (Duration time{}; time < 30s; time += 100ms) estimator.add_sample(Instant{time}, 0, 105ms + 1234ms, 5ms - 1234ms);
+  const Duration offset_error = std::chrono::abs(estimator.select_offset(0s) - 1234ms);
+  EXPECT_LE(offset_error, 50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(offset_error, 20ms), "offset_error");
 }
 
 }  // namespace

@@ -21,5 +21,21 @@ TEST_F(LaggingPeerTest, LateReportsDoNotTakeTheFeedsSlack) {
   EXPECT_EQ(feed.demand.reserve, kDelay / 10);
 }
 
+TEST_F(LaggingPeerTest, AJoinerIsServedFromItsFirstSlotAtTheLongestDelay) {
+  feed.set_parameters({60s, DataRate::from_mbps(0.1)});
+  for (int index = 0; index < 3000; ++index) {
+    publish_packets(1);
+    run_for(20ms);
+  }
+  LinkReport report = make_report();
+  report.entries[0].epochs.clear();
+  report.entries[0].margin = 1400ms;
+  Downstream& peer = add_downstream(true);
+  receive_report(peer, report);
+  run_for(200ms);
+  ASSERT_FALSE(peer.connection.packets.empty());
+  EXPECT_LE(peer.connection.packets.front()->get_header().sequence, 1400ms / 20ms);
+}
+
 }  // namespace
 }  // namespace feedrelay

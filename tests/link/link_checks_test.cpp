@@ -174,6 +174,27 @@ RC_GTEST_PROP(TrainMeterRateTest, PassesHealthyLinksAndFailsThoseWithoutSpareRat
   RC_ASSERT(link.get_result_after(kDelay / 10) == (is_healthy ? TestResult::kPassed : TestResult::kFailed));
 }
 
+TEST(TrainMeterJitterTest, JitterFailsNoIdleLinkAndPassesNoChokedOne) {
+  Random random(1);
+  for (const Duration jitter : {15ms, 25ms, 40ms}) {
+    for (int trial = 0; trial < 200; ++trial) {
+      const bool is_idle = trial % 2 == 0;
+      TrainLink link;
+      const TrainRequest train = link.request_train();
+      const Duration spacing = (link.feed_rate * (is_idle ? 10 : 0.5)).get_duration(kFullPacketBytes);
+      std::vector<std::pair<Instant, uint64_t>> arrivals;
+      arrivals.reserve(train.length);
+      for (int index = 0; index < train.length; ++index)
+        arrivals.emplace_back(link.now + index * spacing + random.draw_duration(0s, jitter), index);
+      std::ranges::sort(arrivals);
+      for (const auto& [time, index] : arrivals)
+        link.meter.receive_progress(link.now = time, 0, {.sent_count = index, .train_id = train.id, .is_train = true});
+      link.deliver_progress(train);
+      EXPECT_EQ(link.get_result_after(kDelay / 10), is_idle ? TestResult::kPassed : TestResult::kFailed) << trial;
+    }
+  }
+}
+
 TEST_F(TrainMeterTest, TheRatesOfPathsAddUp) {
   const TrainRequest train = request_train();
   deliver_train(train, 0.7);

@@ -84,7 +84,7 @@ TEST_F(LinkGuardTest, SubscriberCannotRepeatEntriesInOneReport) {
   report.entries.resize(2, report.entries[0]);
   EXPECT_FALSE(receive_report(subscriber, report));
   report = make_report();
-  report.entries[0].epochs.resize(Feed::kMaxEpochCount + 1);
+  report.entries[0].epochs.resize(kMaxEpochsPerMessage + 1);
   EXPECT_FALSE(receive_report(subscriber, report));
 }
 

@@ -135,6 +135,24 @@ TEST(RtpNumbering, DoesNotDependOnWhereASubscriberStarts) {
   EXPECT_EQ(first.assign_sequence({make_epoch_with_base(20'000), 0}), 20'000);
 }
 
+TEST(RtpNumbering, AgreesWithATwinAfterAGapOfAnyLengthAcrossEpochs) {
+  for (const uint64_t gap_size : {1, 32'767, 32'768, 40'000, 65'535, 65'536, 1'000'000}) {
+    RtpNumbering numbering;
+    numbering.assign_sequence({make_epoch_with_base(500), 20});
+    numbering.skip_packets(gap_size);
+    const auto expected = static_cast<uint16_t>(521 + gap_size);
+    EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(expected - 1), 1}), expected) << gap_size;
+  }
+}
+
+// The ingests did not get the last packets that the heartbeat announced, so the new epoch reuses their numbers.
+TEST(RtpNumbering, KeepsNumbersThatOnlyAGapHasUsed) {
+  RtpNumbering numbering;
+  numbering.assign_sequence({make_epoch_with_base(500), 20});
+  numbering.skip_packets(5);
+  EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(521), 0}), 521);
+}
+
 TEST(RtpNumbering, NeverStepsBackAtANewEpoch) {
   RtpNumbering numbering;
   EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(500), 20}), 520);

@@ -73,5 +73,38 @@ TEST(RelayTest, DisconnectsANodeHalfAMinuteAfterItsRemovalFromTheConfiguration) 
   EXPECT_EQ(handler.close_reason, CloseReason::kClosedByPeer);
 }
 
+TEST(RelayTest, LiftsThePathRatesThatAReloadHasRemoved) {
+  TestNetwork network;
+  const SocketAddress address = make_test_address(2);
+  NetworkConfig config{.nodes = {{"gateway", Role::kGateway, "region", "", {address}},
+                                 {"remote", Role::kGateway, "other", "", {make_test_address(1)}}},
+                       .feeds = {{"feed", "venue", DataRate::from_mbps(16)}}};
+  config.path_rates = {DataRate::from_mbps(4)};
+  TestNetwork::Host& host = network.add_host({address});
+  Relay relay({make_environment(host, issue_credentials(make_node_identity("gateway")))},
+              std::make_shared<NetworkConfig>(config), nullptr);
+  host.node = &relay.get_worker(0);
+  TestEndpoint remote(network, {make_test_address(1)}, issue_credentials(make_node_identity("remote")));
+  const RecordingHandler& handler = remote.dial(DialOptions{.peer_name = "gateway", .routes = {{.remote = address}}});
+  network.run_for(1s);
+  // Returns whether the gateway then calls the link narrow.
+  const auto pull_feed = [&] {
+    LinkProgress last;
+    for (int step = 0; step < 20; ++step) {
+      LinkReport report{.send_time = network.get_time(), .entries = {{.feed = "feed", .mode = PullMode::kLive}}};
+      if (step > 0) report.echo = Echo{last.send_time, last.send_time};
+      handler.connection->send_message(0, encode_message(report));
+      network.run_for(100ms);
+      for (const auto& message : handler.messages)
+        last = decode_message<LinkProgress>(Buffer(message.begin(), message.end())).value_or(last);
+    }
+    return last.is_narrow;
+  };
+  EXPECT_TRUE(pull_feed());
+  config.path_rates.clear();
+  relay.set_config(network.get_time(), std::make_shared<NetworkConfig>(config));
+  EXPECT_FALSE(pull_feed());
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -1,0 +1,16 @@
+# Jitter on a subscriber's line kept it at a choked edge
+
+**Found by** the independent live-delivery test (model-run).
+
+**Symptom.** With 0 to 25 ms of random delay per packet, a subscriber stayed 12 s with an edge that had half the feed's rate, beside an idle sibling.
+
+**Cause.** A spare link's rate is the length of a 20 ms train over the time from its first to its last arrival. Jitter near 20 ms made every idle link
+fail, and a failed spare is no better than the failing link.
+
+**Fix.** The messages of a train are numbered. A bottleneck keeps their order, so the longest time by which one is overtaken is jitter.
+Up to that much is deducted from the spread, as a least-squares fit of the arrival times indicates. Deducting all of it passed too many choked links.
+
+**Test.** `TrainMeterJitterTest.JitterFailsNoIdleLinkAndPassesNoChokedOne`.
+
+**Cost.** A choked spare can pass, and then fails on the feed itself. In a model with 25 ms of jitter and half the feed's rate, 55 of 2,000 trains of
+7 messages passed, and 1 of 2,000 with 18. Jitter that keeps the order still counts against a train: one train cannot tell it from a bottleneck.
