@@ -28,7 +28,11 @@ about the payloads that the epoch on air really had.
 
 The first version cut a replaced epoch's earlier replacements away when it was cut a second time. The model test found that in 7 of 40 seeds.
 
-**Tests.** `ReplayModelTest` compares replays with a model over takeovers, returns, clock steps, restarts, outages and deletions.
+The independent test of this fix (model-run) found that it reordered constant-rate streams, dropped passes of a looped clip, and dropped
+stuffing at a seamless cut. A payload counted as unique within the window, although it had occurred just before it. It now has to be unique near
+its expected time, among past packets too. A seamless cut aligns two epochs by sequence numbers, and an offset that equals a loop's period is no match.
+
+**Tests.** `RepeatingStream` and `RecurringPayloads` cover those streams. `ReplayModelTest` compares replays with a model over takeovers, returns, clock steps, restarts, outages and deletions.
 `StreamMerger.*` has the cases of the two filters that it replaces. `ReplayCompleteness.TheKeyframeMayLieInTheReplacedEpoch` and
 `ARefusedPublisherIsLeftOutWhileTheActiveOnesEncoderIsSilent` cover the rest.
 

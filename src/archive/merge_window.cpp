@@ -9,6 +9,10 @@ namespace {
 
 // 87 MB, and more than kSpan of a feed of 65 Mbit/s.
 constexpr size_t kMaxPacketCount = size_t{1} << 16;
+// A longer run of stuffing is located by its time.
+constexpr size_t kMaxStuffingCount = 512;
+// So many unique payloads in a row prove two streams the same.
+constexpr size_t kProofLength = 4;
 
 size_t hash_payload(Bytes payload) {
   return std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()});
@@ -24,30 +28,31 @@ void MergeWindow::add_run(PacketRun run) {
 }
 
 void MergeWindow::index_entry(size_t position) {
-  Entry& entry = entries_[position];
-  entry.hash = hash_payload(entry.record.payload);
-  Occurrences& occurrences = occurrences_[entry.hash];
-  occurrences = {occurrences.count + 1, popped_count_ + position};
+  entries_[position].hash = hash_payload(get_record(position).payload);
+  keys_.insert(make_key(position));
+}
+
+MergeWindow::Key MergeWindow::make_key(size_t position) const {
+  return {entries_[position].hash, get_record(position).timestamp, popped_count_ + position};
 }
 
 void MergeWindow::pop_packet() {
-  const Entry entry = entries_.front();
+  const PacketRecord record = get_record(0);
+  if (is_indexed_) popped_keys_.push_back(make_key(0));
   entries_.pop_front();
   ++popped_count_;
-  while (runs_.front().get_range().end <= entry.record.sequence) runs_.pop_front();
-  if (!is_indexed_) return;
-  past_entries_.push_back({entry.record.timestamp, entry.hash});
-  while (past_entries_.size() > kMaxPacketCount || past_entries_.front().timestamp < entry.record.timestamp - kSpan) {
-    const auto occurrences = occurrences_.find(past_entries_.front().hash);
-    if (--occurrences->second.count == 0) occurrences_.erase(occurrences);
-    past_entries_.pop_front();
+  while (runs_.front().get_range().end <= record.sequence) runs_.pop_front();
+  while (!popped_keys_.empty() && (popped_keys_.size() > kMaxPacketCount ||
+                                   std::get<WallTime>(popped_keys_.front()) < record.timestamp - kSpan)) {
+    keys_.erase(popped_keys_.front());
+    popped_keys_.pop_front();
   }
 }
 
 void MergeWindow::set_indexed(bool is_indexed) {
   if (std::exchange(is_indexed_, is_indexed) == is_indexed) return;
-  past_entries_.clear();
-  occurrences_.clear();
+  popped_keys_.clear();
+  keys_.clear();
   for (size_t position = 0; is_indexed && position < entries_.size(); ++position) index_entry(position);
 }
 
@@ -56,7 +61,24 @@ bool MergeWindow::is_full() const {
          (!entries_.empty() && entries_.back().record.timestamp - entries_.front().record.timestamp > kSpan);
 }
 
-bool MergeWindow::is_unique(size_t position) const { return occurrences_.at(entries_[position].hash).count == 1; }
+std::optional<uint64_t> MergeWindow::find_only_number(size_t hash, WallTime time, Duration radius) const {
+  const auto is_match = [&](const auto& key) {
+    return key != keys_.end() && std::get<0>(*key) == hash && std::get<1>(*key) <= time + radius;
+  };
+  const auto first = keys_.lower_bound({hash, time - radius, 0});
+  return is_match(first) && !is_match(std::next(first)) ? std::optional(std::get<2>(*first)) : std::nullopt;
+}
+
+bool MergeWindow::is_unique(size_t position, Duration radius) const {
+  return find_only_number(entries_[position].hash, get_record(position).timestamp, 2 * radius).has_value();
+}
+
+bool MergeWindow::has_period(Duration period, Duration radius) const {
+  const size_t position = find_unique(0, get_size(), radius);
+  if (position == get_size()) return false;
+  const std::optional<size_t> copy_position = find_copy(position, *this, {period, radius});
+  return copy_position > position && continues_alike(position, *this, *copy_position, radius);
+}
 
 bool MergeWindow::has_same_payload(size_t position, const MergeWindow& other, size_t other_position) const {
   const Entry& entry = entries_[position];
@@ -64,27 +86,51 @@ bool MergeWindow::has_same_payload(size_t position, const MergeWindow& other, si
   return entry.hash == other_entry.hash && std::ranges::equal(entry.record.payload, other_entry.record.payload);
 }
 
-std::optional<size_t> MergeWindow::find_copy(size_t position, const MergeWindow& other) const {
-  const auto found = other.occurrences_.find(entries_[position].hash);
-  if (found == other.occurrences_.end() || found->second.count != 1 || found->second.last_number < other.popped_count_)
-    return {};
-  const size_t other_position = found->second.last_number - other.popped_count_;
-  if (!is_unique(position) || !has_same_payload(position, other, other_position)) return {};
-  return other_position;
+std::optional<size_t> MergeWindow::find_copy(size_t position, const MergeWindow& other, Search search) const {
+  const std::optional<uint64_t> number =
+      other.find_only_number(entries_[position].hash, get_record(position).timestamp + search.offset, search.radius);
+  if (!number || *number < other.popped_count_ || !is_unique(position, search.radius)) return {};
+  const size_t other_position = *number - other.popped_count_;
+  return has_same_payload(position, other, other_position) ? std::optional(other_position) : std::nullopt;
 }
 
-size_t MergeWindow::find_next_unique(size_t position) const {
-  while (++position < get_size() && !is_unique(position)) continue;
-  return position;
+std::optional<size_t> MergeWindow::find_first_copy(const MergeWindow& other, Search search) const {
+  if (get_record(0).timestamp + search.offset + search.radius < other.get_record(0).timestamp) return {};
+  const size_t end = std::min(get_size(), kMaxStuffingCount);
+  const size_t count = find_unique(0, end, search.radius);
+  const std::optional<size_t> other_end = count < end ? find_copy(count, other, search) : std::nullopt;
+  if (!other_end || *other_end < count) return {};
+  for (size_t position = 0; position < count; ++position) {
+    if (!has_same_payload(position, other, *other_end - count + position)) return {};
+  }
+  return *other_end - count;
 }
 
-std::optional<std::pair<size_t, size_t>> MergeWindow::find_common_position(const MergeWindow& other) const {
+// Returns `end` if there is none.
+size_t MergeWindow::find_unique(size_t begin, size_t end, Duration radius) const {
+  while (begin < end && !is_unique(begin, radius)) ++begin;
+  return begin;
+}
+
+// One payload suffices where one stream ends and the other one begins with it.
+bool MergeWindow::continues_alike(size_t position, const MergeWindow& other, size_t other_position,
+                                  Duration radius) const {
+  const bool is_first =
+      find_unique(0, position, radius) == position || other.find_unique(0, other_position, radius) == other_position;
+  for (size_t count = 1; count < kProofLength; ++count) {
+    position = find_unique(position + 1, get_size(), radius);
+    other_position = other.find_unique(other_position + 1, other.get_size(), radius);
+    if (position == get_size() || other_position == other.get_size()) return count > 1 || is_first;
+    if (!has_same_payload(position, other, other_position)) return false;
+  }
+  return true;
+}
+
+std::optional<std::pair<size_t, size_t>> MergeWindow::find_common_position(const MergeWindow& other,
+                                                                           Search search) const {
   for (size_t position = 0; position < get_size(); ++position) {
-    const std::optional<size_t> other_position = find_copy(position, other);
-    if (!other_position) continue;
-    const size_t next = find_next_unique(position);
-    const size_t other_next = other.find_next_unique(*other_position);
-    if (next == get_size() || other_next == other.get_size() || has_same_payload(next, other, other_next))
+    const std::optional<size_t> other_position = find_copy(position, other, search);
+    if (other_position && continues_alike(position, other, *other_position, search.radius))
       return std::pair(position, *other_position);
   }
   return {};

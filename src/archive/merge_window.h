@@ -1,10 +1,11 @@
-// The next packets of one epoch in a replay, searchable by payload.
+// The next packets of one epoch in a replay, searchable by payload and time.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <optional>
+#include <tuple>
 
 #include "base/air_time.h"
 #include "storage/packet_run.h"
@@ -14,13 +15,19 @@ namespace feedrelay {
 // Positions count from the first packet that has not been popped.
 class MergeWindow {
  public:
-  // The largest difference between two publishers' times of one payload that is recognized.
+  // How far it reaches ahead, and how long it remembers popped payloads.
   static constexpr Duration kSpan = 10s;
+
+  // Stuffing, tables and looped clips repeat, so a payload identifies a position only near an expected time.
+  struct Search {
+    Duration offset{};  // The other window's timestamp of a payload minus this one's.
+    Duration radius{};  // Bounds the error of `offset`.
+  };
 
   void add_run(PacketRun run);
   // The payload stays valid until the next call.
   void pop_packet();
-  // Only an indexed window can be searched. It also remembers the payloads of the last kSpan.
+  // Only an indexed window can be searched.
   void set_indexed(bool is_indexed);
 
   size_t get_size() const { return entries_.size(); }
@@ -30,13 +37,17 @@ class MergeWindow {
   void mark_returned(size_t position) { entries_[position].is_returned = true; }
   bool is_returned(size_t position) const { return entries_[position].is_returned; }
 
-  // Stuffing repeats, and so identifies no position.
-  bool is_unique(size_t position) const;
+  // True if no search with `radius` can confuse the payload with an earlier or later one of its stream.
+  bool is_unique(size_t position, Duration radius) const;
+  // True if the first payloads recur after `period`, within `radius`, as those of a looped clip do.
+  bool has_period(Duration period, Duration radius) const;
   bool has_same_payload(size_t position, const MergeWindow& other, size_t other_position) const;
   // Where `other` has the payload at `position`, if it is unique in both.
-  std::optional<size_t> find_copy(size_t position, const MergeWindow& other) const;
-  // The first such pair of positions after which the two streams go on alike. Two encoders may emit the same table.
-  std::optional<std::pair<size_t, size_t>> find_common_position(const MergeWindow& other) const;
+  std::optional<size_t> find_copy(size_t position, const MergeWindow& other, Search search) const;
+  // As find_copy for position 0, which may also be stuffing before a unique payload.
+  std::optional<size_t> find_first_copy(const MergeWindow& other, Search search) const;
+  // The first pair of copies after which the two streams go on alike. Two encoders may emit the same table.
+  std::optional<std::pair<size_t, size_t>> find_common_position(const MergeWindow& other, Search search) const;
 
  private:
   struct Entry {
@@ -44,24 +55,22 @@ class MergeWindow {
     size_t hash = 0;
     bool is_returned = false;
   };
-  struct PastEntry {
-    WallTime timestamp;
-    size_t hash = 0;
-  };
-  struct Occurrences {
-    size_t count = 0;
-    uint64_t last_number = 0;  // The position plus `popped_count_`.
-  };
+  // The payload's hash, its timestamp, and its position plus `popped_count_`.
+  using Key = std::tuple<size_t, WallTime, uint64_t>;
 
   void index_entry(size_t position);
-  size_t find_next_unique(size_t position) const;
+  Key make_key(size_t position) const;
+  // The last element of the only key with `hash` within `radius` of `time`.
+  std::optional<uint64_t> find_only_number(size_t hash, WallTime time, Duration radius) const;
+  size_t find_unique(size_t begin, size_t end, Duration radius) const;
+  bool continues_alike(size_t position, const MergeWindow& other, size_t other_position, Duration radius) const;
 
   std::deque<PacketRun> runs_;  // They own the payloads.
   std::deque<Entry> entries_;
   uint64_t popped_count_ = 0;
   bool is_indexed_ = false;
-  std::deque<PastEntry> past_entries_;
-  absl::flat_hash_map<size_t, Occurrences> occurrences_;  // By hash.
+  std::deque<Key> popped_keys_;
+  absl::btree_set<Key> keys_;
 };
 
 }  // namespace feedrelay

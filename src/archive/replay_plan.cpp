@@ -56,6 +56,7 @@ MergeInput describe_input(const MergedEpoch& epoch, const EpochTimeline& timelin
   };
   const StreamKnowledge& knowledge = epoch.knowledge;
   MergeInput input{.shift = timeline.get_shift(id),
+                   .is_clock_measured = knowledge.marks && !knowledge.marks->clock_leads.empty(),
                    .start_time = timeline.get_start_time(id),
                    .end_time = timeline.get_end_time(id),
                    .air_time = timeline.get_air_time(id),
@@ -67,7 +68,7 @@ MergeInput describe_input(const MergedEpoch& epoch, const EpochTimeline& timelin
     input.predecessor_index = find_index(*knowledge.marks->predecessor);
   if (const std::optional<EpochCut>& cut = knowledge.air_time.get_cut()) {
     input.replaced_index = find_index(cut->epoch);
-    if (cut->is_seamless) input.seamless_offset = cut->timestamp - cut->successor_start;
+    if (cut->is_seamless) input.seamless_cut = {cut->end, epoch.published.begin, cut->timestamp - cut->successor_start};
   }
   return input;
 }

@@ -11,6 +11,12 @@ constexpr size_t kMaxLaneCount = 8;
 constexpr Duration kMaxPause = 1s;
 // Of the difference between the arrival times of one datagram at two publishers.
 constexpr Duration kMaxArrivalJitter = 10ms;
+// Two aligned lanes whose heads are a recurring payload, and further apart, are compared again.
+constexpr Duration kMaxAlignedJitter = 50ms;
+// Bounds the error of an offset that a cut or an equal payload has given. MPEG-TS tables recur at longer intervals.
+constexpr Duration kNearRadius = 250ms;
+// Bounds the difference between two inputs' latencies: a standby keeps 1.5 delays of its input.
+constexpr Duration kMaxInputLag = 5s;
 // Two inputs that differ for no more packets have each lost some of the same stream.
 constexpr size_t kMaxDivergence = 16;
 // A comparison of two windows is repeated when they have advanced by this fraction.
@@ -35,9 +41,12 @@ StreamMerger::Step StreamMerger::take_step() {
       continue;
     }
     if (lanes_.empty()) return {};
-    compare_streams();
-    const auto omitted = std::ranges::find_if(
-        lanes_, [&](const Lane& lane) { return lane.window.is_returned(0) || is_displaced(lane); });
+    auto omitted = std::ranges::find_if(lanes_, [](const Lane& lane) { return lane.window.is_returned(0); });
+    if (omitted == lanes_.end()) {
+      for (auto& [indexes, relation] : relations_)
+        compare_streams(get_lane(indexes.first), get_lane(indexes.second), relation);
+      omitted = std::ranges::find_if(lanes_, [&](const Lane& lane) { return is_displaced(lane); });
+    }
     if (omitted != lanes_.end()) {
       pop_packet(*omitted);
       continue;
@@ -86,8 +95,9 @@ void StreamMerger::open_next_input() {
   const MergeInput& input = inputs_[index];
   for (const Lane& lane : lanes_) {
     if (!is_concurrent(lane.index, index)) continue;
-    const bool is_seamless = input.replaced_index == lane.index && input.seamless_offset;
-    relations_[{lane.index, index}].offset = is_seamless ? *input.seamless_offset : input.shift - lane.input->shift;
+    const bool is_seamless = input.replaced_index == lane.index && input.seamless_cut;
+    relations_[{lane.index, index}] = {is_seamless ? input.seamless_cut->offset : input.shift - lane.input->shift,
+                                       is_seamless};
   }
   lanes_.push_back({index, &input});
   for (Lane& lane : lanes_) lane.window.set_indexed(lanes_.size() > 1);
@@ -109,31 +119,62 @@ void StreamMerger::set_offset(const Lane& lane, WallTime timestamp, const Lane& 
       lane.index < other.index ? timestamp - other_timestamp : other_timestamp - timestamp;
 }
 
-// Equal payloads give the exact offset, whatever the clocks and the latencies of the inputs are.
-void StreamMerger::compare_streams() {
-  for (auto& [indexes, relation] : relations_) {
-    if (relation.is_aligned || relation.scan_countdown-- > 0) continue;
-    Lane& lane = get_lane(indexes.first);
-    Lane& other = get_lane(indexes.second);
-    relation.scan_countdown = lane.window.get_size() / kScansPerWindow;
-    const auto positions = lane.window.find_common_position(other.window);
-    relation.is_same_stream = positions.has_value();
-    if (!positions) continue;
-    lane.has_shared_stream = other.has_shared_stream = true;
-    set_offset(lane, lane.window.get_record(positions->first).timestamp, other,
-               other.window.get_record(positions->second).timestamp);
+MergeWindow::Search StreamMerger::make_search(const Lane& lane, const Lane& other, Duration radius) {
+  return {convert_time({}, lane, other).time_since_epoch(), radius};
+}
+
+bool StreamMerger::has_same_head(const Lane& lane, const Lane& other, Duration max_distance) {
+  const Duration distance = lane.get_head().timestamp - convert_time(other.get_head().timestamp, other, lane);
+  return std::chrono::abs(distance) <= max_distance && lane.window.has_same_payload(0, other.window, 0);
+}
+
+// A seamless cut aligns two lanes exactly. Otherwise, and after a loss in either input, equal payloads do.
+void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) {
+  if (relation.is_before_cut) {
+    const MergeInput::SeamlessCut& cut = *other.input->seamless_cut;
+    if (lane.get_head().sequence < cut.end) return;
+    relation.is_before_cut = false;
+    relation.is_aligned = lane.get_head().sequence - cut.end == other.get_head().sequence - cut.first_sequence;
   }
+  if (relation.is_aligned &&
+      has_same_head(lane, other, lane.window.is_unique(0, kNearRadius) ? kNearRadius : kMaxAlignedJitter)) {
+    relation.is_same_stream = lane.has_shared_stream = other.has_shared_stream = true;
+    relation.scan_countdown = 0;
+    return;
+  }
+  relation.is_aligned = false;
+  if (relation.scan_countdown-- > 0) return;
+  relation.scan_countdown = lane.window.get_size() / kScansPerWindow;
+  const bool are_clocks_measured = lane.input->is_clock_measured && other.input->is_clock_measured;
+  const Duration max_radius = are_clocks_measured ? kMaxInputLag : MergeWindow::kSpan;
+  // A stream that repeats fits at several offsets, of which the nearest one counts.
+  for (Duration radius = kNearRadius; radius < 2 * max_radius; radius *= 2) {
+    const auto positions =
+        lane.window.find_common_position(other.window, make_search(lane, other, std::min(radius, max_radius)));
+    if (!positions) continue;
+    const Duration offset =
+        lane.window.get_record(positions->first).timestamp - other.window.get_record(positions->second).timestamp;
+    const Duration correction = std::chrono::abs(offset - relation.offset);
+    // The match may be with another pass of a loop.
+    if (lane.window.has_period(correction, kNearRadius) || other.window.has_period(correction, kNearRadius)) break;
+    relation.offset = offset;
+    relation.is_same_stream = lane.has_shared_stream = other.has_shared_stream = true;
+    return;
+  }
+  relation.is_same_stream = false;
 }
 
 std::optional<size_t> StreamMerger::find_copy(const Lane& lane, const Lane& other) {
   const Relation* const relation = find_relation(lane, other);
-  if (relation == nullptr) return {};
+  if (relation == nullptr || relation->is_before_cut) return {};
+  if (relation->is_aligned) return 0;
   if (relation->is_same_stream) {
-    if (const std::optional<size_t> position = lane.window.find_copy(0, other.window)) return position;
+    if (const auto position = lane.window.find_first_copy(other.window, make_search(lane, other, kNearRadius)))
+      return position;
+    if (const auto position = other.window.find_first_copy(lane.window, make_search(other, lane, kNearRadius)))
+      return *position == 0 ? position : std::nullopt;
   }
-  const Duration distance = lane.get_head().timestamp - convert_time(other.get_head().timestamp, other, lane);
-  const bool is_near = relation->is_aligned || std::chrono::abs(distance) <= kMaxArrivalJitter;
-  return is_near && lane.window.has_same_payload(0, other.window, 0) ? std::optional<size_t>(0) : std::nullopt;
+  return has_same_head(lane, other, kMaxArrivalJitter) ? std::optional<size_t>(0) : std::nullopt;
 }
 
 bool StreamMerger::is_rejoining(const Lane& lane) {
@@ -141,7 +182,7 @@ bool StreamMerger::is_rejoining(const Lane& lane) {
     const Relation* const relation = find_relation(lane, other);
     if (relation == nullptr || !relation->is_same_stream) continue;
     for (size_t position = 0; position < lane.window.get_size(); ++position) {
-      if (lane.window.find_copy(position, other.window)) return true;
+      if (lane.window.find_copy(position, other.window, make_search(lane, other, kNearRadius))) return true;
       if (position + lane.unshared_count >= kMaxDivergence) break;
     }
   }
@@ -169,6 +210,8 @@ bool StreamMerger::is_displaced(const Lane& lane) {
 }
 
 bool StreamMerger::precedes(const Lane& lane, const Lane& other) {
+  const Relation* const relation = find_relation(lane, other);
+  if (relation != nullptr && relation->is_before_cut) return lane.index < other.index;
   const bool has_aired = lane.has_head_aired();
   const bool has_other_aired = other.has_head_aired();
   if (const std::optional<size_t> position = find_copy(other, lane))
@@ -178,7 +221,6 @@ bool StreamMerger::precedes(const Lane& lane, const Lane& other) {
   const WallTime other_timestamp = other.get_head().timestamp;
   if (has_aired != has_other_aired) return timestamp < other_timestamp || (has_aired && timestamp == other_timestamp);
   // Two streams of which neither replaces the other are returned one after the other, and not interleaved.
-  const Relation* const relation = find_relation(lane, other);
   const bool is_continuous = other.index == current_index_ && other_timestamp - *other.previous_timestamp <= kMaxPause;
   return timestamp < other_timestamp && (!is_continuous || (relation != nullptr && relation->is_same_stream));
 }
@@ -206,9 +248,10 @@ void StreamMerger::note_returned_packet(Lane& lane) {
     Relation* const relation = find_relation(lane, other);
     if (position) other.window.mark_returned(*position);
     // Equal stuffing does not make two streams the same.
-    const bool is_shared = position && (relation->is_same_stream || relation->is_aligned);
+    const bool is_shared = position && relation->is_same_stream;
     if (is_shared) {
-      set_offset(lane, timestamp, other, other.window.get_record(*position).timestamp);
+      if (lane.window.is_unique(0, kNearRadius))
+        set_offset(lane, timestamp, other, other.window.get_record(*position).timestamp);
       lane.unshared_count = other.unshared_count = 0;
     }
     if (relation != nullptr) relation->is_aligned = is_shared && position == 0;

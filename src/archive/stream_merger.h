@@ -16,7 +16,14 @@ namespace feedrelay {
 
 // The selected packets of one epoch.
 struct MergeInput {
-  Duration shift{};  // From its timestamps to the common time axis.
+  struct SeamlessCut {
+    Sequence end = 0;             // The replaced epoch's packet that is the same as this epoch's first.
+    Sequence first_sequence = 0;  // Of this epoch.
+    Duration offset{};            // The replaced epoch's timestamp of a payload minus this epoch's.
+  };
+
+  Duration shift{};                // From its timestamps to the common time axis.
+  bool is_clock_measured = false;  // `shift` includes the error of its clock.
   // Of the whole epoch, on the common axis.
   WallTime start_time;
   WallTime end_time;
@@ -26,7 +33,7 @@ struct MergeInput {
   bool has_never_aired = false;
   std::optional<size_t> predecessor_index;  // It ended before this epoch began.
   std::optional<size_t> replaced_index;
-  std::optional<Duration> seamless_offset;  // The replaced epoch's timestamp of a payload minus this epoch's.
+  std::optional<SeamlessCut> seamless_cut;
   // The epoch has packets before, or after, the selection.
   bool is_start_trimmed = false;
   bool is_end_trimmed = false;
@@ -73,9 +80,10 @@ class StreamMerger {
   };
   // Of two lanes that were recorded at the same time.
   struct Relation {
-    Duration offset{};  // The earlier input's timestamp of an instant minus the later one's.
+    Duration offset{};           // The earlier input's timestamp of an instant minus the later one's.
+    bool is_before_cut = false;  // The earlier input has not reached the seamless cut at which the later one starts.
     bool is_same_stream = false;
-    bool is_aligned = false;    // The last packet that either has passed was the same.
+    bool is_aligned = false;    // The two heads are the same packet, unless an input lacks some.
     size_t scan_countdown = 0;  // In packets.
   };
 
@@ -89,7 +97,9 @@ class StreamMerger {
   // The time of `timestamp` of `source` by the clock of `target`.
   WallTime convert_time(WallTime timestamp, const Lane& source, const Lane& target);
   void set_offset(const Lane& lane, WallTime timestamp, const Lane& other, WallTime other_timestamp);
-  void compare_streams();
+  MergeWindow::Search make_search(const Lane& lane, const Lane& other, Duration radius);
+  bool has_same_head(const Lane& lane, const Lane& other, Duration max_distance);
+  void compare_streams(Lane& lane, Lane& other, Relation& relation);
   // The position in `other` of the packet at the head of `lane`.
   std::optional<size_t> find_copy(const Lane& lane, const Lane& other);
 

@@ -13,6 +13,7 @@ struct TestInput {
   Duration start{};
   bool has_aired = true;
   std::optional<Duration> seamless_offset;  // Set if it has replaced the first input.
+  Sequence cut_end = 0;
 };
 
 std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration interval = 20ms) {
@@ -26,7 +27,10 @@ std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration int
                       .air_time = test_input.has_aired ? all_times : RangeSet{},
                       .rival_air_time = test_input.has_aired ? RangeSet{} : all_times,
                       .replaced_index = test_input.seamless_offset ? std::optional<size_t>(0) : std::nullopt,
-                      .seamless_offset = test_input.seamless_offset});
+                      .seamless_cut = test_input.seamless_offset.has_value()
+                                          ? std::optional(MergeInput::SeamlessCut{test_input.cut_end, 0,
+                                                                                  *test_input.seamless_offset})
+                                          : std::nullopt});
     PacketRun& run = runs[inputs.size() - 1];
     for (const char payload : test_input.payloads) {
       if (payload != ' ') run.append({run.get_range().end, time, false, Buffer{static_cast<uint8_t>(payload)}});
@@ -74,6 +78,10 @@ TEST(StreamMerger, ContinuesAfterTheSuccessorsLastPayloadWhicheverInputLacksData
 TEST(StreamMerger, KeepsTheNumberOfStuffingPackets) {
   EXPECT_EQ(splice_epochs("_a__b__", "_a__b____c"), "_a__b____c");
   EXPECT_EQ(splice_epochs("_a__b__", "       __c"), "_a__b____c");
+}
+
+TEST(StreamMerger, ContinuesAtTheExactPacketOfACutAmongStuffing) {
+  EXPECT_EQ(merge_inputs({{"a______"}, {"______b", 4ms, true, 0ms, 4}}, 1ms), "a_________b");
 }
 
 TEST(StreamMerger, LeavesOutAnotherStreamOnlyWhereOneHasAired) {

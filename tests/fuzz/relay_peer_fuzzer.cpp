@@ -31,6 +31,7 @@ std::vector<Credentials> issue_all_credentials() {
 struct DiscardingTap final : FeedTap {
   void on_packet(Instant, const std::string&, const PacketHeader&, Bytes) override {}
   void on_cut(const std::string&, EpochId, const EpochCut&) override {}
+  void on_epoch_start(const std::string&, EpochId, Sequence) override {}
 };
 
 void run_network(FuzzedDataProvider& input) {

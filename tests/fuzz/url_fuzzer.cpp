@@ -17,11 +17,17 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   // No name may reach the resolver.
   url->host = "127.0.0.1";
   url->options.take_text({"adapter", "localip"});
+  const bool is_input = text.size() % 2 == 0;
   if (url->scheme == Scheme::kRist) {
-    if (const Result<RistOptions> options = RistOptions::read(*url))
+    if (const Result<RistOptions> options = RistOptions::read(*url, is_input ? RistRole::kInput : RistRole::kOutput))
       FEEDRELAY_CHECK(options->get_response_timeout() > 0s);
-  } else if (const Result<SrtOptions> options = SrtOptions::read(*url)) {
-    FEEDRELAY_CHECK(options->max_message_bytes > 0);
+  } else if (const Result<SrtOptions> options = SrtOptions::read(*url, is_input ? SrtRole::kInput : SrtRole::kOutput)) {
+    const auto payload_size =
+        std::ranges::find(options->socket_options, std::string_view("payloadsize"), &SrtSocketOption::name);
+    FEEDRELAY_CHECK(payload_size != options->socket_options.end());
+    int32_t payload_bytes = 0;
+    payload_size->value.copy(reinterpret_cast<char*>(&payload_bytes), sizeof(payload_bytes));
+    FEEDRELAY_CHECK(payload_bytes > 0);
   }
   return 0;
 }
