@@ -1,4 +1,6 @@
 // URLs and SRT stream IDs: no text crashes a parser, and the logged form of a URL names the same endpoint.
+#include <algorithm>
+
 #include "media/rist_options.h"
 #include "media/srt_options.h"
 #include "media/srt_stream_id.h"
