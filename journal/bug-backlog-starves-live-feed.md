@@ -18,17 +18,18 @@ Missed packets in the simulator, with a 2 Mbit/s feed, three subscribers per fee
 | Uplink, 20 ms | Archives down for 15 s | 5,590 and 6,412 | 0 |
 | Uplink, 100 ms | The same | 3,853 and 4,682 | 0 |
 | Uplink, 20 ms | Cut for 10 s | 8,606 and 7,999 | 0 to 205; five seeds miss some |
-| Uplink, 100 ms | The same | 7,358 and 7,420 | 124 in one seed |
+| Uplink, 100 ms | The same | 7,358 and 7,420 | 0 to 172; three seeds miss some |
 | Behind the ingest, four feeds, 20 ms | The same | 10,118 and 9,857 | 0 |
 
 On real processes, the outage of the archives missed nothing in one run, and the cut missed 159 and 274 packets in two of seven runs, against 1,292 to 1,628 in every run before.
 
 **What failed.** Smaller batches made it worse. A stricter loss test did not help on an uplink. Without the allowance for jitter most cases passed, but an earlier measurement
-shows that a path with 30 ms of jitter is then left unused. Pausing only on lag, without the limit after congestion, still missed packets in half of the runs with a 100 ms queue.
+shows that a path with 30 ms of jitter is then left unused. Pausing only on lag, without the limit after congestion, still missed packets in half of the runs with a 100 ms queue. Waiting 1.5 s for a live path that does not return saved packets late in 7 of 300 seeds of
+`saving-beside-replay-and-rebuild`; 0.6 s does in none.
 
 **Tests.** The scenarios `backlog-on-narrow-uplink` and `backlog-after-cut-of-narrow-venue-link`.
 
-**Cost.** A backlog starts 1 to 2 s later. On a link of 2.5 times the feed, a 15 s backlog took about 34 s to save instead of 25 s.
+**Cost.** A backlog starts about 1 s later. On a link of 2.5 times the feed, a 15 s backlog took about 34 s to save instead of 25 s.
 
 **Not fixed.** The catch-up after a cut of so narrow an uplink still misses packets in some runs: offers take about 0.2 Mbit/s. The lag shows after about a second, which is too
 late for delays below that. Abandoned spools, rebuilds and replays have only their channels' own rate control.

@@ -10,7 +10,7 @@ namespace {
 // Above the time that an archive takes to collect, sync and report a packet.
 constexpr Duration kMaxLiveLag = 600ms;
 // After an outage, the live path has this long to return, and first has to catch up.
-constexpr Duration kLivePathTimeout = 1500ms;
+constexpr Duration kLivePathTimeout = 600ms;
 // Of the input rate. A pause still sends enough to keep the archives' requests from timing out.
 constexpr double kPauseRateFraction = 0.02;
 constexpr DataRate kMinPauseRate = DataRate::from_mbps(0.02);
