@@ -6,7 +6,8 @@
 for the catch-up after a cut, and all nodes were late at once.
 
 **Fix.** An edge that waits for cores admits newcomers only until they are 85% busy. Moves and resumptions may use the rest, and the host's load sheds nothing. An edge that needs less than an eighth
-of a core ignores the host, so that other programs cannot close a small relay to newcomers.
+of a core ignores the host, so that other programs cannot close a small relay to newcomers. That exemption ends if the network's edges would need a whole core at this edge's rate, because hundreds of small
+edges can fill a host too.
 
 | A fifth of `full-surge.toml` on six cores | Served at the peak | Missed | Suspended |
 |---|---|---|---|

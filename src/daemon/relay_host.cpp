@@ -193,7 +193,7 @@ void RelayHost::reload_config() {
 
 void RelayHost::post_delay() {
   for (size_t index = 0; index < tuners_.size(); ++index)
-    workers_->post(index, [&tuner = tuners_[index], delay = setup_.config->delay](Instant) { tuner.set_delay(delay); });
+    workers_->post(index, [&tuner = tuners_[index], config = setup_.config](Instant) { tuner.set_config(*config); });
 }
 
 void RelayHost::start_draining(Instant now) {

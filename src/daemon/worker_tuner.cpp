@@ -2,8 +2,9 @@
 
 namespace feedrelay {
 
-void WorkerTuner::set_delay(Duration delay) {
-  worker_.delay = delay;
+void WorkerTuner::set_config(const NetworkConfig& config) {
+  worker_.delay = config.delay;
+  host_load_.set_peer_count(static_cast<size_t>(std::ranges::count(config.nodes, Role::kEdge, &NodeConfig::role)));
   update_batching_interval();
 }
 

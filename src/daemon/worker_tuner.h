@@ -18,7 +18,7 @@ class WorkerTuner {
                 .worker_index = worker_index,
                 .receive_buffer_bytes = network.get_sockets().front().read_receive_buffer_bytes()} {}
 
-  void set_delay(Duration delay);
+  void set_config(const NetworkConfig& config);
   // `sample` is of this worker alone.
   void apply_sample(const NodeSample& sample);
 

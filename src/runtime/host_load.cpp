@@ -16,6 +16,10 @@ constexpr Duration kContentionMemory = 10s;
 constexpr double kMinRunFraction = 0.12;
 // Keyframes make the load swing, and /proc/stat counts in steps of 10 ms.
 constexpr Duration kAveragingTime = 700ms;
+// Between two readings of /proc/stat, where hundreds of threads may take them.
+constexpr Duration kSmallThreadInterval = 900ms;
+
+double get_weight(Duration elapsed) { return 1 - std::exp(-to_seconds(elapsed) / to_seconds(kAveragingTime)); }
 
 }  // namespace
 
@@ -57,16 +61,21 @@ double HostLoadMeter::measure_load(const ThreadTimes& times, const std::function
   const ThreadTimes previous = std::exchange(times_, times);
   const double elapsed = to_seconds(times.time - previous.time);
   if (elapsed <= 0) return load_;
-  const double weight = 1 - std::exp(-elapsed / to_seconds(kAveragingTime));
   if (to_seconds(times.run_queue_time - previous.run_queue_time) > kContentionFraction * elapsed)
     contention_time_ = times.time;
-  run_fraction_ += (to_seconds(times.run_time - previous.run_time) / elapsed - run_fraction_) * weight;
-  const bool is_affected = has_contention() && run_fraction_ >= kMinRunFraction;
-  const std::optional<CpuTicks> previous_ticks =
-      std::exchange(ticks_, is_affected ? std::optional(read_ticks()) : std::nullopt);
-  if (!previous_ticks || !ticks_) return load_ = 0;
-  const double load = compute_busy_fraction(*previous_ticks, *ticks_);
-  return load_ += (load - load_) * (load_ > 0 ? weight : 1);
+  run_fraction_ += (to_seconds(times.run_time - previous.run_time) / elapsed - run_fraction_) *
+                   get_weight(times.time - previous.time);
+  const bool is_small = run_fraction_ < kMinRunFraction;
+  if (!has_contention() || (is_small && run_fraction_ * static_cast<double>(peer_count_) < 1)) {
+    ticks_.reset();
+    return load_ = 0;
+  }
+  if (is_small && ticks_ && times.time - ticks_time_ < kSmallThreadInterval) return load_;
+  const std::optional<CpuTicks> previous_ticks = std::exchange(ticks_, read_ticks());
+  const double tick_weight = get_weight(times.time - std::exchange(ticks_time_, times.time));
+  if (previous_ticks)
+    load_ += (compute_busy_fraction(*previous_ticks, *ticks_) - load_) * (load_ > 0 ? tick_weight : 1);
+  return load_;
 }
 
 bool HostLoadMeter::has_contention() const {

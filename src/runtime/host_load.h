@@ -36,9 +36,11 @@ ThreadTimes read_thread_times(Instant now);
 // Tells a thread how busy the cores are that it competes for.
 class HostLoadMeter {
  public:
-  // Returns their busy fraction, or 0 unless the thread waits for them and needs a considerable share of one. Work of a
-  // lower priority can fill the cores without harm, and a thread that needs little still gets it. Only then is
-  // `read_ticks` called.
+  // How many threads like this one may share the host.
+  void set_peer_count(size_t peer_count) { peer_count_ = peer_count; }
+  // Returns their busy fraction, or 0 unless the thread waits for them, and needs a considerable share of one alone or a
+  // whole one with its peers. Work of a lower priority can fill the cores without harm, and a thread that needs little
+  // still gets it. Only then is `read_ticks` called.
   double measure_load(const ThreadTimes& times, const std::function<CpuTicks()>& read_ticks);
   // True if the thread has recently waited for a core.
   bool has_contention() const;
@@ -47,7 +49,9 @@ class HostLoadMeter {
   ThreadTimes times_{.time = kLongAgo};
   Instant contention_time_ = kLongAgo;
   double run_fraction_ = 0;  // A mean.
+  size_t peer_count_ = 1;
   std::optional<CpuTicks> ticks_;
+  Instant ticks_time_ = kLongAgo;
   double load_ = 0;
 };
 

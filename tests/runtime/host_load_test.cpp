@@ -23,9 +23,10 @@ TEST(HostLoadTest, ReadsTheKernelsCounters) {
 }
 
 // Of cores that are 90% busy, after five seconds.
-double measure_host_load(double run_fraction, double run_queue_fraction) {
+double measure_host_load(double run_fraction, double run_queue_fraction, size_t peer_count = 1) {
   constexpr Duration kInterval = 250ms;
   HostLoadMeter meter;
+  meter.set_peer_count(peer_count);
   ThreadTimes times;
   CpuTicks ticks;
   double load = 0;
@@ -42,6 +43,7 @@ TEST(HostLoadMeter, ReportsTheHostOnlyToABusyThreadThatWaitsForCores) {
   EXPECT_NEAR(measure_host_load(0.3, 0.1), 0.9, 0.001);
   EXPECT_EQ(measure_host_load(0.3, 0.01), 0);
   EXPECT_EQ(measure_host_load(0.03, 0.5), 0);
+  EXPECT_NEAR(measure_host_load(0.01, 0.5, 300), 0.9, 0.001);
 }
 
 }  // namespace
