@@ -66,9 +66,10 @@ struct MtuRequestFrame {
 struct MtuAnswerFrame {
   static constexpr uint8_t kType = 9;
   uint16_t largest_size = 0;
+  uint32_t probe_bytes = 0;  // Of all probes since the previous answer.
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(largest_size);
+    visit(largest_size, probe_bytes);
   }
 };
 

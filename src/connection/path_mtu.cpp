@@ -31,10 +31,12 @@ PathMtu::ProbeSizes PathMtu::start_round(Instant now) {
   for (const size_t size : kFallbackSizes) {
     if (size < required_size_ && (failure_count_ > 0 || size >= limit_)) sizes.push_back(size);
   }
+  // The smallest probes alone add up to required_size_.
+  if (failure_count_ > 0) sizes.insert(sizes.end(), required_size_ / kMinPathDatagramBytes, kMinPathDatagramBytes);
   return sizes;
 }
 
-void PathMtu::receive_answer(Instant now, size_t largest_size) {
+void PathMtu::receive_answer(Instant now, size_t largest_size, size_t probe_bytes) {
   largest_size = std::min<size_t>(largest_size, required_size_);
   // The peer chooses the answer, and parts need a minimum size.
   if (largest_size < kMinPathDatagramBytes) largest_size = 0;
@@ -42,7 +44,8 @@ void PathMtu::receive_answer(Instant now, size_t largest_size) {
   if (largest_size >= std::min(limit_, required_size_)) {
     limit_ = largest_size == required_size_ ? kNoLimit : static_cast<uint16_t>(largest_size);
   } else {
-    largest_failed_answer_ = std::max(largest_failed_answer_, static_cast<uint16_t>(largest_size));
+    if (probe_bytes >= required_size_)
+      largest_failed_answer_ = std::max(largest_failed_answer_, static_cast<uint16_t>(largest_size));
     if (++failure_count_ < kMaxFailureCount) {
       pending_round_count_ = kMaxUnansweredRounds;
       if (failure_count_ == 1) round_time_ = now;

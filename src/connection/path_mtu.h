@@ -10,11 +10,13 @@
 namespace feedrelay {
 
 // A round is a padded probe of each size in question, followed by a small request. The peer answers the request with
-// the largest size that has arrived since its previous answer. All sizes are UDP payload bytes.
+// the largest size that has arrived since its previous answer, and the bytes of all probes. A policer or a full queue
+// also drops large datagrams first, but only a small MTU then passes as many bytes in smaller ones. All sizes are UDP
+// payload bytes.
 class PathMtu {
  public:
   static constexpr size_t kNoLimit = UINT16_MAX;
-  using ProbeSizes = absl::InlinedVector<size_t, 5>;
+  using ProbeSizes = absl::InlinedVector<size_t, 7>;
 
   // The largest size that passes, or kNoLimit if every size that was needed does.
   size_t get_limit() const { return limit_; }
@@ -25,7 +27,7 @@ class PathMtu {
   Instant get_deadline() const { return pending_round_count_ > 0 ? round_time_ : kNever; }
   // Call it at the deadline.
   ProbeSizes start_round(Instant now);
-  void receive_answer(Instant now, size_t largest_size);
+  void receive_answer(Instant now, size_t largest_size, size_t probe_bytes);
 
  private:
   Instant round_time_ = kLongAgo;

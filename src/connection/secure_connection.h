@@ -90,6 +90,7 @@ class SecureConnection final : public Connection {
     PathMtu mtu;
     uint16_t largest_probe_size = 0;     // Since the last answer to the peer.
     uint16_t largest_datagram_size = 0;  // The same for all authentic datagrams that came whole.
+    uint32_t probe_bytes = 0;            // Since the last answer to the peer.
     uint16_t peer_mtu_limit = PathMtu::kNoLimit;
     ControlCipher send_cipher;
     ControlCipher receive_cipher;

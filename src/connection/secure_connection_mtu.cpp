@@ -65,11 +65,12 @@ Instant SecureConnection::poll_mtu(Instant now) {
 bool SecureConnection::receive_mtu_frame(Instant now, size_t path_index, Bytes frame) {
   PathState& path = paths_[path_index];
   if (decode_message<MtuProbeFrame>(frame)) {
-    path.largest_probe_size =
-        std::max(path.largest_probe_size, static_cast<uint16_t>(frame.size() + kControlOverheadBytes));
+    const auto size = static_cast<uint16_t>(frame.size() + kControlOverheadBytes);
+    path.largest_probe_size = std::max(path.largest_probe_size, size);
+    path.probe_bytes += size;
   } else if (const auto request = decode_message<MtuRequestFrame>(frame)) {
-    const Buffer answer =
-        encode_message(MtuAnswerFrame{request->is_repeat ? path.largest_datagram_size : path.largest_probe_size});
+    const Buffer answer = encode_message(MtuAnswerFrame{
+        request->is_repeat ? path.largest_datagram_size : path.largest_probe_size, std::exchange(path.probe_bytes, 0)});
     path.largest_probe_size = path.largest_datagram_size = 0;
     if (path.route) send_frame(path_index, *path.route, answer);
     // The peer chooses the limit, so it must not choose the rate of log messages too.
@@ -81,7 +82,7 @@ bool SecureConnection::receive_mtu_frame(Instant now, size_t path_index, Bytes f
   } else if (const auto answer = decode_message<MtuAnswerFrame>(frame)) {
     if (!path.route) return true;
     const size_t previous_limit = path.mtu.get_limit();
-    path.mtu.receive_answer(now, answer->largest_size);
+    path.mtu.receive_answer(now, answer->largest_size, answer->probe_bytes);
     table_.advance_deadline(local_id_, path.mtu.get_deadline());
     if (path.mtu.get_limit() != previous_limit && now >= std::exchange(next_mtu_log_time_, now + 1s))
       log_mtu_change(peer_.name, "to", path_index, path.mtu.get_limit());

@@ -82,6 +82,23 @@ TEST_F(DatagramPartsTest, AQueueThatDropsEveryProbeButPassesMediaSplitsNothing) 
   EXPECT_EQ(count_parts(), 0);
 }
 
+TEST_F(DatagramPartsTest, APolicerWithTooFewTokensForAFullDatagramSplitsNothing) {
+  size_t token_bytes = 0;
+  network.filter = [&](const SentDatagram& datagram) {
+    if (datagram.bytes.size() > token_bytes) return false;
+    token_bytes -= datagram.bytes.size();
+    return true;
+  };
+  const PacketRef packet = make_test_packet(EpochId{1}, 0, 1s, false, 1316);
+  for (int index = 0; index < 200; ++index) {
+    token_bytes = 1000;
+    server.accepted.back().connection->probe_mtu(0);
+    server.accepted.back().connection->send_media(0, std::array{packet.get()}, {});
+    network.run_for(20ms);
+  }
+  EXPECT_EQ(count_parts(), 0);
+}
+
 TEST(SmallMtuTest, HandshakesAndLargeMessagesPassInBothDirections) {
   for (const size_t mtu : {1280, 900, 576}) {
     EndpointPair pair;
