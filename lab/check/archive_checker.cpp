@@ -10,6 +10,8 @@ namespace feedrelay::lab {
 namespace {
 
 constexpr Duration kSaveLimit = 5s;
+// Until a publisher on a busy host has written a packet to its spool.
+constexpr Duration kSpoolWriteLimit = 250ms;
 // A replay this short is dominated by its handshake, and says nothing about speed.
 constexpr Duration kMinTimedReplay = 5s;
 constexpr Duration kReplayEndAllowance = 2s;  // From the slot of the last packet.
@@ -169,7 +171,14 @@ SequenceRange ArchiveChecker::find_unsaved_packets(size_t feed_index) const {
     if (causes_takeover(plan_, event, feed_index) && !event.duration)
       exempt.push_back({event.time - kSaveLimit, event.time});
     if (!event.stops_process()) continue;
-    exempt.push_back({event.action == Action::kWipeDisk ? Duration{} : event.time - kSaveLimit, event.time});
+    Duration begin = event.action == Action::kWipeDisk ? Duration{} : event.time - kSaveLimit;
+    const bool is_spool_recovered =
+        event.action != Action::kWipeDisk && !event.power_loss && event.get_end_time() < plan_.scenario.duration;
+    // A paused publisher writes nothing, so the limit counts from its last packet.
+    if (const PacketIndex end = record_.get_feed(feed_index).find_first_index(event.time);
+        is_spool_recovered && end > 0)
+      begin = std::max(begin, packets[end - 1].time - kSpoolWriteLimit);
+    exempt.push_back({begin, event.time});
   }
   SequenceRange unsaved{packets.size(), 0};
   for (PacketIndex index = 0; index < packets.size(); ++index) {

@@ -65,6 +65,22 @@ double get_usable_mbps(const Scenario& scenario, const RegionLoad& region, Durat
   return (static_cast<double>(working_count) - 1) * *topology.edge_uplink_mbps;
 }
 
+// Of a gateway, an edge or an access link, within the time that a request may wait.
+bool has_recent_fault(const Plan& plan, Duration time) {
+  return std::ranges::any_of(plan.events, [&](const PlannedEvent& event) {
+    const TargetKind kind = event.target.kind;
+    return (kind == TargetKind::kGateway || kind == TargetKind::kEdge || kind == TargetKind::kAccess) &&
+           event.time <= time && time - kQueueLimit <= get_recovery_time(event);
+  });
+}
+
+bool is_reason_true(const std::string& reason, bool is_full, bool is_saturated, bool has_fault) {
+  if (reason == "region_full") return is_full;
+  if (reason == "cpu_saturated") return is_saturated || has_fault;
+  if (reason == "edge_full" || reason == "uplink_saturated") return is_full || has_fault;
+  return has_fault || !(reason.ends_with("_unreachable") || reason == "no_edge_available");
+}
+
 }  // namespace
 
 void check_capacity_refusals(const Plan& plan, Measurements& measurements) {
@@ -72,18 +88,27 @@ void check_capacity_refusals(const Plan& plan, Measurements& measurements) {
   for (const SubscriptionOutcome& outcome : measurements.totals.outcomes) {
     const PlannedSubscription& subscription = plan.subscriptions[outcome.index];
     const RegionLoad& region = regions[subscription.region];
-    for (const Duration time : outcome.capacity_refusal_times) {
+    for (const auto& [time, reason] : outcome.capacity_refusals) {
       const double load_mbps = region.accepted.get_mbps(time + kObservationSkew) -
                                region.departed.get_mbps(time - kObservationSkew) +
                                plan.feeds[subscription.feed].bitrate.to_mbps();
       const double usable_mbps = get_usable_mbps(plan.scenario, region, time);
-      if (kHeadroomFactor * load_mbps > usable_mbps) continue;
-      if (measurements.are_edges_saturated && measurements.are_edges_saturated(subscription.region, time)) continue;
+      const bool is_full = kHeadroomFactor * load_mbps > usable_mbps;
+      const bool is_saturated =
+          measurements.are_edges_saturated && measurements.are_edges_saturated(subscription.region, time);
+      if (is_full || is_saturated) {
+        if (is_reason_true(reason, is_full, is_saturated, has_recent_fault(plan, time))) continue;
+        measurements.totals.failures.add_failure(
+            "wrong_reason", time,
+            fmt::format("subscription {} (region {}): the refusal's reason \"{}\" is untrue", outcome.index,
+                        subscription.region, reason));
+        break;
+      }
       measurements.totals.failures.add_failure(
           "untrue_refusal", time,
           fmt::format(
               "subscription {} (region {}): refused ({}) although 1.25 times {:.1f} Mbit/s fits in {:.1f} Mbit/s",
-              outcome.index, subscription.region, outcome.refusal_reason, load_mbps, usable_mbps));
+              outcome.index, subscription.region, reason, load_mbps, usable_mbps));
       break;
     }
   }

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
+#include "lab/check/capacity_check.h"
 #include "lab/check/synthetic_source.h"
 
 namespace feedrelay::lab {
 namespace {
 
 constexpr Duration kAnswerLimit = 2s;
-constexpr Duration kQueueLimit = 30s;
 constexpr Duration kAdmissionLimit = 10s;
 constexpr Duration kStartAllowance = 1500ms;
 constexpr Duration kSignalLimit = 1s;
@@ -68,7 +68,7 @@ void SubscriptionChecker::on_verdict(Duration now, const Verdict& verdict) {
     queue_time_ = std::min(queue_time_, now);
   } else {
     outcome_.refusal_reason = verdict.reason;
-    if (!is_excused(now - kQueueLimit, now)) outcome_.capacity_refusal_times.push_back(now);
+    if (!is_excused(now - kQueueLimit, now)) outcome_.capacity_refusals.emplace_back(now, verdict.reason);
   }
 }
 

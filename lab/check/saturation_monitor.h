@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "lab/scenario/plan.h"
@@ -13,6 +14,8 @@ class SaturationMonitor {
   struct NodeUsage {
     Duration cpu_time{};
     bool is_running = false;
+    // Returns the cumulative time that its threads have waited for a core. Called for a few running edges only.
+    std::function<Duration()> read_run_queue_time{};
   };
 
   SaturationMonitor(const Plan& plan, size_t edge_worker_count);
@@ -24,11 +27,20 @@ class SaturationMonitor {
   bool is_saturated(size_t region, Duration time) const;
 
  private:
+  struct EdgeTimes {
+    Duration cpu_time{};
+    Duration run_queue_time{};
+  };
+
+  // Returns true if the edge has waited for cores since its previous sample.
+  bool sample_contention(size_t node_index, const NodeUsage& usage);
+
   const Plan& plan_;
   size_t edge_worker_count_;
   Duration sample_time_{};
   std::vector<Duration> cpu_times_;                     // By region.
   std::vector<std::vector<Duration>> saturated_times_;  // By region.
+  std::map<size_t, EdgeTimes> edge_times_;              // By node index.
 };
 
 }  // namespace feedrelay::lab

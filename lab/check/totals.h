@@ -85,8 +85,8 @@ struct SubscriptionOutcome {
   bool is_answered = false;
   bool is_admitted = false;
   bool was_queued = false;
-  std::string refusal_reason;  // The last one.
-  std::vector<Duration> capacity_refusal_times;
+  std::string refusal_reason;                                       // The last one.
+  std::vector<std::pair<Duration, std::string>> capacity_refusals;  // The time and the reason.
   std::vector<Suspension> suspensions;
 };
 

@@ -156,7 +156,8 @@ class Run final : private EventHost {
     saturation_monitor_.sample_edges(
         time, compute_busy_fraction(std::exchange(host_ticks_, ticks), ticks), [&](size_t index) {
           const ManagedProcess& process = cluster_.get_process({Host::Kind::kNode, index});
-          return SaturationMonitor::NodeUsage{process.read_cpu_time(), process.is_running()};
+          return SaturationMonitor::NodeUsage{process.read_cpu_time(), process.is_running(),
+                                              [&process] { return read_run_queue_time(process.get_pid()); }};
         });
     if (sample_count_++ % kSamplesPerProgressLine == 0 && time > kSampleInterval) {
       const LoadProgress progress = audience_->get_progress();

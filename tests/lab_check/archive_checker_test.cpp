@@ -46,6 +46,17 @@ TEST(ArchiveCheckerTest, FailsOnAnUnsavedPacket) {
   EXPECT_EQ(report["archive"]["unsaved_packets"], 1);
 }
 
+TEST(ArchiveCheckerTest, RequiresTheInputBeforeAKillOnlyIfTheSpoolIsRecovered) {
+  for (const auto& [keys, is_required] :
+       {std::pair{", duration_s = 1", true}, {", duration_s = 1, power_loss = true", false}, {"", false}}) {
+    TestArchive test(fmt::format(R"({{at_s = 3, action = "kill", target = "publisher:0"{}}})", keys));
+    for (size_t index = 1; index < test.packets.size(); ++index)
+      test.checker.on_saved(test.get_time(index), 0, test.get_header(index).epoch,
+                            test.get_sequences(index, index + 1));
+    EXPECT_EQ(test.checker.is_saving_complete(), !is_required) << keys;
+  }
+}
+
 TEST(ArchiveCheckerTest, AllowsSlowSavingOnlyWithoutTwoReachableArchives) {
   for (const auto& [target, is_outage] : {std::pair{"archive:0", false}, std::pair{"archive:*", true}}) {
     TestArchive test(fmt::format(R"({{at_s = 1, action = "kill", target = "{}", duration_s = 5}})", target));

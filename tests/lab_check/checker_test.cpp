@@ -228,6 +228,14 @@ TEST(CheckerTest, AllowsARefusalOnlyWhenTheRegionIsFull) {
   }
 }
 
+TEST(CheckerTest, AFullRegionDoesNotExcuseAnUntrueReason) {
+  for (const char* reason : {"edge_unreachable", "gateway_unreachable", "no_edge_available", "cpu_saturated"}) {
+    TestSubscription test("", replace_text(kCheckerScenario, "archives = 3", "edge_uplink_mbps = 0.8"));
+    test.subscription.on_verdict(1s, {Decision::kRefused, reason, 5s});
+    expect_failure(test.finish(), "wrong_reason");
+  }
+}
+
 TEST(CheckerTest, DividesBackboneBytesByThePayloadThatHadToCross) {
   const std::string expect = "[expect]\nmax_backbone_overhead = 1.3\nmax_backbone_overhead_2s = 1.5\n";
   TestSubscription test("", replace_text(kCheckerScenario, "archives = 3", "") + expect);
