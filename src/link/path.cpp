@@ -122,8 +122,12 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
     const bool was_paced = has_overflowed() && last_echo_->send_time >= overflow_start_;
     const Duration latest_queue_delay = get_queue_delay() + (receive_time - report.echo->send_time - transit_);
     const bool has_queue = std::max(get_queue_delay(), latest_queue_delay) > kShortQueueDelay;
-    unsampled_loss_.add(1, sent, was_paced || has_queue ? lost : 0);
     recent_loss_.add(std::exp(-to_seconds(elapsed) / to_seconds(kRecentLossWindow)), sent, lost);
+    if (was_paced || has_queue) {
+      unsampled_loss_.add(1, sent, lost);
+    } else if (recent_loss_.get_fraction() <= kCongestionLoss) {
+      unsampled_loss_.add(1, sent, 0);
+    }
     // A path that is left after heavy loss carries only probes, which must be able to outweigh that history.
     const double history_limit = 100 * std::max(sent, 1.0) * std::max(1.0, 0.08 / std::max(to_seconds(elapsed), 0.001));
     const Duration loss_window = has_loss_ended() ? kRecentLossWindow : kLongLossWindow;

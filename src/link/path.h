@@ -45,7 +45,8 @@ class Path {
   // `hold_down_jitter` is nullopt if damping is off.
   void update_state(Instant now, const LinkLoad& load, std::optional<double> hold_down_jitter);
   // What the reports since the previous call have covered. It omits loss that the path's own bursts may have caused:
-  // that without a queue delay, of packets that were sent before the path was paced.
+  // that without a queue delay, of packets that were sent before the path was paced. If that loss is heavy, it omits
+  // the sent packets too, because a link that began behind a full queue measures no queue delay.
   LossWindow take_loss_sample() { return std::exchange(unsampled_loss_, {}); }
   // The recent loss was that of the sender's own uplink.
   void forget_congestion();

@@ -300,7 +300,10 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
   double lost_count = 0;
   for (LinkSender* link : links) {
     // A full uplink affects the best path too, and the loss of a worse one is that path's own.
-    const double lost_packets = link->paths_.get_path(link->paths_.get_ranking().front()).take_loss_sample().lost;
+    const auto [reported_packets, lost_packets] =
+        link->paths_.get_path(link->paths_.get_ranking().front()).take_loss_sample();
+    uplink_sample_.reported_packets += reported_packets;
+    link->loss_.reported_packets = (link->loss_.reported_packets + reported_packets) * kLossDecay;
     lost_count += lost_packets;
     link->loss_.lost_packets += lost_packets;
     link->loss_.lost_packets *= kLossDecay;

@@ -20,6 +20,9 @@ constexpr double kMaxWindowLossSpread = 4;
 constexpr double kMaxMeanLossSpread = 2;
 // A weak site that was suspended or has used another edge is still weak when it returns.
 constexpr Duration kSiteRetention = 1min;
+// A site without reports, such as a newcomer, is no evidence that the uplink has room. One without loss reports rarely.
+constexpr Duration kReportTimeout = 1s;
+constexpr double kMinReportedPackets = 4;
 
 double compute_loss(const LinkLoss& sum) { return sum.lost_packets / std::max(sum.sent_packets, 1.0); }
 
@@ -30,9 +33,14 @@ double get_lower_quartile(const std::vector<double>& sorted_values) {
 void add_packets(LinkLoss& sum, const LinkLoss& link) {
   sum.sent_packets += link.sent_packets;
   sum.lost_packets += link.lost_packets;
+  sum.reported_packets += link.reported_packets;
 }
 
 }  // namespace
+
+bool SiteLossTracker::Site::has_evidence(Instant now) const {
+  return service_time == now && now - report_time < kReportTimeout;
+}
 
 SiteLossTracker::Summary SiteLossTracker::update(Instant now, std::span<const LinkLoss> links, bool is_experiment) {
   record_links(now, links);
@@ -41,7 +49,7 @@ SiteLossTracker::Summary SiteLossTracker::update(Instant now, std::span<const Li
   LinkLoss healthy;
   std::vector<double> losses;
   for (const auto& [key, site] : sites_) {
-    if (site.service_time != now) continue;
+    if (!site.has_evidence(now)) continue;
     add_packets(total, site.current);
     if (site.is_weak) continue;
     add_packets(healthy, site.current);
@@ -66,6 +74,8 @@ void SiteLossTracker::record_links(Instant now, std::span<const LinkLoss> links)
     if (site.service_time != now) site.current = {};
     site.service_time = now;
     add_packets(site.current, link);
+    if (std::min(link.reported_packets, link.sent_packets) >= std::max(kMinReportedPackets, link.sent_packets / 2))
+      site.report_time = now;
   }
   std::erase_if(sites_, [&](const auto& entry) { return now - entry.second.service_time > kSiteRetention; });
 }
@@ -73,7 +83,7 @@ void SiteLossTracker::record_links(Instant now, std::span<const LinkLoss> links)
 void SiteLossTracker::classify_sites(Instant now) {
   std::vector<double> mean_losses;
   for (auto& [key, site] : sites_) {
-    if (site.service_time != now) continue;
+    if (!site.has_evidence(now)) continue;
     site.mean_loss += (std::clamp(compute_loss(site.current), 0.0, 1.0) - site.mean_loss) * kWindowWeight;
     mean_losses.push_back(site.mean_loss);
   }
@@ -84,7 +94,7 @@ void SiteLossTracker::classify_sites(Instant now) {
   // One site without loss is enough to keep the others weak. Loss at every site may be the uplink's again.
   const double exit_threshold = kCongestionLoss / 2 + mean_losses.front() * kMaxMeanLossSpread;
   for (auto& [key, site] : sites_) {
-    if (site.service_time == now) site.is_weak = site.mean_loss > (site.is_weak ? exit_threshold : entry_threshold);
+    if (site.has_evidence(now)) site.is_weak = site.mean_loss > (site.is_weak ? exit_threshold : entry_threshold);
   }
 }
 

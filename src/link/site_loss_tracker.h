@@ -14,6 +14,7 @@ struct LinkLoss {
   // Of the last few ticks.
   double sent_packets = 0;
   double lost_packets = 0;
+  double reported_packets = 0;  // The packets whose fate the peer has reported.
 };
 
 // Over a second or two, a full uplink drops the same fraction at every site. A site that loses far more than the best
@@ -35,7 +36,10 @@ class SiteLossTracker {
     LinkLoss current{};
     double mean_loss = 0;  // Over the last windows in which the site was served.
     Instant service_time = kLongAgo;
+    Instant report_time = kLongAgo;  // Of the last window whose packets it has mostly reported.
     bool is_weak = false;
+
+    bool has_evidence(Instant now) const;
   };
 
   void record_links(Instant now, std::span<const LinkLoss> links);

@@ -51,12 +51,13 @@ UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vec
     sum.links.insert(sum.links.end(), end.links.begin(), end.links.end());
     measurement.demand += end.demand;
     measurement.has_waiting_subscriptions |= end.waiting_count > 0;
-    for (const auto field : {&UplinkSample::sent_packets, &UplinkSample::lost_packets, &UplinkSample::reviewed_links,
-                             &UplinkSample::round_trip_seconds})
+    for (const auto field : {&UplinkSample::sent_packets, &UplinkSample::lost_packets, &UplinkSample::reported_packets,
+                             &UplinkSample::reviewed_links, &UplinkSample::round_trip_seconds})
       sum.*field += end.*field - start.*field;
   }
   const SiteLossTracker::Summary sites = sites_.update(now, sum.links, cut_count_ > 0);
-  measurement.loss = std::min(sum.lost_packets / std::max(sum.sent_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
+  measurement.loss =
+      std::min(sum.lost_packets / std::max(sum.reported_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
   measurement.common_loss = std::min(measurement.loss, sites.common_loss);
   measurement.has_enough_sites = sites.has_enough_sites;
   measurement.is_lasting =
@@ -75,6 +76,10 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
 
   const Measurement measurement = measure_window(now, starts, samples);
   has_common_loss_ = measurement.loss > kCongestionLoss && measurement.common_loss > kMaxResidualLoss;
+  // Loss that began at a few sites may be their own, so an experiment that seems to end it has to be repeated.
+  if (!measurement.has_enough_sites && measurement.is_lasting && measurement.loss > kCongestionLoss &&
+      limit_ >= kUnlimitedRate)
+    foreign_loss_expiry_ = std::max(foreign_loss_expiry_, now);
   const bool is_new_loss =
       measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);

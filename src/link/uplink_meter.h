@@ -18,6 +18,7 @@ struct UplinkSample {
   double sent_bytes = 0;
   double spare_bytes = 0;  // The part of sent_bytes on links without a guarantee.
   double lost_packets = 0;
+  double reported_packets = 0;    // The packets whose fate the peers have reported.
   double reviewed_links = 0;      // Each link that carries a feed counts at every review.
   double round_trip_seconds = 0;  // The sum over reviewed_links.
   // Current.

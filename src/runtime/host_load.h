@@ -38,9 +38,9 @@ class HostLoadMeter {
  public:
   // How many threads like this one may share the host.
   void set_peer_count(size_t peer_count) { peer_count_ = peer_count; }
-  // Returns their busy fraction, or 0 unless the thread waits for them, and needs a considerable share of one alone or a
-  // whole one with its peers. Work of a lower priority can fill the cores without harm, and a thread that needs little
-  // still gets it. Only then is `read_ticks` called.
+  // Returns their busy fraction, or 0 unless the thread waits for them, and needs a considerable share of one alone or
+  // a whole one with its peers. Work of a lower priority can fill the cores without harm, and a thread that needs
+  // little still gets it. Only then is `read_ticks` called.
   double measure_load(const ThreadTimes& times, const std::function<CpuTicks()>& read_ticks);
   // True if the thread has recently waited for a core.
   bool has_contention() const;

@@ -20,5 +20,17 @@ TEST(OverloadTest, SurgeOnAnOverstatedUplinkSparesExistingSubscribers) {
   EXPECT_GT(report["subscriptions"]["queued"].get<uint64_t>(), 30);
 }
 
+TEST(OverloadTest, SurgeOf2Or12SecondsOnAnOverstatedUplinkSparesExistingSubscribers) {
+  for (const char* path : {"scenarios/small/optimistic-uplink.toml",
+                           "tests/lab_simulate/expected_failures/optimistic-uplink-fast-surge.toml"}) {
+    const Result<Scenario> scenario = load_scenario(path);
+    ASSERT_TRUE(scenario) << scenario.error().message;
+    const Report report = Simulation(make_plan(*scenario)).finish();
+    const Report& existing = report["initial_subscriptions"];
+    EXPECT_GT(existing["owed"].get<uint64_t>(), 100'000) << path;
+    EXPECT_EQ(existing["on_time"], existing["owed"]) << path;
+  }
+}
+
 }  // namespace
 }  // namespace feedrelay::lab

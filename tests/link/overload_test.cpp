@@ -86,12 +86,14 @@ class UplinkMeterTest : public testing::Test {
       sample_.time += 100ms;
       sample_.sent_bytes += send_rate.get_bytes(100ms);
       sample_.sent_packets += send_rate.get_bytes(100ms) / 1400;
+      sample_.reported_packets += send_rate.get_bytes(100ms) / 1400;
       sample_.lost_packets += send_rate.get_bytes(100ms) / 1400 * loss_;
       sample_.links.clear();
       for (uint64_t index = 0; index < 40; ++index) {
         const double loss = index < lossy_link_count_ ? loss_ : other_loss_;
-        sample_.links.push_back({std::max(index, first_site_link_count_ - 1), 1000, 1000 * loss});
+        sample_.links.push_back({std::max(index, first_site_link_count_ - 1), 1000, 1000 * loss, 1000});
       }
+      for (uint64_t index = 0; index < unreported_link_count_; ++index) sample_.links.push_back({100 + index, 1000});
       sample_.lossy_review_count = loss_ > 0.04 ? sample_.lossy_review_count + 1 : 0;
       sample_.reviewed_links += 40;
       sample_.round_trip_seconds += 40 * 0.03;
@@ -107,6 +109,7 @@ class UplinkMeterTest : public testing::Test {
   size_t lossy_link_count_ = 40;
   double other_loss_ = 0;               // Of the remaining links.
   uint64_t first_site_link_count_ = 1;  // Every other site has one.
+  uint64_t unreported_link_count_ = 0;  // In addition to the 40.
   double loss_ = 0;
   DataRate min_limit_ = kUnlimitedRate;
 };
@@ -214,6 +217,25 @@ TEST_F(UplinkMeterTest, AnExperimentThatLosesItsSitesConfirmsNothing) {
   run_for(2s);
   EXPECT_EQ(meter_.get_confirmation_count(), 0);
   EXPECT_EQ(meter_.get_limit(), kUnlimitedRate);
+}
+
+TEST_F(UplinkMeterTest, SitesWithoutReportsDoNotHideAFullUplink) {
+  unreported_link_count_ = 20;
+  uplink_rate_ = kDemand * 0.5;
+  run_for(1s);
+  EXPECT_TRUE(meter_.is_confirmed());
+}
+
+TEST_F(UplinkMeterTest, LossThatBeginsAtAFewSitesAndEndsDuringAnExperimentConfirmsNothing) {
+  random_loss_ = 0.5;
+  first_site_link_count_ = 38;
+  run_for(1s);
+  first_site_link_count_ = 1;
+  run_for(200ms);
+  ASSERT_TRUE(meter_.is_experiment());
+  random_loss_ = 0;
+  run_for(2s);
+  EXPECT_EQ(meter_.get_confirmation_count(), 0);
 }
 
 TEST_F(UplinkMeterTest, LossAtHalfOfTheSitesStartsNoExperiment) {
