@@ -17,6 +17,8 @@ SLEEP_INTERVAL_S = 0.004
 MAX_HOST_STALL_S = 0.010
 # From the end of a stall until it, or the gap that it causes, is recorded.
 MAX_REPORT_DELAY_S = 0.05
+# A shorter stall can delay a release, but cannot keep a packet from arriving before its slot.
+MIN_LOSSY_STALL_S = 0.1
 
 
 def record_stalls(cpu, log_path, parent_pid):
@@ -62,10 +64,18 @@ def skip_if_host_stalled_at(failure_times):
         pytest.skip(f"the host stalled at each of {len(failure_times)} missed slots")
 
 
+def is_gap_excused(gap, stalls):
+    if gap.get("reason") != "host_late":
+        stalls = [(start, end) for start, end in stalls if end - start >= MIN_LOSSY_STALL_S]
+    return are_all_during_stalls([datetime.fromisoformat(gap["time"]).timestamp()], stalls)
+
+
 def read_gaps_or_skip(events_path):
     """Returns the gap events, or skips the test if the host stalled at every one of them."""
     gaps = read_events(events_path, "gap")
-    skip_if_host_stalled_at([datetime.fromisoformat(gap["time"]).timestamp() for gap in gaps])
+    stalls = read_stalls() if gaps else []
+    if stalls and all(is_gap_excused(gap, stalls) for gap in gaps):
+        pytest.skip(f"the host stalled at each of {len(gaps)} gaps")
     return gaps
 
 

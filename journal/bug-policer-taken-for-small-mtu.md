@@ -1,0 +1,13 @@
+# A policer was taken for a small MTU
+
+**Found by** the independent verifier on separate machines (model-run): edges logged 3,772 false warnings, 98% of them about policed clients.
+
+**Cause.** A policer with few tokens drops a large probe and passes a smaller one, as a small MTU does. The path then split its datagrams, which added traffic.
+
+**Fix.** The answer to a round reports the bytes of all probes that arrived. A round lowers the limit only if they add up to the size that failed, which a policer without tokens for that size does not allow.
+
+**Test.** `DatagramPartsTest.APolicerWithTooFewTokens…`. The run on separate machines was not repeated.
+
+**Cost.** Each round after a failed one has 1 kB more of probes. The MTU answer has a new field.
+
+**Still open.** Random loss of 50% still causes a false warning in about one of 200 links in five seconds. The next successful probe lifts the limit.
