@@ -13,7 +13,7 @@ class SiteLossTrackerTest : public testing::Test {
   SiteLossTracker::Summary run_windows(int window_count, const std::vector<double>& losses) {
     std::vector<LinkLoss> links;
     links.reserve(losses.size());
-    for (const double loss : losses) links.push_back({links.size(), 1000, 1000 * loss});
+    for (const double loss : losses) links.push_back({links.size(), 1000, 1000 * loss, 1000});
     SiteLossTracker::Summary summary;
     for (int index = 0; index < window_count; ++index) summary = tracker_.update(now_ += 200ms, links, is_experiment_);
     return summary;
