@@ -201,6 +201,7 @@ void PublishSession::handle_verdict(const Verdict& verdict) {
     setup_.events.write_verdict(setup_.feed, verdict);
   }
   if (verdict.decision == Decision::kAccepted) request_real_time_priority();
+  is_refused_ |= verdict.is_final_refusal() && !has_signal_arrived_;
   // Not at once: this runs inside a call on the publisher.
   if (verdict.is_final_refusal()) loop_.post([this](Instant now) { end_input(now); });
   const bool is_ready = verdict.decision == Decision::kAccepted || is_standby(verdict);
@@ -230,6 +231,7 @@ void PublishSession::end_input(Instant now) {
 Instant PublishSession::publish_packets(Instant now) {
   const Instant deadline = inputs_.take_packets(now, publisher_.get_delay(), end_time_.has_value(), marked_packets_);
   if (is_publisher_finished_) marked_packets_.clear();
+  publisher_.set_content_time(inputs_.get_content_time());
   for (const InputPacket& packet : marked_packets_) {
     if (packet.payload.size() > kMaxUnsplitPayloadBytes) warn_of_splitting(packet.payload.size());
     const bool is_content = packet.arrival_time <= inputs_.get_content_time();
@@ -304,7 +306,7 @@ ExitStatus PublishSession::finish() {
   const Result<> recorded = setup_.events.flush();
   if (!input_result_ || !recorded)
     return report_failure(ExitStatus::kFailure, input_result_ ? recorded.error() : input_result_.error());
-  if (sample.verdict.is_final_refusal()) return ExitStatus::kRefused;
+  if (is_refused_) return ExitStatus::kRefused;
   if (has_signal_arrived_) return ExitStatus::kSuccess;
   if (sample.rejected_packets == 0) return is_recording_safe ? ExitStatus::kSuccess : ExitStatus::kFailure;
   return report_failure(ExitStatus::kFailure,

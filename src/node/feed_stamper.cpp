@@ -9,7 +9,10 @@
 namespace feedrelay {
 namespace {
 
-constexpr FeedParameters kDefaultParameters{2500ms, DataRate::from_mbps(100)};
+constexpr Duration kDefaultDelay = 2500ms;
+// Until the delay is known, packets must outlast the interruption that a healthy path may have at the longest one: 12
+// s.
+constexpr FeedParameters kInitialParameters{15s, DataRate::from_mbps(100)};
 // A smaller step of the host's clock is not worth a new epoch. Time services correct such errors by slewing.
 constexpr Duration kMaxTimestampError = 100ms;
 // Subscribers take a longer pause between packets for a silent encoder, unless the epoch ends there.
@@ -26,19 +29,36 @@ FeedStamper::FeedStamper(const Environment& environment, const PublisherOptions&
       options_(options),
       random_(random),
       publication_(options.publication != nullptr ? options.publication : std::make_shared<PublicationState>()),
-      feed_(options.feed, kDefaultParameters),
+      feed_(options.feed, kInitialParameters),
       epoch_(draw_epoch_id({}), options.first_sequence, environment.get_start_offset()) {
   publication_->are_timestamps_final = options.publication == nullptr;
   register_epoch(environment.start_time);
 }
 
+Duration FeedStamper::get_delay() const { return has_parameters_ ? feed_.get_parameters().delay : kDefaultDelay; }
+
+void FeedStamper::set_parameters(const FeedParameters& parameters) {
+  has_parameters_ = true;
+  feed_.set_parameters(parameters);
+}
+
+std::optional<LastPacket> FeedStamper::find_last_packet() const {
+  if (epoch_.get_first_arrival_time() == kLongAgo) return {};
+  return LastPacket{{epoch_.get_id(), epoch_.get_published_end(), epoch_.get_timestamp(last_arrival_time_)},
+                    last_arrival_time_};
+}
+
 Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input, bool is_on_air) {
+  input.arrival_time = std::max(limit_time_, std::min(input.arrival_time, now));
+  limit_time_ = input.arrival_time;
+  has_overflow_ |= input.follows_overflow;
   const Bytes payload = input.payload;
   if (payload.size() > kMaxPayloadBytes) {
     return make_error("a packet of {} bytes exceeds the limit of {} bytes", payload.size(), kMaxPayloadBytes);
   }
   const DataRate bitrate = feed_.get_parameters().bitrate;
-  input_bucket_.refill(now, bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
+  // After a stall of this process, the input of many seconds is read at once.
+  input_bucket_.refill(input.arrival_time, bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
   if (input_bucket_.get_balance() < 0) {
     return make_error(
         "the input, with {} bytes of headers per packet, exceeds {} times the declared bitrate of {:g} Mbit/s",
@@ -49,8 +69,7 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input, bo
   }
   input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
 
-  input.arrival_time = std::max(input_time_, std::min(input.arrival_time, now));
-  if (input.follows_overflow && is_on_air && input.arrival_time > input_time_ + kMaxUnreportedOverflow)
+  if (std::exchange(has_overflow_, false) && is_on_air && input.arrival_time > input_time_ + kMaxUnreportedOverflow)
     end_epoch_at_overflow(now, input.arrival_time);
   input_time_ = input.arrival_time;
   input_fingerprint_ = fingerprint_.add_payload(payload);
@@ -126,9 +145,15 @@ void FeedStamper::replace_epoch(Instant now, std::optional<uint16_t> rtp_sequenc
   previous_epoch_.reset();
 }
 
-void FeedStamper::renumber_epoch(Instant now, uint16_t rtp_sequence) {
+void FeedStamper::restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const InputHistory& history) {
+  // Input that no epoch has yet is saved even if it cannot air.
+  const Instant stamped_time = last_arrival_time_;
+  const auto first = history.find_after(std::min(stamped_time, std::max(live_start_time_, now - get_delay())));
+  ++input_run_;
+  update_feed(now);
   feed_ = Feed(options_.feed, feed_.get_parameters());
   start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), {});
+  if (first != history.end()) stamp_history(now, history, first, first->arrival_time);
 }
 
 // Slots are computed from timestamps, so the offset of an epoch must never change.
@@ -157,12 +182,23 @@ bool FeedStamper::can_step_clock(Instant now, Duration step) const {
 // The previous epoch is repaired until its last slot, so subscribers miss nothing.
 void FeedStamper::step_clock(Instant now, Duration step) {
   spdlog::warn("timestamps of feed {} are corrected by {:+.3f} s, in a new epoch", options_.feed, to_seconds(step));
-  if (!publication_->are_timestamps_final) {
+  std::optional<EpochCut> cut;
+  if (publication_->are_timestamps_final) {
+    // The heartbeat has passed packets that the input still holds, and that the next epoch gets. A cut retracts it.
+    const Instant end_time = std::max(last_arrival_time_, now - get_delay() * 3 / 4);
+    update_feed(now);
+    cut = EpochCut{.epoch = epoch_.get_id(),
+                   .end = epoch_.get_published_end(),
+                   .timestamp = epoch_.get_timestamp(end_time),
+                   .successor_start = epoch_.get_timestamp(end_time) + step,
+                   .takeover_time = epoch_.get_timestamp(now) + step};
+  } else {
     // Nothing has left the host. The saver corrects the spooled packets, and those in memory must not air.
     for (auto& [id, record] : publication_->epochs) record.timestamp_correction += step;
     feed_ = Feed(options_.feed, feed_.get_parameters());
   }
-  start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end()), epoch_.get_clock_offset() + step, {});
+  start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end()), epoch_.get_clock_offset() + step,
+              cut);
 }
 
 // The heartbeats since the last packet have claimed that the encoder was silent, and no sequence number is left for a

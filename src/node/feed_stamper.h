@@ -21,6 +21,11 @@ class FeedStamper {
   std::optional<EpochId> get_previous_epoch() const { return previous_epoch_; }
   std::vector<Checkpoint> get_checkpoints() const { return {first_checkpoint_, checkpoint_}; }
   Instant get_last_arrival_time() const { return last_arrival_time_; }
+  // The network's, or a default until set_parameters. Meanwhile the feed keeps its packets for longer.
+  Duration get_delay() const;
+  void set_parameters(const FeedParameters& parameters);
+  // Empty without packets in the current epoch.
+  std::optional<LastPacket> find_last_packet() const;
   PublicationState& get_publication() { return *publication_; }
 
   // Checks the limits in publish_messages.h, and makes the arrival time monotonic. Returns the fingerprint after
@@ -38,8 +43,9 @@ class FeedStamper {
 
   // Starts an epoch in an empty feed, which no ingest may be pulling. `rtp_sequence` is the number of its first packet.
   void replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence = {}, const std::optional<EpochCut>& cut = {});
-  // As replace_epoch, for an epoch that has no packets yet and that ingests may have accepted.
-  void renumber_epoch(Instant now, uint16_t rtp_sequence);
+  // As replace_epoch, for an epoch that ingests may have accepted. The new one starts with the entries of `history`
+  // that can still air, whether the old one has them or not.
+  void restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const InputHistory& history);
   void set_checkpoint(const Checkpoint& checkpoint) { first_checkpoint_ = checkpoint_ = checkpoint; }
   // Starts an epoch if the clock has stepped.
   void review_clock(Instant now);
@@ -71,9 +77,12 @@ class FeedStamper {
   Instant last_arrival_time_ = kLongAgo;
   Instant live_start_time_ = kLongAgo;  // Packets that arrived earlier are not sent to the ingests.
   bool is_finished_ = false;
+  bool has_parameters_ = false;
 
   TokenBucket input_bucket_;
+  Instant limit_time_ = kLongAgo;  // Of the last packet, admitted or not.
   Instant input_time_ = kLongAgo;  // Of the last packet, stamped or not.
+  bool has_overflow_ = false;      // Since that packet.
   StreamFingerprint fingerprint_;
   uint64_t input_fingerprint_ = 0;
   Checkpoint first_checkpoint_;

@@ -9,11 +9,17 @@ std::optional<Coverage> describe_coverage(Instant now, const Feed& feed) {
   const Epoch* epoch = feed.find_newest_epoch();
   if (epoch == nullptr || feed.demand.first_slot == kNever) return {};
   const Instant first_slot = std::max(epoch->extend_to_cut(feed.demand.first_slot), now);
-  const WallTime end = epoch->get_timestamp(
-      std::min(epoch->find_first_missing_slot(first_slot), std::max(epoch->get_last_slot() - kClockNoise, first_slot)));
+  const Instant missing_slot = epoch->find_first_missing_slot(first_slot);
+  const Instant end_slot = std::min(missing_slot, std::max(epoch->get_last_slot() - kClockNoise, first_slot));
+  const WallTime end = epoch->get_timestamp(end_slot);
   Coverage coverage{epoch->get_id(), epoch->get_timestamp(now + feed.get_parameters().delay), end, end};
   const PacketRing& ring = epoch->get_ring();
   const Packet* last = ring.find_last_before(end);
+  if (end_slot > first_slot) {
+    coverage.sequence_end = missing_slot != kNever && last != nullptr
+                                ? last->get_header().sequence + 1
+                                : std::max(epoch->get_info().published_end, ring.get_span().end);
+  }
   if (last == nullptr || epoch->find_first_missing_slot(epoch->get_slot(*last) + 1ns) < epoch->get_slot(end))
     return coverage;
   Sequence run_begin = ring.get_span().begin;
@@ -42,7 +48,9 @@ std::optional<Coverage> GatewayCoverage::merge_reports(EpochId epoch, Duration t
   // A gateway that lags can copy from a sibling.
   std::ranges::sort(reports, {}, &Coverage::begin);
   for (const Coverage& coverage : reports) {
-    if (coverage.begin <= merged.end) merged.end = std::max(merged.end, coverage.end);
+    if (coverage.begin > merged.end) continue;
+    merged.end = std::max(merged.end, coverage.end);
+    merged.sequence_end = std::max(merged.sequence_end, coverage.sequence_end);
   }
   return merged;
 }

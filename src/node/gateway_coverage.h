@@ -16,10 +16,13 @@ struct Coverage {
   WallTime report_time;
   WallTime begin;  // Every packet from here to `end`, exclusively, is held.
   WallTime end;    // A lower bound for the first packet that is requested and not held.
+  // `end` covers no packet from this one on: a heartbeat passes packets that the publisher holds back, and later stamps
+  // with their arrival times. Empty if `end` is only where the requests begin.
+  std::optional<Sequence> sequence_end;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, report_time, begin, end);
+    visit(epoch, report_time, begin, end, sequence_end);
   }
 };
 

@@ -45,6 +45,10 @@ class InputHistory {
   void add_packet(Instant now, const PublisherInput& input, uint64_t fingerprint);
   // Keeps the last of them, which may be the position of a silent encoder.
   void discard_before(Instant arrival_time);
+  void clear() {
+    discarded_count_ += entries_.size();
+    entries_.clear();
+  }
 
   Iterator begin() const { return entries_.begin(); }
   Iterator end() const { return entries_.end(); }

@@ -34,6 +34,10 @@ inline bool is_standby(const Verdict& verdict) {
 // After which a standby with the same stream takes over. That is before relays count the packets as overdue.
 constexpr Duration get_standby_timeout(Duration delay) { return get_failure_timeout(delay) * 5 / 3; }
 
+// After this long without a message, another publisher may take the feed. It is longer than the interruption that a
+// healthy path may have at the default delay, and short enough that a successor's first packets still meet their slots.
+inline constexpr Duration kPublisherTimeout = 700ms;
+
 // The local time of `time`, from a message that was sent at `send_time` of the same clock. It is late by the transit.
 constexpr Instant to_local_time(Instant time, Instant send_time, Instant receive_time) {
   return receive_time - std::clamp<Duration>(send_time - time, 0s, 24h);
@@ -53,29 +57,46 @@ struct Checkpoint {
   }
 };
 
+// Orders all publishers of a feed. One that goes on the air takes the number after the highest that its ingests know.
+struct Term {
+  uint64_t number = 0;  // Zero until then.
+  WallTime start_time;
+  uint64_t publisher_id = 0;  // It stays when the publisher starts an epoch, or raises `number`.
+
+  // Two publishers have equal numbers only if the later one did not know of the earlier one, which stays on the air.
+  bool outranks(const Term& other) const {
+    return std::tie(number, other.start_time, publisher_id) > std::tie(other.number, start_time, other.publisher_id);
+  }
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(number, start_time, publisher_id);
+  }
+};
+
 struct ActivePublisher {
-  uint64_t term = 0;
+  Term term;
   EpochId epoch{};
   Instant request_time;  // By the publisher's clock. It orders views that took different times to arrive.
   Instant heard_time;
   std::vector<Checkpoint> checkpoints;
+  // As in its PublishRequest.
+  Instant content_time = kLongAgo;
+  Duration round_trip{};
+  bool is_takeover = false;
+  bool is_finished = false;
 
-  // The epoch decides between two standbys that took over at the same moment.
-  bool outranks(uint64_t other_term, EpochId other_epoch) const {
-    return term > 0 && std::tie(term, epoch) > std::tie(other_term, other_epoch);
-  }
   bool is_newer_than(const ActivePublisher& other) const {
-    if (epoch == other.epoch) return request_time > other.request_time;
-    return std::tie(term, heard_time) > std::tie(other.term, other.heard_time);
+    return term.publisher_id == other.term.publisher_id ? request_time > other.request_time : term.outranks(other.term);
   }
   void convert_times(Instant send_time, Instant receive_time) {
     heard_time = to_local_time(heard_time, send_time, receive_time);
+    content_time = to_local_time(content_time, send_time, receive_time);
     for (Checkpoint& checkpoint : checkpoints)
       checkpoint.time = to_local_time(checkpoint.time, send_time, receive_time);
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(term, epoch, request_time, heard_time, checkpoints);
+    visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, is_finished);
   }
 };
 
@@ -100,29 +121,6 @@ struct PublisherView {
   }
 };
 
-struct PublishRequest {
-  static constexpr size_t kMaxCheckpointCount = 2;
-  static constexpr uint8_t kType = kFirstPublishMessageType;
-
-  std::string feed;
-  EpochId epoch{};
-  std::optional<EpochId> previous_epoch;  // Of the same publisher, which may still repair its packets.
-  Instant send_time;
-  Instant acceptance_time = kLongAgo;  // When an acceptance last arrived while the publisher was on the air.
-  bool is_standby = false;             // It asks only for the ingest's view.
-  // Zero unless the publisher has taken over as a standby. Then one more than the highest that it knew.
-  uint64_t term = 0;
-  std::optional<EpochId> replaced_epoch;
-  std::vector<Checkpoint> checkpoints;  // The epoch's start, and the newest packet with content.
-
-  bool has_epoch(EpochId id) const { return id == epoch || id == previous_epoch; }
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, replaced_epoch, checkpoints);
-  }
-};
-
 // Where the packets end that an ingest has received from another publisher of the feed.
 struct PredecessorEnd {
   EpochId epoch{};
@@ -135,6 +133,54 @@ struct PredecessorEnd {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(epoch, end, timestamp);
+  }
+};
+
+struct LastPacket {
+  PredecessorEnd position;
+  Instant time;  // Of its arrival at the publisher.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(position, time);
+  }
+};
+
+struct PublishRequest {
+  static constexpr size_t kMaxCheckpointCount = 2;
+  static constexpr uint8_t kType = kFirstPublishMessageType;
+
+  std::string feed;
+  EpochId epoch{};
+  std::optional<EpochId> previous_epoch;  // Of the same publisher, which may still repair its packets.
+  Instant send_time;
+  Instant acceptance_time = kLongAgo;  // When an acceptance last arrived while the publisher was on the air.
+  bool is_standby = false;             // It asks only for the ingest's view.
+  Term term;
+  bool is_takeover = false;  // It got `term` as a standby.
+  bool is_claim = false;     // No ingest has accepted that takeover yet.
+  std::optional<EpochId> replaced_epoch;
+  std::vector<Checkpoint> checkpoints;  // The epoch's start, and the newest packet with content.
+  Instant content_time = kLongAgo;      // When content last arrived. The publisher may still hold it.
+  Duration round_trip{};                // The shortest one to any ingest.
+  // Set once no packet follows. The publisher only repairs its packets, and a successor need not wait for that.
+  std::optional<LastPacket> final_packet;
+
+  bool has_epoch(EpochId id) const { return id == epoch || id == previous_epoch; }
+  bool is_from(const Term& other_term, EpochId other_epoch) const {
+    return has_epoch(other_epoch) || (term.number > 0 && term.publisher_id == other_term.publisher_id);
+  }
+  // True if the publisher may take the feed from another one that is still heard. A publisher that returns from an
+  // outage may not, whatever its term: ingests that have restarted meanwhile have given out lower ones.
+  bool displaces(const Term& other_term, EpochId other_epoch) const {
+    const bool is_on_air = acceptance_time > send_time - kPublisherTimeout;
+    return is_claim || (term.outranks(other_term) && (is_on_air || replaced_epoch == other_epoch));
+  }
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
+          replaced_epoch, checkpoints, content_time, round_trip, final_packet);
   }
 };
 
@@ -151,10 +197,12 @@ struct PublishReply {
   Instant send_time;
   PublisherView view;                // The active publisher gets only `has_standby`.
   std::optional<Coverage> coverage;  // For a standby: of all gateways, in the epoch of the active publisher.
+  Term highest_term;                 // That the ingest has ever known.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage);
+    visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
+          highest_term);
   }
 };
 

@@ -7,6 +7,7 @@
 #include "base/rtp_sequence.h"
 #include "node/dial_options.h"
 #include "node/feed_stamper.h"
+#include "node/publisher_refusal.h"
 #include "node/publisher_session.h"
 #include "node/standby_monitor.h"
 
@@ -57,7 +58,12 @@ class Publisher::State final : public FeedProvider {
     const Result<uint64_t> fingerprint = stamper_.admit_input(now, input, is_accepted_);
     if (!fingerprint) return tl::unexpected(fingerprint.error());
     if (stamper_.is_before_grant(input.arrival_time)) return std::nullopt;
-    if (is_paired_ || awaits_numbering_) history_.add_packet(now, input, *fingerprint);
+    // The history has no holes. A publisher is replaced only by its standby, or after a silence.
+    if (is_paired_ || now - request_.acceptance_time > kPublisherTimeout * 3 / 4) {
+      history_.add_packet(now, input, *fingerprint);
+    } else {
+      history_.clear();
+    }
     if (standby_ || awaits_numbering_) return std::nullopt;
     return stamper_.stamp_packet(now, input, *fingerprint);
   }
@@ -65,7 +71,7 @@ class Publisher::State final : public FeedProvider {
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     update_feed(now);
     endpoint_.receive(now, route, datagrams);
-    for (const auto& session : sessions_) stamper_.discard_superseded_packets(session->get_predecessor_end());
+    review_predecessors(now);
     if (!is_accepted_) review_time_ = now;
   }
 
@@ -78,9 +84,10 @@ class Publisher::State final : public FeedProvider {
       review_role(now);
       if (awaits_numbering_ && is_numbering_due(now)) start_numbering(now);
       announce_epoch();
+      update_progress();
       for (const auto& session : sessions_) {
-        session->set_progress(stamper_.get_checkpoints(), last_acceptance_time_);
-        review_time_ = std::min(review_time_, session->poll(now, feed_.get_parameters().delay, is_paired_));
+        session->set_progress(request_);
+        review_time_ = std::min(review_time_, session->poll(now, stamper_.get_delay(), is_paired_));
       }
       review_replies(now);
       if (is_accepted_) record_air_time();
@@ -97,7 +104,12 @@ class Publisher::State final : public FeedProvider {
     if (awaits_numbering_) start_numbering(now);
     stamper_.finish();
     scheduler_.set_draining(true);
+    finish_time_ = now;
+    request_.final_packet = stamper_.find_last_packet();
+    send_request();
+    review_time_ = kLongAgo;
   }
+  void set_content_time(Instant time) { request_.content_time = time; }
   void close() {
     for (const auto& session : sessions_) session->close();
     sessions_.clear();
@@ -147,18 +159,100 @@ class Publisher::State final : public FeedProvider {
     request_.epoch = stamper_.get_epoch().get_id();
     request_.previous_epoch = stamper_.get_previous_epoch();
     request_.is_standby = standby_ && !claim_;
+    request_.is_claim = claim_.has_value();
     for (const auto& session : sessions_) session->set_request(request_);
   }
 
-  // The number after the last packet that any ingest has from another publisher.
-  std::optional<uint16_t> find_next_rtp_sequence() const {
+  void update_progress() {
+    request_.checkpoints = stamper_.get_checkpoints();
+    Duration round_trip = Duration::max();
+    for (const auto& session : sessions_) round_trip = std::min(round_trip, session->get_min_round_trip());
+    if (round_trip != Duration::max()) request_.round_trip = round_trip;
+  }
+
+  void start_term(Instant now, uint64_t number) {
+    const SourceEpoch& epoch = stamper_.get_epoch();
+    request_.term = {number, epoch.get_timestamp(now), static_cast<uint64_t>(epoch.get_id())};
+  }
+
+  // An ingest that accepts this publisher although it knows a higher term has lost the publisher of that term.
+  void review_term(Instant now) {
+    Term highest;
+    for (const auto& session : sessions_) {
+      const std::optional<PublishReply> reply = session->get_reply();
+      if (reply && reply->verdict.decision == Decision::kAccepted && reply->highest_term.outranks(highest))
+        highest = reply->highest_term;
+    }
+    if (request_.term.number == 0) {
+      start_term(now, highest.number + 1);
+    } else if (highest.outranks(request_.term) && !scheduler_.is_draining()) {
+      request_.term.number = highest.number + 1;
+    } else {
+      return;
+    }
+    send_request();
+  }
+
+  // An acceptance names the end of the packets that another publisher has aired. If that one came after this one, the
+  // subscribers have left this epoch, and it must not air again.
+  void review_predecessors(Instant now) {
+    bool was_replaced = false;
+    for (const auto& session : sessions_) {
+      const std::optional<Instant> end_time = session->take_predecessor_end();
+      const std::optional<PublishReply> reply = session->get_reply();
+      if (!end_time || !reply || standby_) continue;
+      const bool follows_outage = now - request_.acceptance_time > kPublisherTimeout &&
+                                  *end_time > request_.acceptance_time + kPublisherTimeout;
+      const bool is_successor = is_accepted_ && *end_time > air_start_time_ &&
+                                (follows_outage || reply->highest_term.outranks(request_.term));
+      if (is_successor || !is_accepted_ || (!request_.is_takeover && *end_time < air_start_time_))
+        stamper_.discard_superseded_packets(*end_time);
+      was_replaced |= is_successor;
+    }
+    if (!was_replaced || scheduler_.is_draining()) return;
+    spdlog::warn("another publisher has aired feed {} meanwhile; this one continues in a new epoch", options_.feed);
+    needs_new_epoch_ = true;
+    first_acceptance_time_ = kNever;
+    leave_air();
+  }
+
+  // The epoch can be replaced only while no ingest pulls it.
+  void leave_air() {
+    is_accepted_ = false;
+    close();
+    open_sessions();
+    send_request();
+  }
+
+  void enter_air(Instant now, const FeedParameters& parameters) {
+    stamper_.get_publication().are_timestamps_final = true;
+    stamper_.set_parameters(parameters);
+    if (awaits_numbering_) start_numbering(now);
+    // The numbering may have timed out, or the predecessor has sent more packets since.
+    const std::optional<uint16_t> rtp_sequence = find_next_rtp_sequence();
+    const bool is_misnumbered = options_.continues_rtp_sequence && rtp_sequence && rtp_sequence != first_rtp_sequence_;
+    if ((std::exchange(needs_new_epoch_, false) || is_misnumbered) && !scheduler_.is_draining()) {
+      stamper_.restart_epoch(now, rtp_sequence, history_);
+      announce_epoch();
+    }
+    is_accepted_ = true;
+    air_start_time_ = now;
+  }
+
+  // The last packet that any ingest has from another publisher.
+  std::optional<PredecessorEnd> find_predecessor() const {
     std::optional<PredecessorEnd> newest;
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
       if (reply && reply->predecessor && (!newest || reply->predecessor->is_after(*newest)))
         newest = reply->predecessor;
     }
-    return newest ? std::optional(get_rtp_sequence(newest->epoch, newest->end)) : std::nullopt;
+    return newest;
+  }
+
+  std::optional<uint16_t> find_next_rtp_sequence() const {
+    const std::optional<PredecessorEnd> predecessor = find_predecessor();
+    return predecessor ? std::optional(get_rtp_sequence(predecessor->epoch, predecessor->end)) : std::nullopt;
   }
 
   bool is_numbering_due(Instant now) const {
@@ -168,8 +262,8 @@ class Publisher::State final : public FeedProvider {
 
   void start_numbering(Instant now) {
     awaits_numbering_ = false;
-    if (const std::optional<uint16_t> rtp_sequence = find_next_rtp_sequence())
-      stamper_.renumber_epoch(now, *rtp_sequence);
+    first_rtp_sequence_ = find_next_rtp_sequence();
+    if (first_rtp_sequence_) return stamper_.restart_epoch(now, first_rtp_sequence_, history_);
     if (history_.begin() != history_.end())
       stamper_.stamp_history(now, history_, history_.begin(), history_.begin()->arrival_time);
   }
@@ -185,32 +279,32 @@ class Publisher::State final : public FeedProvider {
       const std::optional<PublishReply> reply = session->get_reply();
       is_awaiting_reply |= reply && !session->is_reply_current();
       if (is_accepted_ && reply && reply->verdict.decision == Decision::kAccepted)
-        last_acceptance_time_ = std::max(last_acceptance_time_, session->get_reply_time());
+        request_.acceptance_time = std::max(request_.acceptance_time, session->get_reply_time());
       if (!reply || !session->is_reply_current()) continue;
       is_paired_ |= reply->view.has_standby;
       has_acceptance |= reply->verdict.decision == Decision::kAccepted;
       if (!is_standby(reply->verdict)) continue;
       standby_reply = reply;
-      standby_replies.push_back(
-          {reply->request_time, session->get_reply_time() - reply->request_time, reply->view, reply->coverage});
+      standby_replies.push_back({reply->request_time, session->get_reply_time() - reply->request_time,
+                                 session->get_min_round_trip(), reply->view, reply->coverage,
+                                 reply->highest_term.number});
     }
-    const Duration timeout = get_standby_timeout(feed_.get_parameters().delay);
+    const Duration timeout = get_standby_timeout(stamper_.get_delay());
     if (standby_reply) {
       if (!standby_ || claim_) stand_by(now);
-      feed_.set_parameters(standby_reply->parameters);
+      stamper_.set_parameters(standby_reply->parameters);
       standby_->add_replies(standby_replies, standby_reply->parameters.delay);
       report_verdict(now, standby_reply->verdict);
     } else if (claim_ && has_acceptance && (!is_awaiting_reply || now > claim_time_ + timeout / 4)) {
       take_over(now);
-    } else if (claim_ && now > claim_time_ + 2 * timeout) {
+    } else if (claim_ && now > claim_time_ + std::max(2 * timeout, request_.round_trip + timeout)) {
       // The cut would be out of date if the claim arrived later.
       stand_by(now);
     }
     if (claim_ || awaits_numbering_) return;
-    history_.discard_before(now - feed_.get_parameters().delay * 3 / 2);
+    history_.discard_before(now - std::max(stamper_.get_delay() * 3 / 2, feed_.get_parameters().delay));
     if (!standby_ || now < claim_time_ || scheduler_.is_draining()) return;
-    if (const auto takeover = standby_->find_takeover(now, history_, feed_.get_parameters().delay))
-      claim_feed(now, *takeover);
+    if (const auto takeover = standby_->find_takeover(now, history_, stamper_.get_delay())) claim_feed(now, *takeover);
   }
 
   void stand_by(Instant now) {
@@ -219,30 +313,42 @@ class Publisher::State final : public FeedProvider {
       damping_time_ = is_repeated ? std::min(2 * damping_time_, kMaxDampingTime) : kMinDampingTime;
     }
     if (!standby_) standby_.emplace(replacement_time_ + damping_time_);
-    if (claim_) claim_time_ = now + random_.draw_duration(0s, get_standby_timeout(feed_.get_parameters().delay));
+    if (claim_) claim_time_ = now + random_.draw_duration(0s, get_standby_timeout(stamper_.get_delay()));
     claim_.reset();
     is_paired_ = true;
-    awaits_numbering_ = false;
-    if (std::exchange(is_accepted_, false)) {
+    awaits_numbering_ = needs_new_epoch_ = false;
+    if (is_accepted_) {
       spdlog::warn("another publisher has taken over feed {}; this one is now its standby", options_.feed);
-      close();
-      open_sessions();
+      leave_air();
     }
     stamper_.replace_epoch(now);
+  }
+
+  // Subscribers may have released packets after an old cut. Only in the same stream can they skip as many of this
+  // epoch.
+  std::optional<uint16_t> choose_rtp_sequence(Instant now, const Takeover& takeover) const {
+    const std::optional<EpochCut>& cut = takeover.cut;
+    const std::optional<PredecessorEnd> predecessor = find_predecessor();
+    const bool is_past_cut = cut && !cut->is_seamless &&
+                             now - takeover.checkpoint.time > stamper_.get_delay() * 2 / 3 && predecessor &&
+                             predecessor->epoch == cut->epoch && predecessor->end > cut->end;
+    return cut && !is_past_cut ? get_rtp_sequence(cut->epoch, cut->end) : find_next_rtp_sequence();
   }
 
   void claim_feed(Instant now, const Takeover& takeover) {
     claim_ = {takeover.first_packet - history_.begin(), takeover.start_time, takeover.reason};
     claim_time_ = now;
-    request_.term = std::max(request_.term, standby_->get_term()) + 1;
+    request_.is_takeover = true;
     request_.replaced_epoch = takeover.cut ? std::optional(takeover.cut->epoch) : std::nullopt;
     std::optional<EpochCut> cut = takeover.cut;
-    if (!cut) return stamper_.replace_epoch(now, find_next_rtp_sequence());
-    cut->successor_start = stamper_.get_epoch().get_timestamp(takeover.start_time);
-    cut->takeover_time = stamper_.get_epoch().get_timestamp(now);
-    stamper_.replace_epoch(now, get_rtp_sequence(cut->epoch, cut->end), cut);
+    if (cut) {
+      cut->successor_start = stamper_.get_epoch().get_timestamp(takeover.start_time);
+      cut->takeover_time = stamper_.get_epoch().get_timestamp(now);
+    }
+    stamper_.replace_epoch(now, choose_rtp_sequence(now, takeover), cut);
     // If this publisher fails before it airs, the next one cuts the same epoch.
-    stamper_.set_checkpoint(takeover.checkpoint);
+    if (cut) stamper_.set_checkpoint(takeover.checkpoint);
+    start_term(now, std::max(request_.term.number, standby_->get_term()) + 1);
   }
 
   void take_over(Instant now) {
@@ -254,19 +360,20 @@ class Publisher::State final : public FeedProvider {
     standby_.reset();
     PublicationState& publication = stamper_.get_publication();
     is_accepted_ = publication.are_timestamps_final = true;
+    request_.acceptance_time = air_start_time_ = now;
     AirTime& air_time = publication.epochs[epoch.get_id()].air_time;
     air_time.set_cut(cut);
     air_time.add(epoch.get_timestamp(claim.start_time), epoch.get_timestamp(now));
     stamper_.stamp_history(now, history_, history_.begin() + claim.first_index, claim.start_time);
     // The next standby must cut this epoch, so the ingests need its checkpoints before its packets.
-    for (const auto& session : sessions_) session->set_request(request_);
+    send_request();
   }
 
   // All ingests share the uplinks, so a request through another one would only add to a lag.
   void review_uplinks(Instant now) {
     for (const auto& session : sessions_) {
       if (is_narrow(session->get_status(now), feed_.get_wire_rate()))
-        narrow_end_ = now + kNarrowMemoryDelays * feed_.get_parameters().delay;
+        narrow_end_ = now + kNarrowMemoryDelays * stamper_.get_delay();
     }
     feed_.set_offer(now < narrow_end_ ? Offer{.fetch_ms = Offer::kNoRoom, .is_busy = true} : Offer{});
   }
@@ -276,28 +383,33 @@ class Publisher::State final : public FeedProvider {
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
       if (reply && reply->verdict.decision == Decision::kAccepted)
-        stamper_.record_air_time(session->get_acceptance_time(), reply->request_time);
+        stamper_.record_air_time(session->get_acceptance_time(), std::min(reply->request_time, finish_time_));
     }
   }
 
   void review_replies(Instant now) {
     std::optional<PublishReply> acceptance;
-    std::optional<Verdict> refusal;
+    Instant acceptance_time = kLongAgo;
+    std::optional<Verdict> refusal =
+        find_refusal(now, sessions_, std::max(kUnreachableTimeout, stamper_.get_delay() / 4));
     bool is_awaiting_reply = false;
-    bool has_unrefusing_ingest = false;
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
-      const Decision decision = reply ? reply->verdict.decision : Decision::kQueued;
-      if (decision == Decision::kAccepted && !standby_) acceptance = reply;
-      if (decision == Decision::kRefused) refusal = reply->verdict;
       is_awaiting_reply |= !reply;
-      has_unrefusing_ingest |= decision != Decision::kRefused && session->is_connected();
+      if (!reply || standby_) continue;
+      const Verdict& verdict = reply->verdict;
+      // The parameters of an ingest that has gone silent may be out of date.
+      if (verdict.decision == Decision::kAccepted && session->get_reply_time() > acceptance_time - kPublisherTimeout) {
+        acceptance = reply;
+        acceptance_time = std::max(acceptance_time, session->get_reply_time());
+      }
+      if (is_accepted_) continue;
       // A queued request waits to see whether a rival is alive.
-      if (reply && decision == Decision::kQueued && !is_accepted_ && !standby_) return;
+      if (verdict.decision == Decision::kQueued) return;
+      // Any ingest can keep a newcomer out.
+      if (verdict.reason == "feed_in_use") refusal = verdict;
     }
-    // Any ingest can keep a rival out. Other refusals may come from an ingest that has yet to reload its configuration.
-    const bool is_rival = refusal && !standby_ && refusal->reason == "feed_in_use";
-    if (refusal && (is_accepted_ ? !has_unrefusing_ingest : is_rival || !has_unrefusing_ingest)) {
+    if (refusal) {
       if (awaits_numbering_) start_numbering(now);
       report_verdict(now, *refusal);
       if (refusal->is_final_refusal()) close();
@@ -307,12 +419,11 @@ class Publisher::State final : public FeedProvider {
       // A lone ingest disagrees with the host's clock. An archive's vote is worth a short wait.
       if (!stamper_.get_publication().are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout)
         return;
-      if (awaits_numbering_) start_numbering(now);
-      stamper_.get_publication().are_timestamps_final = true;
-      if (!std::exchange(is_accepted_, true)) feed_.set_parameters(acceptance->parameters);
+      if (!is_accepted_) enter_air(now, acceptance->parameters);
+      review_term(now);
       feed_.change_parameters(acceptance->parameters);
       report_verdict(now, acceptance->verdict);
-    } else if (!verdict_ && now - environment_.start_time > kUnreachableTimeout) {
+    } else if (!verdict_ && now - environment_.start_time > kUnreachableTimeout + 2 * kReviewInterval) {
       report_verdict(now, {Decision::kQueued, "ingest_unreachable", kUnreachableTimeout});
     }
   }
@@ -330,8 +441,10 @@ class Publisher::State final : public FeedProvider {
   Feed& feed_ = stamper_.get_feed();
 
   bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
+  std::optional<uint16_t> first_rtp_sequence_;  // If the ingests have named one.
+  bool needs_new_epoch_ = false;
   bool is_paired_ = options_.is_standby;  // The feed has had a standby.
-  InputHistory history_;                  // Grows only while paired, or while it awaits its numbering.
+  InputHistory history_;
   std::optional<StandbyMonitor> standby_;
   std::optional<Claim> claim_;
   Instant claim_time_ = kLongAgo;  // Of the pending claim, or else the earliest of the next one.
@@ -342,7 +455,8 @@ class Publisher::State final : public FeedProvider {
   bool is_accepted_ = false;
   std::optional<Verdict> verdict_;
   Instant first_acceptance_time_ = kNever;
-  Instant last_acceptance_time_ = kLongAgo;
+  Instant air_start_time_ = kNever;
+  Instant finish_time_ = kNever;
   Instant narrow_end_ = kLongAgo;
   Instant review_time_ = kLongAgo;
 
@@ -364,11 +478,12 @@ Result<PacketHeader> Publisher::publish(Instant now, Instant arrival_time, Bytes
   if (!*header) return make_error("the input precedes the grant, or waits for a takeover or for its numbering");
   return **header;
 }
+void Publisher::set_content_time(Instant time) { state_->set_content_time(time); }
 EpochId Publisher::get_epoch() const { return state_->get_stamper().get_epoch().get_id(); }
 WallTime Publisher::get_timestamp(Instant arrival_time) const {
   return state_->get_stamper().get_epoch().get_timestamp(arrival_time);
 }
-Duration Publisher::get_delay() const { return state_->get_stamper().get_feed().get_parameters().delay; }
+Duration Publisher::get_delay() const { return state_->get_stamper().get_delay(); }
 DataRate Publisher::get_bitrate() const { return state_->get_stamper().get_feed().get_parameters().bitrate; }
 void Publisher::finish(Instant now) { state_->finish(now); }
 Instant Publisher::get_drain_time() const { return state_->get_stamper().get_last_arrival_time() + get_delay(); }

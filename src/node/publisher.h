@@ -45,6 +45,8 @@ class Publisher final : public Node {
   Result<> add_input(Instant now, const PublisherInput& input);
   // As add_input, but fails if the input has to wait.
   Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe);
+  // Content has arrived until `time`, although the input may still hold it back. A standby waits for such content.
+  void set_content_time(Instant time);
 
   // The current one.
   EpochId get_epoch() const;

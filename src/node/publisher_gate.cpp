@@ -9,11 +9,10 @@
 namespace feedrelay {
 namespace {
 
-// Longer than the interruption that a healthy path may have at the default delay, and short enough that a successor's
-// first packets still meet their slots.
-constexpr Duration kTakeoverTimeout = 700ms;
 // What the incumbent sent before it died may still be on its way when the successor asks.
 constexpr Duration kInFlightAllowance = 200ms;
+// The same for what another ingest has heard, and reports through a gateway.
+constexpr Duration kReportAllowance = 1s;
 
 // Each epoch costs every node memory. A publisher's own epochs last at least this long.
 constexpr Duration kMinEpochDuration = 1s;
@@ -42,22 +41,27 @@ class PublisherGate::Session final : public ConnectionHandler {
   Instant acceptance_time;
   std::optional<Instant> predecessor_end;  // The time of the last packet of the publisher that this one replaced.
 
+  bool is_draining = false;  // It has a successor, and `link` keeps its last pull.
+  Instant drain_end_time;
+
+  bool is_finished() const { return request.final_packet || link->get_condition() == LinkCondition::kDraining; }
   void permit_epochs() { link->set_permitted_epoch(request.epoch, request.previous_epoch); }
 
  private:
-  void change_epoch(Instant now, const PublishRequest& new_request) {
-    if (new_request.epoch == request.epoch || new_request.feed != request.feed ||
-        new_request.send_time < request.send_time || now < epoch_change_time_ + kMinEpochDuration) {
-      return;
+  void update_request(Instant now, PublishRequest new_request) {
+    if (new_request.feed != request.feed) return;
+    if (new_request.epoch != request.epoch && now >= epoch_change_time_ + kMinEpochDuration) {
+      epoch_change_time_ = now;
+    } else {
+      std::tie(new_request.epoch, new_request.previous_epoch) = std::tie(request.epoch, request.previous_epoch);
     }
-    epoch_change_time_ = now;
-    request = new_request;
+    request = std::move(new_request);
     permit_epochs();
   }
 
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (link && link->receive_message(now, path_index, message)) return;
-    const auto new_request = decode_message<PublishRequest>(message);
+    auto new_request = decode_message<PublishRequest>(message);
     if (!new_request || new_request->checkpoints.size() > PublishRequest::kMaxCheckpointCount) {
       ++gate_.invalid_message_count_;
       return;
@@ -65,9 +69,12 @@ class PublisherGate::Session final : public ConnectionHandler {
     // A request that was overtaken must not undo a takeover, or repeat one that was given up.
     if (new_request->send_time < request_time_) return;
     request_time_ = new_request->send_time;
-    if (link && (new_request->is_standby || new_request->term != request.term)) return close();
+    if (new_request->final_packet)
+      new_request->final_packet->time = to_local_time(new_request->final_packet->time, new_request->send_time, now);
+    const bool has_left_term = request.term.number > 0 && new_request->term.publisher_id != request.term.publisher_id;
+    if (link && (new_request->is_standby || has_left_term)) return close();
     if (link) {
-      change_epoch(now, *new_request);
+      update_request(now, *new_request);
     } else {
       request = *new_request;
     }
@@ -82,12 +89,14 @@ class PublisherGate::Session final : public ConnectionHandler {
     if (link || is_standby(reply.verdict)) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
       reply.view = gate_.views_.get_view(now, request.feed);
+      reply.highest_term = gate_.views_.get_highest_term(request.feed);
     }
     if (link) {
       // Another ingest may yet make a new publisher the standby, and its epoch must not hide the one to be cut.
-      const bool is_on_air = new_request->term > 0 || new_request->acceptance_time != kLongAgo;
-      if (is_on_air && new_request->feed == request.feed)
+      if (request.term.number > 0 && new_request->feed == request.feed && !is_draining) {
         gate_.views_.record_active(now, *new_request, acceptance_time);
+        if (request.final_packet) gate_.last_packets_[request.feed] = *request.final_packet;
+      }
       reply.view = {.has_standby = reply.view.has_standby};
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
     } else if (reply.view.active) {
@@ -99,7 +108,7 @@ class PublisherGate::Session final : public ConnectionHandler {
     if (link) gate_.receive_media(now, *this, path_index, packets);
   }
   void on_closed(Instant now, CloseReason reason) override {
-    if (link) gate_.departures_[request.feed] = {reason == CloseReason::kClosedByPeer, now};
+    if (link && !is_draining) gate_.departures_[request.feed] = {reason == CloseReason::kClosedByPeer, now};
     connection = nullptr;
     close();
   }
@@ -119,10 +128,12 @@ void PublisherGate::set_config(std::shared_ptr<const NetworkConfig> config) {
   for (const auto& session : sessions_) {
     if (!session->link) continue;
     const FeedConfig* feed = config->find_feed(session->request.feed);
-    // A publisher learns new parameters when it reconnects.
-    const bool is_unchanged = feed != nullptr && feed->venue == venue_ && config->delay == config_->delay &&
-                              feed->bitrate == config_->find_feed(feed->name)->bitrate;
-    if (!is_unchanged) session->close();
+    if (feed == nullptr || feed->venue != venue_) {
+      session->close();
+    } else {
+      // The publisher learns new parameters from the next reply.
+      session->link->set_timing(config->delay, get_idle_interval(config->delay));
+    }
   }
   config_ = std::move(config);
   views_.set_delay(config_->delay);
@@ -133,8 +144,9 @@ ConnectionHandler* PublisherGate::accept(Connection& connection) {
 }
 
 PublisherGate::Session* PublisherGate::find_publisher(const std::string& feed) const {
-  const auto session = std::find_if(sessions_.begin(), sessions_.end(),
-                                    [&](const auto& held) { return held->link && held->request.feed == feed; });
+  const auto session = std::find_if(sessions_.begin(), sessions_.end(), [&](const auto& held) {
+    return held->link && !held->is_draining && held->request.feed == feed;
+  });
   return session != sessions_.end() ? session->get() : nullptr;
 }
 
@@ -150,29 +162,97 @@ void PublisherGate::receive_report(Instant now, const std::string& gateway, cons
   if (report.ingest_name == views_.get_ingest_name()) return;
   Session* const incumbent = find_publisher(report.feed);
   const std::optional<ActivePublisher>& active = report.view.active;
-  if (incumbent != nullptr && active && !incumbent->request.has_epoch(active->epoch) &&
-      active->outranks(incumbent->request.term, incumbent->request.epoch)) {
-    incumbent->close();
+  if (incumbent == nullptr || !active || active->is_finished ||
+      incumbent->request.is_from(active->term, active->epoch) || !active->term.outranks(incumbent->request.term)) {
+    return;
   }
+  if (incumbent->request.final_packet && !active->is_takeover) return start_draining(now, *incumbent);
+  incumbent->close();
 }
 
 bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) const {
   if (request.is_standby) return true;
   const PublisherView view = views_.get_view(now, request.feed);
   const std::optional<ActivePublisher>& active = view.active;
-  if (!active || request.has_epoch(active->epoch)) return false;
-  // Of two claims, the first one counts. Ranks decide only between publishers that are on the air.
-  const bool has_aired =
-      !request.checkpoints.empty() && request.checkpoints.back().epoch == request.epoch && request.replaced_epoch;
-  if (request.term > 0 && request.term == active->term && !has_aired) return true;
-  if (active->outranks(request.term, request.epoch)) return true;
+  if (!active || request.is_from(active->term, active->epoch)) return false;
+  const Duration silence = now - active->heard_time;
+  if (request.is_claim) {
+    // Of two claims, the first one counts. Ranks decide only between publishers that are on the air.
+    if (active->term.number >= request.term.number) return true;
+    // The takeover was from an earlier publisher, and this one has started since.
+    return !active->is_takeover && request.replaced_epoch != active->epoch &&
+           silence < get_standby_timeout(config_->delay);
+  }
+  const bool is_paired = view.has_standby || request.is_takeover || (active->is_takeover && !active->is_finished);
+  if (!is_paired) return false;
   // Only a standby can continue where a failed publisher ended, so a restarted one must not take the feed from it.
-  if (request.term == 0) return view.has_standby;
-  // An ingest that has just started accepts anyone. That does not displace a publisher that is on the air at another.
-  const Duration timeout = get_standby_timeout(config_->delay);
-  if (has_aired && request.acceptance_time > request.send_time - timeout) return false;
-  // The takeover was from an earlier publisher, and this one has started since.
-  return active->term == 0 && request.replaced_epoch != active->epoch && now - active->heard_time < timeout;
+  if (active->term.outranks(request.term)) return true;
+  return silence < kPublisherTimeout && !request.displaces(active->term, active->epoch);
+}
+
+std::optional<Verdict> PublisherGate::check_rivals(Instant now, const Session& session) const {
+  const PublishRequest& request = session.request;
+  const auto check_rival = [&](const Term& term, EpochId epoch, Instant heard_time,
+                               Duration allowance) -> std::optional<Verdict> {
+    if (request.is_from(term, epoch) || request.displaces(term, epoch) || now - heard_time >= kPublisherTimeout)
+      return {};
+    const bool is_alive = heard_time > session.first_request_time + allowance;
+    return Verdict{is_alive ? Decision::kRefused : Decision::kQueued, "feed_in_use"};
+  };
+  if (const Session* incumbent = find_publisher(request.feed)) {
+    if (incumbent->is_finished()) return {};
+    if (auto verdict = check_rival(incumbent->request.term, incumbent->request.epoch,
+                                   incumbent->link->get_last_heard_time(), kInFlightAllowance))
+      return verdict;
+  }
+  const std::optional<ActivePublisher> active = views_.get_view(now, request.feed).active;
+  if (!active || active->is_finished) return {};
+  const auto departure = departures_.find(request.feed);
+  if (departure != departures_.end() && departure->second.is_orderly &&
+      active->heard_time < departure->second.time + kInFlightAllowance)
+    return {};
+  return check_rival(active->term, active->epoch, active->heard_time, kReportAllowance);
+}
+
+// True for a publisher that reconnects to repair packets which precede those of its successor.
+bool PublisherGate::may_drain(Instant now, const PublishRequest& request) const {
+  const Session* successor = find_publisher(request.feed);
+  return successor != nullptr && request.final_packet && !request.is_standby && request.term.number > 0 &&
+         !successor->request.is_takeover && !request.is_from(successor->request.term, successor->request.epoch) &&
+         request.final_packet->time < successor->acceptance_time + kInFlightAllowance &&
+         now < request.final_packet->time + config_->delay;
+}
+
+// A feed has one such session, which bounds the epochs that its publishers can send at a time.
+void PublisherGate::start_draining(Instant now, Session& session) {
+  for (const auto& other : sessions_) {
+    if (other->is_draining && other->request.feed == session.request.feed) other->close();
+  }
+  session.is_draining = true;
+  session.drain_end_time = now + config_->delay + kPublisherTimeout;
+  on_change_(&*session.link);
+}
+
+void PublisherGate::open_link(Instant now, Session& session) {
+  session.link.emplace(session.connection->get_peer().name, session.connection->get_path_count(), config_->delay,
+                       get_idle_interval(config_->delay));
+  session.permit_epochs();
+  session.acceptance_time = now;
+  session.link->attach(now, session.connection);
+  session.connection->extend_idle_timeout();
+}
+
+std::optional<Instant> PublisherGate::find_predecessor_end(Instant now, const PublishRequest& request) const {
+  std::optional<Instant> end_time;
+  const auto last = last_packets_.find(request.feed);
+  if (last != last_packets_.end() && !request.has_epoch(last->second.position.epoch)) end_time = last->second.time;
+  // An ingest that no gateway has pulled from knows the predecessor only by its requests.
+  const std::optional<ActivePublisher> active = views_.get_view(now, request.feed).active;
+  if (active && !request.is_from(active->term, active->epoch) && !active->checkpoints.empty() &&
+      active->checkpoints.back().end > active->checkpoints.front().end) {
+    end_time = std::max(end_time.value_or(kLongAgo), active->checkpoints.back().time);
+  }
+  return end_time;
 }
 
 Verdict PublisherGate::decide(Instant now, Session& session, const PublishRequest& request) {
@@ -184,44 +264,36 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   const Duration time_to_start = identity.grant.not_before - session.connection->get_environment().get_wall_time(now);
   if (time_to_start > 0s) return {Decision::kRefused, "grant_not_started", time_to_start};
 
+  if (may_drain(now, request)) {
+    open_link(now, session);
+    start_draining(now, session);
+    return {};
+  }
   if (must_stand_by(now, request)) {
     views_.record_standby(now, request.feed);
     return {Decision::kQueued, kStandbyReason};
   }
   session.first_request_time = std::min(session.first_request_time, now);
+  if (const std::optional<Verdict> verdict = check_rivals(now, session)) return *verdict;
   if (Session* incumbent = find_publisher(request.feed)) {
-    const LinkReceiver& link = *incumbent->link;
-    const bool is_rival = request.term == 0 && !request.has_epoch(incumbent->request.epoch) &&
-                          link.get_condition() != LinkCondition::kDraining;
-    if (is_rival && now - link.get_last_heard_time() < kTakeoverTimeout) {
-      const bool is_alive = link.get_last_heard_time() > session.first_request_time + kInFlightAllowance;
-      return {is_alive ? Decision::kRefused : Decision::kQueued, "feed_in_use"};
+    // After a cut, the successor supplies what the ingests lack.
+    if (incumbent->is_finished() && !request.is_takeover &&
+        !request.is_from(incumbent->request.term, incumbent->request.epoch)) {
+      start_draining(now, *incumbent);
+    } else {
+      incumbent->close();
     }
-    incumbent->close();
   }
   spdlog::info("{} publishes {} in epoch {:016x}", identity.name, request.feed, static_cast<uint64_t>(request.epoch));
-  session.link.emplace(identity.name, session.connection->get_path_count(), config_->delay,
-                       get_idle_interval(config_->delay));
-  session.permit_epochs();
-  session.acceptance_time = now;
-  const auto last = last_packets_.find(request.feed);
-  if (request.term == 0 && last != last_packets_.end() && !request.has_epoch(last->second.position.epoch))
-    session.predecessor_end = last->second.time;
-  // An ingest that no gateway has pulled from knows the predecessor only by its requests.
-  const std::optional<ActivePublisher> active = views_.get_view(now, request.feed).active;
-  if (request.term == 0 && active && !request.has_epoch(active->epoch) && !active->checkpoints.empty() &&
-      active->checkpoints.back().end > active->checkpoints.front().end) {
-    session.predecessor_end = std::max(session.predecessor_end.value_or(kLongAgo), active->checkpoints.back().time);
-  }
-  session.link->attach(now, session.connection);
-  session.connection->extend_idle_timeout();
+  open_link(now, session);
+  if (!request.is_claim) session.predecessor_end = find_predecessor_end(now, request);
   on_change_(nullptr);
   return {};
 }
 
 // Estimates the local time of the timestamp from the packets with the shortest transit.
 void PublisherGate::record_last_packet(Instant now, const Session& session, const PacketHeader& header) {
-  if (header.epoch != session.request.epoch) return;
+  if (header.epoch != session.request.epoch || session.is_draining) return;
   LastPacket& last = last_packets_[session.request.feed];
   const PredecessorEnd position{header.epoch, header.sequence + 1, header.timestamp};
   if (position.epoch != last.position.epoch) {
@@ -266,7 +338,7 @@ void PublisherGate::receive_media(Instant now, Session& session, size_t path_ind
 
 PublisherState PublisherGate::get_publisher_state(Instant now, const Session& session,
                                                   const std::vector<FeedStatus>& feeds) const {
-  if (now - session.link->get_last_heard_time() > kTakeoverTimeout) return PublisherState::kLost;
+  if (now - session.link->get_last_heard_time() > kPublisherTimeout) return PublisherState::kLost;
   const auto feed = std::ranges::find(feeds, session.request.feed, &FeedStatus::name);
   if (feed == feeds.end()) return PublisherState::kConnected;
   if (!feed->has_signal) return feed->margin > 0s ? PublisherState::kConnected : PublisherState::kLost;
@@ -286,6 +358,7 @@ void PublisherGate::append_status(Instant now, NodeStatus& status) const {
   for (const auto& session : sessions_) {
     if (!session->link) continue;
     status.links.push_back(session->link->get_status(now));
+    if (session->is_draining) continue;
     status.publishers.push_back({session->request.feed, get_publisher_state(now, *session, status.feeds)});
   }
   for (const auto& [feed, departure] : departures_) {
@@ -298,6 +371,7 @@ Instant PublisherGate::poll(Instant now) {
   std::erase_if(sessions_, [](const auto& session) { return session->connection == nullptr; });
   Instant deadline = views_.poll(now);
   for (const auto& session : sessions_) {
+    if (session->link && session->is_draining && now > session->drain_end_time) session->close();
     if (session->link) deadline = std::min(deadline, session->link->poll(now));
   }
   return deadline;

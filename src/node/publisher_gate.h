@@ -1,4 +1,5 @@
-// The part of an ingest that admits publishers: one per feed, within its grant, and any number of standbys.
+// The part of an ingest that admits publishers: one per feed, within its grant, and any number of standbys. A
+// publisher whose input has ended stays beside its successor, to repair its last packets.
 #pragma once
 
 #include <functional>
@@ -38,11 +39,6 @@ class PublisherGate {
     Instant next_warning_time = kLongAgo;
   };
 
-  struct LastPacket {
-    PredecessorEnd position;
-    Instant time;
-  };
-
   struct Departure {
     bool is_orderly = false;
     Instant time;
@@ -53,6 +49,12 @@ class PublisherGate {
   Session* find_publisher(const std::string& feed) const;
   void receive_media(Instant now, Session& session, size_t path_index, std::span<const Packet* const> packets);
   bool must_stand_by(Instant now, const PublishRequest& request) const;
+  // Empty unless another publisher, at any ingest, keeps the one of `session` out.
+  std::optional<Verdict> check_rivals(Instant now, const Session& session) const;
+  bool may_drain(Instant now, const PublishRequest& request) const;
+  void start_draining(Instant now, Session& session);
+  void open_link(Instant now, Session& session);
+  std::optional<Instant> find_predecessor_end(Instant now, const PublishRequest& request) const;
   Verdict decide(Instant now, Session& session, const PublishRequest& request);
 
   std::string venue_;

@@ -9,6 +9,8 @@ constexpr Duration kRequestInterval = 50ms;
 constexpr Duration kAcceptedRequestInterval = 250ms;
 constexpr Duration kRefusedRequestInterval = 500ms;
 constexpr Duration kQueuedReplyTimeout = 300ms;
+// Three refusals in a row, and more of any other reply, are missing after this long.
+constexpr Duration kReplyTimeout = 1600ms;
 
 }  // namespace
 
@@ -36,6 +38,9 @@ std::optional<PublishReply> PublisherSession::get_reply() const {
 void PublisherSession::on_connected(Instant now) {
   reply_.reset();
   acceptance_time_ = kNever;
+  min_round_trip_ = Duration::max();
+  response_time_ = now;
+  path_reply_times_.assign(dialer_.get_options().routes.size(), kLongAgo);
   next_request_time_ = now;
   last_heard_time_ = now + 1s;  // The first reply may take the rest of a handshake over a slow path.
   sender_.emplace(now, scheduler_, *dialer_.get_connection());
@@ -44,6 +49,7 @@ void PublisherSession::on_connected(Instant now) {
 void PublisherSession::on_message(Instant now, size_t path_index, Bytes message) {
   last_heard_time_ = now;
   if (auto reply = decode_message<PublishReply>(message)) {
+    if (path_index < path_reply_times_.size()) path_reply_times_[path_index] = now;
     if (reply->request_time > now || reply->request_time < (reply_ ? reply_->request_time : kLongAgo)) return;
     if (clock_ != nullptr)
       clock_->add_sample(now, dialer_.get_options().peer_name, reply->request_time, reply->wall_time);
@@ -53,6 +59,11 @@ void PublisherSession::on_message(Instant now, size_t path_index, Bytes message)
         predecessor_end_ = reply->request_time - std::clamp<Duration>(*reply->predecessor_age, 0s, 24h);
     }
     reply->view.convert_times(reply->send_time, now);
+    min_round_trip_ = std::min(min_round_trip_, now - reply->request_time);
+    if (reply->verdict.decision != Decision::kRefused) {
+      refusal_time_ = kNever;
+      response_time_ = now;
+    }
     reply_time_ = now;
     reply_ = std::move(reply);
   } else {
@@ -70,9 +81,14 @@ Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
   const bool is_refused = reply_ && reply_->verdict.decision == Decision::kRefused;
   failure_time_ = last_heard_time_ + 2 * (is_accepted ? get_keepalive_interval(delay) : kRefusedRequestInterval);
   const Instant deadline = dialer_.poll(now, failure_time_, delay);
+  response_time_ = std::min(response_time_, now);
+  if (const std::optional<PublishReply> reply = get_reply(); reply && reply->verdict.decision == Decision::kRefused) {
+    refusal_time_ = std::min(refusal_time_, now);
+    response_time_ = kLongAgo;
+  }
   if (!sender_) return deadline;
   // An ingest that has gone silent must not keep the publisher waiting for its decision.
-  if (!is_accepted && !is_refused && now - last_heard_time_ > kQueuedReplyTimeout) reply_.reset();
+  if (!is_accepted && now - last_heard_time_ > (is_refused ? kReplyTimeout : kQueuedReplyTimeout)) reply_.reset();
   if (now >= next_request_time_) {
     change_time_ = std::min(change_time_, now);
     const bool is_confirmed = is_accepted && is_reply_current();
@@ -91,7 +107,15 @@ LinkStatus PublisherSession::get_status(Instant now) const {
   LinkStatus status = sender_ ? sender_->get_status() : LinkStatus{.peer = dialer_.get_options().peer_name};
   status.is_healthy = status.is_healthy && now < failure_time_;
   // A path that has never worked is listed as down.
-  if (sender_) status.paths.resize(dialer_.get_options().routes.size());
+  if (!sender_) return status;
+  status.paths.resize(dialer_.get_options().routes.size());
+  // An ingest that has not accepted the publisher sends no link reports, so only its replies test the paths.
+  if (reply_ && reply_->verdict.decision != Decision::kAccepted) {
+    status.is_healthy = now < failure_time_;
+    for (size_t index = 0; index < status.paths.size(); ++index)
+      status.paths[index].state =
+          now - path_reply_times_[index] < kReplyTimeout ? PathState::kHealthy : PathState::kDown;
+  }
   return status;
 }
 

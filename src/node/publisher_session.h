@@ -2,6 +2,8 @@
 #pragma once
 
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "connection/dialer.h"
 #include "feed/reference_clock.h"
@@ -18,10 +20,8 @@ class PublisherSession final : public ConnectionHandler {
 
   // Precedes the first poll.
   void set_request(PublishRequest request);
-  void set_progress(std::vector<Checkpoint> checkpoints, Instant acceptance_time) {
-    request_.checkpoints = std::move(checkpoints);
-    request_.acceptance_time = acceptance_time;
-  }
+  // As set_request, for a change that can wait for the next request and does not affect the verdict.
+  void set_progress(const PublishRequest& request) { request_ = request; }
 
   // The ingest's latest answer. A certificate that it rejects counts as a final refusal.
   std::optional<PublishReply> get_reply() const;
@@ -30,9 +30,14 @@ class PublisherSession final : public ConnectionHandler {
   Instant get_reply_time() const { return reply_time_; }
   // While the reply is an acceptance: the send time of the first request that was accepted on this connection.
   Instant get_acceptance_time() const { return acceptance_time_; }
-  // The local time of the last packet that another publisher sent to this ingest before the acceptance, or kLongAgo.
-  Instant get_predecessor_end() const { return predecessor_end_; }
-  bool is_connected() const { return sender_.has_value(); }
+  // Once after an acceptance: the local time of the last packet that another publisher had sent to this ingest.
+  std::optional<Instant> take_predecessor_end() { return std::exchange(predecessor_end_, std::nullopt); }
+  // On the current connection. Duration::max() before its first reply.
+  Duration get_min_round_trip() const { return min_round_trip_; }
+  // Since when the ingest has refused the publisher, or kNever.
+  Instant get_refusal_time() const { return refusal_time_; }
+  // When it was first dialled, or last answered without a refusal. kLongAgo if it has refused since.
+  Instant get_response_time() const { return response_time_; }
   LinkStatus get_status(Instant now) const;
   // `is_paired`: the feed has a standby, which needs frequent requests from both publishers.
   Instant poll(Instant now, Duration delay, bool is_paired);
@@ -47,7 +52,11 @@ class PublisherSession final : public ConnectionHandler {
   ReferenceClock* const clock_;
   PublishRequest request_;
   Instant change_time_ = kNever;  // When request_ was first sent.
-  Instant predecessor_end_ = kLongAgo;
+  std::optional<Instant> predecessor_end_;
+  Duration min_round_trip_ = Duration::max();
+  Instant refusal_time_ = kNever;
+  Instant response_time_ = kNever;
+  std::vector<Instant> path_reply_times_;  // By path index.
   Instant acceptance_time_ = kNever;
   std::optional<PublishReply> reply_;
   Instant reply_time_;

@@ -7,6 +7,8 @@ namespace {
 
 // After this long without either publisher, the next one starts as if the feed had never had a standby.
 constexpr Duration kPairTimeout = 5s;
+// Without a standby, each request of the active publisher is reported, but no more often than this.
+constexpr Duration kMinReportInterval = 200ms;
 
 // How much later `relayed` dates the same publisher's timestamps than `own` does.
 std::optional<Duration> measure_transit(const std::optional<ActivePublisher>& own,
@@ -23,12 +25,22 @@ std::optional<Duration> measure_transit(const std::optional<ActivePublisher>& ow
 // A publisher that only sends cannot repair packets or serve new requests, so it counts as silent. After an
 // interruption of both directions, it needs a round trip to be accepted again.
 void PublisherViews::record_active(Instant now, const PublishRequest& request, Instant acceptance_time) {
-  ActivePublisher active{request.term, request.epoch, request.send_time,
-                         std::min(request.send_time, request.acceptance_time + get_standby_timeout(delay_) / 2),
-                         request.checkpoints};
+  ActivePublisher active{
+      .term = request.term,
+      .epoch = request.epoch,
+      .request_time = request.send_time,
+      .heard_time = std::min(request.send_time, request.acceptance_time + get_standby_timeout(delay_) / 2),
+      .checkpoints = request.checkpoints,
+      .content_time = request.content_time,
+      .round_trip = request.round_trip,
+      .is_takeover = request.is_takeover,
+      .is_finished = request.final_packet.has_value()};
   active.convert_times(request.send_time, now);
   active.heard_time = std::max(active.heard_time, acceptance_time);
-  feeds_[request.feed].active = std::move(active);
+  FeedViews& views = feeds_[request.feed];
+  views.active = std::move(active);
+  views.record_term(request.term);
+  if (now >= views.report_time + kMinReportInterval) send_report(now, request.feed, views);
 }
 
 void PublisherViews::record_standby(Instant now, const std::string& feed) { feeds_[feed].standby_time = now; }
@@ -40,6 +52,7 @@ void PublisherViews::record_report(Instant now, const std::string& gateway, cons
   // Each gateway delivers a copy. The first one has the most exact times.
   PeerView& peer = views.peers[report.ingest_name];
   if (report.send_time <= peer.send_time && now - peer.receive_time < kPairTimeout) return;
+  if (report.view.active) views.record_term(report.view.active->term);
   peer = {report.send_time, now, report.view};
   peer.view.convert_times(report.send_time, now);
   // The report's transit must not hide a stall.
@@ -49,7 +62,7 @@ void PublisherViews::record_report(Instant now, const std::string& gateway, cons
 
 PublisherView PublisherViews::get_own_view(Instant now, const std::string& feed, const FeedViews& views) const {
   PublisherView view{.has_standby = now - views.standby_time < kPairTimeout, .active = views.active};
-  const Feed* packets = host_.find_feed ? host_.find_feed(feed) : nullptr;
+  const Feed* packets = find_feed(feed);
   if (packets != nullptr && packets->demand.first_slot != kNever)
     view.missing_time = packets->get_first_missing_slot(now) - delay_;
   return view;
@@ -60,9 +73,23 @@ PublisherView PublisherViews::get_view(Instant now, const std::string& feed) con
   if (views == feeds_.end()) return {};
   PublisherView view = get_own_view(now, feed, views->second);
   for (const auto& [name, peer] : views->second.peers) {
-    if (now - peer.receive_time < get_standby_timeout(delay_)) view.merge(peer.view);
+    if (now - peer.receive_time < get_standby_timeout(delay_)) {
+      view.merge(peer.view);
+    } else if (peer.view.active && now - peer.view.active->heard_time < kPairTimeout) {
+      view.merge({.active = peer.view.active});
+    }
   }
   return view;
+}
+
+Term PublisherViews::get_highest_term(const std::string& feed) const {
+  const auto views = feeds_.find(feed);
+  return views != feeds_.end() ? views->second.highest_term : Term{};
+}
+
+void PublisherViews::send_report(Instant now, const std::string& feed, FeedViews& views) const {
+  views.report_time = now;
+  host_.send_to_gateways(encode_message(IngestReport{host_.ingest_name, feed, now, get_own_view(now, feed, views)}));
 }
 
 std::optional<Coverage> PublisherViews::find_coverage(const std::string& feed, const ActivePublisher& active) const {
@@ -76,8 +103,8 @@ Instant PublisherViews::poll(Instant now) {
   for (auto& [feed, views] : feeds_) {
     const PublisherView view = get_view(now, feed);
     if (!view.has_standby && views.active && now - views.active->heard_time > kPairTimeout) views.active.reset();
-    if (!view.has_standby && (!views.active || views.active->term == 0)) continue;
-    host_.send_to_gateways(encode_message(IngestReport{host_.ingest_name, feed, now, get_own_view(now, feed, views)}));
+    if (!view.has_standby && (!views.active || !views.active->is_takeover)) continue;
+    send_report(now, feed, views);
     has_reported = true;
   }
   report_time_ = now + get_standby_timeout(delay_) / 4;

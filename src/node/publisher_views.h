@@ -11,8 +11,8 @@
 
 namespace feedrelay {
 
-// Ingests exchange views through the gateways, and only of feeds that have a standby. A publisher that reaches any one
-// ingest therefore hears of a rival at another, unless no gateway reaches both.
+// Ingests exchange views through the gateways. A publisher that reaches any one ingest therefore hears of a rival at
+// another, unless no gateway reaches both.
 class PublisherViews {
  public:
   struct Host {
@@ -24,6 +24,7 @@ class PublisherViews {
   explicit PublisherViews(Host host) : host_(std::move(host)) {}
 
   const std::string& get_ingest_name() const { return host_.ingest_name; }
+  const Feed* find_feed(const std::string& name) const { return host_.find_feed ? host_.find_feed(name) : nullptr; }
   void set_delay(Duration delay) { delay_ = delay; }
   // `request` is accepted at this ingest, since `acceptance_time`.
   void record_active(Instant now, const PublishRequest& request, Instant acceptance_time);
@@ -32,6 +33,8 @@ class PublisherViews {
 
   // All views of `feed` merged, with the highest-ranking publisher as the active one.
   PublisherView get_view(Instant now, const std::string& feed) const;
+  // Unlike the active publisher, it never expires.
+  Term get_highest_term(const std::string& feed) const;
   // Of the epoch that a standby would cut.
   std::optional<Coverage> find_coverage(const std::string& feed, const ActivePublisher& active) const;
   Instant poll(Instant now);
@@ -47,9 +50,16 @@ class PublisherViews {
     Instant standby_time = kLongAgo;
     std::map<std::string, PeerView> peers;  // By ingest.
     GatewayCoverage coverage;
+    Term highest_term;
+    Instant report_time = kLongAgo;
+
+    void record_term(const Term& term) {
+      if (term.outranks(highest_term)) highest_term = term;
+    }
   };
 
   PublisherView get_own_view(Instant now, const std::string& feed, const FeedViews& views) const;
+  void send_report(Instant now, const std::string& feed, FeedViews& views) const;
 
   Host host_;
   Duration delay_{};

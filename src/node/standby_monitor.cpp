@@ -1,5 +1,7 @@
 #include "node/standby_monitor.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -14,6 +16,13 @@ constexpr Duration kRedialTimeout = 1500ms;
 constexpr Duration kInputLossMemory = 2s;
 // Subscribers release a packet that is this much late.
 constexpr Duration kMaxBackdating = 10ms;
+// A copy of the stream that arrives later than this, and than the delay, counts as another stream.
+constexpr Duration kMaxInputLag = 30s;
+
+// A reply that has waited in a queue is out of date, and shows that this publisher's own link is congested.
+bool is_timely(const StandbyReply& reply, Duration timeout) {
+  return reply.round_trip <= std::max(timeout, reply.min_round_trip + timeout / 2);
+}
 
 InputHistory::Iterator find_keyframe(const InputHistory& history, Instant time) {
   return std::find_if(history.find_after(time), history.end(),
@@ -26,18 +35,20 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   const Duration timeout = get_standby_timeout(delay);
   Instant request_time = kLongAgo;
   for (const StandbyReply& reply : replies) {
-    if (reply.round_trip <= timeout) request_time = std::max(request_time, reply.request_time);
+    if (is_timely(reply, timeout)) request_time = std::max(request_time, reply.request_time);
   }
   if (request_time == kLongAgo || request_time < view_time_) return;
   PublisherView view;
-  round_trip_ = timeout;
+  round_trip_ = Duration::max();
+  uint64_t highest_term = 0;
   for (const StandbyReply& reply : replies) {
-    if (reply.round_trip > timeout || reply.request_time < request_time - timeout / 2) continue;
+    if (!is_timely(reply, timeout) || reply.request_time < request_time - timeout / 2) continue;
     round_trip_ = std::min(round_trip_, reply.round_trip);
     if (reply.coverage && (!coverage_ || reply.coverage->epoch != coverage_->epoch ||
                            reply.coverage->report_time > coverage_->report_time))
       coverage_ = reply.coverage;
     view.merge(reply.view);
+    highest_term = std::max(highest_term, reply.highest_term);
   }
   if (request_time > view_time_ + 2 * timeout) {
     first_view_time_ = request_time;
@@ -46,12 +57,12 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     checkpoints_.clear();
   }
   view_time_ = request_time;
-  if (!view.active) return;
-  const bool is_new_term = view.active->term > term_;
+  const bool is_new_term = highest_term > term_;
   if (is_new_term) {
-    term_ = view.active->term;
+    term_ = highest_term;
     term_time_ = view_time_;
   }
+  if (!view.active) return;
   if (!active_ || view.active->is_newer_than(*active_)) {
     active_ = view.active;
     for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
@@ -89,7 +100,12 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
     const Duration elapsed = std::clamp<Duration>(checkpoint.timestamp - previous.timestamp, 0s, 24h);
     checkpoint.time = std::min(checkpoint.time, previous.time + scale_duration(elapsed, kMaxClockRate));
   }
-  if (checkpoints_.empty() || checkpoints_.back().end < checkpoint.end) checkpoints_.push_back(checkpoint);
+  if (checkpoints_.empty() || checkpoints_.back().end < checkpoint.end) {
+    checkpoints_.push_back(checkpoint);
+    recent_checkpoints_.push_back(checkpoint);
+    while (recent_checkpoints_.front().time < checkpoint.time - std::max(kMaxInputLag, delay))
+      recent_checkpoints_.pop_front();
+  }
   while (checkpoints_.size() > 1 && checkpoints_.front().time < view_time_ - delay) checkpoints_.pop_front();
 }
 
@@ -115,27 +131,49 @@ void StandbyMonitor::compare_inputs(const InputHistory& history, Duration delay)
 // Without coverage no gateway has any packet, and a subscription may still start with an old keyframe.
 bool StandbyMonitor::is_safe_cut(const Checkpoint& checkpoint) const {
   return coverage_ && coverage_->epoch == checkpoint.epoch && checkpoint.timestamp < coverage_->end &&
+         checkpoint.end <= coverage_->sequence_end.value_or(checkpoint.end) &&
          (!input_loss_ || checkpoint.end <= input_loss_->end);
 }
 
-Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay) const {
+Duration StandbyMonitor::measure_input_lag(const InputHistory& history) const {
+  absl::flat_hash_map<uint64_t, Instant> times;
+  for (const Checkpoint& checkpoint : recent_checkpoints_) times[checkpoint.fingerprint] = checkpoint.time;
+  for (auto entry = history.end(); entry != history.begin();) {
+    const auto match = times.find((--entry)->fingerprint);
+    if (entry->is_content && match != times.end()) return std::max(entry->arrival_time - match->second, Duration{});
+  }
+  return {};
+}
+
+Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay, Duration input_lag) const {
+  // The times of checkpoints are late by the way from the active publisher to an ingest, and from there to this one.
+  const Duration transit = (std::clamp<Duration>(active_->round_trip, 0s, delay) + round_trip_) / 2;
+  const auto find_seamless_cut = [&](const Checkpoint& checkpoint) -> std::optional<Takeover> {
+    const auto position = history.find_position(checkpoint.fingerprint, checkpoint.time + input_lag);
+    if (!position) return {};
+    return Takeover{EpochCut{checkpoint.epoch, checkpoint.end, checkpoint.timestamp, true}, checkpoint, *position,
+                    std::max((*position - 1)->arrival_time, checkpoint.time - transit - kMaxBackdating)};
+  };
   auto chosen = checkpoints_.rbegin();
   while (chosen + 1 != checkpoints_.rend() && !is_safe_cut(*chosen)) ++chosen;
   // A datagram that only one publisher has received spoils the fingerprints after it.
-  const Instant oldest_time = chosen->time - get_standby_timeout(delay);
+  const Instant oldest_time = chosen->time - get_standby_timeout(delay) - input_lag;
   for (auto checkpoint = chosen; checkpoint != checkpoints_.rend() && checkpoint->time >= oldest_time; ++checkpoint) {
-    if (const auto position = history.find_position(checkpoint->fingerprint, checkpoint->time)) {
-      return {EpochCut{checkpoint->epoch, checkpoint->end, checkpoint->timestamp, true}, *checkpoint, *position,
-              std::max((*position - 1)->arrival_time, checkpoint->time - round_trip_ - kMaxBackdating)};
-    }
+    if (auto takeover = find_seamless_cut(*checkpoint)) return *takeover;
   }
-  return {EpochCut{chosen->epoch, chosen->end, chosen->timestamp}, *chosen, find_keyframe(history, chosen->time)};
+  // This input was interrupted at that time, and only the active publisher has the packets until it resumed.
+  for (auto checkpoint = chosen.base(); checkpoint != checkpoints_.end(); ++checkpoint) {
+    if (auto takeover = find_seamless_cut(*checkpoint)) return *takeover;
+  }
+  return {EpochCut{chosen->epoch, chosen->end, chosen->timestamp}, *chosen,
+          find_keyframe(history, chosen->time + input_lag)};
 }
 
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
   const Duration observation_time = view_time_ - first_view_time_;
-  if (now - view_time_ > timeout || observation_time < kMinObservationTime) return {};
+  if (now - view_time_ > std::max(timeout, round_trip_ + timeout / 2) || observation_time < kMinObservationTime)
+    return {};
   // Another standby has just claimed the feed, and is about to cover the same input.
   if (view_time_ < term_time_ + timeout) return {};
   const auto find_content = [&](const InputHistory::Iterator& begin) {
@@ -165,19 +203,27 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
   if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};
   const auto position = history.find_position(newest.fingerprint, newest.time);
+  const Duration input_lag = position ? Duration{} : measure_input_lag(history);
+  // Until then, this input is a late copy of what the checkpoint covers.
+  const bool is_copy_due = input_lag == Duration{} || now > newest.time + input_lag;
+  if (!is_copy_due && stall < timeout && !can_fill_loss) return {};
   // This publisher's input has failed too, and earlier.
-  if (!position && find_content(later_input) == history.end()) return {};
+  if (!position &&
+      find_content(is_copy_due ? history.find_after(newest.time + input_lag) : later_input) == history.end())
+    return {};
 
-  Takeover takeover = choose_cut(history, delay);
+  Takeover takeover = choose_cut(history, delay, input_lag);
   takeover.reason = "input_incomplete";
   if (can_fill_loss && takeover.cut->is_seamless) return takeover;
   if (!takeover.cut->is_seamless) {
     if (takeover.first_packet == history.end()) return {};
     takeover.start_time = takeover.first_packet->arrival_time - 1ns;
   }
-  // Without a match, input that arrived soon after the checkpoint may be a late copy of what that covers.
+  // The active publisher's encoder works for as long as content arrives there, even if that is not published yet.
+  const Instant content_time = std::clamp(active_->content_time, newest.time, newest.time + delay / 2) + input_lag;
+  // Without a match, input that arrived soon after that may be a late copy of the same content.
   const Duration input_wait =
-      position ? get_wait(*position) : get_wait(history.find_after(newest.time + timeout / 2)) + timeout / 2;
+      position ? get_wait(*position) : get_wait(history.find_after(content_time + timeout / 2)) + timeout / 2;
   const Duration wait = std::max(silence, input_wait);
   // A change of stream costs packets, so it waits out the interruption that a healthy path may have.
   const Duration required_wait = takeover.cut->is_seamless ? timeout : std::max(timeout * 3 / 2, delay / 4);

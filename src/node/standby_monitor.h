@@ -14,8 +14,10 @@ namespace feedrelay {
 struct StandbyReply {
   Instant request_time;
   Duration round_trip{};
-  PublisherView view;  // With local times.
+  Duration min_round_trip{};  // On the same connection.
+  PublisherView view;         // With local times.
   std::optional<Coverage> coverage;
+  uint64_t highest_term = 0;
 };
 
 struct Takeover {
@@ -51,8 +53,10 @@ class StandbyMonitor {
   void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
   // True if a cut at `checkpoint` loses no packet.
   bool is_safe_cut(const Checkpoint& checkpoint) const;
-  // At the newest safe checkpoint, or else at the oldest one.
-  Takeover choose_cut(const InputHistory& history, Duration delay) const;
+  // How much later this publisher gets the stream than the active one. Zero for another stream.
+  Duration measure_input_lag(const InputHistory& history) const;
+  // At the newest safe checkpoint, or else at the oldest one. If `history` lacks that, at the nearest one that it has.
+  Takeover choose_cut(const InputHistory& history, Duration delay, Duration input_lag) const;
 
   Instant damping_end_;
   uint64_t term_ = 0;  // The highest one so far, and when it was first seen.
@@ -62,12 +66,13 @@ class StandbyMonitor {
   Instant view_time_ = kLongAgo;
   Duration round_trip_{};
   std::optional<ActivePublisher> active_;
-  std::deque<Checkpoint> checkpoints_;  // Of one epoch, in order.
-  std::optional<Coverage> coverage_;    // The newest one.
-  Duration lag_{};                      // The age of the first requested packet that an ingest and all gateways lack.
-  Duration backlog_{};                  // The part of lag_ that a join or a takeover has caused.
-  Instant backlog_end_ = kLongAgo;      // By then its slots have passed.
-  Duration stall_{};                    // The rest of lag_, while the feed is requested.
+  std::deque<Checkpoint> checkpoints_;         // Of one epoch, in order.
+  std::deque<Checkpoint> recent_checkpoints_;  // Of any epoch, for the longest input lag.
+  std::optional<Coverage> coverage_;           // The newest one.
+  Duration lag_{};                  // The age of the first requested packet that an ingest and all gateways lack.
+  Duration backlog_{};              // The part of lag_ that a join or a takeover has caused.
+  Instant backlog_end_ = kLongAgo;  // By then its slots have passed.
+  Duration stall_{};                // The rest of lag_, while the feed is requested.
 
   Sequence compared_end_ = 0;
   std::optional<Match> last_match_;

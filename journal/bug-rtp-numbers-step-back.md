@@ -1,0 +1,15 @@
+# RTP sequence numbers stepped back at a restart
+
+**Found by** the independent venue test (model-run); the second case was a known limit. A running and a new subscriber wrote different
+numbers for the same payload.
+
+**Cause.** A restarted standby numbered from the last checkpoint, which subscribers had long passed. A publisher that reached no ingest
+within 500 ms kept a random number.
+
+**Fix.** After an old cut in another stream, the numbers continue from the ingests' last packet. A publisher that learns the right number
+only at its acceptance stamps what can still air again, in a new epoch.
+
+**Test.** `StandbyTest.RtpSequenceNumbersNeverStepBackAtALateRestartOfALoneStandby`,
+`SuccessionTest.RtpSequenceNumbersContinueIfNoIngestAnswersAtTheRestart`.
+
+**Cost.** In the second case up to one delay of input is saved in both epochs. Replay returns it once.

@@ -1,0 +1,53 @@
+#include "node/standby_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kNetworkDelay = 2500ms;
+constexpr Duration kInterval = 50ms;
+constexpr EpochId kActiveEpoch{1};
+
+// Both publishers get one packet per interval. The active one has a checkpoint after each, until it fails.
+class StandbyMonitorTest : public testing::Test {
+ protected:
+  std::optional<Takeover> run_until_takeover(Sequence failure_end, const std::function<bool(Sequence)>& has_input) {
+    StreamFingerprint active_fingerprint;
+    StreamFingerprint own_fingerprint;
+    ActivePublisher active{.term = {1}, .epoch = kActiveEpoch};
+    for (Sequence sequence = 0; sequence < 2 * failure_end; ++sequence) {
+      const Instant now{static_cast<int64_t>(sequence) * kInterval};
+      const Buffer payload{static_cast<uint8_t>(sequence)};
+      if (has_input(sequence)) history_.add_packet(now, {now, payload, true}, own_fingerprint.add_payload(payload));
+      if (sequence < failure_end) {
+        active.request_time = active.heard_time = now;
+        active.checkpoints = {{kActiveEpoch, sequence + 1, WallTime{now.time_since_epoch()}, now,
+                               active_fingerprint.add_payload(payload)}};
+      }
+      monitor_.add_replies(std::array{StandbyReply{now, {}, {}, {.active = active}, coverage_, 1}}, kNetworkDelay);
+      if (auto takeover = monitor_.find_takeover(now, history_, kNetworkDelay)) return takeover;
+    }
+    return {};
+  }
+
+  std::optional<Coverage> coverage_;
+  InputHistory history_;
+  StandbyMonitor monitor_;
+};
+
+TEST_F(StandbyMonitorTest, WithoutCoverageCutsWhereItsOwnInputResumed) {
+  const auto takeover = run_until_takeover(100, [](Sequence sequence) { return sequence < 30 || sequence >= 86; });
+  const EpochCut cut = takeover.value_or(Takeover{}).cut.value_or(EpochCut{});
+  EXPECT_TRUE(cut.is_seamless);
+  EXPECT_EQ(cut.end, 90);  // A fingerprint covers four payloads.
+}
+
+TEST_F(StandbyMonitorTest, CutsBeforeHeldPacketsThatTheHeartbeatHasPassed) {
+  coverage_ = {.epoch = kActiveEpoch, .end = WallTime{100 * kInterval}, .sequence_end = 95};
+  const auto takeover = run_until_takeover(100, [](Sequence) { return true; });
+  EXPECT_EQ(takeover.value_or(Takeover{}).cut.value_or(EpochCut{}).end, 95);
+}
+
+}  // namespace
+}  // namespace feedrelay
