@@ -214,11 +214,12 @@ struct IngestReport {
   std::string feed;
   Instant send_time;
   PublisherView view;
+  bool is_paired = false;            // The feed has a standby, or has had one.
   std::optional<Coverage> coverage;  // The gateway adds its own.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ingest_name, feed, send_time, view, coverage);
+    visit(ingest_name, feed, send_time, view, is_paired, coverage);
   }
 };
 

@@ -89,7 +89,10 @@ Term PublisherViews::get_highest_term(const std::string& feed) const {
 
 void PublisherViews::send_report(Instant now, const std::string& feed, FeedViews& views) const {
   views.report_time = now;
-  host_.send_to_gateways(encode_message(IngestReport{host_.ingest_name, feed, now, get_own_view(now, feed, views)}));
+  const PublisherView view = get_view(now, feed);
+  const bool is_paired = view.has_standby || (view.active && view.active->is_takeover);
+  host_.send_to_gateways(
+      encode_message(IngestReport{host_.ingest_name, feed, now, get_own_view(now, feed, views), is_paired}));
 }
 
 std::optional<Coverage> PublisherViews::find_coverage(const std::string& feed, const ActivePublisher& active) const {

@@ -143,11 +143,13 @@ void RelayCore::route_ingest_report(Instant now, const std::string& sender, Byte
   } else if (gate_) {
     gate_->receive_report(now, sender, *report);
   } else {
-    const Feed* const feed = feeds_.find_feed(report->feed);
+    // Only a standby needs the coverage, and without it the sender learns nothing from its own report.
+    const bool is_paired = report->is_paired;
+    const Feed* const feed = is_paired ? feeds_.find_feed(report->feed) : nullptr;
     report->coverage = feed != nullptr ? describe_coverage(now, *feed) : std::nullopt;
     const Buffer forwarded = encode_message(*report);
     for (const NodeConfig& node : config_->nodes) {
-      if (node.role != Role::kIngest || node.venue != ingest->venue) continue;
+      if (node.role != Role::kIngest || node.venue != ingest->venue || (&node == ingest && !is_paired)) continue;
       if (Upstream* upstream = router_.find_upstream(node.name)) upstream->get_link().send_message(forwarded);
     }
   }
