@@ -9,9 +9,6 @@ namespace {
 
 // Two frames at 24 frames/s, and their jitter.
 constexpr Duration kMinInputTimeout = 100ms;
-// ISO/IEC 13818-1 and DVB reserve the PIDs below this one for tables. ATSC's tables are on the second.
-constexpr uint16_t kFirstStreamPid = 0x20;
-constexpr uint16_t kAtscTablePid = 0x1ffb;
 
 }  // namespace
 
@@ -62,10 +59,8 @@ bool InputHealth::read_content(const InputPacket& packet) {
   const std::span<const FramedPacket> ts_packets = framer_.add_datagram(packet.payload);
   bool has_content = false;
   for (const FramedPacket& framed : ts_packets) {
-    const uint16_t pid = framed.packet.pid;
     programs_.add_packet(framed.packet);
-    has_content |=
-        !framed.packet.payload.empty() && pid >= kFirstStreamPid && pid < kAtscTablePid && !programs_.is_pmt_pid(pid);
+    has_content |= !framed.packet.payload.empty() && programs_.is_content_pid(framed.packet.pid);
   }
   intact_count_ += ts_packets.size();
   // Other data may look like MPEG-TS by chance, but not for this long.

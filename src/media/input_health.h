@@ -1,7 +1,8 @@
 // Judges whether an encoder's stream is usable, from its packets alone.
 //
-// A packet has content if it carries part of an MPEG-TS elementary stream, in an undamaged stretch of the stream. Null
-// packets, tables and bare PCRs are stuffing. In an input that has never been MPEG-TS, every packet has content.
+// A packet has content if it carries part of a video or audio stream, in an undamaged stretch of MPEG-TS. Null
+// packets, tables, data streams and bare PCRs are stuffing. In an input that has never been MPEG-TS, every packet has
+// content.
 #pragma once
 
 #include <string_view>

@@ -7,6 +7,9 @@
 #include <bitstream/mpeg/psi/pmt.h>
 
 #include <algorithm>
+#include <array>
+#include <string_view>
+#include <utility>
 
 #include "media/psi_section.h"
 
@@ -14,6 +17,38 @@ namespace feedrelay {
 namespace {
 
 constexpr uint8_t kVvcStreamType = 0x33;
+// ISO/IEC 13818-1 and DVB reserve the PIDs below this one for tables. ATSC's tables are on the second.
+constexpr uint16_t kFirstStreamPid = 0x20;
+constexpr uint16_t kAtscTablePid = 0x1ffb;
+
+constexpr uint8_t kRegistrationTag = 0x05;
+// Metadata of ISO/IEC 13818-1; VBI data, VBI teletext, teletext and subtitling of ETSI EN 300 468.
+constexpr std::array<uint8_t, 5> kDataDescriptorTags{0x26, 0x45, 0x46, 0x56, 0x59};
+// The format identifiers of KLV, ID3 and SMPTE ST 2038 ancillary data.
+constexpr std::array<std::string_view, 3> kDataFormats{"KLVA", "ID3 ", "VANC"};
+
+bool is_data_descriptor(const uint8_t* descriptor) {
+  if (desc_get_tag(descriptor) != kRegistrationTag)
+    return std::ranges::count(kDataDescriptorTags, desc_get_tag(descriptor)) > 0;
+  return std::ranges::any_of(kDataFormats, [&](std::string_view format) {
+    return desc_get_length(descriptor) >= format.size() &&
+           std::equal(format.begin(), format.end(), descriptor + DESC_HEADER_SIZE);
+  });
+}
+
+// `stream` is an entry of a valid PMT. An unknown stream type may be a new or private codec.
+bool is_content_stream(uint8_t* stream) {
+  const uint8_t type = pmtn_get_streamtype(stream);
+  if (type == PMT_STREAMTYPE_PRIVATE_PES) {
+    for (uint16_t index = 0; const uint8_t* descriptor = descs_get_desc(pmtn_get_descs(stream), index); ++index) {
+      if (is_data_descriptor(descriptor)) return false;
+    }
+    return true;
+  }
+  const bool is_data = (type >= PMT_STREAMTYPE_PRIVATE_PSI && type <= PMT_STREAMTYPE_13818_6_D) ||
+                       (type >= PMT_STREAMTYPE_SL_14496 && type <= PMT_STREAMTYPE_IPMP_13818_11);
+  return !is_data && type != PMT_STREAMTYPE_IPMP && type != PMT_STREAMTYPE_SCTE_35;
+}
 
 }  // namespace
 
@@ -74,15 +109,35 @@ bool ProgramTracker::is_without_video() const {
          std::all_of(pmts_.begin(), pmts_.end(), [](const auto& entry) { return entry.second.has_arrived; });
 }
 
+bool ProgramTracker::is_content_pid(uint16_t pid) const {
+  bool has_all_pmts = !program_streams_.empty();
+  bool has_content_stream = false;
+  bool is_listed = false;
+  for (const auto& [program_number, streams] : program_streams_) {
+    has_all_pmts &= streams.has_value();
+    if (!streams) continue;
+    for (const ElementaryStream& stream : *streams) {
+      if (stream.pid == pid && stream.is_content) return true;
+      is_listed |= stream.pid == pid;
+      has_content_stream |= stream.is_content;
+    }
+  }
+  // The content of a feed without video and audio is its data.
+  if (is_listed) return !has_content_stream;
+  return !has_all_pmts && pid >= kFirstStreamPid && pid < kAtscTablePid && !is_pmt_pid(pid);
+}
+
 void ProgramTracker::read_pat(Buffer& section) {
   if (!pat_validate(section.data()) || psi_get_section(section.data()) != 0) return;
   std::map<uint16_t, PmtState> pmts;
+  auto previous_streams = std::exchange(program_streams_, {});
   bool has_video_program = false;
   for (uint8_t index = 0; const uint8_t* program = pat_get_program(section.data(), index); ++index) {
     const uint16_t program_number = patn_get_program(program);
     const uint16_t pid = patn_get_pid(program);
     if (program_number == 0) continue;  // The network information table.
     pmts[pid] = pmts_[pid];
+    program_streams_.try_emplace(program_number, std::move(previous_streams[program_number]));
     has_video_program |= video_stream_ && video_stream_->program_number == program_number;
   }
   pmts_ = std::move(pmts);
@@ -93,6 +148,11 @@ void ProgramTracker::read_pat(Buffer& section) {
 bool ProgramTracker::read_pmt(Buffer& section) {
   if (!pmt_validate(section.data())) return false;
   const uint16_t program_number = pmt_get_program(section.data());
+  if (const auto program = program_streams_.find(program_number); program != program_streams_.end()) {
+    std::vector<ElementaryStream>& streams = program->second.emplace();
+    for (uint8_t index = 0; uint8_t* stream = pmt_get_es(section.data(), index); ++index)
+      streams.push_back({pmtn_get_pid(stream), is_content_stream(stream)});
+  }
   if (video_stream_ && video_stream_->program_number != program_number) return true;
   video_stream_.reset();
   for (uint8_t index = 0; const uint8_t* stream = pmt_get_es(section.data(), index); ++index) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "media/picture_classifier.h"
 #include "media/ts_packet.h"
@@ -31,12 +32,19 @@ class ProgramTracker {
   // Every program's PMT has arrived, and none has a known video stream type.
   bool is_without_video() const;
   bool is_pmt_pid(uint16_t pid) const { return pmts_.contains(pid); }
+  // Whether `pid` may carry video or audio, and not tables, subtitles or metadata. While a PMT is missing, so may every
+  // unlisted PID that no standard reserves for tables.
+  bool is_content_pid(uint16_t pid) const;
 
  private:
   struct PmtState {
     Buffer section;
     bool has_arrived = false;
     bool follows_pat = false;  // The section started after the last PAT had ended.
+  };
+  struct ElementaryStream {
+    uint16_t pid = 0;
+    bool is_content = false;
   };
 
   void read_pat(Buffer& section);
@@ -45,6 +53,8 @@ class ProgramTracker {
 
   Buffer pat_section_;
   std::map<uint16_t, PmtState> pmts_;  // By PID.
+  // By the number of each program of the PAT. Empty until its PMT has arrived.
+  std::map<uint16_t, std::optional<std::vector<ElementaryStream>>> program_streams_;
   std::optional<VideoStream> video_stream_;
 };
 
