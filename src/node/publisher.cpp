@@ -91,7 +91,7 @@ class Publisher::State final : public FeedProvider {
       }
       review_replies(now);
       if (is_accepted_) record_air_time();
-      if (environment_.uplinks.size() > 1) review_uplinks(now);
+      review_uplinks(now);
       feed_.expire(now);
       deadline = endpoint_.poll(now);
     }
@@ -371,10 +371,11 @@ class Publisher::State final : public FeedProvider {
 
   // All ingests share the uplinks, so a request through another one would only add to a lag.
   void review_uplinks(Instant now) {
-    for (const auto& session : sessions_) {
-      if (is_narrow(session->get_status(now), feed_.get_wire_rate()))
-        narrow_end_ = now + kNarrowMemoryDelays * stamper_.get_delay();
-    }
+    const auto narrow_count = std::ranges::count_if(
+        sessions_, [&](const auto& session) { return is_narrow(session->get_status(now), feed_.get_wire_rate()); });
+    // With one uplink, a single full link may be the fault of its ingest.
+    if (narrow_count >= (environment_.uplinks.size() > 1 ? 1 : 2))
+      narrow_end_ = now + kNarrowMemoryDelays * stamper_.get_delay();
     feed_.set_offer(now < narrow_end_ ? Offer{.fetch_ms = Offer::kNoRoom, .is_busy = true} : Offer{});
   }
 

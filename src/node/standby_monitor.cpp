@@ -18,6 +18,8 @@ constexpr Duration kInputLossMemory = 2s;
 constexpr Duration kMaxBackdating = 10ms;
 // A copy of the stream that arrives later than this, and than the delay, counts as another stream.
 constexpr Duration kMaxInputLag = 30s;
+// A queue that has grown by less than this is jitter.
+constexpr Duration kMinQueueGrowth = 10ms;
 
 // A reply that has waited in a queue is out of date, and shows that this publisher's own link is congested.
 bool is_timely(const StandbyReply& reply, Duration timeout) {
@@ -40,10 +42,12 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   if (request_time == kLongAgo || request_time < view_time_) return;
   PublisherView view;
   round_trip_ = Duration::max();
+  Duration queue_delay = Duration::max();
   uint64_t highest_term = 0;
   for (const StandbyReply& reply : replies) {
     if (!is_timely(reply, timeout) || reply.request_time < request_time - timeout / 2) continue;
     round_trip_ = std::min(round_trip_, reply.round_trip);
+    queue_delay = std::min(queue_delay, reply.round_trip - reply.min_round_trip);
     if (reply.coverage && (!coverage_ || reply.coverage->epoch != coverage_->epoch ||
                            reply.coverage->report_time > coverage_->report_time))
       coverage_ = reply.coverage;
@@ -56,7 +60,8 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     active_.reset();
     checkpoints_.clear();
   }
-  view_time_ = request_time;
+  const Instant previous_view_time = std::exchange(view_time_, request_time);
+  measure_congestion(queue_delay, view_time_ - std::max(previous_view_time, view_time_ - timeout / 2), delay);
   const bool is_new_term = highest_term > term_;
   if (is_new_term) {
     term_ = highest_term;
@@ -68,6 +73,20 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
   }
   measure_lag(view, is_new_term, delay);
+}
+
+// `queue_delay` is the least among the ingests, so it arises on this publisher's uplink.
+void StandbyMonitor::measure_congestion(Duration queue_delay, Duration elapsed, Duration delay) {
+  const Duration timeout = get_standby_timeout(delay);
+  const auto update_mean = [&](Duration& mean, Duration time_constant) {
+    mean += scale_duration(queue_delay - mean, to_seconds(elapsed) / to_seconds(elapsed + time_constant));
+  };
+  update_mean(queue_delay_, timeout / 2);
+  if (lag_ < timeout / 2) {
+    update_mean(usual_queue_delay_, std::clamp<Duration>(view_time_ - first_view_time_, 1ms, 8 * timeout));
+  } else if (queue_delay_ > 2 * usual_queue_delay_ + kMinQueueGrowth) {
+    congestion_time_ = view_time_;
+  }
 }
 
 // If only the gateways lack a packet, the publisher is not at fault. If only an ingest does, its gateways have left it.
@@ -198,7 +217,10 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   // A publisher's small messages may pass a link that its packets do not. A gateway needs half of this time to try
   // another ingest, and that is the only remedy if this input lacks packets.
   const bool is_input_complete = !has_lost_match_ && view_time_ > own_loss_time_ + delay / 2;
-  const Duration stall = is_damped || !is_input_complete ? Duration{} : stall_ / 2;
+  // A takeover adds a backlog to the load, which makes things worse if this uplink is congested too, or is the same
+  // one.
+  const bool is_congested = view_time_ < congestion_time_ + 2 * delay;
+  const Duration stall = is_damped || is_congested || !is_input_complete ? Duration{} : stall_ / 2;
   const bool can_fill_loss = input_loss_ && !is_damped && view_time_ > own_loss_time_ + kInputLossMemory;
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
   if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};

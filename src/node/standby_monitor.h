@@ -51,6 +51,7 @@ class StandbyMonitor {
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
   void compare_inputs(const InputHistory& history, Duration delay);
   void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
+  void measure_congestion(Duration queue_delay, Duration elapsed, Duration delay);
   // True if a cut at `checkpoint` loses no packet.
   bool is_safe_cut(const Checkpoint& checkpoint) const;
   // How much later this publisher gets the stream than the active one. Zero for another stream.
@@ -73,6 +74,9 @@ class StandbyMonitor {
   Duration backlog_{};              // The part of lag_ that a join or a takeover has caused.
   Instant backlog_end_ = kLongAgo;  // By then its slots have passed.
   Duration stall_{};                // The rest of lag_, while the feed is requested.
+  Duration queue_delay_{};          // On this publisher's own link, smoothed.
+  Duration usual_queue_delay_{};    // The same, over the times without a stall.
+  Instant congestion_time_ = kLongAgo;
 
   Sequence compared_end_ = 0;
   std::optional<Match> last_match_;
