@@ -9,13 +9,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
-      # Unlike a node, a client cannot tell that its feed is off air.
+      # Unlike a node, a client cannot tell that its feed is off air. Each such feed is one problem of a subscriber.
       - alert: FeedrelayUnhealthy
         expr: >
           feedrelay_healthy == 0 unless feedrelay_draining == 1 unless on (instance) (
             feedrelay_feed_flowing == 0
             and on (feed) feedrelay_feed_off_air == 1
             and on (instance) feedrelay_role{role=~"publisher|subscriber"}
+            unless on (instance) feedrelay_problems > on (instance) count by (instance) (
+              feedrelay_feed_flowing == 0
+              and on (feed) feedrelay_feed_off_air == 1
+              and on (instance) feedrelay_role{role="subscriber"}
+            )
           )
         for: 30s
         labels: { severity: warning }

@@ -74,6 +74,7 @@ Instant FeedReceiver::poll_outputs(Instant now) {
     record_failure(destination, destination.delivery.get_result().error());
   }
   if (std::ranges::all_of(destinations_, &Destination::has_failed)) loop_.stop();
+  if (destinations_.size() > 1) loss_counter_.review(now, list_output_losses());
   return deadline;
 }
 
@@ -128,6 +129,11 @@ void FeedReceiver::on_verdict(Instant /*now*/, const Verdict& verdict) {
 void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                               const MediaKey& key) {
   for_each_delivery([&](Delivery& delivery) { delivery.on_release(now, deadline, packets, key); });
+  for (Destination& destination : destinations_) {
+    if (!destination.has_failed) continue;
+    destination.skipped_packets += packets.size();
+    for (const Packet* packet : packets) destination.skipped_bytes += packet->get_payload_size();
+  }
 }
 
 void FeedReceiver::on_gap(Instant now, EpochId epoch, SequenceRange range) {
@@ -160,20 +166,22 @@ void FeedReceiver::on_resumed(Instant /*now*/) {
   for_each_delivery([](Delivery& delivery) { delivery.report_resumption(); });
 }
 
-// Those of the worst output.
-OutputLosses FeedReceiver::get_output_losses() const {
-  OutputLosses worst;
+absl::InlinedVector<OutputLosses, 4> FeedReceiver::list_output_losses() const {
+  absl::InlinedVector<OutputLosses, 4> losses;
   for (const Destination& destination : destinations_) {
     const DeliveryCounters& counters = destination.delivery.get_counters();
-    worst.blocked_packets = std::max(worst.blocked_packets, counters.blocked_packets + counters.dropped_packets);
-    worst.late_packets = std::max(worst.late_packets, counters.late_packets);
-    worst.unwritten_packets = std::max(worst.unwritten_packets, counters.unwritten_packets + counters.dropped_packets);
+    const uint64_t lost_packets = counters.dropped_packets + destination.skipped_packets;
     // libsrt and librist report only how many packets they have given up.
     const uint64_t mean_bytes = counters.released_bytes / std::max<uint64_t>(counters.released_packets, 1);
-    worst.unwritten_bytes =
-        std::max(worst.unwritten_bytes, counters.unwritten_bytes + counters.dropped_packets * mean_bytes);
+    losses.push_back({.blocked_packets = counters.blocked_packets + lost_packets,
+                      .late_packets = counters.late_packets,
+                      .unwritten_packets = counters.unwritten_packets + lost_packets,
+                      .unwritten_bytes = counters.unwritten_bytes + counters.dropped_packets * mean_bytes +
+                                         destination.skipped_bytes});
   }
-  return worst;
+  return losses;
 }
+
+OutputLosses FeedReceiver::get_output_losses() const { return loss_counter_.combine_losses(list_output_losses()); }
 
 }  // namespace feedrelay

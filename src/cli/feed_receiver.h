@@ -1,6 +1,8 @@
 // One feed of `feedrelay subscribe`: receives it once, and releases it to each of its outputs.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <atomic>
 #include <list>
 #include <optional>
@@ -10,6 +12,7 @@
 #include "cli/command.h"
 #include "media/delivery.h"
 #include "monitoring/node_monitor.h"
+#include "node/output_loss_counter.h"
 #include "node/subscriber.h"
 #include "runtime/client_network.h"
 #include "runtime/thread_watchdog.h"
@@ -48,6 +51,9 @@ class FeedReceiver final : private SubscriberListener {
     EventWriter events;
     Delivery delivery{*output, events};
     bool has_failed = false;
+    // Released after the failure.
+    uint64_t skipped_packets = 0;
+    uint64_t skipped_bytes = 0;
 
     Destination(size_t output_index, std::string prefix, std::unique_ptr<Output> opened_output, EventWriter writer)
         : index(output_index),
@@ -60,6 +66,7 @@ class FeedReceiver final : private SubscriberListener {
   Instant poll_outputs(Instant now);
   void finish_outputs();
   static void record_failure(Destination& destination, const Error& error);
+  absl::InlinedVector<OutputLosses, 4> list_output_losses() const;
   FeedSample create_sample(Instant now);
   template <class Function>
   void for_each_delivery(const Function& function);
@@ -80,6 +87,7 @@ class FeedReceiver final : private SubscriberListener {
   std::unique_ptr<ClientNetwork> network_;
   EventLoop loop_;
   std::list<Destination> destinations_;
+  OutputLossCounter loss_counter_;
   Verdict verdict_{Decision::kQueued, "no answer yet"};
   std::string suspension_reason_;
   uint64_t missed_count_ = 0;  // At the last sample.

@@ -279,7 +279,7 @@ Instant PublishSession::check_drain(Instant now) {
     return now + kDrainCheckInterval;
   }
   if (!std::exchange(is_publisher_finished_, true)) {
-    publisher_.finish(now);
+    publisher_.finish(now, !input_result_);
     if (saver_) saver_->finish();
   }
   // An input that has ended before the acceptance can still meet its slots.

@@ -19,7 +19,8 @@ constexpr Duration kMinGapDuration = 1ms;
 double format_seconds(Duration duration) { return static_cast<double>(duration / 1ms) / 1000; }
 
 struct Gap {
-  Interval interval;  // Within the period.
+  Interval interval;    // Within the period.
+  Duration duration{};  // Without the parts of `interval` that have another cause.
   uint64_t packet_count = 0;
 };
 
@@ -71,7 +72,7 @@ struct Totals {
 void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& query, Totals& totals,
                   std::vector<Gap>& gaps) {
   bool is_in_period = false;
-  Outcome previous_outcome = Outcome::kStarting;
+  std::map<Outcome, size_t> gap_indexes;  // Of the current gap, which has one row for each cause.
   for (const Interval& whole : timeline) {
     if (whole.start >= query.to || (whole.end <= query.from && whole.start < query.from)) continue;
     is_in_period = true;
@@ -91,13 +92,15 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     totals.released_bytes += prorate(record.released_bytes);
     totals.gap_packets += prorate(record.gap_packets);
     totals.edges.insert(record.node);
-    const bool is_continued = std::exchange(previous_outcome, outcome) == outcome;
-    if (!is_gap(outcome)) continue;
-    if (!is_continued) {
-      gaps.push_back({interval});
-      ++totals.gap_count;
+    if (!is_gap(outcome)) {
+      gap_indexes.clear();
+      continue;
     }
-    Gap& gap = gaps.back();
+    totals.gap_count += gap_indexes.empty() ? 1 : 0;
+    const auto [position, is_new] = gap_indexes.try_emplace(outcome, gaps.size());
+    if (is_new) gaps.push_back({interval});
+    Gap& gap = gaps[position->second];
+    gap.duration += duration;
     gap.interval.end = interval.end;
     gap.interval.is_ongoing = interval.is_ongoing;
     if (gap.interval.finding.event == nullptr) gap.interval.finding = interval.finding;
@@ -115,7 +118,7 @@ json create_gap(const Gap& gap) {
           {"start", format_utc_time(interval.start)},
           {"end", format_utc_time(interval.end)},
           {"ongoing", interval.is_ongoing},
-          {"seconds", format_seconds(std::max(interval.end - interval.start, kMinGapDuration))},
+          {"seconds", format_seconds(std::max(gap.duration, kMinGapDuration))},
           {"packets", gap.packet_count},
           {"cause", get_outcome_name(interval.finding.outcome)},
           {"detail", interval.finding.describe()}};
@@ -172,7 +175,7 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
   std::erase_if(events, [&](const Event& event) {
     const bool is_of_other_feed = event.kind <= EventKind::kVenueUnreachable && !feeds.contains(event.subject) &&
                                   !(query.client.empty() && query.feed.empty());
-    return is_of_other_feed || event.start >= query.to || event.end + config.delay < query.from;
+    return is_of_other_feed || event.start >= query.to || event.end + attribution.get_delay(event.end) < query.from;
   });
   return {{"from", query.from > WallTime{} ? json(format_utc_time(query.from)) : json()},
           {"to", format_utc_time(std::min(query.to, now))},

@@ -30,7 +30,12 @@ void add_subscription(Outage& outage, const Finding& finding, const Record& reco
 }  // namespace
 
 DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& ledger, WallTime now, bool is_current) {
-  const Attribution attribution(config, ledger.select_events(now - config.delay - kEventMemory), now);
+  // What explains a subscriber's silence is as old as that.
+  WallTime start = now;
+  for (const auto& [series, record] : ledger.get_current_records()) {
+    if (record->status == RecordStatus::kSilent) start = std::min(start, record->get_end());
+  }
+  const Attribution attribution(config, ledger.select_events(start - config.delay - kEventMemory), now);
   DeliveryView view{is_current};
   std::map<std::string_view, const FeedConfig*> feeds;
   for (const FeedConfig& feed : config.feeds) feeds[feed.name] = &feed;
@@ -42,7 +47,9 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
     const auto feed = feeds.find(record->subject);
     if (feed == feeds.end() || !regions.contains(record->region)) continue;
     if (record->is_feed_event()) view.feed_events[record->subject] = record->event;
-    if (record->is_event()) continue;
+    if (record->event == EventKind::kOnAir && now - record->get_end() < kEventMemory)
+      view.air_times[record->subject] = record->index * kMaxSpanDuration + (now - record->start);
+    if (record->is_event() || attribution.has_lapsed(*record)) continue;
     const Finding finding = attribution.find_current(*record);
     for (SubscriptionCounts* counts :
          {&view.counts, &view.counts_by_region[record->region], &view.counts_by_feed[record->subject]}) {
@@ -53,6 +60,12 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
     if (!is_gap(finding.outcome)) continue;
     add_subscription(outages[{finding.outcome, find_subject(finding, *record, *feed->second)}], finding, *record,
                      attribution.is_unreported(*record) ? record->get_end() : record->start);
+  }
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kIngest || !attribution.is_region_down(node.region)) continue;
+    for (const FeedConfig& feed : config.feeds) {
+      if (feed.venue == node.venue) view.unknown_feeds.insert(feed.name);
+    }
   }
   for (auto& [key, outage] : outages) {
     std::tie(outage.cause, outage.subject) = key;

@@ -39,6 +39,8 @@ struct DeliveryView {
   std::map<std::string, SubscriptionCounts> counts_by_feed;
   std::map<std::string, EventKind> feed_events;  // Ongoing.
   std::vector<Outage> outages;
+  std::set<std::string> unknown_feeds;        // No gateway of their venue's region is in contact.
+  std::map<std::string, Duration> air_times;  // Of the feeds that are on air: at least this long.
 };
 
 DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& ledger, WallTime now, bool is_current);

@@ -30,6 +30,8 @@ class Assessment {
         unreachable_nodes_.insert(node.at("name"));
       } else if (node.at("role") == "gateway") {
         reachable_regions_.insert(node.at("region"));
+      } else if (node.at("role") == "archive") {
+        has_archive_ = true;
       }
     }
     add_outages();
@@ -39,8 +41,11 @@ class Assessment {
     add_paths();
     add_feeds();
     for (const json& region : view.at("regions")) {
-      if (const uint64_t length = region.at("queue_length"); length > 0)
+      if (const uint64_t length = region.at("queue_length"); length > 0) {
         add_risk(false, region.at("name"), fmt::format("{} queued", length));
+      } else if (region.at("refusing").get<bool>()) {
+        add_risk(false, region.at("name"), "full: it has just refused subscriptions");
+      }
     }
     std::stable_partition(problems_.begin(), problems_.end(),
                           [](const json& problem) { return problem.at("severity") != "warning"; });
@@ -48,7 +53,12 @@ class Assessment {
 
   json create_view() const {
     const char* state = problems_.empty() ? "on_air" : "at_risk";
-    if (!delivery_.is_current) state = "unknown";
+    const auto is_awaited_and_unknown = [](const json& feed) {
+      return feed.at("state") == "unknown" && feed.at("subscriptions") > 0;
+    };
+    if (!delivery_.is_current ||
+        std::any_of(view_.at("feeds").begin(), view_.at("feeds").end(), is_awaited_and_unknown))
+      state = "unknown";
     if (!delivery_.outages.empty()) state = "affected";
     return {{"state", state}, {"affected_clients", affected_clients_.size()}, {"problems", problems_}};
   }
@@ -122,7 +132,7 @@ class Assessment {
       const json& margin = feed.at("margin_seconds");
       const json& save_lag = feed.at("save_lag_seconds");
       const auto event = delivery_.feed_events.find(name);
-      if (explained_feeds_.contains(name) || feed.at("state") == "off_air") continue;
+      if (explained_feeds_.contains(name) || feed.at("state") == "off_air" || feed.at("state") == "unknown") continue;
       if (event != delivery_.feed_events.end()) {
         add_risk(true, name, describe_event({event->second, name}));
       } else if (feed.at("state") == "no_signal") {
@@ -133,6 +143,9 @@ class Assessment {
         add_risk(false, name, fmt::format("margin {:.0f} ms", margin.get<double>() * 1000));
       } else if (!save_lag.is_null() && save_lag.get<double>() > kMaxSaveLagSeconds) {
         add_risk(false, name, fmt::format("save lag {:.0f} s", save_lag.get<double>()));
+      } else if (save_lag.is_null() && has_archive_ && delivery_.air_times.contains(name) &&
+                 to_seconds(delivery_.air_times.at(name)) > kMaxSaveLagSeconds) {
+        add_risk(true, name, "not being saved: its publisher reaches no archive");
       }
     }
   }
@@ -140,6 +153,7 @@ class Assessment {
   const json& view_;
   const DeliveryView& delivery_;
   std::vector<json> problems_;
+  bool has_archive_ = false;  // One that is reachable.
   std::set<std::string> unreachable_nodes_;
   std::set<std::string> reachable_regions_;
   std::set<std::string> affected_clients_;

@@ -63,6 +63,7 @@ struct RegionTotals {
   size_t node_count = 0;
   size_t healthy_node_count = 0;
   uint64_t queue_length = 0;
+  bool is_refusing = false;
   DataRate send_rate;  // Of the edges, like admitted_rate.
   DataRate admitted_rate;
   DataRate budget_rate;
@@ -71,6 +72,7 @@ struct RegionTotals {
   void add_load(Role role, const LoadSummary& load) {
     healthy_node_count += load.problem_count == 0 ? 1 : 0;
     queue_length += load.queue_length;
+    is_refusing |= load.is_refusing;
     budget_rate = std::max(budget_rate, load.budget_rate);
     for (const RefusalSummary& refusal : load.refusals) refusals[refusal.reason] += refusal.count;
     if (role != Role::kEdge) return;
@@ -95,6 +97,7 @@ json create_regions(const NetworkConfig& config, const NodeSummaries& summaries,
                      {"nodes", totals.node_count},
                      {"healthy_nodes", totals.healthy_node_count},
                      {"queue_length", totals.queue_length},
+                     {"refusing", totals.is_refusing},
                      {"sent_bytes_per_second", format_rate(totals.send_rate)},
                      {"admitted_bytes_per_second", format_rate(totals.admitted_rate)},
                      {"budget_bytes_per_second", format_rate(has_budget ? totals.budget_rate : kUnlimitedRate)},
@@ -232,6 +235,7 @@ json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries, c
          {"declared_bytes_per_second", format_rate(feed.bitrate)},
          {"margin_seconds", format_duration(totals.margin)},
          {"save_lag_seconds", format_duration(totals.save_lag)}});
+    if (delivery.unknown_feeds.contains(feed.name) && !totals.is_flowing) views.back()["state"] = "unknown";
     views.back().update(format_counts(delivery.counts_by_feed, feed.name));
   }
   return views;

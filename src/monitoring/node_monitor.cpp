@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "admission/admission_policy.h"
 #include "monitoring/node_report.h"
 
 namespace feedrelay {
@@ -11,6 +12,8 @@ namespace {
 // Covers whole keyframe intervals of 0.5, 1 and 2 s, so that a constant bitrate reads as constant.
 constexpr Duration kRateWindow = 2s;
 constexpr Duration kMaxSampleAge = 2s;
+// A refused subscriber asks again within this time.
+constexpr Duration kRefusalMemory = 15s;
 
 DataRate compute_rate(uint64_t previous_bytes, uint64_t bytes, Duration elapsed) {
   // A counter restarts from zero with its feed or connection.
@@ -54,6 +57,22 @@ class RateHistory {
   }
 
   std::deque<Reading> history_;
+};
+
+class RefusalHistory {
+ public:
+  void mark_refusals(NodeSample& sample) {
+    if (!sample.status.admission) return;
+    uint64_t count = 0;
+    for (const auto& [reason, reason_count] : sample.status.admission->refusals)
+      count += reason == get_reason_name(Denial::kRegionFull) ? reason_count : 0;
+    if (std::exchange(count_, count) != count) refusal_time_ = sample.time;
+    sample.is_refusing = sample.time - refusal_time_ < kRefusalMemory;
+  }
+
+ private:
+  uint64_t count_ = 0;
+  Instant refusal_time_ = kLongAgo;
 };
 
 template <class Counters, class Fields>
@@ -103,16 +122,18 @@ std::vector<std::string> find_problems(Instant now, const NodeSample& sample) {
 
 void NodeMonitor::add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
                              std::function<void(const NodeSample& sample)> on_sample) {
-  workers_.emplace_back(loop, [&loop, &network, get_status = std::move(get_status), on_sample = std::move(on_sample),
-                               history = RateHistory(), is_first = true](Instant now) mutable {
-    const double measured_fraction = loop.measure_busy_fraction(now);
-    // The time before the first sample is start-up, not load.
-    const double busy_fraction = std::exchange(is_first, false) ? 0 : measured_fraction;
-    NodeSample sample{now, get_status(now), network.read_counters(), {busy_fraction}};
-    history.compute_rates(sample);
-    if (on_sample) on_sample(sample);
-    return sample;
-  });
+  workers_.emplace_back(loop,
+                        [&loop, &network, get_status = std::move(get_status), on_sample = std::move(on_sample),
+                         history = RateHistory(), refusals = RefusalHistory(), is_first = true](Instant now) mutable {
+                          const double measured_fraction = loop.measure_busy_fraction(now);
+                          // The time before the first sample is start-up, not load.
+                          const double busy_fraction = std::exchange(is_first, false) ? 0 : measured_fraction;
+                          NodeSample sample{now, get_status(now), network.read_counters(), {busy_fraction}};
+                          history.compute_rates(sample);
+                          refusals.mark_refusals(sample);
+                          if (on_sample) on_sample(sample);
+                          return sample;
+                        });
 }
 
 NodeSample NodeMonitor::get_sample() const {

@@ -31,6 +31,7 @@ struct NodeSample {
   DataRate send_rate;                  // Of UDP payload.
   std::map<std::string, FeedFlow> feed_flows;
   std::map<std::string, std::vector<DataRate>> upstream_path_rates;  // By peer.
+  bool is_refusing = false;  // It has recently refused a subscription for lack of capacity.
 };
 
 // The reasons why a node in this state is not healthy at `now`: its own, and with those the feeds that do not flow.

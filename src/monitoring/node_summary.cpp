@@ -34,6 +34,7 @@ LoadSummary summarize_load(const NodeConfig& node, const NodeSample& sample, con
       .busy_ppm = to_parts_per_million(*std::max_element(sample.busy_fractions.begin(), sample.busy_fractions.end())),
       .send_rate = sample.send_rate,
       .feed_count = static_cast<uint32_t>(sample.status.feeds.size()),
+      .is_refusing = sample.is_refusing,
   };
   if (sample.status.admission) add_admission(load, node.role, *sample.status.admission);
   return load;

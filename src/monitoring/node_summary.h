@@ -40,11 +40,12 @@ struct LoadSummary {
   uint32_t feed_count = 0;
   uint32_t queue_length = 0;
   std::vector<RefusalSummary> refusals;
+  bool is_refusing = false;  // As in NodeSample.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(first_problem, problem_count, is_draining, busy_ppm, send_rate, admitted_rate, budget_rate,
-          subscription_count, feed_count, queue_length, refusals);
+          subscription_count, feed_count, queue_length, refusals, is_refusing);
   }
 };
 

@@ -104,6 +104,8 @@ std::string StatusReport::format_metrics() const {
   MetricFamilies families = state_->families;
   add_metric(families, "feedrelay_healthy", "Whether /health succeeds.", MetricType::Gauge, {},
              state_->problems.empty() ? 1 : 0);
+  add_metric(families, "feedrelay_problems", "Problems that /health lists.", MetricType::Gauge, {},
+             static_cast<double>(state_->problems.size()));
   std::vector<prometheus::MetricFamily> family_list;
   family_list.reserve(families.size());
   for (auto& [name, family] : families) family_list.push_back(std::move(family));

@@ -133,10 +133,6 @@ std::string format_network_status(const json& view) {
   return text + format_nodes(view.at("nodes"));
 }
 
-bool is_network_healthy(const json& view) {
-  const json& problems = view.at("problems");
-  return std::all_of(problems.begin(), problems.end(),
-                     [](const json& problem) { return problem.at("severity") == "warning"; });
-}
+bool is_network_healthy(const json& view) { return view.at("state") == "on_air"; }
 
 }  // namespace feedrelay

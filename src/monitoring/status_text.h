@@ -10,7 +10,7 @@ namespace feedrelay {
 std::string format_process_status(const nlohmann::json& status);
 std::string format_network_status(const nlohmann::json& view);
 
-// True if no node is unhealthy or unreachable, and no path is down, too slow or limited to small packets.
+// True only in the state on_air.
 bool is_network_healthy(const nlohmann::json& view);
 
 }  // namespace feedrelay

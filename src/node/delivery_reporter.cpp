@@ -13,6 +13,8 @@ constexpr Duration kRecoveryTime = 1s;
 constexpr Duration kMinReportInterval = 250ms;
 // The first keyframe is due this long after the delay.
 constexpr Duration kStartTimeout = 7500ms;
+// A subscription that has neither a release nor the packets that are due lacks them from this age on.
+constexpr Duration kJoinTimeout = 2s;
 // With names of the maximum length, these and the current span fit a ReportBatch.
 constexpr size_t kMaxClosedSpansPerReport = 6;
 // Without acknowledgements the oldest span is then dropped, and the records show its time as unreported.
@@ -21,11 +23,24 @@ constexpr size_t kMaxClosedSpanCount = 1024;
 }  // namespace
 
 void DeliveryReporter::note_link(Instant now, const FeedSource& link, bool is_current) {
-  if (is_current && edge_ != link.get_peer_name()) edge_ = link.get_peer_name();
-  if (working_link_time_ == now) return;
+  const std::string& edge = link.get_peer_name();
+  if (is_current && edge_ != edge) {
+    if (!edge_.empty()) left_edges_.emplace_back(now, edge_);
+    edge_ = edge;
+  }
+  if (working_link_time_ == now && !is_current && current_.state != DeliveryState::kLastMile) return;
   const SourceState state = link.get_state(now, feed_);
-  const bool is_working =
-      !state.is_down && !state.is_failing && !state.has_failed && state.train != TestResult::kFailed;
+  // A link that is too slow or too lossy for the feed looks sound again as soon as the subscriber has left it.
+  if (state.condition == LinkCondition::kOverloaded) {
+    failure_times_.erase(edge);
+  } else if (state.has_failed || state.train == TestResult::kFailed || (state.is_failing && !state.is_silent)) {
+    failure_times_[edge] = now;
+  }
+  if (state.offer != nullptr && state.condition != LinkCondition::kOverloaded &&
+      state.offer->get_chain_penalty() == 0 && state.offer->heartbeat_slot > now + feed_.get_parameters().delay / 2) {
+    supplied_edge_time_ = now;
+  }
+  const bool is_working = !state.is_down && !state.is_failing && !failure_times_.contains(edge);
   if (is_working || state.condition == LinkCondition::kOverloaded) working_link_time_ = now;
 }
 
@@ -35,6 +50,8 @@ std::optional<Buffer> DeliveryReporter::poll(Instant now) {
     acceptance_time_ = working_link_time_ = now;
     current_.edge = edge_;
   }
+  std::erase_if(left_edges_, [&](const auto& entry) { return now - entry.first > get_fault_memory(); });
+  std::erase_if(failure_times_, [&](const auto& entry) { return now - entry.second > get_fault_memory(); });
   // A shorter interruption leaves the path healthy.
   if (now - working_link_time_ > feed_.get_parameters().delay / 5) last_mile_time_ = now;
   add_output_losses(now);
@@ -119,13 +136,19 @@ bool DeliveryReporter::is_feed_complete(Instant now) const {
   return epoch != nullptr && epoch->get_last_slot() > now && feed_.get_first_missing_slot(now) > now;
 }
 
-// A packet is missed up to one delay after the fault. The network is at fault unless there is evidence to the contrary.
+// A packet is missed up to one delay after the fault.
+Duration DeliveryReporter::get_fault_memory() const { return feed_.get_parameters().delay + kRecoveryTime; }
+
+// The network is at fault unless there is evidence to the contrary.
 DeliveryState DeliveryReporter::find_cause(Instant now) const {
-  const Duration memory = feed_.get_parameters().delay + kRecoveryTime;
+  const Duration memory = get_fault_memory();
   // The holder has started another subscription during an outage, whose cause therefore lasts.
   if (is_over_limit_) return current_.state >= DeliveryState::kNetwork ? current_.state : DeliveryState::kHost;
   if (now - stall_time_ < memory) return DeliveryState::kHost;
-  return !is_suspended_ && now - last_mile_time_ < memory ? DeliveryState::kLastMile : DeliveryState::kNetwork;
+  if (is_suspended_) return DeliveryState::kNetwork;
+  // Between its failures a narrow link looks sound. Its gap keeps that cause for as long as an edge has the feed.
+  const bool is_continued = current_.state == DeliveryState::kLastMile && now - supplied_edge_time_ < kRecoveryTime;
+  return is_continued || now - last_mile_time_ < memory ? DeliveryState::kLastMile : DeliveryState::kNetwork;
 }
 
 void DeliveryReporter::add_output_losses(Instant now) {
@@ -138,8 +161,9 @@ void DeliveryReporter::add_output_losses(Instant now) {
 }
 
 void DeliveryReporter::update_state(Instant now) {
-  const bool lacks_keyframe =
-      release_time_ == kLongAgo && now - acceptance_time_ > feed_.get_parameters().delay + kStartTimeout;
+  const Duration age = now - acceptance_time_;
+  const bool lacks_keyframe = release_time_ == kLongAgo && (age > feed_.get_parameters().delay + kStartTimeout ||
+                                                            (age > kJoinTimeout && !is_feed_complete(now)));
   if (!has_signal_ || is_suspended_) {
     enter_gap(now, find_cause(now), 0);
   } else if (is_source_silent_ || lacks_keyframe) {
@@ -159,7 +183,14 @@ void DeliveryReporter::enter_gap(Instant now, DeliveryState cause, uint64_t pack
   if (acceptance_time_ == kNever) return;
   const bool was_releasing = current_.state == DeliveryState::kDelivering || has_pending_releases_;
   add_pending_releases();
-  if (current_.state != cause) start_span(was_releasing ? release_time_ : now, cause);
+  if (current_.state != cause) {
+    // The packets were due from the edge of one delay ago, whichever the subscriber has tried since.
+    const bool is_link_fault = cause == DeliveryState::kNetwork || cause == DeliveryState::kLastMile;
+    const bool was_link_fault = current_.state == DeliveryState::kNetwork || current_.state == DeliveryState::kLastMile;
+    const std::string edge = was_link_fault ? current_.edge : left_edges_.empty() ? edge_ : left_edges_.front().second;
+    start_span(was_releasing ? release_time_ : now, cause);
+    if (is_link_fault) current_.edge = edge;
+  }
   current_.gap_packets += packet_count;
 }
 

@@ -1,6 +1,7 @@
 // Divides one subscription's time into spans of delivery and of gaps, finds each gap's cause, and encodes the reports.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,6 +59,7 @@ class DeliveryReporter final : public SuspensionListener {
 
  private:
   bool is_feed_complete(Instant now) const;
+  Duration get_fault_memory() const;
   DeliveryState find_cause(Instant now) const;
   void add_output_losses(Instant now);
   void update_state(Instant now);
@@ -85,6 +87,8 @@ class DeliveryReporter final : public SuspensionListener {
   DeliverySpan current_;
   std::vector<DeliverySpan> closed_;  // Unacknowledged.
   std::string edge_;
+  std::vector<std::pair<Instant, std::string>> left_edges_;  // Those whose packets may still be due, oldest first.
+  std::map<std::string, Instant> failure_times_;             // When each edge's link last lost what the edge held.
   Instant report_time_ = kLongAgo;
   bool has_news_ = true;
 
@@ -96,7 +100,8 @@ class DeliveryReporter final : public SuspensionListener {
   OutputLosses counted_losses_;
   Instant stall_time_ = kLongAgo;
   Instant working_link_time_ = kLongAgo;
-  Instant last_mile_time_ = kLongAgo;  // When no link had worked for long enough to explain a gap.
+  Instant supplied_edge_time_ = kLongAgo;  // When an edge last offered the feed over a healthy chain.
+  Instant last_mile_time_ = kLongAgo;      // When no link had worked for long enough to explain a gap.
 };
 
 }  // namespace feedrelay

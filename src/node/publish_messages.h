@@ -11,6 +11,7 @@
 #include "admission/verdict.h"
 #include "connection/failure_timeout.h"
 #include "node/gateway_coverage.h"
+#include "node/publisher_activity.h"
 #include "wire/link_messages.h"
 
 namespace feedrelay {
@@ -165,6 +166,7 @@ struct PublishRequest {
   Duration round_trip{};                // The shortest one to any ingest.
   // Set once no packet follows. The publisher only repairs its packets, and a successor need not wait for that.
   std::optional<LastPacket> final_packet;
+  PublisherActivity activity;
 
   bool has_epoch(EpochId id) const { return id == epoch || id == previous_epoch; }
   bool is_from(const Term& other_term, EpochId other_epoch) const {
@@ -180,7 +182,7 @@ struct PublishRequest {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
-          replaced_epoch, checkpoints, content_time, round_trip, final_packet);
+          replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity);
   }
 };
 

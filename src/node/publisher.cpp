@@ -17,6 +17,7 @@ namespace {
 // After one ingest has accepted, another one has this long to report a rival that the first cannot hear.
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kUnreachableTimeout = 1500ms;
+constexpr Duration kEndAcknowledgementTimeout = 2s;
 constexpr Duration kReviewInterval = 20ms;
 // A publisher that is replaced again and again waits ever longer before it replaces one that works in part.
 constexpr Duration kMinDampingTime = 500ms;
@@ -64,6 +65,7 @@ class Publisher::State final : public FeedProvider {
     } else {
       history_.clear();
     }
+    if (!standby_) request_.activity.note_packets(input.arrival_time, now);
     if (standby_ || awaits_numbering_) return std::nullopt;
     return stamper_.stamp_packet(now, input, *fingerprint);
   }
@@ -100,11 +102,19 @@ class Publisher::State final : public FeedProvider {
   }
 
   const FeedStamper& get_stamper() const { return stamper_; }
-  void finish(Instant now) {
+  Instant get_drain_time() const {
+    const std::optional<Instant>& end_time = request_.activity.end_time;
+    return std::max(stamper_.get_last_arrival_time() + stamper_.get_delay(),
+                    is_accepted_ && end_time && !sessions_.empty() && !is_request_acknowledged()
+                        ? *end_time + kEndAcknowledgementTimeout
+                        : kLongAgo);
+  }
+  void finish(Instant now, bool has_input_failed) {
     if (awaits_numbering_) start_numbering(now);
     stamper_.finish();
     scheduler_.set_draining(true);
     finish_time_ = now;
+    if (!has_input_failed) request_.activity.end_time = now;
     request_.final_packet = stamper_.find_last_packet();
     send_request();
     review_time_ = kLongAgo;
@@ -163,6 +173,13 @@ class Publisher::State final : public FeedProvider {
     for (const auto& session : sessions_) session->set_request(request_);
   }
 
+  // By at least one ingest, and by each one that is connected.
+  bool is_request_acknowledged() const {
+    const auto is_pending = [](const auto& session) { return session->get_reply() && !session->is_reply_current(); };
+    return std::ranges::any_of(sessions_, &PublisherSession::is_reply_current) &&
+           std::ranges::none_of(sessions_, is_pending);
+  }
+
   void update_progress() {
     request_.checkpoints = stamper_.get_checkpoints();
     Duration round_trip = Duration::max();
@@ -173,6 +190,7 @@ class Publisher::State final : public FeedProvider {
   void start_term(Instant now, uint64_t number) {
     const SourceEpoch& epoch = stamper_.get_epoch();
     request_.term = {number, epoch.get_timestamp(now), static_cast<uint64_t>(epoch.get_id())};
+    request_.activity.run_id = request_.term.publisher_id;
   }
 
   // An ingest that accepts this publisher although it knows a higher term has lost the publisher of that term.
@@ -219,6 +237,7 @@ class Publisher::State final : public FeedProvider {
   // The epoch can be replaced only while no ingest pulls it.
   void leave_air() {
     is_accepted_ = false;
+    request_.activity.first_packet_time.reset();
     close();
     open_sessions();
     send_request();
@@ -339,6 +358,7 @@ class Publisher::State final : public FeedProvider {
     claim_ = {takeover.first_packet - history_.begin(), takeover.start_time, takeover.reason};
     claim_time_ = now;
     request_.is_takeover = true;
+    request_.activity = {.first_packet_time = takeover.start_time, .last_packet_time = now};
     request_.replaced_epoch = takeover.cut ? std::optional(takeover.cut->epoch) : std::nullopt;
     std::optional<EpochCut> cut = takeover.cut;
     if (cut) {
@@ -486,8 +506,8 @@ WallTime Publisher::get_timestamp(Instant arrival_time) const {
 }
 Duration Publisher::get_delay() const { return state_->get_stamper().get_delay(); }
 DataRate Publisher::get_bitrate() const { return state_->get_stamper().get_feed().get_parameters().bitrate; }
-void Publisher::finish(Instant now) { state_->finish(now); }
-Instant Publisher::get_drain_time() const { return state_->get_stamper().get_last_arrival_time() + get_delay(); }
+void Publisher::finish(Instant now, bool has_input_failed) { state_->finish(now, has_input_failed); }
+Instant Publisher::get_drain_time() const { return state_->get_drain_time(); }
 void Publisher::close() { state_->close(); }
 void Publisher::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   state_->receive(now, route, datagrams);

@@ -54,9 +54,11 @@ class Publisher final : public Node {
   // The network's delay and the feed's declared bitrate. Until the feed is accepted they are defaults.
   Duration get_delay() const;
   DataRate get_bitrate() const;
-  // Announces that no packet follows, so that a successor is accepted at once. Repairs go on.
-  void finish(Instant now);
-  // When the slot of the last published packet passes. Exiting earlier may lose packets.
+  // Announces that no packet follows, so that a successor is accepted at once. Repairs go on. The feed goes off air,
+  // unless `has_input_failed`: that is an outage.
+  void finish(Instant now, bool has_input_failed = false);
+  // When the slot of the last published packet has passed, and the ingests have had time to acknowledge the end.
+  // Exiting earlier may lose packets, or count as an outage.
   Instant get_drain_time() const;
   // Tells the ingests that the publisher is gone.
   void close();

@@ -17,8 +17,8 @@ constexpr Duration kReportAllowance = 1s;
 // Each epoch costs every node memory. A publisher's own epochs last at least this long.
 constexpr Duration kMinEpochDuration = 1s;
 
-// Longer than any pause between the frames of a running encoder.
-constexpr Duration kEncoderTimeout = 1s;
+// An accepted publisher answers a pull within this time.
+constexpr Duration kSignalTimeout = 2s;
 
 Duration get_idle_interval(Duration delay) { return get_failure_timeout(delay) / 2; }
 
@@ -96,6 +96,14 @@ class PublisherGate::Session final : public ConnectionHandler {
       if (request.term.number > 0 && new_request->feed == request.feed && !is_draining) {
         gate_.views_.record_active(now, *new_request, acceptance_time);
         if (request.final_packet) gate_.last_packets_[request.feed] = *request.final_packet;
+      }
+      if (request.term.number > 0 && new_request->feed == request.feed) {
+        new_request->activity.convert_times(new_request->send_time, now);
+        if (is_draining) {
+          gate_.activities_.record_predecessor(now, request.feed, new_request->activity);
+        } else {
+          gate_.activities_.record_activity(now, request.feed, new_request->activity, reply.view.has_standby);
+        }
       }
       reply.view = {.has_standby = reply.view.has_standby};
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
@@ -336,35 +344,28 @@ void PublisherGate::receive_media(Instant now, Session& session, size_t path_ind
                session.link->get_peer_name(), kMaxBitrateFactor);
 }
 
-PublisherState PublisherGate::get_publisher_state(Instant now, const Session& session,
-                                                  const std::vector<FeedStatus>& feeds) const {
-  if (now - session.link->get_last_heard_time() > kPublisherTimeout) return PublisherState::kLost;
-  const auto feed = std::ranges::find(feeds, session.request.feed, &FeedStatus::name);
-  if (feed == feeds.end()) return PublisherState::kConnected;
-  if (!feed->has_signal) return feed->margin > 0s ? PublisherState::kConnected : PublisherState::kLost;
-  const auto last = last_packets_.find(feed->name);
-  const auto departure = departures_.find(feed->name);
-  if (last == last_packets_.end() ||
-      (departure != departures_.end() && departure->second.is_orderly && departure->second.time >= last->second.time)) {
-    return PublisherState::kWaiting;
+bool PublisherGate::is_publisher_heard(Instant now, const std::string& feed_name,
+                                       const std::vector<FeedStatus>& feeds) const {
+  const Session* session = find_publisher(feed_name);
+  if (session == nullptr || session->request.term.number == 0 ||
+      now - session->link->get_last_heard_time() > kPublisherTimeout) {
+    return false;
   }
-  // Packets that are known to be missing show that the encoder runs.
-  const bool is_silent = now - last->second.time > kEncoderTimeout && feed->margin > config_->delay / 2;
-  return is_silent ? PublisherState::kEncoderSilent : PublisherState::kSending;
+  // Its requests also arrive while it hears no pull.
+  const auto feed = std::ranges::find(feeds, feed_name, &FeedStatus::name);
+  return feed == feeds.end() || feed->has_signal || feed->margin > 0s ||
+         now - session->acceptance_time < kSignalTimeout;
 }
 
 void PublisherGate::append_status(Instant now, NodeStatus& status) const {
   status.invalid_messages += invalid_message_count_;
   for (const auto& session : sessions_) {
-    if (!session->link) continue;
-    status.links.push_back(session->link->get_status(now));
-    if (session->is_draining) continue;
-    status.publishers.push_back({session->request.feed, get_publisher_state(now, *session, status.feeds)});
+    // A publisher that has ended its feed may exit unheard, and that is no fault.
+    if (session->link && (!session->request.activity.end_time || session->link->is_healthy(now)))
+      status.links.push_back(session->link->get_status(now));
   }
-  for (const auto& [feed, departure] : departures_) {
-    if (find_publisher(feed) == nullptr)
-      status.publishers.push_back({feed, departure.is_orderly ? PublisherState::kStopped : PublisherState::kLost});
-  }
+  const auto is_heard = [&](const std::string& feed) { return is_publisher_heard(now, feed, status.feeds); };
+  activities_.append_status(now, is_heard, status.publishers);
 }
 
 Instant PublisherGate::poll(Instant now) {

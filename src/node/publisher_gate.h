@@ -9,6 +9,7 @@
 
 #include "base/token_bucket.h"
 #include "link/link_receiver.h"
+#include "node/activity_log.h"
 #include "node/publish_messages.h"
 #include "node/publisher_views.h"
 #include "node/status.h"
@@ -44,7 +45,7 @@ class PublisherGate {
     Instant time;
   };
 
-  PublisherState get_publisher_state(Instant now, const Session& session, const std::vector<FeedStatus>& feeds) const;
+  bool is_publisher_heard(Instant now, const std::string& feed_name, const std::vector<FeedStatus>& feeds) const;
   void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;
   void receive_media(Instant now, Session& session, size_t path_index, std::span<const Packet* const> packets);
@@ -62,6 +63,7 @@ class PublisherGate {
   std::shared_ptr<const NetworkConfig> config_;
   std::vector<std::unique_ptr<Session>> sessions_;
   PublisherViews views_;
+  ActivityLog activities_;
   std::map<std::string, RateLimit> rate_limits_;    // By feed, so that reconnecting does not renew the burst.
   std::map<std::string, LastPacket> last_packets_;  // By feed.
   std::map<std::string, Departure> departures_;     // Of each feed's last publisher that has left.

@@ -4,33 +4,60 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kMaxWait = 200ms;
+// A final report is repeated at doubling intervals between these ages.
+constexpr Duration kFirstRepetitionAge = 1s;
+constexpr Duration kMaxRepetitionAge = 10min;
+constexpr size_t kMaxFinalReportCount = 20'000;
 // An upper bound for the integers of a ForwardedReport.
 constexpr size_t kEntryOverheadBytes = 22;
 constexpr size_t kMaxBatchBytes = kMaxMessageBytes - 3;
 
+size_t get_entry_bytes(const std::string& client, Bytes message) {
+  return kEntryOverheadBytes + client.size() + message.size();
+}
+
 }  // namespace
 
-// A client that has lost its rights cannot send a final report.
 void ReportForwarder::remove_client(Instant now, PeerId peer, CloseReason reason) {
-  if (reason == CloseReason::kRevoked || reason == CloseReason::kExpired) add_report(now, peer, {});
-  client_names_.erase(peer);
+  auto client = clients_.extract(peer);
+  if (!client) return;
+  // A client that has lost its rights cannot send a final report.
+  if (reason == CloseReason::kRevoked || reason == CloseReason::kExpired)
+    add_entry(now, peer, {client.mapped().name, {}, now});
+  const auto report = decode_message<DeliveryReport>(client.mapped().last_report);
+  if (report && report->is_final && final_reports_.size() < kMaxFinalReportCount)
+    final_reports_.emplace(now + kFirstRepetitionAge, std::pair{peer, std::move(client.mapped())});
 }
 
 bool ReportForwarder::add_report(Instant now, PeerId peer, Bytes message) {
-  const auto client = client_names_.find(peer);
-  if (client == client_names_.end()) return false;
-  const size_t entry_bytes = kEntryOverheadBytes + client->second.size() + message.size();
-  if (entry_bytes > kMaxBatchBytes) return false;
-  if (batch_bytes_ + entry_bytes > kMaxBatchBytes) flush(now);
-  batch_.reports.push_back({peer, client->second, now.time_since_epoch(), Buffer(message.begin(), message.end())});
-  batch_bytes_ += entry_bytes;
-  flush_time_ = std::min(flush_time_, now + kMaxWait);
+  const auto position = clients_.find(peer);
+  if (position == clients_.end() || get_entry_bytes(position->second.name, message) > kMaxBatchBytes) return false;
+  Client& client = position->second;
+  client.last_report.assign(message.begin(), message.end());
+  client.report_time = now;
+  add_entry(now, peer, client);
   return true;
 }
 
+void ReportForwarder::add_entry(Instant now, PeerId peer, const Client& client) {
+  const size_t entry_bytes = get_entry_bytes(client.name, client.last_report);
+  if (batch_bytes_ + entry_bytes > kMaxBatchBytes) flush(now);
+  batch_.reports.push_back({peer, client.name, client.report_time.time_since_epoch(), client.last_report});
+  batch_bytes_ += entry_bytes;
+  flush_time_ = std::min(flush_time_, now + kMaxWait);
+}
+
 Instant ReportForwarder::poll(Instant now) {
+  while (!final_reports_.empty() && final_reports_.begin()->first <= now) {
+    auto entry = final_reports_.extract(final_reports_.begin());
+    const auto& [peer, client] = entry.mapped();
+    add_entry(now, peer, client);
+    const Duration age = now - client.report_time;
+    entry.key() = now + age;
+    if (age < kMaxRepetitionAge) final_reports_.insert(std::move(entry));
+  }
   if (now >= flush_time_) flush(now);
-  return flush_time_;
+  return std::min(flush_time_, final_reports_.empty() ? kNever : final_reports_.begin()->first);
 }
 
 void ReportForwarder::flush(Instant now) {

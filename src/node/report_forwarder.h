@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "connection/connection.h"
@@ -16,18 +17,27 @@ class ReportForwarder {
   // `send_batch` sends its argument to every gateway of the region.
   explicit ReportForwarder(std::function<void(Bytes message)> send_batch) : send_batch_(std::move(send_batch)) {}
 
-  void add_client(PeerId peer, const std::string& name) { client_names_[peer] = name; }
+  void add_client(PeerId peer, const std::string& name) { clients_[peer].name = name; }
   void remove_client(Instant now, PeerId peer, CloseReason reason);
-  bool has_client(PeerId peer) const { return client_names_.contains(peer); }
+  bool has_client(PeerId peer) const { return clients_.contains(peer); }
   // Returns false if `peer` is no client, or `message` is too long for a batch.
   bool add_report(Instant now, PeerId peer, Bytes message);
   Instant poll(Instant now);
 
  private:
+  struct Client {
+    std::string name;
+    Buffer last_report;
+    Instant report_time;
+  };
+
+  void add_entry(Instant now, PeerId peer, const Client& client);
   void flush(Instant now);
 
   std::function<void(Bytes message)> send_batch_;
-  absl::flat_hash_map<PeerId, std::string> client_names_;
+  absl::flat_hash_map<PeerId, Client> clients_;
+  // By the time of their next repetition. Their senders have left, and the gateways may be restarting.
+  std::multimap<Instant, std::pair<PeerId, Client>> final_reports_;
   ReportBatch batch_;  // Until the flush, each `wait` holds the time of arrival.
   size_t batch_bytes_ = 0;
   Instant flush_time_ = kNever;

@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "connection/endpoint.h"
 #include "link/link_status.h"
+#include "node/publisher_activity.h"
 
 namespace feedrelay {
 
@@ -34,10 +35,9 @@ FeedStatus describe_feed(Instant now, const Feed& feed, const RangeScheduler* sc
 // Ascending, so that the maximum over a venue's ingests is the feed's state.
 enum class PublisherState : uint8_t {
   kNone,
-  kLost,       // It fell silent without closing its connection.
-  kStopped,    // It closed its connection.
-  kConnected,  // Nobody requests the feed from this ingest, which therefore cannot tell more.
-  kWaiting,    // Its encoder has not started.
+  kLost,     // It fell silent or left, without having ended the feed.
+  kStopped,  // It has ended the feed.
+  kWaiting,  // Its encoder has not started.
   kEncoderSilent,
   kSending,
 };
@@ -45,6 +45,7 @@ enum class PublisherState : uint8_t {
 struct PublisherStatus {
   std::string feed;
   PublisherState state = PublisherState::kNone;
+  PublisherActivity activity;
 };
 
 // One worker's view. Only worker 0 has feeds and upstream links.

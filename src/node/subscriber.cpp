@@ -29,6 +29,8 @@ constexpr Duration kReleaseLead = 1500us;
 constexpr Duration kMaxReviewLateness = 10ms;
 constexpr int kRestartCount = 3;
 constexpr int kFinalReportCount = 3;
+// A subscription ends this long before its grant, so that its final report arrives before the edges close.
+constexpr Duration kExpiryLead = 250ms;
 
 }  // namespace
 
@@ -36,8 +38,8 @@ class Subscriber::State final : public SubscriberHost {
  public:
   State(const Environment& environment, SubscriberOptions options, SubscriberListener& listener)
       : listener_(listener),
+        environment_(environment),
         random_(environment.seed),
-        uplinks_(environment.uplinks),
         feed_(options.feed, kDefaultParameters),
         reporter_(feed_, mix_bits(environment.seed), listener),
         suspension_(reporter_),
@@ -53,6 +55,12 @@ class Subscriber::State final : public SubscriberHost {
 
   Instant poll(Instant now) {
     if (is_closed_) return kNever;
+    // Before any release, because the final report does not count what an output still queues.
+    if (acceptance_time_ && is_grant_expiring(now)) {
+      close();
+      listener_.on_verdict(now, {Decision::kRefused, "certificate_expired"});
+      return kNever;
+    }
     reporter_.note_lateness(now, now - planned_review_time_);
     const Instant release_deadline = release_buffer_.poll(now);
     if (now >= endpoint_deadline_) endpoint_deadline_ = endpoint_.poll(now);
@@ -168,7 +176,7 @@ class Subscriber::State final : public SubscriberHost {
 
   PeerId dial_node(Instant now, const NodeContact& node, Role role, bool is_probe) {
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(*this, PeerId{++last_peer_id_}));
-    DialOptions options = make_dial_options(node, static_cast<uint8_t>(random_.draw_bits()), uplinks_);
+    DialOptions options = make_dial_options(node, static_cast<uint8_t>(random_.draw_bits()), environment_.uplinks);
     if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
     options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
     options.is_probe = is_probe;
@@ -225,6 +233,16 @@ class Subscriber::State final : public SubscriberHost {
     listener_.on_verdict(now, verdict);
   }
 
+  // The wall clock may be stepped at any time.
+  bool is_grant_expiring(Instant now) {
+    if (now >= expiry_check_time_) {
+      const Duration remaining = environment_.credentials.get_identity().expiry - environment_.get_wall_time(now);
+      stop_time_ = now + std::min<Duration>(remaining, 1h) - kExpiryLead;
+      expiry_check_time_ = now + 1s;
+    }
+    return now >= stop_time_;
+  }
+
   // Nothing acknowledges it, so every edge gets copies.
   void send_final_report() {
     const std::optional<Buffer> report = reporter_.finish();
@@ -267,7 +285,7 @@ class Subscriber::State final : public SubscriberHost {
     std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
     const Duration interval = scheduler_.get_update_interval();
     review_time_ = std::min(selector_deadline, acceptance_time_ ? align_deadline(now + interval, interval) : kNever);
-    review_time_ = std::min(review_time_, suspension_deadline);
+    review_time_ = std::min({review_time_, suspension_deadline, stop_time_});
     for (const auto& peer : peers_) {
       if (!peer->link) continue;
       review_time_ = std::min(review_time_, peer->link->poll(now));
@@ -359,8 +377,8 @@ class Subscriber::State final : public SubscriberHost {
   }
 
   SubscriberListener& listener_;
+  const Environment environment_;
   Random random_;
-  std::vector<SocketAddress> uplinks_;
   Feed feed_;
   DeliveryReporter reporter_;
   Suspension suspension_;
@@ -374,6 +392,8 @@ class Subscriber::State final : public SubscriberHost {
   std::optional<Instant> acceptance_time_;
   Instant endpoint_deadline_ = kLongAgo;
   Instant review_time_ = kLongAgo;
+  Instant expiry_check_time_ = kLongAgo;
+  Instant stop_time_ = kNever;
   Instant planned_review_time_ = kNever;
   uint64_t invalid_message_count_ = 0;
   bool is_closed_ = false;

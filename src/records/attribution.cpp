@@ -39,7 +39,7 @@ std::string Finding::describe() const {
 }
 
 Attribution::Attribution(const NetworkConfig& config, std::span<const Record> events, WallTime now)
-    : events_(events), delay_(config.delay), now_(now) {
+    : events_(events), configured_delay_(config.delay), now_(now) {
   for (const NodeConfig& node : config.nodes) regions_.insert(node.region);
   for (const std::string& region : regions_) {
     if (events_.is_region_down(region, regions_, kOngoing - 1ns))
@@ -53,44 +53,69 @@ bool Attribution::is_unreported(const Record& record) const {
          (down != down_regions_.end() && record.get_end() < down->second + kDetectionTime);
 }
 
-std::vector<Attribution::Window> Attribution::find_windows(const Record& record, Outcome reported,
-                                                           WallTime start) const {
+WallTime Attribution::find_lapse_time(const Record& record) const {
+  if (record.status != RecordStatus::kSilent && record.status != RecordStatus::kAbandoned) return kOngoing;
+  for (const Event& event : events_.find_events(EventKind::kOffAir, record.subject)) {
+    const WallTime last_slot = event.start + get_delay(event.start);
+    if (last_slot > record.get_end()) return last_slot;
+  }
+  return kOngoing;
+}
+
+std::vector<Attribution::Window> Attribution::find_windows(const Record& record, Outcome reported, WallTime start,
+                                                           WallTime end) const {
   std::vector<Window> windows;
   if (!is_gap(reported)) return windows;
-  const auto add_windows = [&](EventKind kind, Outcome outcome, Duration start_offset) {
-    for (const Event& event : events_.find_events(kind, record.subject)) {
-      const WallTime end = event.end + delay_ + kRecoveryTime;
-      if (end > start) windows.push_back({event.start + start_offset, end, {outcome, &event}});
-    }
-  };
-  const bool is_upstream = reported == Outcome::kVenue || reported == Outcome::kNetwork;
-  // Packets that were published before the feed went off air are still owed.
-  const bool has_missed_nothing = is_upstream && record.gap_packets == 0;
-  if (reported == Outcome::kUnreported) {
-    // Only while the feed stays off air: its subscriber lacks packets from the first slot on.
-    for (const Event& event : events_.find_events(EventKind::kOffAir, record.subject))
-      windows.push_back({event.start + delay_, event.end + delay_, {Outcome::kOffAir, &event}});
-  } else if (record.gap_packets == 0 || record.status != RecordStatus::kClosed) {
-    add_windows(EventKind::kOffAir, Outcome::kOffAir, has_missed_nothing ? -kDetectionTime : delay_ + kDetectionTime);
-  }
-  if (is_upstream) {
-    for (const EventKind kind : {EventKind::kEncoderSilent, EventKind::kPublisherLost, EventKind::kVenueUnreachable})
-      add_windows(kind, Outcome::kVenue, -kDetectionTime);
+  add_off_air_windows(record, reported, start, end, windows);
+  if (reported == Outcome::kVenue || reported == Outcome::kNetwork) {
+    add_venue_windows(record, start, windows);
   } else if (reported == Outcome::kLastMile || reported == Outcome::kUnreported) {
     add_edge_windows(record, reported, start, windows);
   }
   return windows;
 }
 
+// No packet is owed between the last slot of one publisher and the first slot of the next.
+void Attribution::add_off_air_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
+                                      std::vector<Window>& windows) const {
+  const bool has_missed_nothing = reported != Outcome::kUnreported && record.gap_packets == 0;
+  const bool is_upstream = reported == Outcome::kVenue || reported == Outcome::kNetwork;
+  for (const Event& event : events_.find_events(EventKind::kOffAir, record.subject)) {
+    Window window{event.start + get_delay(event.start), event.end + get_delay(event.end), {Outcome::kOffAir, &event}};
+    // The subscriber loses the signal before the last slot, unless it had lost it for another reason.
+    const WallTime early_start = event.start - kDetectionTime;
+    if (has_missed_nothing && is_upstream && (!event.is_declared || start >= early_start)) window.start = early_start;
+    // It then waits for a keyframe, unless it goes on waiting for another reason.
+    if (has_missed_nothing && end <= window.end + kRecoveryTime) window.end += kRecoveryTime;
+    if (window.end > start) windows.push_back(window);
+  }
+}
+
+// A venue's failure explains no gap that began after the slots of its end, and a silent encoder has no missed packets.
+void Attribution::add_venue_windows(const Record& record, WallTime start, std::vector<Window>& windows) const {
+  for (const EventKind kind : {EventKind::kEncoderSilent, EventKind::kPublisherLost, EventKind::kVenueUnreachable}) {
+    if (kind == EventKind::kEncoderSilent && record.gap_packets > 0) continue;
+    for (const Event& event : events_.find_events(kind, record.subject)) {
+      const WallTime last_slot = event.end + get_delay(event.end);
+      if (start < last_slot)
+        windows.push_back({event.start - kDetectionTime, last_slot + kRecoveryTime, {Outcome::kVenue, &event}});
+    }
+  }
+}
+
 // A failure of the subscriber's edge or region explains a gap only if it was in progress when the gap began.
 void Attribution::add_edge_windows(const Record& record, Outcome reported, WallTime start,
                                    std::vector<Window>& windows) const {
-  const WallTime fault_time = reported == Outcome::kLastMile ? start - delay_ : start;
+  const WallTime fault_time = reported == Outcome::kLastMile ? start - get_delay(start) : start;
   const auto add_window = [&](const Event& event) {
-    windows.push_back({event.start - kDetectionTime, event.end + delay_ + kRecoveryTime, {Outcome::kNetwork, &event}});
+    windows.push_back(
+        {event.start - kDetectionTime, event.end + get_delay(event.end) + kRecoveryTime, {Outcome::kNetwork, &event}});
   };
   for (const Event& event : events_.find_events(EventKind::kNodeUnreachable, record.node)) {
     if (event.start <= fault_time + kDetectionTime && event.end > fault_time) add_window(event);
+  }
+  for (const Event& event : events_.find_events(EventKind::kEdgeImpaired, record.node)) {
+    if (reported == Outcome::kLastMile && event.end > fault_time) add_window(event);
   }
   // The end of an open record is only that of a checkpoint.
   const bool is_checkpoint = reported == Outcome::kUnreported && record.status == RecordStatus::kOpen;
@@ -106,7 +131,7 @@ void Attribution::add_edge_windows(const Record& record, Outcome reported, WallT
 Finding Attribution::find_current(const Record& record) const {
   const bool has_report = !is_unreported(record);
   const Outcome reported = has_report ? get_reported_outcome(record.state) : Outcome::kUnreported;
-  for (const Window& window : find_windows(record, reported, has_report ? record.start : record.get_end())) {
+  for (const Window& window : find_windows(record, reported, has_report ? record.start : record.get_end(), now_)) {
     if (window.start <= now_ && now_ < window.end) return window.finding;
   }
   return {reported};
@@ -114,10 +139,10 @@ Finding Attribution::find_current(const Record& record) const {
 
 void Attribution::add_intervals(const Record& record, Outcome reported, WallTime start, WallTime end,
                                 std::vector<Interval>& timeline) const {
-  const std::vector<Window> windows = find_windows(record, reported, start);
-  bool has_counts = reported != Outcome::kUnreported;
+  const std::vector<Window> windows = find_windows(record, reported, start, end);
+  const auto first_index = std::ssize(timeline);
   do {
-    Interval interval{start, end, {reported}, &record, std::exchange(has_counts, false)};
+    Interval interval{start, end, {reported}, &record};
     for (const Window& window : windows) {
       if (window.start > start) {
         interval.end = std::min(interval.end, window.start);
@@ -127,12 +152,21 @@ void Attribution::add_intervals(const Record& record, Outcome reported, WallTime
         break;
       }
     }
-    // Missed packets are a gap whenever they were reported.
-    if (interval.has_counts && record.gap_packets > 0 && !is_gap(interval.finding.outcome))
-      timeline.push_back({start, start, {reported}, &record, std::exchange(interval.has_counts, false)});
     timeline.push_back(interval);
     start = interval.end;
   } while (start < end);
+  if (reported == Outcome::kUnreported) return;
+
+  // Missed packets are a gap whenever they were reported. Around a break, they belong to the longest one.
+  auto counted = timeline.begin() + first_index;
+  const auto is_off_air = [](const Interval& interval) { return interval.finding.outcome == Outcome::kOffAir; };
+  if (record.gap_packets > 0 && std::any_of(counted, timeline.end(), is_off_air)) {
+    counted = std::ranges::max_element(counted, timeline.end(), {}, [&](const Interval& interval) {
+      return is_off_air(interval) ? -1ns : interval.end - interval.start;
+    });
+    if (is_off_air(*counted)) counted = timeline.insert(counted, {counted->start, counted->start, {reported}, &record});
+  }
+  counted->has_counts = true;
 }
 
 std::vector<Interval> Attribution::build_timeline(std::span<const Record> series) const {
@@ -151,9 +185,10 @@ std::vector<Interval> Attribution::build_timeline(std::span<const Record> series
     } else if (record.status < RecordStatus::kAbandoned && is_unreported(record)) {
       unreported_end = std::min(now_, record.get_end() + kMaxSilence);
     }
+    if (is_last) unreported_end = std::min(unreported_end, find_lapse_time(record));
     if (unreported_end > record.get_end())
       add_intervals(record, Outcome::kUnreported, record.get_end(), unreported_end, timeline);
-    timeline.back().is_ongoing = is_last && record.status < RecordStatus::kAbandoned;
+    timeline.back().is_ongoing = is_last && record.status < RecordStatus::kAbandoned && !has_lapsed(record);
   }
   return timeline;
 }

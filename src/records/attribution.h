@@ -54,12 +54,16 @@ class Attribution {
   Attribution(const NetworkConfig& config, std::span<const Record> events, WallTime now);
 
   const EventIndex& get_events() const { return events_; }
+  Duration get_delay(WallTime time) const { return events_.find_delay(time).value_or(configured_delay_); }
+  bool is_region_down(const std::string& region) const { return down_regions_.contains(region); }
   // `series` are the records of one subscription, by index.
   std::vector<Interval> build_timeline(std::span<const Record> series) const;
   // `record` is the last of a subscription that has not ended.
   Finding find_current(const Record& record) const;
   // True if nothing is known of the time after the end of that record.
   bool is_unreported(const Record& record) const;
+  // True if the subscriber fell silent before its feed went off air, which ends the subscription.
+  bool has_lapsed(const Record& record) const { return find_lapse_time(record) <= now_; }
 
  private:
   struct Window {
@@ -69,13 +73,17 @@ class Attribution {
   };
 
   // The first that contains a moment applies to it.
-  std::vector<Window> find_windows(const Record& record, Outcome reported, WallTime start) const;
+  std::vector<Window> find_windows(const Record& record, Outcome reported, WallTime start, WallTime end) const;
+  void add_off_air_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
+                           std::vector<Window>& windows) const;
+  void add_venue_windows(const Record& record, WallTime start, std::vector<Window>& windows) const;
+  WallTime find_lapse_time(const Record& record) const;
   void add_edge_windows(const Record& record, Outcome reported, WallTime start, std::vector<Window>& windows) const;
   void add_intervals(const Record& record, Outcome reported, WallTime start, WallTime end,
                      std::vector<Interval>& timeline) const;
 
   EventIndex events_;
-  Duration delay_;
+  Duration configured_delay_;
   WallTime now_;
   std::set<std::string> regions_;
   std::map<std::string, WallTime> down_regions_;  // Since when.

@@ -14,7 +14,11 @@ std::string_view get_event_name(EventKind kind) {
                               "publisher_lost",
                               "venue_unreachable",
                               "node_unreachable",
-                              "region_unreachable"};
+                              "region_unreachable",
+                              "edge_impaired",
+                              "on_air",
+                              "feed_ended",
+                              "region_active"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -25,7 +29,8 @@ std::string describe_event(const Event& event) {
                                 "the publisher of {0} is lost",
                                 "the venue of {0} is unreachable",
                                 "{0} is unreachable from {1}",
-                                "region {0} is unreachable from {1}"};
+                                "region {0} is unreachable from {1}",
+                                "{0} loses packets to most of its subscribers"};
   return fmt::format(fmt::runtime(kFormats.at(static_cast<size_t>(event.kind))), event.subject, event.observer);
 }
 
@@ -33,8 +38,13 @@ EventIndex::EventIndex(std::span<const Record> records) {
   for (size_t index = 0; index < records.size(); ++index) {
     const Record& record = records[index];
     if (!record.is_event()) continue;
+    if (record.event == EventKind::kRegionActive) {
+      activities_.emplace(record.start, Activity{record.subject, record.get_end(), record.silence});
+      last_activity_time_ = std::max(last_activity_time_, record.get_end());
+      continue;
+    }
     const bool is_last = index + 1 == records.size() || records[index + 1].series != record.series;
-    const bool is_ongoing = is_last && record.status == RecordStatus::kOpen;
+    const bool is_ongoing = is_last && record.status == RecordStatus::kOpen && !record.is_evidence();
     std::vector<Event>& events = events_[{record.event, record.subject}];
     events.push_back(
         {record.event, record.subject, record.node, record.start, is_ongoing ? kOngoing : record.get_end()});
@@ -53,6 +63,49 @@ EventIndex::EventIndex(std::span<const Record> records) {
     }
     events = std::move(joined);
   }
+  for (auto& [key, events] : events_) {
+    if (key.first == EventKind::kOffAir) events = remove_air_time(events);
+  }
+}
+
+// A gateway may learn only later that a publisher had started.
+std::vector<Event> EventIndex::remove_air_time(const std::vector<Event>& off_air_events) const {
+  const std::span<const Event> runs = find_events(EventKind::kOnAir, off_air_events.front().subject);
+  const std::span<const Event> declarations = find_events(EventKind::kFeedEnded, off_air_events.front().subject);
+  std::vector<Event> parts;
+  for (Event part : off_air_events) {
+    const WallTime end = part.end;
+    auto run = std::ranges::upper_bound(runs, part.start, {}, &Event::end);
+    while (part.start < end) {
+      part.is_declared = std::ranges::binary_search(declarations, part.start, {}, &Event::start);
+      part.end = run != runs.end() ? std::min(end, run->start) : end;
+      if (part.start < part.end) parts.push_back(part);
+      if (run == runs.end()) break;
+      const auto declaration = std::ranges::lower_bound(declarations, run->end, {}, &Event::start);
+      if (declaration == declarations.end()) break;
+      part.start = declaration->start;
+      run = std::ranges::upper_bound(runs, part.start, {}, &Event::end);
+    }
+  }
+  return parts;
+}
+
+std::optional<Duration> EventIndex::find_delay(WallTime time) const {
+  // A gateway dates some events before the start of its own activity.
+  auto activity = activities_.upper_bound(time);
+  if (activity != activities_.begin()) return std::prev(activity)->second.delay;
+  if (activity != activities_.end() && activity->first - time <= kMaxCheckpointInterval) return activity->second.delay;
+  return std::nullopt;
+}
+
+std::set<std::string> EventIndex::list_active_regions(WallTime time) const {
+  std::set<std::string> regions;
+  for (auto activity = activities_.lower_bound(time - 2 * kMaxSpanDuration);
+       activity != activities_.end() && activity->first <= time; ++activity) {
+    // The margin covers a change of the region's leader.
+    if (time <= activity->second.end + kMaxCheckpointInterval) regions.insert(activity->second.region);
+  }
+  return regions;
 }
 
 std::span<const Event> EventIndex::find_events(EventKind kind, const std::string& subject) const {
@@ -62,7 +115,9 @@ std::span<const Event> EventIndex::find_events(EventKind kind, const std::string
 
 std::vector<Event> EventIndex::list_events() const {
   std::vector<Event> all;
-  for (const auto& [key, events] : events_) all.insert(all.end(), events.begin(), events.end());
+  for (const auto& [key, events] : events_) {
+    if (key.first < EventKind::kOnAir) all.insert(all.end(), events.begin(), events.end());
+  }
   std::ranges::stable_sort(all, {}, &Event::start);
   return all;
 }
@@ -74,8 +129,10 @@ bool EventIndex::is_region_down(const std::string& region, const std::set<std::s
     return std::any_of(first, last,
                        [&](const auto& entry) { return entry.second.start <= time && time < entry.second.end; });
   };
-  return std::ranges::any_of(regions, [&](const std::string& observer) {
-    return cannot_reach(observer, region) && std::ranges::all_of(regions, [&](const std::string& other) {
+  const std::set<std::string> active_regions = list_active_regions(std::min(time, last_activity_time_));
+  const std::set<std::string>& observers = active_regions.empty() ? regions : active_regions;
+  return std::ranges::any_of(observers, [&](const std::string& observer) {
+    return cannot_reach(observer, region) && std::ranges::all_of(observers, [&](const std::string& other) {
              return other == region || cannot_reach(other, region) || cannot_reach(observer, other);
            });
   });

@@ -18,7 +18,8 @@ struct Event {
   std::string subject;
   std::string observer;
   WallTime start;
-  WallTime end;  // Or kOngoing.
+  WallTime end;              // Or kOngoing.
+  bool is_declared = false;  // An off-air event that starts exactly where its publisher ended the feed.
 };
 
 // In snake_case.
@@ -34,10 +35,24 @@ class EventIndex {
   std::span<const Event> find_events(EventKind kind, const std::string& subject) const;
   // By start.
   std::vector<Event> list_events() const;
-  // True if the regions that are in contact agree that they cannot reach `region` at `time`.
+  // The network's delay at `time`, unless the records are older than that evidence.
+  std::optional<Duration> find_delay(WallTime time) const;
+  // True if the regions that are in contact agree that they cannot reach `region` at `time`. `regions` stand in
+  // where the records do not say which existed.
   bool is_region_down(const std::string& region, const std::set<std::string>& regions, WallTime time) const;
 
  private:
+  struct Activity {
+    std::string region;
+    WallTime end;
+    Duration delay{};
+  };
+
+  std::vector<Event> remove_air_time(const std::vector<Event>& off_air_events) const;
+  std::set<std::string> list_active_regions(WallTime time) const;
+
+  std::multimap<WallTime, Activity> activities_;  // By start.
+  WallTime last_activity_time_;
   std::map<std::pair<EventKind, std::string>, std::vector<Event>> events_;
   // By the observer's region and the unreachable one.
   std::multimap<std::pair<std::string, std::string>, Event> region_events_;

@@ -5,12 +5,9 @@
 #include <set>
 #include <string>
 
-#include "base/random.h"
-#include "records/subscription_recorder.h"
+#include "records/feed_recorder.h"
 
 namespace feedrelay {
-
-inline uint32_t hash_feed_name(const std::string& name) { return static_cast<uint32_t>(hash_text(name)); }
 
 class EventRecorder {
  public:
@@ -18,11 +15,13 @@ class EventRecorder {
       : ledger_(ledger),
         name_(gateway.name),
         region_(gateway.region),
-        random_(seed),
+        writer_(ledger, gateway, seed),
+        feeds_(ledger, writer_, gateway.region),
         send_(std::move(send)),
         listen_time_(now) {}
 
   void receive_heartbeat(Instant now, const std::string& node, Heartbeat heartbeat);
+  void receive_inputs(Instant now, const FeedInputs& inputs) { feeds_.receive_inputs(now, inputs); }
   // A gateway of `region` has answered.
   void mark_region_heard(Instant now, const std::string& region) { region_times_[region] = now; }
   // This node could not have received heartbeats until now.
@@ -32,6 +31,8 @@ class EventRecorder {
   void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
 
   bool is_reachable(Instant now, const std::string& node) const;
+  // Whether the gateway `node` is reachable, and copies from `region`.
+  bool has_source_region(Instant now, const std::string& node, const std::string& region) const;
   // True if no node has been heard for the timeout. The fault is then likely to be this gateway's own.
   bool is_isolated(Instant now) const;
 
@@ -39,22 +40,25 @@ class EventRecorder {
   struct Node {
     Heartbeat heartbeat;
     Instant heard_time = kLongAgo;
+    Instant run_start_time = kNever;
     std::optional<Instant> interruption_start;  // Of a restart that no review has seen yet.
   };
   using EventKey = std::pair<EventKind, std::string>;
-  using Conditions = std::map<EventKey, Instant>;  // With their start.
+  using Conditions = std::map<EventKey, WallTime>;  // With their start.
 
   Instant get_heard_time(const std::string& node) const;
-  void find_node_conditions(Instant now, const NetworkConfig& config, Conditions& conditions);
-  void find_feed_conditions(Instant now, const NetworkConfig& config, const std::map<EventKey, Record>& open_events,
-                            Conditions& conditions) const;
+  void find_node_conditions(const ClockReading& time, const NetworkConfig& config, Conditions& conditions);
+  void find_impaired_edges(const ClockReading& time, Conditions& conditions) const;
+  void record_activity(const ClockReading& time, const NetworkConfig& config);
+  void add_unobserved_conditions(const ClockReading& time, Conditions& conditions);
   void start_event(const ClockReading& time, const EventKey& key, WallTime start, bool has_ended);
   void continue_event(const ClockReading& time, Record record, bool has_ended);
 
   Ledger& ledger_;
   std::string name_;
   std::string region_;
-  Random random_;
+  EventWriter writer_;
+  FeedRecorder feeds_;
   SendToNode send_;
   std::map<std::string, Node> nodes_;
   std::map<std::string, Instant> region_times_;
@@ -62,6 +66,10 @@ class EventRecorder {
   Instant heard_time_ = kLongAgo;
   bool is_leader_ = false;
   Instant leadership_time_;
+  std::optional<Record> activity_record_;  // Of EventKind::kRegionActive, while this gateway leads.
+  // The end of the previous leader's activity, and the edges that have yet to show whether they have run since.
+  WallTime unobserved_start_;
+  std::set<std::string> unobserved_edges_;
   std::set<uint64_t> own_ids_;  // Of the open events that this gateway has started.
 };
 

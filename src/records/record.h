@@ -17,6 +17,8 @@ inline constexpr Duration kMaxSilence = 1h;
 inline constexpr Duration kMaxRecordDuration = 7 * 24h;
 // The `end` of an open record is at most this old at other nodes than the one that writes it.
 inline constexpr Duration kMaxCheckpointInterval = 60s;
+// The same for a record of EventKind::kRegionActive.
+inline constexpr Duration kRegionCheckpointInterval = 2s;
 
 // The values are stored.
 enum class EventKind : uint8_t {
@@ -29,6 +31,11 @@ enum class EventKind : uint8_t {
   // Of a node, and of all gateways of a region.
   kNodeUnreachable,
   kRegionUnreachable,
+  kEdgeImpaired,  // Most subscribers of an edge lose packets on their links to it.
+  // Evidence, which no report lists. Such a record never extends beyond its `end`, even while it is open.
+  kOnAir,         // From a publisher's first packet to its last.
+  kFeedEnded,     // The moment at which a publisher declared its feed off air.
+  kRegionActive,  // The region's leader was recording. `silence` is the network's delay.
 };
 
 // The values are stored.
@@ -74,11 +81,12 @@ struct Record {
   WallTime get_end() const { return start + duration; }
   bool is_event() const { return event != EventKind::kNone; }
   bool is_feed_event() const { return is_event() && event <= EventKind::kVenueUnreachable; }
+  bool is_evidence() const { return event >= EventKind::kOnAir; }
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kRegionUnreachable &&
-           state <= DeliveryState::kOutput && is_event() == series.client.empty() &&
+    return status <= RecordStatus::kFinal && event <= EventKind::kRegionActive && state <= DeliveryState::kOutput &&
+           is_event() == series.client.empty() &&
            std::max({series.client.size(), subject.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            start >= WallTime{} && 0s <= duration && duration <= kMaxRecordDuration && 0s <= silence &&
            silence <= kMaxSilence;

@@ -6,10 +6,14 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kPauseThreshold = 1250ms;
+// After a pause, the messages of this time have waited in queues for an unknown time.
+constexpr Duration kQueueDrainTime = 300ms;
 // Between regions. Within one, each review asks.
 constexpr Duration kRequestInterval = 500ms;
 // Includes two requests and a round trip.
 constexpr Duration kOverdueTime = 1500ms;
+// Shorter than kOverdueTime, so that another gateway has taken over before a region counts as unreachable.
+constexpr Duration kSourceTimeout = 1200ms;
 // A peer whose disk hangs, or whose backlog does not shrink, must not stop the records.
 constexpr Duration kMaxCatchUpTime = 1min;
 // These fit a datagram.
@@ -26,6 +30,7 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
       events_(ledger_, self_, seed, now, send_),
       heartbeat_{mix_bits(seed + 1)},
       review_time_(now),
+      run_start_time_(now),
       resume_time_(now) {
   set_config(std::move(config));
 }
@@ -50,17 +55,25 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
   const NodeConfig& sender = *found->second;
   const bool is_local = sender.region == self_.region;
   detect_pause(time.now);
+  // Their senders repeat them.
+  const bool is_stale = time.now - pause_end_time_ < kQueueDrainTime;
   if ((sender.role == Role::kGateway || sender.role == Role::kArchive) &&
       replicator_.receive_message(time.now, peer, message)) {
     if (!is_local) events_.mark_region_heard(time.now, sender.region);
   } else if (const auto batch = decode_message<ReportBatch>(message); batch && sender.role == Role::kEdge) {
     // The leader then depends on this gateway for the edge's reports.
     const bool publishes_all = has_event(EventKind::kNodeUnreachable, peer);
-    subscriptions_.receive_batch(time, *config_, peer, *batch, publishes_all);
+    if (!is_stale) subscriptions_.receive_batch(time, *config_, peer, *batch, publishes_all);
+  } else if (const auto inputs = decode_message<FeedInputs>(message); inputs && is_local && !is_stale) {
+    const bool is_direct = inputs->ingest == peer;
+    if (!is_direct && (sender.role != Role::kGateway || !nodes_.contains(inputs->ingest))) return;
+    events_.receive_inputs(time.now, *inputs);
+    const NodeConfig& leader = find_leader(time.now);
+    if (is_direct && leader.name != self_.name) send_(leader.name, Buffer(message.begin(), message.end()));
   } else if (auto heartbeat = decode_message<Heartbeat>(message); heartbeat && is_local) {
     receive_heartbeat(time.now, sender, std::move(*heartbeat));
   } else if (decode_message<HeartbeatRequest>(message)) {
-    send_(peer, encode_message(heartbeat_));
+    send_(peer, encode_heartbeat(time.now));
   } else if (const auto feeds = decode_message<OffAirFeeds>(message); feeds && sender.role == Role::kGateway) {
     off_air_hashes_ = {feeds->feed_hashes.begin(), feeds->feed_hashes.end()};
     off_air_time_ = time.now;
@@ -75,13 +88,19 @@ void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Hear
     }
     send_(sender.name, encode_message(reply));
   }
+  for (const auto& [region, gateways] : gateways_) {
+    if (sender.role == Role::kGateway && std::ranges::count(heartbeat.source_regions, hash_feed_name(region)) > 0 &&
+        find_leader(now).name == self_.name) {
+      events_.mark_region_heard(now, region);
+    }
+  }
   events_.receive_heartbeat(now, sender.name, std::move(heartbeat));
 }
 
 void RecordKeeper::detect_pause(Instant now) {
   if (now - review_time_ <= kPauseThreshold) return;
   ++heartbeat_.run_id;
-  resume_time_ = review_time_ = now;
+  run_start_time_ = pause_end_time_ = resume_time_ = review_time_ = now;
   events_.restart_timeouts(now);
   subscriptions_.restart_timeouts(now);
 }
@@ -90,13 +109,14 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
                           bool has_stalled_feeds) {
   detect_pause(time.now);
   review_time_ = time.now;
-  Heartbeat heartbeat{heartbeat_.run_id, has_stalled_feeds};
-  for (const PublisherStatus& publisher : publishers) {
-    if (heartbeat.inputs.size() < kMaxListedFeedCount)
-      heartbeat.inputs.push_back({hash_feed_name(publisher.feed), publisher.state});
+  const Heartbeat previous =
+      std::exchange(heartbeat_, {heartbeat_.run_id, has_stalled_feeds, list_source_regions(time.now)});
+  if (previous.has_stalled_feeds != has_stalled_feeds || previous.source_regions != heartbeat_.source_regions ||
+      time.now - heartbeat_time_ >= kHeartbeatInterval) {
+    heartbeat_time_ = time.now;
+    send_to_gateways(encode_heartbeat(time.now));
   }
-  if (std::exchange(heartbeat_, heartbeat) != heartbeat || time.now - heartbeat_time_ >= kHeartbeatInterval)
-    send_heartbeat(time.now);
+  if (self_.role == Role::kIngest) send_inputs(time.now, publishers);
   request_changes(time);
   ledger_.limit_client_share(time.wall_time - kMaxSilence, kMaxRecordCount);
   ledger_.expire(time.wall_time - kMaxRecordAge, kMaxRecordCount);
@@ -114,11 +134,39 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   subscriptions_.review(time, *config_, is_leader);
 }
 
-void RecordKeeper::send_heartbeat(Instant now) {
-  heartbeat_time_ = now;
+Buffer RecordKeeper::encode_heartbeat(Instant now) const {
+  Heartbeat heartbeat = heartbeat_;
+  heartbeat.run_age = now - run_start_time_;
+  return encode_message(heartbeat);
+}
+
+void RecordKeeper::send_to_gateways(const Buffer& message) {
   for (const NodeConfig* gateway : gateways_.at(self_.region)) {
-    if (gateway->name != self_.name) send_(gateway->name, encode_message(heartbeat_));
+    if (gateway->name != self_.name) send_(gateway->name, message);
   }
+}
+
+void RecordKeeper::send_inputs(Instant now, const std::vector<PublisherStatus>& publishers) {
+  FeedInputs message{self_.name, now};
+  for (const PublisherStatus& publisher : publishers) {
+    if (message.inputs.size() == FeedInputs::kMaxInputCount) {
+      send_to_gateways(encode_message(message));
+      message.inputs.clear();
+    }
+    message.inputs.push_back({hash_feed_name(publisher.feed), publisher.state, publisher.activity});
+  }
+  send_to_gateways(encode_message(message));
+}
+
+std::vector<uint32_t> RecordKeeper::list_source_regions(Instant now) const {
+  const auto has_answered = [&](const NodeConfig* gateway) {
+    return now - replicator_.get_reply_time(gateway->name) <= kSourceTimeout;
+  };
+  std::vector<uint32_t> hashes;
+  for (const auto& [region, gateways] : gateways_) {
+    if (region != self_.region && std::ranges::any_of(gateways, has_answered)) hashes.push_back(hash_feed_name(region));
+  }
+  return hashes;
 }
 
 // Each peer has sent all that it has, or does not answer.
@@ -143,11 +191,14 @@ bool RecordKeeper::has_caught_up(Instant now) const {
 void RecordKeeper::request_changes(const ClockReading& time) {
   const Instant now = time.now;
   for (const NodeConfig* peer : ledger_peers_) replicator_.request_changes(now, peer->name);
-  if (self_.role != Role::kGateway || find_leader(now).name != self_.name) return;
+  if (self_.role != Role::kGateway) return;
+  const std::string& leader = find_leader(now).name;
   const bool is_due = now - request_time_ >= kRequestInterval;
   if (is_due) request_time_ = now;
   for (const auto& [region, gateways] : gateways_) {
     if (region == self_.region) continue;
+    if (leader != self_.name && (now - resume_time_ <= kNodeTimeout || events_.has_source_region(now, leader, region)))
+      continue;
     size_t& index = source_indexes_[region];
     const auto is_overdue = [&, &gateways = gateways] {
       return now - replicator_.get_reply_time(gateways[index % gateways.size()]->name) > kOverdueTime;
@@ -186,7 +237,10 @@ bool RecordKeeper::is_current(Instant now) const {
   if (leader.name != self_.name) return is_synchronized(&leader);
   return std::ranges::all_of(gateways_, [&](const auto& entry) {
     return entry.first == self_.region || std::ranges::any_of(entry.second, is_synchronized) ||
-           has_event(EventKind::kRegionUnreachable, entry.first);
+           has_event(EventKind::kRegionUnreachable, entry.first) ||
+           std::ranges::any_of(ledger_peers_, [&](const NodeConfig* peer) {
+             return is_synchronized(peer) && events_.has_source_region(now, peer->name, entry.first);
+           });
   });
 }
 

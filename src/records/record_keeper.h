@@ -8,11 +8,12 @@
 
 #include "records/event_recorder.h"
 #include "records/replicator.h"
+#include "records/subscription_recorder.h"
 
 namespace feedrelay {
 
-// The first reachable gateway of a region is its leader, and the only one that copies from other regions. Two leaders
-// at once do no harm, because their records merge.
+// The first reachable gateway of a region is its leader, and copies from other regions. The others copy only from
+// the regions that do not answer it. Two leaders at once do no harm, because their records merge.
 class RecordKeeper {
  public:
   static constexpr Duration kReviewInterval = 250ms;
@@ -38,7 +39,10 @@ class RecordKeeper {
 
  private:
   void detect_pause(Instant now);
-  void send_heartbeat(Instant now);
+  Buffer encode_heartbeat(Instant now) const;
+  void send_to_gateways(const Buffer& message);
+  void send_inputs(Instant now, const std::vector<PublisherStatus>& publishers);
+  std::vector<uint32_t> list_source_regions(Instant now) const;
   void receive_heartbeat(Instant now, const NodeConfig& sender, Heartbeat heartbeat);
   void request_changes(const ClockReading& time);
   bool has_caught_up(Instant now) const;
@@ -59,6 +63,8 @@ class RecordKeeper {
   Heartbeat heartbeat_;
   Instant heartbeat_time_ = kLongAgo;
   Instant review_time_;
+  Instant run_start_time_;
+  Instant pause_end_time_ = kLongAgo;
   Instant resume_time_;               // Of the start, or the end of the last pause or isolation.
   Instant catch_up_time_ = kLongAgo;  // This gateway writes no event unless it is after resume_time_.
   Instant request_time_ = kLongAgo;

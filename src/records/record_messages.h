@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/random.h"
 #include "node/status.h"
 #include "records/record.h"
 
@@ -13,33 +14,57 @@ namespace feedrelay {
 // Sends `message` once to the node `peer`, if it is connected.
 using SendToNode = std::function<void(const std::string& peer, Buffer message)>;
 
+// One moment on a node's two clocks.
+struct ClockReading {
+  Instant now;
+  WallTime wall_time;
+
+  WallTime to_wall_time(Instant time) const { return wall_time - (now - time); }
+};
+
 inline constexpr Duration kHeartbeatInterval = 1s;
 // A silent node is probed several times before this.
 inline constexpr Duration kNodeTimeout = 3s;
 
 // Feeds travel as hashes of their names, so that hundreds fit into a datagram.
+inline uint32_t hash_feed_name(const std::string& name) { return static_cast<uint32_t>(hash_text(name)); }
+
 struct FeedInput {
   uint32_t feed_hash = 0;
   PublisherState state = PublisherState::kNone;
+  PublisherActivity activity;
 
-  bool operator==(const FeedInput&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed_hash, state);
+    visit(feed_hash, state, activity);
+  }
+};
+
+// From an ingest to the gateways of its region, which pass it on to their leader.
+struct FeedInputs {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 5;
+  static constexpr size_t kMaxInputCount = 20;  // These fit a datagram. Further ones follow in other messages.
+  std::string ingest;
+  Instant send_time;
+  std::vector<FeedInput> inputs;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(ingest, send_time, inputs);
   }
 };
 
 // From a node to the gateways of its region.
 struct Heartbeat {
   static constexpr uint8_t kType = kFirstRecordMessageType;
-  uint64_t run_id = 0;             // Changes when the node restarts or has been paused.
-  bool has_stalled_feeds = false;  // Requests OffAirFeeds.
-  std::vector<FeedInput> inputs;   // Ingests only.
+  uint64_t run_id = 0;                   // Changes when the node restarts or has been paused.
+  bool has_stalled_feeds = false;        // Requests OffAirFeeds.
+  std::vector<uint32_t> source_regions;  // Gateways only: the hashes of the regions that answer its requests.
+  Duration run_age{};
 
-  bool operator==(const Heartbeat&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(run_id, has_stalled_feeds, inputs);
+    visit(run_id, has_stalled_feeds, source_regions, run_age);
   }
 };
 

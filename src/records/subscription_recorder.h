@@ -14,12 +14,6 @@
 
 namespace feedrelay {
 
-// One moment on a node's two clocks.
-struct ClockReading {
-  Instant now;
-  WallTime wall_time;
-};
-
 class SubscriptionRecorder {
  public:
   // Includes several requests for the overdue report, so that ordinary loss marks nobody.

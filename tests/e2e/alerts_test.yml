@@ -35,6 +35,20 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 4m, exp_samples: [] }
 
+  - name: a feed that is off air hides no other problem of its subscriber
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_feed_off_air{instance="edge", feed="match"}', values: 1x20 }
+      - { series: 'feedrelay_feed_flowing{instance="holder", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_role{instance="holder", role="subscriber"}', values: 1x20 }
+      - { series: 'feedrelay_healthy{instance="holder"}', values: 0x20 }
+      - { series: 'feedrelay_problems{instance="holder"}', values: 1x8 2x12 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 2m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="FeedrelayUnhealthy"}', value: 1 }]
+
   - name: every other rule fires on its condition
     interval: 15s
     input_series:

@@ -10,11 +10,15 @@ from local_network import wait_until
 from selenium.webdriver.common.by import By
 
 
+def replace_view(browser, view):
+    browser.execute_script("const view = arguments[0]; window.fetch = async () => Response.json(view)", view)
+
+
 def show_view(browser, network, view):
     """Makes the page receive `view` instead of the gateway's own."""
     network.start_nodes("gateway-east")
     open_dashboard(browser, network)
-    browser.execute_script("const view = arguments[0]; window.fetch = async () => Response.json(view)", view)
+    replace_view(browser, view)
     wait_until(lambda: len(read_texts(browser, ".cell")) == len(view["nodes"]), "the view is shown")
 
 
@@ -42,6 +46,7 @@ def test_follows_a_live_network_through_failures(browser, network, live_feed):
     assert read_texts(browser, "#summary") == ["1 subscription: 1 on air, 0 without packets"]
     network.stop_process("gateway-east", signal.SIGKILL)
     wait_until(lambda: read_texts(browser, "#verdict") == ["The gateway does not answer"], "the page is marked stale")
+    assert re.match(r"gateway-east last answered \d+ s ago", read_texts(browser, "#summary")[0])
 
 
 def test_stays_readable_with_1000_nodes_and_64_feeds(browser, network):
@@ -66,6 +71,45 @@ def test_stays_readable_with_1000_nodes_and_64_feeds(browser, network):
     assert read_texts(browser, "#nodes td:first-child") == ["edge-50"]
 
 
+def test_dims_the_figures_of_a_gateway_without_current_records(browser, network):
+    show_view(browser, network, {**create_large_view(), "state": "unknown"})
+    assert read_texts(browser, "#summary") == ["The figures below may be out of date."]
+    assert "stale" in browser.execute_script("return document.body.className")
+
+
+def test_the_filter_finds_what_a_feed_card_shows(browser, network):
+    view = create_large_view()
+    view["feeds"][3]["affected_subscriptions"] = 1
+    show_view(browser, network, view)
+    browser.find_element(By.ID, "feed-filter").send_keys("affected")
+    assert read_texts(browser, ".feed b") == ["feed-3"]
+
+
+def test_a_failed_feed_keeps_its_whole_name(browser, network):
+    view = create_large_view()
+    view["feeds"][0].update(name="quarterfinal-1-main-with-commentary", state="venue_unreachable")
+    show_view(browser, network, view)
+    clipped = "return [...document.querySelectorAll('.feed, .feed b')].filter(e => e.scrollWidth > e.clientWidth)"
+    assert browser.execute_script(clipped) == []
+
+
+def test_the_focus_stays_on_the_same_holder(browser, network):
+    view = create_large_view()
+    add_outage(view, ["holder-b"], "europe")
+    show_view(browser, network, view)
+    browser.execute_script("document.querySelector('.clients a').focus()")
+    add_outage(view, ["holder-a", "holder-b"], "europe")
+    replace_view(browser, view)
+    wait_until(lambda: len(read_texts(browser, ".clients a")) == 2, "both holders are shown")
+    assert browser.switch_to.active_element.text == "holder-b"
+
+
+def test_a_lookup_corrects_the_case_of_a_known_name(browser, network):
+    show_view(browser, network, create_large_view())
+    browser.find_element(By.NAME, "feed").send_keys("FEED-3\n")
+    wait_until(lambda: "feed=feed-3&" in browser.current_url, "the query has the feed's name")
+
+
 @pytest.mark.parametrize("width", [360, 1280, 3840])
 def test_fits_the_screen_and_shows_the_state_first(browser, network, width):
     metrics = {"width": width, "height": max(640, width * 9 // 16), "deviceScaleFactor": 1, "mobile": False}
@@ -76,6 +120,8 @@ def test_fits_the_screen_and_shows_the_state_first(browser, network, width):
     assert read_texts(browser, "main > :first-child h2") == ["83 rights-holders affected"]
     overflowing = "return [...document.querySelectorAll('html, .panel')].filter(e => e.scrollWidth > e.clientWidth)"
     assert browser.execute_script(overflowing) == []
+    if width == 3840:
+        assert browser.execute_script("return document.querySelector('.feed').offsetTop") * 2 < metrics["height"]
 
 
 def test_shows_markup_as_text(browser, network):

@@ -34,6 +34,7 @@ class DeliveryRecordsTest : public testing::Test {
     Instant report_time;
     DeliveryState state = DeliveryState::kDelivering;
     bool is_reporting = true;
+    std::vector<DeliverySpan> closed_spans;
   };
   struct Message {
     std::string sender;
@@ -68,6 +69,11 @@ class DeliveryRecordsTest : public testing::Test {
   void add_subscriber(const std::string& client, const std::string& edge) {
     subscribers_.push_back({client, edge, subscribers_.size(), now_, now_ + random_.draw_duration(0s, 1s)});
   }
+  void start_span(Subscriber& subscriber, DeliveryState state) const {
+    std::vector<DeliverySpan>& closed = subscriber.closed_spans;
+    closed.push_back({static_cast<uint32_t>(closed.size()), std::exchange(subscriber.state, state),
+                      closed.empty() ? 0s : closed.back().end, now_ - subscriber.acceptance_time, subscriber.edge});
+  }
   ClockReading get_time() const { return {now_, kStart + now_.time_since_epoch()}; }
   bool is_lost() { return random_.draw_fraction() < loss_fraction_; }
 
@@ -76,8 +82,11 @@ class DeliveryRecordsTest : public testing::Test {
     if (!subscriber.is_reporting || !keepers_.contains(subscriber.edge) || is_lost()) return;
     const Duration age = now_ - subscriber.acceptance_time;
     const auto bytes = static_cast<uint64_t>(kBytesPerSecond * to_seconds(age));
-    const DeliveryReport report{
-        subscriber.id, "feed", age, false, {{0, subscriber.state, 0s, age, subscriber.edge, 1, bytes}}};
+    const std::vector<DeliverySpan>& closed = subscriber.closed_spans;
+    DeliveryReport report{
+        subscriber.id, "feed", age, false, {closed.end() - std::min(std::ssize(closed), ptrdiff_t{2}), closed.end()}};
+    report.spans.push_back({static_cast<uint32_t>(closed.size()), subscriber.state,
+                            closed.empty() ? 0s : closed.back().end, age, subscriber.edge, 1, bytes});
     const Buffer batch =
         encode_message(ReportBatch{{{PeerId{subscriber.id}, subscriber.client, 0s, encode_message(report)}}});
     for (const char* gateway : {"-gateway-0", "-gateway-1"})
@@ -98,6 +107,15 @@ class DeliveryRecordsTest : public testing::Test {
     }
   }
 
+  // Keeps each publisher's activity in step with its state.
+  const std::vector<PublisherStatus>& update_publishers() {
+    for (auto& [feed, state, activity] : publishers_) {
+      if (state == PublisherState::kSending) activity.note_packets(now_, now_);
+      if (state == PublisherState::kStopped && !activity.end_time) activity.end_time = now_;
+    }
+    return publishers_;
+  }
+
   // Adds what the viewer shows meanwhile to seen_outages_.
   void run_for(Duration duration) {
     for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
@@ -107,13 +125,13 @@ class DeliveryRecordsTest : public testing::Test {
       for (const Message& message : std::exchange(messages_, {})) deliver_message(message);
       if (now_.time_since_epoch() % RecordKeeper::kReviewInterval != 0s) continue;
       for (auto& [name, keeper] : keepers_)
-        keeper.review(get_time(), name == "a-ingest" ? publishers_ : std::vector<PublisherStatus>{}, false);
+        keeper.review(get_time(), name == "a-ingest" ? update_publishers() : std::vector<PublisherStatus>{}, false);
       for (const std::string& outage : list_outages()) seen_outages_.insert(outage);
     }
   }
 
   DeliveryView create_view() {
-    RecordKeeper& viewer = keepers_.at("a-gateway-1");
+    RecordKeeper& viewer = keepers_.at(viewer_);
     return create_delivery_view(*config_, viewer.get_ledger(), get_time().wall_time, viewer.is_current(now_));
   }
   std::vector<std::string> list_outages() {
@@ -123,7 +141,7 @@ class DeliveryRecordsTest : public testing::Test {
     return outages;
   }
   json create_report(const RecordQuery& query) {
-    const std::vector<Record> records = keepers_.at("a-gateway-1").get_ledger().select_records(query);
+    const std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_records(query);
     return create_delivery_report(*config_, records, query, get_time().wall_time);
   }
   std::vector<std::string> list_causes(const std::string& client) {
@@ -134,6 +152,7 @@ class DeliveryRecordsTest : public testing::Test {
   }
 
   std::vector<NodeConfig> extra_nodes_;  // A derived fixture sets them in its constructor.
+  std::string viewer_ = "a-gateway-1";
   Instant now_;
   Random random_{1};
   std::shared_ptr<const NetworkConfig> config_;

@@ -193,6 +193,13 @@ TEST(NodeSummaryTest, DoesNotReportAFeedThatIsOffAirAsStalled) {
   EXPECT_EQ(summary.feeds[0].name, "stalled");
 }
 
+TEST_F(TelemetryTest, ARegionThatHasJustRefusedSubscriptionsIsAtRisk) {
+  summaries_["gateway:c:0"].load.value().is_refusing = true;
+  run_seconds(1);
+  EXPECT_EQ(get_view()["state"], "at_risk");
+  EXPECT_THAT(format_network_status(get_view()), HasSubstr("c: full"));
+}
+
 TEST_F(TelemetryTest, AFeedShowsItsWorstMarginAndWhereItStalls) {
   summaries_["gateway:c:0"].feeds[0].margin = 400ms;
   summaries_["gateway:b:1"].feeds[0].is_flowing = false;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "connection/connection.h"
+#include "node/output_loss_counter.h"
 #include "node/report_forwarder.h"
 #include "tests/support/test_feed.h"
 
@@ -163,6 +164,83 @@ TEST_F(DeliveryReporterTest, RepeatsSpansUntilTheyAreAcknowledged) {
   }
   ASSERT_EQ(spans_.size(), 22);
   for (uint32_t index = 1; index < spans_.size(); ++index) EXPECT_EQ(spans_[index].start, spans_[index - 1].end);
+}
+
+TEST_F(DeliveryReporterTest, BlamesTheLastMileForALinkThatFailsInShortBursts) {
+  for (int count = 0; count < 5; ++count) {
+    link_.is_failing = true;
+    run_for(300ms);
+    link_.is_failing = false;
+    run_for(700ms);
+  }
+  reporter_.on_gap(now_, kEpoch, {10, 13});
+  run_for(1s, false);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile));
+}
+
+TEST_F(DeliveryReporterTest, ALastMileGapKeepsItsCauseOnlyWhileAnEdgeHasTheFeed) {
+  link_.is_down = true;
+  run_for(2s);
+  Offer offer;
+  link_ = {.offer = &offer};
+  const auto lose_packets = [&] {
+    for (int count = 0; count < 20; ++count) {
+      offer.heartbeat_slot = now_ + 2400ms;
+      reporter_.on_gap(now_, kEpoch, {10, 13});
+      run_for(500ms);
+    }
+  };
+  lose_packets();
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile));
+  offer.penalty = Offer::kNoSupply;
+  lose_packets();
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile, kNetwork));
+}
+
+TEST_F(DeliveryReporterTest, FilesAGapUnderTheEdgeFromWhichItsPacketsWereDue) {
+  const std::string failed_edge = std::exchange(edge_, "standby");
+  run_for(2s);
+  reporter_.on_gap(now_, kEpoch, {10, 13});
+  run_for(1s, false);
+  EXPECT_EQ(last_report_.spans.back().edge, failed_edge);
+}
+
+TEST_F(DeliveryReporterTest, AnOutageRightAfterTheAcceptanceIsAGap) {
+  DeliveryReporter reporter(feed_, kSubscriptionId, *this);
+  for (const Instant end = now_ + 4s; now_ < end; now_ += 100ms) {
+    reporter.note_link(now_, *this, true);
+    if (const auto message = reporter.poll(now_)) last_report_ = decode_message<DeliveryReport>(*message).value();
+  }
+  EXPECT_EQ(last_report_.spans.back().state, kNetwork);
+}
+
+TEST(ReportForwarder, RepeatsOnlyAFinalReportAfterItsSenderHasLeft) {
+  std::vector<ForwardedReport> reports;
+  ReportForwarder forwarder([&](Bytes batch) { reports = decode_message<ReportBatch>(batch).value().reports; });
+  const Instant start{1h};
+  for (const bool is_final : {false, true}) {
+    const PeerId peer{is_final ? 2U : 1U};
+    forwarder.add_client(peer, "holder");
+    forwarder.add_report(start, peer, encode_message(DeliveryReport{1, "feed", 1s, is_final, {{}}}));
+    forwarder.remove_client(start, peer, CloseReason::kClosedByPeer);
+  }
+  Instant last_time = start;
+  for (Instant now = start; now != kNever; now = forwarder.poll(now)) last_time = now;
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_EQ(reports[0].peer, PeerId{2});
+  EXPECT_EQ(reports[0].wait, last_time - start);
+  EXPECT_GT(reports[0].wait, 10min);
+}
+
+TEST(OutputLossCounter, CountsTheWorstOutputOfEachEpisode) {
+  OutputLossCounter counter;
+  std::array<OutputLosses, 2> totals{{{.blocked_packets = 100, .unwritten_packets = 100}, {.blocked_packets = 30}}};
+  counter.review(Instant{1s}, totals);
+  EXPECT_EQ(counter.combine_losses(totals).blocked_packets, 100);
+  counter.review(Instant{3s}, totals);
+  totals[1] = {.blocked_packets = 40, .unwritten_packets = 10};
+  EXPECT_EQ(counter.combine_losses(totals).blocked_packets, 110);
+  EXPECT_EQ(counter.combine_losses(totals).unwritten_packets, 110);
 }
 
 }  // namespace

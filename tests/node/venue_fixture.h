@@ -121,6 +121,10 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     TestNetwork::Host& host = *relay_hosts_.at(index);
     const Environment environment = create_environment(host, make_node_identity(config_->nodes[index].name));
     host.node = &relays_.emplace_back(std::vector{environment}, config_, nullptr).get_worker(0);
+    ingest_indexes_.at(index) = relays_.size() - 1;
+  }
+  NodeStatus get_ingest_status(HostId id) const {
+    return relays_.at(ingest_indexes_.at(id - kIngest0)).get_status(network_.get_time(), 0);
   }
   // For an ingest that has not been restarted.
   void reload_ingest(HostId id, const std::function<void(NetworkConfig&)>& change) {
@@ -219,6 +223,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   uint64_t host_count_ = 0;
   std::vector<NodeContact> ingests_;
   std::deque<Relay> relays_;
+  std::array<size_t, 2> ingest_indexes_{0, 1};  // Into `relays_`.
   std::optional<Subscriber> subscriber_;
   Instant start_time_;
   uint64_t next_number_ = 0;

@@ -16,12 +16,17 @@ function setAttribute(element, name, value) {
   else element.setAttribute(name, value);
 }
 
+const getLinkTarget = (node) => node.getAttribute?.("href");
+// A link never changes its target under the keyboard's focus.
+const isReusable = (existing, child) =>
+  existing.nodeName === child.nodeName && getLinkTarget(existing) === getLinkTarget(child);
+
 // Reuses existing nodes, so that tooltips, text selection and scroll positions survive a refresh.
 function updateChildren(parent, children) {
   children.forEach((child, index) => {
     const existing = parent.childNodes[index];
     if (!existing) parent.append(child);
-    else if (existing.nodeName !== child.nodeName) existing.replaceWith(child);
+    else if (!isReusable(existing, child)) existing.replaceWith(child);
     else if (!existing.isEqualNode(child)) updateNode(existing, child);
   });
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
@@ -41,5 +46,10 @@ function updateNode(existing, replacement) {
 }
 
 export function render(id, ...children) {
-  updateChildren(document.getElementById(id), [...createElement("div", {}, ...children).childNodes]);
+  const parent = document.getElementById(id);
+  const focused = document.activeElement;
+  updateChildren(parent, [...createElement("div", {}, ...children).childNodes]);
+  if (!focused || focused.isConnected) return;
+  const successor = [...parent.querySelectorAll("a")].find((link) => getLinkTarget(link) === getLinkTarget(focused));
+  successor?.focus({ preventScroll: true });
 }

@@ -66,7 +66,8 @@ export function renderHealth(view) {
     `${widgets.formatCount(affectedCount)} without packets`,
     ...(waitingCount ? [`${widgets.formatCount(waitingCount)} starting or off air`] : []),
   ];
-  renderState(...describeState(view), summary.join(", "), false);
+  const isStale = view.state === "unknown";
+  renderState(...describeState(view), isStale ? "The figures below may be out of date." : summary.join(", "), isStale);
   const rows = view.problems.slice(0, MAX_PROBLEM_ROW_COUNT).map(createProblem);
   if (view.problems.length > rows.length)
     rows.push(createElement("li", { class: "neutral" }, `${view.problems.length - rows.length} more`));

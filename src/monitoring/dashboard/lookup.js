@@ -123,9 +123,16 @@ function fillForm() {
   for (const [name, value] of Object.entries(readQuery())) form.elements[name].value = value;
 }
 
+// Names are case-sensitive, so one that differs from a known name only by its case is corrected.
+function readInput(input) {
+  const text = input.value.trim();
+  const names = [...(input.list?.options ?? [])].map(({ value }) => value);
+  return names.includes(text) ? text : (names.find((name) => name.toLowerCase() === text.toLowerCase()) ?? text);
+}
+
 function submitQuery(event) {
   event.preventDefault();
-  location.hash = new URLSearchParams([...new FormData(form)].map(([name, value]) => [name, value.trim()]));
+  location.hash = new URLSearchParams([...new FormData(form)].map(([name]) => [name, readInput(form.elements[name])]));
 }
 
 form.addEventListener("submit", submitQuery);

@@ -14,6 +14,7 @@ const history = new History();
 const feedFilter = document.getElementById("feed-filter");
 const nodeFilter = document.getElementById("node-filter");
 let view = null;
+let viewTime = 0;
 
 // Every word must occur in some field. A word in double quotes must equal a field.
 function createMatcher(input) {
@@ -41,13 +42,19 @@ function renderView() {
   renderFilteredSections();
 }
 
+function describeSilence() {
+  const ageSeconds = Math.round((performance.now() - viewTime) / 1000);
+  return `${view ? `${view.gateway} last answered ${ageSeconds} s ago. ` : ""}Open the page of another gateway.`;
+}
+
 async function refreshView() {
   setTimeout(refreshView, REFRESH_INTERVAL_MS);
   if (document.hidden) return renderState("Paused", "neutral");
   const fetched = await fetchDocument("network");
-  if (!fetched) return renderState("The gateway does not answer", "bad", "Open the page of another gateway.");
+  if (!fetched) return renderState("The gateway does not answer", "bad", describeSilence());
   if (!fetched.settled) return renderState("Collecting reports", "neutral");
   view = fetched;
+  viewTime = performance.now();
   renderView();
 }
 

@@ -8,6 +8,7 @@ const MAX_SAVE_LAG_SECONDS = 5;
 
 const hasLowMargin = (feed, view) => feed.margin_seconds != null && feed.margin_seconds < view.delay_seconds / 4;
 const hasHighSaveLag = (feed) => feed.save_lag_seconds > MAX_SAVE_LAG_SECONDS;
+const describeFeedState = (feed) => (feed.state === "idle" ? "live, idle" : widgets.formatState(feed.state));
 
 function getFeedTone(feed, view) {
   if (feed.affected_subscriptions > 0) return "bad";
@@ -68,7 +69,7 @@ function createFeedCard(feed, view, runs) {
   const tone = getFeedTone(feed, view);
   const createNote = (label, seconds, isAlarming) =>
     createElement("span", { class: isAlarming ? "note toned" : "note" }, `${label} ${widgets.formatDuration(seconds)}`);
-  const state = feed.state === "idle" ? "live, idle" : widgets.formatState(feed.state);
+  const state = describeFeedState(feed);
   const rate = ["flowing", "degraded"].includes(feed.state) ? widgets.formatRate(feed.bytes_per_second) : state;
   const audience = feed.affected_subscriptions
     ? `${widgets.formatCount(feed.affected_subscriptions)} of ${widgets.formatCount(feed.subscriptions)} affected`
@@ -84,7 +85,7 @@ function createFeedCard(feed, view, runs) {
     createElement(
       "div",
       { class: "row" },
-      createElement("b", { class: "truncated" }, createLookupLink({ feed: feed.name }, feed.name)),
+      createElement("b", {}, createLookupLink({ feed: feed.name }, feed.name)),
       createElement("span", { class: tone === "good" ? "" : "toned" }, rate),
     ),
     createElement(
@@ -105,9 +106,9 @@ function createFeedCard(feed, view, runs) {
 export function renderFeeds(view, history, matchesFilter) {
   const cards = view.feeds.flatMap((feed) => {
     const runs = history.record(`feed ${feed.name}`, feed.bytes_per_second);
-    return matchesFilter(feed.name, feed.venue, widgets.formatState(feed.state))
-      ? [createFeedCard(feed, view, runs)]
-      : [];
+    const labels = [describeFeedState(feed), feed.affected_subscriptions ? "affected" : ""];
+    const isShown = matchesFilter(feed.name, feed.venue, widgets.formatState(feed.state), ...labels);
+    return isShown ? [createFeedCard(feed, view, runs)] : [];
   });
   render("feeds", cards.length ? cards : createElement("p", { class: "muted" }, "No feed matches."));
 }

@@ -1,0 +1,30 @@
+// Writes a gateway's events into its ledger.
+#pragma once
+
+#include <string>
+
+#include "base/random.h"
+#include "records/ledger.h"
+#include "routing/network_config.h"
+
+namespace feedrelay {
+
+class EventWriter {
+ public:
+  EventWriter(Ledger& ledger, const NodeConfig& gateway, uint64_t seed)
+      : ledger_(ledger), name_(gateway.name), region_(gateway.region), random_(seed) {}
+
+  // The first record of a new series. It is not in the ledger before extend_event.
+  Record create_event(EventKind kind, const std::string& subject, WallTime start);
+  // `record` is open and this gateway's own, and becomes the last part of its event.
+  void extend_event(Record& record, WallTime end, bool has_ended,
+                    Duration checkpoint_interval = kMaxCheckpointInterval);
+
+ private:
+  Ledger& ledger_;
+  std::string name_;
+  std::string region_;
+  Random random_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,152 @@
+#include "records/feed_recorder.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// Two accounts of one moment differ by their transit times.
+constexpr Duration kTimeTolerance = 1s;
+// The declaration that ended an older run may have left the ledger.
+constexpr Duration kMaxActivityAge = PublisherActivity::kMaxAge - 1h;
+
+// The same at every gateway, so that a declaration is recorded once.
+SeriesKey get_declaration_series(const std::string& feed, const PublisherActivity& activity) {
+  return {"", mix_bits(activity.run_id ^ hash_text(feed))};
+}
+
+}  // namespace
+
+// Files of release 0.2.0 have neither on-air records nor declarations.
+bool FeedRecorder::History::is_off_air() const {
+  return on_air_end > WallTime{} ? declaration_time >= on_air_end
+                                 : std::max(declaration_time, off_air_end) >= failure_end;
+}
+
+void FeedRecorder::receive_inputs(Instant now, const FeedInputs& message) {
+  Ingest& ingest = ingests_[message.ingest];
+  ingest.heard_time = now;
+  std::erase_if(ingest.inputs, [&](const auto& entry) { return now - entry.second.heard_time > kNodeTimeout; });
+  for (FeedInput input : message.inputs) {
+    input.activity.convert_times(message.send_time, now);
+    ingest.inputs[{input.feed_hash, input.activity.run_id}] = {input, now};
+  }
+}
+
+void FeedRecorder::note_record(const Record& record) {
+  if (!record.is_feed_event() && record.event != EventKind::kOnAir && record.event != EventKind::kFeedEnded) return;
+  History& history = histories_[record.subject];
+  WallTime& end = record.event == EventKind::kOnAir       ? history.on_air_end
+                  : record.event == EventKind::kFeedEnded ? history.declaration_time
+                  : record.event == EventKind::kOffAir    ? history.off_air_end
+                                                          : history.failure_end;
+  end = std::max(end, record.get_end());
+}
+
+void FeedRecorder::record_packets(const ClockReading& time, const std::string& feed,
+                                  const PublisherActivity& activity) {
+  if (!activity.first_packet_time || !activity.last_packet_time ||
+      time.now - *activity.last_packet_time > kMaxActivityAge) {
+    return;
+  }
+  History& history = histories_[feed];
+  const WallTime first_time = time.to_wall_time(*activity.first_packet_time);
+  const WallTime last_time = time.to_wall_time(*activity.last_packet_time);
+  std::optional<Record>& record = history.on_air_record;
+  if (!record || history.run_id != activity.run_id) {
+    if (first_time <= history.on_air_end && last_time <= history.on_air_end + kTimeTolerance) return;
+    if (record) writer_.extend_event(*record, record->get_end(), true);
+    // No gateway has recorded the end of the break.
+    const WallTime break_end = std::max(history.declaration_time, history.off_air_end);
+    if (history.is_off_air() && WallTime{} < break_end && break_end + kTimeTolerance < first_time) {
+      Record off_air = writer_.create_event(EventKind::kOffAir, feed, break_end);
+      writer_.extend_event(off_air, first_time, true);
+    }
+    record = writer_.create_event(EventKind::kOnAir, feed, std::max(first_time, history.on_air_end));
+    history.run_id = activity.run_id;
+  }
+  writer_.extend_event(*record, last_time, false);
+  note_record(*record);
+}
+
+void FeedRecorder::record_end(const ClockReading& time, const std::string& feed, const PublisherActivity& activity) {
+  if (time.now - *activity.end_time > kMaxActivityAge) return;
+  History& history = histories_[feed];
+  WallTime end_time = time.to_wall_time(*activity.end_time);
+  if (history.on_air_record && history.run_id == activity.run_id) {
+    end_time = std::max(end_time, history.on_air_record->get_end());
+    writer_.extend_event(*history.on_air_record, history.on_air_record->get_end(), true);
+    history.on_air_record.reset();
+  } else if (end_time + kTimeTolerance >= history.on_air_end) {
+    end_time = std::max(end_time, history.on_air_end);
+  }
+  Record declaration = writer_.create_event(EventKind::kFeedEnded, feed, end_time);
+  declaration.series = get_declaration_series(feed, activity);
+  writer_.extend_event(declaration, end_time, true);
+  note_record(declaration);
+}
+
+PublisherState FeedRecorder::record_inputs(const ClockReading& time, const std::string& feed,
+                                           std::vector<FeedInput> inputs) {
+  const auto has_ended = [&](const FeedInput& input) {
+    return ledger_.find_record({get_declaration_series(feed, input.activity), 0}) != nullptr;
+  };
+  std::ranges::stable_sort(inputs, {},
+                           [](const FeedInput& input) { return input.activity.first_packet_time.value_or(kNever); });
+  for (const FeedInput& input : inputs) {
+    if (has_ended(input)) continue;
+    record_packets(time, feed, input.activity);
+    if (input.state == PublisherState::kStopped && input.activity.end_time) record_end(time, feed, input.activity);
+  }
+  PublisherState state = PublisherState::kNone;
+  for (const FeedInput& input : inputs) {
+    if (!has_ended(input)) state = std::max(state, input.state);
+  }
+  return state;
+}
+
+std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockReading& time,
+                                                                    const NetworkConfig& config, Instant listen_time) {
+  ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
+    note_record(record);
+    return true;
+  });
+  applied_change_ = ledger_.get_last_change();
+  for (const auto& [series, record] : ledger_.get_current_records()) {
+    if (!record->is_event()) break;
+    note_record(*record);
+  }
+
+  std::map<std::string, Instant> venue_times;
+  std::map<std::pair<std::string, uint32_t>, std::vector<FeedInput>> inputs;  // By venue and feed hash.
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kIngest || node.region != region_) continue;
+    const Ingest& ingest = ingests_[node.name];
+    Instant& venue_time = venue_times.try_emplace(node.venue, kLongAgo).first->second;
+    venue_time = std::max(venue_time, ingest.heard_time);
+    for (const auto& [key, heard] : ingest.inputs) {
+      if (time.now - heard.heard_time <= kNodeTimeout) inputs[{node.venue, key.first}].push_back(heard.input);
+    }
+  }
+
+  std::map<std::string, Condition> conditions;
+  for (const FeedConfig& feed : config.feeds) {
+    const auto venue = venue_times.find(feed.venue);
+    if (venue == venue_times.end()) continue;
+    const PublisherState state = record_inputs(time, feed.name, inputs[{feed.venue, hash_feed_name(feed.name)}]);
+    const History& history = histories_[feed.name];
+    if (state < PublisherState::kEncoderSilent && history.is_off_air()) {
+      const WallTime known_end = std::max(history.declaration_time, history.off_air_end);
+      conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(listen_time)};
+    } else if (time.now - venue->second <= kNodeTimeout) {
+      const EventKind failure =
+          state >= PublisherState::kWaiting ? EventKind::kEncoderSilent : EventKind::kPublisherLost;
+      conditions[feed.name] = {state == PublisherState::kSending ? EventKind::kNone : failure, time.wall_time};
+    } else if (time.now - listen_time > kNodeTimeout) {
+      conditions[feed.name] = {EventKind::kVenueUnreachable, time.to_wall_time(std::max(venue->second, listen_time))};
+    }
+  }
+  return conditions;
+}
+
+}  // namespace feedrelay

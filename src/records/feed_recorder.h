@@ -1,0 +1,65 @@
+// Records when a region's feeds were on air, and decides which of them are off air or have failed.
+//
+// A feed is off air only if the ledger has no packet of it, or has its publisher's declaration of the end after the
+// last packet. What an ingest or a gateway has forgotten therefore never ends an outage.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "records/event_writer.h"
+#include "records/record_messages.h"
+
+namespace feedrelay {
+
+class FeedRecorder {
+ public:
+  struct Condition {
+    EventKind kind = EventKind::kNone;
+    WallTime start;
+  };
+
+  FeedRecorder(Ledger& ledger, EventWriter& writer, std::string region)
+      : ledger_(ledger), writer_(writer), region_(std::move(region)) {}
+
+  void receive_inputs(Instant now, const FeedInputs& message);
+  // The leader calls it several times a second. Returns the conditions by feed. A feed is absent while its ingests may
+  // yet be heard: this gateway has been listening since `listen_time`.
+  std::map<std::string, Condition> review(const ClockReading& time, const NetworkConfig& config, Instant listen_time);
+
+ private:
+  struct HeardInput {
+    FeedInput input;
+    Instant heard_time;
+  };
+  struct Ingest {
+    Instant heard_time = kLongAgo;
+    std::map<std::pair<uint32_t, uint64_t>, HeardInput> inputs;  // By feed hash and run.
+  };
+  struct History {
+    // The latest ends of the feed's records, or zero.
+    WallTime on_air_end;
+    WallTime declaration_time;
+    WallTime off_air_end;
+    WallTime failure_end;
+    std::optional<Record> on_air_record;  // This gateway's own, of the publisher `run_id`.
+    uint64_t run_id = 0;
+
+    bool is_off_air() const;
+  };
+
+  void note_record(const Record& record);
+  void record_packets(const ClockReading& time, const std::string& feed, const PublisherActivity& activity);
+  void record_end(const ClockReading& time, const std::string& feed, const PublisherActivity& activity);
+  // Returns the best state of the publishers that have not ended the feed.
+  PublisherState record_inputs(const ClockReading& time, const std::string& feed, std::vector<FeedInput> inputs);
+
+  Ledger& ledger_;
+  EventWriter& writer_;
+  std::string region_;
+  std::map<std::string, Ingest> ingests_;
+  std::map<std::string, History> histories_;
+  uint64_t applied_change_ = 0;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,97 @@
+"""Only a publisher's orderly exit makes its feed off air, and only released packets count as delivered."""
+
+import json
+import signal
+import time
+
+import pytest
+from local_network import run_feedrelay, wait_until
+
+
+def wait_for_view(network, predicate, description):
+    gateway = next(name for name, node in network.get_nodes().items() if node["role"] == "gateway")
+    wait_until(lambda: predicate(json.loads(network.fetch_admin_page(gateway, "/network"))), description)
+
+
+def wait_for_feed_state(network, state):
+    wait_for_view(network, lambda view: view["feeds"][0]["state"] == state, f"feed-0 is {state}")
+
+
+def list_released_bytes(network):
+    result = run_feedrelay("report", "--config", network.config_path, "--format", "json", "--client", "site")
+    return [client["released_bytes"] for client in json.loads(result.stdout)["clients"]]
+
+
+def restart_all_nodes(network):
+    for name in network.get_nodes():
+        network.stop_process(name, signal.SIGKILL)
+    network.start_nodes()
+    wait_for_view(network, lambda view: view["state"] != "unknown", "the gateway has the records")
+
+
+def wait_for_stored_text(network, text):
+    def is_stored():
+        return any(text in path.read_bytes() for path in network.directory.glob("*.data/delivery/*.records"))
+
+    wait_until(is_stored, f"a record file has {text!r}")
+
+
+def test_a_killed_publisher_stays_lost_through_a_restart_of_all_nodes(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    # Event 8 (on air), state 0, and the subject.
+    wait_for_stored_text(network, b"\x08\x00\x06feed-0")
+    network.stop_process("publisher", signal.SIGKILL)
+    restart_all_nodes(network)
+    wait_for_feed_state(network, "publisher_lost")
+
+
+def test_an_orderly_end_outlasts_a_restart_of_all_nodes(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    assert network.stop_process("publisher") == 0
+    # Event 9 (feed ended).
+    wait_for_stored_text(network, b"\x09\x00\x06feed-0")
+    restart_all_nodes(network)
+    wait_for_feed_state(network, "off_air")
+
+
+def test_a_failed_output_is_an_ongoing_gap(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    options = ["--profile", network.grant_profile("site", "--region", "west", "--feeds", "*")]
+    options += ["--feed", "feed-0", "--output", "/dev/full"]
+    options += ["--feed", "feed-0", "--output", network.directory / "site.bin"]
+    network.start_process("site", "subscribe", *options)
+
+    def has_output_gap(view):
+        return any(problem.get("cause") == "output" for problem in view["problems"])
+
+    wait_for_view(network, has_output_gap, "the output has a gap")
+    live_feed.wait_for_packets(1000)
+    wait_for_view(network, has_output_gap, "the gap goes on")
+
+
+def test_the_totals_include_the_last_packets_before_a_grant_expires(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    expiry = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 9))
+    profile = network.grant_profile("site", "--region", "west", "--feeds", "*", "--expires", expiry)
+    output_path = network.directory / "site.bin"
+    run_feedrelay("subscribe", "--profile", profile, "--feed", "feed-0", "--output", output_path, expected_status=3)
+
+    wait_until(lambda: list_released_bytes(network) == [output_path.stat().st_size], "the report has every byte")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a revocation closes the connection before the final report")
+def test_the_totals_include_the_last_packets_before_a_revocation(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    profile = network.grant_profile("site", "--region", "west", "--feeds", "*")
+    output_path = network.directory / "site.bin"
+    network.start_process("site", "subscribe", "--profile", profile, "--feed", "feed-0", "--output", output_path)
+    wait_until(lambda: any(list_released_bytes(network)), "the site has released packets")
+    run_feedrelay("revoke", "--config", network.config_path, "site")
+    network.processes.pop("site").wait(30)
+    wait_for_view(network, lambda view: view["subscriptions"] == 1, "the subscription has ended")
+    assert list_released_bytes(network) == [output_path.stat().st_size]

@@ -1,0 +1,136 @@
+// A feed is off air only before its first packet, or after its publisher has ended it.
+#include "node/activity_log.h"
+#include "tests/monitoring/record_network.h"
+
+namespace feedrelay::records_test {
+namespace {
+
+using enum PublisherState;
+
+class FeedStateTest : public DeliveryRecordsTest {
+ protected:
+  EventKind get_feed_event() { return create_view().feed_events["feed"]; }
+  void start_publisher(PublisherState state) { publishers_ = {{"feed", state, {.run_id = random_.draw_bits()}}}; }
+  void restart_region() {
+    for (const char* name : {"a-ingest", "a-gateway-0", "a-gateway-1"}) start_node(name);
+  }
+  void end_feed() {
+    publishers_[0].state = kStopped;
+    run_for(5s);
+  }
+  double sum_event_seconds(EventKind kind, WallTime from) {
+    const EventIndex index(keepers_.at("c-gateway-0").get_ledger().select_records({}));
+    Duration total{};
+    for (const Event& event : index.find_events(kind, "feed"))
+      total += std::max<Duration>(std::min(event.end, get_time().wall_time) - std::max(event.start, from), 0s);
+    return to_seconds(total);
+  }
+};
+
+TEST_F(FeedStateTest, APublisherThatEveryNodeOfItsRegionHasForgottenIsLost) {
+  publishers_.clear();
+  restart_region();
+  run_for(10s);
+  EXPECT_EQ(get_feed_event(), EventKind::kPublisherLost);
+  EXPECT_EQ(sum_event_seconds(EventKind::kOffAir, kStart + 5s), 0);
+}
+
+TEST_F(FeedStateTest, AnEndOutlastsRestarts) {
+  end_feed();
+  publishers_.clear();
+  restart_region();
+  run_for(10s);
+  EXPECT_EQ(get_feed_event(), EventKind::kOffAir);
+}
+
+TEST_F(FeedStateTest, AWaitingPublisherEndsNoOutage) {
+  start_publisher(kWaiting);
+  run_for(10s);
+  EXPECT_EQ(get_feed_event(), EventKind::kEncoderSilent);
+  end_feed();
+  start_publisher(kWaiting);
+  run_for(10s);
+  EXPECT_EQ(get_feed_event(), EventKind::kOffAir);
+}
+
+TEST_F(FeedStateTest, AnEarlierPublishersEndDoesNotExplainALaterOnesLoss) {
+  end_feed();
+  const PublisherStatus earlier = publishers_[0];
+  start_publisher(kSending);
+  run_for(5s);
+  publishers_ = {earlier};
+  restart_region();
+  run_for(10s);
+  EXPECT_EQ(get_feed_event(), EventKind::kPublisherLost);
+}
+
+TEST_F(FeedStateTest, AnUnreachableVenueStaysSoThroughARestartOfItsGateways) {
+  keepers_.erase("a-ingest");
+  run_for(8s);
+  for (const char* name : {"a-gateway-0", "a-gateway-1"}) start_node(name);
+  run_for(10s);
+  EXPECT_EQ(get_feed_event(), EventKind::kVenueUnreachable);
+}
+
+TEST_F(FeedStateTest, TheBreakEndsAtTheFirstPacketEvenIfNoGatewayHeardOfIt) {
+  end_feed();
+  is_cut_ = [](const std::string& from, const std::string&) { return from == "a-ingest"; };
+  run_for(20s);
+  const WallTime first_packet_time = get_time().wall_time;
+  start_publisher(kSending);
+  run_for(20min);
+  is_cut_ = [](auto&, auto&) { return false; };
+  run_for(5s);
+  EXPECT_NEAR(sum_event_seconds(EventKind::kOffAir, first_packet_time - 10s), 10, 0.5);
+}
+
+TEST_F(FeedStateTest, ALeaderWithoutIngestLinksReliesOnItsSibling) {
+  end_feed();
+  is_cut_ = [](const std::string& from, const std::string& to) { return from == "a-ingest" && to == "a-gateway-0"; };
+  start_publisher(kSending);
+  run_for(10s);
+  EXPECT_EQ(get_feed_event(), EventKind::kNone);
+  publishers_[0].state = kEncoderSilent;
+  run_for(2s);
+  EXPECT_EQ(get_feed_event(), EventKind::kEncoderSilent);
+}
+
+TEST_F(FeedStateTest, AFeedOfADeadRegionIsUnknown) {
+  std::erase_if(keepers_, [](const auto& entry) { return entry.first[0] == 'a'; });
+  viewer_ = "b-gateway-0";
+  run_for(10s);
+  EXPECT_THAT(create_view().unknown_feeds, ElementsAre("feed"));
+}
+
+TEST_F(FeedStateTest, ASubscriberThatDiedInOneMatchIsNotAffectedInTheNext) {
+  subscribers_[1].is_reporting = false;
+  run_for(10s);
+  end_feed();
+  start_publisher(kSending);
+  run_for(5min);
+  EXPECT_THAT(list_outages(), IsEmpty());
+  EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["gap_seconds"], 10 + to_seconds(config_->delay), 1.5);
+}
+
+TEST(ActivityLog, TellsTheStateFromThePublishersOwnAccount) {
+  ActivityLog log;
+  const Instant now{100s};
+  const auto list_states = [&](const PublisherActivity& activity, bool is_heard) {
+    log.record_activity(now, "feed", activity, false);
+    std::vector<PublisherStatus> publishers;
+    log.append_status(
+        now, [&](const std::string&) { return is_heard; }, publishers);
+    std::vector<PublisherState> states(publishers.size());
+    std::ranges::transform(publishers, states.begin(), &PublisherStatus::state);
+    return states;
+  };
+  EXPECT_THAT(list_states({1}, true), ElementsAre(kWaiting));
+  EXPECT_THAT(list_states({1, Instant{10s}, Instant{100s}}, true), ElementsAre(kSending));
+  EXPECT_THAT(list_states({1, Instant{10s}, Instant{90s}}, true), ElementsAre(kEncoderSilent));
+  EXPECT_THAT(list_states({1, Instant{10s}, Instant{90s}}, false), ElementsAre(kLost));
+  EXPECT_THAT(list_states({1, Instant{10s}, Instant{90s}, Instant{99s}}, false), ElementsAre(kStopped));
+  EXPECT_THAT(list_states({2}, true), ElementsAre(kStopped, kWaiting));
+}
+
+}  // namespace
+}  // namespace feedrelay::records_test

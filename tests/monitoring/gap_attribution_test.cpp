@@ -1,0 +1,148 @@
+// Each gap has the length and the cause of its fault.
+#include "monitoring/network_view.h"
+#include "monitoring/status_text.h"
+#include "tests/monitoring/record_network.h"
+
+namespace feedrelay::records_test {
+namespace {
+
+using enum DeliveryState;
+
+class GapAttributionTest : public DeliveryRecordsTest {
+ protected:
+  // Adds the next span of a subscription at b-edge. `start` and `end` are relative to kStart.
+  void add_span(DeliveryState state, Duration start, Duration end, uint64_t gap_packets = 0) {
+    const SeriesKey series{"holder", 1};
+    spans_.push_back({.series = series,
+                      .index = static_cast<uint32_t>(spans_.size()),
+                      .status = RecordStatus::kClosed,
+                      .state = state,
+                      .subject = "feed",
+                      .region = "b",
+                      .node = "b-edge",
+                      .start = kStart + start,
+                      .duration = end - start,
+                      .gap_packets = gap_packets});
+  }
+  json create_totals(const NetworkConfig& config) {
+    std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_events({});
+    records.insert(records.end(), spans_.begin(), spans_.end());
+    return create_delivery_report(config, records, {}, get_time().wall_time)["clients"][0];
+  }
+  // From 10 s to 40 s.
+  void run_break() {
+    publishers_[0].state = PublisherState::kStopped;
+    run_for(30s);
+    publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
+    run_for(30s);
+  }
+  void stop_region_b() {
+    std::erase_if(keepers_, [](const auto& entry) { return entry.first[0] == 'b'; });
+  }
+
+  std::vector<Record> spans_;
+};
+
+TEST_F(GapAttributionTest, ALossAtTheStartOfAMatchDoesNotMakeTheBreakAGap) {
+  run_break();
+  add_span(kNetwork, 12500ms, 44s, 300);
+  const json totals = create_totals(*config_);
+  EXPECT_NEAR(totals["off_air_seconds"], 30, 0.5);
+  EXPECT_NEAR(totals["gap_seconds"], 1.5, 0.5);
+  EXPECT_EQ(totals["gap_packets"], 300);
+}
+
+TEST_F(GapAttributionTest, AnOutageAroundABreakCountsUpToTheLastSlotAndFromTheFirst) {
+  run_break();
+  add_span(kNetwork, 4s, 62500ms);
+  EXPECT_NEAR(create_totals(*config_)["gap_seconds"], 8.5 + 20, 0.5);
+}
+
+TEST_F(GapAttributionTest, ALowerDelayDoesNotChangeThePast) {
+  NetworkConfig long_delay = *config_;
+  long_delay.delay = 15s;
+  for (auto& [name, keeper] : keepers_) keeper.set_config(std::make_shared<const NetworkConfig>(long_delay));
+  run_break();
+  add_span(kNetwork, 25s, 55s);
+  EXPECT_EQ(create_totals(*config_)["gaps"], 0);
+}
+
+TEST_F(GapAttributionTest, ANewRegionDoesNotChangeThePast) {
+  stop_region_b();
+  run_for(20s);
+  add_span(kLastMile, 12500ms, 30s);
+  NetworkConfig larger = *config_;
+  larger.nodes.push_back({"d-gateway", Role::kGateway, "d"});
+  EXPECT_EQ(create_totals(larger)["gap_seconds_by_cause"]["network"], 17.5);
+}
+
+TEST_F(GapAttributionTest, AnEdgeThatReturnsAfterItsGatewayExplainsTheWholeGap) {
+  stop_region_b();
+  run_for(10s);
+  start_node("b-gateway-0");
+  run_for(30s);
+  start_node("b-edge");
+  run_for(5s);
+  add_span(kLastMile, 12500ms, 52s, 1000);
+  EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["last_mile"], 0);
+}
+
+TEST_F(GapAttributionTest, ASilentEncoderExplainsNoMissedPacket) {
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1s);
+  publishers_[0].state = PublisherState::kSending;
+  run_for(20s);
+  add_span(kNetwork, 13s, 20s, 900);
+  EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["network"], 7);
+}
+
+TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
+  for (int second = 0; second < 8; ++second)
+    add_span(second % 2 == 0 ? kOutput : kHost, second * 1s, (second + 1) * 1s, 1);
+  const json totals = create_totals(*config_);
+  EXPECT_EQ(totals["gaps"], 1);
+  EXPECT_EQ(totals["gap_seconds_by_cause"]["output"], 4);
+}
+
+TEST_F(GapAttributionTest, ALeaderWithoutItsBackboneReliesOnItsSibling) {
+  is_cut_ = [](const std::string& from, const std::string& to) { return from == "a-gateway-0" && to[0] != 'a'; };
+  run_for(30s);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+  EXPECT_TRUE(create_view().is_current);
+  subscribers_[1].is_reporting = false;
+  run_for(10s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("unreported"));
+}
+
+TEST_F(GapAttributionTest, LossAtMostHoldersOfAnEdgeIsTheNetworks) {
+  for (const char* client : {"second", "third"}) add_subscriber(client, "b-edge");
+  run_for(2s);
+  start_span(subscribers_[1], kLastMile);
+  run_for(5s);
+  EXPECT_THAT(list_outages(), ElementsAre("last_mile: far"));
+  for (const size_t index : {2, 3}) start_span(subscribers_[index], kLastMile);
+  run_for(5s);
+  EXPECT_THAT(list_outages(), ElementsAre("network: far second third"));
+}
+
+TEST_F(GapAttributionTest, APausedGatewayDatesNoRecordByItsQueue) {
+  RecordKeeper& gateway = keepers_.at("a-gateway-1");
+  const Buffer report = encode_message(DeliveryReport{77, "feed", 1s, true, {{}}});
+  now_ += 20s;
+  gateway.receive_message(get_time(), "a-edge", encode_message(ReportBatch{{{PeerId{9}, "holder", 0s, report}}}));
+  EXPECT_EQ(gateway.get_ledger().find_record({{"holder", 77}, 0}), nullptr);
+}
+
+TEST_F(GapAttributionTest, AFeedThatNoArchiveSavesIsAProblem) {
+  NetworkConfig config{.nodes = {{"archive", Role::kArchive, "a"}}, .feeds = config_->feeds};
+  NodeSummaries summaries{{"archive", {LoadSummary{}}}};
+  summaries["archive"].feeds.push_back({"feed", true, {}, 2s});
+  EXPECT_EQ(create_network_view(config, summaries, create_view())["state"], "at_risk");
+  summaries["archive"].feeds[0].save_lag = 1s;
+  EXPECT_TRUE(is_network_healthy(create_network_view(config, summaries, create_view())));
+  summaries["archive"].feeds[0].save_lag = 20s;
+  EXPECT_FALSE(is_network_healthy(create_network_view(config, summaries, create_view())));
+}
+
+}  // namespace
+}  // namespace feedrelay::records_test

@@ -1,0 +1,60 @@
+// What an ingest knows of a real publisher after exits, cuts and restarts.
+#include "tests/node/venue_fixture.h"
+
+namespace feedrelay {
+namespace {
+
+using enum PublisherState;
+
+class PublisherActivityTest : public StandbyTest {
+ protected:
+  PublisherActivityTest() : StandbyTest({.has_standby = false}) {}
+
+  PublisherState get_publisher_state() const { return get_ingest_status(kIngest0).publishers.at(0).state; }
+  void exit_publisher(bool has_input_failed) {
+    main_.publisher->finish(network_.get_time(), has_input_failed);
+    while (network_.get_time() < main_.publisher->get_drain_time()) network_.run_for(20ms);
+    main_.publisher->close();
+    network_.run_for(2s);
+  }
+};
+
+TEST_F(PublisherActivityTest, ARestartedIngestKnowsThatASilentEncoderHadStarted) {
+  EXPECT_EQ(get_publisher_state(), kWaiting);
+  encode_for(1s);
+  EXPECT_EQ(get_publisher_state(), kSending);
+  restart_ingest(kIngest0);
+  network_.run_for(8s);
+  EXPECT_EQ(get_publisher_state(), kEncoderSilent);
+}
+
+TEST_F(PublisherActivityTest, APublisherWithNothingToDrainWaitsForTheAcknowledgementOfItsEnd) {
+  encode_for(1s);
+  network_.run_for(5s);
+  cut_off(kMain);
+  main_.publisher->finish(network_.get_time());
+  network_.run_for(300ms);
+  EXPECT_GT(main_.publisher->get_drain_time(), network_.get_time());
+  cut_links_.clear();
+  network_.run_for(1s);
+  EXPECT_LT(main_.publisher->get_drain_time(), network_.get_time());
+  kill_publisher(main_);
+  network_.run_for(5s);
+  EXPECT_EQ(get_publisher_state(), kStopped);
+  EXPECT_TRUE(std::ranges::all_of(get_ingest_status(kIngest0).links, &LinkStatus::is_healthy));
+}
+
+TEST_F(PublisherActivityTest, AnExitAfterAnInputErrorIsAnOutage) {
+  encode_for(1s);
+  exit_publisher(true);
+  EXPECT_EQ(get_publisher_state(), kLost);
+}
+
+TEST_F(PublisherActivityTest, AnOrderlyExitEndsTheFeed) {
+  encode_for(1s);
+  exit_publisher(false);
+  EXPECT_EQ(get_publisher_state(), kStopped);
+}
+
+}  // namespace
+}  // namespace feedrelay
