@@ -26,3 +26,13 @@ Applying the cheaper rules all the time, and not only during a shortage or after
 
 **Cost.** A node with late input notices a dead upstream later by as much as its input waits, and accepts two connections a second. After a stall, an edge that has also lost
 capacity sheds load up to 4 s later. The kernel timestamps every datagram.
+
+**Still open.** Real processes still collapse on fewer cores. One run each, on a host with other load:
+
+| Scaled copy | 5 cores | 4 cores | 3 cores |
+|---|---|---|---|
+| `thousand-nodes`, 216 edges and 3,410 subscriptions | 0 missed | 2.3 million missed from the gateway kill on; partial recovery | 2.8 million missed |
+| `weak-subscribers`, 21 gateways and 540 subscriptions | 0 missed; gateways take 70 CPU seconds | Almost nothing delivered from the start; 156 CPU seconds | The same; 126 CPU seconds |
+
+Gateways shed no load (`expected_failures/all-gateways-short-of-cpu.toml`). `collapse-review-edges` misses 3 packets in 1 of 25 seeds. `uplink-shortage` fails 4 of 200 seeds;
+in the two that were traced, one subscription resumed about 0.1 s late. A faster rise of the measured limit did not lower that rate, and cost existing subscribers packets in 2 of 60 surges.

@@ -45,13 +45,13 @@ if(NOT FEEDRELAY_SANITIZERS)
     endforeach()
   endforeach()
 
-  # Open bugs that suspend subscriptions with nearly every seed. A fix moves the file to regressions/.
+  # Open bugs that exceed a limit of [expect] with nearly every seed. A fix moves the file to regressions/.
   file(GLOB expected_failure_paths CONFIGURE_DEPENDS lab_simulate/expected_failures/*.toml)
   foreach(path IN LISTS expected_failure_paths)
     cmake_path(GET path STEM name)
     add_simulation_test(expected_failures/${name} 1 feedrelay-lab simulate ${path})
     set_tests_properties(scenarios.expected_failures/${name} PROPERTIES PASS_REGULAR_EXPRESSION
-                         "the percentage of suspended subscriptions is")
+                         " max_[a-z_]+ is ")
   endforeach()
 
   math(EXPR last_seed "${first_seed} + ${family_seed_count} - 1")
