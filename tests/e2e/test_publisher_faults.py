@@ -216,3 +216,24 @@ def test_archives_that_started_behind_refuse_an_expired_grant_once_corrected(net
         run_feedrelay(*command)
         clock.set_offset(0)
         assert "expired" in run_feedrelay(*command, expected_status=3).stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="packets that are held behind a PAT are not in the spool yet")
+def test_sigkill_loses_no_input_that_is_held_behind_a_pat(network, venue):
+    null_packet = b"\x47\x1f\xff\x10".ljust(188, b"\xff")
+    pat_packet = bytes.fromhex("474000100000b00d0001c100000001f0002ab104b2").ljust(188, b"\xff")
+    datagrams = [null_packet * 7] * 200 + [pat_packet + null_packet * 6] + [null_packet * 7] * 10
+    network.start_nodes()
+    venue.start_publisher("first")
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for datagram in datagrams:
+            sender.sendto(datagram, (network.host, PORTS["first"]))
+            time.sleep(0.004)
+    time.sleep(0.05)
+    network.stop_process("first", signal.SIGKILL)
+    venue.start_publisher("second")
+    venue.send_packets(1000, "second")
+    wait_until(lambda: venue.count_saved_packets("second") >= 1000, "second has saved its input")
+    path = venue.directory / "replay.bin"
+    run_feedrelay("replay", "--profile", venue.holder, "--feed", "feed-0", "--output", path)
+    assert path.read_bytes().count(null_packet) == 7 * len(datagrams) - 1

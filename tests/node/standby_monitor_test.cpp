@@ -25,12 +25,26 @@ class StandbyMonitorTest : public testing::Test {
         active.checkpoints = {{kActiveEpoch, sequence + 1, WallTime{now.time_since_epoch()}, now,
                                active_fingerprint.add_payload(payload)}};
       }
-      monitor_.add_replies(std::array{StandbyReply{now, {}, {}, {.active = active}, coverage_, 1}}, kNetworkDelay);
+      StandbyReply reply{now, usual_queue_delay_, {}, {.active = active}, coverage_, 1};
+      if (now > stall_time_) {
+        reply.view.missing_time = stall_time_;
+        reply.round_trip = stall_queue_delay_;
+      }
+      monitor_.add_replies(std::array{reply}, kNetworkDelay);
       if (auto takeover = monitor_.find_takeover(now, history_, kNetworkDelay)) return takeover;
     }
     return {};
   }
 
+  // The active publisher's packets stall long before it fails.
+  std::string find_reason_after_stall() {
+    stall_time_ = Instant{5s};
+    return run_until_takeover(200, [](Sequence) { return true; }).value_or(Takeover{}).reason;
+  }
+
+  Instant stall_time_ = kNever;
+  Duration usual_queue_delay_{};  // On the standby's uplink, before `stall_time_` and after it.
+  Duration stall_queue_delay_{};
   std::optional<Coverage> coverage_;
   InputHistory history_;
   StandbyMonitor monitor_;
@@ -47,6 +61,17 @@ TEST_F(StandbyMonitorTest, CutsBeforeHeldPacketsThatTheHeartbeatHasPassed) {
   coverage_ = {.epoch = kActiveEpoch, .end = WallTime{100 * kInterval}, .sequence_end = 95};
   const auto takeover = run_until_takeover(100, [](Sequence) { return true; });
   EXPECT_EQ(takeover.value_or(Takeover{}).cut.value_or(EpochCut{}).end, 95);
+}
+
+TEST_F(StandbyMonitorTest, IgnoresAStallThatCongestsItsOwnUplinkButNotAFailure) {
+  stall_queue_delay_ = 40ms;
+  const std::string reason = find_reason_after_stall();
+  EXPECT_TRUE(reason == "publisher_silent" || reason == "input_lost") << reason;
+}
+
+TEST_F(StandbyMonitorTest, AnswersAStallIfItsOwnQueueHasNotGrown) {
+  usual_queue_delay_ = stall_queue_delay_ = 40ms;
+  EXPECT_EQ(find_reason_after_stall(), "delivery_stalled");
 }
 
 }  // namespace
