@@ -69,8 +69,9 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input, bo
   }
   input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
 
-  if (std::exchange(has_overflow_, false) && is_on_air && input.arrival_time > input_time_ + kMaxUnreportedOverflow)
-    end_epoch_at_overflow(now, input.arrival_time);
+  input.follows_overflow =
+      std::exchange(has_overflow_, false) && input.arrival_time > input_time_ + kMaxUnreportedOverflow;
+  if (input.follows_overflow && is_on_air) end_epoch_at_overflow(now, input.arrival_time);
   input_time_ = input.arrival_time;
   input_fingerprint_ = fingerprint_.add_payload(payload);
   return input_fingerprint_;
@@ -100,11 +101,13 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
 }
 
 void FeedStamper::stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first,
-                                Instant start_time) {
+                                Instant start_time, bool is_on_air) {
   last_arrival_time_ = start_time;
   reset_checkpoints(start_time, first != history.begin() ? (first - 1)->fingerprint : 0);
-  for (auto entry = first; entry != history.end(); ++entry)
+  for (auto entry = first; entry != history.end(); ++entry) {
+    if (entry->follows_overflow && is_on_air) end_epoch_at_overflow(now, entry->arrival_time);
     stamp_packet(now, {entry->arrival_time, entry->payload, entry->is_keyframe, entry->is_content}, entry->fingerprint);
+  }
   update_feed(now);
 }
 
@@ -153,7 +156,7 @@ void FeedStamper::restart_epoch(Instant now, std::optional<uint16_t> rtp_sequenc
   update_feed(now);
   feed_ = Feed(options_.feed, feed_.get_parameters());
   start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), {});
-  if (first != history.end()) stamp_history(now, history, first, first->arrival_time);
+  if (first != history.end()) stamp_history(now, history, first, first->arrival_time, false);
 }
 
 // Slots are computed from timestamps, so the offset of an epoch must never change.
@@ -206,7 +209,7 @@ void FeedStamper::step_clock(Instant now, Duration step) {
 void FeedStamper::end_epoch_at_overflow(Instant now, Instant resume_time) {
   if (epoch_.get_first_arrival_time() == kLongAgo || !can_end_epoch(now)) return;
   spdlog::warn("{:.3f} s of the input of feed {} overflowed the receive buffer; it continues in a new epoch",
-               to_seconds(resume_time - input_time_), options_.feed);
+               to_seconds(resume_time - last_arrival_time_), options_.feed);
   update_feed(now);
   const EpochCut cut{.epoch = epoch_.get_id(),
                      .end = epoch_.get_published_end(),

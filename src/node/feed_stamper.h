@@ -29,13 +29,15 @@ class FeedStamper {
   PublicationState& get_publication() { return *publication_; }
 
   // Checks the limits in publish_messages.h, and makes the arrival time monotonic. Returns the fingerprint after
-  // `input`. With `is_on_air`, an overflow before `input` may end the epoch.
+  // `input`. With `is_on_air`, an overflow before `input` may end the epoch. Only an overflow of that length leaves
+  // `input.follows_overflow` set.
   Result<uint64_t> admit_input(Instant now, PublisherInput& input, bool is_on_air);
   // True if input of this time would be stamped before the start of the publisher's rights.
   bool is_before_grant(Instant arrival_time) const;
   PacketHeader stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint);
   // Stamps input that has waited. `start_time` is a lower bound for its timestamps.
-  void stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first, Instant start_time);
+  void stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first, Instant start_time,
+                     bool is_on_air);
   // Inserts the new packets into the feed, and advances its heartbeat.
   void update_feed(Instant now);
   // No packet follows.

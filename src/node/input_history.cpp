@@ -23,7 +23,7 @@ uint64_t StreamFingerprint::add_payload(Bytes payload) {
 
 void InputHistory::add_packet(Instant now, const PublisherInput& input, uint64_t fingerprint) {
   entries_.push_back({now, input.arrival_time, Buffer(input.payload.begin(), input.payload.end()), input.is_keyframe,
-                      input.is_content, fingerprint});
+                      input.is_content, input.follows_overflow, fingerprint});
 }
 
 void InputHistory::discard_before(Instant arrival_time) {

@@ -38,6 +38,7 @@ class InputHistory {
     Buffer payload;
     bool is_keyframe = false;
     bool is_content = false;
+    bool follows_overflow = false;
     uint64_t fingerprint = 0;
   };
   using Iterator = std::deque<Entry>::const_iterator;

@@ -284,7 +284,7 @@ class Publisher::State final : public FeedProvider {
     first_rtp_sequence_ = find_next_rtp_sequence();
     if (first_rtp_sequence_) return stamper_.restart_epoch(now, first_rtp_sequence_, history_);
     if (history_.begin() != history_.end())
-      stamper_.stamp_history(now, history_, history_.begin(), history_.begin()->arrival_time);
+      stamper_.stamp_history(now, history_, history_.begin(), history_.begin()->arrival_time, false);
   }
 
   // Any ingest can make this publisher the standby, and any one can accept its claim. Two standbys whose claims cross
@@ -381,10 +381,16 @@ class Publisher::State final : public FeedProvider {
     PublicationState& publication = stamper_.get_publication();
     is_accepted_ = publication.are_timestamps_final = true;
     request_.acceptance_time = air_start_time_ = now;
-    AirTime& air_time = publication.epochs[epoch.get_id()].air_time;
+    const EpochId claimed_epoch = epoch.get_id();
+    AirTime& air_time = publication.epochs[claimed_epoch].air_time;
     air_time.set_cut(cut);
     air_time.add(epoch.get_timestamp(claim.start_time), epoch.get_timestamp(now));
-    stamper_.stamp_history(now, history_, history_.begin() + claim.first_index, claim.start_time);
+    stamper_.stamp_history(now, history_, history_.begin() + claim.first_index, claim.start_time, true);
+    // An overflow in the history has started a second epoch.
+    if (const std::optional<EpochCut>& last_cut = stamper_.get_epoch().get_cut();
+        last_cut && last_cut->epoch == claimed_epoch)
+      publication.epochs[stamper_.get_epoch().get_id()].air_time.add(last_cut->successor_start,
+                                                                     last_cut->takeover_time);
     // The next standby must cut this epoch, so the ingests need its checkpoints before its packets.
     send_request();
   }

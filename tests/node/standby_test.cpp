@@ -80,6 +80,30 @@ TEST_F(StandbyTest, AStandbyThatWasCutOffDoesNotTakeOver) {
   expect_whole_stream();
 }
 
+TEST_F(StandbyTest, ATakeoverEndsItsEpochAtAnOverflowInTheHistory) {
+  constexpr uint64_t kOverflowBegin = 440;
+  constexpr uint64_t kOverflowEnd = 560;
+  standby_.encoder.get_payload = [](uint64_t number) {
+    return number < kOverflowBegin || number > kOverflowEnd ? std::optional(number) : std::nullopt;
+  };
+  encode_for(2s);
+  main_.encoder.get_payload = [](uint64_t /*number*/) { return std::optional<uint64_t>(); };
+  cut_off(kStandby);
+  encode_for(800ms);
+  std::array<uint8_t, sizeof kOverflowEnd> payload{};
+  store_integer(payload.data(), kOverflowEnd);
+  const Instant now = network_.get_time();
+  ASSERT_TRUE(standby_.publisher &&
+              standby_.publisher->add_input(now, {.arrival_time = now, .payload = payload, .follows_overflow = true}));
+  cut_links_.clear();
+  encode_for(4s);
+  ASSERT_GT(releases_.size(), kOverflowBegin);
+  EXPECT_EQ(releases_[kOverflowBegin - 1].payload, kOverflowBegin - 1);
+  EXPECT_EQ(releases_[kOverflowBegin].payload, kOverflowEnd);
+  EXPECT_EQ(find_takeover(), kOverflowBegin);
+  EXPECT_EQ(gap_count_, 0);
+}
+
 TEST_F(StandbyTest, FindsTheCutWithinARunOfIdenticalPayloads) {
   main_.encoder.get_payload =
       standby_.encoder.get_payload = [](uint64_t number) { return number % 200 == 0 ? number : kNullPayload; };
