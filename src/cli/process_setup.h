@@ -1,4 +1,4 @@
-// Process-wide settings of signals and of the standard streams.
+// Process-wide settings of signals, resource limits and the standard streams.
 #pragma once
 
 #include "base/error.h"

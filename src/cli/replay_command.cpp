@@ -9,6 +9,7 @@
 #include "cli/client_setup.h"
 #include "cli/command.h"
 #include "cli/option_checks.h"
+#include "cli/process_setup.h"
 #include "cli/replay_output.h"
 #include "cli/replay_progress.h"
 #include "cli/selection_options.h"
@@ -141,6 +142,10 @@ class ReplaySession final : private ReplayListener {
       result_.problems.push_back(fmt::format("the output has dropped {} packets", dropped_count));
       result_.outcome = ReplayOutcome::kIncomplete;
     }
+    if (setup_.output != nullptr && !setup_.output->has_continuous_receiver()) {
+      result_.problems.emplace_back("no decoder was connected from the first packet to the last");
+      result_.outcome = ReplayOutcome::kIncomplete;
+    }
     const std::string problems = fmt::format("{}", fmt::join(result_.problems, "; "));
     switch (result_.outcome) {
       case ReplayOutcome::kComplete:
@@ -172,6 +177,8 @@ class ReplaySession final : private ReplayListener {
 };
 
 Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
+  // From here on, a signal is left to the session, which marks the events and the output as incomplete.
+  for (const int number : {SIGINT, SIGTERM}) SignalWatcher::queue_signal(number);
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
   if (!events) return make_error("--events: {}", events.error().message);
   setup.events = std::move(*events);
@@ -206,6 +213,7 @@ Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
 }
 
 ExitStatus run_replay(const ReplayArguments& arguments) {
+  exit_on_stop_signals();
   Result<ReplaySetup> setup = load_setup(arguments);
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
   const Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(arguments.interfaces);

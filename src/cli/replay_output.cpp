@@ -95,7 +95,7 @@ class PacedReplayOutput final : public BufferedOutput {
     }
     const Result<bool> is_drained = drain_buffer(now);
     if (!is_drained) return tl::unexpected(is_drained.error());
-    if (!*is_drained || !output_->is_connected(now)) return now + kRetryInterval;
+    if (!*is_drained || !check_connection(now)) return now + kRetryInterval;
     is_keyframe_ = header.is_keyframe;
     if (now - send_time_ > kMaxLateness) send_time_ = now;
     return std::max(now, send_time_);
@@ -111,17 +111,32 @@ class PacedReplayOutput final : public BufferedOutput {
     return wait_until_drained(is_interrupted).and_then([this] { return output_->finish(); });
   }
 
-  uint64_t get_dropped_count() const override { return output_->get_dropped_count(); }
+  uint64_t get_dropped_count() const override { return skipped_count_ + output_->get_dropped_count(); }
+  bool has_continuous_receiver() const override { return output_->has_continuous_receiver(); }
 
  private:
+  bool check_connection(Instant now) {
+    const bool is_connected = output_->is_connected(now);
+    if (!is_connected && has_written_) needs_keyframe_ = true;
+    return is_connected;
+  }
+
   Result<bool> drain_buffer(Instant now) override {
     if (error_) return tl::unexpected(*error_);
     if (!has_packet_) return true;
+    if (!check_connection(now)) return false;
+    if (needs_keyframe_ && !is_keyframe_) {
+      ++skipped_count_;
+      has_packet_ = false;
+      return true;
+    }
+    needs_keyframe_ = false;
     const Bytes payload = buffer_;
     const Result<size_t> written = is_keyframe_ ? output_->write(now, kNever, {&payload, 1})
                                                 : output_->write_continuation(now, kNever, {&payload, 1});
     return written.map([this](size_t count) {
       has_packet_ = count == 0;
+      has_written_ |= count > 0;
       return !has_packet_;
     });
   }
@@ -131,6 +146,9 @@ class PacedReplayOutput final : public BufferedOutput {
   Instant send_time_ = kLongAgo;
   bool has_packet_ = false;
   bool is_keyframe_ = false;
+  bool has_written_ = false;
+  bool needs_keyframe_ = false;
+  uint64_t skipped_count_ = 0;
   std::optional<Error> error_;
 };
 
@@ -138,6 +156,11 @@ class PacedReplayOutput final : public BufferedOutput {
 
 Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url) {
   using Opened = std::unique_ptr<ReplayOutput>;
+  // Unlike a site, a replay has no other output to serve until the name resolves.
+  if (url.scheme == Scheme::kUdp || url.scheme == Scheme::kRtp) {
+    if (const Result<SocketAddress> address = resolve_address(url.host, url.port); !address)
+      return tl::unexpected(address.error());
+  }
   if (url.scheme != Scheme::kFile) {
     return open_output(url).map([](std::unique_ptr<Output> output) -> Opened {
       return std::make_unique<PacedReplayOutput>(std::move(output));

@@ -19,12 +19,15 @@ class ReplayOutput {
   virtual Result<> finish(const std::function<bool()>& is_interrupted) = 0;
   // The packets that were written, and then given up on the way to the receiver. Final after finish.
   virtual uint64_t get_dropped_count() const { return 0; }
+  // As in Output.
+  virtual bool has_continuous_receiver() const { return true; }
   // Renames a regular file to PATH.partial, so that it cannot pass for a whole recording. Returns the new path, which
   // is empty for any other output, and for a file that still has its earlier contents.
   virtual Result<std::string> mark_partial() { return {}; }
 };
 
 // A file or pipe takes packets as fast as it can. A network output gets them with their original spacing.
+// If its decoder leaves, the next one starts at a keyframe.
 Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url);
 
 }  // namespace feedrelay

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "media/named_pipe.h"
 
 namespace feedrelay {
 namespace {
@@ -24,6 +25,11 @@ constexpr Duration kProgressTimeout = 3s;
 // A pause after a small write collects the next one, which saves wake-ups.
 constexpr Duration kWriteInterval = 5ms;
 constexpr Duration kRetryInterval = 100ms;
+
+// fifo(7): this fails with ENXIO while there is no reader.
+FileDescriptor open_named_pipe(const std::string& path) {
+  return FileDescriptor(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+}
 
 }  // namespace
 
@@ -41,7 +47,21 @@ struct BackgroundWriter::State {
   uint64_t write_count = 0;
   bool is_closed = false;
 
+  // Returns false if the writer is closed first.
+  bool wait_for_reader() {
+    while (!descriptor.is_open()) {
+      FileDescriptor pipe = is_named_pipe(path) ? open_named_pipe(path) : FileDescriptor();
+      std::unique_lock lock(mutex);
+      descriptor = std::move(pipe);
+      has_changed.notify_all();
+      if (!descriptor.is_open() && has_changed.wait_for(lock, kRetryInterval, [this] { return is_closed; }))
+        return false;
+    }
+    return true;
+  }
+
   void write_queue() {
+    if (!wait_for_reader()) return;
     Buffer bytes;
     while (take_queue(bytes)) {
       if (std::exchange(must_truncate, false) && ftruncate(descriptor.get(), 0) != 0 && errno != EINVAL) {
@@ -93,6 +113,9 @@ struct BackgroundWriter::State {
 };
 
 Result<FileDescriptor> open_for_writing(const std::string& path, int flags) {
+  if (is_named_pipe(path)) {
+    if (FileDescriptor pipe = open_named_pipe(path); pipe.is_open() || errno == ENXIO) return pipe;
+  }
   FileDescriptor descriptor(path == "-" ? dup(STDOUT_FILENO)
                                         : open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0666));
   if (!descriptor.is_open()) return make_error("cannot open \"{}\" for writing: {}", path, describe_errno());
@@ -147,6 +170,11 @@ Result<bool> BackgroundWriter::append_immediately(Bytes bytes) {
 
 Result<> BackgroundWriter::flush() {
   std::unique_lock lock(state_->mutex);
+  // The reader of an empty recording must see its end too.
+  if (!state_->retries_writes &&
+      !state_->has_changed.wait_for(lock, kProgressTimeout, [this] { return state_->descriptor.is_open(); })) {
+    return make_error("\"{}\" has no reader", state_->path);
+  }
   // An earlier failure may have passed, so one more write is awaited.
   for (bool awaits_retry = state_->retries_writes; (state_->result || awaits_retry) && state_->unwritten_bytes > 0;
        awaits_retry = false) {

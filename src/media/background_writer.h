@@ -12,6 +12,7 @@
 namespace feedrelay {
 
 // Opens `path` for writing with the further `flags`, creating it if necessary. "-" is the standard output.
+// For a named pipe without a reader, the descriptor is not open, and BackgroundWriter opens it when one arrives.
 Result<FileDescriptor> open_for_writing(const std::string& path, int flags);
 
 class BackgroundWriter {

@@ -38,6 +38,9 @@ Result<size_t> FanOutOutput::write_continuation(Instant /*now*/, Instant deadlin
                 [this](DecoderId decoder) { return std::ranges::count(started_decoders_, decoder) == 0; });
   batch.release_time = read_monotonic_clock();
   if (batch.decoders.empty() || batch.release_time >= deadline || queued_count_ >= kMaxQueuedCount) return 0;
+  if (!continuous_decoders_) continuous_decoders_ = batch.decoders;
+  std::erase_if(*continuous_decoders_,
+                [&](DecoderId decoder) { return std::ranges::count(batch.decoders, decoder) == 0; });
   for (const Bytes payload : payloads) batch.payloads.emplace_back(payload.begin(), payload.end());
   queued_count_ += payloads.size();
   {

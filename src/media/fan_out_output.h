@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -56,6 +57,7 @@ class FanOutOutput final : public Output {
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override;
   Result<size_t> write_continuation(Instant now, Instant deadline, std::span<const Bytes> payloads) override;
   uint64_t get_dropped_count() const override { return skipped_count_ + transport_->get_dropped_count(); }
+  bool has_continuous_receiver() const override { return !continuous_decoders_ || !continuous_decoders_->empty(); }
   Result<> finish() override;
 
  private:
@@ -72,7 +74,8 @@ class FanOutOutput final : public Output {
 
   const std::unique_ptr<DecoderTransport> transport_;
   std::vector<DecoderId> started_decoders_;
-  std::atomic<size_t> queued_count_ = 0;  // Payloads in batches_ or in a call of the transport.
+  std::optional<std::vector<DecoderId>> continuous_decoders_;  // Those of every batch so far.
+  std::atomic<size_t> queued_count_ = 0;                       // Payloads in batches_ or in a call of the transport.
   std::atomic<uint64_t> skipped_count_ = 0;
   std::mutex mutex_;  // Is never held during a call of the transport.
   std::condition_variable_any has_batches_;

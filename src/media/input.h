@@ -32,6 +32,8 @@ class Input {
   virtual void start_before_acceptance(DataRate /*assumed_rate*/) {}
   // Called once, when the feed is accepted. A file is read only from then on; a network input is live from the start.
   virtual void start(DataRate /*declared_rate*/) {}
+  // How long a library holds a received packet before the input can deliver it.
+  virtual Duration get_receive_delay() const { return {}; }
 };
 
 Result<std::unique_ptr<Input>> open_input(Url url, EventLoop& loop, InputListener& listener);

@@ -8,6 +8,8 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kTsReportInterval = 5s;
+// A library holds a packet longer if it has travelled faster than the first one of its connection.
+constexpr Duration kReceiveDelayMargin = 100ms;
 
 Result<> check_options(const InputGroupOptions& options) {
   const std::vector<Url>& urls = options.urls;
@@ -58,6 +60,12 @@ void InputGroup::start_before_acceptance(DataRate assumed_rate) {
 
 void InputGroup::start(DataRate declared_rate) {
   for (Member& member : members_) member.input->start(declared_rate);
+}
+
+Duration InputGroup::get_receive_delay() const {
+  Duration delay{};
+  for (const Member& member : members_) delay = std::max(delay, member.input->get_receive_delay());
+  return delay > Duration{} ? delay + kReceiveDelayMargin : delay;
 }
 
 void InputGroup::close_inputs() { members_.clear(); }

@@ -53,6 +53,8 @@ class InputGroup {
   // As in Input.
   void start_before_acceptance(DataRate assumed_rate);
   void start(DataRate declared_rate);
+  // After this long, the inputs have delivered what they have received by now.
+  Duration get_receive_delay() const;
   void close_inputs();
   bool is_open() const { return !members_.empty(); }
 

@@ -19,6 +19,8 @@ class MulticastInterface {
 
   // 0 leaves the choice to the kernel.
   unsigned get_index() const { return is_routed_ && group_.is_ipv4() ? 0 : index_; }
+  // Whether the routes choose the interface.
+  bool is_routed() const { return is_routed_; }
   // Returns true if the interface exists with another index than before. Resolves no name.
   bool refresh();
 

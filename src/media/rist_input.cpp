@@ -29,6 +29,8 @@ constexpr Duration kReadInterval = 1ms;
 // How late librist's statistics may be.
 constexpr Duration kStatisticsTimeout = 500ms;
 constexpr size_t kMaxFlowCount = 64;
+// The simple profile has its RTCP on the next port.
+constexpr size_t kSimplePortCount = 2;
 // The upper half of a timestamp of librist counts seconds.
 constexpr int kTickShift = 16;
 using Ticks = std::chrono::duration<int64_t, std::ratio<1, 1 << kTickShift>>;
@@ -47,6 +49,8 @@ class RistInput final : public Input, private RistReceiverListener {
     });
   }
 
+  Duration get_receive_delay() const override { return options_.get_receive_delay(); }
+
  private:
   struct Flow {
     RtpHeader last_header;
@@ -60,13 +64,29 @@ class RistInput final : public Input, private RistReceiverListener {
     const auto add_peer = [this](const SocketAddress& address) {
       return add_rist_peer(context_.get(), options_, address);
     };
-    if (options_.profile != RIST_PROFILE_SIMPLE && !is_multicast(options_.address))
-      return listen_behind_proxy(add_peer);
-    if (!is_wildcard(options_.address)) return add_peer(options_.address);
-    // The simple profile has its RTCP on the next port.
-    return WildcardListener::open(options_.address, 2, add_peer).map([this](WildcardListener listener) {
+    if (is_multicast(options_.address)) return add_peer(options_.address);
+    if (options_.profile != RIST_PROFILE_SIMPLE) return listen_behind_proxy(add_peer);
+    if (!is_wildcard(options_.address)) return listen_exclusively(add_peer);
+    return WildcardListener::open(options_.address, kSimplePortCount, add_peer).map([this](WildcardListener listener) {
       wildcard_ = std::move(listener);
     });
+  }
+
+  // librist binds with SO_REUSEADDR, so a later process could take its datagrams. Sockets without that option reserve
+  // the ports. Each is connected to itself, so that it receives nothing.
+  Result<> listen_exclusively(const WildcardListener::BindCallback& add_peer) {
+    for (SocketAddress address = options_.address; reservations_.size() < kSimplePortCount; ++address.port) {
+      Result<UdpSocket> socket = UdpSocket::open(address, {.buffer_bytes = 4096});
+      if (!socket) return tl::unexpected(socket.error());
+      const NativeAddress native = NativeAddress::from_address(address);
+      if (connect(socket->get_descriptor(), &native.generic, native.get_size()) != 0)
+        return make_error("cannot reserve UDP address {}: {}", address.to_string(), describe_errno());
+      reservations_.push_back(std::move(*socket));
+    }
+    for (const UdpSocket& socket : reservations_) socket.set_address_reuse(true);
+    Result<> result = add_peer(options_.address);
+    for (const UdpSocket& socket : reservations_) socket.set_address_reuse(false);
+    return result;
   }
 
   // librist cannot report the port that it has bound, so a socket reserves one until then.
@@ -172,6 +192,7 @@ class RistInput final : public Input, private RistReceiverListener {
   std::mutex draining_mutex_;
   std::multimap<Instant, RistContext> draining_contexts_;  // By the time of their removal.
   RistContext context_;                                    // It belongs to the thread of caller_proxy_ while that runs.
+  std::vector<UdpSocket> reservations_;
   std::optional<WildcardListener> wildcard_;
   std::optional<ListenerProxy> listener_proxy_;
   std::unique_ptr<RistCallerProxy> caller_proxy_;

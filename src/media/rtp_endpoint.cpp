@@ -89,6 +89,7 @@ class RtpOutput final : public Output {
   RtpOutput(std::unique_ptr<Output> udp_output, uint32_t source_id)
       : udp_output_(std::move(udp_output)), source_id_(source_id) {}
 
+  bool is_connected(Instant now) override { return udp_output_->is_connected(now); }
   void describe_payloads(std::span<const PacketHeader> headers) override { headers_ = headers; }
   void describe_gap(uint64_t packet_count) override { numbering_.skip_packets(packet_count); }
 

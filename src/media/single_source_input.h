@@ -18,6 +18,8 @@ class SingleSourceInput final : public Input, public InputListener {
                                              SourceIdentifier identify_source = {});
   SingleSourceInput(EventLoop& loop, InputListener& listener, SourceIdentifier identify_source);
 
+  Duration get_receive_delay() const override { return input_->get_receive_delay(); }
+
   void on_packets(Instant now, InputPackets packets) override;
   void on_discard(Instant now, uint64_t count, const std::string& reason) override;
   void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }

@@ -43,6 +43,13 @@ class SrtInput final : public Input {
           }
         }) {}
 
+  Duration get_receive_delay() const override {
+    int32_t latency_ms = 0;
+    for (const SRTSOCKET peer : connector_->get_peers().get_sockets())
+      latency_ms = std::max(latency_ms, get_srt_socket_value(peer, SRTO_RCVLATENCY));
+    return std::chrono::milliseconds(latency_ms);
+  }
+
  private:
   size_t forward_messages(SRTSOCKET peer) {
     InputPackets packets;

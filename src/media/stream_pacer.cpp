@@ -39,6 +39,7 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
     // Other data may look like MPEG-TS for a chunk or two.
     if (!framer_.is_synchronized()) rate_ = declared_rate_;
     if (!framer_.is_synchronized() || bytes_since_pcr_ > kMaxQueuedBytes || duration_since_pcr_ > kMaxPcrInterval) {
+      interval_unit_count_ = 0;
       pcr_pid_.reset();
       previous_pcr_.reset();
     }
@@ -48,24 +49,37 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
   const Duration interval = get_pcr_interval(previous_pcr_.value_or(*pcr), *pcr);
   if (is_continuous(interval)) {
     const Duration duration = std::max(interval - duration_since_pcr_, Duration{});
+    // The PCR corrects an estimate that was too long, and the following chunks catch up.
+    if (duration_since_pcr_ > interval) ideal_time_ -= duration_since_pcr_ - interval;
     // A long interval with few bytes is an outage of the source. For a live one, that time has already passed.
     const Duration byte_duration = rate_.get_duration(static_cast<double>(queued_bytes_));
     const bool is_outage = has_measured_rate_ && interval > kStandardPcrInterval && 2 * byte_duration < duration;
     has_measured_rate_ = true;
     rate_ = {static_cast<double>(bytes_since_pcr_) / to_seconds(interval)};
+    pcr_interval_ = interval;
+    interval_unit_count_ = units_since_pcr_;
     schedule_chunks(now, duration, is_outage ? byte_duration : duration, output);
   } else {
     flush(now, output);
   }
   previous_pcr_ = pcr;
   bytes_since_pcr_ = 0;
+  units_since_pcr_ = 0;
   other_clock_.reset();
   duration_since_pcr_ = {};
 }
 
 void StreamPacer::flush(Instant now, InputPackets& output) {
-  const Duration duration = rate_.get_duration(static_cast<double>(queued_bytes_));
+  const Duration duration = estimate_queued_duration();
   schedule_chunks(now, duration, duration, output);
+}
+
+// A keyframe may have a thousand times the bytes of the last PCR interval, so the count of units bounds the estimate.
+Duration StreamPacer::estimate_queued_duration() const {
+  const Duration byte_duration = rate_.get_duration(static_cast<double>(queued_bytes_));
+  if (interval_unit_count_ == 0) return byte_duration;
+  const double interval_count = static_cast<double>(queued_unit_count_) / static_cast<double>(interval_unit_count_);
+  return std::min(byte_duration, scale_duration(pcr_interval_, std::max(interval_count, 1.0)));
 }
 
 bool StreamPacer::is_continuous(Duration pcr_interval) const {
@@ -78,6 +92,10 @@ bool StreamPacer::is_continuous(Duration pcr_interval) const {
 std::optional<uint64_t> StreamPacer::find_pcr(Bytes chunk) {
   std::optional<uint64_t> pcr;
   for (const FramedPacket& framed : framer_.add_datagram(chunk)) {
+    if (framed.packet.is_unit_start || framed.packet.pid == kNullPid) {
+      ++queued_unit_count_;
+      ++units_since_pcr_;
+    }
     if (!framed.packet.pcr) continue;
     const uint16_t pid = framed.packet.pid;
     if (pcr_pid_.value_or(pid) != pid && !take_other_clock(pid, *framed.packet.pcr % kPcrModulus)) continue;
@@ -100,6 +118,7 @@ bool StreamPacer::take_other_clock(uint16_t pid, uint64_t pcr) {
   if (interval < kMinTakeoverInterval || bytes_since_pcr_ <= other_clock_->first_offset) return false;
   rate_ = {static_cast<double>(bytes_since_pcr_ - other_clock_->first_offset) / to_seconds(interval)};
   has_measured_rate_ = true;
+  interval_unit_count_ = 0;
   previous_pcr_.reset();
   return true;
 }
@@ -118,6 +137,7 @@ void StreamPacer::schedule_chunks(Instant now, Duration duration, Duration min_d
   duration_since_pcr_ += duration;
   chunks_.clear();
   queued_bytes_ = 0;
+  queued_unit_count_ = 0;
 }
 
 }  // namespace feedrelay

@@ -32,6 +32,7 @@ class StreamPacer {
   };
 
   bool is_continuous(Duration pcr_interval) const;
+  Duration estimate_queued_duration() const;
   std::optional<uint64_t> find_pcr(Bytes chunk);
   bool take_other_clock(uint16_t pid, uint64_t pcr);
   void schedule_chunks(Instant now, Duration duration, Duration min_duration, InputPackets& output);
@@ -47,8 +48,13 @@ class StreamPacer {
   std::optional<uint64_t> previous_pcr_;
   std::optional<OtherClock> other_clock_;
   size_t bytes_since_pcr_ = 0;
-  Duration duration_since_pcr_{};  // Already given to chunks.
-  Instant ideal_time_ = kLongAgo;  // When the last chunk was due by the stream's own clock.
+  // A unit is a PES packet, a table or a null packet. Unlike the bitrate, their rate does not jump at a keyframe.
+  size_t queued_unit_count_ = 0;
+  size_t units_since_pcr_ = 0;
+  size_t interval_unit_count_ = 0;  // In pcr_interval_; 0 if rate_ is not from that interval.
+  Duration pcr_interval_{};         // Between the last two PCRs.
+  Duration duration_since_pcr_{};   // Already given to chunks.
+  Instant ideal_time_ = kLongAgo;   // When the last chunk was due by the stream's own clock.
   Instant scheduled_time_ = kLongAgo;
 };
 

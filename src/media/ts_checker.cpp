@@ -21,7 +21,6 @@ constexpr Duration kMaxTableInterval = 500ms;
 constexpr Duration kMaxMediaInterval = 5s;
 // What arrives after a longer pause is a new stream.
 constexpr Duration kMaxPause = 5s;
-constexpr uint16_t kNullPid = 0x1fff;
 
 // Data, subtitles and audio of a special type, such as a description, may pause for any time.
 bool is_continuous_media(uint8_t* stream) {

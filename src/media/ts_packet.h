@@ -8,6 +8,8 @@
 
 namespace feedrelay {
 
+inline constexpr uint16_t kNullPid = 0x1fff;
+
 inline constexpr size_t kTsPacketBytes = 188;
 // Seven packets: the usual payload of a datagram.
 inline constexpr size_t kTsDatagramBytes = 7 * kTsPacketBytes;

@@ -24,15 +24,17 @@ std::vector<SocketAddress> take_addresses(UrlOptions& options, UrlOptions::Names
 }  // namespace
 
 Result<UdpOptions> UdpOptions::read(Url& url) {
-  const Result<SocketAddress> address = resolve_address(url.host, url.port);
-  if (!address) return tl::unexpected(address.error());
+  return resolve_address(url.host, url.port).and_then([&](const SocketAddress& address) { return read(url, address); });
+}
+
+Result<UdpOptions> UdpOptions::read(Url& url, const SocketAddress& address) {
   UrlOptions& options = url.options;
-  UdpOptions result{.address = *address};
+  UdpOptions result{.address = address};
   result.interface = options.take_text({"localaddr", "adapter", "miface"}).value_or("");
   result.local_port = options.take_integer({"localport", "local_port", "localrtpport", "local_rtpport"}, 0, UINT16_MAX);
   result.socket.buffer_bytes = static_cast<int>(
       options.take_integer({"buffer_size", "rcvbuf", "sndbuf"}, 4096, 1 << 29).value_or(kDefaultSocketBufferBytes));
-  result.socket.reuses_address = options.take_boolean({"reuse", "reuse_socket"}).value_or(is_multicast(*address));
+  result.socket.reuses_address = options.take_boolean({"reuse", "reuse_socket"}).value_or(is_multicast(address));
   result.socket.reports_local_address = false;
   result.time_to_live = options.take_integer({"ttl"}, 0, 255);
   result.type_of_service = options.take_integer({"iptos"}, 0, 255);

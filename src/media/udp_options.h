@@ -23,6 +23,8 @@ struct UdpOptions {
 
   // Fails if `url` has any other option left.
   static Result<UdpOptions> read(Url& url);
+  // The same, with `address` in place of the host and port of `url`.
+  static Result<UdpOptions> read(Url& url, const SocketAddress& address);
 };
 
 }  // namespace feedrelay

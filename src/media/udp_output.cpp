@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include "media/multicast.h"
+#include "media/remote_address.h"
 #include "media/udp_options.h"
 #include "media/write_deadline.h"
 #include "runtime/native_address.h"
@@ -73,7 +74,7 @@ class UdpOutput final : public Output {
   std::vector<Datagram> batch_;
 };
 
-// Returns the interface of a multicast output.
+// Returns the interface of a multicast output that names one. Otherwise the kernel routes each datagram.
 Result<std::optional<MulticastInterface>> configure_socket(const UdpSocket& socket, const UdpOptions& options) {
   const int descriptor = socket.get_descriptor();
   const bool is_ipv4 = options.address.is_ipv4();
@@ -89,7 +90,8 @@ Result<std::optional<MulticastInterface>> configure_socket(const UdpSocket& sock
   if (!is_multicast(options.address)) return std::nullopt;
   set_ip_option(IP_MULTICAST_TTL, IPV6_MULTICAST_HOPS, options.time_to_live.value_or(kDefaultMulticastTimeToLive));
   return MulticastInterface::find(options.address, options.interface)
-      .and_then([&](const MulticastInterface& interface) {
+      .and_then([&](const MulticastInterface& interface) -> Result<std::optional<MulticastInterface>> {
+        if (interface.is_routed()) return std::nullopt;
         return set_multicast_interface(descriptor, options.address, interface.get_index()).map([&] {
           return std::optional(interface);
         });
@@ -105,18 +107,51 @@ Result<SocketAddress> get_local_address(const UdpOptions& options) {
   return options.address.is_ipv4() ? SocketAddress::from_ipv4(INADDR_ANY, port) : SocketAddress{.port = port};
 }
 
+Result<std::unique_ptr<Output>> open_resolved_output(const UdpOptions& options) {
+  Result<UdpSocket> socket = get_local_address(options).and_then(
+      [&](const SocketAddress& address) { return UdpSocket::open(address, options.socket); });
+  if (!socket) return tl::unexpected(socket.error());
+  Result<std::optional<MulticastInterface>> interface = configure_socket(*socket, options);
+  if (!interface) return tl::unexpected(interface.error());
+  return std::make_unique<UdpOutput>(std::move(*socket), options.address, std::move(*interface));
+}
+
+// For a host name that does not resolve at the start. It has no receiver until the name does.
+class DeferredUdpOutput final : public Output {
+ public:
+  DeferredUdpOutput(const Url& url, UdpOptions options) : remote_(url.host, url.port), options_(std::move(options)) {}
+
+  bool is_connected(Instant now) override {
+    if (output_) return true;
+    remote_.refresh(now);
+    const std::optional<SocketAddress> address = remote_.get_address();
+    if (!address) return false;
+    options_.address = *address;
+    output_.emplace(open_resolved_output(options_));
+    return true;
+  }
+
+  Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
+    if (!output_) return 0;
+    return output_->and_then(
+        [&](const std::unique_ptr<Output>& output) { return output->write(now, deadline, payloads); });
+  }
+
+ private:
+  RemoteAddress remote_;
+  UdpOptions options_;
+  std::optional<Result<std::unique_ptr<Output>>> output_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<Output>> open_udp_output(Url& url) {
   if (url.host.empty()) return make_error("an output needs the host to send to, as in udp://127.0.0.1:{}", url.port);
-  const Result<UdpOptions> options = UdpOptions::read(url);
+  const Result<SocketAddress> address = resolve_address(url.host, url.port);
+  const Result<UdpOptions> options = UdpOptions::read(url, address.value_or(SocketAddress{}));
   if (!options) return tl::unexpected(options.error());
-  Result<UdpSocket> socket = get_local_address(*options).and_then(
-      [&](const SocketAddress& address) { return UdpSocket::open(address, options->socket); });
-  if (!socket) return tl::unexpected(socket.error());
-  Result<std::optional<MulticastInterface>> interface = configure_socket(*socket, *options);
-  if (!interface) return tl::unexpected(interface.error());
-  return std::make_unique<UdpOutput>(std::move(*socket), options->address, std::move(*interface));
+  if (!address) return std::make_unique<DeferredUdpOutput>(url, *options);
+  return open_resolved_output(*options);
 }
 
 }  // namespace feedrelay

@@ -177,5 +177,33 @@ TEST(UdpOutput, IsNotBlockedByAClosedPort) {
   EXPECT_EQ(write_payloads(*output, payloads), payloads.size());
 }
 
+TEST(Multicast, AnIpv6OutputReturnsToTheInterfaceOfItsRoute) {
+  if (!enter_network_namespace()) return;
+  const std::string add_route = "ip -6 route add multicast ff15::/16 dev net1 table local";
+  create_interface(0);
+  create_interface(1);
+  ASSERT_TRUE(run_shell(add_route + " && ip -6 route add multicast ff10::/12 dev net0 table local"));
+  const std::unique_ptr<Output> output = open_test_output("udp://[ff15::1]:5000");
+  ASSERT_TRUE(run_shell("ip link set net1 down"));
+  write_payloads(*output, {kFirstPayload});
+  ASSERT_TRUE(run_shell("ip link set net1 up && ip address replace fd00:1::1/64 dev net1 nodad && " + add_route));
+  InputRecorder recorder("udp://[ff15::1]:5000?localaddr=net1");
+  EXPECT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+}
+
+TEST(RistInput, DoesNotShareThePortsOfTheSimpleProfile) {
+  if (!enter_network_namespace()) return;
+  for (const char* host : {"127.0.0.1", "[::1]"}) {
+    const std::string url = fmt::format("rist://@{}:7000?profile=simple&buffer=100", host);
+    InputRecorder recorder(url);
+    EventLoop loop;
+    EXPECT_FALSE(open_input(Url::parse(url).value(), loop, recorder).has_value()) << host;
+    for (const int port : {7000, 7001}) {
+      const SocketAddress address = SocketAddress::parse(fmt::format("{}:{}", host, port)).value();
+      EXPECT_FALSE(UdpSocket::open(address, {.reuses_address = true}).has_value()) << address.to_string();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace feedrelay

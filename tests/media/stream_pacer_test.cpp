@@ -106,5 +106,35 @@ TEST_F(StreamPacerTest, PacesOtherDataAtTheDeclaredRate) {
   EXPECT_NEAR(get_time(0), 20, 0.01);
 }
 
+class VariableRatePacerTest : public StreamPacerTest {
+ protected:
+  // Frames are 40 ms apart.
+  void add_frame(Duration now, uint64_t frame_index, size_t packet_count) {
+    Buffer first_packet = build_ts_packet({.pid = kVideoPid, .pcr = frame_index * 40 * kTicksPerMillisecond});
+    ts_set_unitstart(first_packet.data());
+    pacer_.add_chunk(Instant(now), first_packet, packets_);
+    for (size_t index = 1; index < packet_count; ++index)
+      pacer_.add_chunk(Instant(now), build_ts_packet({.pid = kVideoPid}), packets_);
+  }
+  void SetUp() override {
+    add_frame(0ms, 0, 3);
+    add_frame(40ms, 1, 3);
+    add_frame(80ms, 2, 2000);
+  }
+};
+
+TEST_F(VariableRatePacerTest, CatchesUpAfterAPauseThatFollowsAKeyframe) {
+  pacer_.flush(Instant(180ms), packets_);
+  EXPECT_LT(get_time(0), 230);
+  for (int index = 3; index <= 100; ++index) add_frame(std::max(270ms, index * 40ms), static_cast<uint64_t>(index), 3);
+  EXPECT_LT(get_time(0), 4050);
+}
+
+TEST_F(VariableRatePacerTest, GivesAKeyframeBeforeASpliceOnePcrInterval) {
+  const double start = get_time(0);
+  add_frame(80ms, 0, 3);
+  EXPECT_LE(get_time(0), start + 40);
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -1,0 +1,50 @@
+"""What a client needs in order to start, and what it keeps when it stops."""
+
+import json
+import os
+import re
+import resource
+import subprocess
+from pathlib import Path
+
+import pytest
+from local_network import FEEDRELAY, wait_until
+from test_archive import Recording
+
+
+def start_subscriber(recording, *options):
+    network = recording.network
+    network.start_process("subscriber", "subscribe", "--profile", recording.holder, "--feed", "feed-0", *options)
+    wait_until(lambda: "is accepted" in network.read_log("subscriber"), "the subscription is accepted")
+
+
+def test_events_wait_for_the_first_reader_of_a_named_pipe(network):
+    recording = Recording(network)
+    network.start_nodes()
+    pipe_path = network.directory / "events.fifo"
+    os.mkfifo(pipe_path)
+    start_subscriber(recording, "--output", "/dev/null", "--events", pipe_path)
+    with open(pipe_path) as pipe:
+        assert network.stop_process("subscriber") == 0
+        assert "accepted" in [json.loads(line)["event"] for line in pipe]
+
+
+@pytest.mark.parametrize("scheme", ["udp", "rtp"])
+def test_an_unresolvable_output_does_not_end_the_other_outputs(network, scheme):
+    recording = Recording(network)
+    network.start_nodes()
+    recording.start_publisher()
+    # The resolver rejects a label of this length without a query.
+    start_subscriber(recording, "--output", f"{scheme}://{'a' * 70}.invalid:5000", "--output", recording.output_path)
+    wait_until(lambda: recording.send_packets(20) or recording.output_path.stat().st_size, "the file has packets")
+    wait_until(lambda: recording.send_packets(20) or "cannot resolve" in network.read_log("subscriber"), "it warns")
+    assert network.stop_process("subscriber") == 0
+
+
+def test_the_soft_descriptor_limit_is_raised_to_the_hard_limit(network):
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    options = ["--profile", Recording(network).holder, "--feed", "feed-0", "--output", "/dev/null"]
+    process = subprocess.Popen(["prlimit", "--nofile=256:", FEEDRELAY, "subscribe", *options], stderr=subprocess.PIPE)
+    network.processes["subscriber"] = process
+    assert any(b"subscribing" in line for line in process.stderr)
+    assert re.search(rf"Max open files +{hard_limit} ", Path(f"/proc/{process.pid}/limits").read_text())
