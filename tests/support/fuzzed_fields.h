@@ -63,4 +63,9 @@ class FieldFuzzer {
   FuzzedDataProvider& input_;
 };
 
+template <class Number, class Value>
+void visit_packed(FieldFuzzer& fuzzer, Number& number, std::optional<Value>& value) {
+  fuzzer(number, value);
+}
+
 }  // namespace feedrelay
