@@ -12,4 +12,9 @@ up to 5 s and then fails without deleting anything. Reported packets that lie wh
 without a recorded end gives a warning: refusing would block the deletion for good after the loss of a publisher's host. `prune` deletes what is
 certain, and its next run deletes the rest.
 
-**Tests.** `ReplayCompleteness.ADeletionFailsIfItsTimeLiesAmongUnsavedPackets` and `ADeletionIncludesOfferedPackets`.
+The independent operator test (model-run) then found that a replaced publisher restored 400 deleted payloads when its link returned, after a
+deletion without a warning. Archives now also decline what was deleted from a seamless successor, and the warning covers replaced epochs.
+
+**Not fixed.** Packets that no archive knew of at the deletion are otherwise still saved later, as the warning says.
+
+**Tests.** `ReplayCompleteness.AReplacedPublisherDoesNotRestoreDeletedPayloads`, `ReplayCompleteness.ADeletionFailsIfItsTimeLiesAmongUnsavedPackets` and `ADeletionIncludesOfferedPackets`.

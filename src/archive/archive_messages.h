@@ -112,6 +112,9 @@ struct ReportedEpoch {
   }
 };
 
+// In the order in which a publisher prefers archives. A replica records the feed from the live path.
+enum class CopyRole : uint8_t { kReplica, kSpare, kDraining };
+
 // The acknowledgement: answers each offer, and follows each commit. Each replaces the earlier ones.
 struct SaveReport {
   static constexpr uint8_t kType = kFirstBulkMessageType + 4;
@@ -119,7 +122,7 @@ struct SaveReport {
   Instant offer_time;    // The send time of the newest offer. The report is younger than that.
   uint64_t disk_id = 0;  // Equal for archives that share a disk.
   bool is_writable = false;
-  bool is_replica = false;  // It records the feed from the live path.
+  CopyRole role = CopyRole::kSpare;
   std::vector<ReportedEpoch> epochs;
   Sequence received_end = 0;   // The first epoch's unsaved packets below it are synced, or queued for writing.
   WallTime wall_time;          // The archive's clock.
@@ -127,7 +130,7 @@ struct SaveReport {
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(serial, offer_time, disk_id, is_writable, is_replica, epochs, received_end, wall_time, has_live_path);
+    visit(serial, offer_time, disk_id, is_writable, role, epochs, received_end, wall_time, has_live_path);
   }
 };
 

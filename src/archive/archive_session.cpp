@@ -170,7 +170,7 @@ void ArchiveSession::send_report(Instant now) {
              offer_->send_time,
              context_.disk_id,
              is_writable,
-             context_.replicas.is_replica(offer_->feed) && !context_.replicas.is_deferring(now, offer_->feed),
+             context_.replicas.get_copy_role(now, offer_->feed),
              std::move(epochs)};
   if (!offer_->epochs.empty()) {
     report_.received_end = find_received_end(offer_->epochs.front());

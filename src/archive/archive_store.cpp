@@ -143,7 +143,9 @@ RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream, const Offe
       if (bound.timestamp < covered_time) covered_end = std::max(covered_end, bound.end);
     }
     const Sequence offset = cut->end - *knowledge.epoch_start;
-    for (const SequenceRange& range : successor.get_held().get_ranges())
+    RangeSet covered = successor.get_held();
+    covered.add(knowledge.deleted);
+    for (const SequenceRange& range : covered.get_ranges())
       replaced.add(intersect_ranges({range.begin + offset, range.end + offset}, {cut->end, covered_end}));
   }
   return replaced;

@@ -17,12 +17,16 @@ bool is_selected(const Selection& selection, std::optional<WallTime> begin, std:
 }
 
 // Without `to`, a replay ends with what is stored, so only the time before a later epoch counts.
-bool may_continue(const Selection& selection, const MergedEpoch& epoch, const EpochTimeline& timeline, EpochId id) {
+// A replaced publisher goes on recording, which matters only to a deletion.
+bool may_continue(const Selection& selection, SurveyPurpose purpose, const MergedEpoch& epoch,
+                  const EpochTimeline& timeline, EpochId id) {
   const EpochMarks& marks = *epoch.knowledge.marks;
-  if (marks.has_ended || epoch.knowledge.deleted.get_bounds().end >= epoch.published.end) return false;
+  const bool is_deleted = RangeSet{epoch.published}.get_difference(epoch.knowledge.deleted).is_empty();
+  if (marks.has_ended || (is_deleted && timeline.has_later_epoch(id))) return false;
   if (!selection.to && (selection.epoch || !timeline.has_later_epoch(id))) return false;
   const WallTime begin = std::max(epoch.last_time, marks.published_time - kMaxInputHoldTime);
-  return is_selected(selection, begin, selection.epoch ? std::nullopt : timeline.find_next_start(id, begin));
+  const bool is_unbounded = selection.epoch || purpose == SurveyPurpose::kDeletion;
+  return is_selected(selection, begin, is_unbounded ? std::nullopt : timeline.find_next_start(id, begin));
 }
 
 // A range that also includes stored packets of the epoch reports its missing start as a gap.
@@ -50,8 +54,8 @@ bool may_follow_unknown_epoch(const Selection& selection, const MergedEpochs& ep
 
 }  // namespace
 
-void add_doubts(const Selection& selection, const MergedEpochs& epochs, const EpochTimeline& timeline,
-                const StreamKey& stream, Listing& listing) {
+void add_doubts(const Selection& selection, SurveyPurpose purpose, const MergedEpochs& epochs,
+                const EpochTimeline& timeline, const StreamKey& stream, Listing& listing) {
   const MergedEpoch& epoch = epochs.at(stream);
   if (!epoch.knowledge.marks || selection.first_sequence || selection.last_sequence) return;
   const auto add_doubt = [&](std::string_view text) {
@@ -60,7 +64,7 @@ void add_doubts(const Selection& selection, const MergedEpochs& epochs, const Ep
     listing.is_still_growing |= epoch.save_lag.has_value();
     listing.last_doubt_time = std::max(listing.last_doubt_time, epoch.last_time);
   };
-  if (may_continue(selection, epoch, timeline, stream.epoch)) {
+  if (may_continue(selection, purpose, epoch, timeline, stream.epoch)) {
     add_doubt(epoch.save_lag ? "is not recorded and saved to the end of the time range yet"
                              : "has no recorded end, so its publisher may have further packets in its spool");
   }

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "archive/epoch_timeline.h"
+#include "archive/listing.h"
 #include "archive/selection.h"
 
 namespace feedrelay {
 
 // Adds the doubts that `stream` raises about `selection`, whose `from` is not before the client's grant. An epoch
 // without marks, which version 0.2.0 or earlier has recorded, raises none.
-void add_doubts(const Selection& selection, const MergedEpochs& epochs, const EpochTimeline& timeline,
-                const StreamKey& stream, Listing& listing);
+void add_doubts(const Selection& selection, SurveyPurpose purpose, const MergedEpochs& epochs,
+                const EpochTimeline& timeline, const StreamKey& stream, Listing& listing);
 
 }  // namespace feedrelay

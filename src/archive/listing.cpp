@@ -193,7 +193,7 @@ Listing compute_listing(const Selection& selection, const ListReplies& replies, 
   for (const auto& [stream, epoch] : epochs) {
     if (selection.epoch && stream.epoch != *selection.epoch) continue;
     const EpochTimeline& timeline = timelines.at(stream.feed);
-    add_doubts(granted, epochs, timeline, stream, listing);
+    add_doubts(granted, purpose, epochs, timeline, stream, listing);
     const bool is_sequence_early =
         !selection.from && selection.first_sequence.value_or(kEndOfSequences) < epoch.from.earlier_end;
     listing.starts_before_grant |= epoch.starts_before_grant && (is_from_early || is_sequence_early);

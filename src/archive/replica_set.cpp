@@ -79,6 +79,11 @@ bool ReplicaSet::is_deferring(Instant now, const std::string& feed) const {
   return store_.get_log().is_congested(now) && holds_third_copy(feed);
 }
 
+CopyRole ReplicaSet::get_copy_role(Instant now, const std::string& feed) const {
+  if (candidates_.front()->is_draining) return CopyRole::kDraining;
+  return is_replica(feed) && !is_deferring(now, feed) ? CopyRole::kReplica : CopyRole::kSpare;
+}
+
 bool ReplicaSet::holds_third_copy(const std::string& feed) const {
   const std::vector<const NodeConfig*> replicas = select_replicas(feed, serving_candidates_);
   return replicas.size() == kReplicaCount && replicas.back() == candidates_.front() &&

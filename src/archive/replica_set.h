@@ -28,6 +28,7 @@ class ReplicaSet {
   bool holds_third_copy(const std::string& feed) const;
   // True if it does, and its disk is congested.
   bool is_deferring(Instant now, const std::string& feed) const;
+  CopyRole get_copy_role(Instant now, const std::string& feed) const;
   // Rises whenever is_replica may have changed.
   uint64_t get_placement_version() const { return placement_version_; }
   // Every peer has sent an inventory since start-up, so the archive knows of every saved packet that it may have

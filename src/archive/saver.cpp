@@ -158,7 +158,10 @@ class Saver::State {
           options_.publication->clock.add_sample(now, archive.link.get_name(), report->offer_time, report->wall_time);
         std::vector<EpochId> ended_epochs;
         if (now < trust_time_) report->epochs.clear();
+        // A copy on an archive that is about to be removed counts only if too few others remain.
+        const bool is_ignored = report->role == CopyRole::kDraining && count_remaining_archives(now) >= kRequiredCopies;
         for (ReportedEpoch& epoch : report->epochs) {
+          if (is_ignored) epoch.synced = epoch.unverified = {};
           release_deleted_packets(now, archive_index, epoch);
           if (epoch.has_end) ended_epochs.push_back(epoch.epoch);
           // A third copy of saved packets needs no confirmation.
@@ -219,18 +222,24 @@ class Saver::State {
   // nearest first.
   std::vector<size_t> get_usable_archives(Instant now) const {
     std::vector<size_t> usable;
-    for (const bool is_replica : {true, false}) {
+    for (const CopyRole role : {CopyRole::kReplica, CopyRole::kSpare, CopyRole::kDraining}) {
       for (size_t index = 0; index < archives_.size(); ++index) {
         const SaveReport* const report = acknowledgements_.find_report(now, index);
         const BulkChannel* const channel = archives_[index].link.find_channel();
         if (report == nullptr || channel == nullptr ||
             now - report->offer_time > kMaxAnswerAge + channel->get_round_trip())
           continue;
-        if (report->is_writable && report->is_replica == is_replica && !find_same_disk(now, usable, *report))
+        if (report->is_writable && report->role == role && !find_same_disk(now, usable, *report))
           usable.push_back(index);
       }
     }
     return usable;
+  }
+
+  size_t count_remaining_archives(Instant now) const {
+    return static_cast<size_t>(std::ranges::count_if(get_usable_archives(now), [&](size_t index) {
+      return acknowledgements_.find_report(now, index)->role != CopyRole::kDraining;
+    }));
   }
 
   // Only two archives may fetch the backlog, which spares the venue's uplink. The third gets it from them.

@@ -27,6 +27,23 @@ void reload_archives(TestCluster& cluster, const std::function<void(NetworkConfi
   }
 }
 
+TEST(CatchUp, CopiesOnDrainingArchivesCountOnlyIfTooFewOthersRemain) {
+  TestCluster cluster(4);
+  cluster.start_publisher();
+  reload_archives(cluster,
+                  [](NetworkConfig& config) { config.nodes[0].is_draining = config.nodes[1].is_draining = true; });
+  cluster.publish_for(2s);
+  for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+  for (int step = 0; step < 50; ++step) {
+    cluster.publish_for(100ms);
+    for (const size_t index : {2U, 3U})
+      ASSERT_GE(cluster.count_stored_packets(index), cluster.get_saver_status().saved_packets);
+  }
+  cluster.kill_archive(3);
+  cluster.publish_for(2s);
+  EXPECT_TRUE(cluster.wait_until_saved());
+}
+
 TEST(CatchUp, ReplacingAllReplicasLosesNothingIfTheOthersAreCaughtUpBeforeEachRemoval) {
   for (const bool drains : {true, false}) {
     TestCluster cluster(6);

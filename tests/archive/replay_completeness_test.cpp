@@ -136,6 +136,33 @@ TEST_F(ReplayCompleteness, ADeletionAcrossEpochsIsAGapOnlyBetweenOthers) {
   }
 }
 
+TEST_F(ReplayCompleteness, DeletingTheLastKnownPacketsDoesNotEndTheirEpoch) {
+  publish(200);
+  set_connected(main_, false);
+  publish(1000);
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[100], times_[300]}).error);
+  expect_replay({kFeed, {}, times_[800]}, false, "0-99");
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, {}, times_[300]}).error);
+  expect_replay({kFeed, times_[400], times_[800]}, false, "");
+}
+
+TEST_F(ReplayCompleteness, AReplacedPublisherDoesNotRestoreDeletedPayloads) {
+  standby_.start();
+  publish(200);
+  cluster_.run_for(1s);
+  set_connected(main_, false);
+  publish(1);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  publish({&main_, &standby_}, 1500);
+  const DeletionResult deletion = cluster_.delete_packets({kFeed, times_[500], times_[700]});
+  ASSERT_FALSE(deletion.error);
+  EXPECT_EQ(deletion.doubts.size(), 1U);
+  main_.has_bulk_path = true;
+  main_.stop();
+  standby_.stop();
+  expect_replay({kFeed}, false, "0-499 700-1700");
+}
+
 TEST_F(ReplayCompleteness, ADeletionFailsIfItsTimeLiesAmongUnsavedPackets) {
   publish(200);
   set_connected(main_, false);

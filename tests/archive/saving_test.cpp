@@ -10,6 +10,10 @@ TEST(Saving, AcknowledgesLivePacketsWithoutFetchingThemAndEmptiesTheSpool) {
   EXPECT_LT(cluster.get_saver_status().save_lag, 500ms);
   ASSERT_TRUE(cluster.wait_until_saved(500ms));
   EXPECT_EQ(cluster.saved, cluster.published);
+  cluster.run_for(3s);
+  // Only the mark of the running epoch remains.
+  EXPECT_EQ(cluster.get_saver_status().spool_bytes, 0U);
+  EXPECT_LE(cluster.spool->get_used_bytes(), 4096U);
   cluster.saver->finish();
   cluster.run_for(3s);
   EXPECT_EQ(cluster.spool->get_used_bytes(), 0U);

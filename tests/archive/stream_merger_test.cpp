@@ -14,6 +14,7 @@ struct TestInput {
   bool has_aired = true;
   std::optional<Duration> seamless_offset;  // Set if it has replaced the first input.
   Sequence cut_end = 0;
+  bool has_replaced = seamless_offset.has_value();
 };
 
 std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration interval = 20ms) {
@@ -26,7 +27,7 @@ std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration int
                       .end_time = time + interval * static_cast<int64_t>(test_input.payloads.size()),
                       .air_time = test_input.has_aired ? all_times : RangeSet{},
                       .rival_air_time = test_input.has_aired ? RangeSet{} : all_times,
-                      .replaced_index = test_input.seamless_offset ? std::optional<size_t>(0) : std::nullopt,
+                      .replaced_index = test_input.has_replaced ? std::optional<size_t>(0) : std::nullopt,
                       .seamless_cut = test_input.seamless_offset.has_value()
                                           ? std::optional(MergeInput::SeamlessCut{test_input.cut_end, 0,
                                                                                   *test_input.seamless_offset})
@@ -55,6 +56,7 @@ std::string splice_epochs(const std::string& successor, const std::string& repla
 }
 
 TEST(StreamMerger, ReturnsThePayloadsOfTwoAiredEpochsOnce) {
+  EXPECT_EQ(merge_inputs({{"abcde"}, {.payloads = "defgd", .start = 5ms, .has_replaced = true}}, 1ms), "abcdefgd");
   EXPECT_EQ(merge_inputs({{"abcde"}, {"defgd", 4ms}}, 1ms), "abcdefgd");
   EXPECT_EQ(merge_inputs({{"a__b_c"}, {"_cd_", 5ms}}, 1ms), "a__b_cd_");
 }
