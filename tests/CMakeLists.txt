@@ -54,6 +54,14 @@ if(NOT FEEDRELAY_SANITIZERS)
                          " max_[a-z_]+ is ")
   endforeach()
 
+  # An open bug of about 4% of the seeds. xargs stops at the first failure.
+  set(path ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/regressions/join-behind-restarted-gateway.toml)
+  add_test(NAME scenarios.expected_failures/join-before-cut
+           COMMAND sh -c [[seq 1000000 1000299 | xargs -n 1 sh -c '"$0" "$@" || exit 255' "$@"]] sh
+                   $<TARGET_FILE:feedrelay-lab> simulate ${path} --jobs 1 --seed)
+  set_tests_properties(scenarios.expected_failures/join-before-cut
+                       PROPERTIES LABELS scenarios PASS_REGULAR_EXPRESSION "packets were missed")
+
   math(EXPR last_seed "${first_seed} + ${family_seed_count} - 1")
   foreach(seed RANGE ${first_seed} ${last_seed})
     add_simulation_test(families/${seed} 2 ${PROJECT_SOURCE_DIR}/bench/scenario_families.py all --first ${seed}
