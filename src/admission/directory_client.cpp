@@ -20,6 +20,8 @@ constexpr uint32_t kHandshakeRoundTrips = 2;
 // A gateway that has not answered for this long does not contradict another one's refusal. A restart is shorter.
 constexpr Duration kGatewaySilenceTimeout = 3s;
 constexpr Duration kRefusedRedialInterval = 1s;
+// A longer interval between two refusals may contain an outage of the subscriber's own link.
+constexpr Duration kMaxRefusalInterval = kRefusedRedialInterval + kMinRedialInterval;
 constexpr Duration kRefusalLifetime = 3s;
 
 std::string get_rejection_reason(CloseReason reason) {
@@ -95,6 +97,7 @@ void DirectoryClient::disconnect_gateway(Gateway& gateway) {
 
 void DirectoryClient::mark_heard(Instant now, Gateway& gateway) {
   gateway.silence_start = now;
+  gateway.confirmed_silence = {};
   if (!gateway.has_refused()) silence_start_ = now;
 }
 
@@ -126,11 +129,15 @@ void DirectoryClient::remove_peer(Instant now, PeerId peer, CloseReason reason) 
   if (is_rejection(reason)) record_refusal(now, *gateway, get_rejection_reason(reason));
 }
 
-// Silence is judged only when a refusal arrives, so an outage of the subscriber's own link confirms none.
+// Silence counts only between two refusals, which show that the subscriber's own link works.
 void DirectoryClient::record_refusal(Instant now, Gateway& gateway, std::string reason) {
+  for (Gateway& other : gateways_) {
+    const Instant start_time = std::max(other.silence_start, refusal_time_);
+    if (refusal_ && start_time < now) other.confirmed_silence += std::min(now - start_time, kMaxRefusalInterval);
+  }
   gateway.refusal_time = refusal_time_ = now;
-  const auto has_no_objection = [now](const Gateway& other) {
-    return other.has_refused() || now - other.silence_start >= kGatewaySilenceTimeout;
+  const auto has_no_objection = [](const Gateway& other) {
+    return other.has_refused() || other.confirmed_silence >= kGatewaySilenceTimeout;
   };
   refusal_ = {std::move(reason), std::ranges::all_of(gateways_, &Gateway::has_refused),
               std::ranges::all_of(gateways_, has_no_objection)};
@@ -141,6 +148,7 @@ void DirectoryClient::clear_refusals() {
   for (Gateway& gateway : gateways_) {
     gateway.refusal_time = kLongAgo;
     gateway.silence_start = kNever;
+    gateway.confirmed_silence = {};
   }
 }
 

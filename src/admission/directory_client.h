@@ -64,6 +64,7 @@ class DirectoryClient {
     uint32_t unanswered_count = 0;
     Instant refusal_time = kLongAgo;
     Instant silence_start = kNever;  // The first dial since it was last heard, or when it was last heard in this dial.
+    Duration confirmed_silence{};    // The time since `silence_start` during which other gateways kept refusing.
 
     bool has_refused() const { return refusal_time != kLongAgo; }
   };

@@ -48,6 +48,26 @@ TEST(FinalRefusal, OfOneOutdatedGatewayEndsNoSubscriber) {
   }
 }
 
+TEST(FinalRefusal, IsNotConfirmedByAnOutageOfTheSubscribersLink) {
+  // Some of these outages start after the first refusal.
+  for (Duration outage_start = 0ms; outage_start <= 200ms; outage_start += 25ms) {
+    FakeRegion region({.edge_count = 2});
+    remove_feeds(region, region.get_gateway(0));
+    region.run_for(5s);
+    std::vector<FakeHost*> subscribers(8);
+    for (FakeHost*& subscriber : subscribers) subscriber = &region.add_subscriber("feed-0");
+    region.run_for(outage_start);
+    for (FakeHost* subscriber : subscribers)
+      subscriber->unreachable_hosts = {&region.get_gateway(0), &region.get_gateway(1)};
+    region.run_for(5s);
+    for (FakeHost* subscriber : subscribers) subscriber->unreachable_hosts = {&region.get_gateway(1)};
+    region.run_for(700ms);
+    for (FakeHost* subscriber : subscribers) subscriber->unreachable_hosts.clear();
+    region.run_for(10s);
+    EXPECT_EQ(std::ranges::count_if(subscribers, &FakeHost::is_accepted), 8) << outage_start / 1ms;
+  }
+}
+
 TEST(FinalRefusal, OfAnUnknownFeedEndsANewSubscriberWhileAGatewayIsDown) {
   FakeRegion region({});
   region.kill_host(region.get_gateway(0));
