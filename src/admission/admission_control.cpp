@@ -3,6 +3,7 @@
 #include <map>
 
 #include "admission/admission_service.h"
+#include "admission/claim_pauses.h"
 #include "admission/client_tickets.h"
 #include "admission/displacement_order.h"
 #include "admission/edge_reporter.h"
@@ -244,7 +245,7 @@ class AdmissionControl final : public RelayAdmissionService {
       // A suspended subscriber would otherwise alternate between edges that cannot serve it.
       return client.claim.is_suspended && !select_displaced(client) ? Denial::kEdgeFull : Denial::kNone;
     }
-    if (paused_subscriptions_.contains(client.get_subscription_key())) return Denial::kEdgeFull;
+    if (claim_pauses_.deny_claim(client.get_subscription_key(), kind)) return Denial::kEdgeFull;
     // The subscriber may have reconnected, or copied its ticket.
     const auto previous = subscriptions_.find(client.get_subscription_key());
     if (previous != subscriptions_.end() && previous->second != &client) release_claim(*previous->second);
@@ -349,10 +350,13 @@ class AdmissionControl final : public RelayAdmissionService {
     if (awaits_reply) request_budget(now, client);
   }
 
-  // The pause keeps a copied ticket from taking turns at many edges.
   void end_excess_claim(Instant now, const SubscriptionKey& key) {
-    paused_subscriptions_[key] = now + kClaimLease;
-    if (const auto entry = subscriptions_.find(key); entry != subscriptions_.end()) release_claim(*entry->second);
+    const auto entry = subscriptions_.find(key);
+    if (entry == subscriptions_.end())
+      return claim_pauses_.add_pause(now, key, ClaimKind::kRepair, now + kRenewalTimeout);
+    Client& client = *entry->second;
+    claim_pauses_.add_pause(now, key, client.held_kind, client.claim_time + kRenewalTimeout);
+    release_claim(client);
   }
 
   void send_notice(const Client& client, ClaimOrigin origin = ClaimOrigin::kEarlierNotice, uint64_t request_id = 0) {
@@ -493,7 +497,7 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     if (now < lease_scan_time_) return;
     lease_scan_time_ = now + kLeaseScanInterval;
-    std::erase_if(paused_subscriptions_, [now](const auto& entry) { return entry.second <= now; });
+    claim_pauses_.expire_pauses(now);
     tickets_.expire_revocations(now);
     for (auto& [peer, client] : clients_) {
       if (client.held_kind != ClaimKind::kStandby && now - client.claim_time >= kRenewalTimeout)
@@ -546,8 +550,8 @@ class AdmissionControl final : public RelayAdmissionService {
   std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that hold a claim.
   std::map<uint64_t, OpenRequest> requests_;
   uint64_t last_request_id_ = 0;
-  std::map<SubscriptionKey, Instant> paused_subscriptions_;  // Until when their claims are denied.
-  std::map<std::string, uint32_t> waiting_counts_;           // By feed.
+  ClaimPauses claim_pauses_{kClaimLease};
+  std::map<std::string, uint32_t> waiting_counts_;  // By feed.
   // These count primary claims.
   std::map<std::string, uint32_t> feed_counts_;
   uint32_t subscription_count_ = 0;

@@ -72,7 +72,7 @@ void ClaimLedger::add_grant(Instant now, PeerId edge, const BudgetRequest& reque
     holders_[request.holder].grants.push_back({edge, request.id, now + kGrantLifetime});
 }
 
-// The newest claims are kept, because they are the ones that a failover needs.
+// Silent claims end first, and then the oldest, because a failover needs the newest.
 void ClaimLedger::update_claims(Instant now, PeerId edge, const ClaimNotice& notice, std::vector<HeldClaim>& claims,
                                 std::vector<Revocation>& revocations) {
   // A subscriber that reconnects to an edge has held its claim without a break.
@@ -83,12 +83,13 @@ void ClaimLedger::update_claims(Instant now, PeerId edge, const ClaimNotice& not
   if (notice.kind == ClaimKind::kStandby) return;
   claims.push_back({edge, notice.kind, now, start_time, notice.is_silent});
   const auto primary_count = std::ranges::count(claims, ClaimKind::kPrimary, &HeldClaim::kind);
-  auto excess = claims.end();
-  // Hedges add repair claims, which must not end the only primary claim.
-  if (claims.size() > kMaxClaimCount)
-    excess = claims.begin() + (primary_count == 1 && claims.front().kind == ClaimKind::kPrimary ? 1 : 0);
-  if (primary_count > kMaxPrimaryClaimCount) excess = std::ranges::find(claims, ClaimKind::kPrimary, &HeldClaim::kind);
-  if (excess == claims.end()) return;
+  const bool has_excess_primary = primary_count > kMaxPrimaryClaimCount;
+  if (!has_excess_primary && claims.size() <= kMaxClaimCount) return;
+  const auto excess = std::ranges::min_element(claims, {}, [&](const HeldClaim& claim) {
+    // Hedges add repair claims, which must not end the only primary claim.
+    const bool is_exempt = claim.kind == ClaimKind::kPrimary ? primary_count == 1 : has_excess_primary;
+    return std::pair(is_exempt, !claim.is_silent);
+  });
   revocations.push_back({excess->edge, notice.subscription, true});
   claims.erase(excess);
 }

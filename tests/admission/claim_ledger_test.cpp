@@ -42,6 +42,18 @@ TEST_F(ClaimLedgerTest, RepairClaimsDoNotRevokeTheOnlyPrimaryClaim) {
   EXPECT_EQ(notify(5, 0, ClaimKind::kRepair, ClaimOrigin::kTicket), std::vector<uint64_t>{2});
 }
 
+TEST_F(ClaimLedgerTest, EndsASilentClaimBeforeOneWithAnOlderNotice) {
+  for (uint64_t id = 0; id < 2; ++id) {
+    notify(1, id, ClaimKind::kPrimary, ClaimOrigin::kBudget);
+    notify(2, id, ClaimKind::kPrimary, ClaimOrigin::kTicket);
+    ledger.apply_notice(now, PeerId{1},
+                        {.subscription = {kHolder, 0, id}, .kind = ClaimKind::kPrimary, .is_silent = true});
+  }
+  EXPECT_EQ(notify(3, 0, ClaimKind::kPrimary, ClaimOrigin::kTicket), std::vector<uint64_t>{1});
+  for (uint64_t edge = 3; edge <= 4; ++edge) notify(edge, 1, ClaimKind::kRepair, ClaimOrigin::kTicket);
+  EXPECT_EQ(notify(5, 1, ClaimKind::kRepair, ClaimOrigin::kTicket), std::vector<uint64_t>{1});
+}
+
 TEST_F(ClaimLedgerTest, KeepsAsManyEndedTicketsValidAsWereAdmittedAtOneTime) {
   for (uint64_t id = 0; id < 3; ++id) admit_and_end(id);
   EXPECT_FALSE(is_honoured(0));
