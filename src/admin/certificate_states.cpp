@@ -9,6 +9,17 @@ namespace {
 // It allows for wrong clocks.
 constexpr Duration kOperatorCertificateLifetime = std::chrono::years(100);
 
+// Unsigned entries for `target.name`.
+std::vector<Revocation> list_name_entries(const StateTarget& target, CertificateState state, uint64_t version) {
+  if (target.name.empty()) return {};
+  std::vector<Revocation> entries;
+  for (const bool is_node : {false, true}) {
+    if (is_node == target.is_node || target.may_be_node)
+      entries.push_back({.state = state, .concerns_node = is_node, .version = version, .name = target.name});
+  }
+  return entries;
+}
+
 }  // namespace
 
 std::vector<std::string> StateTarget::list_subjects() const {
@@ -18,7 +29,10 @@ std::vector<std::string> StateTarget::list_subjects() const {
     if (certificate.name.empty()) continue;
     for (std::string& subject : feedrelay::list_subjects(certificate)) subjects.insert(std::move(subject));
   }
-  if (!name.empty() && certificates.empty()) return {Revocation{.concerns_node = is_node, .name = name}.get_subject()};
+  if (certificates.empty()) {
+    for (const Revocation& entry : list_name_entries(*this, CertificateState::kRevoked, 0))
+      subjects.insert(entry.get_subject());
+  }
   return {subjects.begin(), subjects.end()};
 }
 
@@ -67,11 +81,9 @@ std::vector<Revocation> CertificateStates::sign_changes(const Authority& authori
   };
   for (const std::string& serial : unsigned_serials_) sign_serial(serial, CertificateState::kRevoked);
   for (const Identity& certificate : target.certificates) sign_serial(certificate.serial, state);
-  if (!target.name.empty()) {
-    // Issue times are rounded up, so this also covers a certificate of the current second.
-    const uint64_t name_version = std::max(version, to_version(std::chrono::ceil<std::chrono::seconds>(now)));
-    sign_entry({.state = state, .concerns_node = target.is_node, .version = name_version, .name = target.name});
-  }
+  // Issue times are rounded up, so this also covers a certificate of the current second.
+  const uint64_t name_version = std::max(version, to_version(std::chrono::ceil<std::chrono::seconds>(now)));
+  for (Revocation& entry : list_name_entries(target, state, name_version)) sign_entry(std::move(entry));
   return entries;
 }
 

@@ -18,6 +18,7 @@ struct StateTarget {
   std::vector<Identity> certificates;
   std::string name;  // Unless it is empty, also all unrecorded certificates of this node or client.
   bool is_node = false;
+  bool may_be_node = false;  // Nothing tells whether `name` is a client or a node, so it selects both.
 
   // Of all entries that can apply to the target.
   std::vector<std::string> list_subjects() const;

@@ -7,6 +7,7 @@
 #include "cli/selection_options.h"
 #include "runtime/host_environment.h"
 #include "runtime/udp_network.h"
+#include "security/revocation_list.h"
 
 namespace feedrelay {
 
@@ -20,7 +21,7 @@ Result<DeletionSetup> DeletionSetup::load(const std::string& config_path) {
   if (archives.empty()) return make_error("{} has no archives", config_path);
   const Result<Authority> authority = load_authority(config_path);
   if (!authority) return make_error("deleting needs the authority's key: {}", authority.error().message);
-  return DeletionSetup(*authority, std::move(archives));
+  return DeletionSetup(*authority, std::move(archives), config->revocations);
 }
 
 Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) const {
@@ -33,6 +34,8 @@ Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) cons
           .issue({.name = "operator", .grant = {.replay_feeds = {pattern}}, .expiry = expiry, .issue_time = expiry})
           .and_then(Credentials::load);
   if (!credentials) return tl::unexpected(credentials.error());
+  const Result<> added = credentials->get_revocations().add_entries(revocations_);
+  if (!added) return tl::unexpected(added.error());
   const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
   if (!network) return tl::unexpected(network.error());
   options.archives = archives_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/deletion.h"
+#include "security/revocation.h"
 
 namespace feedrelay {
 
@@ -14,11 +15,12 @@ class DeletionSetup {
   Result<DeletionResult> run_deletion(DeletionOptions options) const;
 
  private:
-  DeletionSetup(Authority authority, std::vector<NodeContact> archives)
-      : authority_(std::move(authority)), archives_(std::move(archives)) {}
+  DeletionSetup(Authority authority, std::vector<NodeContact> archives, std::vector<Revocation> revocations)
+      : authority_(std::move(authority)), archives_(std::move(archives)), revocations_(std::move(revocations)) {}
 
   Authority authority_;
   std::vector<NodeContact> archives_;
+  std::vector<Revocation> revocations_;
 };
 
 // The table of `epochs`, and whether they were deleted.

@@ -66,7 +66,9 @@ Result<StateTarget> resolve_target(const RevokeOptions& options, const NetworkCo
   }
   if (serial) return StateTarget{.certificates = {{.serial = *serial}}};
   return validate_name(options.target).map([&] {
-    return StateTarget{.name = options.target, .is_node = config.find_node(options.target) != nullptr};
+    // A node is deleted from network.toml before it is revoked.
+    const bool is_listed = config.find_node(options.target) != nullptr;
+    return StateTarget{.name = options.target, .is_node = is_listed, .may_be_node = !is_listed};
   });
 }
 

@@ -92,6 +92,11 @@ bool ConnectionTable::is_revoked(const Identity& peer) const {
   return has_unsigned_revocation(peer.serial) || environment_.credentials.get_revocations().is_denied(peer);
 }
 
+bool ConnectionTable::is_issuer_revoked(const Identity& issuer) const {
+  return is_revoked(issuer) ||
+         (issuer.name.empty() && environment_.credentials.get_revocations().may_deny_node(issuer.serial));
+}
+
 tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant now, const Identity& peer) const {
   if (is_revoked(peer)) return tl::unexpected(CloseReason::kRevoked);
   const WallTime expiry = std::min(peer.expiry, environment_.credentials.get_identity().expiry);
@@ -107,7 +112,8 @@ const TokenKeys& ConnectionTable::get_token_keys() {
 
 std::optional<Resumption> ConnectionTable::open_token(Instant now, Bytes token) {
   std::optional<Resumption> resumption = get_token_keys().open_token(token, environment_.get_wall_time(now));
-  if (resumption && resumption->issuer && !check_certificates(now, *resumption->issuer)) return std::nullopt;
+  if (!resumption || !resumption->issuer) return resumption;
+  if (is_issuer_revoked(*resumption->issuer) || !check_certificates(now, *resumption->issuer)) return std::nullopt;
   return resumption;
 }
 

@@ -52,6 +52,8 @@ class ConnectionTable {
   tl::expected<Duration, CloseReason> check_certificates(Instant now, const Identity& peer) const;
 
   bool is_revoked(const Identity& peer) const;
+  // `issuer` may come from a token, which has its serial but not its name.
+  bool is_issuer_revoked(const Identity& issuer) const;
   bool has_unsigned_revocation(const std::string& serial) const;
 
   const TokenKeys& get_token_keys();

@@ -276,7 +276,7 @@ void SecureConnection::poll(Instant now) {
     const auto validity = table_.check_certificates(now, peer_);
     if (!validity) return fail(now, validity.error());
     // The peer may be an impostor. If it is not, it connects again with its certificate.
-    if (issuer_ && table_.is_revoked(*issuer_)) return fail(now, CloseReason::kIssuerRevoked);
+    if (issuer_ && table_.is_issuer_revoked(*issuer_)) return fail(now, CloseReason::kIssuerRevoked);
     const Duration time_to_idle =
         last_input_time_ + (has_long_idle_timeout_ ? kLongIdleTimeout : table_.get_idle_timeout()) - now;
     if (time_to_idle <= 0s) return fail(now, CloseReason::kIdleTimeout);

@@ -1,5 +1,6 @@
 // The part of SecureConnection that distributes resumption tickets and the keys to issue them.
 #include "connection/secure_connection.h"
+#include "security/revocation_list.h"
 
 namespace feedrelay {
 namespace {
@@ -33,6 +34,7 @@ void SecureConnection::send_tickets(std::span<const std::string> node_names) {
 void SecureConnection::poll_delegation(Instant now) {
   if (now < delegation_time_) return;
   delegation_time_ = now + kDelegationInterval;
+  get_environment().credentials.get_revocations().add_node_identity(peer_);
   send_frame_on_all_paths(encode_message(DelegationFrame{table_.get_token_keys().derive_key(peer_)}));
 }
 

@@ -35,6 +35,7 @@ void RevocationList::append_entry(const Revocation& entry) {
     digest_ -= get_digest_term(*std::exchange(log_[index->second], nullptr));
   digest_ += get_digest_term(entry);
   current_entries_.add_entry(entry);
+  has_node_name_entry_ |= entry.concerns_node && !entry.name.empty();
   indexes_[subject] = log_.size();
   log_.push_back(current_entries_.find_entry(subject));
   size_.store(log_.size(), std::memory_order_release);
@@ -47,6 +48,21 @@ bool RevocationList::is_denied(const Identity& identity) const {
 }
 
 bool RevocationList::is_denied(const std::string& serial) const { return is_denied(Identity{.serial = serial}); }
+
+void RevocationList::add_node_identity(const Identity& node) {
+  const std::lock_guard lock(mutex_);
+  node_identities_.try_emplace(node.serial, node);
+}
+
+bool RevocationList::may_deny_node(const std::string& serial) const {
+  if (get_size() == 0) return false;
+  std::unique_lock lock(mutex_);
+  const auto entry = node_identities_.find(serial);
+  if (entry == node_identities_.end() && has_node_name_entry_) return true;
+  const Identity node = entry != node_identities_.end() ? entry->second : Identity{.serial = serial};
+  lock.unlock();
+  return is_denied(node);
+}
 
 std::optional<Revocation> RevocationList::find_entry(const std::string& subject) const {
   const std::lock_guard lock(mutex_);

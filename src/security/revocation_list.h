@@ -40,6 +40,10 @@ class RevocationList {
   bool is_denied(const Identity& identity) const;
   // The same, without regard to the entries of names.
   bool is_denied(const std::string& serial) const;
+  // Records the name and issue time that belong to a node's serial, for may_deny_node.
+  void add_node_identity(const Identity& node);
+  // is_denied for the node with `serial`. If its identity is not recorded, the entry of any node's name may cover it.
+  bool may_deny_node(const std::string& serial) const;
   std::optional<Revocation> find_entry(const std::string& subject) const;
   // Takes no lock.
   size_t get_size() const { return size_.load(std::memory_order_acquire); }
@@ -72,6 +76,8 @@ class RevocationList {
   size_t stored_size_ = 0;
   size_t failed_size_ = 0;
   std::set<std::string> source_names_;
+  std::map<std::string, Identity> node_identities_;  // By serial.
+  bool has_node_name_entry_ = false;
   std::function<void()> listener_;  // Last, because it may own a thread that uses the other members.
 };
 

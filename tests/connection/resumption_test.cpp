@@ -4,6 +4,7 @@
 
 #include "connection/handshake_acceptor.h"
 #include "tests/support/test_endpoint.h"
+#include "tests/support/test_revocation.h"
 
 namespace feedrelay {
 namespace {
@@ -41,6 +42,11 @@ class ResumptionTest : public testing::Test {
   }
   void revoke_at(TestEndpoint& endpoint, const TestEndpoint& revoked) {
     endpoint.endpoint->set_revoked_serials(network.get_time(), {revoked.credentials.get_identity().serial});
+  }
+  static void revoke_node_name(const Credentials& credentials, const std::string& name) {
+    const Revocation entry =
+        sign_revocation({.concerns_node = true, .version = to_version(kTestStartWallTime), .name = name});
+    ASSERT_TRUE(credentials.get_revocations().add_entries({&entry, 1}));
   }
 
   TestNetwork network;
@@ -136,6 +142,25 @@ TEST_F(ResumptionTest, RevokingTheGatewayEndsItsTicketsAndTheirConnections) {
   client.restart();
   fetch_tickets(client);
   EXPECT_FALSE(connect_resumed(client, edge));
+}
+
+TEST_F(ResumptionTest, RevokingTheGatewaysNameEndsItsTokens) {
+  revoke_node_name(edge.credentials, "gateway");
+  EXPECT_FALSE(connect_resumed(client, edge));
+}
+
+TEST_F(ResumptionTest, RevokingTheGatewaysNameEndsItsConnectionsWithoutTheClientsCooperation) {
+  ASSERT_TRUE(connect_resumed(client, edge));
+  network.filter = [](const SentDatagram& sent) { return sent.destination != make_test_address(1); };
+  revoke_node_name(edge.credentials, "gateway");
+  network.run_for(2s);
+  EXPECT_EQ(edge.accepted.at(0).close_reason, CloseReason::kIssuerRevoked);
+}
+
+TEST_F(ResumptionTest, RevokingAnotherNameEndsOnlyTheTokensOfUnknownIssuers) {
+  revoke_node_name(edge.credentials, "other-gateway");
+  EXPECT_TRUE(connect_resumed(client, edge));
+  EXPECT_TRUE(edge.credentials.get_revocations().may_deny_node("0123456789abcdef"));
 }
 
 TEST_F(ResumptionTest, AFailoverOvertakesTheNewcomersOfASaturatedEdge) {

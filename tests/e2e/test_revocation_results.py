@@ -4,6 +4,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import tomllib
 
 from live_feed import Subscription
 from local_network import FEEDRELAY, describe_profile, read_events, run_feedrelay, wait_until
@@ -80,6 +81,26 @@ def test_a_name_without_any_record_is_revoked_by_force(network):
     result = run_feedrelay("revoke", "--config", network.config_path, "--force", "operator")
     assert result.stdout == "revoked operator\nevery node has confirmed\n"
     assert_refused(network, profile_path)
+
+
+def test_a_node_without_record_or_entry_is_revoked_by_force(network, tmp_path):
+    network.start_nodes()
+    config_path = copy_operator_directory(network, tmp_path)
+    shutil.rmtree(config_path.parent / "grants")
+    config_path.write_text(config_path.read_text().replace("archive-west", "archive-successor"))
+    run_feedrelay("revoke", "--config", config_path, "--force", "archive-west")
+    for path in (config_path, network.directory / "keys/edge-1.toml.revocations"):
+        entries = tomllib.loads(path.read_text())["revocations"]
+        assert {entry["node"] for entry in entries if entry["name"] == "archive-west"} == {False, True}
+
+
+def test_delete_trusts_no_archive_that_only_the_file_revokes(network, tmp_path):
+    config_path = copy_operator_directory(network, tmp_path)
+    run_feedrelay("revoke", "--config", config_path, "archive-west")
+    network.start_nodes("archive-west")
+    command = ["delete", "--config", config_path, "--feed", "feed-0", "--last-sequence", 9]
+    result = run_feedrelay(*command, expected_status=1)
+    assert "archive-west: its certificate is revoked" in result.stderr
 
 
 def test_a_grant_whose_profile_cannot_be_written_leaves_no_record(network):
