@@ -220,16 +220,17 @@ void PublishSession::handle_signal(Instant now, int signal_number) {
     return inputs_.select_input(signal_number == SIGUSR1 ? 0 : 1);
   if (std::exchange(has_signal_arrived_, true)) return loop_.stop();
   spdlog::info("stopping once the published packets are delivered; a second signal stops at once");
-  end_input(now);
+  end_input(now + inputs_.get_receive_delay());
 }
 
-void PublishSession::end_input(Instant now) {
-  if (!end_time_) end_time_ = now;
+void PublishSession::end_input(Instant end_time) {
+  if (!end_time_) end_time_ = end_time;
   drain_timer_.set_deadline(kLongAgo);
 }
 
 Instant PublishSession::publish_packets(Instant now) {
-  const Instant deadline = inputs_.take_packets(now, publisher_.get_delay(), end_time_.has_value(), marked_packets_);
+  const Instant deadline =
+      inputs_.take_packets(now, publisher_.get_delay(), now >= end_time_.value_or(kNever), marked_packets_);
   if (is_publisher_finished_) marked_packets_.clear();
   publisher_.set_content_time(inputs_.get_content_time());
   for (const InputPacket& packet : marked_packets_) {

@@ -40,7 +40,7 @@ class PublishSession {
   Instant start_unaccepted_input();
   void handle_signal(Instant now, int signal_number);
   void handle_input_end(Instant now, const Result<>& result);
-  void end_input(Instant now);
+  void end_input(Instant end_time);
   Instant publish_packets(Instant now);
   void save_packet(Instant now, const PacketHeader& header, Bytes payload);
   void warn_of_splitting(size_t payload_size);
@@ -68,7 +68,7 @@ class PublishSession {
   bool has_warned_of_splitting_ = false;
   bool is_publisher_finished_ = false;
   bool is_publisher_closed_ = false;
-  std::optional<Instant> end_time_;  // Of the input.
+  std::optional<Instant> end_time_;  // Of the input. After a signal, it may be in the future.
   Instant save_time_ = kLongAgo;
   Instant next_rejection_log_time_ = kLongAgo;
   Result<> input_result_;

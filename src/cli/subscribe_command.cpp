@@ -18,6 +18,7 @@ struct SubscribeArguments : ClientArguments {
   std::vector<std::string> urls;
   // Each wake-up costs more CPU than the packets that it releases: journal/output-granularity.md has the figures.
   double granularity_ms = 2;
+  bool appends_to_files = false;
 };
 
 using Receivers = std::map<std::string, FeedReceiver>;  // By feed.
@@ -114,7 +115,7 @@ Result<std::unique_ptr<Output>> open_distinct_output(const SubscribeArguments& a
   Result<> checked = check_output_path(urls[index], arguments.profile_path, arguments.events_path);
   for (size_t other = 0; checked && other < index; ++other) checked = check_distinct_outputs(urls[other], urls[index]);
   return checked.and_then([&] {
-    return open_feed_output(urls[index], feed).map_error([&](const Error& error) {
+    return open_feed_output(urls[index], feed, arguments.appends_to_files).map_error([&](const Error& error) {
       return Error{fmt::format("--output {}: {}", urls[index].to_string(), error.message)};
     });
   });
@@ -162,6 +163,8 @@ CommandAction define_command(CLI::App& command) {
                   "Packets due within this interval leave together; less is smoother and costs more CPU")
       ->check(make_range_check(0.0, 10.0))
       ->capture_default_str();
+  command.add_flag("--append", arguments->appends_to_files,
+                   "Append to output files, so that a restart keeps the recording");
   command.footer(
       "Runs until SIGINT or SIGTERM (exit status 0) or a final refusal of every feed (3). It retries all else by "
       "itself.");

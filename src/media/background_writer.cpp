@@ -122,11 +122,12 @@ Result<FileDescriptor> open_for_writing(const std::string& path, int flags) {
   return descriptor;
 }
 
-Result<std::unique_ptr<BackgroundWriter>> open_recording_writer(const std::string& path) {
+Result<std::unique_ptr<BackgroundWriter>> open_recording_writer(const std::string& path, bool appends) {
   if (path == "-" && isatty(STDOUT_FILENO) != 0) return make_error("the standard output is a terminal; redirect it");
-  const auto mode = path == "-" ? BackgroundWriter::Mode::kAppend : BackgroundWriter::Mode::kReplace;
-  return open_for_writing(path, 0).map(
-      [&](FileDescriptor descriptor) { return std::make_unique<BackgroundWriter>(path, std::move(descriptor), mode); });
+  const auto mode = appends || path == "-" ? BackgroundWriter::Mode::kAppend : BackgroundWriter::Mode::kReplace;
+  return open_for_writing(path, appends ? O_APPEND : 0).map([&](FileDescriptor descriptor) {
+    return std::make_unique<BackgroundWriter>(path, std::move(descriptor), mode);
+  });
 }
 
 BackgroundWriter::BackgroundWriter(std::string path, FileDescriptor descriptor, Mode mode)

@@ -41,7 +41,8 @@ class BackgroundWriter {
   std::shared_ptr<State> state_;  // Shared with the thread, which is detached because a write may never return.
 };
 
-// For a recording, which replaces the contents of `path`. "-" is the standard output, which must not be a terminal.
-Result<std::unique_ptr<BackgroundWriter>> open_recording_writer(const std::string& path);
+// For a recording, which replaces the contents of `path` unless it `appends`. "-" is the standard output, which must
+// not be a terminal.
+Result<std::unique_ptr<BackgroundWriter>> open_recording_writer(const std::string& path, bool appends = false);
 
 }  // namespace feedrelay

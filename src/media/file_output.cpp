@@ -159,12 +159,12 @@ bool is_unix_socket(int descriptor) {
 
 }  // namespace
 
-Result<std::unique_ptr<Output>> open_file_output(const std::string& path) {
+Result<std::unique_ptr<Output>> open_file_output(const std::string& path, bool appends) {
   struct stat status {};
   const bool exists = (path == "-" ? fstat(STDOUT_FILENO, &status) : stat(path.c_str(), &status)) == 0;
   if (exists && S_ISFIFO(status.st_mode)) return std::make_unique<PipeOutput>(path, is_named_pipe(path));
   if (path == "-" && is_unix_socket(STDOUT_FILENO)) return std::make_unique<PipeOutput>(path, false);
-  Result<std::unique_ptr<BackgroundWriter>> writer = open_recording_writer(path);
+  Result<std::unique_ptr<BackgroundWriter>> writer = open_recording_writer(path, appends);
   if (!writer) return tl::unexpected(writer.error());
   return std::make_unique<RecordingOutput>(std::move(*writer));
 }

@@ -7,6 +7,6 @@
 
 namespace feedrelay {
 
-Result<std::unique_ptr<Output>> open_file_output(const std::string& path);
+Result<std::unique_ptr<Output>> open_file_output(const std::string& path, bool appends = false);
 
 }  // namespace feedrelay

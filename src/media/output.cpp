@@ -8,7 +8,7 @@
 
 namespace feedrelay {
 
-Result<std::unique_ptr<Output>> open_feed_output(Url url, std::string_view feed) {
+Result<std::unique_ptr<Output>> open_feed_output(Url url, std::string_view feed, bool appends) {
   switch (url.scheme) {
     case Scheme::kUdp:
       return open_udp_output(url);
@@ -21,7 +21,7 @@ Result<std::unique_ptr<Output>> open_feed_output(Url url, std::string_view feed)
     case Scheme::kFile:
       break;
   }
-  return open_file_output(url.path);
+  return open_file_output(url.path, appends);
 }
 
 }  // namespace feedrelay

@@ -35,8 +35,9 @@ class Output {
   virtual Result<> finish() { return {}; }
 };
 
-// An RTP output derives its SSRC from `feed`, or draws one if that is empty.
-Result<std::unique_ptr<Output>> open_feed_output(Url url, std::string_view feed);
+// An RTP output derives its SSRC from `feed`, or draws one if that is empty. A file keeps its contents if the output
+// `appends`.
+Result<std::unique_ptr<Output>> open_feed_output(Url url, std::string_view feed, bool appends = false);
 inline Result<std::unique_ptr<Output>> open_output(Url url) { return open_feed_output(std::move(url), {}); }
 
 }  // namespace feedrelay

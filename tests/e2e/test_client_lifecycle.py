@@ -4,11 +4,13 @@ import json
 import os
 import re
 import resource
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from local_network import FEEDRELAY, wait_until
+from local_network import FEEDRELAY, REPOSITORY, read_events, wait_until
 from test_archive import Recording
 
 
@@ -48,3 +50,40 @@ def test_the_soft_descriptor_limit_is_raised_to_the_hard_limit(network):
     network.processes["subscriber"] = process
     assert any(b"subscribing" in line for line in process.stderr)
     assert re.search(rf"Max open files +{hard_limit} ", Path(f"/proc/{process.pid}/limits").read_text())
+
+
+@pytest.mark.parametrize("scheme", ["srt", "rist"])
+def test_a_signal_publishes_what_the_input_has_received(network, scheme):
+    recording = Recording(network)
+    network.start_nodes()
+    address, source_url = f"{network.host}:7992", "udp://%s:%d" % recording.input_address
+    input_url, encoder_command = {
+        "srt": (f"srt://{address}?mode=listener&latency=2000", ["srt-live-transmit", source_url, f"srt://{address}"]),
+        "rist": (f"rist://@{address}?buffer=2000", ["ristsender", "-i", source_url, "-o", f"rist://{address}"]),
+    }[scheme]
+    options = ["--profile", recording.venue, "--feed", "feed-0", "--events", recording.events_path]
+    options += ["--input", input_url, "--spool-dir", network.directory / "spool"]
+    network.start_process("publisher", "publish", *options)
+    wait_until(lambda: read_events(recording.events_path, "ready"), "the feed is ready")
+    network.processes["encoder"] = subprocess.Popen(encoder_command)
+    wait_until(lambda: recording.send_packets(10) or recording.count_saved_packets(), "the encoder is connected")
+    recording.send_packets(100)
+    time.sleep(0.5)
+    assert network.stop_process("publisher") == 0
+    assert recording.replay_bytes().endswith(b"".join(recording.payloads[-100:]))
+
+
+def test_a_restart_with_the_options_of_the_unit_keeps_the_recording(network):
+    packaging_text = (REPOSITORY / "packaging/CMakeLists.txt").read_text()
+    unit_options = re.search(r'install_unit\(client subscribe "(.*)"\)', packaging_text)[1].split()
+    recording = Recording(network)
+    network.start_nodes()
+    recording.start_publisher()
+    path = recording.output_path
+    contents = b""
+    for _ in range(2):
+        start_subscriber(recording, *unit_options, "--output", path)
+        wait_until(lambda: recording.send_packets(20) or path.read_bytes() != contents, "the file has new packets")
+        network.stop_process("subscriber", signal.SIGKILL)
+        assert path.read_bytes().startswith(contents)
+        contents = path.read_bytes()
