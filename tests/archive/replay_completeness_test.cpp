@@ -1,4 +1,6 @@
 // A replay is complete only on proof, and a deletion leaves nothing of its selection to be served.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -161,6 +163,47 @@ TEST_F(ReplayCompleteness, AReplacedPublisherDoesNotRestoreDeletedPayloads) {
   main_.stop();
   standby_.stop();
   expect_replay({kFeed}, false, "0-499 700-1700");
+}
+
+// An open bug.
+TEST_F(ReplayCompleteness, ADeletionCoversPacketsThatNoArchiveKnewOf) {
+  publish(200);
+  set_connected(main_, false);
+  publish(400);
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[100], times_[300]}).error);
+  set_connected(main_, true);
+  main_.stop();
+  EXPECT_NONFATAL_FAILURE(expect_replay({kFeed}, false, "0-99 300-599"), "0-99 200-599");
+}
+
+// An open bug.
+TEST_F(ReplayCompleteness, AReplacedPublishersBacklogFillsAHoleInTheInputOfItsStandby) {
+  standby_.start();
+  publish(200);
+  cluster_.run_for(1s);
+  set_connected(main_, false);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  publish({&main_, &standby_}, 300);
+  publish(20);
+  publish({&main_, &standby_}, 1480);
+  main_.has_bulk_path = true;
+  main_.stop();
+  standby_.stop();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-1999"), "0-499 520-1999");
+}
+
+// An open bug.
+TEST(ReplayQuorum, ARestartWhileAnotherArchiveIsDownLeavesAReplayComplete) {
+  TestCluster cluster;
+  cluster.start_publisher();
+  cluster.publish_for(2s);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  for (const size_t index : {0U, 1U}) cluster.kill_archive(index);
+  cluster.start_archive(1);
+  cluster.run_for(5s);
+  const ReplayRecord record = cluster.replay();
+  EXPECT_EQ(record.packets, cluster.published);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record.is_complete()), "is_complete");
 }
 
 TEST_F(ReplayCompleteness, ADeletionFailsIfItsTimeLiesAmongUnsavedPackets) {

@@ -1,8 +1,17 @@
 // What a log does with I/O errors, missing files and files that others have written.
+#include <gtest/gtest-spi.h>
+
 #include "tests/storage/test_log.h"
 
 namespace feedrelay {
 namespace {
+
+void copy_segments(TestLog& source, TestLog& target) {
+  for (const FileInfo& file : source.list_files("")) {
+    const Buffer bytes = source.file_system->read(file.name, {0, file.size}).value();
+    ASSERT_TRUE(target.file_system->write(file.name, 0, bytes, Durability::kBuffered));
+  }
+}
 
 const StreamKey kStream{"feed", EpochId{1}};
 const StreamKey kOtherStream{"other", EpochId{2}};
@@ -95,10 +104,7 @@ TEST(SegmentLog, SyncsTheIndexedSegmentsThatWereCopiedIntoItsDirectory) {
   source.commit(kStream, {0, 1000});
   source.restart();
   TestLog test(2);
-  for (const FileInfo& file : source.list_files("")) {
-    const Buffer bytes = source.file_system->read(file.name, {0, file.size}).value();
-    ASSERT_TRUE(test.file_system->write(file.name, 0, bytes, Durability::kBuffered));
-  }
+  copy_segments(source, test);
   test.restart();
   ASSERT_EQ(test.get_held(kStream), (RangeSet{{0, 1000}}));
   test.restart_after_power_loss();
@@ -112,15 +118,26 @@ TEST(SegmentLog, OpensADirectoryWithTheSegmentsOfTwoLogs) {
     source.commit(kStream, {first, first + 1000});
     test.commit(kOtherStream, {first, first + 1000});
   }
-  for (const FileInfo& file : source.list_files("")) {
-    const Buffer bytes = source.file_system->read(file.name, {0, file.size}).value();
-    ASSERT_TRUE(test.file_system->write(file.name, 0, bytes, Durability::kBuffered));
-  }
+  copy_segments(source, test);
   for (int count = 0; count < 2; ++count) {
     test.restart();
     EXPECT_EQ(test.read(kStream), (RangeSet{{0, 3000}}));
     EXPECT_EQ(test.read(kOtherStream), (RangeSet{{0, 3000}}));
   }
+}
+
+// An open bug.
+TEST(SegmentLog, FreesBlocksThatTwoLogsBothHad) {
+  TestLog source;
+  TestLog test(2);
+  source.commit(kStream, {0, 1000});
+  test.commit(kStream, {0, 1000});
+  copy_segments(source, test);
+  test.restart();
+  test.run_for(1s);
+  test.log->remove(kStream, {kAllSequences});
+  test.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(test.file_system->get_used_bytes(), 0U), "get_used_bytes");
 }
 
 TEST(SegmentLog, CommitsWhileItFreesThousandsOfBlocks) {
