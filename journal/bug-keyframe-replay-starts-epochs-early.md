@@ -6,4 +6,8 @@
 
 **Cause.** By reading: `extend_to_keyframe` resets the replaced epoch's keyframe, then treats that epoch as lacking one and follows its predecessors.
 
-**Not fixed.**
+It also went back across a deletion, to a keyframe from which nothing could be decoded.
+
+**Fix.** The search does not start from an epoch whose successor has the keyframe, and crosses no deletion into an earlier epoch.
+
+**Test.** `RandomFaults.DeletionsAndReplaysByTimeMatchTheModel` shows the deletion, in the `asan` preset. The three takeovers have no test yet.

@@ -42,14 +42,21 @@ std::optional<StreamKey> find_continued_epoch(const MergedEpochs& epochs, const 
 std::set<StreamKey> extend_to_keyframe(const Selection& selection, const EpochTimeline& timeline,
                                        MergedEpochs& epochs) {
   std::set<StreamKey> extended;
+  std::set<StreamKey> visited;
+  const auto has_deletion_before_start = [&](const StreamKey& stream) {
+    const MergedEpoch& epoch = epochs.at(stream);
+    const std::optional<SequenceRange> deleted = epoch.knowledge.deleted.find_next(epoch.keyframe.value_or(0));
+    return deleted && deleted->begin < epoch.from.later_begin;
+  };
   const auto is_selected = [&](const MergedEpoch& epoch) { return epoch.last_time >= *selection.from; };
   for (const auto& [stream, epoch] : epochs) {
     // The replaced epoch's keyframe is not the last one that aired.
     const std::optional<EpochCut>& cut = epoch.knowledge.air_time.get_cut();
-    if (cut && epoch.keyframe && is_selected(epoch) && epochs.contains({stream.feed, cut->epoch}))
+    if (cut && epoch.keyframe && is_selected(epoch) && epochs.contains({stream.feed, cut->epoch})) {
       epochs.at({stream.feed, cut->epoch}).keyframe.reset();
+      visited.insert({stream.feed, cut->epoch});
+    }
   }
-  std::set<StreamKey> visited;
   for (const auto& [stream, epoch] : epochs) {
     if (epoch.keyframe || !is_selected(epoch) || epoch.first_time > *selection.from + kMaxStreamPause) continue;
     std::vector<StreamKey> chain;
@@ -59,6 +66,7 @@ std::set<StreamKey> extend_to_keyframe(const Selection& selection, const EpochTi
       chain.push_back(*next);
     }
     if (!next || !epochs.at(*next).keyframe) continue;
+    if (has_deletion_before_start(*next) || std::ranges::any_of(chain, has_deletion_before_start)) continue;
     for (const StreamKey& later : chain) epochs.at(later).keyframe = epochs.at(later).published.begin;
     extended.insert(chain.begin(), chain.end());
     extended.insert(*next);
