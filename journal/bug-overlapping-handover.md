@@ -1,9 +1,14 @@
-# An overlapping handover gives a false gap, an RTP jump and a repeated payload
+# An overlapping handover gave a false gap, an RTP jump and a repeated payload
 
-**Found by** the independent test of the publisher fixes (model-run).
+**Found by** the independent test of the publisher fixes (model-run). The successor started 0.1 s before its predecessor's SIGTERM, with the same
+input. The jump and the repeat were regressions of the previous handover fix.
 
-**How it shows.** The successor starts 0.1 s before its predecessor's SIGTERM, with the same input. The jump and the repeat are regressions of the handover fix; the false gap is older.
+**Cause.** The boundary was an estimated time, which is wrong by the transit. Input from before it that was still held behind a PAT got
+sequence numbers of the epoch on the air, and was then kept off the air.
 
-**Cause.** Probably `restart_epoch` numbers input that `discard_superseded_packets` then keeps off the air.
+**Fix.** The ingest names the hash of the predecessor's last payload. A successor that ran at that time starts an empty epoch, waits until
+its input has passed the boundary, and numbers from the payload after that one. With another stream it still goes by the time.
 
-**Not fixed.**
+**Test.** `OverlapTest`.
+
+**Cost.** After an overlap, the first packets wait for a tenth of the delay, or up to a third if the input is held. They are not spooled meanwhile.

@@ -1,9 +1,16 @@
-# A restarted publisher preempts a standby that waits for its later copy
+# A restarted publisher preempted a standby that waited for its later copy
 
-**Found by** the independent test of the publisher fixes (model-run).
+**Found by** the independent test of the publisher fixes (model-run). With the standby's input 4.5 s later, 2 s were lost without a gap, live and in replay.
 
-**How it shows.** With the standby's input 4.5 s later, 2 s are lost in 2 of 3 runs, nearly all without a gap. Replay lacks them and exits with 0.
+**Cause.** Nothing told the restarted publisher that another one could continue without a loss, so it took over at a keyframe.
 
-**Cause.** By reading: nothing reserves the feed while the standby waits for `is_copy_due`.
+**Fix.** A standby that waits for its copy reserves the feed in its requests, for as long as its input runs. No other one starts at a
+keyframe meanwhile.
 
-**Not fixed.**
+A related loss: ingests counted a standby for 5 s after its exit, so a publisher that restarted then waited for a keyframe. They now drop a
+standby that closes its connection.
+
+**Test.** `StandbyTest.ARestartedPublisherWaitsForAStandbyWithLaterInput`, `ARestartedPublisherTakesOverIfTheLaterInputOfTheStandbyFails`,
+`ARestartAfterTheExitOfTheStandbyWaitsForNoKeyframe`.
+
+**Cost.** None.

@@ -1,9 +1,17 @@
-# A returning publisher hides its successor's epoch
+# A returning publisher hid its successor's epoch
 
-**Found by** the independent test of the publisher fixes (model-run).
+**Found by** the independent test of the publisher fixes (model-run). A was cut off or frozen, B aired and stopped, and A returned before B's first
+slot. None of B's packets was released or reported: over 5 s at a delay of 8 s. If B still ran, A's packets from before B's start vanished instead.
 
-**How it shows.** A is cut off or frozen, B airs and stops, and A returns before B's first slot. None of B's packets is released: over 5 s at a delay of 8 s.
+**Cause.** Nothing ended a replaced epoch unless its successor was a standby. An ingest accepted and pulled it again, and one new heartbeat
+made it outlast B's epoch, so subscribers stayed in it.
 
-**Cause.** Probably a heartbeat of A's old epoch leaves before `review_predecessors` runs, so `ReleaseBuffer` stays in that epoch.
+**Fix.** Each ingest keeps a `SuccessionLog` of the epochs that have aired, with their first packets. It does not accept a publisher that
+another one has followed until that publisher has truncated its epoch before the successor's first payload. Then it pulls only that remainder.
 
-**Not fixed.**
+Packets that the publisher offers after the successor's first slot cannot be reported in order: the subscriber has released later ones, and
+no message about them could reach it before. It has reported `signal_lost` for that time.
+
+**Test.** `OutageTest`.
+
+**Cost.** The refusal of such a publisher, or its new epoch, comes up to a quarter of the delay later.

@@ -279,6 +279,10 @@ Instant PublishSession::check_drain(Instant now) {
     if (now >= *end_time_ + kDrainCheckInterval) inputs_.close_inputs();
     return now + kDrainCheckInterval;
   }
+  if (publisher_.has_paced_input()) {
+    end_time_ = now;
+    return now + kDrainCheckInterval;
+  }
   if (!std::exchange(is_publisher_finished_, true)) {
     publisher_.finish(now, !input_result_);
     if (saver_) saver_->finish();

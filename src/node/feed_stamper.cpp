@@ -18,6 +18,9 @@ constexpr Duration kMaxTimestampError = 100ms;
 // Subscribers take a longer pause between packets for a silent encoder, unless the epoch ends there.
 constexpr Duration kMaxUnreportedOverflow = 400ms;
 
+// The input of a shorter lead over the predecessor gets one timestamp.
+constexpr Duration kMinPacedLead = 50ms;
+
 WallTime to_timestamp(const Epoch& epoch, Instant time) {
   return WallTime{time.time_since_epoch() + epoch.get_info().clock_offset};
 }
@@ -44,11 +47,12 @@ void FeedStamper::set_parameters(const FeedParameters& parameters) {
 
 std::optional<LastPacket> FeedStamper::find_last_packet() const {
   if (epoch_.get_first_arrival_time() == kLongAgo) return {};
-  return LastPacket{{epoch_.get_id(), epoch_.get_published_end(), epoch_.get_timestamp(last_arrival_time_)},
+  return LastPacket{{epoch_.get_id(), epoch_.get_published_end(), epoch_.get_timestamp(last_arrival_time_),
+                     fingerprint_.get_last_payload_hash()},
                     last_arrival_time_};
 }
 
-Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input, bool is_on_air) {
+Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
   input.arrival_time = std::max(limit_time_, std::min(input.arrival_time, now));
   limit_time_ = input.arrival_time;
   has_overflow_ |= input.follows_overflow;
@@ -71,7 +75,6 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input, bo
 
   input.follows_overflow =
       std::exchange(has_overflow_, false) && input.arrival_time > input_time_ + kMaxUnreportedOverflow;
-  if (input.follows_overflow && is_on_air) end_epoch_at_overflow(now, input.arrival_time);
   input_time_ = input.arrival_time;
   input_fingerprint_ = fingerprint_.add_payload(payload);
   return input_fingerprint_;
@@ -86,14 +89,34 @@ bool FeedStamper::is_before_grant(Instant arrival_time) const {
   return timestamp < identity.grant.not_before && !is_clock_wrong;
 }
 
-PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint) {
+std::optional<PacketHeader> FeedStamper::stamp_input(Instant now, const PublisherInput& input, uint64_t fingerprint,
+                                                     bool is_on_air) {
+  if (pacer_ && !pacer_->is_delaying(input.arrival_time)) pacer_.reset();
+  if (!pacer_) return stamp_packet(now, input, fingerprint, is_on_air);
+  pacer_->add_entry({now, input, fingerprint});
+  return {};
+}
+
+Instant FeedStamper::stamp_paced_input(Instant now) {
+  if (!pacer_) return kNever;
+  while (const std::optional<InputHistory::Entry> entry = pacer_->take_due_entry(now))
+    stamp_packet(now, entry->get_input(), entry->fingerprint, true);
+  return pacer_->get_deadline();
+}
+
+PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint, bool is_on_air) {
+  if (input.follows_overflow && is_on_air) end_epoch_at_overflow(now, input.arrival_time);
   last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
   if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_)))
     epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_);
   const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe);
   // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
   const MediaKey* key = feed_.find_epoch(header.epoch)->find_key(header.timestamp);
-  if (key != nullptr && last_arrival_time_ >= live_start_time_) new_packets_.add_sealed(header, input.payload, *key);
+  if (key != nullptr && last_arrival_time_ >= live_start_time_) {
+    new_packets_.add_sealed(header, input.payload, *key);
+    if (!first_packet_) first_packet_ = {last_arrival_time_, hash_payload(input.payload)};
+  }
+  stamped_fingerprint_ = fingerprint;
   if (input.is_content)
     checkpoint_ = {header.epoch, header.sequence + 1, header.timestamp, last_arrival_time_, fingerprint};
   if (options_.on_published) options_.on_published(now, header, input.payload);
@@ -103,12 +126,34 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
 void FeedStamper::stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first,
                                 Instant start_time, bool is_on_air) {
   last_arrival_time_ = start_time;
-  reset_checkpoints(start_time, first != history.begin() ? (first - 1)->fingerprint : 0);
-  for (auto entry = first; entry != history.end(); ++entry) {
-    if (entry->follows_overflow && is_on_air) end_epoch_at_overflow(now, entry->arrival_time);
-    stamp_packet(now, {entry->arrival_time, entry->payload, entry->is_keyframe, entry->is_content}, entry->fingerprint);
-  }
+  stamped_fingerprint_ = first != history.begin() ? (first - 1)->fingerprint : 0;
+  reset_checkpoints(start_time, stamped_fingerprint_);
+  if (first != history.begin() && (first - 1)->arrival_time < start_time - kMinPacedLead && first != history.end() &&
+      first->arrival_time < start_time)
+    pacer_.emplace((first - 1)->arrival_time, start_time);
+  for (auto entry = first; entry != history.end(); ++entry)
+    stamp_input(now, entry->get_input(), entry->fingerprint, is_on_air);
+  stamp_paced_input(now);
   update_feed(now);
+}
+
+void FeedStamper::stamp_after_predecessor(Instant now, const InputHistory& history, const BoundaryPayload& last) {
+  const auto first =
+      std::max(find_handover_start(history, last), history.find_after(std::min(last_arrival_time_, now - get_delay())));
+  live_start_time_ = last.time - kMaxBackdating;
+  const Instant first_time = first != history.end() ? first->arrival_time - 1ns : last.time;
+  stamp_history(now, history, first, std::max(first_time, live_start_time_), true);
+}
+
+std::optional<LastPacket> FeedStamper::end_before_successor(Instant now, const BoundaryPayload& first) {
+  update_feed(now);
+  Epoch& epoch = *feed_.find_epoch(epoch_.get_id());
+  const Packet* const last = find_handover_end(epoch, first);
+  if (last == nullptr) return {};
+  const PacketHeader header = last->get_header();
+  epoch.truncate({epoch_.get_id(), header.sequence + 1, header.timestamp + 1ns});
+  return LastPacket{{header.epoch, header.sequence + 1, header.timestamp},
+                    Instant{header.timestamp.time_since_epoch() - epoch_.get_clock_offset()}};
 }
 
 void FeedStamper::update_feed(Instant now) {
@@ -126,6 +171,7 @@ EpochId FeedStamper::draw_epoch_id(std::optional<uint16_t> rtp_sequence) {
 void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
                               const std::optional<EpochCut>& cut) {
   previous_epoch_ = epoch_.get_id();
+  first_packet_.reset();
   epoch_ = {draw_epoch_id(rtp_sequence), options_.first_sequence, clock_offset, cut};
   register_epoch(now);
 }
@@ -134,7 +180,7 @@ void FeedStamper::register_epoch(Instant now) {
   publication_->epochs.try_emplace(epoch_.get_id());
   publication_->stamped_epoch = {epoch_.get_id(), epoch_.get_clock_offset(), input_run_};
   update_feed(now);
-  reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
+  reset_checkpoints(std::max(last_arrival_time_, environment_.start_time), stamped_fingerprint_);
 }
 
 void FeedStamper::reset_checkpoints(Instant time, uint64_t fingerprint) {
@@ -143,19 +189,22 @@ void FeedStamper::reset_checkpoints(Instant time, uint64_t fingerprint) {
 
 void FeedStamper::replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const std::optional<EpochCut>& cut) {
   ++input_run_;
+  pacer_.reset();
   feed_ = Feed(options_.feed, feed_.get_parameters());
   start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), cut);
+  reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
   previous_epoch_.reset();
 }
 
-void FeedStamper::restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const InputHistory& history) {
-  // Input that no epoch has yet is saved even if it cannot air.
-  const Instant stamped_time = last_arrival_time_;
-  const auto first = history.find_after(std::min(stamped_time, std::max(live_start_time_, now - get_delay())));
-  ++input_run_;
+void FeedStamper::restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence) {
+  const EpochId restarted_epoch = epoch_.get_id();
   update_feed(now);
-  feed_ = Feed(options_.feed, feed_.get_parameters());
-  start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), {});
+  replace_epoch(now, rtp_sequence);
+  previous_epoch_ = restarted_epoch;
+}
+
+void FeedStamper::stamp_remaining_input(Instant now, const InputHistory& history) {
+  const auto first = history.find_after(std::min(last_arrival_time_, std::max(live_start_time_, now - get_delay())));
   if (first != history.end()) stamp_history(now, history, first, first->arrival_time, false);
 }
 

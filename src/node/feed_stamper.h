@@ -3,6 +3,8 @@
 
 #include "base/random.h"
 #include "base/token_bucket.h"
+#include "node/handover.h"
+#include "node/input_pacer.h"
 #include "node/publish_messages.h"
 #include "node/publisher.h"
 #include "node/source_epoch.h"
@@ -26,18 +28,30 @@ class FeedStamper {
   void set_parameters(const FeedParameters& parameters);
   // Empty without packets in the current epoch.
   std::optional<LastPacket> find_last_packet() const;
+  const std::optional<FirstPacket>& get_first_packet() const { return first_packet_; }
+  // Packets that arrived earlier do not air.
+  Instant get_live_start_time() const { return live_start_time_; }
   PublicationState& get_publication() { return *publication_; }
 
   // Checks the limits in publish_messages.h, and makes the arrival time monotonic. Returns the fingerprint after
-  // `input`. With `is_on_air`, an overflow before `input` may end the epoch. Only an overflow of that length leaves
-  // `input.follows_overflow` set.
-  Result<uint64_t> admit_input(Instant now, PublisherInput& input, bool is_on_air);
+  // `input`. Only an overflow that is long enough to end an epoch leaves `input.follows_overflow` set.
+  Result<uint64_t> admit_input(Instant now, PublisherInput& input);
   // True if input of this time would be stamped before the start of the publisher's rights.
   bool is_before_grant(Instant arrival_time) const;
-  PacketHeader stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint);
+  // Empty if `input` waits in an InputPacer. With `is_on_air`, an overflow before it may end the epoch.
+  std::optional<PacketHeader> stamp_input(Instant now, const PublisherInput& input, uint64_t fingerprint,
+                                          bool is_on_air);
+  // Stamps the input that is due in the InputPacer. Returns when to call it again, or kNever if none waits.
+  Instant stamp_paced_input(Instant now);
+  bool has_paced_input() const { return pacer_ && !pacer_->is_empty(); }
   // Stamps input that has waited. `start_time` is a lower bound for its timestamps.
   void stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first, Instant start_time,
                      bool is_on_air);
+  // Stamps the entries of `history` that follow `last`, the predecessor's last payload, in the empty current epoch.
+  void stamp_after_predecessor(Instant now, const InputHistory& history, const BoundaryPayload& last);
+  // Ends the current epoch on the live path before `first`, a successor's first payload. Later input is only saved.
+  // Returns its last packet, or nothing if it holds none before `first`.
+  std::optional<LastPacket> end_before_successor(Instant now, const BoundaryPayload& first);
   // Inserts the new packets into the feed, and advances its heartbeat.
   void update_feed(Instant now);
   // No packet follows.
@@ -45,9 +59,10 @@ class FeedStamper {
 
   // Starts an epoch in an empty feed, which no ingest may be pulling. `rtp_sequence` is the number of its first packet.
   void replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence = {}, const std::optional<EpochCut>& cut = {});
-  // As replace_epoch, for an epoch that ingests may have accepted. The new one starts with the entries of `history`
-  // that can still air, whether the old one has them or not.
-  void restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const InputHistory& history);
+  // As replace_epoch, for an epoch that ingests may have accepted.
+  void restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence);
+  // Starts the empty current epoch with the entries of `history` that can still air, and those that no epoch has.
+  void stamp_remaining_input(Instant now, const InputHistory& history);
   void set_checkpoint(const Checkpoint& checkpoint) { first_checkpoint_ = checkpoint_ = checkpoint; }
   // Starts an epoch if the clock has stepped.
   void review_clock(Instant now);
@@ -57,6 +72,7 @@ class FeedStamper {
   void record_air_time(Instant first_time, Instant last_time);
 
  private:
+  PacketHeader stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint, bool is_on_air);
   EpochId draw_epoch_id(std::optional<uint16_t> rtp_sequence);
   void start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
                    const std::optional<EpochCut>& cut);
@@ -78,6 +94,8 @@ class FeedStamper {
   PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
   Instant last_arrival_time_ = kLongAgo;
   Instant live_start_time_ = kLongAgo;  // Packets that arrived earlier are not sent to the ingests.
+  std::optional<FirstPacket> first_packet_;
+  std::optional<InputPacer> pacer_;
   bool is_finished_ = false;
   bool has_parameters_ = false;
 
@@ -87,6 +105,7 @@ class FeedStamper {
   bool has_overflow_ = false;      // Since that packet.
   StreamFingerprint fingerprint_;
   uint64_t input_fingerprint_ = 0;
+  uint64_t stamped_fingerprint_ = 0;
   Checkpoint first_checkpoint_;
   Checkpoint checkpoint_;
 };

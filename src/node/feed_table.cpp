@@ -60,7 +60,7 @@ void FeedTable::set_demand(const std::string& name, size_t worker_index, const D
   update_users(entry);
 }
 
-const Feed* FeedTable::find_feed(const std::string& name) const {
+Feed* FeedTable::find_feed(const std::string& name) {
   const auto found = entries_.find(name);
   return found != entries_.end() ? &found->second.feed : nullptr;
 }

@@ -40,7 +40,7 @@ class FeedTable {
   // Null if the configuration has no such feed. Feeds stay valid for as long as the table.
   Feed* open_feed(const std::string& name, size_t worker_index);
   void set_demand(const std::string& name, size_t worker_index, const Demand& demand);
-  const Feed* find_feed(const std::string& name) const;
+  Feed* find_feed(const std::string& name);
   void close_feed(Instant now, const std::string& name, size_t worker_index);
   void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap);
 

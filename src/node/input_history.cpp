@@ -8,9 +8,13 @@
 
 namespace feedrelay {
 
-// libstdc++ hashes with a fixed seed, so the result is the same on every host.
+// libstdc++ hashes with a fixed seed.
+uint64_t hash_payload(Bytes payload) {
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()});
+}
+
 uint64_t StreamFingerprint::add_payload(Bytes payload) {
-  const uint64_t hash = std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()});
+  const uint64_t hash = hash_payload(payload);
   if (hash != std::exchange(payload_hash_, hash)) {
     std::shift_right(run_hashes_.begin(), run_hashes_.end(), 1);
     run_hashes_.front() = 0;
@@ -21,13 +25,26 @@ uint64_t StreamFingerprint::add_payload(Bytes payload) {
   return fingerprint;
 }
 
+InputHistory::Entry::Entry(Instant now, const PublisherInput& input, uint64_t input_fingerprint)
+    : add_time(now),
+      arrival_time(input.arrival_time),
+      payload(input.payload.begin(), input.payload.end()),
+      is_keyframe(input.is_keyframe),
+      is_content(input.is_content),
+      follows_overflow(input.follows_overflow),
+      fingerprint(input_fingerprint) {}
+
 void InputHistory::add_packet(Instant now, const PublisherInput& input, uint64_t fingerprint) {
-  entries_.push_back({now, input.arrival_time, Buffer(input.payload.begin(), input.payload.end()), input.is_keyframe,
-                      input.is_content, input.follows_overflow, fingerprint});
+  entries_.emplace_back(now, input, fingerprint);
 }
 
 void InputHistory::discard_before(Instant arrival_time) {
-  for (; entries_.size() > 1 && entries_[1].arrival_time < arrival_time; ++discarded_count_) entries_.pop_front();
+  for (; entries_.size() > 1 && entries_[1].arrival_time < arrival_time; ++discarded_count_) {
+    discarded_entries_.push_back({entries_.front().arrival_time, entries_.front().fingerprint});
+    entries_.pop_front();
+  }
+  while (!discarded_entries_.empty() && discarded_entries_.front().arrival_time < arrival_time - kMaxInputLag)
+    discarded_entries_.pop_front();
 }
 
 InputHistory::Iterator InputHistory::find_after(Instant time) const {
@@ -49,6 +66,16 @@ std::optional<InputHistory::Iterator> InputHistory::find_position(uint64_t finge
 std::optional<uint64_t> InputHistory::find_unique_index(uint64_t fingerprint) const {
   if (std::ranges::count(entries_, fingerprint, &Entry::fingerprint) != 1) return {};
   return discarded_count_ + (std::ranges::find(entries_, fingerprint, &Entry::fingerprint) - begin());
+}
+
+std::optional<Instant> InputHistory::find_last_arrival_time(uint64_t fingerprint) const {
+  const auto find_time = [&](const auto& entries) {
+    const auto entry = std::find_if(entries.rbegin(), entries.rend(),
+                                    [&](const auto& held) { return held.fingerprint == fingerprint; });
+    return entry != entries.rend() ? std::optional(entry->arrival_time) : std::nullopt;
+  };
+  const std::optional<Instant> time = find_time(entries_);
+  return time ? time : find_time(discarded_entries_);
 }
 
 }  // namespace feedrelay

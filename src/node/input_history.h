@@ -11,6 +11,9 @@
 
 namespace feedrelay {
 
+// Two copies of a stream whose arrival times differ by more than this, and than the delay, count as different streams.
+inline constexpr Duration kMaxInputLag = 30s;
+
 struct PublisherInput {
   Instant arrival_time;
   Bytes payload;
@@ -19,11 +22,15 @@ struct PublisherInput {
   bool follows_overflow = false;  // This host dropped input directly before it, because a receive buffer was full.
 };
 
+// The result is the same on every host.
+uint64_t hash_payload(Bytes payload);
+
 // Covers the last runs of identical payloads and their lengths, so that null packets have distinct fingerprints too.
 class StreamFingerprint {
  public:
   // Returns the fingerprint of the position after `payload`.
   uint64_t add_payload(Bytes payload);
+  uint64_t get_last_payload_hash() const { return payload_hash_; }
 
  private:
   std::array<uint64_t, 4> run_hashes_{};  // The newest first.
@@ -40,6 +47,9 @@ class InputHistory {
     bool is_content = false;
     bool follows_overflow = false;
     uint64_t fingerprint = 0;
+
+    Entry(Instant now, const PublisherInput& input, uint64_t input_fingerprint);
+    PublisherInput get_input() const { return {arrival_time, payload, is_keyframe, is_content, follows_overflow}; }
   };
   using Iterator = std::deque<Entry>::const_iterator;
 
@@ -49,6 +59,7 @@ class InputHistory {
   void clear() {
     discarded_count_ += entries_.size();
     entries_.clear();
+    discarded_entries_.clear();
   }
 
   Iterator begin() const { return entries_.begin(); }
@@ -59,8 +70,16 @@ class InputHistory {
   std::optional<Iterator> find_position(uint64_t fingerprint, Instant time) const;
   // The index of the only entry that has `fingerprint`, among all that were ever added.
   std::optional<uint64_t> find_unique_index(uint64_t fingerprint) const;
+  // The arrival time of the last entry that has `fingerprint`, even if it was discarded up to kMaxInputLag ago.
+  std::optional<Instant> find_last_arrival_time(uint64_t fingerprint) const;
 
  private:
+  struct DiscardedEntry {
+    Instant arrival_time;
+    uint64_t fingerprint = 0;
+  };
+
+  std::deque<DiscardedEntry> discarded_entries_;
   std::deque<Entry> entries_;
   uint64_t discarded_count_ = 0;
 };

@@ -39,6 +39,9 @@ constexpr Duration get_standby_timeout(Duration delay) { return get_failure_time
 // healthy path may have at the default delay, and short enough that a successor's first packets still meet their slots.
 inline constexpr Duration kPublisherTimeout = 700ms;
 
+// Subscribers release a packet that is this much late, so a successor's first slot may precede the boundary by that.
+inline constexpr Duration kMaxBackdating = 10ms;
+
 // The local time of `time`, from a message that was sent at `send_time` of the same clock. It is late by the transit.
 constexpr Instant to_local_time(Instant time, Instant send_time, Instant receive_time) {
   return receive_time - std::clamp<Duration>(send_time - time, 0s, 24h);
@@ -55,6 +58,17 @@ struct Checkpoint {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(epoch, end, timestamp, time, fingerprint);
+  }
+};
+
+// The first packet of an epoch that may air.
+struct FirstPacket {
+  Instant time;  // Of its arrival.
+  uint64_t payload_hash = 0;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(time, payload_hash);
   }
 };
 
@@ -85,6 +99,7 @@ struct ActivePublisher {
   Duration round_trip{};
   bool is_takeover = false;
   bool is_finished = false;
+  std::optional<FirstPacket> first_packet;
 
   bool is_newer_than(const ActivePublisher& other) const {
     return term.publisher_id == other.term.publisher_id ? request_time > other.request_time : term.outranks(other.term);
@@ -92,12 +107,14 @@ struct ActivePublisher {
   void convert_times(Instant send_time, Instant receive_time) {
     heard_time = to_local_time(heard_time, send_time, receive_time);
     content_time = to_local_time(content_time, send_time, receive_time);
+    if (first_packet) first_packet->time = to_local_time(first_packet->time, send_time, receive_time);
     for (Checkpoint& checkpoint : checkpoints)
       checkpoint.time = to_local_time(checkpoint.time, send_time, receive_time);
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, is_finished);
+    visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, is_finished,
+          first_packet);
   }
 };
 
@@ -106,9 +123,11 @@ struct PublisherView {
   std::optional<ActivePublisher> active;
   // When the first packet was stamped that a gateway requests and the ingest lacks. Of several ingests, the earliest.
   std::optional<Instant> missing_time;
+  bool is_reserved = false;  // As PublishRequest::awaits_copy, of any standby.
 
   void merge(const PublisherView& other) {
     has_standby |= other.has_standby;
+    is_reserved |= other.is_reserved;
     if (other.active && (!active || other.active->is_newer_than(*active))) active = other.active;
     if (other.missing_time) missing_time = std::min(missing_time.value_or(kNever), *other.missing_time);
   }
@@ -118,7 +137,7 @@ struct PublisherView {
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(has_standby, active, missing_time);
+    visit(has_standby, active, missing_time, is_reserved);
   }
 };
 
@@ -126,14 +145,15 @@ struct PublisherView {
 struct PredecessorEnd {
   EpochId epoch{};
   Sequence end = 0;
-  WallTime timestamp;  // Of the packet before `end`.
+  WallTime timestamp;                    // Of the packet before `end`.
+  std::optional<uint64_t> payload_hash;  // Of the same packet.
 
   bool is_after(const PredecessorEnd& other) const {
     return epoch == other.epoch ? end > other.end : timestamp > other.timestamp;
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, end, timestamp);
+    visit(epoch, end, timestamp, payload_hash);
   }
 };
 
@@ -167,6 +187,11 @@ struct PublishRequest {
   // Set once no packet follows. The publisher only repairs its packets, and a successor need not wait for that.
   std::optional<LastPacket> final_packet;
   PublisherActivity activity;
+  std::optional<FirstPacket> first_packet;
+  // The send time of the last request that was accepted while `epoch`, or one before it, was on the air.
+  std::optional<Instant> confirmation_time;
+  bool is_replaced = false;  // The publisher has ended `epoch` before its successor's first packet, at `final_packet`.
+  bool awaits_copy = false;  // The standby will continue the same stream once its input has reached the cut.
 
   bool has_epoch(EpochId id) const { return id == epoch || id == previous_epoch; }
   bool is_from(const Term& other_term, EpochId other_epoch) const {
@@ -182,7 +207,8 @@ struct PublishRequest {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
-          replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity);
+          replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity, first_packet,
+          confirmation_time, is_replaced, awaits_copy);
   }
 };
 
@@ -195,16 +221,17 @@ struct PublishReply {
   WallTime wall_time;    // The ingest's clock.
   // In an acceptance: the age of the last packet that another publisher of the feed sent to this ingest.
   std::optional<Duration> predecessor_age;
-  std::optional<PredecessorEnd> predecessor;  // Until the ingest has a packet of this publisher.
+  std::optional<LastPacket> predecessor;  // Until the ingest has a packet of this publisher.
   Instant send_time;
-  PublisherView view;                // The active publisher gets only `has_standby`.
-  std::optional<Coverage> coverage;  // For a standby: of all gateways, in the epoch of the active publisher.
-  Term highest_term;                 // That the ingest has ever known.
+  PublisherView view;                          // The active publisher gets only `has_standby`.
+  std::optional<Coverage> coverage;            // For a standby: of all gateways, in the epoch of the active publisher.
+  Term highest_term;                           // That the ingest has ever known.
+  std::optional<FirstPacket> successor_start;  // Set if another publisher has replaced this one during an outage.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
-          highest_term);
+          highest_term, successor_start);
   }
 };
 

@@ -27,6 +27,9 @@ constexpr Duration kDampingMemory = 1min;
 // meanwhile.
 constexpr Duration kNumberingTimeout = 500ms;
 
+// A publisher that fails has announced, and not sent, the packets of at most this long.
+constexpr Duration kMaxUnsentInput = 200ms;
+
 // Uplinks stay too narrow for a second copy of the feed for this many delays after the last evidence.
 constexpr int kNarrowMemoryDelays = 4;
 
@@ -56,37 +59,42 @@ class Publisher::State final : public FeedProvider {
 
   // The header is empty if the input waits, or precedes the grant and is discarded.
   Result<std::optional<PacketHeader>> add_input(Instant now, PublisherInput input) {
-    const Result<uint64_t> fingerprint = stamper_.admit_input(now, input, is_accepted_);
+    const Result<uint64_t> fingerprint = stamper_.admit_input(now, input);
     if (!fingerprint) return tl::unexpected(fingerprint.error());
     if (stamper_.is_before_grant(input.arrival_time)) return std::nullopt;
     // The history has no holes. A publisher is replaced only by its standby, or after a silence.
-    if (is_paired_ || now - request_.acceptance_time > kPublisherTimeout * 3 / 4) {
+    if (is_paired_ || awaits_handover_ || now - request_.acceptance_time > kPublisherTimeout * 3 / 4) {
       history_.add_packet(now, input, *fingerprint);
     } else {
       history_.clear();
     }
     if (!standby_) request_.activity.note_packets(input.arrival_time, now);
-    if (standby_ || awaits_numbering_) return std::nullopt;
-    return stamper_.stamp_packet(now, input, *fingerprint);
+    if (standby_ || awaits_numbering_ || awaits_handover_) return std::nullopt;
+    return stamper_.stamp_input(now, input, *fingerprint, is_accepted_ && !request_.is_replaced);
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     update_feed(now);
     endpoint_.receive(now, route, datagrams);
+    review_successors(now);
     review_predecessors(now);
     if (!is_accepted_) review_time_ = now;
   }
 
   Instant poll(Instant now) {
+    if (awaits_handover_ && is_handover_due(now, history_, get_predecessor_payload(), stamper_.get_delay()))
+      complete_handover(now);
+    const Instant pacing_deadline = stamper_.stamp_paced_input(now);
     update_feed(now);
     Instant deadline = endpoint_.poll(now);
     if (now >= review_time_) {
       review_time_ = align_deadline(now + (is_accepted_ ? 5 : 1) * kReviewInterval, kReviewInterval);
-      if (!claim_) stamper_.review_clock(now);
+      if (now >= replacement_end_time_) restart_after_replacement();
+      if (!claim_ && !request_.is_replaced) stamper_.review_clock(now);
       review_role(now);
       if (awaits_numbering_ && is_numbering_due(now)) start_numbering(now);
       announce_epoch();
-      update_progress();
+      update_progress(now);
       for (const auto& session : sessions_) {
         session->set_progress(request_);
         review_time_ = std::min(review_time_, session->poll(now, stamper_.get_delay(), is_paired_));
@@ -98,7 +106,8 @@ class Publisher::State final : public FeedProvider {
       deadline = endpoint_.poll(now);
     }
     // A frame usually wakes the publisher before the review is overdue.
-    return std::min({deadline, review_time_ + (is_accepted_ ? kReviewInterval : 0ms), scheduler_.poll(now)});
+    return std::min(
+        {deadline, pacing_deadline, review_time_ + (is_accepted_ ? kReviewInterval : 0ms), scheduler_.poll(now)});
   }
 
   const FeedStamper& get_stamper() const { return stamper_; }
@@ -111,11 +120,13 @@ class Publisher::State final : public FeedProvider {
   }
   void finish(Instant now, bool has_input_failed) {
     if (awaits_numbering_) start_numbering(now);
+    if (awaits_handover_) complete_handover(now);
     stamper_.finish();
     scheduler_.set_draining(true);
-    finish_time_ = now;
+    finish_time_ = std::min(finish_time_, now);
+    replacement_end_time_ = kNever;
     if (!has_input_failed) request_.activity.end_time = now;
-    request_.final_packet = stamper_.find_last_packet();
+    if (!request_.is_replaced) request_.final_packet = stamper_.find_last_packet();
     send_request();
     review_time_ = kLongAgo;
   }
@@ -161,7 +172,10 @@ class Publisher::State final : public FeedProvider {
   }
 
   void announce_epoch() {
-    if (request_.epoch != stamper_.get_epoch().get_id()) send_request();
+    // The ingests have to know of the first packet before the publisher can fail.
+    if (request_.epoch != stamper_.get_epoch().get_id() ||
+        (is_accepted_ && !request_.first_packet && stamper_.get_first_packet()))
+      send_request();
   }
 
   void send_request() {
@@ -170,6 +184,8 @@ class Publisher::State final : public FeedProvider {
     request_.previous_epoch = stamper_.get_previous_epoch();
     request_.is_standby = standby_ && !claim_;
     request_.is_claim = claim_.has_value();
+    request_.first_packet = stamper_.get_first_packet();
+    request_.checkpoints = stamper_.get_checkpoints();
     for (const auto& session : sessions_) session->set_request(request_);
   }
 
@@ -180,7 +196,8 @@ class Publisher::State final : public FeedProvider {
            std::ranges::none_of(sessions_, is_pending);
   }
 
-  void update_progress() {
+  void update_progress(Instant now) {
+    request_.awaits_copy = standby_ && standby_->is_awaiting_copy(now, stamper_.get_delay());
     request_.checkpoints = stamper_.get_checkpoints();
     Duration round_trip = Duration::max();
     for (const auto& session : sessions_) round_trip = std::min(round_trip, session->get_min_round_trip());
@@ -211,32 +228,66 @@ class Publisher::State final : public FeedProvider {
     send_request();
   }
 
-  // An acceptance names the end of the packets that another publisher has aired. If that one came after this one, the
-  // subscribers have left this epoch, and it must not air again.
-  void review_predecessors(Instant now) {
-    bool was_replaced = false;
+  // Another publisher has aired the feed during an outage of this one. This epoch ends where that one begins, and gets
+  // some time to repair the packets before that, unless their slots have passed.
+  void review_successors(Instant now) {
     for (const auto& session : sessions_) {
-      const std::optional<Instant> end_time = session->take_predecessor_end();
       const std::optional<PublishReply> reply = session->get_reply();
-      if (!end_time || !reply || standby_) continue;
-      const bool follows_outage = now - request_.acceptance_time > kPublisherTimeout &&
-                                  *end_time > request_.acceptance_time + kPublisherTimeout;
-      const bool is_successor = is_accepted_ && *end_time > air_start_time_ &&
-                                (follows_outage || reply->highest_term.outranks(request_.term));
-      if (is_successor || !is_accepted_ || (!request_.is_takeover && *end_time < air_start_time_))
-        stamper_.discard_superseded_packets(*end_time);
-      was_replaced |= is_successor;
+      if (!is_accepted_ || request_.is_replaced || !reply || !reply->successor_start) continue;
+      spdlog::warn("another publisher has aired feed {} meanwhile", options_.feed);
+      const FirstPacket& first = *reply->successor_start;
+      request_.is_replaced = true;
+      request_.final_packet = stamper_.end_before_successor(now, {first.time, first.payload_hash});
+      finish_time_ = std::min(finish_time_, first.time);
+      const Duration delay = stamper_.get_delay();
+      if (!scheduler_.is_draining())
+        replacement_end_time_ =
+            request_.final_packet ? std::min(request_.final_packet->time + delay, now + delay / 4) : now;
+      send_request();
+      review_time_ = now;
     }
-    if (!was_replaced || scheduler_.is_draining()) return;
-    spdlog::warn("another publisher has aired feed {} meanwhile; this one continues in a new epoch", options_.feed);
+  }
+
+  // Subscribers have left this epoch, and it must not air again.
+  void restart_after_replacement() {
     needs_new_epoch_ = true;
     first_acceptance_time_ = kNever;
     leave_air();
   }
 
+  // An acceptance names the end of the packets that another publisher has aired. That one may have come after this one
+  // although review_successors knows nothing of it: as a standby, or in a partition.
+  void review_predecessors(Instant now) {
+    bool was_replaced = false;
+    for (const auto& session : sessions_) {
+      const std::optional<Instant> end_time = session->take_predecessor_end();
+      const std::optional<PublishReply> reply = session->get_reply();
+      if (!end_time || !reply || standby_ || request_.is_replaced) continue;
+      const bool follows_outage = now - request_.acceptance_time > kPublisherTimeout &&
+                                  *end_time > request_.acceptance_time + kPublisherTimeout;
+      const bool is_successor = is_accepted_ && *end_time > air_start_time_ &&
+                                (follows_outage || reply->highest_term.outranks(request_.term));
+      // Another estimate of a known end must not move the start of this epoch.
+      const bool is_later_end =
+          !predecessor_ || (reply->predecessor && reply->predecessor->position.is_after(predecessor_->position));
+      if (is_successor || !is_accepted_ || (!request_.is_takeover && *end_time < air_start_time_ && is_later_end))
+        stamper_.discard_superseded_packets(*end_time);
+      was_replaced |= is_successor;
+    }
+    if (!was_replaced || scheduler_.is_draining()) return;
+    spdlog::warn("another publisher has aired feed {} meanwhile; this one continues in a new epoch", options_.feed);
+    restart_after_replacement();
+  }
+
   // The epoch can be replaced only while no ingest pulls it.
   void leave_air() {
-    is_accepted_ = false;
+    is_accepted_ = awaits_handover_ = false;
+    request_.confirmation_time.reset();
+    if (!scheduler_.is_draining()) {
+      request_.is_replaced = false;
+      request_.final_packet.reset();
+      finish_time_ = replacement_end_time_ = kNever;
+    }
     request_.activity.first_packet_time.reset();
     close();
     open_sessions();
@@ -250,28 +301,48 @@ class Publisher::State final : public FeedProvider {
     // The numbering may have timed out, or the predecessor has sent more packets since.
     const std::optional<uint16_t> rtp_sequence = find_next_rtp_sequence();
     const bool is_misnumbered = options_.continues_rtp_sequence && rtp_sequence && rtp_sequence != first_rtp_sequence_;
-    if ((std::exchange(needs_new_epoch_, false) || is_misnumbered) && !scheduler_.is_draining()) {
-      stamper_.restart_epoch(now, rtp_sequence, history_);
+    // Input that another publisher has aired must not use up sequence numbers of the epoch that airs.
+    const bool has_overlap = (options_.continues_rtp_sequence || needs_new_epoch_) &&
+                             stamper_.get_live_start_time() > environment_.start_time;
+    predecessor_ = find_predecessor();
+    if ((std::exchange(needs_new_epoch_, false) || is_misnumbered || has_overlap) && !scheduler_.is_draining()) {
+      stamper_.restart_epoch(now, rtp_sequence);
+      awaits_handover_ = has_overlap;
+      if (!has_overlap) stamper_.stamp_remaining_input(now, history_);
       announce_epoch();
     }
     is_accepted_ = true;
-    air_start_time_ = now;
+    request_.confirmation_time = air_start_time_ = now;
+  }
+
+  BoundaryPayload get_predecessor_payload() const {
+    const Instant announced_time = stamper_.get_live_start_time();
+    // Much later packets than these ingests have received have aired through another one.
+    if (!predecessor_ || predecessor_->time < announced_time - kMaxUnsentInput) return {announced_time};
+    return {predecessor_->time, predecessor_->position.payload_hash};
+  }
+
+  void complete_handover(Instant now) {
+    awaits_handover_ = false;
+    if (const std::optional<LastPacket> newest = find_predecessor()) predecessor_ = newest;
+    stamper_.stamp_after_predecessor(now, history_, get_predecessor_payload());
   }
 
   // The last packet that any ingest has from another publisher.
-  std::optional<PredecessorEnd> find_predecessor() const {
-    std::optional<PredecessorEnd> newest;
+  std::optional<LastPacket> find_predecessor() const {
+    std::optional<LastPacket> newest;
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
-      if (reply && reply->predecessor && (!newest || reply->predecessor->is_after(*newest)))
+      if (reply && reply->predecessor && (!newest || reply->predecessor->position.is_after(newest->position)))
         newest = reply->predecessor;
     }
     return newest;
   }
 
   std::optional<uint16_t> find_next_rtp_sequence() const {
-    const std::optional<PredecessorEnd> predecessor = find_predecessor();
-    return predecessor ? std::optional(get_rtp_sequence(predecessor->epoch, predecessor->end)) : std::nullopt;
+    const std::optional<LastPacket> predecessor = find_predecessor();
+    return predecessor ? std::optional(get_rtp_sequence(predecessor->position.epoch, predecessor->position.end))
+                       : std::nullopt;
   }
 
   bool is_numbering_due(Instant now) const {
@@ -282,9 +353,8 @@ class Publisher::State final : public FeedProvider {
   void start_numbering(Instant now) {
     awaits_numbering_ = false;
     first_rtp_sequence_ = find_next_rtp_sequence();
-    if (first_rtp_sequence_) return stamper_.restart_epoch(now, first_rtp_sequence_, history_);
-    if (history_.begin() != history_.end())
-      stamper_.stamp_history(now, history_, history_.begin(), history_.begin()->arrival_time, false);
+    if (first_rtp_sequence_) stamper_.restart_epoch(now, first_rtp_sequence_);
+    stamper_.stamp_remaining_input(now, history_);
   }
 
   // Any ingest can make this publisher the standby, and any one can accept its claim. Two standbys whose claims cross
@@ -297,8 +367,10 @@ class Publisher::State final : public FeedProvider {
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
       is_awaiting_reply |= reply && !session->is_reply_current();
-      if (is_accepted_ && reply && reply->verdict.decision == Decision::kAccepted)
+      if (is_accepted_ && !request_.is_replaced && reply && reply->verdict.decision == Decision::kAccepted) {
         request_.acceptance_time = std::max(request_.acceptance_time, session->get_reply_time());
+        request_.confirmation_time = std::max(request_.confirmation_time.value_or(kLongAgo), reply->request_time);
+      }
       if (!reply || !session->is_reply_current()) continue;
       is_paired_ |= reply->view.has_standby;
       has_acceptance |= reply->verdict.decision == Decision::kAccepted;
@@ -321,7 +393,8 @@ class Publisher::State final : public FeedProvider {
       stand_by(now);
     }
     if (claim_ || awaits_numbering_) return;
-    history_.discard_before(now - std::max(stamper_.get_delay() * 3 / 2, feed_.get_parameters().delay));
+    history_.discard_before(now - std::max(stamper_.get_delay() * 3 / 2, feed_.get_parameters().delay) -
+                            (standby_ ? standby_->get_input_lead() : Duration{}));
     if (!standby_ || now < claim_time_ || scheduler_.is_draining()) return;
     if (const auto takeover = standby_->find_takeover(now, history_, stamper_.get_delay())) claim_feed(now, *takeover);
   }
@@ -347,10 +420,10 @@ class Publisher::State final : public FeedProvider {
   // epoch.
   std::optional<uint16_t> choose_rtp_sequence(Instant now, const Takeover& takeover) const {
     const std::optional<EpochCut>& cut = takeover.cut;
-    const std::optional<PredecessorEnd> predecessor = find_predecessor();
+    const std::optional<LastPacket> predecessor = find_predecessor();
     const bool is_past_cut = cut && !cut->is_seamless &&
                              now - takeover.checkpoint.time > stamper_.get_delay() * 2 / 3 && predecessor &&
-                             predecessor->epoch == cut->epoch && predecessor->end > cut->end;
+                             predecessor->position.epoch == cut->epoch && predecessor->position.end > cut->end;
     return cut && !is_past_cut ? get_rtp_sequence(cut->epoch, cut->end) : find_next_rtp_sequence();
   }
 
@@ -380,7 +453,7 @@ class Publisher::State final : public FeedProvider {
     standby_.reset();
     PublicationState& publication = stamper_.get_publication();
     is_accepted_ = publication.are_timestamps_final = true;
-    request_.acceptance_time = air_start_time_ = now;
+    request_.confirmation_time = request_.acceptance_time = air_start_time_ = now;
     const EpochId claimed_epoch = epoch.get_id();
     AirTime& air_time = publication.epochs[claimed_epoch].air_time;
     air_time.set_cut(cut);
@@ -415,6 +488,7 @@ class Publisher::State final : public FeedProvider {
   }
 
   void review_replies(Instant now) {
+    if (request_.is_replaced) return;
     std::optional<PublishReply> acceptance;
     Instant acceptance_time = kLongAgo;
     std::optional<Verdict> refusal =
@@ -470,7 +544,10 @@ class Publisher::State final : public FeedProvider {
   bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
   std::optional<uint16_t> first_rtp_sequence_;  // If the ingests have named one.
   bool needs_new_epoch_ = false;
-  bool is_paired_ = options_.is_standby;  // The feed has had a standby.
+  std::optional<LastPacket> predecessor_;  // Which the epoch on the air follows.
+  bool awaits_handover_ = false;           // The epoch is empty until the input is known to have passed it.
+  Instant replacement_end_time_ = kNever;  // Until then, a replaced epoch is repaired.
+  bool is_paired_ = options_.is_standby;   // The feed has had a standby.
   InputHistory history_;
   std::optional<StandbyMonitor> standby_;
   std::optional<Claim> claim_;
@@ -483,7 +560,7 @@ class Publisher::State final : public FeedProvider {
   std::optional<Verdict> verdict_;
   Instant first_acceptance_time_ = kNever;
   Instant air_start_time_ = kNever;
-  Instant finish_time_ = kNever;
+  Instant finish_time_ = kNever;  // Or that of a successor's first packet.
   Instant narrow_end_ = kLongAgo;
   Instant review_time_ = kLongAgo;
 
@@ -512,6 +589,7 @@ WallTime Publisher::get_timestamp(Instant arrival_time) const {
 }
 Duration Publisher::get_delay() const { return state_->get_stamper().get_delay(); }
 DataRate Publisher::get_bitrate() const { return state_->get_stamper().get_feed().get_parameters().bitrate; }
+bool Publisher::has_paced_input() const { return state_->get_stamper().has_paced_input(); }
 void Publisher::finish(Instant now, bool has_input_failed) { state_->finish(now, has_input_failed); }
 Instant Publisher::get_drain_time() const { return state_->get_drain_time(); }
 void Publisher::close() { state_->close(); }

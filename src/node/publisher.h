@@ -54,6 +54,8 @@ class Publisher final : public Node {
   // The network's delay and the feed's declared bitrate. Until the feed is accepted they are defaults.
   Duration get_delay() const;
   DataRate get_bitrate() const;
+  // True while input waits, because it has arrived earlier than at the previous publisher. Call finish only afterwards.
+  bool has_paced_input() const;
   // Announces that no packet follows, so that a successor is accepted at once. Repairs go on. The feed goes off air,
   // unless `has_input_failed`: that is an outage.
   void finish(Instant now, bool has_input_failed = false);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "link/timing.h"
+#include "node/handover.h"
 
 namespace feedrelay {
 namespace {
@@ -19,6 +20,9 @@ constexpr Duration kMinEpochDuration = 1s;
 
 // An accepted publisher answers a pull within this time.
 constexpr Duration kSignalTimeout = 2s;
+
+// Of one feed. It bounds the epochs that its publishers can send at a time.
+constexpr ptrdiff_t kMaxDrainingCount = 3;
 
 Duration get_idle_interval(Duration delay) { return get_failure_timeout(delay) / 2; }
 
@@ -41,7 +45,10 @@ class PublisherGate::Session final : public ConnectionHandler {
   Instant acceptance_time;
   std::optional<Instant> predecessor_end;  // The time of the last packet of the publisher that this one replaced.
 
-  bool is_draining = false;  // It has a successor, and `link` keeps its last pull.
+  std::optional<FirstPacket> successor_start;  // As in PublishReply.
+
+  bool is_standby = false;   // By the last verdict.
+  bool is_draining = false;  // It has a successor, and `link` only repairs its last packets.
   Instant drain_end_time;
 
   bool is_finished() const { return request.final_packet || link->get_condition() == LinkCondition::kDraining; }
@@ -82,11 +89,12 @@ class PublisherGate::Session final : public ConnectionHandler {
                        .request_time = new_request->send_time,
                        .wall_time = connection->get_environment().get_wall_time(now),
                        .send_time = now};
-    const auto last = gate_.last_packets_.find(request.feed);
-    if (reply.verdict.decision != Decision::kRefused && last != gate_.last_packets_.end() &&
-        !request.has_epoch(last->second.position.epoch))
-      reply.predecessor = last->second.position;
-    if (link || is_standby(reply.verdict)) {
+    is_standby = feedrelay::is_standby(reply.verdict);
+    if (reply.verdict.decision != Decision::kRefused) {
+      reply.predecessor = gate_.find_predecessor(request);
+      reply.successor_start = successor_start;
+    }
+    if (link || is_standby) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
       reply.view = gate_.views_.get_view(now, request.feed);
       reply.highest_term = gate_.views_.get_highest_term(request.feed);
@@ -97,7 +105,9 @@ class PublisherGate::Session final : public ConnectionHandler {
         gate_.views_.record_active(now, *new_request, acceptance_time);
         if (request.final_packet) gate_.last_packets_[request.feed] = *request.final_packet;
       }
-      if (request.term.number > 0 && new_request->feed == request.feed) {
+      // A replaced publisher that goes on running is no longer the feed's source, and has not ended it either.
+      if (request.term.number > 0 && new_request->feed == request.feed &&
+          (!request.is_replaced || request.activity.end_time)) {
         new_request->activity.convert_times(new_request->send_time, now);
         if (is_draining) {
           gate_.activities_.record_predecessor(now, request.feed, new_request->activity);
@@ -118,6 +128,7 @@ class PublisherGate::Session final : public ConnectionHandler {
   void on_closed(Instant now, CloseReason reason) override {
     if (link && !is_draining) gate_.departures_[request.feed] = {reason == CloseReason::kClosedByPeer, now};
     connection = nullptr;
+    if (is_standby && reason == CloseReason::kClosedByPeer) gate_.remove_standby(*this);
     close();
   }
 
@@ -222,20 +233,38 @@ std::optional<Verdict> PublisherGate::check_rivals(Instant now, const Session& s
   return check_rival(active->term, active->epoch, active->heard_time, kReportAllowance);
 }
 
-// True for a publisher that reconnects to repair packets which precede those of its successor.
-bool PublisherGate::may_drain(Instant now, const PublishRequest& request) const {
-  const Session* successor = find_publisher(request.feed);
-  return successor != nullptr && request.final_packet && !request.is_standby && request.term.number > 0 &&
-         !successor->request.is_takeover && !request.is_from(successor->request.term, successor->request.epoch) &&
-         request.final_packet->time < successor->acceptance_time + kInFlightAllowance &&
-         now < request.final_packet->time + config_->delay;
+void PublisherGate::remove_standby(const Session& session) {
+  const auto is_other_standby = [&](const auto& other) {
+    return other->connection != nullptr && other->is_standby && other->request.feed == session.request.feed;
+  };
+  if (std::ranges::none_of(sessions_, is_other_standby)) views_.remove_standby(session.request.feed);
 }
 
-// A feed has one such session, which bounds the epochs that its publishers can send at a time.
+// True for a publisher that reconnects to repair packets which precede those of its successor.
+bool PublisherGate::may_drain(Instant now, const Session& session) const {
+  const PublishRequest& request = session.request;
+  if (!request.final_packet || request.is_standby || request.term.number == 0 ||
+      now >= request.final_packet->time + config_->delay)
+    return false;
+  if (request.is_replaced || session.successor_start) return request.is_replaced;
+  const Session* successor = find_publisher(request.feed);
+  return successor != nullptr && !successor->request.is_takeover &&
+         !request.is_from(successor->request.term, successor->request.epoch) &&
+         request.final_packet->time < successor->acceptance_time + kInFlightAllowance;
+}
+
+// The feed's scheduler has only the successor's link.
+void PublisherGate::pull_from_predecessor(Instant now, Session& session) const {
+  Feed* const feed = views_.find_feed(session.request.feed);
+  if (feed != nullptr && feed->demand.first_slot != kNever) session.link->set_pull(now, *feed, {PullMode::kLive});
+}
+
 void PublisherGate::start_draining(Instant now, Session& session) {
-  for (const auto& other : sessions_) {
-    if (other->is_draining && other->request.feed == session.request.feed) other->close();
-  }
+  const auto is_draining = [&](const auto& other) {
+    return other->link && other->is_draining && other->request.feed == session.request.feed;
+  };
+  if (std::ranges::count_if(sessions_, is_draining) >= kMaxDrainingCount)
+    (*std::ranges::find_if(sessions_, is_draining))->close();
   session.is_draining = true;
   session.drain_end_time = now + config_->delay + kPublisherTimeout;
   on_change_(&*session.link);
@@ -250,17 +279,23 @@ void PublisherGate::open_link(Instant now, Session& session) {
   session.connection->extend_idle_timeout();
 }
 
-std::optional<Instant> PublisherGate::find_predecessor_end(Instant now, const PublishRequest& request) const {
-  std::optional<Instant> end_time;
-  const auto last = last_packets_.find(request.feed);
-  if (last != last_packets_.end() && !request.has_epoch(last->second.position.epoch)) end_time = last->second.time;
+std::optional<Instant> PublisherGate::find_predecessor_end(const PublishRequest& request) {
   // An ingest that no gateway has pulled from knows the predecessor only by its requests.
-  const std::optional<ActivePublisher> active = views_.get_view(now, request.feed).active;
-  if (active && !request.is_from(active->term, active->epoch) && !active->checkpoints.empty() &&
-      active->checkpoints.back().end > active->checkpoints.front().end) {
-    end_time = std::max(end_time.value_or(kLongAgo), active->checkpoints.back().time);
-  }
+  std::optional<Instant> end_time = views_.get_succession(request.feed).find_predecessor_end(request);
+  const auto last = last_packets_.find(request.feed);
+  if (last != last_packets_.end() && !request.has_epoch(last->second.position.epoch))
+    end_time = std::max(end_time.value_or(kLongAgo), last->second.time);
   return end_time;
+}
+
+std::optional<LastPacket> PublisherGate::find_predecessor(const PublishRequest& request) {
+  const auto last = last_packets_.find(request.feed);
+  if (last == last_packets_.end() || request.has_epoch(last->second.position.epoch)) return {};
+  PredecessorEnd& position = last->second.position;
+  const Feed* const feed = position.payload_hash ? nullptr : views_.find_feed(request.feed);
+  if (const Epoch* epoch = feed != nullptr ? feed->find_epoch(position.epoch) : nullptr)
+    position.payload_hash = hash_packet(*epoch, position.end - 1);
+  return last->second;
 }
 
 Verdict PublisherGate::decide(Instant now, Session& session, const PublishRequest& request) {
@@ -272,13 +307,16 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   const Duration time_to_start = identity.grant.not_before - session.connection->get_environment().get_wall_time(now);
   if (time_to_start > 0s) return {Decision::kRefused, "grant_not_started", time_to_start};
 
-  if (may_drain(now, request)) {
+  session.successor_start = views_.get_succession(request.feed).find_successor_start(now, request);
+  if (may_drain(now, session)) {
     open_link(now, session);
     start_draining(now, session);
     return {};
   }
+  // A later heartbeat of a replaced epoch would keep the subscribers from entering the successor's.
+  if (session.successor_start || request.is_replaced) return {Decision::kQueued, "feed_in_use"};
   if (must_stand_by(now, request)) {
-    views_.record_standby(now, request.feed);
+    views_.record_standby(now, request);
     return {Decision::kQueued, kStandbyReason};
   }
   session.first_request_time = std::min(session.first_request_time, now);
@@ -294,7 +332,7 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   }
   spdlog::info("{} publishes {} in epoch {:016x}", identity.name, request.feed, static_cast<uint64_t>(request.epoch));
   open_link(now, session);
-  if (!request.is_claim) session.predecessor_end = find_predecessor_end(now, request);
+  if (!request.is_claim) session.predecessor_end = find_predecessor_end(request);
   on_change_(nullptr);
   return {};
 }
@@ -373,6 +411,7 @@ Instant PublisherGate::poll(Instant now) {
   Instant deadline = views_.poll(now);
   for (const auto& session : sessions_) {
     if (session->link && session->is_draining && now > session->drain_end_time) session->close();
+    if (session->link && session->is_draining) pull_from_predecessor(now, *session);
     if (session->link) deadline = std::min(deadline, session->link->poll(now));
   }
   return deadline;

@@ -52,10 +52,13 @@ class PublisherGate {
   bool must_stand_by(Instant now, const PublishRequest& request) const;
   // Empty unless another publisher, at any ingest, keeps the one of `session` out.
   std::optional<Verdict> check_rivals(Instant now, const Session& session) const;
-  bool may_drain(Instant now, const PublishRequest& request) const;
+  bool may_drain(Instant now, const Session& session) const;
+  void pull_from_predecessor(Instant now, Session& session) const;
+  void remove_standby(const Session& session);
   void start_draining(Instant now, Session& session);
   void open_link(Instant now, Session& session);
-  std::optional<Instant> find_predecessor_end(Instant now, const PublishRequest& request) const;
+  std::optional<Instant> find_predecessor_end(const PublishRequest& request);
+  std::optional<LastPacket> find_predecessor(const PublishRequest& request);
   Verdict decide(Instant now, Session& session, const PublishRequest& request);
 
   std::string venue_;

@@ -34,16 +34,21 @@ void PublisherViews::record_active(Instant now, const PublishRequest& request, I
       .content_time = request.content_time,
       .round_trip = request.round_trip,
       .is_takeover = request.is_takeover,
-      .is_finished = request.final_packet.has_value()};
+      .is_finished = request.final_packet.has_value(),
+      .first_packet = request.first_packet};
   active.convert_times(request.send_time, now);
   active.heard_time = std::max(active.heard_time, acceptance_time);
   FeedViews& views = feeds_[request.feed];
+  views.record_publisher(active);
   views.active = std::move(active);
-  views.record_term(request.term);
   if (now >= views.report_time + kMinReportInterval) send_report(now, request.feed, views);
 }
 
-void PublisherViews::record_standby(Instant now, const std::string& feed) { feeds_[feed].standby_time = now; }
+void PublisherViews::record_standby(Instant now, const PublishRequest& request) {
+  FeedViews& views = feeds_[request.feed];
+  views.standby_time = now;
+  if (request.awaits_copy) views.reservation_time = now;
+}
 
 void PublisherViews::record_report(Instant now, const std::string& gateway, const IngestReport& report) {
   FeedViews& views = feeds_[report.feed];
@@ -52,16 +57,18 @@ void PublisherViews::record_report(Instant now, const std::string& gateway, cons
   // Each gateway delivers a copy. The first one has the most exact times.
   PeerView& peer = views.peers[report.ingest_name];
   if (report.send_time <= peer.send_time && now - peer.receive_time < kPairTimeout) return;
-  if (report.view.active) views.record_term(report.view.active->term);
   peer = {report.send_time, now, report.view};
   peer.view.convert_times(report.send_time, now);
+  if (peer.view.active) views.record_publisher(*peer.view.active);
   // The report's transit must not hide a stall.
   if (peer.view.missing_time)
     *peer.view.missing_time -= measure_transit(views.active, peer.view.active).value_or(Duration{});
 }
 
 PublisherView PublisherViews::get_own_view(Instant now, const std::string& feed, const FeedViews& views) const {
-  PublisherView view{.has_standby = now - views.standby_time < kPairTimeout, .active = views.active};
+  PublisherView view{.has_standby = now - views.standby_time < kPairTimeout,
+                     .active = views.active,
+                     .is_reserved = now - views.reservation_time < 2 * get_standby_timeout(delay_)};
   const Feed* packets = find_feed(feed);
   if (packets != nullptr && packets->demand.first_slot != kNever)
     view.missing_time = packets->get_first_missing_slot(now) - delay_;

@@ -8,6 +8,7 @@
 
 #include "feed/feed.h"
 #include "node/publish_messages.h"
+#include "node/succession_log.h"
 
 namespace feedrelay {
 
@@ -17,24 +18,27 @@ class PublisherViews {
  public:
   struct Host {
     std::string ingest_name;
-    std::function<const Feed*(const std::string& name)> find_feed;  // Null if it was never requested.
+    std::function<Feed*(const std::string& name)> find_feed;  // Null if it was never requested.
     std::function<void(Bytes message)> send_to_gateways;
   };
 
   explicit PublisherViews(Host host) : host_(std::move(host)) {}
 
   const std::string& get_ingest_name() const { return host_.ingest_name; }
-  const Feed* find_feed(const std::string& name) const { return host_.find_feed ? host_.find_feed(name) : nullptr; }
+  Feed* find_feed(const std::string& name) const { return host_.find_feed ? host_.find_feed(name) : nullptr; }
   void set_delay(Duration delay) { delay_ = delay; }
   // `request` is accepted at this ingest, since `acceptance_time`.
   void record_active(Instant now, const PublishRequest& request, Instant acceptance_time);
-  void record_standby(Instant now, const std::string& feed);
+  void record_standby(Instant now, const PublishRequest& request);
+  // The last standby of `feed` at this ingest has exited.
+  void remove_standby(const std::string& feed) { feeds_[feed].standby_time = kLongAgo; }
   void record_report(Instant now, const std::string& gateway, const IngestReport& report);
 
   // All views of `feed` merged, with the highest-ranking publisher as the active one.
   PublisherView get_view(Instant now, const std::string& feed) const;
   // Unlike the active publisher, it never expires.
   Term get_highest_term(const std::string& feed) const;
+  const SuccessionLog& get_succession(const std::string& feed) { return feeds_[feed].succession; }
   // Of the epoch that a standby would cut.
   std::optional<Coverage> find_coverage(const std::string& feed, const ActivePublisher& active) const;
   Instant poll(Instant now);
@@ -48,13 +52,16 @@ class PublisherViews {
   struct FeedViews {
     std::optional<ActivePublisher> active;
     Instant standby_time = kLongAgo;
+    Instant reservation_time = kLongAgo;
+    SuccessionLog succession;
     std::map<std::string, PeerView> peers;  // By ingest.
     GatewayCoverage coverage;
     Term highest_term;
     Instant report_time = kLongAgo;
 
-    void record_term(const Term& term) {
-      if (term.outranks(highest_term)) highest_term = term;
+    void record_publisher(const ActivePublisher& publisher) {
+      if (publisher.term.outranks(highest_term)) highest_term = publisher.term;
+      succession.record_publisher(publisher);
     }
   };
 

@@ -14,10 +14,9 @@ constexpr Duration kMinObservationTime = 600ms;
 constexpr Duration kRedialTimeout = 1500ms;
 // An input that has lost packets this recently is no better than the active publisher's.
 constexpr Duration kInputLossMemory = 2s;
-// Subscribers release a packet that is this much late.
-constexpr Duration kMaxBackdating = 10ms;
-// A copy of the stream that arrives later than this, and than the delay, counts as another stream.
-constexpr Duration kMaxInputLag = 30s;
+constexpr Duration kLeadMeasurementInterval = 500ms;
+// Longer than a running input holds its packets back.
+constexpr Duration kInputTimeout = 1500ms;
 // A queue that has grown by less than this is jitter.
 constexpr Duration kMinQueueGrowth = 10ms;
 
@@ -57,9 +56,9 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   if (request_time > view_time_ + 2 * timeout) {
     first_view_time_ = request_time;
     lag_ = {};
-    active_.reset();
-    checkpoints_.clear();
+    is_active_stale_ = true;
   }
+  is_reserved_ = view.is_reserved;
   const Instant previous_view_time = std::exchange(view_time_, request_time);
   measure_congestion(queue_delay, view_time_ - std::max(previous_view_time, view_time_ - timeout / 2), delay);
   const bool is_new_term = highest_term > term_;
@@ -68,6 +67,10 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     term_time_ = view_time_;
   }
   if (!view.active) return;
+  if (std::exchange(is_active_stale_, false)) {
+    active_.reset();
+    checkpoints_.clear();
+  }
   if (!active_ || view.active->is_newer_than(*active_)) {
     active_ = view.active;
     for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
@@ -164,12 +167,45 @@ Duration StandbyMonitor::measure_input_lag(const InputHistory& history) const {
   return {};
 }
 
+void StandbyMonitor::measure_input_lead(Instant now, const InputHistory& history) {
+  if (checkpoints_.empty() || now < lead_measurement_time_ + kLeadMeasurementInterval) return;
+  lead_measurement_time_ = now;
+  if (const std::optional<Instant> time = history.find_last_arrival_time(checkpoints_.back().fingerprint))
+    input_lead_ = std::clamp<Duration>(checkpoints_.back().time - *time, 0s, kMaxInputLag);
+}
+
+Duration StandbyMonitor::estimate_transit(Duration delay) const {
+  return (std::clamp<Duration>(active_->round_trip, 0s, delay) + round_trip_) / 2;
+}
+
+std::optional<Takeover> StandbyMonitor::find_first_takeover(Instant now, const InputHistory& history,
+                                                            Duration delay) const {
+  const auto first_packet = find_keyframe(history, now - delay / 2);
+  if (view_time_ - first_view_time_ < kRedialTimeout || first_packet == history.end()) return {};
+  return Takeover{
+      .first_packet = first_packet, .start_time = first_packet->arrival_time - 1ns, .reason = "no_publisher"};
+}
+
+// A standby that has just made contact has only the newest checkpoint. It counts back from there in its own input.
+void StandbyMonitor::rewind_to_coverage(const InputHistory& history, Duration delay, Checkpoint& checkpoint,
+                                        InputHistory::Iterator& position) const {
+  if (!coverage_ || coverage_->epoch != checkpoint.epoch || !coverage_->sequence_end) return;
+  const Sequence end = *coverage_->sequence_end;
+  if (end >= checkpoint.end || checkpoint.end - end >= static_cast<uint64_t>(position - history.begin())) return;
+  const auto rewound = position - static_cast<ptrdiff_t>(checkpoint.end - end);
+  const Duration interval = (position - 1)->arrival_time - (rewound - 1)->arrival_time;
+  if (checkpoint.time - interval < view_time_ - delay * 3 / 4) return;
+  checkpoint = {checkpoint.epoch, end, checkpoint.timestamp - interval, checkpoint.time - interval,
+                (rewound - 1)->fingerprint};
+  position = rewound;
+}
+
 Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay, Duration input_lag) const {
-  // The times of checkpoints are late by the way from the active publisher to an ingest, and from there to this one.
-  const Duration transit = (std::clamp<Duration>(active_->round_trip, 0s, delay) + round_trip_) / 2;
-  const auto find_seamless_cut = [&](const Checkpoint& checkpoint) -> std::optional<Takeover> {
-    const auto position = history.find_position(checkpoint.fingerprint, checkpoint.time + input_lag);
+  const Duration transit = estimate_transit(delay);
+  const auto find_seamless_cut = [&](Checkpoint checkpoint, bool may_rewind) -> std::optional<Takeover> {
+    auto position = history.find_position(checkpoint.fingerprint, checkpoint.time + input_lag);
     if (!position) return {};
+    if (may_rewind) rewind_to_coverage(history, delay, checkpoint, *position);
     return Takeover{EpochCut{checkpoint.epoch, checkpoint.end, checkpoint.timestamp, true}, checkpoint, *position,
                     std::max((*position - 1)->arrival_time, checkpoint.time - transit - kMaxBackdating)};
   };
@@ -178,11 +214,11 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
   // A datagram that only one publisher has received spoils the fingerprints after it.
   const Instant oldest_time = chosen->time - get_standby_timeout(delay) - input_lag;
   for (auto checkpoint = chosen; checkpoint != checkpoints_.rend() && checkpoint->time >= oldest_time; ++checkpoint) {
-    if (auto takeover = find_seamless_cut(*checkpoint)) return *takeover;
+    if (auto takeover = find_seamless_cut(*checkpoint, own_loss_time_ < view_time_ - delay)) return *takeover;
   }
   // This input was interrupted at that time, and only the active publisher has the packets until it resumed.
   for (auto checkpoint = chosen.base(); checkpoint != checkpoints_.end(); ++checkpoint) {
-    if (auto takeover = find_seamless_cut(*checkpoint)) return *takeover;
+    if (auto takeover = find_seamless_cut(*checkpoint, false)) return *takeover;
   }
   return {EpochCut{chosen->epoch, chosen->end, chosen->timestamp}, *chosen,
           find_keyframe(history, chosen->time + input_lag)};
@@ -191,6 +227,7 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
   const Duration observation_time = view_time_ - first_view_time_;
+  measure_input_lead(now, history);
   if (now - view_time_ > std::max(timeout, round_trip_ + timeout / 2) || observation_time < kMinObservationTime)
     return {};
   // Another standby has just claimed the feed, and is about to cover the same input.
@@ -198,11 +235,12 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   const auto find_content = [&](const InputHistory::Iterator& begin) {
     return std::find_if(begin, history.end(), [](const InputHistory::Entry& entry) { return entry.is_content; });
   };
-  if (checkpoints_.empty()) {
-    const auto first_packet = find_keyframe(history, now - delay / 2);
-    if (observation_time < kRedialTimeout || first_packet == history.end()) return {};
-    return Takeover{
-        .first_packet = first_packet, .start_time = first_packet->arrival_time - 1ns, .reason = "no_publisher"};
+  if (checkpoints_.empty()) return find_first_takeover(now, history, delay);
+  if (is_active_stale_) {
+    // The ingests have restarted. Subscribers may still have the packets up to the last checkpoint to release.
+    if (observation_time < kRedialTimeout) return {};
+    if (checkpoints_.back().time + measure_input_lag(history) < now - delay * 5 / 4)
+      return find_first_takeover(now, history, delay);
   }
 
   const auto get_wait = [&](const InputHistory::Iterator& begin) {
@@ -228,7 +266,10 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   const Duration input_lag = position ? Duration{} : measure_input_lag(history);
   // Until then, this input is a late copy of what the checkpoint covers.
   const bool is_copy_due = input_lag == Duration{} || now > newest.time + input_lag;
-  if (!is_copy_due && stall < timeout && !can_fill_loss) return {};
+  if (!is_copy_due && stall < timeout && !can_fill_loss) {
+    if (now - (history.end() - 1)->add_time < kInputTimeout) copy_wait_time_ = now;
+    return {};
+  }
   // This publisher's input has failed too, and earlier.
   if (!position &&
       find_content(is_copy_due ? history.find_after(newest.time + input_lag) : later_input) == history.end())
@@ -238,14 +279,20 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   takeover.reason = "input_incomplete";
   if (can_fill_loss && takeover.cut->is_seamless) return takeover;
   if (!takeover.cut->is_seamless) {
+    // Another standby can continue without a loss. This one's own reservation takes a while to expire.
+    if (is_reserved_ && now - copy_wait_time_ > 5 * timeout) return {};
     if (takeover.first_packet == history.end()) return {};
     takeover.start_time = takeover.first_packet->arrival_time - 1ns;
   }
   // The active publisher's encoder works for as long as content arrives there, even if that is not published yet.
   const Instant content_time = std::clamp(active_->content_time, newest.time, newest.time + delay / 2) + input_lag;
+  // The active publisher gets the same content this much later.
+  const Duration input_lead =
+      position ? std::max(newest.time - estimate_transit(delay) - (*position - 1)->arrival_time, Duration{})
+               : Duration{};
   // Without a match, input that arrived soon after that may be a late copy of the same content.
-  const Duration input_wait =
-      position ? get_wait(*position) : get_wait(history.find_after(content_time + timeout / 2)) + timeout / 2;
+  const Duration input_wait = position ? get_wait(*position) - input_lead
+                                       : get_wait(history.find_after(content_time + timeout / 2)) + timeout / 2;
   const Duration wait = std::max(silence, input_wait);
   // A change of stream costs packets, so it waits out the interruption that a healthy path may have.
   const Duration required_wait = takeover.cut->is_seamless ? timeout : std::max(timeout * 3 / 2, delay / 4);

@@ -41,6 +41,12 @@ class StandbyMonitor {
   // The result is valid until `history` changes.
   std::optional<Takeover> find_takeover(Instant now, const InputHistory& history, Duration delay);
   uint64_t get_term() const { return term_; }
+  // As in PublishRequest.
+  bool is_awaiting_copy(Instant now, Duration delay) const {
+    return now - copy_wait_time_ < get_standby_timeout(delay);
+  }
+  // How much earlier this publisher gets the stream than the active one. `history` has to cover that in addition.
+  Duration get_input_lead() const { return input_lead_; }
 
  private:
   struct Match {
@@ -56,6 +62,14 @@ class StandbyMonitor {
   bool is_safe_cut(const Checkpoint& checkpoint) const;
   // How much later this publisher gets the stream than the active one. Zero for another stream.
   Duration measure_input_lag(const InputHistory& history) const;
+  void measure_input_lead(Instant now, const InputHistory& history);
+  // By which the times of checkpoints are late: from the active publisher to an ingest, and from there to this one.
+  Duration estimate_transit(Duration delay) const;
+  // Without a cut, because no other publisher is known.
+  std::optional<Takeover> find_first_takeover(Instant now, const InputHistory& history, Duration delay) const;
+  // Moves `checkpoint`, and `position` after it in `history`, back to the first packet that the gateways lack.
+  void rewind_to_coverage(const InputHistory& history, Duration delay, Checkpoint& checkpoint,
+                          InputHistory::Iterator& position) const;
   // At the newest safe checkpoint, or else at the oldest one. If `history` lacks that, at the nearest one that it has.
   Takeover choose_cut(const InputHistory& history, Duration delay, Duration input_lag) const;
 
@@ -67,6 +81,12 @@ class StandbyMonitor {
   Instant view_time_ = kLongAgo;
   Duration round_trip_{};
   std::optional<ActivePublisher> active_;
+  // No view has named a publisher since `first_view_time_`. `active_` and the checkpoints are from before that.
+  bool is_active_stale_ = false;
+  bool is_reserved_ = false;
+  Instant copy_wait_time_ = kLongAgo;
+  Duration input_lead_{};
+  Instant lead_measurement_time_ = kLongAgo;
   std::deque<Checkpoint> checkpoints_;         // Of one epoch, in order.
   std::deque<Checkpoint> recent_checkpoints_;  // Of any epoch, for the longest input lag.
   std::optional<Coverage> coverage_;           // The newest one.

@@ -10,10 +10,6 @@ class SuccessionTest : public StandbyTest {
   explicit SuccessionTest(Duration delay = kDelay) : StandbyTest({.has_standby = false, .delay = delay}) {}
 
   static void remove_feed(NetworkConfig& config) { config.feeds.clear(); }
-  void finish_main() {
-    main_.encoder.get_payload = [](uint64_t) { return std::nullopt; };
-    main_.publisher->finish(network_.get_time());
-  }
 
   PublisherHost& spare_ = standby_;
 };
@@ -88,7 +84,7 @@ TEST_F(SuccessionTest, AFinishedPublisherRepairsItsLastPacketsBesideItsSuccessor
   encode_for(2s);
   cut_off(kMain);
   encode_for(400ms);
-  finish_main();
+  finish_publisher(main_);
   start_publisher(spare_);
   encode_for(50ms);
   cut_links_.clear();

@@ -206,6 +206,113 @@ TEST_F(StandbyTest, RtpSequenceNumbersNeverStepBackAtALateRestartOfALoneStandby)
   }
 }
 
+TEST_F(StandbyTest, ARestartedPublisherWaitsForAStandbyWithLaterInput) {
+  standby_.encoder.latency_packets = 900;
+  encode_for(10s);
+  kill_publisher(main_);
+  encode_for(1s);
+  start_publisher(main_);
+  encode_for(7s);
+  EXPECT_TRUE(is_standby(main_.verdict));
+  expect_whole_stream(4520ms);
+}
+
+TEST_F(StandbyTest, ARestartedPublisherTakesOverIfTheLaterInputOfTheStandbyFails) {
+  standby_.encoder.latency_packets = 4000;
+  encode_for(25s);
+  kill_publisher(main_);
+  encode_for(1s);
+  start_publisher(main_);
+  standby_.encoder.get_payload = [](uint64_t) { return std::nullopt; };
+  encode_for(4s);
+  EXPECT_EQ(main_.verdict.decision, Decision::kAccepted);
+}
+
+TEST_F(StandbyTest, ARestartAfterTheExitOfTheStandbyWaitsForNoKeyframe) {
+  encode_for(2s);
+  standby_.publisher->close();
+  kill_publisher(standby_);
+  encode_for(2050ms);
+  main_.publisher->finish(network_.get_time());
+  network_.run_for(100ms);
+  start_publisher(main_);
+  encode_for(2s);
+  expect_whole_stream(120ms);
+}
+
+// The active publisher sends its packets in batches, so its last checkpoint may be ahead of them.
+class ReturningStandbyTest : public StandbyTest, public testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(Phases, ReturningStandbyTest, testing::Values(0ms, 15ms, 30ms, 45ms));
+
+TEST_P(ReturningStandbyTest, SuppliesWhatTheKilledPublisherHasAnnouncedAndNotSent) {
+  encode_for(2s);
+  cut_off(kStandby);
+  encode_for(3s + GetParam());
+  kill_publisher(main_);
+  encode_for(100ms);
+  cut_links_.clear();
+  encode_for(3s);
+  expect_whole_stream();
+}
+
+class EarlyInputTest : public testing::WithParamInterface<Duration>, public StandbyTest {
+ protected:
+  // At the encoder's start, nothing would show the standby that the other publisher's input is only later.
+  EarlyInputTest() {
+    main_.encoder.latency_packets = GetParam() / kPacketInterval;
+    cut_off(kStandby);
+    encode_for(GetParam() + 1s);
+    cut_links_.clear();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Leads, EarlyInputTest, testing::Values(1200ms, 6s));
+
+TEST_P(EarlyInputTest, ATakeoverReleasesTheLeadGradually) {
+  encode_for(GetParam() + 2s);
+  ASSERT_EQ(standby_.acceptance_count, 0);
+  kill_publisher(main_);
+  encode_for(8 * GetParam());
+  expect_whole_stream(GetParam() + 20ms);
+  for (size_t index = 0; index + 20 < releases_.size(); ++index)
+    ASSERT_GE(releases_[index + 20].time - releases_[index].time, 14 * kPacketInterval) << index;
+  EXPECT_FALSE(standby_.publisher->has_paced_input());
+}
+
+TEST_P(EarlyInputTest, TheEndOfAPauseOfTheSharedEncoderCausesNoTakeover) {
+  main_.encoder.get_payload = standby_.encoder.get_payload = [](uint64_t number) {
+    return number < 3000 || number > 5000 ? std::optional(number) : std::nullopt;
+  };
+  encode_for(28s);
+  EXPECT_EQ(standby_.acceptance_count, 0);
+}
+
+// The parameters are the delay and the lag of the standby's input.
+class IngestRestartTest : public testing::WithParamInterface<std::pair<Duration, Duration>>, public StandbyTest {
+ protected:
+  IngestRestartTest() : StandbyTest({.delay = GetParam().first}) {
+    standby_.encoder.latency_packets = GetParam().second / kPacketInterval;
+    encode_for(6100ms);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(DelaysAndLags, IngestRestartTest,
+                         testing::Values(std::pair{8s, 0s}, std::pair{8s, 500ms}, std::pair{4s, 4s}));
+
+TEST_P(IngestRestartTest, ATakeoverContinuesFromTheLastCheckpoint) {
+  kill_publisher(main_);
+  restart_ingest(kIngest0);
+  restart_ingest(kIngest1);
+  encode_for(8s);
+  expect_whole_stream(GetParam().second + 20ms);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
+TEST_P(IngestRestartTest, APublisherThatRedialsIsNotReplaced) {
+  restart_ingest(kIngest0);
+  restart_ingest(kIngest1);
+  encode_for(6s);
+  EXPECT_EQ(standby_.acceptance_count, 0);
+}
+
 class DistantMainTest : public StandbyTest {
  protected:
   DistantMainTest() : StandbyTest({.main_transit = 150ms}) {}

@@ -158,6 +158,11 @@ class StandbyTest : public testing::Test, private SubscriberListener {
       network_.history.clear();
     }
   }
+  // The input of `host` ends.
+  void finish_publisher(PublisherHost& host) {
+    host.encoder.get_payload = [](uint64_t) { return std::nullopt; };
+    host.publisher->finish(network_.get_time());
+  }
   void cut_off(HostId publisher) { cut_links_ = {{publisher, kIngest0}, {publisher, kIngest1}}; }
 
   // Every payload of the standby's encoder has been released once, in order, and in its slot.
@@ -193,6 +198,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   PublisherHost standby_;
   std::vector<Release> releases_;
   size_t gap_count_ = 0;
+  uint64_t gap_packet_count_ = 0;
 
  private:
   static Identity make_client() {
@@ -212,7 +218,10 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     for (const Packet* packet : packets)
       releases_.push_back({now, packet->get_header(), load_integer<uint64_t>(packet->decrypt(key, buffer).data())});
   }
-  void on_gap(Instant /*now*/, EpochId /*epoch*/, SequenceRange /*range*/) override { ++gap_count_; }
+  void on_gap(Instant /*now*/, EpochId /*epoch*/, SequenceRange range) override {
+    ++gap_count_;
+    gap_packet_count_ += range.get_size();
+  }
   void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {}
   void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
   void on_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}

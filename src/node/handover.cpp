@@ -1,0 +1,58 @@
+#include "node/handover.h"
+
+#include <algorithm>
+#include <array>
+
+namespace feedrelay {
+namespace {
+
+// An equal payload that is further from the estimated time is a recurrence, not a copy.
+constexpr Duration kMaxCopySkew = 1s;
+
+}  // namespace
+
+std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence) {
+  const Packet* const packet = epoch.get_ring().find(sequence);
+  const MediaKey* const key = packet != nullptr ? epoch.find_key(packet->get_header().timestamp) : nullptr;
+  if (key == nullptr) return {};
+  std::array<uint8_t, kMaxPayloadBytes> buffer{};
+  return hash_payload(packet->decrypt(*key, buffer));
+}
+
+// The wait is spent out of the delay of the first packets.
+bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay) {
+  if (history.find_after(last.time + std::min(delay / 10, kMaxCopySkew)) != history.end()) return true;
+  return now > last.time + delay / 3 && history.find_after(last.time) != history.end();
+}
+
+InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last) {
+  auto start = history.find_after(last.time);
+  Duration best_distance = Duration::max();
+  const auto end = history.find_after(last.time + kMaxCopySkew);
+  for (auto entry = history.find_after(last.time - kMaxCopySkew); entry != end; ++entry) {
+    const Duration distance = std::chrono::abs(entry->arrival_time - last.time);
+    if (distance > best_distance || hash_payload(entry->payload) != last.hash) continue;
+    best_distance = distance;
+    start = entry + 1;
+  }
+  return start;
+}
+
+const Packet* find_handover_end(const Epoch& epoch, const BoundaryPayload& first) {
+  const PacketRing& ring = epoch.get_ring();
+  const WallTime time{first.time.time_since_epoch() + epoch.get_info().clock_offset};
+  const Packet* last = ring.find_last_before(time);
+  Duration best_distance = Duration::max();
+  const Packet* const earliest = ring.find_last_before(time - kMaxCopySkew);
+  for (Sequence sequence = ring.find_held(earliest != nullptr ? earliest->get_header().sequence + 1 : 0);
+       sequence < ring.get_span().end; sequence = ring.find_held(sequence + 1)) {
+    const Duration offset = ring.find(sequence)->get_header().timestamp - time;
+    if (offset > kMaxCopySkew) break;
+    if (std::chrono::abs(offset) >= best_distance || hash_packet(epoch, sequence) != first.hash) continue;
+    best_distance = std::chrono::abs(offset);
+    last = ring.find(sequence - 1);
+  }
+  return last;
+}
+
+}  // namespace feedrelay

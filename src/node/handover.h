@@ -1,0 +1,30 @@
+// Finds the boundary between two publishers without a standby's cut: where the successor's input continues the
+// predecessor's packets, and where a replaced publisher's epoch reaches its successor's. With the same stream it is
+// found by content, and otherwise by time.
+#pragma once
+
+#include <optional>
+
+#include "feed/epoch.h"
+#include "node/input_history.h"
+
+namespace feedrelay {
+
+// A payload of the other publisher. `time` is an estimate of its arrival there, on the local clock.
+struct BoundaryPayload {
+  Instant time;
+  std::optional<uint64_t> hash;
+};
+
+// As hash_payload. Empty if `epoch` lacks the packet or its key.
+std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence);
+
+// True once `history` has the input around `last`, which may arrive later here and may be held back.
+bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay);
+// The entry after `last`, the predecessor's last payload.
+InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last);
+
+// The last packet before `first`, the successor's first payload, in a publisher's own `epoch`. Null if none is held.
+const Packet* find_handover_end(const Epoch& epoch, const BoundaryPayload& first);
+
+}  // namespace feedrelay

@@ -1,0 +1,110 @@
+// Where one publisher's packets end and the next one's begin, if neither is a standby.
+#include "tests/node/venue_fixture.h"
+
+namespace feedrelay {
+namespace {
+
+class HandoverTest : public StandbyTest {
+ protected:
+  explicit HandoverTest(Duration delay = kDelay) : StandbyTest({.has_standby = false, .delay = delay}) {}
+
+  PublisherHost& spare_ = standby_;
+};
+
+struct Overlap {
+  Duration duration;
+  uint64_t main_latency_packets = 0;
+  uint64_t spare_latency_packets = 0;
+  uint64_t spare_hold_packets = 1;
+};
+
+class OverlapTest : public HandoverTest, public testing::WithParamInterface<Overlap> {
+ protected:
+  OverlapTest() {
+    main_.encoder.latency_packets = GetParam().main_latency_packets;
+    spare_.encoder.latency_packets = GetParam().spare_latency_packets;
+    spare_.encoder.hold_packets = GetParam().spare_hold_packets;
+    encode_for(2s);
+    start_publisher(spare_);
+    encode_for(GetParam().duration);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Inputs, OverlapTest,
+                         testing::Values(Overlap{10ms}, Overlap{120ms}, Overlap{120ms, 0, 0, 40}, Overlap{120ms, 0, 20},
+                                         Overlap{150ms, 20, 0}));
+
+TEST_P(OverlapTest, TheSuccessorOfAStoppedPublisherContinuesAtTheNextPayload) {
+  finish_publisher(main_);
+  encode_for(2s - GetParam().duration);
+  expect_whole_stream(120ms);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
+TEST_P(OverlapTest, TheSuccessorOfAKilledPublisherRepeatsNoPayload) {
+  kill_publisher(main_);
+  encode_for(2s - GetParam().duration);
+  network_.run_for(kDelay + 1s);
+  EXPECT_TRUE(are_payloads_ascending());
+  EXPECT_EQ(releases_.size() + gap_packet_count_, 800 - GetParam().spare_latency_packets);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
+class OutageTest : public HandoverTest {
+ protected:
+  OutageTest() : HandoverTest(8s) {
+    encode_for(2s);
+    cut_off(kMain);
+    encode_for(500ms);
+  }
+  void restore_main() {
+    cut_links_.clear();
+    encode_for(4s);
+  }
+};
+
+TEST_F(OutageTest, AFinishedPublisherThatReconnectsBesideItsSuccessorRepairsItsLastPackets) {
+  finish_publisher(main_);
+  start_publisher(spare_);
+  encode_for(450ms);
+  restore_main();
+  expect_whole_stream();
+}
+
+TEST_F(OutageTest, AFinishedPublisherRepairsOnlyWhatPrecedesItsSuccessor) {
+  start_publisher(spare_);
+  encode_for(1s);
+  finish_publisher(main_);
+  restore_main();
+  expect_whole_stream();
+}
+
+TEST_F(OutageTest, AReplacedPublisherRepairsWhatPrecedesItsSuccessorBeforeItIsRefused) {
+  start_publisher(spare_);
+  encode_for(1s);
+  restore_main();
+  EXPECT_EQ(main_.verdict.reason, "feed_in_use");
+  expect_whole_stream();
+}
+
+TEST_F(OutageTest, APublisherThatReturnsAfterItsSuccessorHasFinishedDoesNotHideIt) {
+  start_publisher(spare_);
+  encode_for(3s);
+  const Encoder encoder = spare_.encoder;
+  finish_publisher(spare_);
+  encode_for(300ms);
+  restore_main();
+  spare_.encoder = encoder;
+  expect_whole_stream();
+}
+
+TEST_F(OutageTest, APublisherThatReturnsAfterItsSuccessorWasKilledDoesNotHideIt) {
+  start_publisher(spare_);
+  encode_for(3s);
+  kill_publisher(spare_);
+  encode_for(1s);
+  restore_main();
+  expect_whole_stream();
+}
+
+}  // namespace
+}  // namespace feedrelay
