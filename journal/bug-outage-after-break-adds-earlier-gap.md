@@ -4,6 +4,12 @@
 
 **How it shows.** A backbone cut as the second half starts gives the first half a false `network` gap of about 25 ms.
 
-**Cause.** By reading: one span covers the break and the outage, and its start stops counting as off air once it has missed packets.
+**Cause.** One span covered the break and the outage. Once it had missed packets, the time from the last release to the slot of the publisher's
+declaration stopped counting as off air.
 
-**Not fixed.**
+**Fix.** A subscriber closes its span at the end of an epoch of which it has missed packets. A span that lasts beyond a break has therefore missed
+none before it.
+
+**Test.** `FaultScheduleTest`, which checks each half of a match separately.
+
+**Cost.** None.

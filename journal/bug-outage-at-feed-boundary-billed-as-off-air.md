@@ -4,6 +4,19 @@
 
 **How it shows.** A 6 s backbone cut as the feed starts, or a cut 4.5 s before its orderly end with a subscriber that exits before the repair, leaves 3.7 to 4.6 s missing with availability 1.
 
-**Cause.** By reading: `add_off_air_windows` extends off air by 5 s when `gap_packets` is 0, and compares a slot time with the end's source time less 3 s.
+**Cause.** A span without gap packets counted as having missed nothing, although packets are counted neither before the first release nor during
+a blackout. Off air was then extended by 5 s for a keyframe, and by the delay plus 3 s before the end. That also hid a silent encoder.
 
-**Not fixed.**
+**Fix.** A subscriber that holds an epoch's first packet closes its span at that packet's slot, and reports the wait for a keyframe as `starting`.
+A break then extends only by the error of the times, 0.5 s. A venue that is cut off as its feed starts gets its event afterwards, from the
+publisher's account of its first packet; that gap would otherwise have been the network's.
+
+Two leads of the same test were bugs too. A lost signal without a gap became `venue` even across a change of epoch, where it proves nothing; such a
+span is now the network's while a publisher was on air. And a break of a few seconds ended a cut-off subscription; one of up to 4 s no longer does.
+
+**Test.** `FaultScheduleTest` runs a release buffer and a reporter under a random fault at each position of a match, and compares the report with the
+packets that were published and not released. Also `ASilentEncoderBeforeTheEndIsNotOffAir`, `AnEpochThatTheSubscriberNeverHeardOfIsTheNetworks`,
+`DoesNotBlameTheVenueForALostSignalBetweenEpochs` and `ACutOffSubscriberStaysAffectedThroughARestartOfThePublisher`.
+
+**Cost.** Gateways' clocks that differ by more than 0.5 s now cause a gap of that difference at a feed's start or end. An encoder that stops more than
+a second before its publisher is a `venue` gap.

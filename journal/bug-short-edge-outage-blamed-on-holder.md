@@ -4,6 +4,17 @@
 
 **How it shows.** When both edges lose connectivity for 2.3 s, 6 of 8 gaps are `last_mile`. At 3.5 s all are `network`.
 
-**Cause.** By reading: a cut below `kNodeTimeout` records no event.
+**Cause.** A cut that costs packets can be shorter than the 3 s after which a node counts as unreachable. For the same reason, the live view blamed
+a dead edge on its subscribers and a dead venue on the network for up to 3 s (a known issue), and nothing showed that an edge was lossy unless two
+holders failed on it.
 
-**Not fixed.**
+**Fix.** Edges send four heartbeats a second. An edge or venue is unreachable after 1.5 s while its gateway hears other nodes. A shorter silence of
+an edge is recorded if a subscriber lost its link to it then, and frequent ones show a lossy edge.
+
+**Test.** `FaultScheduleTest`, `AnInterruptionOfAnEdgeBelowItsTimeoutExplainsAGap`, `ALossyEdgeIsNotBlamedOnItsOnlyHolder`,
+`ADeadEdgeIsNeverShownAsItsSubscribersFault`, `ADeadVenueIsNeverShownAsTheNetworksFault`.
+
+**Cost.** Three more datagrams a second from each edge to each gateway of its region.
+
+**Not fixed.** With a delay below about 2 s, a subscriber reports before the 1.5 s have passed; the report is right afterwards. An edge that loses
+packets only towards a single holder cannot be told from that holder's link by any observation. Both have expected failures in `gap_attribution_test.cpp`.

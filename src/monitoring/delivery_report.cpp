@@ -82,15 +82,14 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     const Duration duration = interval.end - interval.start;
     const double share = whole.end > whole.start ? to_seconds(duration) / to_seconds(whole.end - whole.start) : 1;
     const auto prorate = [&](uint64_t count) {
-      if (!whole.has_counts) return uint64_t{0};
       return static_cast<uint64_t>(std::ceil(std::min(static_cast<double>(count), 0x1p62) * share));
     };
     const Record& record = *whole.record;
     const Outcome outcome = whole.finding.outcome;
     totals.durations[outcome] += is_gap(outcome) ? std::max(duration, kMinGapDuration) : duration;
-    totals.released_packets += prorate(record.released_packets);
-    totals.released_bytes += prorate(record.released_bytes);
-    totals.gap_packets += prorate(record.gap_packets);
+    totals.released_packets += whole.has_releases ? prorate(record.released_packets) : 0;
+    totals.released_bytes += whole.has_releases ? prorate(record.released_bytes) : 0;
+    totals.gap_packets += prorate(whole.gap_packets);
     totals.edges.insert(record.node);
     if (!is_gap(outcome)) {
       gap_indexes.clear();
@@ -104,7 +103,7 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     gap.interval.end = interval.end;
     gap.interval.is_ongoing = interval.is_ongoing;
     if (gap.interval.finding.event == nullptr) gap.interval.finding = interval.finding;
-    gap.packet_count += prorate(record.gap_packets);
+    gap.packet_count += prorate(whole.gap_packets);
   }
   totals.subscription_count += is_in_period ? 1 : 0;
 }

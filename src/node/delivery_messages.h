@@ -24,6 +24,7 @@ enum class DeliveryState : uint8_t {
   kLastMile,  // No edge has a working link to the subscriber.
   kHost,
   kOutput,
+  kBetweenEpochs,  // No publisher was heard, and the subscriber knows of no packet that it has missed.
 };
 
 // An interval with one state and one edge. The spans of a subscription are consecutive.
@@ -36,10 +37,12 @@ struct DeliverySpan {
   uint64_t released_packets = 0;
   uint64_t released_bytes = 0;
   uint64_t gap_packets = 0;
+  // The first of those was due this long before `start`: a blackout's packets are counted only when it ends.
+  Duration gap_lead{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(index, state, start, end, edge, released_packets, released_bytes, gap_packets);
+    visit(index, state, start, end, edge, released_packets, released_bytes, gap_packets, gap_lead);
   }
 };
 

@@ -20,6 +20,11 @@ constexpr size_t kMaxClosedSpansPerReport = 6;
 // Without acknowledgements the oldest span is then dropped, and the records show its time as unreported.
 constexpr size_t kMaxClosedSpanCount = 1024;
 
+// The states in which the subscriber lacks packets without knowing that any were published.
+bool is_reception_fault(DeliveryState state) {
+  return state == DeliveryState::kNetwork || state == DeliveryState::kLastMile || state == DeliveryState::kHost;
+}
+
 }  // namespace
 
 void DeliveryReporter::note_link(Instant now, const FeedSource& link, bool is_current) {
@@ -49,12 +54,15 @@ std::optional<Buffer> DeliveryReporter::poll(Instant now) {
   if (acceptance_time_ == kNever) {
     acceptance_time_ = working_link_time_ = now;
     current_.edge = edge_;
+    keyframe_deadline_ = now + feed_.get_parameters().delay + kStartTimeout;
   }
   std::erase_if(left_edges_, [&](const auto& entry) { return now - entry.first > get_fault_memory(); });
   std::erase_if(failure_times_, [&](const auto& entry) { return now - entry.second > get_fault_memory(); });
   // A shorter interruption leaves the path healthy.
   if (now - working_link_time_ > feed_.get_parameters().delay / 5) last_mile_time_ = now;
+  expire_holder_faults(now);
   add_output_losses(now);
+  if (release_time_ == kLongAgo) detect_first_packet(now);
   update_state(now);
   if (now - report_time_ < (has_news_ ? kMinReportInterval : kDeliveryReportInterval)) return std::nullopt;
   report_time_ = now;
@@ -84,15 +92,24 @@ std::optional<Buffer> DeliveryReporter::finish() {
 
 void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                                   const MediaKey& key) {
-  if (!std::exchange(has_pending_releases_, true)) {
-    first_pending_time_ = now;
-    // Gaps precede the next release. If there was none, the publisher had stopped.
-    if (current_.state == DeliveryState::kNetwork && current_.gap_packets == 0 && release_time_ != kLongAgo)
+  if (release_time_ == kLongAgo) {
+    event_time_ = now;
+    detect_first_packet(deadline);
+    first_release_index_ = current_.index;
+  } else if (is_reception_fault(current_.state) && current_.gap_packets == 0 && current_.index > first_release_index_) {
+    // Gaps precede the next release. Within an epoch their absence proves that nothing was published. Between epochs it
+    // does not, because the relays may have forgotten one.
+    if (!has_epoch_changed_) {
       current_.state = DeliveryState::kVenue;
+    } else if (current_.state == DeliveryState::kNetwork) {
+      current_.state = DeliveryState::kBetweenEpochs;
+    }
   }
+  has_epoch_changed_ = false;
+  if (!std::exchange(has_pending_releases_, true)) first_pending_time_ = now;
   released_packets_ += packets.size();
   for (const Packet* packet : packets) released_bytes_ += packet->get_payload_size();
-  event_time_ = release_time_ = now;
+  event_time_ = release_time_ = counted_slot_ = now;
   listener_.on_release(now, deadline, packets, key);
 }
 
@@ -100,7 +117,24 @@ void DeliveryReporter::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   event_time_ = now;
   const bool had_arrived = std::exchange(unattributed_late_count_, 0) >= range.get_size();
   enter_gap(now, had_arrived ? DeliveryState::kHost : find_cause(now), range.get_size());
+  if (counted_slot_ != kNever && !had_arrived)
+    current_.gap_lead = std::max(current_.gap_lead, acceptance_time_ + current_.start - counted_slot_);
+  counted_slot_ = now;
+  gap_epoch_ = epoch;
   listener_.on_gap(now, epoch, range);
+}
+
+// The packets that were missed at the end of one epoch say nothing about the time after it.
+void DeliveryReporter::on_epoch_changed(Instant now, EpochId epoch) {
+  has_epoch_changed_ = true;
+  const std::optional<EpochSummary> previous = feed_.find_summary(std::exchange(gap_epoch_, {}));
+  if (previous && is_reception_fault(current_.state) && current_.gap_packets > 0 && !has_pending_releases_) {
+    counted_slot_ = std::clamp(previous->last_slot, std::min(release_time_, now), now);
+    const std::string edge = current_.edge;
+    start_span(counted_slot_, current_.state);
+    current_.edge = edge;
+  }
+  listener_.on_epoch_changed(now, epoch);
 }
 
 void DeliveryReporter::on_late_packet(Duration lateness) {
@@ -143,7 +177,7 @@ Duration DeliveryReporter::get_fault_memory() const { return feed_.get_parameter
 DeliveryState DeliveryReporter::find_cause(Instant now) const {
   const Duration memory = get_fault_memory();
   // The holder has started another subscription during an outage, whose cause therefore lasts.
-  if (is_over_limit_) return current_.state >= DeliveryState::kNetwork ? current_.state : DeliveryState::kHost;
+  if (is_over_limit_) return is_reception_fault(current_.state) ? current_.state : DeliveryState::kHost;
   if (now - stall_time_ < memory) return DeliveryState::kHost;
   if (is_suspended_) return DeliveryState::kNetwork;
   // Between its failures a narrow link looks sound. Its gap keeps that cause for as long as an edge has the feed.
@@ -160,13 +194,39 @@ void DeliveryReporter::add_output_losses(Instant now) {
   add_increase(losses.blocked_packets, counted_losses_.blocked_packets, DeliveryState::kOutput);
 }
 
+// A fault of the holder that begins and ends while no edge has the feed explains no later loss.
+void DeliveryReporter::expire_holder_faults(Instant now) {
+  if (!has_signal_ && current_.state == DeliveryState::kNetwork) upstream_fault_time_ = now;
+  if (upstream_fault_time_ > std::max(release_time_, supplied_edge_time_) &&
+      now - std::max(last_mile_time_, stall_time_) > feed_.get_parameters().delay / 5) {
+    last_mile_time_ = stall_time_ = kLongAgo;
+  }
+}
+
+// A subscriber that has the first packet of an epoch has missed nothing of it, and then only waits for a keyframe.
+void DeliveryReporter::detect_first_packet(Instant now) {
+  if (const Epoch* epoch = feed_.find_newest_epoch(); epoch != nullptr && epoch->get_id() != started_epoch_) {
+    if (const Packet* packet = epoch->get_ring().find(epoch->get_info().first_sequence)) {
+      started_epoch_ = epoch->get_id();
+      first_packet_slot_ = epoch->get_slot(*packet);
+    }
+  }
+  if (now < first_packet_slot_) return;
+  const Instant slot = std::exchange(first_packet_slot_, kNever);
+  if (current_.state == DeliveryState::kStarting || is_suspended_) return;
+  if (current_.state == DeliveryState::kNetwork) current_.state = DeliveryState::kBetweenEpochs;
+  start_span(std::min(slot, event_time_), DeliveryState::kStarting);
+  keyframe_deadline_ = now + kStartTimeout;
+}
+
 void DeliveryReporter::update_state(Instant now) {
-  const Duration age = now - acceptance_time_;
-  const bool lacks_keyframe = release_time_ == kLongAgo && (age > feed_.get_parameters().delay + kStartTimeout ||
-                                                            (age > kJoinTimeout && !is_feed_complete(now)));
-  if (!has_signal_ || is_suspended_) {
+  const bool is_starting = release_time_ == kLongAgo;
+  const bool lacks_feed = is_starting && now - acceptance_time_ > kJoinTimeout && !is_feed_complete(now);
+  if (!has_signal_ || is_suspended_ || lacks_feed) {
     enter_gap(now, find_cause(now), 0);
-  } else if (is_source_silent_ || lacks_keyframe) {
+    // The wait for a keyframe after an outage is a part of that outage.
+    keyframe_deadline_ = std::max(keyframe_deadline_, now + kStartTimeout);
+  } else if (is_source_silent_ || (is_starting && now > keyframe_deadline_)) {
     enter_gap(now, is_feed_complete(now) ? DeliveryState::kVenue : find_cause(now), 0);
   } else if (current_.state != DeliveryState::kDelivering && has_pending_releases_) {
     if (current_.state == DeliveryState::kStarting || now - first_pending_time_ >= kRecoveryTime)

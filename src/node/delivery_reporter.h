@@ -51,7 +51,7 @@ class DeliveryReporter final : public SuspensionListener {
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_late_packet(Duration lateness) override;
-  void on_epoch_changed(Instant now, EpochId epoch) override { listener_.on_epoch_changed(now, epoch); }
+  void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
   void on_source_changed(Instant now, bool is_silent) override;
   void on_suspended(Instant now, const std::string& reason) override;
@@ -62,6 +62,8 @@ class DeliveryReporter final : public SuspensionListener {
   Duration get_fault_memory() const;
   DeliveryState find_cause(Instant now) const;
   void add_output_losses(Instant now);
+  void expire_holder_faults(Instant now);
+  void detect_first_packet(Instant now);
   void update_state(Instant now);
   void enter_gap(Instant now, DeliveryState cause, uint64_t packet_count);
   void start_span(Instant time, DeliveryState state);
@@ -81,6 +83,16 @@ class DeliveryReporter final : public SuspensionListener {
   bool has_pending_releases_ = false;
   Instant first_pending_time_;
   Instant release_time_ = kLongAgo;
+  uint32_t first_release_index_ = 0;  // Up to that span, missed packets are not reported as gaps.
+  Instant counted_slot_ = kNever;     // The packets of earlier slots are released, or counted as missed.
+  EpochId gap_epoch_{};               // Of the last gap.
+  bool has_epoch_changed_ = false;    // Since the last release.
+
+  // Before the first release: the newest epoch whose first packet has arrived, and that packet's slot while it is
+  // ahead.
+  EpochId started_epoch_{};
+  Instant first_packet_slot_ = kNever;
+  Instant keyframe_deadline_ = kNever;
 
   Instant acceptance_time_ = kNever;
   Instant event_time_ = kLongAgo;  // The latest `now`.
@@ -100,8 +112,9 @@ class DeliveryReporter final : public SuspensionListener {
   OutputLosses counted_losses_;
   Instant stall_time_ = kLongAgo;
   Instant working_link_time_ = kLongAgo;
-  Instant supplied_edge_time_ = kLongAgo;  // When an edge last offered the feed over a healthy chain.
-  Instant last_mile_time_ = kLongAgo;      // When no link had worked for long enough to explain a gap.
+  Instant supplied_edge_time_ = kLongAgo;   // When an edge last offered the feed over a healthy chain.
+  Instant upstream_fault_time_ = kLongAgo;  // When the signal was last missing on a working link.
+  Instant last_mile_time_ = kLongAgo;       // When no link had worked for long enough to explain a gap.
 };
 
 }  // namespace feedrelay

@@ -9,10 +9,18 @@ namespace {
 constexpr Duration kDetectionTime = 3s;
 // After a fault has ended, delivery needs this long beyond the delay: for connections, and for a keyframe.
 constexpr Duration kRecoveryTime = 5s;
+// A publisher's and a subscriber's account of one slot differ by their transit times, and by the gateways' clocks.
+constexpr Duration kSlotTolerance = 500ms;
+// A shorter break is a restart of the publisher, which does not end a silent subscription.
+constexpr Duration kMaxRestartTime = 4s;
+// A running encoder pauses for less.
+constexpr Duration kMaxPacketInterval = 1s;
+// A subscriber closes a gap's span 1 s after the gap, and then reports that.
+constexpr Duration kSpanClosingTime = 1500ms;
 
 Outcome get_reported_outcome(DeliveryState state) {
-  constexpr std::array kOutcomes{Outcome::kStarting, Outcome::kOnAir, Outcome::kVenue, Outcome::kNetwork,
-                                 Outcome::kLastMile, Outcome::kHost,  Outcome::kOutput};
+  constexpr std::array kOutcomes{Outcome::kStarting, Outcome::kOnAir, Outcome::kVenue,  Outcome::kNetwork,
+                                 Outcome::kLastMile, Outcome::kHost,  Outcome::kOutput, Outcome::kVenue};
   return kOutcomes.at(static_cast<size_t>(state));
 }
 
@@ -57,7 +65,7 @@ WallTime Attribution::find_lapse_time(const Record& record) const {
   if (record.status != RecordStatus::kSilent && record.status != RecordStatus::kAbandoned) return kOngoing;
   for (const Event& event : events_.find_events(EventKind::kOffAir, record.subject)) {
     const WallTime last_slot = event.start + get_delay(event.start);
-    if (last_slot > record.get_end()) return last_slot;
+    if (last_slot > record.get_end() && event.end - event.start > kMaxRestartTime) return last_slot;
   }
   return kOngoing;
 }
@@ -67,39 +75,77 @@ std::vector<Attribution::Window> Attribution::find_windows(const Record& record,
   std::vector<Window> windows;
   if (!is_gap(reported)) return windows;
   add_off_air_windows(record, reported, start, end, windows);
-  if (reported == Outcome::kVenue || reported == Outcome::kNetwork) {
-    add_venue_windows(record, start, windows);
-  } else if (reported == Outcome::kLastMile || reported == Outcome::kUnreported) {
+  if (reported <= Outcome::kHost) add_venue_windows(record, reported, start, windows);
+  if (reported == Outcome::kLastMile || reported == Outcome::kUnreported) {
     add_edge_windows(record, reported, start, windows);
+  } else if (record.state == DeliveryState::kBetweenEpochs) {
+    add_on_air_windows(record, windows);
   }
   return windows;
 }
 
-// No packet is owed between the last slot of one publisher and the first slot of the next.
+// No packet is owed between the last slot of one publisher and the first slot of the next. A span that exceeds this
+// interval by no more than the error of the times lies within it, unless the subscriber has counted missed packets
+// there.
 void Attribution::add_off_air_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
                                       std::vector<Window>& windows) const {
-  const bool has_missed_nothing = reported != Outcome::kUnreported && record.gap_packets == 0;
-  const bool is_upstream = reported == Outcome::kVenue || reported == Outcome::kNetwork;
+  const bool has_report = reported != Outcome::kUnreported;
+  const bool has_no_gap_packets = has_report && record.gap_packets == 0;
   for (const Event& event : events_.find_events(EventKind::kOffAir, record.subject)) {
-    Window window{event.start + get_delay(event.start), event.end + get_delay(event.end), {Outcome::kOffAir, &event}};
-    // The subscriber loses the signal before the last slot, unless it had lost it for another reason.
-    const WallTime early_start = event.start - kDetectionTime;
-    if (has_missed_nothing && is_upstream && (!event.is_declared || start >= early_start)) window.start = early_start;
-    // It then waits for a keyframe, unless it goes on waiting for another reason.
-    if (has_missed_nothing && end <= window.end + kRecoveryTime) window.end += kRecoveryTime;
+    const Duration delay = get_delay(event.start);
+    Window window{event.start + delay, event.end + get_delay(event.end), {Outcome::kOffAir, &event}};
+    if (window.end + kRecoveryTime <= start) continue;
+    if (!event.is_declared) {
+      if (has_no_gap_packets && reported <= Outcome::kNetwork) window.start = event.start - kDetectionTime;
+    } else if (has_no_gap_packets || (has_report && end > window.end)) {
+      // A subscriber closes its span at the end of an epoch of which it has missed packets.
+      if (start >= find_last_packet_time(event) + delay - kSlotTolerance) window.start = std::min(window.start, start);
+    }
+    // Release 0.2.0 recorded neither the first packet nor the wait for a keyframe.
+    const bool is_end_exact = events_.find_delay(event.end).has_value();
+    const bool is_proven_empty = record.state == DeliveryState::kVenue && record.released_packets == 0;
+    const Duration tolerance = !is_end_exact || is_proven_empty        ? kRecoveryTime
+                               : record.status < RecordStatus::kClosed ? kSlotTolerance + kSpanClosingTime
+                                                                       : kSlotTolerance;
+    // After the end of an open record, the report that closes it may be under way.
+    if (has_no_gap_packets && record.get_end() <= window.end + tolerance && end <= window.end + kRecoveryTime)
+      window.end = std::max(window.end, end + 1ns);
     if (window.end > start) windows.push_back(window);
   }
 }
 
+// The declaration of the end itself, if the encoder had been silent before it.
+WallTime Attribution::find_last_packet_time(const Event& off_air) const {
+  const std::span<const Event> runs = events_.find_events(EventKind::kOnAir, off_air.subject);
+  const auto run = std::ranges::lower_bound(runs, off_air.start - kMaxPacketInterval, {}, &Event::end);
+  return run != runs.end() ? std::min(run->end, off_air.start) : off_air.start;
+}
+
 // A venue's failure explains no gap that began after the slots of its end, and a silent encoder has no missed packets.
-void Attribution::add_venue_windows(const Record& record, WallTime start, std::vector<Window>& windows) const {
+// It overrides a holder's fault only for the packets that cannot have left the venue before their slots.
+void Attribution::add_venue_windows(const Record& record, Outcome reported, WallTime start,
+                                    std::vector<Window>& windows) const {
   for (const EventKind kind : {EventKind::kEncoderSilent, EventKind::kPublisherLost, EventKind::kVenueUnreachable}) {
     if (kind == EventKind::kEncoderSilent && record.gap_packets > 0) continue;
     for (const Event& event : events_.find_events(kind, record.subject)) {
       const WallTime last_slot = event.end + get_delay(event.end);
-      if (start < last_slot)
+      if (start >= last_slot) continue;
+      if (reported <= Outcome::kNetwork) {
         windows.push_back({event.start - kDetectionTime, last_slot + kRecoveryTime, {Outcome::kVenue, &event}});
+      } else if (const WallTime first_slot = event.start + get_delay(event.start); first_slot < event.end) {
+        windows.push_back({first_slot, event.end, {Outcome::kVenue, &event}});
+      }
     }
+  }
+}
+
+// A publisher was on air while the subscriber heard of none.
+void Attribution::add_on_air_windows(const Record& record, std::vector<Window>& windows) const {
+  if (record.status < RecordStatus::kClosed || record.released_packets > 0) return;
+  for (const Event& run : events_.find_events(EventKind::kOnAir, record.subject)) {
+    const Window window{run.start + get_delay(run.start), run.end + get_delay(run.end), {Outcome::kNetwork}};
+    if (std::min(window.end, record.get_end()) - std::max(window.start, record.start) > kSlotTolerance)
+      windows.push_back(window);
   }
 }
 
@@ -158,15 +204,59 @@ void Attribution::add_intervals(const Record& record, Outcome reported, WallTime
   if (reported == Outcome::kUnreported) return;
 
   // Missed packets are a gap whenever they were reported. Around a break, they belong to the longest one.
+  const bool is_distributed = distribute_gap_packets(record, timeline);
   auto counted = timeline.begin() + first_index;
   const auto is_off_air = [](const Interval& interval) { return interval.finding.outcome == Outcome::kOffAir; };
-  if (record.gap_packets > 0 && std::any_of(counted, timeline.end(), is_off_air)) {
+  if (!is_distributed && std::any_of(counted, timeline.end(), is_off_air)) {
     counted = std::ranges::max_element(counted, timeline.end(), {}, [&](const Interval& interval) {
       return is_off_air(interval) ? -1ns : interval.end - interval.start;
     });
     if (is_off_air(*counted)) counted = timeline.insert(counted, {counted->start, counted->start, {reported}, &record});
   }
-  counted->has_counts = true;
+  counted->has_releases = true;
+  if (!is_distributed) counted->gap_packets += record.gap_packets;
+}
+
+// Of the slots from `start` to `end`.
+Duration Attribution::measure_air_time(const std::string& feed, WallTime start, WallTime end) const {
+  const Duration delay = get_delay(start);
+  const std::span<const Event> runs = events_.find_events(EventKind::kOnAir, feed);
+  Duration total{};
+  for (auto run = std::ranges::upper_bound(runs, start - delay, {}, &Event::end);
+       run != runs.end() && run->start + delay < end; ++run) {
+    total += std::min(end, run->end + delay) - std::max(start, run->start + delay);
+  }
+  return total;
+}
+
+// Divides the missed packets of `record`, whose intervals end `timeline`, among the gaps in which they were due.
+// Returns false if the events do not show that any was published then.
+bool Attribution::distribute_gap_packets(const Record& record, std::vector<Interval>& timeline) const {
+  if (record.gap_packets == 0) return true;
+  const WallTime first_slot = record.start - (record.status == RecordStatus::kAbandoned ? 0s : record.silence);
+  std::vector<std::pair<Interval*, Duration>> weights;
+  Duration total_weight{};
+  for (auto interval = timeline.rbegin(); interval != timeline.rend() && interval->end > first_slot; ++interval) {
+    const Event* event = interval->finding.event;
+    if (!is_gap(interval->finding.outcome) || interval->record->state == DeliveryState::kVenue ||
+        (event != nullptr && event->kind == EventKind::kEncoderSilent)) {
+      continue;
+    }
+    const Duration weight = measure_air_time(record.subject, std::max(interval->start, first_slot), interval->end);
+    if (weight <= 0s) continue;
+    weights.emplace_back(&*interval, weight);
+    total_weight += weight;
+    if (interval->start <= first_slot) break;
+  }
+  uint64_t remaining_count = record.gap_packets;
+  for (const auto& [interval, weight] : weights) {
+    const double share = to_seconds(weight) / to_seconds(total_weight);
+    const auto count = static_cast<uint64_t>(std::min(static_cast<double>(record.gap_packets), 0x1p62) * share);
+    interval->gap_packets += std::min(count, remaining_count);
+    remaining_count -= std::min(count, remaining_count);
+  }
+  if (!weights.empty()) weights.back().first->gap_packets += remaining_count;
+  return !weights.empty();
 }
 
 std::vector<Interval> Attribution::build_timeline(std::span<const Record> series) const {

@@ -44,7 +44,8 @@ struct Interval {
   WallTime end;
   Finding finding;
   const Record* record = nullptr;
-  bool has_counts = false;  // The counts of `record` belong to this interval.
+  bool has_releases = false;  // The released packets of `record` belong to this interval.
+  uint64_t gap_packets = 0;
   bool is_ongoing = false;
 };
 
@@ -62,7 +63,8 @@ class Attribution {
   Finding find_current(const Record& record) const;
   // True if nothing is known of the time after the end of that record.
   bool is_unreported(const Record& record) const;
-  // True if the subscriber fell silent before its feed went off air, which ends the subscription.
+  // True if the subscriber fell silent before its feed went off air for more than a restart, which ends the
+  // subscription.
   bool has_lapsed(const Record& record) const { return find_lapse_time(record) <= now_; }
 
  private:
@@ -76,11 +78,15 @@ class Attribution {
   std::vector<Window> find_windows(const Record& record, Outcome reported, WallTime start, WallTime end) const;
   void add_off_air_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
                            std::vector<Window>& windows) const;
-  void add_venue_windows(const Record& record, WallTime start, std::vector<Window>& windows) const;
+  WallTime find_last_packet_time(const Event& off_air) const;
+  void add_venue_windows(const Record& record, Outcome reported, WallTime start, std::vector<Window>& windows) const;
+  void add_on_air_windows(const Record& record, std::vector<Window>& windows) const;
   WallTime find_lapse_time(const Record& record) const;
   void add_edge_windows(const Record& record, Outcome reported, WallTime start, std::vector<Window>& windows) const;
   void add_intervals(const Record& record, Outcome reported, WallTime start, WallTime end,
                      std::vector<Interval>& timeline) const;
+  Duration measure_air_time(const std::string& feed, WallTime start, WallTime end) const;
+  bool distribute_gap_packets(const Record& record, std::vector<Interval>& timeline) const;
 
   EventIndex events_;
   Duration configured_delay_;

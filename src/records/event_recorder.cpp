@@ -11,13 +11,23 @@ constexpr Duration kMaxInheritanceAge = kMaxCheckpointInterval + 15s;
 
 }  // namespace
 
-void EventRecorder::receive_heartbeat(Instant now, const std::string& node, Heartbeat heartbeat) {
-  Node& state = nodes_[node];
-  if (state.heard_time != kLongAgo && state.heartbeat.run_id != heartbeat.run_id)
+void EventRecorder::receive_heartbeat(Instant now, const NodeConfig& node, Heartbeat heartbeat) {
+  Node& state = nodes_[node.name];
+  heartbeat.run_age = std::max<Duration>(heartbeat.run_age, 0s);
+  if (state.heard_time != kLongAgo && state.heartbeat.run_id != heartbeat.run_id) {
     state.interruption_start = state.heard_time;
-  state.run_start_time = now - std::clamp<Duration>(heartbeat.run_age, 0s, kMaxRecordDuration);
+  } else if (state.heard_time != kLongAgo && node.role == Role::kEdge) {
+    // By the edge's clock, so that a late thread of this gateway causes no silence.
+    edge_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.heartbeat.run_age);
+  }
+  state.run_start_time = now - std::min(heartbeat.run_age, kMaxRecordDuration);
   state.heartbeat = std::move(heartbeat);
   heard_time_ = state.heard_time = now;
+}
+
+void EventRecorder::receive_inputs(Instant now, const FeedInputs& inputs) {
+  heard_time_ = now;
+  feeds_.receive_inputs(now, inputs);
 }
 
 Instant EventRecorder::get_heard_time(const std::string& node) const {
@@ -35,11 +45,22 @@ bool EventRecorder::has_source_region(Instant now, const std::string& node, cons
          std::ranges::count(found->second.heartbeat.source_regions, hash_feed_name(region)) > 0;
 }
 
-// The other nodes' timeouts expire up to one interval before that of the last one heard.
-bool EventRecorder::is_isolated(Instant now) const {
+// Since any node was heard.
+Duration EventRecorder::get_idle_time(Instant now) const {
   Instant heard_time = std::max(listen_time_, heard_time_);
   for (const auto& [region, time] : region_times_) heard_time = std::max(heard_time, time);
-  return now - heard_time > kNodeTimeout - kHeartbeatInterval - 250ms;
+  return now - heard_time;
+}
+
+// The other nodes' timeouts expire up to one interval before that of the last one heard.
+bool EventRecorder::is_isolated(Instant now) const {
+  return get_idle_time(now) > kNodeTimeout - kHeartbeatInterval - 250ms;
+}
+
+// For edges and ingests. If a gateway is cut off, all nodes fall silent together.
+Duration EventRecorder::get_short_timeout(Instant now) const {
+  const bool hears_others = get_idle_time(now) < kShortNodeTimeout / 2 && now - listen_time_ > kNodeTimeout;
+  return hears_others ? kShortNodeTimeout : kNodeTimeout;
 }
 
 void EventRecorder::review(const ClockReading& time, const NetworkConfig& config, bool is_leader) {
@@ -51,6 +72,7 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
   }
   Conditions conditions;
   find_node_conditions(time, config, conditions);
+  record_edge_interruptions(time, config);
   if (!is_leader) return;
   record_activity(time, config);
   add_unobserved_conditions(time, conditions);
@@ -69,7 +91,8 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
       open_events.try_emplace(key, *record);
     }
   }
-  const std::map<std::string, FeedRecorder::Condition> feed_conditions = feeds_.review(time, config, listen_time_);
+  const std::map<std::string, FeedRecorder::Condition> feed_conditions =
+      feeds_.review(time, config, listen_time_, get_short_timeout(time.now));
   for (const auto& [feed, condition] : feed_conditions) {
     if (condition.kind != EventKind::kNone) conditions[{condition.kind, feed}] = condition.start;
   }
@@ -108,7 +131,25 @@ void EventRecorder::start_event(const ClockReading& time, const EventKey& key, W
   continue_event(time, writer_.create_event(key.first, key.second, start), has_ended);
 }
 
-// A subscriber cannot tell which end of its link loses packets, but the links of different holders share only the edge.
+// An edge's silence that was shorter than its timeout is an event only if a subscriber has lost its link then.
+void EventRecorder::record_edge_interruptions(const ClockReading& time, const NetworkConfig& config) {
+  ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
+    if (record.state == DeliveryState::kLastMile && record.region == region_ && record.start <= time.wall_time)
+      edge_silences_.record_link_fault(record.node, time.now - (time.wall_time - record.start) - config.delay);
+    return true;
+  });
+  applied_change_ = ledger_.get_last_change();
+  edge_silences_.expire(time.now);
+  // A shorter interruption is repaired before the slots.
+  for (const EdgeSilences::Silence& silence : edge_silences_.take_interruptions(config.delay / 3)) {
+    if (!is_leader_ || silence.start < leadership_time_) continue;
+    Record event = writer_.create_event(EventKind::kNodeUnreachable, silence.edge, time.to_wall_time(silence.start));
+    writer_.extend_event(event, time.to_wall_time(silence.end), true);
+  }
+}
+
+// A subscriber cannot tell which end of its link loses packets. But the links of different holders share only the edge,
+// and so does a subscriber's with the link to this gateway.
 void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& conditions) const {
   struct Edge {
     size_t delivering_count = 0;
@@ -122,15 +163,19 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
     ++edges[record->node].failing_count;
     edges[record->node].failing_clients.insert(series.client);
   }
-  std::erase_if(edges, [](const auto& entry) { return entry.second.failing_clients.size() < 2; });
+  std::erase_if(edges, [&](const auto& entry) {
+    return entry.second.failing_clients.size() < 2 &&
+           !edge_silences_.find_loss_start(time.now, std::string(entry.first));
+  });
   if (edges.empty()) return;
   for (const auto& [series, record] : ledger_.get_current_records()) {
     const auto edge = edges.find(record->node);
     if (edge != edges.end() && record->state == DeliveryState::kDelivering) ++edge->second.delivering_count;
   }
   for (const auto& [name, edge] : edges) {
-    if (edge.failing_count > 2 * edge.delivering_count && is_reachable(time.now, std::string(name)))
-      conditions[{EventKind::kEdgeImpaired, std::string(name)}] = time.wall_time;
+    if (edge.failing_count <= 2 * edge.delivering_count || !is_reachable(time.now, std::string(name))) continue;
+    conditions[{EventKind::kEdgeImpaired, std::string(name)}] =
+        time.to_wall_time(edge_silences_.find_loss_start(time.now, std::string(name)).value_or(time.now));
   }
 }
 
@@ -170,6 +215,7 @@ void EventRecorder::record_activity(const ClockReading& time, const NetworkConfi
 void EventRecorder::find_node_conditions(const ClockReading& time, const NetworkConfig& config,
                                          Conditions& conditions) {
   const Instant now = time.now;
+  const Duration edge_timeout = get_short_timeout(now);
   for (const NodeConfig& node : config.nodes) {
     if (node.name == name_) continue;
     if (node.region != region_) {
@@ -183,7 +229,7 @@ void EventRecorder::find_node_conditions(const ClockReading& time, const Network
     }
     const Instant heard_time = get_heard_time(node.name);
     const std::optional<Instant> interruption_start = std::exchange(nodes_[node.name].interruption_start, std::nullopt);
-    if (now - heard_time > kNodeTimeout || interruption_start) {
+    if (now - heard_time > (node.role == Role::kEdge ? edge_timeout : kNodeTimeout) || interruption_start) {
       conditions[{EventKind::kNodeUnreachable, node.name}] = time.to_wall_time(interruption_start.value_or(heard_time));
     } else if (now - heard_time > kOverdueTime) {
       send_(node.name, encode_message(HeartbeatRequest{}));

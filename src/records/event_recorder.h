@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "records/edge_silences.h"
 #include "records/feed_recorder.h"
 
 namespace feedrelay {
@@ -20,8 +21,8 @@ class EventRecorder {
         send_(std::move(send)),
         listen_time_(now) {}
 
-  void receive_heartbeat(Instant now, const std::string& node, Heartbeat heartbeat);
-  void receive_inputs(Instant now, const FeedInputs& inputs) { feeds_.receive_inputs(now, inputs); }
+  void receive_heartbeat(Instant now, const NodeConfig& node, Heartbeat heartbeat);
+  void receive_inputs(Instant now, const FeedInputs& inputs);
   // A gateway of `region` has answered.
   void mark_region_heard(Instant now, const std::string& region) { region_times_[region] = now; }
   // This node could not have received heartbeats until now.
@@ -47,6 +48,9 @@ class EventRecorder {
   using Conditions = std::map<EventKey, WallTime>;  // With their start.
 
   Instant get_heard_time(const std::string& node) const;
+  Duration get_idle_time(Instant now) const;
+  Duration get_short_timeout(Instant now) const;
+  void record_edge_interruptions(const ClockReading& time, const NetworkConfig& config);
   void find_node_conditions(const ClockReading& time, const NetworkConfig& config, Conditions& conditions);
   void find_impaired_edges(const ClockReading& time, Conditions& conditions) const;
   void record_activity(const ClockReading& time, const NetworkConfig& config);
@@ -59,6 +63,8 @@ class EventRecorder {
   std::string region_;
   EventWriter writer_;
   FeedRecorder feeds_;
+  EdgeSilences edge_silences_;
+  uint64_t applied_change_ = 0;  // To edge_silences_.
   SendToNode send_;
   std::map<std::string, Node> nodes_;
   std::map<std::string, Instant> region_times_;

@@ -69,6 +69,27 @@ void FeedRecorder::record_packets(const ClockReading& time, const std::string& f
   note_record(*record);
 }
 
+// A feed counts as off air until its first packet is heard of. If that is late, the venue has been cut off since.
+void FeedRecorder::record_unheard_start(const ClockReading& time, const FeedConfig& feed,
+                                        const std::vector<FeedInput>& inputs, Duration delay) {
+  const History& history = histories_[feed.name];
+  if (!history.is_off_air()) return;
+  Instant first_time = kNever;
+  for (const FeedInput& input : inputs) {
+    const std::optional<Instant>& packet_time = input.activity.first_packet_time;
+    if (packet_time && time.to_wall_time(*packet_time) > history.on_air_end &&
+        ledger_.find_record({get_declaration_series(feed.name, input.activity), 0}) == nullptr) {
+      first_time = std::min(first_time, *packet_time);
+    }
+  }
+  if (first_time < first_review_time_ || time.now - first_time < std::max(delay, kTimeTolerance)) return;
+  const auto unreachable = unreachable_times_.find(feed.venue);
+  const bool was_unreachable = unreachable != unreachable_times_.end() && unreachable->second > first_time;
+  Record event = writer_.create_event(was_unreachable ? EventKind::kVenueUnreachable : EventKind::kPublisherLost,
+                                      feed.name, time.to_wall_time(first_time));
+  writer_.extend_event(event, time.wall_time, true);
+}
+
 void FeedRecorder::record_end(const ClockReading& time, const std::string& feed, const PublisherActivity& activity) {
   if (time.now - *activity.end_time > kMaxActivityAge) return;
   History& history = histories_[feed];
@@ -106,7 +127,9 @@ PublisherState FeedRecorder::record_inputs(const ClockReading& time, const std::
 }
 
 std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockReading& time,
-                                                                    const NetworkConfig& config, Instant listen_time) {
+                                                                    const NetworkConfig& config, Instant listen_time,
+                                                                    Duration venue_timeout) {
+  if (time.now - std::exchange(review_time_, time.now) > kTimeTolerance) first_review_time_ = time.now;
   ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
     note_record(record);
     return true;
@@ -133,12 +156,15 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
   for (const FeedConfig& feed : config.feeds) {
     const auto venue = venue_times.find(feed.venue);
     if (venue == venue_times.end()) continue;
-    const PublisherState state = record_inputs(time, feed.name, inputs[{feed.venue, hash_feed_name(feed.name)}]);
+    if (time.now - venue->second > venue_timeout) unreachable_times_[feed.venue] = time.now;
+    const std::vector<FeedInput>& feed_inputs = inputs[{feed.venue, hash_feed_name(feed.name)}];
+    record_unheard_start(time, feed, feed_inputs, config.delay);
+    const PublisherState state = record_inputs(time, feed.name, feed_inputs);
     const History& history = histories_[feed.name];
     if (state < PublisherState::kEncoderSilent && history.is_off_air()) {
       const WallTime known_end = std::max(history.declaration_time, history.off_air_end);
       conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(listen_time)};
-    } else if (time.now - venue->second <= kNodeTimeout) {
+    } else if (time.now - venue->second <= venue_timeout) {
       const EventKind failure =
           state >= PublisherState::kWaiting ? EventKind::kEncoderSilent : EventKind::kPublisherLost;
       conditions[feed.name] = {state == PublisherState::kSending ? EventKind::kNone : failure, time.wall_time};

@@ -24,8 +24,9 @@ class FeedRecorder {
 
   void receive_inputs(Instant now, const FeedInputs& message);
   // The leader calls it several times a second. Returns the conditions by feed. A feed is absent while its ingests may
-  // yet be heard: this gateway has been listening since `listen_time`.
-  std::map<std::string, Condition> review(const ClockReading& time, const NetworkConfig& config, Instant listen_time);
+  // yet be heard: this gateway has been listening since `listen_time`. A venue is unreachable after `venue_timeout`.
+  std::map<std::string, Condition> review(const ClockReading& time, const NetworkConfig& config, Instant listen_time,
+                                          Duration venue_timeout);
 
  private:
   struct HeardInput {
@@ -50,6 +51,8 @@ class FeedRecorder {
 
   void note_record(const Record& record);
   void record_packets(const ClockReading& time, const std::string& feed, const PublisherActivity& activity);
+  void record_unheard_start(const ClockReading& time, const FeedConfig& feed, const std::vector<FeedInput>& inputs,
+                            Duration delay);
   void record_end(const ClockReading& time, const std::string& feed, const PublisherActivity& activity);
   // Returns the best state of the publishers that have not ended the feed.
   PublisherState record_inputs(const ClockReading& time, const std::string& feed, std::vector<FeedInput> inputs);
@@ -59,6 +62,9 @@ class FeedRecorder {
   std::string region_;
   std::map<std::string, Ingest> ingests_;
   std::map<std::string, History> histories_;
+  std::map<std::string, Instant> unreachable_times_;  // By venue: when none of its ingests was last heard.
+  Instant review_time_ = kLongAgo;
+  Instant first_review_time_;  // Of the current series of reviews.
   uint64_t applied_change_ = 0;
 };
 

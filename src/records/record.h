@@ -72,7 +72,7 @@ struct Record {
   std::string node;     // A subscription's edge. The gateway that observed an event.
   WallTime start;
   Duration duration{};
-  Duration silence{};
+  Duration silence{};  // Of a subscription that is not abandoned: DeliverySpan::gap_lead.
   uint64_t released_packets = 0;
   uint64_t released_bytes = 0;
   uint64_t gap_packets = 0;
@@ -85,8 +85,8 @@ struct Record {
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kRegionActive && state <= DeliveryState::kOutput &&
-           is_event() == series.client.empty() &&
+    return status <= RecordStatus::kFinal && event <= EventKind::kRegionActive &&
+           state <= DeliveryState::kBetweenEpochs && is_event() == series.client.empty() &&
            std::max({series.client.size(), subject.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            start >= WallTime{} && 0s <= duration && duration <= kMaxRecordDuration && 0s <= silence &&
            silence <= kMaxSilence;

@@ -94,7 +94,7 @@ void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Hear
       events_.mark_region_heard(now, region);
     }
   }
-  events_.receive_heartbeat(now, sender.name, std::move(heartbeat));
+  events_.receive_heartbeat(now, sender, std::move(heartbeat));
 }
 
 void RecordKeeper::detect_pause(Instant now) {
@@ -112,7 +112,7 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   const Heartbeat previous =
       std::exchange(heartbeat_, {heartbeat_.run_id, has_stalled_feeds, list_source_regions(time.now)});
   if (previous.has_stalled_feeds != has_stalled_feeds || previous.source_regions != heartbeat_.source_regions ||
-      time.now - heartbeat_time_ >= kHeartbeatInterval) {
+      self_.role == Role::kEdge || time.now - heartbeat_time_ >= kHeartbeatInterval) {
     heartbeat_time_ = time.now;
     send_to_gateways(encode_heartbeat(time.now));
   }

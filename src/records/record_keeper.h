@@ -16,7 +16,7 @@ namespace feedrelay {
 // the regions that do not answer it. Two leaders at once do no harm, because their records merge.
 class RecordKeeper {
  public:
-  static constexpr Duration kReviewInterval = 250ms;
+  static constexpr Duration kReviewInterval = kEdgeHeartbeatInterval;
   // What a node keeps in memory.
   static constexpr Duration kMaxRecordAge = 24h;
   static constexpr size_t kMaxRecordCount = 250'000;

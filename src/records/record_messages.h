@@ -25,6 +25,11 @@ struct ClockReading {
 inline constexpr Duration kHeartbeatInterval = 1s;
 // A silent node is probed several times before this.
 inline constexpr Duration kNodeTimeout = 3s;
+// The loss of an edge or ingest must be recorded before its subscribers report or fall silent, or others are blamed.
+// Edges therefore send heartbeats, and ingests their inputs, at every review. Their timeout applies only while the
+// gateway hears other nodes.
+inline constexpr Duration kEdgeHeartbeatInterval = 250ms;
+inline constexpr Duration kShortNodeTimeout = 1500ms;
 
 // Feeds travel as hashes of their names, so that hundreds fit into a datagram.
 inline uint32_t hash_feed_name(const std::string& name) { return static_cast<uint32_t>(hash_text(name)); }

@@ -26,8 +26,11 @@ constexpr double kClientRecordBurst = 30'000;
 
 Record change_status(Record record, RecordStatus status) {
   record.status = status;
+  if (status == RecordStatus::kAbandoned) record.silence = 0s;
   return record;
 }
+
+Duration get_gap_lead(const DeliverySpan& span) { return std::clamp<Duration>(span.gap_lead, 0s, kMaxSilence); }
 
 bool is_valid_report(const DeliveryReport& report, const NetworkConfig& config) {
   return !report.spans.empty() && report.age <= kMaxAge && config.find_feed(report.feed) != nullptr &&
@@ -68,6 +71,7 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
     return false;
   }
   record->duration = duration;
+  record->silence = get_gap_lead(span);
   record->released_packets = span.released_packets;
   record->released_bytes = span.released_bytes;
   record->gap_packets = span.gap_packets;
@@ -121,6 +125,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
                         .node = span.edge.empty() ? edge : span.edge,
                         .start = *subscription.acceptance_time + span.start,
                         .duration = span.end - span.start,
+                        .silence = get_gap_lead(span),
                         .released_packets = span.released_packets,
                         .released_bytes = span.released_bytes,
                         .gap_packets = span.gap_packets};

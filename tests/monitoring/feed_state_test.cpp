@@ -112,6 +112,16 @@ TEST_F(FeedStateTest, ASubscriberThatDiedInOneMatchIsNotAffectedInTheNext) {
   EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["gap_seconds"], 10 + to_seconds(config_->delay), 1.5);
 }
 
+TEST_F(FeedStateTest, ACutOffSubscriberStaysAffectedThroughARestartOfThePublisher) {
+  subscribers_[1].is_reporting = false;
+  run_for(10s);
+  publishers_[0].state = kStopped;
+  run_for(3s);
+  start_publisher(kSending);
+  run_for(20s);
+  EXPECT_THAT(list_outages(), ElementsAre("unreported: far"));
+}
+
 TEST(ActivityLog, TellsTheStateFromThePublishersOwnAccount) {
   ActivityLog log;
   const Instant now{100s};

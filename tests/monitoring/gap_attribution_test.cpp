@@ -1,4 +1,6 @@
 // Each gap has the length and the cause of its fault.
+#include <gtest/gtest-spi.h>
+
 #include "monitoring/network_view.h"
 #include "monitoring/status_text.h"
 #include "tests/monitoring/record_network.h"
@@ -38,6 +40,23 @@ class GapAttributionTest : public DeliveryRecordsTest {
   }
   void stop_region_b() {
     std::erase_if(keepers_, [](const auto& entry) { return entry.first[0] == 'b'; });
+  }
+
+  void set_delay(Duration delay) {
+    NetworkConfig config = *config_;
+    config.delay = delay;
+    config_ = std::make_shared<const NetworkConfig>(config);
+    for (auto& [name, keeper] : keepers_) keeper.set_config(config_);
+    run_for(5s);
+  }
+  // The subscriber reports a gap 500 ms after its first slot.
+  void stop_ingest() {
+    viewer_ = "b-gateway-0";
+    keepers_.erase("a-ingest");
+    run_for(config_->delay + 500ms);
+    start_span(subscribers_[1], kNetwork);
+    subscribers_[1].report_time = now_;
+    run_for(10s);
   }
 
   std::vector<Record> spans_;
@@ -123,6 +142,80 @@ TEST_F(GapAttributionTest, LossAtMostHoldersOfAnEdgeIsTheNetworks) {
   for (const size_t index : {2, 3}) start_span(subscribers_[index], kLastMile);
   run_for(5s);
   EXPECT_THAT(list_outages(), ElementsAre("network: far second third"));
+}
+
+TEST_F(GapAttributionTest, ASilentEncoderBeforeTheEndIsNotOffAir) {
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(2500ms);
+  run_break();
+  add_span(kVenue, 12500ms, 45s);
+  EXPECT_NEAR(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2.5, 0.3);
+}
+
+TEST_F(GapAttributionTest, AnEpochThatTheSubscriberNeverHeardOfIsTheNetworks) {
+  run_break();
+  publishers_ = {{"feed", PublisherState::kStopped, publishers_[0].activity}};
+  run_for(10s);
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 2}}};
+  run_for(10s);
+  add_span(kBetweenEpochs, 12500ms, 82500ms);
+  const json totals = create_totals(*config_);
+  EXPECT_NEAR(totals["gap_seconds_by_cause"]["network"], 30, 0.5);
+  EXPECT_LT(totals["gap_seconds_by_cause"]["venue"], 0.5);
+}
+
+TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeBelowItsTimeoutExplainsAGap) {
+  set_delay(600ms);
+  is_cut_ = [](const std::string& from, const std::string&) { return from == "b-edge"; };
+  run_for(600ms);
+  start_span(subscribers_[1], kLastMile);
+  run_for(200ms);
+  is_cut_ = [](auto&, auto&) { return false; };
+  start_span(subscribers_[1], kDelivering);
+  run_for(5s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("network"));
+  start_span(subscribers_[1], kLastMile);
+  run_for(5s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("network", "last_mile"));
+}
+
+TEST_F(GapAttributionTest, ALossyEdgeIsNotBlamedOnItsOnlyHolder) {
+  is_cut_ = [&](const std::string& from, const std::string&) {
+    return from == "b-edge" && random_.draw_fraction() < 0.4;
+  };
+  run_for(config_->delay);
+  start_span(subscribers_[1], kLastMile);
+  run_for(20s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("network"));
+}
+
+// Open bug: an edge that loses packets only towards one holder looks exactly like that holder's lossy access link.
+TEST_F(GapAttributionTest, AnEdgeThatIsLossyOnlyTowardsItsOnlyHolderIsNotBlamedOnIt) {
+  start_span(subscribers_[1], kLastMile);
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_causes("far"), ElementsAre("network")), "last_mile");
+}
+
+TEST_F(GapAttributionTest, ADeadEdgeIsNeverShownAsItsSubscribersFault) {
+  viewer_ = "b-gateway-0";
+  while (subscribers_.size() < 20) add_subscriber("far", "b-edge");
+  run_for(5s + 150ms);
+  keepers_.erase("b-edge");
+  run_for(10s);
+  EXPECT_THAT(seen_outages_, ElementsAre("network: far"));
+}
+
+TEST_F(GapAttributionTest, ADeadVenueIsNeverShownAsTheNetworksFault) {
+  stop_ingest();
+  EXPECT_THAT(seen_outages_, ElementsAre("venue: far"));
+}
+
+// Open bug: the subscriber reports before the ingests' timeout has expired.
+TEST_F(GapAttributionTest, ADeadVenueIsNeverShownAsTheNetworksFaultAtAShortDelay) {
+  set_delay(500ms);
+  stop_ingest();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(seen_outages_, ElementsAre("venue: far")), "network: far");
+  EXPECT_THAT(list_causes("far"), ElementsAre("venue"));
 }
 
 TEST_F(GapAttributionTest, APausedGatewayDatesNoRecordByItsQueue) {

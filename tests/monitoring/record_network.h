@@ -87,8 +87,10 @@ class DeliveryRecordsTest : public testing::Test {
         subscriber.id, "feed", age, false, {closed.end() - std::min(std::ssize(closed), ptrdiff_t{2}), closed.end()}};
     report.spans.push_back({static_cast<uint32_t>(closed.size()), subscriber.state,
                             closed.empty() ? 0s : closed.back().end, age, subscriber.edge, 1, bytes});
-    const Buffer batch =
-        encode_message(ReportBatch{{{PeerId{subscriber.id}, subscriber.client, 0s, encode_message(report)}}});
+    forward_report(subscriber, encode_message(report));
+  }
+  void forward_report(const Subscriber& subscriber, const Buffer& report) {
+    const Buffer batch = encode_message(ReportBatch{{{PeerId{subscriber.id}, subscriber.client, 0s, report}}});
     for (const char* gateway : {"-gateway-0", "-gateway-1"})
       messages_.push_back({subscriber.edge, subscriber.edge.substr(0, 1) + gateway, batch});
   }
@@ -101,10 +103,14 @@ class DeliveryRecordsTest : public testing::Test {
     }
     backbone_bytes_ += is_remote ? message.bytes.size() : 0;
     if (const auto request = decode_message<DeliveryAcknowledgement>(message.bytes)) {
-      if (!is_lost()) subscribers_[request->subscription_id].report_time = now_;
+      if (!is_lost()) receive_acknowledgement(*request);
     } else {
       keepers_.at(message.receiver).receive_message(get_time(), message.sender, message.bytes);
     }
+  }
+
+  virtual void receive_acknowledgement(const DeliveryAcknowledgement& acknowledgement) {
+    subscribers_[acknowledgement.subscription_id].report_time = now_;
   }
 
   // Keeps each publisher's activity in step with its state.

@@ -139,6 +139,15 @@ TEST_F(DeliveryReporterTest, BlamesTheVenueForALostSignalThatLeftNoGap) {
   EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kVenue, kDelivering));
 }
 
+TEST_F(DeliveryReporterTest, DoesNotBlameTheVenueForALostSignalBetweenEpochs) {
+  reporter_.on_signal_changed(now_, false);
+  run_for(2s, false);
+  reporter_.on_epoch_changed(now_, EpochId{8});
+  reporter_.on_signal_changed(now_, true);
+  run_for(3s);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kBetweenEpochs, kDelivering));
+}
+
 TEST_F(DeliveryReporterTest, JoinsFrequentGapsAndCountsEveryByte) {
   for (int count = 0; count < 20; ++count) {
     reporter_.on_gap(now_, kEpoch, {0, 1});
