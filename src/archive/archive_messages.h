@@ -25,10 +25,11 @@ struct FetchRequest {
   SequenceRange range;     // At most kMaxFetchPackets.
   bool is_urgent = false;  // Overtakes the other requests of its channel.
   RangeSet skipped;        // Packets within `range` that are not requested.
+  bool needs_digests = false;  // Instead of the payloads.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, stream, range, is_urgent, skipped);
+    visit(id, stream, range, is_urgent, skipped, needs_digests);
   }
 };
 
@@ -56,17 +57,6 @@ struct RequestRefusal {
   }
 };
 
-// No packet before `end` has a later timestamp.
-struct TimeBound {
-  Sequence end = 0;
-  WallTime timestamp;
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(end, timestamp);
-  }
-};
-
 struct OfferedEpoch {
   EpochId epoch{};
   std::optional<Sequence> epoch_start;
@@ -75,12 +65,11 @@ struct OfferedEpoch {
   AirTime air_time;
   std::optional<EpochMarks> marks;  // Not set while its timestamps may change.
   RangeSet saved;  // Packets after `first_unsaved` that need no further copy to be saved. It may omit some.
-  std::vector<TimeBound> time_bounds;  // Spread over `overdue`.
   RangeSet to_verify;                  // Those of the archive's unverified packets that another disk has too.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, epoch_start, first_unsaved, overdue, air_time, marks, saved, time_bounds, to_verify);
+    visit(epoch, epoch_start, first_unsaved, overdue, air_time, marks, saved, to_verify);
   }
 };
 
@@ -102,7 +91,7 @@ struct ReportedEpoch {
   EpochId epoch{};
   bool has_end = false;  // The epoch is offered as settled, and that is synced.
   RangeSet synced;       // And written or read in the last seconds.
-  RangeSet deleted;      // Or not needed, because the archive has synced the same payloads from a standby.
+  RangeSet deleted;
   RangeSet unverified;   // Synced earlier. They count once the archive has read them again.
 
   bool operator==(const ReportedEpoch&) const = default;

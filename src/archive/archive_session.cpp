@@ -124,8 +124,6 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
     merge_offered_knowledge(stream, epoch);
-    // A publisher that was cut off would otherwise send everything again that its standby has aired.
-    if (!epoch.overdue.is_empty()) epoch.overdue.remove(context_.store.find_replaced_packets(stream, epoch));
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
@@ -156,12 +154,10 @@ void ArchiveSession::send_report(Instant now) {
     // The epoch's first packets may have been stored since the offer.
     merge_offered_knowledge(stream, offered);
     const SequenceRange unsaved{offered.first_unsaved, kEndOfSequences};
-    RangeSet unneeded = store.find_replaced_packets(stream, offered);
-    unneeded.add(store.get_knowledge(stream).deleted);
     const RangeSet synced = store.confirm_packets(stream, unsaved);
     const RangeSet verified = store.get_log().get_verified(now, stream);
     epochs.push_back({offered.epoch, offered.marks && store.confirm_end(stream, *offered.marks),
-                      synced.get_intersection(verified), unneeded.get_intersection({unsaved}),
+                      synced.get_intersection(verified), store.get_knowledge(stream).deleted.get_intersection({unsaved}),
                       synced.get_difference(verified)});
   }
   if (store.get_log().get_write_error()) epochs.clear();

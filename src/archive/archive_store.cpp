@@ -17,8 +17,6 @@ constexpr Duration kManifestRetryDelay = 1s;
 constexpr Duration kAirTimeWriteDelay = 2s;
 // Shorter than the silence after which an ingest admits another publisher.
 constexpr Duration kMaxAirTimePause = 500ms;
-// Of the difference between two publishers' timestamps of one payload that a cut gives.
-constexpr Duration kMaxInputOffsetError = 1s;
 
 // The marks that decide the order of a replay, whether it needs proof of the epoch's end, and what a retention keeps.
 bool is_same_succession(const std::optional<EpochMarks>& marks, const std::optional<EpochMarks>& other) {
@@ -62,6 +60,7 @@ void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded) {
   for (const auto& [stream, air_time] : loaded->manifest->air_times) {
     StreamState& state = find_or_add_stream(stream);
     state.synced_air_time = state.knowledge.air_time = air_time;
+    index_cut(stream);
   }
   for (const Deletion& claim : loaded->manifest->claimed_deletions)
     find_or_add_stream(claim.stream).claimed_deleted = claim.ranges;
@@ -123,32 +122,16 @@ bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, co
   return store_packets(stream, std::move(run));
 }
 
-// Either input may lack datagrams, so only the timestamps show how far the successor covers the replaced epoch. Replay
-// expects the declined packets within the successor's packet count.
-RangeSet ArchiveStore::find_replaced_packets(const StreamKey& stream, const OfferedEpoch& offered) const {
-  RangeSet replaced;
-  for (auto other = streams_.lower_bound({stream.feed}); other != streams_.end() && other->first.feed == stream.feed;
-       ++other) {
-    const StreamKnowledge& knowledge = other->second.knowledge;
-    const std::optional<EpochCut>& cut = knowledge.air_time.get_cut();
-    if (!cut || !cut->is_seamless || cut->epoch != stream.epoch || other->first == stream || !knowledge.epoch_start)
-      continue;
-    const StreamIndex& successor = log_.get_index().get_stream(other->first);
-    if (successor.get_held().is_empty()) continue;
-    const IndexEntry& last = *successor.find_entry(successor.get_held().get_bounds().end - 1);
-    const WallTime covered_time = (last.is_partial ? last.first_timestamp : last.last_timestamp) -
-                                  (cut->successor_start - cut->timestamp) - kMaxInputOffsetError;
-    Sequence covered_end = cut->end;
-    for (const TimeBound& bound : offered.time_bounds) {
-      if (bound.timestamp < covered_time) covered_end = std::max(covered_end, bound.end);
-    }
-    const Sequence offset = cut->end - *knowledge.epoch_start;
-    RangeSet covered = successor.get_held();
-    covered.add(knowledge.deleted);
-    for (const SequenceRange& range : covered.get_ranges())
-      replaced.add(intersect_ranges({range.begin + offset, range.end + offset}, {cut->end, covered_end}));
-  }
-  return replaced;
+void ArchiveStore::index_cut(const StreamKey& stream) {
+  const std::optional<EpochCut>& cut = get_knowledge(stream).air_time.get_cut();
+  if (cut && cut->is_seamless && cut->epoch != stream.epoch)
+    seamless_successors_[{stream.feed, cut->epoch}][cut->end] = stream.epoch;
+}
+
+const std::map<Sequence, EpochId>& ArchiveStore::get_seamless_successors(const StreamKey& stream) const {
+  static const std::map<Sequence, EpochId> no_successors;
+  const auto found = seamless_successors_.find(stream);
+  return found == seamless_successors_.end() ? no_successors : found->second;
 }
 
 // A replay needs an epoch's succession and cut, and its air time wherever another epoch was on air too.
@@ -190,6 +173,7 @@ void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge know
   state.claimed_deleted.add(new_claims);
   const StreamKnowledge previous = state.knowledge;
   state.knowledge.merge(knowledge);
+  if (!previous.air_time.get_cut()) index_cut(stream);
   if (state.knowledge.last_timestamp != previous.last_timestamp) state.last_timestamp_time = now_;
   if (state.knowledge.air_time != previous.air_time || !new_claims.get_difference(state.knowledge.deleted).is_empty()) {
     manifest_write_time_ = std::min(manifest_write_time_, now_ + kAirTimeWriteDelay);

@@ -50,9 +50,8 @@ class ArchiveStore {
   const RangeSet& get_held(const StreamKey& stream) const { return log_.get_index().get_stream(stream).get_held(); }
   const StreamKnowledge& get_knowledge(const StreamKey& stream) const { return get_state(stream).knowledge; }
   const std::vector<DeletedSpan>& get_deleted_spans(const StreamKey& stream) const { return get_state(stream).spans; }
-  // The offered packets after the cut of `stream` that no replay would return, because the standby that took over is
-  // held well beyond them.
-  RangeSet find_replaced_packets(const StreamKey& stream, const OfferedEpoch& offered) const;
+  // The epochs that have taken over from `stream` with the same input, by the end of their cuts.
+  const std::map<Sequence, EpochId>& get_seamless_successors(const StreamKey& stream) const;
   // The held packets among `packets` that a replay would still return after a crash. The others wait for a write of the
   // manifest, which this call requests.
   RangeSet confirm_packets(const StreamKey& stream, SequenceRange packets);
@@ -93,6 +92,7 @@ class ArchiveStore {
   const StreamState& get_state(const StreamKey& stream) const;
   StreamState& find_or_add_stream(const StreamKey& stream);
   void note_held_packets(const StreamKey& stream);
+  void index_cut(const StreamKey& stream);
   Sequence find_confirmable_end(const StreamKey& stream) const;
   void start_manifest_write(Instant now);
 
@@ -103,6 +103,7 @@ class ArchiveStore {
   std::optional<Error> open_error_;
   std::map<StreamKey, StreamState> streams_;
   std::map<std::string, size_t> epoch_counts_;
+  std::map<StreamKey, std::map<Sequence, EpochId>> seamless_successors_;
   uint64_t version_ = 0;
   Instant now_;  // As of run_completions.
 

@@ -8,6 +8,8 @@ constexpr size_t kMaxPendingBytes = size_t{96} << 20;
 // A packet from a spool was overdue before it was offered, so it is written ahead of live packets of up to this age.
 constexpr Duration kSpooledPacketAge = 2s;
 constexpr size_t kReservedUrgentRequests = 12;
+// Each one reads the disk.
+constexpr size_t kMaxLookupCount = 4;
 constexpr Duration kScanInterval = 20ms;
 // Publishers and peers send several messages a second. What a silent one owes is requested from the other sources,
 // such as the next publisher of its spool, long before its channel times out.
@@ -48,18 +50,28 @@ bool BackfillSource::process_reply(Instant now, Bytes message) {
   std::optional<FetchResult> result = client_.process_reply(now, message);
   if (!result) return false;
   const StreamKey& stream = result->request.stream;
-  release_claim(stream, RangeSet{result->request.range}.get_difference(result->request.skipped));
+  RangeSet released = RangeSet{result->request.range}.get_difference(result->request.skipped);
   Availability& availability = available_[stream];
   availability.ranges.remove(result->absent);
   if (not_before_ != WallTime{}) refuse_early_packets(stream, result->runs);
   if (!result->runs.empty()) store_.merge_knowledge(stream, {availability.epoch_start});
-  for (const PacketRun& run : result->runs) {
+  if (!result->request.needs_digests) {
+    store_runs(now, stream, result->runs);
+  } else if (!result->runs.empty()) {
+    for (const PacketRun& run : result->runs) released.remove(run.get_range());
+    resolver_.start_lookup(stream, std::move(result->runs));
+  }
+  release_claim(stream, released);
+  scan_time_ = kLongAgo;
+  return true;
+}
+
+void BackfillSource::store_runs(Instant now, const StreamKey& stream, const std::vector<PacketRun>& runs) {
+  for (const PacketRun& run : runs) {
     if (!store_.store_packets(stream, run, live_stream_ ? kSpooledPacketAge : Duration{})) continue;
     ledger_.fetched_packet_count += run.get_range().get_size();
     if (live_stream_) ledger_.quotas.charge_bytes(now, stream.feed, run.get_byte_size());
   }
-  scan_time_ = kLongAgo;
-  return true;
 }
 
 // Timestamps do not decrease within an epoch, so nothing before a refused packet is fetched either.
@@ -94,10 +106,16 @@ void BackfillSource::request_packets(Instant now, BulkChannel& channel, const St
   if (needed.is_empty() || (live_stream_ && !ledger_.quotas.admits_fetch(now, stream.feed, is_backlog))) return;
   TokenBucket& bucket = ledger_.backlog_bucket;
   bucket.refill(now, kMaxBacklogPacketRate, kMaxBacklogPacketRate.get_bytes(5 * kScanInterval));
-  while (!needed.is_empty() && client_.get_outstanding_count() < limit && (!is_backlog || bucket.get_balance() >= 0)) {
-    const RangeSet requested = client_.request_first_packets(now, channel, stream, needed, is_urgent);
+  const RangeSet candidates = resolver_.select_candidates(stream);
+  while (!needed.is_empty() && client_.get_outstanding_count() + resolver_.get_lookup_count() < limit &&
+         (!is_backlog || bucket.get_balance() >= 0)) {
+    const bool needs_digests = candidates.contains(needed.get_bounds().begin);
+    if (needs_digests && !is_urgent && resolver_.get_lookup_count() >= kMaxLookupCount) break;
+    const RangeSet requested = client_.request_first_packets(
+        now, channel, stream, needs_digests ? needed.get_intersection(candidates) : needed.get_difference(candidates),
+        is_urgent, needs_digests);
     if (is_backlog) bucket.consume(static_cast<double>(requested.count_members()));
-    needed.remove(SequenceRange{0, requested.get_bounds().end});
+    needed.remove(requested);
     claims_[stream].add(requested);
     ledger_.requested[stream].add(requested);
   }
@@ -115,6 +133,11 @@ void BackfillSource::request_live_packets(Instant now, BulkChannel& channel) {
 }
 
 void BackfillSource::send_requests(Instant now, BulkChannel& channel) {
+  for (const DigestResolver::Lookup& lookup : resolver_.take_finished_lookups()) {
+    store_runs(now, lookup.stream, lookup.runs);
+    release_claim(lookup.stream, lookup.packets);
+    scan_time_ = kLongAgo;
+  }
   if (now < scan_time_ + kScanInterval) return;
   scan_time_ = now;
   if (client_.detect_stall(now, channel)) return channel.close();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "archive/archive_store.h"
+#include "archive/digest_resolver.h"
 #include "archive/feed_quotas.h"
 #include "archive/fetch.h"
 #include "base/token_bucket.h"
@@ -23,7 +24,7 @@ class BackfillSource {
  public:
   // The source's packets with a timestamp before `not_before` are refused.
   BackfillSource(ArchiveStore& store, BackfillLedger& ledger, WallTime not_before = {})
-      : store_(store), ledger_(ledger), not_before_(not_before) {}
+      : store_(store), ledger_(ledger), not_before_(not_before), resolver_(store) {}
   BackfillSource(const BackfillSource&) = delete;
   ~BackfillSource();
 
@@ -47,6 +48,7 @@ class BackfillSource {
 
   void release_claim(const StreamKey& stream, const RangeSet& packets);
   void release_all_claims();
+  void store_runs(Instant now, const StreamKey& stream, const std::vector<PacketRun>& runs);
   void refuse_early_packets(const StreamKey& stream, std::vector<PacketRun>& runs);
   size_t get_request_limit(Instant now, bool is_urgent) const;
   void request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
@@ -58,6 +60,7 @@ class BackfillSource {
   const WallTime not_before_;
   std::map<StreamKey, Sequence> refused_ends_;
   FetchClient client_;
+  DigestResolver resolver_;
   std::map<StreamKey, RangeSet> claims_;  // This source's part of ledger_.requested.
   std::map<StreamKey, Availability> available_;
   std::optional<StreamKey> live_stream_;  // Set if the source is a publisher.

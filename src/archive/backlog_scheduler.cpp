@@ -71,7 +71,6 @@ void BacklogScheduler::trim_offer(Instant now, SaveOffer& offer) const {
   for (OfferedEpoch& epoch : offer.epochs) {
     epoch.overdue =
         epoch.epoch == spool_.get_current_epoch() ? epoch.overdue.get_intersection({due.get_bounds()}) : RangeSet{};
-    epoch.time_bounds.clear();
   }
 }
 

@@ -1,5 +1,7 @@
 #include "archive/fetch.h"
 
+#include "archive/payload_digest.h"
+
 namespace feedrelay {
 namespace {
 
@@ -75,6 +77,7 @@ FetchServer::ReadResult FetchServer::build_reply(const FetchRequest& request, co
   if (!request.skipped.is_empty()) remove_skipped_packets(runs, request.skipped);
   const Sequence granted_begin = limits.not_before != WallTime{} ? remove_earlier_packets(runs, limits.not_before) : 0;
   if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
+  if (request.needs_digests) replace_payloads_by_digests(runs);
   uint64_t count = 0;
   for (const PacketRun& run : runs) count += run.get_range().get_size();
   return {encode_reply({request.id, std::move(runs), withheld_begin, granted_begin}), count,
@@ -139,13 +142,13 @@ SequenceRange FetchClient::send_request(Instant now, BulkChannel& channel, const
 }
 
 RangeSet FetchClient::request_first_packets(Instant now, BulkChannel& channel, const StreamKey& stream,
-                                            const RangeSet& packets, bool is_urgent) {
+                                            const RangeSet& packets, bool is_urgent, bool needs_digests) {
   if (requests_.empty()) progress_time_ = now;
   const Sequence begin = packets.get_bounds().begin;
   RangeSet requested = packets.get_intersection({{begin, begin + kMaxFetchPackets}});
   const SequenceRange range = requested.get_bounds();
   const uint64_t id = next_id_++;
-  channel.send(requests_[id] = {id, stream, range, is_urgent, RangeSet{range}.get_difference(requested)});
+  channel.send(requests_[id] = {id, stream, range, is_urgent, RangeSet{range}.get_difference(requested), needs_digests});
   return requested;
 }
 

@@ -72,7 +72,7 @@ class FetchClient {
                              bool is_urgent = false);
   // Requests the first of `packets`, which may be many short ranges, and returns those.
   RangeSet request_first_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& packets,
-                                 bool is_urgent);
+                                 bool is_urgent, bool needs_digests = false);
   // Returns nullopt unless `message` answers an outstanding request.
   std::optional<FetchResult> process_reply(Instant now, Bytes message);
   // True if the peer keeps the channel alive and sends no data, as with a hung disk.

@@ -22,7 +22,6 @@ constexpr Duration kStallTimeout = 2s;
 // The resolution of the save lag.
 constexpr Duration kArrivalInterval = 100ms;
 constexpr size_t kMaxOfferedEpochs = 32;
-constexpr uint64_t kMaxTimeBoundCount = 16;
 constexpr size_t kMaxOfferedRanges = 32;
 constexpr size_t kMaxOfferedSavedRanges = 8;
 // A smaller change of the host's clock is not worth a write of the epoch records.
@@ -305,13 +304,6 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
       offered.saved.add(range);
   }
   if (!log_.are_reads_stalled(now)) offered.overdue = get_stream(epoch).get_held().get_intersection({{0, overdue_end}});
-  const SequenceRange bounds = offered.overdue.get_bounds();
-  for (Sequence end = bounds.begin; end < bounds.end;) {
-    const IndexEntry& entry =
-        *get_stream(epoch).find_entry(std::min(end + bounds.get_size() / kMaxTimeBoundCount, bounds.end - 1));
-    end = entry.range.end;
-    offered.time_bounds.push_back({end, entry.last_timestamp + get_timestamp_correction(epoch)});
-  }
   offered.overdue.add(select_overdue_pending(now, epoch));
   offered.overdue = merge_closest_ranges(std::move(offered.overdue));
   return offered;

@@ -176,7 +176,6 @@ TEST_F(ReplayCompleteness, ADeletionCoversPacketsThatNoArchiveKnewOf) {
   EXPECT_NONFATAL_FAILURE(expect_replay({kFeed}, false, "0-99 300-599"), "0-99 200-599");
 }
 
-// An open bug.
 TEST_F(ReplayCompleteness, AReplacedPublishersBacklogFillsAHoleInTheInputOfItsStandby) {
   standby_.start();
   publish(200);
@@ -189,7 +188,9 @@ TEST_F(ReplayCompleteness, AReplacedPublishersBacklogFillsAHoleInTheInputOfItsSt
   main_.has_bulk_path = true;
   main_.stop();
   standby_.stop();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-1999"), "0-499 520-1999");
+  expect_replay({kFeed}, true, "0-1999");
+  expect_replay({.feed = kFeed, .epoch = main_.epoch}, true, "0-1999");
+  EXPECT_EQ(main_.saved.size(), 2000U);
 }
 
 // An open bug.

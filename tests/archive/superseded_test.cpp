@@ -121,11 +121,16 @@ TEST_F(SupersededTest, TheBacklogOfAReplacedPublisherIsSavedAndNotReplayed) {
 }
 
 // The replaced publisher's input lacked 400 datagrams, so its sequence numbers lag behind its successor's.
-TEST_F(SupersededTest, AReplacedPublisherSavesWhatFollowsTheLastPacketOfItsSuccessor) {
+TEST_F(SupersededTest, AReplacedPublisherSavesAllAndSendsOnlyThePayloadsThatItsSuccessorLacks) {
   constexpr Sequence kCutEnd = 300;
   constexpr Sequence kLackedCount = 400;
   record_live(kFirst, {0, kCutEnd});
   save_epoch(kSecond, {kCutEnd, 2000}, {{kCutEnd, 2000}}, 0s, make_seamless_cut(kCutEnd));
+  uint64_t sent_bytes = 0;
+  cluster_.network.filter = [&, next_filter = cluster_.network.filter](SentDatagram& datagram) {
+    if (datagram.source.ip == host_.addresses[0].ip) sent_bytes += datagram.bytes.size();
+    return next_filter(datagram);
+  };
 
   const std::unique_ptr<Saver> saver = start_saver(std::make_shared<SimulatedFileSystem>(1));
   const PacketRun run = make_recorded_run(kSecond, {kCutEnd + kLackedCount, 2100});
@@ -135,11 +140,25 @@ TEST_F(SupersededTest, AReplacedPublisherSavesWhatFollowsTheLastPacketOfItsSucce
     cluster_.run_for(kRecordingPacketInterval);
   }
   ASSERT_TRUE(cluster_.run_until([&] { return saver->is_drained(); }, 10s));
-  const uint64_t saved_count = saver->get_status(cluster_.network.get_time()).saved_packets;
+  EXPECT_EQ(saver->get_status(cluster_.network.get_time()).saved_packets, run.get_range().get_size());
   host_.node = nullptr;
-  // The last 100 packets, and no more than 2 s before them.
-  EXPECT_GE(saved_count, 100);
-  EXPECT_LE(saved_count, 500);
+  // The last 100 packets, and no more than the size of 2 s before them, to each archive.
+  EXPECT_LE(sent_bytes, 2 * make_recorded_run(kSecond, {1600, 2100}).get_byte_size());
+
+  struct PacketComparer final : ReplayListener {
+    void on_packet(Instant /*now*/, const PacketHeader& header, Bytes payload) override {
+      intact_count += is_recorded_packet_intact(
+          kSecond, {header.sequence + kLackedCount, header.timestamp, header.is_keyframe, payload});
+    }
+    void on_gap(Instant /*now*/, EpochId /*epoch*/, SequenceRange /*range*/) override {}
+    void on_finished(Instant /*now*/, const ReplayResult& /*result*/) override { is_finished = true; }
+
+    uint64_t intact_count = 0;
+    bool is_finished = false;
+  } comparer;
+  cluster_.run_replay(
+      comparer, [&] { return comparer.is_finished; }, {{.epoch = kFirst, .first_sequence = kCutEnd}}, {{}, {}, {"*"}});
+  EXPECT_EQ(comparer.intact_count, run.get_range().get_size());
 }
 
 TEST_F(SupersededTest, APublisherThatReturnsIsReplayedAroundItsReplacement) {
