@@ -1,20 +1,27 @@
 # `delete` reported success and left the selected part of a backlog
 
-**Found by** the independent storage test (model-run).
+**Found by** the independent storage test, and again by the independent operator test (both model-run).
 
 **How it showed.** `--to` lay in a hole that a running publisher had yet to save. The command printed "deleted", and about 600 of the 900 selected
-packets were saved and served seconds later.
+packets were saved and served seconds later. Likewise, a publisher that was cut off restored 400 deleted payloads when its link returned.
 
-**Cause.** A time counted as resolved once every packet that an archive had held was on one side of it. Unsaved packets were ignored.
+**Cause.** An order named only sequence ranges, and those only of packets that an archive had held.
 
-**Fix.** The epoch's marks name the packets that are published and may still come from the spool. If a time lies among them, `delete` waits
-up to 5 s and then fails without deleting anything. Reported packets that lie wholly in the range are deleted too, and leave the spool. An epoch
-without a recorded end gives a warning: refusing would block the deletion for good after the loss of a publisher's host. `prune` deletes what is
-certain, and its next run deletes the rest.
+**Fix.** Reported packets that lie wholly in the range are deleted too. If a time lies among them, `delete` waits up to 5 s and then fails without deleting anything.
 
-The independent operator test (model-run) then found that a replaced publisher restored 400 deleted payloads when its link returned, after a
-deletion without a warning. Archives now also decline what was deleted from a seamless successor, and the warning covers replaced epochs.
+For unreported packets, the signed order carries the selection and each archive's clock. Every archive applies it to whatever it holds, then or later, and leaves such
+packets out of its replies until it has. Refusing the command instead would block it for good after the loss of a publisher's host.
 
-**Not fixed.** Packets that no archive knew of at the deletion are otherwise still saved later, as the warning says.
+An order that outlives its command must not erase what is published afterwards:
 
-**Tests.** `ReplayCompleteness.AReplacedPublisherDoesNotRestoreDeletedPayloads`, `ReplayCompleteness.ADeletionFailsIfItsTimeLiesAmongUnsavedPackets` and `ADeletionIncludesOfferedPackets`.
+| Danger | Rule |
+|---|---|
+| `--all`, or `--to` in the future | The order ends at the archives' clock readings |
+| A publisher's clock is up to 10 s behind | That end is converted with the epoch's measured lead over the same archives. Until there is one, it is 20 s earlier |
+| A spool has unconfirmed timestamps | It is kept, as [a deletion of known packets](bug-unconfirmed-time-pruned.md) keeps it |
+
+An epoch whose own publisher never reached an archive has no measured lead, so its timestamps are taken as they are, with an error of up to 10 s.
+
+**Tests.** `ReplayCompleteness.ADeletion*`, `AReplacedPublisherDoesNotRestoreDeletedPayloads`, and `DeletionScope.AppliesToPacketsThatAnArchiveSavedBeforeItGotTheOrder`.
+
+**Cost.** Manifest version 4. The deleted part of a backlog is still uploaded and written once. Every confirmed `delete` stores an order, even if it finds nothing.

@@ -10,4 +10,4 @@ It also went back across a deletion, to a keyframe from which nothing could be d
 
 **Fix.** The search does not start from an epoch whose successor has the keyframe, and crosses no deletion into an earlier epoch.
 
-**Test.** `RandomFaults.DeletionsAndReplaysByTimeMatchTheModel` shows the deletion, in the `asan` preset. The three takeovers have no test yet.
+**Test.** `RandomFaults.DeletionsAndReplaysByTimeMatchTheModel` shows the deletion, in the `asan` preset. `ReplayCompleteness.TheKeyframeSearchDoesNotContinueBehindAReplacedEpoch` shows the three takeovers.

@@ -79,10 +79,12 @@ void ArchiveSession::process_deletion(const DeleteRequest& request) {
   is_deleting_ = true;
 }
 
-// A client gets no packet from before its rights, and none before its slot.
+// A client gets no packet from before its rights, none before its slot, and none that is about to be deleted.
 FetchLimits ArchiveSession::get_fetch_limits(Instant now, const StreamKey& stream) const {
   if (is_peer_an_archive()) return {};
-  return {peer_.grant.not_before, context_.store.find_aged_end(now, stream, context_.embargo.get_duration(now))};
+  return {.not_before = peer_.grant.not_before,
+          .withheld_begin = context_.store.find_aged_end(now, stream, context_.embargo.get_duration(now)),
+          .deletion_rules = context_.store.find_deletion_rules(stream)};
 }
 
 bool ArchiveSession::is_peer_an_archive() const {

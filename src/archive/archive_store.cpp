@@ -40,6 +40,7 @@ ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, u
             .max_pending_bytes = kMaxPendingBytes,
             .write_policy = std::move(write_policy)},
            seed),
+      scoped_deletions_(log_, std::bind_front(&ArchiveStore::add_derived_deletion, this)),
       max_epochs_per_feed_(max_epochs_per_feed) {
   disk_->submit(DiskQueue::kWrite, [this](FileSystem& file_system) {
     return [this, loaded = load_manifest(file_system)](Instant /*now*/) { adopt_manifest(loaded); };
@@ -57,6 +58,7 @@ void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded) {
   for (const Deletion& deletion : manifest_.unsigned_deletions) delete_packets(deletion.stream, deletion.ranges);
   for (const DeletionOrder& order : loaded->manifest->orders) apply_order(order);
   synced_order_count_ = manifest_.orders.size();
+  for (const auto& [stream, span] : loaded->manifest->derived_deletions) add_derived_deletion(stream, span);
   for (const auto& [stream, air_time] : loaded->manifest->air_times) {
     StreamState& state = find_or_add_stream(stream);
     state.synced_air_time = state.knowledge.air_time = air_time;
@@ -77,6 +79,12 @@ void ArchiveStore::run_completions(Instant now) {
   disk_->run_completions(now);
   if (!is_open_) return;
   for (const StreamKey& stream : log_.take_changed_streams()) note_held_packets(stream);
+  check_scoped_deletions();
+}
+
+void ArchiveStore::check_scoped_deletions() {
+  for (const StreamKey& stream : std::exchange(unchecked_streams_, {}))
+    scoped_deletions_.check_stream(stream, get_knowledge(stream));
 }
 
 ArchiveStore::StreamState& ArchiveStore::find_or_add_stream(const StreamKey& stream) {
@@ -94,6 +102,7 @@ void ArchiveStore::note_held_packets(const StreamKey& stream) {
   const StreamIndex& index = log_.get_index().get_stream(stream);
   StreamState& state = find_or_add_stream(stream);
   state.version = ++version_;
+  unchecked_streams_.insert(stream);
   if (index.get_held().is_empty()) return;
   merge_knowledge(stream, {.epoch_start = index.get_epoch_start(),
                            .first_timestamp = index.find_entry(0)->first_timestamp,
@@ -181,6 +190,7 @@ void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge know
   const std::optional<EpochMarks>& marks = state.knowledge.marks;
   if (!is_same_succession(marks, previous.marks) || (marks && !is_same_extent(*marks, *previous.marks)))
     manifest_write_time_ = kLongAgo;
+  if (marks != previous.marks) unchecked_streams_.insert(stream);
   if (state.knowledge != previous || !new_claims.is_empty()) state.version = ++version_;
 }
 
@@ -188,6 +198,7 @@ bool ArchiveStore::add_order(const DeletionOrder& order, const Credentials& cred
   if (order_signatures_.contains(order.signature)) return true;
   if (!order.verify_signature(credentials)) return false;
   apply_order(order);
+  for (StreamKey& stream : list_streams(order.feed)) unchecked_streams_.insert(std::move(stream));
   return true;
 }
 
@@ -198,10 +209,32 @@ void ArchiveStore::apply_order(const DeletionOrder& order) {
     delete_packets(stream, {range});
     find_or_add_stream(stream).spans.push_back({range, order.from, order.to});
   }
+  scoped_deletions_.add_order(order);
   manifest_.orders.push_back(order);
   order_versions_.push_back(++version_);
   order_signatures_.insert(order.signature);
   manifest_write_time_ = kLongAgo;
+}
+
+void ArchiveStore::add_derived_deletion(const StreamKey& stream, const DeletedSpan& span) {
+  delete_packets(stream, {span.range});
+  std::vector<DeletedSpan>& spans = find_or_add_stream(stream).derived_spans;
+  SequenceRange range = span.range;
+  std::erase_if(spans, [&](const DeletedSpan& other) {
+    if (other.from != span.from || other.to != span.to || other.range.begin > range.end || range.begin > other.range.end)
+      return false;
+    range = {std::min(range.begin, other.range.begin), std::max(range.end, other.range.end)};
+    return true;
+  });
+  spans.push_back({range, span.from, span.to});
+  manifest_write_time_ = kLongAgo;
+}
+
+std::vector<DeletedSpan> ArchiveStore::list_deleted_spans(const StreamKey& stream) const {
+  const StreamState& state = get_state(stream);
+  std::vector<DeletedSpan> spans = state.spans;
+  spans.insert(spans.end(), state.derived_spans.begin(), state.derived_spans.end());
+  return spans;
 }
 
 void ArchiveStore::delete_packets(const StreamKey& stream, const RangeSet& ranges) {
@@ -227,18 +260,26 @@ Sequence ArchiveStore::find_aged_end(Instant now, const StreamKey& stream, Durat
   return index.find_held_end(recent != nullptr ? recent->range.begin : kEndOfSequences);
 }
 
-RangeSet ArchiveStore::get_missing(const StreamKey& stream) const {
-  const StreamKnowledge& knowledge = get_knowledge(stream);
-  return knowledge.known.get_difference(knowledge.deleted).get_difference(get_held(stream));
+// A peer's claim only explains a hole: that of an unsigned deletion after this disk was replaced, or of packets that the
+// peer has found in the scope of an order. Whatever another peer still holds is fetched all the same.
+RangeSet ArchiveStore::select_credible_claims(const StreamKey& stream) const {
+  const StreamState& state = get_state(stream);
+  const RangeSet claims = state.claimed_deleted.get_difference(state.knowledge.deleted);
+  if (claims.is_empty()) return {};
+  if (!find_deletion_rules(stream).empty()) return claims.get_difference(get_held(stream));
+  const RangeSet& known = state.knowledge.known;
+  return claims.get_intersection({{0, known.get_bounds().end}}).get_difference(known);
 }
 
-// A peer's claim only explains a hole, for instance that of an unsigned deletion after this disk was replaced.
+RangeSet ArchiveStore::get_missing(const StreamKey& stream) const {
+  const StreamKnowledge& knowledge = get_knowledge(stream);
+  const RangeSet missing = knowledge.known.get_difference(knowledge.deleted).get_difference(get_held(stream));
+  return missing.is_empty() ? missing : missing.get_difference(select_credible_claims(stream));
+}
+
 StreamSummary ArchiveStore::summarize_stream(const StreamKey& stream) const {
-  const StreamState& state = get_state(stream);
-  StreamSummary summary{stream, state.knowledge, get_held(stream)};
-  const RangeSet& known = state.knowledge.known;
-  summary.knowledge.deleted.add(
-      state.claimed_deleted.get_intersection({{0, known.get_bounds().end}}).get_difference(known));
+  StreamSummary summary{stream, get_knowledge(stream), get_held(stream)};
+  summary.knowledge.deleted.add(select_credible_claims(stream));
   return summary;
 }
 
@@ -266,6 +307,7 @@ std::vector<DeletionOrder> ArchiveStore::list_orders(uint64_t known_version) con
 }
 
 Instant ArchiveStore::poll(Instant now) {
+  check_scoped_deletions();
   Instant deadline = is_open_ ? log_.poll(now) : kNever;
   if (is_open_ && !is_writing_manifest_) {
     const Instant write_time = std::max(manifest_write_time_, manifest_retry_time_);
@@ -287,6 +329,7 @@ void ArchiveStore::start_manifest_write(Instant now) {
     if (state.knowledge.marks) manifest.marks.push_back({stream, *state.knowledge.marks});
     if (RangeSet claimed = state.claimed_deleted.get_difference(state.knowledge.deleted); !claimed.is_empty())
       manifest.claimed_deletions.push_back({stream, std::move(claimed)});
+    for (const DeletedSpan& span : state.derived_spans) manifest.derived_deletions.push_back({stream, span});
   }
   // Commits do not wait for the two syncs. Only a new deletion is ordered after the freeing of its space.
   const DiskQueue queue = are_deletions_synced() ? DiskQueue::kRead : DiskQueue::kWrite;

@@ -6,16 +6,10 @@
 #include <set>
 
 #include "archive/manifest.h"
+#include "archive/scoped_deletions.h"
 #include "storage/segment_log.h"
 
 namespace feedrelay {
-
-// One range of a DeletionOrder.
-struct DeletedSpan {
-  SequenceRange range;
-  std::optional<WallTime> from;
-  std::optional<WallTime> to;
-};
 
 class ArchiveStore {
  public:
@@ -49,7 +43,12 @@ class ArchiveStore {
   const std::map<std::string, size_t>& get_epoch_counts() const { return epoch_counts_; }
   const RangeSet& get_held(const StreamKey& stream) const { return log_.get_index().get_stream(stream).get_held(); }
   const StreamKnowledge& get_knowledge(const StreamKey& stream) const { return get_state(stream).knowledge; }
-  const std::vector<DeletedSpan>& get_deleted_spans(const StreamKey& stream) const { return get_state(stream).spans; }
+  // All packets of their ranges are deleted.
+  std::vector<DeletedSpan> list_deleted_spans(const StreamKey& stream) const;
+  // These may cover held packets, which are about to be deleted.
+  std::vector<DeletedSpan> find_deletion_rules(const StreamKey& stream) const {
+    return scoped_deletions_.find_rules(stream, get_knowledge(stream));
+  }
   // The epochs that have taken over from `stream` with the same input, by the end of their cuts.
   const std::map<Sequence, EpochId>& get_seamless_successors(const StreamKey& stream) const;
   // The held packets among `packets` that a replay would still return after a crash. The others wait for a write of the
@@ -80,6 +79,7 @@ class ArchiveStore {
     uint64_t version = 0;
     Instant last_timestamp_time;  // When knowledge.last_timestamp was learned.
     std::vector<DeletedSpan> spans;
+    std::vector<DeletedSpan> derived_spans;
     RangeSet claimed_deleted;  // By peers.
     // As in the manifest on disk.
     AirTime synced_air_time;
@@ -88,16 +88,21 @@ class ArchiveStore {
 
   void adopt_manifest(const Result<LoadedManifest>& loaded);
   void apply_order(const DeletionOrder& order);
+  void add_derived_deletion(const StreamKey& stream, const DeletedSpan& span);
   void delete_packets(const StreamKey& stream, const RangeSet& ranges);
   const StreamState& get_state(const StreamKey& stream) const;
   StreamState& find_or_add_stream(const StreamKey& stream);
   void note_held_packets(const StreamKey& stream);
   void index_cut(const StreamKey& stream);
+  void check_scoped_deletions();
+  RangeSet select_credible_claims(const StreamKey& stream) const;
   Sequence find_confirmable_end(const StreamKey& stream) const;
   void start_manifest_write(Instant now);
 
   const std::unique_ptr<Disk> disk_;
   SegmentLog log_;
+  ScopedDeletions scoped_deletions_;
+  std::set<StreamKey> unchecked_streams_;  // By `scoped_deletions_`.
   const size_t max_epochs_per_feed_;
   bool is_open_ = false;
   std::optional<Error> open_error_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/random.h"
+
 namespace feedrelay {
 namespace {
 
@@ -61,7 +63,7 @@ Result<DeleteRequest> DeletionClient::make_request() {
   DeletionOrder order{selection.feed, selection.from, selection.to};
   for (RecordedEpoch epoch : listing.epochs) {
     const std::optional<EpochMarks>& marks = epochs[{epoch.feed, epoch.epoch}].knowledge.marks;
-    if (selection.to && !selection.epoch && marks && marks->latest_end_time > *selection.to) {
+    if (selection.to && !selection.epoch && marks && marks->may_be_later_than(selection.from, *selection.to)) {
       kept_epoch_warnings_.push_back(
           fmt::format("epoch {} of feed {} is kept, because no node could confirm its timestamps and it may be newer; "
                       "select it with --epoch",
@@ -76,8 +78,9 @@ Result<DeleteRequest> DeletionClient::make_request() {
     epochs_.push_back(std::move(epoch));
   }
   DeleteRequest request;
+  order.scope = make_scope();
   order.sign(authority_);
-  if (!order.ranges.empty()) request.orders.push_back(std::move(order));
+  if (!order.ranges.empty() || order.scope) request.orders.push_back(std::move(order));
   // Passing on the orders that too few archives have synced lets a second run finish the first.
   std::map<Signature, size_t> synced_counts;
   for (const auto& [name, reply] : survey_.get_replies()) {
@@ -94,6 +97,18 @@ Result<DeleteRequest> DeletionClient::make_request() {
     }
   }
   return request;
+}
+
+std::optional<DeletionScope> DeletionClient::make_scope() {
+  const Selection& selection = options_.selection;
+  DeletionScope scope{selection.epoch,
+                      {selection.first_sequence.value_or(0), selection.last_sequence.value_or(kEndOfSequences - 1) + 1}};
+  const bool needs_epoch = selection.first_sequence || selection.last_sequence;
+  if (needs_epoch && !epochs_.empty()) scope.epoch = epochs_.front().epoch;
+  if (selection.feed.empty() || (needs_epoch && !scope.epoch)) return std::nullopt;
+  for (const auto& [name, reply] : survey_.get_replies())
+    scope.clock_readings.push_back({hash_text(name), reply.wall_time});
+  return scope;
 }
 
 void DeletionClient::send_requests(Instant now) {

@@ -27,7 +27,7 @@ struct DeletionResult {
 
 // Needs credentials that may replay the feed. It deletes only from a listing that the archives vouch for, so that no
 // saved packet of the selection is overlooked, and only what is proven to be selected. Archives that are down learn of
-// the deletion from their peers.
+// the deletion from their peers. Selected packets that only a spool has are deleted when they reach an archive.
 class DeletionClient final : public Node {
  public:
   DeletionClient(const Environment& environment, Authority authority, const DeletionOptions& options);
@@ -41,6 +41,7 @@ class DeletionClient final : public Node {
  private:
   size_t get_required_count() const { return std::min<size_t>(2, survey_.get_archive_count()); }
   Result<DeleteRequest> make_request();
+  std::optional<DeletionScope> make_scope();
   void send_requests(Instant now);
   void finish(std::optional<Error> error);
 

@@ -9,6 +9,7 @@ namespace {
 Buffer encode_signed_bytes(const DeletionOrder& order) {
   Buffer bytes;
   MessageWriter{bytes}(std::string("feedrelay deletion"), order.feed, order.from, order.to, order.ranges);
+  if (order.scope) MessageWriter{bytes}(*order.scope);
   return bytes;
 }
 

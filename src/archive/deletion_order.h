@@ -20,6 +20,44 @@ struct EpochRange {
   }
 };
 
+// The packets of `range` whose timestamps are from `from` up to, and excluding, `to`.
+struct DeletedSpan {
+  SequenceRange range;
+  std::optional<WallTime> from;
+  std::optional<WallTime> to;
+
+  bool covers_packet(Sequence sequence, WallTime timestamp) const {
+    return range.contains(sequence) && (!from || timestamp >= *from) && (!to || timestamp < *to);
+  }
+  bool operator==(const DeletedSpan&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(range, from, to);
+  }
+};
+
+struct ClockReading {
+  uint64_t node_id = 0;  // As in ClockLead.
+  WallTime time;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(node_id, time);
+  }
+};
+
+// Extends an order to all packets of its selection that were published before it, even if only a spool had them.
+struct DeletionScope {
+  std::optional<EpochId> epoch;
+  SequenceRange sequences = kAllSequences;
+  std::vector<ClockReading> clock_readings;  // Of the archives, just before the order was signed.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(epoch, sequences, clock_readings);
+  }
+};
+
 struct DeletionOrder {
   std::string feed;
   // Bounds of the deleted packets' timestamps, with which a later time search can exclude them. `to` is exclusive.
@@ -27,6 +65,7 @@ struct DeletionOrder {
   std::optional<WallTime> to;
   std::vector<EpochRange> ranges;
   Signature signature{};
+  std::optional<DeletionScope> scope;  // Not set by version 0.2.0 and earlier.
 
   void sign(const Authority& authority);
   // True if the trust anchor of `credentials` has signed the other fields.
@@ -34,7 +73,7 @@ struct DeletionOrder {
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, from, to, ranges, signature);
+    visit(feed, from, to, ranges, signature, scope);
   }
 };
 

@@ -5,6 +5,17 @@
 #include "base/range_set.h"
 
 namespace feedrelay {
+namespace {
+
+// Unconfirmed timestamps that are younger are probably right, so a deletion with both times trusts them.
+constexpr Duration kMaxUnconfirmedAge = 1h;
+
+}  // namespace
+
+bool EpochMarks::may_be_later_than(std::optional<WallTime> from, WallTime to) const {
+  return latest_end_time > to &&
+         (!from || first_timestamp.value_or(last_timestamp) < *latest_end_time - kMaxUnconfirmedAge);
+}
 
 void EpochMarks::merge(const EpochMarks& other) {
   is_offered |= other.is_offered;

@@ -36,11 +36,13 @@ struct EpochMarks {
   WallTime published_time;                  // The epoch's clock while `published_end` was current.
   std::optional<EpochId> predecessor;       // It ended on the same host before this epoch's first packet arrived.
   std::vector<ClockLead> clock_leads;       // By node ID.
-  // Set if the timestamps may be far too early, because no node could confirm them. The epoch ended before it.
+  // Set if the timestamps may be too early, because no node could confirm them. The epoch ended before it.
   std::optional<WallTime> latest_end_time;
 
   // True if the archives have all that they will ever get of the epoch.
   bool is_settled() const { return has_ended && first_unsaved >= published_end; }
+  // True if a deletion of the times from `from` to `to` must keep the epoch, because it may really be later than `to`.
+  bool may_be_later_than(std::optional<WallTime> from, WallTime to) const;
   void merge(const EpochMarks& other);
   void add_clock_lead(const ClockLead& lead);
   // The least difference, this epoch's clock minus that of `other`, that all common nodes agree on.

@@ -20,11 +20,12 @@ Buffer encode_reply(const FetchReply& reply) {
   return bytes;
 }
 
-void remove_skipped_packets(std::vector<PacketRun>& runs, const RangeSet& skipped) {
+void remove_packets(std::vector<PacketRun>& runs, const RangeSet& skipped, const std::vector<DeletedSpan>& rules) {
   std::vector<PacketRun> parts;
   for (const PacketRun& run : runs) {
     for (const PacketRecord record : run) {
-      if (skipped.contains(record.sequence)) continue;
+      const auto is_covered = [&](const DeletedSpan& rule) { return rule.covers_packet(record.sequence, record.timestamp); };
+      if (skipped.contains(record.sequence) || std::ranges::any_of(rules, is_covered)) continue;
       if (parts.empty() || parts.back().get_range().end != record.sequence) parts.emplace_back();
       parts.back().append(record);
     }
@@ -74,7 +75,7 @@ void FetchServer::set_throttled(Instant now, bool is_throttled) {
 
 FetchServer::ReadResult FetchServer::build_reply(const FetchRequest& request, const FetchLimits& limits,
                                                  std::optional<Sequence> withheld_begin, std::vector<PacketRun> runs) {
-  if (!request.skipped.is_empty()) remove_skipped_packets(runs, request.skipped);
+  if (!request.skipped.is_empty() || !limits.deletion_rules.empty()) remove_packets(runs, request.skipped, limits.deletion_rules);
   const Sequence granted_begin = limits.not_before != WallTime{} ? remove_earlier_packets(runs, limits.not_before) : 0;
   if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
   if (request.needs_digests) replace_payloads_by_digests(runs);

@@ -20,6 +20,7 @@ struct FetchLimits {
   WallTime not_before;                        // Earlier packets are left out.
   Sequence withheld_begin = kEndOfSequences;  // The peer may ask again for the packets from here on.
   Duration timestamp_correction{};            // Added to the stored timestamps.
+  std::vector<DeletedSpan> deletion_rules;    // The packets that they cover are left out.
 };
 
 // Removes the packets up to the last one that is stamped before `not_before`. Returns the end of those, or 0.

@@ -9,8 +9,16 @@ namespace {
 
 constexpr const char* kFileName = "manifest";
 constexpr const char* kTemporaryFileName = "manifest.new";
-constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kFormatVersion = 4;
 constexpr int kReadAttempts = 4;
+
+// As format versions 2 and 3 have it.
+struct UnscopedOrder : DeletionOrder {
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(feed, from, to, ranges, signature);
+  }
+};
 
 struct VersionedManifest {
   uint32_t version = 0;
@@ -19,7 +27,13 @@ struct VersionedManifest {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(version);
-    if (version == 2) return visit(manifest.unsigned_deletions, manifest.orders, manifest.air_times);
+    if (version == 2 || version == 3) {
+      std::vector<UnscopedOrder> orders;
+      visit(manifest.unsigned_deletions, orders, manifest.air_times);
+      manifest.orders.assign(orders.begin(), orders.end());
+      if (version == 3) visit(manifest.marks, manifest.claimed_deletions);
+      return;
+    }
     if (version != 1) return visit(manifest);
     // Neither the disk's ID nor the peers' marks, which follow the deletions, are needed.
     uint64_t disk_id = 0;

@@ -36,16 +36,27 @@ struct StreamMarks {
   }
 };
 
+struct StreamSpan {
+  StreamKey stream;
+  DeletedSpan span;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(stream, span);
+  }
+};
+
 struct Manifest {
   std::vector<Deletion> unsigned_deletions;  // From format version 1. They bind only this archive.
   std::vector<DeletionOrder> orders;
   std::vector<StreamAirTime> air_times;
   std::vector<StreamMarks> marks;
   std::vector<Deletion> claimed_deletions;  // A peer's unsigned deletions. They only explain holes.
+  std::vector<StreamSpan> derived_deletions;  // Packets that this archive has found in the scope of an order.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions);
+    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions, derived_deletions);
   }
 };
 

@@ -26,8 +26,6 @@ constexpr size_t kMaxOfferedRanges = 32;
 constexpr size_t kMaxOfferedSavedRanges = 8;
 // A smaller change of the host's clock is not worth a write of the epoch records.
 constexpr Duration kMinClockStep = 100ms;
-// Unconfirmed timestamps that are younger cannot shorten a retention period by much.
-constexpr Duration kMaxUnconfirmedAge = 1h;
 
 // Fills the smallest gaps until kMaxOfferedRanges remain. An archive usually holds those packets, and skips them.
 RangeSet merge_closest_ranges(RangeSet packets) {
@@ -168,12 +166,8 @@ void Spool::finalize_leftover_epochs(Duration host_offset, WallTime host_time) {
       // the packets to a routine deletion.
       step = std::max(clock.offset - host_offset, Duration{});
     }
-    const WallTime network_time = host_time - host_offset + clock.offset;
-    if (!is_same_boot && unsaved_.contains(epoch) &&
-        (first_entry == nullptr ||
-         first_entry->first_timestamp + stored.timestamp_correction + step < network_time - kMaxUnconfirmedAge)) {
-      marks_.set_latest_end_time(epoch, network_time);
-    }
+    if (!is_same_boot && unsaved_.contains(epoch))
+      marks_.set_latest_end_time(epoch, host_time - host_offset + clock.offset);
     EpochRecord& record = finalized_records_[epoch] = stored;
     record.provisional_clock.reset();
     if (std::chrono::abs(step) <= ReferenceClock::kTolerance) continue;
@@ -199,7 +193,8 @@ EpochRecord Spool::get_record(EpochId epoch) const {
 // Air time changes continuously, and is written only together with a sync. A change of clock and a cut are written at
 // once.
 void Spool::write_records(bool needs_air_time) {
-  if (!has_adopted_) return;
+  // A finalized record no longer shows that its timestamps were unconfirmed. Only the epoch's mark does.
+  if (!has_adopted_ || (!finalized_records_.empty() && !marks_.is_stored())) return;
   const bool keeps_all = log_.has_incomplete_segments();  // They may hold packets of any recorded epoch.
   const auto is_saved = [&](const auto& entry) { return !keeps_all && !unsaved_.contains(entry.first); };
   const auto is_stale = [&](const auto& entry) { return !is_clock_stored(entry.first) || !is_cut_stored(entry.first); };

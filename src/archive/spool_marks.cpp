@@ -133,7 +133,9 @@ std::vector<SpoolMarks::StoredEpoch> SpoolMarks::list_stored_epochs() const {
 std::optional<EpochMarks> SpoolMarks::describe_epoch(EpochId epoch, Duration timestamp_correction) const {
   const auto entry = std::ranges::find(entries_, epoch, &Entry::epoch);
   if (entry == entries_.end()) return {};
-  EpochMarks marks = entry->marks;
+  Entry measured = *entry;
+  measure_clock_leads(measured);
+  EpochMarks marks = std::move(measured.marks);
   if (marks.first_timestamp) *marks.first_timestamp += timestamp_correction;
   for (WallTime* time : {&marks.last_timestamp, &marks.published_time}) {
     if (*time != WallTime{}) *time += timestamp_correction;
@@ -150,7 +152,7 @@ std::vector<EpochId> SpoolMarks::list_ended_epochs() const {
 }
 
 bool SpoolMarks::is_drained() const {
-  return list_ended_epochs().empty() && (!is_loaded_ || (!is_writing_ && stored_ == list_stored_epochs()));
+  return list_ended_epochs().empty() && (!is_loaded_ || is_stored());
 }
 
 }  // namespace feedrelay

@@ -33,6 +33,8 @@ class SpoolMarks {
   std::optional<EpochMarks> describe_epoch(EpochId epoch, Duration timestamp_correction) const;
   // The oldest first.
   std::vector<EpochId> list_ended_epochs() const;
+  // True once the file has been loaded, and every change since has been written.
+  bool is_stored() const { return is_loaded_ && !is_writing_ && stored_ == list_stored_epochs(); }
   // True if no ended epoch is left, in memory or in the file.
   bool is_drained() const;
 

@@ -33,7 +33,11 @@ ExitStatus run_delete(const DeleteArguments& arguments) {
   const Result<DeletionResult> result =
       setup->run_deletion({*selection, {}, !arguments.is_confirmed, from_seconds(arguments.selection.timeout_seconds)});
   if (!result) return report_failure(ExitStatus::kFailure, result.error());
-  if (result->epochs.empty()) {
+  if (!result->kept_epoch_warnings.empty()) {
+    if (!result->epochs.empty()) fmt::print("{}", format_epoch_table(result->epochs));
+    fmt::print("{} selected epochs are kept; {}\n", result->kept_epoch_warnings.size(),
+               arguments.is_confirmed ? "the rest of the selection is erased" : "repeat with --yes to erase the rest");
+  } else if (result->epochs.empty()) {
     fmt::print("nothing of feed {} is recorded in the selected range\n", arguments.feed);
   } else {
     print_deletion(result->epochs, arguments.is_confirmed);

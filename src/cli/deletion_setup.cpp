@@ -45,7 +45,7 @@ Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) cons
   while (!client.get_result()) loop.run_once();
   if (client.get_result()->error) return tl::unexpected(*client.get_result()->error);
   for (const std::string& doubt : options.min_age ? std::vector<std::string>{} : client.get_result()->doubts)
-    spdlog::warn("{}; repeat the deletion if further packets of the range are saved", doubt);
+    spdlog::warn("{}; the deletion also applies to selected packets that reach the archives later", doubt);
   for (const std::string& warning : client.get_result()->kept_epoch_warnings) spdlog::warn("{}", warning);
   return *client.get_result();
 }

@@ -1,4 +1,6 @@
 // The spool of a publisher that exited before any node had told it the time.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
@@ -81,6 +83,19 @@ TEST(ProvisionalTime, ThatNoClockCanCorrectDoesNotExposeANewRecordingToARoutineD
       EXPECT_EQ(cluster.count_stored_packets(0), 0U);
     });
   }
+}
+
+TEST(ProvisionalTime, ThatIsSlightlyBehindDoesNotExposeANewRecordingToAShortRetention) {
+  measure_timestamp_error({1, -30min}, {2, 0s}, [&](TestCluster& cluster, WallTime true_time) {
+    EXPECT_FALSE(cluster.delete_packets({.feed = TestCluster::kFeed, .to = true_time - 10min}).error);
+    EXPECT_EQ(cluster.count_stored_packets(0), 1U);
+  });
+}
+
+// An open bug. The spool is the same as that of a host with a right clock that was off for 40 days.
+TEST(ProvisionalTime, IsCorrectedAfterARebootWithARightClock) {
+  const Duration timestamp_error = measure_timestamp_error({1, -kFortyDays}, {2, 0s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timestamp_error, 0s), "timestamp_error");
 }
 
 }  // namespace

@@ -165,7 +165,6 @@ TEST_F(ReplayCompleteness, AReplacedPublisherDoesNotRestoreDeletedPayloads) {
   expect_replay({kFeed}, false, "0-499 700-1700");
 }
 
-// An open bug.
 TEST_F(ReplayCompleteness, ADeletionCoversPacketsThatNoArchiveKnewOf) {
   publish(200);
   set_connected(main_, false);
@@ -173,7 +172,90 @@ TEST_F(ReplayCompleteness, ADeletionCoversPacketsThatNoArchiveKnewOf) {
   ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[100], times_[300]}).error);
   set_connected(main_, true);
   main_.stop();
-  EXPECT_NONFATAL_FAILURE(expect_replay({kFeed}, false, "0-99 300-599"), "0-99 200-599");
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) restart_archives();
+    expect_replay({kFeed}, false, "0-99 300-599");
+    expect_replay({kFeed, times_[300]}, true, "300-599");
+    expect_replay({kFeed, {}, times_[100]}, true, "0-99");
+    EXPECT_EQ(cluster_.count_stored_packets(0), 400U);
+  }
+}
+
+TEST_F(ReplayCompleteness, ADeletionCoversAnEpochThatNoArchiveKnewOf) {
+  set_connected(main_, false);
+  publish(400);
+  main_.kill();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[100]}).error);
+  restart_archives();
+  set_connected(main_, true);
+  main_.start();
+  publish(100);
+  main_.stop();
+  expect_replay({kFeed}, false, "0-99 400-499");
+}
+
+TEST_F(ReplayCompleteness, ADeletionOfASequenceRangeCoversPacketsThatNoArchiveKnewOf) {
+  publish(200);
+  set_connected(main_, false);
+  publish(400);
+  ASSERT_FALSE(cluster_.delete_packets({.feed = kFeed, .first_sequence = 100, .last_sequence = 299}).error);
+  set_connected(main_, true);
+  main_.start_epoch();
+  publish(200);
+  main_.stop();
+  expect_replay({kFeed}, false, "0-99 300-799");
+}
+
+TEST_F(ReplayCompleteness, ADeletionKeepsLaterPacketsWhateverThePublishersClock) {
+  for (const Duration clock_error : {-8s, 0s, 8s}) {
+    times_.clear();
+    main_.clock_error = clock_error;
+    main_.start_epoch();
+    set_connected(main_, false);
+    publish(200);
+    ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+    publish(100);
+    set_connected(main_, true);
+    publish(100);
+    main_.start_epoch();
+    publish(100);
+    main_.stop();
+    expect_replay({kFeed}, true, "200-499");
+    main_.start();
+  }
+}
+
+// Archive 2 saves the backlog before it learns of the deletion, and tells its peers that those packets exist.
+TEST(DeletionScope, AppliesToPacketsThatAnArchiveSavedBeforeItGotTheOrder) {
+  TestCluster cluster;
+  TestPublisher publisher(cluster, 110);
+  publisher.has_live_path = publisher.has_bulk_path = false;
+  publisher.start();
+  const WallTime start_time = publisher.get_time();
+  for (uint64_t index = 0; index < 400; ++index) {
+    publisher.publish({0, index});
+    cluster.run_for(kPacketInterval);
+  }
+  cluster.kill_archive(2);
+  ASSERT_FALSE(cluster.delete_packets({kFeed, start_time + 1s, start_time + 3s}).error);
+  for (const size_t index : {0U, 1U}) cluster.kill_archive(index);
+  // A publisher trusts an archive only once another node has sent its revocations.
+  cluster.start_archive(0);
+  publisher.has_bulk_path = true;
+  cluster.archives[0].file_system->conditions.capacity_bytes = 0;
+  cluster.run_for(5s);
+  cluster.kill_archive(0);
+  cluster.start_archive(2);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(2).is_open && cluster.count_stored_packets(2) == 400; }, 20s));
+  publisher.kill();
+  cluster.archives[0].file_system->conditions = {};
+  for (const size_t index : {0U, 1U}) cluster.start_archive(index);
+  cluster.run_for(15s);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(cluster.count_stored_packets(index), 200U);
+    EXPECT_TRUE(cluster.get_status(index).is_caught_up);
+  }
+  EXPECT_EQ(replay_payloads(cluster).format_runs(), "0-99 300-399");
 }
 
 TEST_F(ReplayCompleteness, AReplacedPublishersBacklogFillsAHoleInTheInputOfItsStandby) {
@@ -257,6 +339,22 @@ TEST_F(ReplayCompleteness, TheKeyframeMayLieInTheReplacedEpoch) {
   for (const size_t index : {105U, 115U, 140U})
     expect_replay({.feed = kFeed, .from = times_[index], .starts_at_keyframe = true}, true, "100-199");
   expect_replay({.feed = kFeed, .from = times_[160], .starts_at_keyframe = true}, true, "150-199");
+}
+
+TEST_F(ReplayCompleteness, TheKeyframeSearchDoesNotContinueBehindAReplacedEpoch) {
+  standby_.start();
+  TestPublisher* active = &main_;
+  TestPublisher* successor = &standby_;
+  for (int count = 0; count < 3; ++count) {
+    publish({active}, 210);
+    successor->start_epoch(active->make_cut(*successor, true));
+    std::swap(active, successor);
+  }
+  successor->is_accepted = successor->has_live_path = false;
+  publish({&main_, &standby_}, 170);
+  main_.stop();
+  standby_.stop();
+  expect_replay({.feed = kFeed, .from = times_[720], .starts_at_keyframe = true}, true, "700-799");
 }
 
 TEST_F(ReplayCompleteness, ARefusedPublisherIsLeftOutWhileTheActiveOnesEncoderIsSilent) {

@@ -3,6 +3,17 @@
 namespace feedrelay {
 namespace {
 
+TEST(Saving, EmptiesTheSpoolIfThePublisherFinishesRightAfterTheLastSave) {
+  TestCluster cluster;
+  cluster.start_publisher();
+  cluster.publish_for(10s);
+  ASSERT_TRUE(cluster.wait_until_saved(500ms));
+  cluster.saver->finish();
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.spool->get_used_bytes(), 0U);
+  for (size_t index = 0; index < 3; ++index) EXPECT_EQ(cluster.get_status(index).fetched_packets, 0U);
+}
+
 TEST(Saving, AcknowledgesLivePacketsWithoutFetchingThemAndEmptiesTheSpool) {
   TestCluster cluster;
   cluster.start_publisher();

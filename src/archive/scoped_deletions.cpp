@@ -1,0 +1,96 @@
+#include "archive/scoped_deletions.h"
+
+#include <algorithm>
+
+#include "feed/reference_clock.h"
+
+namespace feedrelay {
+namespace {
+
+// The time of the deletion by the epoch's clock. Where that is uncertain it is early, so that no later packet is erased.
+WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& marks) {
+  WallTime time = WallTime::max();
+  std::vector<WallTime> readings;
+  for (const ClockReading& reading : scope.clock_readings) {
+    readings.push_back(reading.time);
+    const auto lead = std::ranges::find(marks.clock_leads, reading.node_id, &ClockLead::node_id);
+    if (lead != marks.clock_leads.end()) time = std::min(time, reading.time + lead->minimum);
+  }
+  if (time != WallTime::max()) return time;
+  std::ranges::sort(readings);
+  const WallTime median = readings[(readings.size() - 1) / 2];
+  // Only the publisher that stamped an epoch can measure its clock, and does so once an archive has answered it.
+  const bool is_leftover = marks.has_ended && marks.clock_leads.empty();
+  return is_leftover ? median : median - 2 * ReferenceClock::kTolerance;
+}
+
+}  // namespace
+
+void ScopedDeletions::add_order(const DeletionOrder& order) {
+  if (order.scope && !order.scope->clock_readings.empty())
+    orders_[order.feed].push_back({.from = order.from, .to = order.to, .scope = order.scope});
+}
+
+std::vector<DeletedSpan> ScopedDeletions::find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const {
+  const auto orders = orders_.find(stream.feed);
+  // Only an offer tells whether the timestamps are confirmed.
+  if (orders == orders_.end() || !knowledge.marks || !knowledge.marks->is_offered) return {};
+  const EpochMarks& marks = *knowledge.marks;
+  const WallTime last_time = knowledge.get_last_published_time();
+  const WallTime first_time = std::min(knowledge.first_timestamp, marks.first_timestamp.value_or(last_time));
+  std::vector<DeletedSpan> rules;
+  for (const DeletionOrder& order : orders->second) {
+    const DeletionScope& scope = *order.scope;
+    const WallTime selected_end = order.to.value_or(WallTime::max());
+    if (selected_end <= first_time || order.from > last_time || scope.epoch.value_or(stream.epoch) != stream.epoch)
+      continue;
+    const WallTime end = std::min(selected_end, convert_deletion_time(scope, marks));
+    if (end > first_time && (scope.epoch || !marks.may_be_later_than(order.from, end)))
+      rules.push_back({scope.sequences, order.from, end});
+  }
+  return rules;
+}
+
+void ScopedDeletions::check_stream(const StreamKey& stream, const StreamKnowledge& knowledge) {
+  const RangeSet& held = log_.get_index().get_stream(stream).get_held();
+  const std::vector<DeletedSpan> rules = held.is_empty() ? std::vector<DeletedSpan>{} : find_rules(stream, knowledge);
+  if (rules.empty()) {
+    states_.erase(stream);
+    return;
+  }
+  const CheckState previous = std::exchange(states_[stream], {rules, held});
+  const RangeSet unchecked = previous.rules == rules ? held.get_difference(previous.checked) : held;
+  for (const DeletedSpan& rule : rules) apply_rule(stream, rule, unchecked.get_intersection({rule.range}));
+}
+
+void ScopedDeletions::apply_rule(const StreamKey& stream, const DeletedSpan& rule, const RangeSet& unchecked) {
+  const StreamIndex& index = log_.get_index().get_stream(stream);
+  const WallTime from = rule.from.value_or(WallTime::min());
+  RangeSet matches;
+  for (const IndexEntry* entry = index.find_entry_at_time(from); entry != nullptr && entry->first_timestamp < *rule.to;
+       entry = index.find_entry(entry->range.end)) {
+    const RangeSet packets = unchecked.get_intersection({entry->range});
+    if (entry->first_timestamp >= from && entry->last_timestamp < *rule.to) {
+      matches.add(packets);
+    } else if (!packets.is_empty()) {
+      read_boundary(stream, rule, entry->range);
+    }
+  }
+  for (const SequenceRange& range : matches.get_ranges()) on_match_(stream, {range, rule.from, rule.to});
+}
+
+// A block that cannot be read leaves the held packets, and is checked again if it returns.
+void ScopedDeletions::read_boundary(const StreamKey& stream, const DeletedSpan& rule, SequenceRange range) {
+  log_.read(stream, range, [this, stream, rule](Instant /*now*/, const std::vector<PacketRun>& runs) {
+    RangeSet matches;
+    for (const PacketRun& run : runs) {
+      for (const PacketRecord record : run) {
+        if (rule.covers_packet(record.sequence, record.timestamp))
+          matches.add(SequenceRange{record.sequence, record.sequence + 1});
+      }
+    }
+    for (const SequenceRange& match : matches.get_ranges()) on_match_(stream, {match, rule.from, rule.to});
+  });
+}
+
+}  // namespace feedrelay
