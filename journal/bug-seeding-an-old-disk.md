@@ -8,6 +8,9 @@
 
 **Fix.** Recovery renames such a segment to a new number. Checksums depend only on the salt.
 
-**Test.** `SegmentLog.OpensADirectoryWithTheSegmentsOfTwoLogs`.
+A later run of that test found that a deletion then freed only one of two equal blocks, because the index had no entry for the other. The index now lists such duplicates,
+and frees each one with the last of its packets.
+
+**Tests.** `SegmentLog.OpensADirectoryWithTheSegmentsOfTwoLogs` and `FreesBlocksThatTwoLogsBothHad`.
 
 **Cost.** Packets that both disks had are stored twice.

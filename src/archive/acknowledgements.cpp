@@ -42,7 +42,8 @@ EpochRanges Acknowledgements::add_report(Instant now, size_t archive_index, Save
 
   for (size_t index = 0; index < archives_.size(); ++index) {
     const std::optional<SaveReport>& other = archives_[index].report;
-    if (other && other->disk_id != archive.report->disk_id) add_pairing(index, {now, archive_index, new_packets});
+    if (other && !has_common_disk(other->disk_ids, archive.report->disk_ids))
+      add_pairing(index, {now, archive_index, new_packets});
   }
   EpochRanges saved;
   std::deque<Pairing>& unconfirmed = archive.unconfirmed;
@@ -88,7 +89,7 @@ RangeSet Acknowledgements::select_packets_to_verify(Instant now, size_t archive_
   for (size_t index = 0; index < archives_.size(); ++index) {
     const SaveReport* const other_report = find_report(now, index);
     const ReportedEpoch* const other = find_epoch(other_report, epoch);
-    if (other == nullptr || other_report->disk_id == report->disk_id) continue;
+    if (other == nullptr || has_common_disk(other_report->disk_ids, report->disk_ids)) continue;
     paired.add(other->synced);
     paired.add(other->unverified);
   }

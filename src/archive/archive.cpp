@@ -51,7 +51,7 @@ class Archive::State {
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
     config_ = std::move(config);
     endpoint.set_revoked_serials(now, config_->revoked_serials);
-    disk_id_ = options_.device_id && !is_trial_network(*config_) ? *options_.device_id : hash_text(name_);
+    disk_ids_ = options_.disk_ids.empty() || is_trial_network(*config_) ? DiskIds{hash_text(name_)} : options_.disk_ids;
     ledger_.quotas.set_feeds(config_->feeds);
     if (replicas_) replicas_->set_config(now, *config_);
   }
@@ -107,9 +107,9 @@ class Archive::State {
 
  private:
   void start_service(Instant now) {
-    replicas_.emplace(environment_.credentials, endpoint, store, ledger_);
+    replicas_.emplace(environment_.credentials, endpoint, store, ledger_, embargo);
     replicas_->set_config(now, *config_);
-    context_.emplace(SessionContext{store, ledger_, *replicas_, config_, environment_, disk_id_, embargo,
+    context_.emplace(SessionContext{store, ledger_, *replicas_, config_, environment_, disk_ids_, embargo,
                                     [this](const StreamKey& stream) { return find_save_lag(stream); }, &recorder});
   }
 
@@ -212,7 +212,7 @@ class Archive::State {
     alarms_.set_alarm(now, "peer_lost", lost_peers);
     alarms_.set_alarm(now, "too_many_epochs", describe_epoch_excess());
     alarms_.set_alarm(now, "quota_exceeded", ledger_.quotas.describe_excess(now));
-    const std::vector<std::string> names = replicas_->find_peers_on_disk(disk_id_);
+    const std::vector<std::string> names = replicas_->find_peers_on_disk(disk_ids_);
     alarms_.set_alarm(now, "shared_disk",
                       names.empty()
                           ? ""
@@ -234,7 +234,7 @@ class Archive::State {
   const std::string name_;
   const ArchiveOptions options_;
   std::shared_ptr<const NetworkConfig> config_;
-  uint64_t disk_id_ = 0;
+  DiskIds disk_ids_;
   BackfillLedger ledger_;
   Scrubber scrubber_;
   AlarmSet alarms_;

@@ -12,6 +12,7 @@
 #include "node/relay.h"
 #include "routing/network_config.h"
 #include "storage/disk.h"
+#include "storage/disk_ids.h"
 
 namespace feedrelay {
 
@@ -22,8 +23,8 @@ struct ArchiveOptions {
   DataRate scrub_rate = DataRate::from_mbps(200);
   // Each epoch takes memory, and room in every listing and first inventory. Deleting from an epoch frees its slot.
   size_t max_epochs_per_feed = 32768;
-  // From read_device_id. Archives with the same value count as one copy, unless all addresses are loopback.
-  std::optional<uint64_t> device_id;
+  // From read_disk_ids, or empty. Archives with a common disk count as one copy, unless all addresses are loopback.
+  DiskIds disk_ids;
 };
 
 // The node on the bulk addresses of the archive that the credentials name. Its host also runs a Relay with the same

@@ -8,6 +8,7 @@
 #include "archive/deletion_order.h"
 #include "archive/epoch_marks.h"
 #include "base/air_time.h"
+#include "storage/disk_ids.h"
 #include "storage/packet_run.h"
 #include "wire/codec.h"
 
@@ -22,9 +23,9 @@ struct FetchRequest {
   static constexpr uint8_t kType = kFirstBulkMessageType;
   uint64_t id = 0;
   StreamKey stream;
-  SequenceRange range;     // At most kMaxFetchPackets.
-  bool is_urgent = false;  // Overtakes the other requests of its channel.
-  RangeSet skipped;        // Packets within `range` that are not requested.
+  SequenceRange range;         // At most kMaxFetchPackets.
+  bool is_urgent = false;      // Overtakes the other requests of its channel.
+  RangeSet skipped;            // Packets within `range` that are not requested.
   bool needs_digests = false;  // Instead of the payloads.
 
   template <class Visitor>
@@ -64,12 +65,15 @@ struct OfferedEpoch {
   RangeSet overdue;  // Spooled packets that the live path should have delivered, for the archive to fetch.
   AirTime air_time;
   std::optional<EpochMarks> marks;  // Not set while its timestamps may change.
-  RangeSet saved;  // Packets after `first_unsaved` that need no further copy to be saved. It may omit some.
-  RangeSet to_verify;                  // Those of the archive's unverified packets that another disk has too.
+  RangeSet saved;      // Packets after `first_unsaved` that need no further copy to be saved. It may omit some.
+  RangeSet to_verify;  // Those of the archive's unverified packets that another disk has too.
+  // The epoch's clock at the offer. For an epoch of an earlier publisher, the host's present clock stands in. Not set
+  // without `marks`, or if the publisher does not compare its clock with the network's.
+  std::optional<WallTime> clock_time;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, epoch_start, first_unsaved, overdue, air_time, marks, saved, to_verify);
+    visit(epoch, epoch_start, first_unsaved, overdue, air_time, marks, saved, to_verify, clock_time);
   }
 };
 
@@ -92,7 +96,7 @@ struct ReportedEpoch {
   bool has_end = false;  // The epoch is offered as settled, and that is synced.
   RangeSet synced;       // And written or read in the last seconds.
   RangeSet deleted;
-  RangeSet unverified;   // Synced earlier. They count once the archive has read them again.
+  RangeSet unverified;  // Synced earlier. They count once the archive has read them again.
 
   bool operator==(const ReportedEpoch&) const = default;
   template <class Visitor>
@@ -108,8 +112,8 @@ enum class CopyRole : uint8_t { kReplica, kSpare, kDraining };
 struct SaveReport {
   static constexpr uint8_t kType = kFirstBulkMessageType + 4;
   uint64_t serial = 0;
-  Instant offer_time;    // The send time of the newest offer. The report is younger than that.
-  uint64_t disk_id = 0;  // Equal for archives that share a disk.
+  Instant offer_time;  // The send time of the newest offer. The report is younger than that.
+  DiskIds disk_ids;
   bool is_writable = false;
   CopyRole role = CopyRole::kSpare;
   std::vector<ReportedEpoch> epochs;
@@ -119,7 +123,7 @@ struct SaveReport {
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(serial, offer_time, disk_id, is_writable, role, epochs, received_end, wall_time, has_live_path);
+    visit(serial, offer_time, disk_ids, is_writable, role, epochs, received_end, wall_time, has_live_path);
   }
 };
 
@@ -178,18 +182,30 @@ struct InventoryRequest {
   }
 };
 
+// An archive withholds packets that are younger than `duration` from clients, at least for `remaining_time`.
+struct EmbargoState {
+  Duration duration{};
+  Duration remaining_time{};
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(duration, remaining_time);
+  }
+};
+
 struct InventoryReply {
   static constexpr uint8_t kType = kFirstBulkMessageType + 6;
   uint64_t version = 0;
   // Both hold what changed after known_version.
   std::vector<StreamSummary> streams;
   std::vector<DeletionOrder> orders;
-  uint64_t disk_id = 0;
+  DiskIds disk_ids;
   bool is_writable = true;
+  EmbargoState embargo;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(version, streams, orders, disk_id, is_writable);
+    visit(version, streams, orders, disk_ids, is_writable, embargo);
   }
 };
 

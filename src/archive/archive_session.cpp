@@ -82,6 +82,7 @@ void ArchiveSession::process_deletion(const DeleteRequest& request) {
 // A client gets no packet from before its rights, none before its slot, and none that is about to be deleted.
 FetchLimits ArchiveSession::get_fetch_limits(Instant now, const StreamKey& stream) const {
   if (is_peer_an_archive()) return {};
+  if (context_.embargo.is_awaiting_peer(now) && !context_.replicas.has_compared()) return {.withheld_begin = 0};
   return {.not_before = peer_.grant.not_before,
           .withheld_begin = context_.store.find_aged_end(now, stream, context_.embargo.get_duration(now)),
           .deletion_rules = context_.store.find_deletion_rules(stream)};
@@ -125,6 +126,10 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   if (!offer.epochs.empty()) source_.set_live_stream({offer.feed, offer.epochs.front().epoch});
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
+    if (epoch.marks && epoch.clock_time) {
+      epoch.marks->estimated_lead = std::clamp(*epoch.clock_time - context_.environment.get_wall_time(now),
+                                               kLongAgo.time_since_epoch(), Duration{});
+    }
     merge_offered_knowledge(stream, epoch);
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
@@ -143,7 +148,7 @@ void ArchiveSession::merge_offered_knowledge(const StreamKey& stream, const Offe
 
 void ArchiveSession::send_report(Instant now) {
   // A reload can change the ID. The publisher has judged this channel's reports by the old one.
-  if (report_.serial > 0 && report_.disk_id != context_.disk_id) return channel_.close();
+  if (report_.serial > 0 && report_.disk_ids != context_.disk_ids) return channel_.close();
   ArchiveStore& store = context_.store;
   const bool is_writable = store.is_writable(now);
   const bool is_due =
@@ -158,15 +163,15 @@ void ArchiveSession::send_report(Instant now) {
     const SequenceRange unsaved{offered.first_unsaved, kEndOfSequences};
     const RangeSet synced = store.confirm_packets(stream, unsaved);
     const RangeSet verified = store.get_log().get_verified(now, stream);
-    epochs.push_back({offered.epoch, offered.marks && store.confirm_end(stream, *offered.marks),
-                      synced.get_intersection(verified), store.get_knowledge(stream).deleted.get_intersection({unsaved}),
-                      synced.get_difference(verified)});
+    epochs.push_back(
+        {offered.epoch, offered.marks && store.confirm_end(stream, *offered.marks), synced.get_intersection(verified),
+         store.get_knowledge(stream).deleted.get_intersection({unsaved}), synced.get_difference(verified)});
   }
   if (store.get_log().get_write_error()) epochs.clear();
   if (!is_due && epochs == report_.epochs) return;
   report_ = {report_.serial + 1,
              offer_->send_time,
-             context_.disk_id,
+             context_.disk_ids,
              is_writable,
              context_.replicas.get_copy_role(now, offer_->feed),
              std::move(epochs)};
@@ -247,7 +252,8 @@ void ArchiveSession::add_orders(const ListRequest& request, ListReply& reply) co
 void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request) {
   const ArchiveStore& store = context_.store;
   channel_.send(InventoryReply{store.get_version(), store.summarize_changes(request.known_version),
-                               store.list_orders(request.known_version), context_.disk_id, store.is_writable(now)});
+                               store.list_orders(request.known_version), context_.disk_ids, store.is_writable(now),
+                               context_.embargo.get_state(now)});
 }
 
 }  // namespace feedrelay

@@ -17,7 +17,7 @@ struct SessionContext {
   const ReplicaSet& replicas;
   const std::shared_ptr<const NetworkConfig>& config;
   const Environment& environment;
-  const uint64_t& disk_id;
+  const DiskIds& disk_ids;
   const ReplayEmbargo& embargo;
   // Returns the stream's save lag, or nullopt if it is not being recorded.
   std::function<std::optional<Duration>(const StreamKey& stream)> find_save_lag;

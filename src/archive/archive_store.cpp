@@ -221,7 +221,8 @@ void ArchiveStore::add_derived_deletion(const StreamKey& stream, const DeletedSp
   std::vector<DeletedSpan>& spans = find_or_add_stream(stream).derived_spans;
   SequenceRange range = span.range;
   std::erase_if(spans, [&](const DeletedSpan& other) {
-    if (other.from != span.from || other.to != span.to || other.range.begin > range.end || range.begin > other.range.end)
+    if (other.from != span.from || other.to != span.to || other.range.begin > range.end ||
+        range.begin > other.range.end)
       return false;
     range = {std::min(range.begin, other.range.begin), std::max(range.end, other.range.end)};
     return true;
@@ -260,8 +261,8 @@ Sequence ArchiveStore::find_aged_end(Instant now, const StreamKey& stream, Durat
   return index.find_held_end(recent != nullptr ? recent->range.begin : kEndOfSequences);
 }
 
-// A peer's claim only explains a hole: that of an unsigned deletion after this disk was replaced, or of packets that the
-// peer has found in the scope of an order. Whatever another peer still holds is fetched all the same.
+// A peer's claim only explains a hole: that of an unsigned deletion after this disk was replaced, or of packets that
+// the peer has found in the scope of an order. Whatever another peer still holds is fetched all the same.
 RangeSet ArchiveStore::select_credible_claims(const StreamKey& stream) const {
   const StreamState& state = get_state(stream);
   const RangeSet claims = state.claimed_deleted.get_difference(state.knowledge.deleted);

@@ -19,7 +19,9 @@ DeletionClient::DeletionClient(const Environment& environment, Authority authori
               {[this](Instant, size_t index, Bytes message) {
                  if (decode_message<DeleteReply>(message)) confirmed_archives_.insert(index);
                },
-               [this](Instant, size_t index) { asked_archives_.erase(index); }}) {}
+               [this](Instant, size_t index) { asked_archives_.erase(index); }}) {
+  survey_.get_endpoint().set_revoked_serials(environment.start_time, options.revoked_serials);
+}
 
 void DeletionClient::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   survey_.get_endpoint().receive(now, route, datagrams);
@@ -62,6 +64,7 @@ Result<DeleteRequest> DeletionClient::make_request() {
   MergedEpochs epochs = merge_replies(survey_.get_replies());
   DeletionOrder order{selection.feed, selection.from, selection.to};
   for (RecordedEpoch epoch : listing.epochs) {
+    if (listing.unresolved_feeds.contains(epoch.feed)) continue;
     const std::optional<EpochMarks>& marks = epochs[{epoch.feed, epoch.epoch}].knowledge.marks;
     if (selection.to && !selection.epoch && marks && marks->may_be_later_than(selection.from, *selection.to)) {
       kept_epoch_warnings_.push_back(
@@ -101,8 +104,9 @@ Result<DeleteRequest> DeletionClient::make_request() {
 
 std::optional<DeletionScope> DeletionClient::make_scope() {
   const Selection& selection = options_.selection;
-  DeletionScope scope{selection.epoch,
-                      {selection.first_sequence.value_or(0), selection.last_sequence.value_or(kEndOfSequences - 1) + 1}};
+  DeletionScope scope{
+      selection.epoch,
+      {selection.first_sequence.value_or(0), selection.last_sequence.value_or(kEndOfSequences - 1) + 1}};
   const bool needs_epoch = selection.first_sequence || selection.last_sequence;
   if (needs_epoch && !epochs_.empty()) scope.epoch = epochs_.front().epoch;
   if (selection.feed.empty() || (needs_epoch && !scope.epoch)) return std::nullopt;
@@ -128,8 +132,9 @@ void DeletionClient::send_requests(Instant now) {
 }
 
 void DeletionClient::finish(std::optional<Error> error) {
-  result_ = {epochs_, std::move(error), survey_.get_listing().value_or(Listing{}).doubts, unconfirmed_feeds_};
-  result_->kept_epoch_warnings = kept_epoch_warnings_;
+  const Listing listing = survey_.get_listing().value_or(Listing{});
+  result_ = {
+      epochs_, std::move(error), listing.doubts, unconfirmed_feeds_, kept_epoch_warnings_, listing.unresolved_feeds};
   survey_.close();
 }
 

@@ -14,6 +14,7 @@ struct DeletionOptions {
   Duration timeout = 15s;
   // If set, `selection.to` must be about this old by the clock of every archive that replies, not only by the caller's.
   std::optional<Duration> min_age;
+  std::vector<std::string> revoked_serials;  // As in NetworkConfig.
 };
 
 struct DeletionResult {
@@ -23,6 +24,7 @@ struct DeletionResult {
   std::vector<std::string> doubts;               // As in Listing.
   std::set<std::string> unconfirmed_feeds;       // Too few archives had synced an earlier deletion of theirs.
   std::vector<std::string> kept_epoch_warnings;  // About selected epochs that may be newer than their timestamps.
+  std::set<std::string> unresolved_feeds;        // As in Listing. They are not among `epochs`.
 };
 
 // Needs credentials that may replay the feed. It deletes only from a listing that the archives vouch for, so that no

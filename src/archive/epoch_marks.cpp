@@ -28,6 +28,8 @@ void EpochMarks::merge(const EpochMarks& other) {
   published_time = std::max(published_time, other.published_time);
   if (!predecessor) predecessor = other.predecessor;
   latest_end_time = std::max(latest_end_time, other.latest_end_time);
+  if (!estimated_lead || (other.estimated_lead && other.estimated_lead < estimated_lead))
+    estimated_lead = other.estimated_lead;
   for (const ClockLead& lead : other.clock_leads) add_clock_lead(lead);
 }
 

@@ -38,6 +38,8 @@ struct EpochMarks {
   std::vector<ClockLead> clock_leads;       // By node ID.
   // Set if the timestamps may be too early, because no node could confirm them. The epoch ended before it.
   std::optional<WallTime> latest_end_time;
+  // The least OfferedEpoch::clock_time minus an archive's clock on receipt, and at most zero. Archives set it.
+  std::optional<Duration> estimated_lead;
 
   // True if the archives have all that they will ever get of the epoch.
   bool is_settled() const { return has_ended && first_unsaved >= published_end; }
@@ -51,6 +53,12 @@ struct EpochMarks {
   bool operator==(const EpochMarks&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
+    visit_version3_fields(visit);
+    visit(estimated_lead);
+  }
+  // Those that version 3 of the manifest has.
+  template <class Visitor>
+  void visit_version3_fields(Visitor& visit) {
     visit(is_offered, has_ended, first_sequence, published_end, first_unsaved, first_timestamp, last_timestamp,
           published_time, predecessor, clock_leads, latest_end_time);
   }

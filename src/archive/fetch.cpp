@@ -24,7 +24,9 @@ void remove_packets(std::vector<PacketRun>& runs, const RangeSet& skipped, const
   std::vector<PacketRun> parts;
   for (const PacketRun& run : runs) {
     for (const PacketRecord record : run) {
-      const auto is_covered = [&](const DeletedSpan& rule) { return rule.covers_packet(record.sequence, record.timestamp); };
+      const auto is_covered = [&](const DeletedSpan& rule) {
+        return rule.covers_packet(record.sequence, record.timestamp);
+      };
       if (skipped.contains(record.sequence) || std::ranges::any_of(rules, is_covered)) continue;
       if (parts.empty() || parts.back().get_range().end != record.sequence) parts.emplace_back();
       parts.back().append(record);
@@ -75,7 +77,8 @@ void FetchServer::set_throttled(Instant now, bool is_throttled) {
 
 FetchServer::ReadResult FetchServer::build_reply(const FetchRequest& request, const FetchLimits& limits,
                                                  std::optional<Sequence> withheld_begin, std::vector<PacketRun> runs) {
-  if (!request.skipped.is_empty() || !limits.deletion_rules.empty()) remove_packets(runs, request.skipped, limits.deletion_rules);
+  if (!request.skipped.is_empty() || !limits.deletion_rules.empty())
+    remove_packets(runs, request.skipped, limits.deletion_rules);
   const Sequence granted_begin = limits.not_before != WallTime{} ? remove_earlier_packets(runs, limits.not_before) : 0;
   if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
   if (request.needs_digests) replace_payloads_by_digests(runs);
@@ -149,7 +152,8 @@ RangeSet FetchClient::request_first_packets(Instant now, BulkChannel& channel, c
   RangeSet requested = packets.get_intersection({{begin, begin + kMaxFetchPackets}});
   const SequenceRange range = requested.get_bounds();
   const uint64_t id = next_id_++;
-  channel.send(requests_[id] = {id, stream, range, is_urgent, RangeSet{range}.get_difference(requested), needs_digests});
+  channel.send(
+      requests_[id] = {id, stream, range, is_urgent, RangeSet{range}.get_difference(requested), needs_digests});
   return requested;
 }
 

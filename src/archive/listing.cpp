@@ -211,7 +211,12 @@ Listing compute_listing(const Selection& selection, const ListReplies& replies, 
     }
     const bool includes_tail = selection.to || purpose == SurveyPurpose::kDeletion ||
                                (!selection.epoch && timeline.has_later_epoch(stream.epoch));
+    const size_t problem_count = listing.problems.size();
     add_epoch(extended.contains(stream) ? from_keyframe : selection, stream, epoch, includes_tail, listing);
+    if (purpose == SurveyPurpose::kDeletion && selection.feed.empty() && listing.problems.size() > problem_count) {
+      listing.problems.pop_back();
+      listing.unresolved_feeds.insert(stream.feed);
+    }
   }
   std::ranges::stable_sort(listing.epochs, {}, [&](const RecordedEpoch& epoch) {
     return std::pair<std::string_view, size_t>(epoch.feed, timelines.at(epoch.feed).get_rank(epoch.epoch));

@@ -20,6 +20,14 @@ struct UnscopedOrder : DeletionOrder {
   }
 };
 
+struct Version3Marks : StreamMarks {
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(stream);
+    marks.visit_version3_fields(visit);
+  }
+};
+
 struct VersionedManifest {
   uint32_t version = 0;
   Manifest manifest;
@@ -31,7 +39,9 @@ struct VersionedManifest {
       std::vector<UnscopedOrder> orders;
       visit(manifest.unsigned_deletions, orders, manifest.air_times);
       manifest.orders.assign(orders.begin(), orders.end());
-      if (version == 3) visit(manifest.marks, manifest.claimed_deletions);
+      std::vector<Version3Marks> marks;
+      if (version == 3) visit(marks, manifest.claimed_deletions);
+      manifest.marks.assign(marks.begin(), marks.end());
       return;
     }
     if (version != 1) return visit(manifest);

@@ -51,7 +51,7 @@ struct Manifest {
   std::vector<DeletionOrder> orders;
   std::vector<StreamAirTime> air_times;
   std::vector<StreamMarks> marks;
-  std::vector<Deletion> claimed_deletions;  // A peer's unsigned deletions. They only explain holes.
+  std::vector<Deletion> claimed_deletions;    // A peer's unsigned deletions. They only explain holes.
   std::vector<StreamSpan> derived_deletions;  // Packets that this archive has found in the scope of an order.
 
   template <class Visitor>

@@ -8,6 +8,10 @@ namespace {
 
 // The largest change of the delay takes subscribers five minutes, and the operator may reload their edges later.
 constexpr Duration kDelayChangeTime = 10min;
+// The largest `delay_ms`.
+constexpr Duration kMaxDuration = 60s;
+// Longer than a handshake and an inventory across an ocean.
+constexpr Duration kPeerTimeout = 3s;
 constexpr Duration kWriteRetryInterval = 5s;
 constexpr const char* kFileName = "embargo.v1";
 constexpr const char* kTemporaryFileName = "embargo.tmp";
@@ -35,6 +39,7 @@ ReplayEmbargo::ReplayEmbargo(Disk& disk) : disk_(disk) {
   disk_.submit(DiskQueue::kWrite, [this](FileSystem& file_system) -> Disk::Completion {
     return [this, duration = read_duration(file_system)](Instant now) {
       stored_duration_ = duration;
+      if (duration == 0s) peer_wait_end_ = now + kPeerTimeout;
       if (duration > get_duration(now)) keep_delay(now, duration);
     };
   });
@@ -52,6 +57,20 @@ void ReplayEmbargo::keep_delay(Instant now, Duration delay) {
 
 Duration ReplayEmbargo::get_duration(Instant now) const {
   return std::max(delay_, now < previous_delay_end_ ? previous_delay_ : 0s);
+}
+
+EmbargoState ReplayEmbargo::get_state(Instant now) const {
+  const Duration duration = get_duration(now);
+  return {duration, duration > delay_ ? previous_delay_end_ - now : kDelayChangeTime};
+}
+
+// An equal duration does not prolong the time, or two archives would prolong each other's by their transit time.
+void ReplayEmbargo::merge_peer_state(Instant now, const EmbargoState& state) {
+  peer_wait_end_ = kLongAgo;
+  const Duration duration = std::min(state.duration, kMaxDuration);
+  if (duration <= get_duration(now)) return;
+  previous_delay_ = duration;
+  previous_delay_end_ = std::max(previous_delay_end_, now + std::min(state.remaining_time, kDelayChangeTime));
 }
 
 void ReplayEmbargo::poll(Instant now) {

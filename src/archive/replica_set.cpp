@@ -19,12 +19,14 @@ constexpr Duration kUnreadableRefetchDelay = 5s;
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger)
+ReplicaSet::ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger,
+                       ReplayEmbargo& embargo)
     : credentials_(std::move(credentials)),
       name_(credentials_.get_identity().name),
       endpoint_(endpoint),
       store_(store),
       ledger_(ledger),
+      embargo_(embargo),
       tracker_(store) {}
 
 void ReplicaSet::set_config(Instant now, const NetworkConfig& config) {
@@ -153,7 +155,8 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
     if (store_.add_order(order, credentials_)) continue;
     spdlog::error("{}: ignored a deletion from {} that the authority has not signed", name_, peer.link.get_name());
   }
-  peer.disk_id = reply.disk_id;
+  embargo_.merge_peer_state(now, reply.embargo);
+  peer.disk_ids = std::move(reply.disk_ids);
   if (!std::exchange(peer.has_replied, true) || peer.is_lost) tracker_.reset();
   peer.contact_time = now;
   if (reply.is_writable) peer.writable_time = now;
@@ -187,10 +190,10 @@ size_t ReplicaSet::count_working_peers() const {
       std::ranges::count_if(peers_, [](const Peer& peer) { return peer.comparison != nullptr && !peer.is_replaced; }));
 }
 
-std::vector<std::string> ReplicaSet::find_peers_on_disk(uint64_t disk_id) const {
+std::vector<std::string> ReplicaSet::find_peers_on_disk(const DiskIds& disk_ids) const {
   std::vector<std::string> names;
   for (const Peer& peer : peers_) {
-    if (peer.comparison != nullptr && peer.has_replied && peer.disk_id == disk_id)
+    if (peer.comparison != nullptr && peer.has_replied && has_common_disk(peer.disk_ids, disk_ids))
       names.push_back(peer.link.get_name());
   }
   return names;

@@ -8,6 +8,7 @@
 #include "archive/archive_link.h"
 #include "archive/backfill.h"
 #include "archive/catch_up_tracker.h"
+#include "archive/replay_embargo.h"
 #include "archive/status.h"
 
 namespace feedrelay {
@@ -15,7 +16,8 @@ namespace feedrelay {
 class ReplicaSet {
  public:
   // `store` must be open.
-  ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger);
+  ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger,
+             ReplayEmbargo& embargo);
 
   // `config` must stay valid until the next call.
   void set_config(Instant now, const NetworkConfig& config);
@@ -39,8 +41,8 @@ class ReplicaSet {
   // Those that are connected and not replaced.
   size_t count_working_peers() const;
   std::vector<ArchivePeerStatus> describe_peers() const;
-  // The connected peers that report `disk_id`.
-  std::vector<std::string> find_peers_on_disk(uint64_t disk_id) const;
+  // The connected peers that report one of `disk_ids`.
+  std::vector<std::string> find_peers_on_disk(const DiskIds& disk_ids) const;
 
  private:
   struct Inventory {
@@ -62,7 +64,7 @@ class ReplicaSet {
     Instant contact_time;
     Instant writable_time;  // When it last replied that its disk works.
     std::unique_ptr<Comparison> comparison;
-    uint64_t disk_id = 0;
+    DiskIds disk_ids;
     bool has_replied = false;
     bool is_lost = false;
     bool is_replaced = false;  // It is lost, or has been unable to write for as long.
@@ -81,6 +83,7 @@ class ReplicaSet {
   Endpoint& endpoint_;
   ArchiveStore& store_;
   BackfillLedger& ledger_;
+  ReplayEmbargo& embargo_;
   const NetworkConfig* config_ = nullptr;
   std::list<Peer> peers_;
   std::vector<const NodeConfig*> candidates_;          // The archives that are not replaced, this one included.

@@ -1,7 +1,6 @@
 #include "archive/saver.h"
 
 #include <algorithm>
-#include <set>
 
 #include "archive/acknowledgements.h"
 #include "archive/alarm_set.h"
@@ -161,7 +160,7 @@ class Saver::State {
         // A copy on an archive that is about to be removed counts only if too few others remain.
         const bool is_ignored = report->role == CopyRole::kDraining && count_remaining_archives(now) >= kRequiredCopies;
         for (ReportedEpoch& epoch : report->epochs) {
-          if (is_ignored) epoch.synced = epoch.unverified = {};
+          if (is_ignored) epoch = {.epoch = epoch.epoch, .deleted = epoch.deleted};
           release_deleted_packets(now, archive_index, epoch);
           if (epoch.has_end) ended_epochs.push_back(epoch.epoch);
           // A third copy of saved packets needs no confirmation.
@@ -191,13 +190,18 @@ class Saver::State {
   }
 
   void release_end(Instant now, EpochId epoch) {
-    std::set<uint64_t> disk_ids;
+    std::vector<const SaveReport*> reports;
     for (size_t index = 0; index < archives_.size(); ++index) {
       const SaveReport* const report = acknowledgements_.find_report(now, index);
       const auto has_end = [&](const ReportedEpoch& reported) { return reported.epoch == epoch && reported.has_end; };
-      if (report != nullptr && std::ranges::any_of(report->epochs, has_end)) disk_ids.insert(report->disk_id);
+      if (report == nullptr || std::ranges::none_of(report->epochs, has_end)) continue;
+      const auto is_separate = [&](const SaveReport* other) {
+        return !has_common_disk(other->disk_ids, report->disk_ids);
+      };
+      if (archives_.size() < kRequiredCopies || std::ranges::any_of(reports, is_separate))
+        return spool.release_end(epoch);
+      reports.push_back(report);
     }
-    if (disk_ids.size() >= std::min(kRequiredCopies, archives_.size())) spool.release_end(epoch);
   }
 
   void report_saved(Instant now, const EpochRanges& packets) {
@@ -210,11 +214,12 @@ class Saver::State {
     }
   }
 
-  // The first of `indexes`, which all have a report, whose archive is on the disk of `report`.
+  // The first of `indexes`, which all have a report, whose archive is on a disk of `report`.
   std::optional<size_t> find_same_disk(Instant now, const std::vector<size_t>& indexes,
                                        const SaveReport& report) const {
-    const auto found = std::ranges::find(
-        indexes, report.disk_id, [&](size_t index) { return acknowledgements_.find_report(now, index)->disk_id; });
+    const auto found = std::ranges::find_if(indexes, [&](size_t index) {
+      return has_common_disk(acknowledgements_.find_report(now, index)->disk_ids, report.disk_ids);
+    });
     return found == indexes.end() ? std::nullopt : std::optional(*found);
   }
 

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "feed/reference_clock.h"
-
 namespace feedrelay {
 namespace {
 
-// The time of the deletion by the epoch's clock. Where that is uncertain it is early, so that no later packet is erased.
+// The time of the deletion by the epoch's clock. Where that is uncertain it is early, so that no later packet is
+// erased.
 WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& marks) {
   WallTime time = WallTime::max();
   std::vector<WallTime> readings;
@@ -18,10 +17,7 @@ WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& mar
   }
   if (time != WallTime::max()) return time;
   std::ranges::sort(readings);
-  const WallTime median = readings[(readings.size() - 1) / 2];
-  // Only the publisher that stamped an epoch can measure its clock, and does so once an archive has answered it.
-  const bool is_leftover = marks.has_ended && marks.clock_leads.empty();
-  return is_leftover ? median : median - 2 * ReferenceClock::kTolerance;
+  return readings[(readings.size() - 1) / 2] + *marks.estimated_lead;
 }
 
 }  // namespace
@@ -33,8 +29,8 @@ void ScopedDeletions::add_order(const DeletionOrder& order) {
 
 std::vector<DeletedSpan> ScopedDeletions::find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const {
   const auto orders = orders_.find(stream.feed);
-  // Only an offer tells whether the timestamps are confirmed.
-  if (orders == orders_.end() || !knowledge.marks || !knowledge.marks->is_offered) return {};
+  // Only an offer tells how far the timestamps can be trusted.
+  if (orders == orders_.end() || !knowledge.marks || !knowledge.marks->estimated_lead) return {};
   const EpochMarks& marks = *knowledge.marks;
   const WallTime last_time = knowledge.get_last_published_time();
   const WallTime first_time = std::min(knowledge.first_timestamp, marks.first_timestamp.value_or(last_time));

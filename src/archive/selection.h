@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,8 @@ struct Listing {
   std::vector<RecordedEpoch> epochs;  // By feed, and then in the order in which they started.
   // Why the listing may lack saved packets. Empty if the archives vouch for it.
   std::vector<std::string> problems;
+  // Only for a deletion of all feeds: those that would add to `problems` if they were selected alone.
+  std::set<std::string> unresolved_feeds;
   // Why the selection may have packets that no archive knows of. They are not saved, and may be in a spool.
   std::vector<std::string> doubts;
   bool is_still_growing = false;  // The epoch of a doubt is being recorded.

@@ -22,6 +22,8 @@ constexpr Duration kStallTimeout = 2s;
 // The resolution of the save lag.
 constexpr Duration kArrivalInterval = 100ms;
 constexpr size_t kMaxOfferedEpochs = 32;
+// Longer than it takes to save an offered packet across an ocean.
+constexpr Duration kRotationInterval = 3s;
 constexpr size_t kMaxOfferedRanges = 32;
 constexpr size_t kMaxOfferedSavedRanges = 8;
 // A smaller change of the host's clock is not worth a write of the epoch records.
@@ -92,6 +94,7 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
   if (unsaved == unsaved_.end()) return {};
   RangeSet released = unsaved->second.get_intersection(ranges);
   unsaved->second.remove(released);
+  has_released_earlier_epoch_ |= epoch != current_epoch_ && !released.is_empty();
   if (!released.get_intersection(log_.get_pending({feed_, epoch})).is_empty())
     log_.discard_queued({feed_, epoch}, unsaved->second);
   if (unsaved->second.is_empty()) unsaved_.erase(unsaved);
@@ -102,7 +105,7 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
 }
 
 void Spool::release_end(EpochId epoch) {
-  if (!unsaved_.contains(epoch)) marks_.release_epoch(epoch);
+  if (!unsaved_.contains(epoch)) has_released_earlier_epoch_ |= marks_.release_epoch(epoch);
 }
 
 void Spool::run_completions(Instant now, WallTime wall_time) {
@@ -111,6 +114,7 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
   if (has_adopted_) adopt_recovered_epochs(now, wall_time);
   if (publication_ != nullptr) {
     const Duration host_offset = wall_time.time_since_epoch() - now.time_since_epoch();
+    marks_.set_host_offset(host_offset);
     update_provisional_clock(host_offset);
     if (has_adopted_) finalize_leftover_epochs(host_offset, wall_time);
   }
@@ -245,6 +249,7 @@ Instant Spool::poll(Instant now) {
   }
   write_records(is_syncing);
   marks_.poll(now);
+  if (now >= rotation_time_ + kRotationInterval) rotate_offered_epochs(now);
   if (now >= check_time_ + kAbandonInterval) abandon_lost_packets(now);
   const Instant record_deadline = record_file_.poll(now);
   const Instant log_deadline = std::min(record_deadline, log_.poll(now));
@@ -286,6 +291,7 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
                        .air_time = get_record(epoch).air_time};
   if (get_record(epoch).provisional_clock || (unsaved != unsaved_.end() && !is_clock_stored(epoch))) return offered;
   offered.marks = marks_.describe_epoch(epoch, get_timestamp_correction(epoch));
+  offered.clock_time = marks_.read_epoch_clock(now, epoch, get_timestamp_correction(epoch));
   if (offered.marks && log_.has_incomplete_segments() && !added_epochs_.contains(epoch)) {
     offered.marks->has_ended = false;  // The unread segments may hold more of it.
   } else if (offered.marks) {
@@ -312,15 +318,30 @@ std::vector<OfferedEpoch> Spool::describe_epochs(Instant now) const {
             .find_entry_at_time(WallTime{now.time_since_epoch() + source_clock_offset_ - kOverdueAge});
     epochs.push_back(describe_epoch(now, *current_epoch_, recent != nullptr ? recent->range.begin : kEndOfSequences));
   }
+  const std::vector<EpochId> earlier = list_earlier_epochs();
+  for (size_t count = 0; count < earlier.size() && epochs.size() < kMaxOfferedEpochs; ++count)
+    epochs.push_back(describe_epoch(now, earlier[(offer_start_index_ + count) % earlier.size()], kEndOfSequences));
+  return epochs;
+}
+
+// Those with unsaved packets, and then those of which only the end is unsaved.
+std::vector<EpochId> Spool::list_earlier_epochs() const {
+  std::vector<EpochId> epochs;
   for (const auto& [epoch, ranges] : unsaved_) {
-    if (epoch != current_epoch_ && epochs.size() < kMaxOfferedEpochs)
-      epochs.push_back(describe_epoch(now, epoch, kEndOfSequences));
+    if (epoch != current_epoch_) epochs.push_back(epoch);
   }
   for (const EpochId epoch : has_adopted_ ? marks_.list_ended_epochs() : std::vector<EpochId>{}) {
-    if (epoch != current_epoch_ && !unsaved_.contains(epoch) && epochs.size() < kMaxOfferedEpochs)
-      epochs.push_back(describe_epoch(now, epoch, kEndOfSequences));
+    if (epoch != current_epoch_ && !unsaved_.contains(epoch)) epochs.push_back(epoch);
   }
   return epochs;
+}
+
+// Epochs that cannot be saved, such as those from before the grant, must not keep the others out of the offers.
+void Spool::rotate_offered_epochs(Instant now) {
+  rotation_time_ = now;
+  if (std::exchange(has_released_earlier_epoch_, false)) return;
+  const size_t count = list_earlier_epochs().size();
+  offer_start_index_ = count < kMaxOfferedEpochs ? 0 : (offer_start_index_ + kMaxOfferedEpochs - 1) % count;
 }
 
 Duration Spool::get_save_lag(Instant now) const {

@@ -75,6 +75,8 @@ class Spool {
 
   EpochRecord get_record(EpochId epoch) const;
   OfferedEpoch describe_epoch(Instant now, EpochId epoch, Sequence overdue_end) const;
+  std::vector<EpochId> list_earlier_epochs() const;
+  void rotate_offered_epochs(Instant now);
   RangeSet select_overdue_pending(Instant now, EpochId epoch) const;
   bool needs_sync(Instant now) const;
   bool is_clock_stored(EpochId epoch) const;
@@ -110,6 +112,10 @@ class Spool {
   PacketRun batch_;
   size_t previous_batch_bytes_ = 0;
   Duration source_clock_offset_{};  // A timestamp minus the local time of the same instant.
+
+  size_t offer_start_index_ = 0;  // In list_earlier_epochs.
+  Instant rotation_time_ = kLongAgo;
+  bool has_released_earlier_epoch_ = false;  // Any packets or the end of one, since `rotation_time_`.
 
   uint64_t refused_count_ = 0;
   Instant refusal_time_ = kLongAgo;

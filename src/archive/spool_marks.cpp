@@ -88,8 +88,8 @@ void SpoolMarks::add_leftover_epoch(EpochId epoch, const StreamIndex& index, Seq
   find_or_add_leftover(epoch).marks.merge(marks);
 }
 
-void SpoolMarks::release_epoch(EpochId epoch) {
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.epoch == epoch && entry.marks.has_ended; });
+bool SpoolMarks::release_epoch(EpochId epoch) {
+  return std::erase_if(entries_, [&](const Entry& entry) { return entry.epoch == epoch && entry.marks.has_ended; }) > 0;
 }
 
 void SpoolMarks::poll(Instant now) {
@@ -122,6 +122,14 @@ void SpoolMarks::measure_clock_leads(Entry& entry) const {
   }
 }
 
+std::optional<WallTime> SpoolMarks::read_epoch_clock(Instant now, EpochId epoch, Duration timestamp_correction) const {
+  const auto entry = std::ranges::find(entries_, epoch, &Entry::epoch);
+  if (publication_ == nullptr || entry == entries_.end()) return {};
+  const Duration offset = entry->clock_offset ? *entry->clock_offset + timestamp_correction
+                                              : ReferenceClock(publication_->clock).select_clock(host_offset_).offset;
+  return WallTime{std::clamp(now.time_since_epoch() + offset, Duration{}, kNever.time_since_epoch())};
+}
+
 std::vector<SpoolMarks::StoredEpoch> SpoolMarks::list_stored_epochs() const {
   std::vector<StoredEpoch> stored;
   stored.reserve(entries_.size());
@@ -133,9 +141,7 @@ std::vector<SpoolMarks::StoredEpoch> SpoolMarks::list_stored_epochs() const {
 std::optional<EpochMarks> SpoolMarks::describe_epoch(EpochId epoch, Duration timestamp_correction) const {
   const auto entry = std::ranges::find(entries_, epoch, &Entry::epoch);
   if (entry == entries_.end()) return {};
-  Entry measured = *entry;
-  measure_clock_leads(measured);
-  EpochMarks marks = std::move(measured.marks);
+  EpochMarks marks = entry->marks;
   if (marks.first_timestamp) *marks.first_timestamp += timestamp_correction;
   for (WallTime* time : {&marks.last_timestamp, &marks.published_time}) {
     if (*time != WallTime{}) *time += timestamp_correction;
@@ -151,8 +157,6 @@ std::vector<EpochId> SpoolMarks::list_ended_epochs() const {
   return epochs;
 }
 
-bool SpoolMarks::is_drained() const {
-  return list_ended_epochs().empty() && (!is_loaded_ || is_stored());
-}
+bool SpoolMarks::is_drained() const { return list_ended_epochs().empty() && (!is_loaded_ || is_stored()); }
 
 }  // namespace feedrelay

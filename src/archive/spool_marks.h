@@ -25,12 +25,16 @@ class SpoolMarks {
   void add_leftover_epoch(EpochId epoch, const StreamIndex& index, Sequence end);
   // Sets EpochMarks::latest_end_time of an earlier publisher's epoch.
   void set_latest_end_time(EpochId epoch, WallTime time) { find_or_add_leftover(epoch).marks.latest_end_time = time; }
-  // Forgets `epoch`, if it has ended.
-  void release_epoch(EpochId epoch);
+  // Forgets `epoch`, if it has ended. Returns false if there was nothing to forget.
+  bool release_epoch(EpochId epoch);
+  // `offset` is the host's wall clock minus its monotonic clock.
+  void set_host_offset(Duration offset) { host_offset_ = offset; }
   void poll(Instant now);
 
   // `timestamp_correction` is that of the epoch's record.
   std::optional<EpochMarks> describe_epoch(EpochId epoch, Duration timestamp_correction) const;
+  // As in OfferedEpoch.
+  std::optional<WallTime> read_epoch_clock(Instant now, EpochId epoch, Duration timestamp_correction) const;
   // The oldest first.
   std::vector<EpochId> list_ended_epochs() const;
   // True once the file has been loaded, and every change since has been written.
@@ -71,6 +75,7 @@ class SpoolMarks {
   std::optional<EpochId> last_epoch_;  // Of this process, or else of the file.
   uint64_t input_run_ = 0;             // Of `last_epoch_`.
   Duration stamping_offset_{};         // The last packet's timestamp minus the time at which it was added.
+  Duration host_offset_{};
   bool is_loaded_ = false;
   Instant load_time_ = kNever;  // Of the next attempt.
   bool is_writing_ = false;

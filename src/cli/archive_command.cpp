@@ -29,10 +29,10 @@ ExitStatus run_archive_command(const ArchiveArguments& arguments) {
   }
   Result<std::unique_ptr<Disk>> disk = open_archive_disk(arguments.data_directory);
   if (!disk) return report_failure(ExitStatus::kBadUsage, {"--data-dir: " + disk.error().message});
-  const Result<uint64_t> device_id = read_device_id(arguments.data_directory);
-  if (!device_id) return report_failure(ExitStatus::kFailure, device_id.error());
+  const Result<DiskIds> disk_ids = read_disk_ids(arguments.data_directory);
+  if (!disk_ids) return report_failure(ExitStatus::kFailure, disk_ids.error());
   const Result<> result =
-      run_archive(*setup, {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps), .device_id = *device_id},
+      run_archive(*setup, {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps), .disk_ids = *disk_ids},
                   std::move(*disk), std::filesystem::path(arguments.data_directory) / "delivery");
   return result ? ExitStatus::kSuccess : report_failure(ExitStatus::kFailure, result.error());
 }

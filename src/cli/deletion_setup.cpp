@@ -21,7 +21,7 @@ Result<DeletionSetup> DeletionSetup::load(const std::string& config_path) {
   if (archives.empty()) return make_error("{} has no archives", config_path);
   const Result<Authority> authority = load_authority(config_path);
   if (!authority) return make_error("deleting needs the authority's key: {}", authority.error().message);
-  return DeletionSetup(*authority, std::move(archives), config->revocations);
+  return DeletionSetup(*authority, std::move(archives), *config);
 }
 
 Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) const {
@@ -34,11 +34,12 @@ Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) cons
           .issue({.name = "operator", .grant = {.replay_feeds = {pattern}}, .expiry = expiry, .issue_time = expiry})
           .and_then(Credentials::load);
   if (!credentials) return tl::unexpected(credentials.error());
-  const Result<> added = credentials->get_revocations().add_entries(revocations_);
+  const Result<> added = credentials->get_revocations().add_entries(config_.revocations);
   if (!added) return tl::unexpected(added.error());
   const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
   if (!network) return tl::unexpected(network.error());
   options.archives = archives_;
+  options.revoked_serials = config_.revoked_serials;
   EventLoop loop;
   DeletionClient client(create_host_environment(**network, *credentials), authority_, options);
   const HostedNode hosted(loop, **network, client);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/deletion.h"
-#include "security/revocation.h"
+#include "routing/network_config.h"
 
 namespace feedrelay {
 
@@ -11,16 +11,16 @@ class DeletionSetup {
   // Every failure is one of usage or configuration.
   static Result<DeletionSetup> load(const std::string& config_path);
 
-  // Fills in `options.archives`. Returns the selected epochs.
+  // Fills in `options.archives` and `options.revoked_serials`. Returns the selected epochs.
   Result<DeletionResult> run_deletion(DeletionOptions options) const;
 
  private:
-  DeletionSetup(Authority authority, std::vector<NodeContact> archives, std::vector<Revocation> revocations)
-      : authority_(std::move(authority)), archives_(std::move(archives)), revocations_(std::move(revocations)) {}
+  DeletionSetup(Authority authority, std::vector<NodeContact> archives, NetworkConfig config)
+      : authority_(std::move(authority)), archives_(std::move(archives)), config_(std::move(config)) {}
 
   Authority authority_;
   std::vector<NodeContact> archives_;
-  std::vector<Revocation> revocations_;
+  NetworkConfig config_;
 };
 
 // The table of `epochs`, and whether they were deleted.

@@ -19,20 +19,18 @@ struct PruneArguments {
   bool is_confirmed = false;
 };
 
-// A feed that fails does not keep the others from being deleted.
-ExitStatus delete_feeds(const DeletionSetup& setup, DeletionOptions options, const std::set<std::string>& feeds) {
+// Adds what it selects to `epochs`. A feed that fails does not keep the others from being deleted.
+ExitStatus delete_feeds(const DeletionSetup& setup, DeletionOptions options, const std::set<std::string>& feeds,
+                        std::vector<RecordedEpoch>& epochs) {
   ExitStatus status = ExitStatus::kSuccess;
-  std::vector<RecordedEpoch> deleted_epochs;
-  options.is_dry_run = false;
   for (const std::string& feed : feeds) {
     options.selection.feed = feed;
     if (const Result<DeletionResult> deleted = setup.run_deletion(options)) {
-      deleted_epochs.insert(deleted_epochs.end(), deleted->epochs.begin(), deleted->epochs.end());
+      epochs.insert(epochs.end(), deleted->epochs.begin(), deleted->epochs.end());
     } else {
       status = report_failure(ExitStatus::kFailure, {fmt::format("feed {}: {}", feed, deleted.error().message)});
     }
   }
-  if (!deleted_epochs.empty()) print_deletion(deleted_epochs, true);
   return status;
 }
 
@@ -44,21 +42,26 @@ ExitStatus run_prune(const PruneArguments& arguments) {
   const Result<DeletionSetup> setup = DeletionSetup::load(arguments.config_path);
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
   const Duration period = from_seconds(arguments.keep_days * kSecondsPerDay);
-  const DeletionOptions options{.selection = {.to = read_wall_clock() - period}, .is_dry_run = true, .min_age = period};
+  DeletionOptions options{.selection = {.to = read_wall_clock() - period}, .is_dry_run = true, .min_age = period};
   Result<DeletionResult> survey = setup->run_deletion(options);
   if (!survey) return report_failure(ExitStatus::kFailure, survey.error());
   const auto is_excluded = [&](const std::string& feed) { return !matches_feed(arguments.feed_patterns, feed); };
-  std::erase_if(survey->epochs, [&](const RecordedEpoch& epoch) { return is_excluded(epoch.feed); });
-  std::set<std::string> feeds = survey->unconfirmed_feeds;
-  std::erase_if(feeds, is_excluded);
-  for (const RecordedEpoch& epoch : survey->epochs) feeds.insert(epoch.feed);
+  std::vector<RecordedEpoch> epochs = survey->epochs;
+  std::erase_if(epochs, [&](const RecordedEpoch& epoch) { return is_excluded(epoch.feed); });
+  std::set<std::string> feeds = survey->unresolved_feeds;
   if (arguments.is_confirmed) {
-    if (const ExitStatus status = delete_feeds(*setup, options, feeds); status != ExitStatus::kSuccess) return status;
-  } else if (!survey->epochs.empty()) {
-    print_deletion(survey->epochs, false);
+    options.is_dry_run = false;
+    feeds.merge(survey->unconfirmed_feeds);
+    for (const RecordedEpoch& epoch : std::exchange(epochs, {})) feeds.insert(epoch.feed);
   }
-  if (survey->epochs.empty()) fmt::print("nothing is older than {} days\n", arguments.keep_days);
-  return ExitStatus::kSuccess;
+  std::erase_if(feeds, is_excluded);
+  const ExitStatus status = delete_feeds(*setup, options, feeds, epochs);
+  if (!epochs.empty()) {
+    print_deletion(epochs, arguments.is_confirmed);
+  } else if (status == ExitStatus::kSuccess) {
+    fmt::print("nothing is older than {} days\n", arguments.keep_days);
+  }
+  return status;
 }
 
 CommandAction define_command(CLI::App& command) {

@@ -64,19 +64,20 @@ std::optional<std::string> find_option(const Mount& mount, const std::string& na
 
 fs::path get_sysfs_path(dev_t device) { return fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)); }
 
-// Names the hardware that holds `path`. Nullopt if this process cannot see `path`.
-std::optional<std::string> identify_storage(const fs::path& path, const fs::path& mount_table, int depth) {
+// Names the hardware that holds `path`. Empty if this process cannot see `path`.
+std::set<std::string> identify_storage(const fs::path& path, const fs::path& mount_table, int depth) {
   struct stat status {};
   std::error_code error;
   const fs::path canonical_path = fs::canonical(path, error);
-  if (error || depth > kMaxDepth || ::stat(path.c_str(), &status) != 0) return std::nullopt;
+  if (error || depth > kMaxDepth || ::stat(path.c_str(), &status) != 0) return {};
   const Mount mount = find_mount(mount_table, canonical_path);
-  if (mount.type == "zfs") return "zfs:" + mount.source.substr(0, mount.source.find('/'));
-  if (const std::optional<std::string> server = find_option(mount, "addr")) return "server:" + *server;
+  if (mount.type == "zfs") return {"zfs:" + mount.source.substr(0, mount.source.find('/'))};
+  if (const std::optional<std::string> server = find_option(mount, "addr")) return {"server:" + *server};
   if (const std::optional<std::string> layer = find_option(mount, "upperdir")) {
     // A container cannot see its layer, which its runtime keeps in STORE/ID/NAME.
-    return identify_storage(*layer, mount_table, depth + 1)
-        .value_or("layers:" + fs::path(*layer).parent_path().parent_path().string());
+    std::set<std::string> names = identify_storage(*layer, mount_table, depth + 1);
+    if (names.empty()) names.insert("layers:" + fs::path(*layer).parent_path().parent_path().string());
+    return names;
   }
   fs::path device = get_sysfs_path(status.st_dev);
   // Each Btrfs subvolume has a device number of its own, which is no block device. So has a FUSE file system.
@@ -84,29 +85,58 @@ std::optional<std::string> identify_storage(const fs::path& path, const fs::path
     const bool is_visible = ::stat(mount.source.c_str(), &status) == 0 && S_ISBLK(status.st_mode);
     device = is_visible ? get_sysfs_path(status.st_rdev) : "/sys/class/block" / fs::path(mount.source).filename();
   }
-  const fs::path disk = find_underlying_disk(device);
-  std::string backing_file;
-  if (!std::getline(std::ifstream(disk / "loop/backing_file"), backing_file)) return disk.string();
-  return identify_storage(backing_file, mount_table, depth + 1).value_or(disk.string());
+  std::set<fs::path> disks;
+  for (const fs::path& member : mount.type == "btrfs" ? find_btrfs_devices(device) : std::set{device})
+    disks.merge(find_underlying_disks(member));
+  std::set<std::string> names;
+  for (const fs::path& disk : disks) {
+    std::set<std::string> backing_names;
+    if (std::string backing_file; std::getline(std::ifstream(disk / "loop/backing_file"), backing_file))
+      backing_names = identify_storage(backing_file, mount_table, depth + 1);
+    if (backing_names.empty()) names.insert(disk.string());
+    names.merge(backing_names);
+  }
+  return names;
+}
+
+std::set<fs::path> list_directory(const fs::path& directory) {
+  std::error_code error;
+  return {fs::directory_iterator(directory, error), fs::directory_iterator()};
 }
 
 }  // namespace
 
-fs::path find_underlying_disk(const fs::path& device) {
+std::set<fs::path> find_underlying_disks(const fs::path& device) {
   std::error_code error;
   const fs::path directory = fs::canonical(device, error);
-  if (error) return device;
-  if (fs::exists(directory / "partition", error)) return find_underlying_disk(directory.parent_path());
-  const std::set<fs::path> members(fs::directory_iterator(directory / "slaves", error), {});
-  return members.empty() ? directory : find_underlying_disk(*members.begin());
+  if (error) return {device};
+  if (fs::exists(directory / "partition", error)) return find_underlying_disks(directory.parent_path());
+  std::set<fs::path> disks;
+  for (const fs::path& member : list_directory(directory / "slaves")) disks.merge(find_underlying_disks(member));
+  if (disks.empty()) disks.insert(directory);
+  return disks;
 }
 
-Result<uint64_t> read_device_id(const fs::path& directory, const fs::path& mount_table) {
-  const std::optional<std::string> storage = identify_storage(directory, mount_table, 0);
-  if (!storage) return make_file_error("inspect", directory);
+std::set<fs::path> find_btrfs_devices(const fs::path& device, const fs::path& sysfs_directory) {
+  const auto is_device = [&](const fs::path& member) {
+    std::error_code error;
+    return fs::equivalent(member, device, error);
+  };
+  for (const fs::path& file_system : list_directory(sysfs_directory)) {
+    std::set<fs::path> members = list_directory(file_system / "devices");
+    if (std::ranges::any_of(members, is_device)) return members;
+  }
+  return {device};
+}
+
+Result<DiskIds> read_disk_ids(const fs::path& directory, const fs::path& mount_table) {
+  const std::set<std::string> names = identify_storage(directory, mount_table, 0);
+  if (names.empty()) return make_file_error("inspect", directory);
   std::string boot_id;
   if (!(std::ifstream(kBootIdPath) >> boot_id)) return make_file_error("read", kBootIdPath);
-  return hash_text(boot_id + *storage);
+  DiskIds ids;
+  for (const std::string& name : names) ids.push_back(hash_text(boot_id + name));
+  return ids;
 }
 
 }  // namespace feedrelay

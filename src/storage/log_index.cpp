@@ -1,5 +1,8 @@
 #include "storage/log_index.h"
 
+#include <algorithm>
+#include <array>
+
 namespace feedrelay {
 namespace {
 
@@ -57,12 +60,15 @@ void LogIndex::insert_entry(StreamIndex& stream, IndexEntry entry, SequenceRange
 void LogIndex::add_block(uint64_t segment_number, const BlockSummary& block) {
   std::vector<IndexEntry> replaced;
   for (StreamMap* streams : {&unreadable_, &damaged_}) remove_entries(*streams, block.stream, block.range, replaced);
+  for (const IndexEntry& entry : replaced) duplicates_[block.stream].emplace(entry.range.end, entry);
   StreamIndex& stream = streams_[block.stream];
   if (block.epoch_start) stream.epoch_start_ = block.epoch_start;
   const RangeSet parts = RangeSet{block.range}.get_difference(stream.held_);
+  const IndexEntry whole{block.range, block.first_timestamp, block.last_timestamp, segment_number, block.offset,
+                         block.size,  block.has_keyframe};
+  if (parts.is_empty()) duplicates_[block.stream].emplace(block.range.end, whole);
   for (const SequenceRange& part : parts.get_ranges()) {
-    IndexEntry entry{block.range, block.first_timestamp, block.last_timestamp, segment_number, block.offset,
-                     block.size,  block.has_keyframe};
+    IndexEntry entry = whole;
     // A part takes its bounds from its neighbours, which keeps the entries sorted by time.
     if (part.begin > block.range.begin) entry.first_timestamp = stream.find_entry(part.begin - 1)->last_timestamp;
     if (part.end < block.range.end) entry.last_timestamp = stream.find_entry(part.end)->first_timestamp;
@@ -75,7 +81,29 @@ void LogIndex::add_block(uint64_t segment_number, const BlockSummary& block) {
 std::vector<IndexEntry> LogIndex::remove_range(const StreamKey& stream, SequenceRange range) {
   std::vector<IndexEntry> unreferenced;
   for (StreamMap* streams : {&streams_, &unreadable_, &damaged_}) remove_entries(*streams, stream, range, unreferenced);
+  remove_duplicates(stream, range, unreferenced);
   return unreferenced;
+}
+
+void LogIndex::remove_duplicates(const StreamKey& stream, SequenceRange range, std::vector<IndexEntry>& unreferenced) {
+  const auto found = duplicates_.find(stream);
+  if (found == duplicates_.end()) return;
+  auto& blocks = found->second;
+  // A block has fewer packets than bytes.
+  for (auto next = blocks.upper_bound(range.begin); next != blocks.end() && next->first < range.end + kMaxBlockBytes;) {
+    const IndexEntry& block = next->second;
+    const auto has_packets = [&](const StreamMap* streams) {
+      const IndexEntry* const entry = find_stream(*streams, stream).find_entry(block.range.begin);
+      return entry != nullptr && entry->range.begin < block.range.end;
+    };
+    if (std::ranges::any_of(std::array{&streams_, &unreadable_, &damaged_}, has_packets)) {
+      ++next;
+      continue;
+    }
+    if (segments_.contains(block.segment_number)) unreferenced.push_back(block);
+    next = blocks.erase(next);
+  }
+  if (blocks.empty()) duplicates_.erase(found);
 }
 
 void LogIndex::remove_entries(StreamMap& streams, const StreamKey& key, SequenceRange range,

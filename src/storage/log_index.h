@@ -61,7 +61,7 @@ class LogIndex {
   void remove_segment(uint64_t segment_number);
   // Indexes the packets of `block` that are not held yet. They replace quarantined ones.
   void add_block(uint64_t segment_number, const BlockSummary& block);
-  // Returns the entries whose blocks no entry refers to any more.
+  // Returns the entries whose blocks no entry refers to any more, and the duplicate blocks whose packets are all gone.
   std::vector<IndexEntry> remove_range(const StreamKey& stream, SequenceRange range);
   // In these two, `range` is that of an entry.
   void quarantine_entry(const StreamKey& stream, SequenceRange range, bool is_damaged);
@@ -85,12 +85,15 @@ class LogIndex {
   void insert_entry(StreamIndex& stream, IndexEntry entry, SequenceRange range);
   void remove_entries(StreamMap& streams, const StreamKey& key, SequenceRange range,
                       std::vector<IndexEntry>& unreferenced);
+  void remove_duplicates(const StreamKey& stream, SequenceRange range, std::vector<IndexEntry>& unreferenced);
   const IndexEntry& move_entry(const StreamKey& key, SequenceRange range, StreamMap& destination);
   static const StreamIndex& find_stream(const StreamMap& streams, const StreamKey& stream);
 
   StreamMap streams_;
   StreamMap unreadable_;
   StreamMap damaged_;
+  // Blocks without an entry, because others have their packets. By range.end.
+  std::map<StreamKey, absl::btree_multimap<Sequence, IndexEntry>> duplicates_;
   std::map<uint64_t, SegmentUsage> segments_;
   // How many entries beyond the first refer to the block at a segment number and offset. Nearly always empty.
   std::map<std::pair<uint64_t, uint32_t>, uint64_t> extra_references_;

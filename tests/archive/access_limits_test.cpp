@@ -61,7 +61,7 @@ TEST(SlotEmbargo, KeepsThePreviousDelayWhileSubscribersApproachALowerOne) {
   EXPECT_EQ(record.packets, cluster.published);
 }
 
-TEST(SlotEmbargo, KeepsThePreviousDelayThroughARestartAndThenForgetsIt) {
+TEST(SlotEmbargo, KeepsThePreviousDelayThroughARestartAndOnANewDiskAndThenForgetsIt) {
   TestCluster cluster;
   const auto restart_with_delay = [&](Duration delay) {
     cluster.config = std::make_shared<NetworkConfig>(*cluster.config);
@@ -86,6 +86,9 @@ TEST(SlotEmbargo, KeepsThePreviousDelayThroughARestartAndThenForgetsIt) {
     return first_time - start_time;
   };
   for (const Duration delay : {10s, 1s, 1s}) restart_with_delay(delay);
+  EXPECT_GE(measure_embargo(), 10s);
+  cluster.wipe_archive(0);
+  cluster.start_archive(0);
   EXPECT_GE(measure_embargo(), 10s);
   cluster.run_for(10min);
   restart_with_delay(1s);

@@ -44,6 +44,19 @@ TEST(CatchUp, CopiesOnDrainingArchivesCountOnlyIfTooFewOthersRemain) {
   EXPECT_TRUE(cluster.wait_until_saved());
 }
 
+TEST(CatchUp, TheEndOfAnEpochOnDrainingArchivesDoesNotCount) {
+  TestCluster cluster(4);
+  reload_archives(cluster,
+                  [](NetworkConfig& config) { config.nodes[0].is_draining = config.nodes[1].is_draining = true; });
+  cluster.start_publisher();
+  cluster.publish_for(2s);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  for (const size_t index : {2U, 3U}) cluster.archives[index].file_system->conditions = {1s, 1s};
+  cluster.saver->finish();
+  EXPECT_FALSE(cluster.wait_until_saved(900ms));
+  EXPECT_TRUE(cluster.wait_until_saved(10s));
+}
+
 TEST(CatchUp, ReplacingAllReplicasLosesNothingIfTheOthersAreCaughtUpBeforeEachRemoval) {
   for (const bool drains : {true, false}) {
     TestCluster cluster(6);

@@ -63,6 +63,23 @@ TEST_F(Deleting, IsRefusedWhileOnlyARebuildingArchiveIsReachable) {
   EXPECT_EQ(replay_packets(), (RangeSet{{0, kPacketCount}}));
 }
 
+TEST_F(Deleting, ASurveyOfAllFeedsNamesAFeedWhoseTimeItCannotLocate) {
+  start_stalled_rebuild();
+  cluster_.archives_hidden_from_client = {1};
+  const DeletionResult result =
+      cluster_.run_deletion({.selection = {.to = get_recorded_timestamp(200)}, .is_dry_run = true});
+  EXPECT_FALSE(result.error);
+  EXPECT_EQ(result.unresolved_feeds, std::set<std::string>{kFeed});
+  EXPECT_TRUE(result.epochs.empty());
+}
+
+TEST_F(Deleting, DoesNotCountAnArchiveWithARevokedSerial) {
+  const std::string serial = cluster_.archives[1].credentials.get_identity().serial;
+  const std::optional<Error> error =
+      cluster_.run_deletion({.selection = select_times({}, {}), .revoked_serials = {serial}}).error;
+  EXPECT_NE(error.value_or(Error{}).message.find("1 of the required 2 archives"), std::string::npos);
+}
+
 TEST_F(Deleting, WaitsForTheArchiveThatHoldsTheEndsOfTheTimeRange) {
   start_stalled_rebuild();
   cluster_.archives[0].file_system->conditions = {};

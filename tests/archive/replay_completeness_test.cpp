@@ -207,7 +207,7 @@ TEST_F(ReplayCompleteness, ADeletionOfASequenceRangeCoversPacketsThatNoArchiveKn
 }
 
 TEST_F(ReplayCompleteness, ADeletionKeepsLaterPacketsWhateverThePublishersClock) {
-  for (const Duration clock_error : {-8s, 0s, 8s}) {
+  for (const Duration clock_error : {-86400s, -8s, 0s, 8s}) {
     times_.clear();
     main_.clock_error = clock_error;
     main_.start_epoch();
@@ -246,7 +246,8 @@ TEST(DeletionScope, AppliesToPacketsThatAnArchiveSavedBeforeItGotTheOrder) {
   cluster.run_for(5s);
   cluster.kill_archive(0);
   cluster.start_archive(2);
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(2).is_open && cluster.count_stored_packets(2) == 400; }, 20s));
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_status(2).is_open && cluster.count_stored_packets(2) == 400; }, 20s));
   publisher.kill();
   cluster.archives[0].file_system->conditions = {};
   for (const size_t index : {0U, 1U}) cluster.start_archive(index);

@@ -72,5 +72,26 @@ TEST(SavingRights, PacketsThatAreStampedBeforeTheGrantStayInTheSpool) {
   EXPECT_LT(cluster.sent_bytes - sent_bytes, 100'000U);
 }
 
+TEST(SavingRights, EpochsFromBeforeTheGrantDoNotKeepALaterOneFromBeingSaved) {
+  TestCluster cluster(2);
+  cluster.is_publisher_cut_off = true;
+  cluster.start_publisher();
+  cluster.publish_for(100ms);
+  cluster.run_for(100ms);
+  // A spool offers the lowest epochs first.
+  cluster.kill_publisher();
+  cluster.start_publisher();
+  for (uint64_t number = 1; number <= 40; ++number) {
+    cluster.saver->add_packet(cluster.network.get_time(), {EpochId{number}, 0, get_recorded_timestamp(0) - 1h},
+                              Buffer{1});
+    cluster.run_for(100ms);
+  }
+  cluster.kill_publisher();
+  cluster.is_publisher_cut_off = false;
+  cluster.start_publisher({.publish_feeds = {"*"}, .not_before = get_recorded_timestamp(0) - 1min});
+  cluster.run_for(15s);
+  EXPECT_EQ(cluster.saved[EpochId{1000}], (RangeSet{{0, 20}}));
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -6,7 +6,7 @@ namespace {
 
 void move_to_disk(TestCluster& cluster, size_t index, uint64_t device_id) {
   cluster.kill_archive(index);
-  cluster.archives[index].device_id = device_id;
+  cluster.archives[index].disk_ids = {device_id};
   cluster.start_archive(index);
 }
 
@@ -22,6 +22,19 @@ TEST(SharedDisk, TwoArchivesOnOneDiskAreOneCopyAndRaiseAnAlarm) {
   EXPECT_TRUE(cluster.wait_until_saved());
   cluster.run_for(5s);
   EXPECT_FALSE(has_alarm(cluster.get_status(0).alarms, "shared_disk"));
+}
+
+TEST(SharedDisk, TwoVolumesWithOneCommonDiskAreOneCopy) {
+  TestCluster cluster(2);
+  for (size_t index = 0; index < 2; ++index) {
+    cluster.kill_archive(index);
+    cluster.archives[index].disk_ids = {index, 7};
+    cluster.start_archive(index);
+  }
+  cluster.start_publisher();
+  cluster.publish_for(5s);
+  EXPECT_TRUE(cluster.saved.empty());
+  EXPECT_TRUE(has_alarm(cluster.get_status(0).alarms, "shared_disk"));
 }
 
 TEST(SharedDisk, AnArchiveSeededFromACopyOfItsPeerCounts) {

@@ -156,8 +156,8 @@ TEST_F(SupersededTest, AReplacedPublisherSavesAllAndSendsOnlyThePayloadsThatItsS
     uint64_t intact_count = 0;
     bool is_finished = false;
   } comparer;
-  cluster_.run_replay(
-      comparer, [&] { return comparer.is_finished; }, {{.epoch = kFirst, .first_sequence = kCutEnd}}, {{}, {}, {"*"}});
+  cluster_.run_replay(comparer, [&] { return comparer.is_finished; }, {{.epoch = kFirst, .first_sequence = kCutEnd}},
+                      {{}, {}, {"*"}});
   EXPECT_EQ(comparer.intact_count, run.get_range().get_size());
 }
 

@@ -82,7 +82,7 @@ void TestCluster::start_archive(size_t index) {
   ArchiveHost& host = archives[index];
   const ArchiveOptions options{
       [&host](Instant, const std::vector<std::string>& feeds) { host.is_recording = !feeds.empty(); }, 400'000,
-      ArchiveOptions{}.scrub_rate, max_epochs_per_feed, host.device_id};
+      ArchiveOptions{}.scrub_rate, max_epochs_per_feed, host.disk_ids};
   host.archive = std::make_unique<Archive>(make_host_environment(*host.host, host.credentials), config, options,
                                            make_simulated_disk(host.file_system));
   host.host->node = host.archive.get();
@@ -185,8 +185,13 @@ ReplayRecord TestCluster::replay(const Selection& selection) {
 
 DeletionResult TestCluster::delete_packets(const Selection& selection, const Authority& authority,
                                            const Identity& identity, std::optional<Duration> min_age) {
-  DeletionClient client(make_host_environment(client_host_, issue_credentials(identity)), authority,
-                        {.selection = selection, .archives = contacts_, .min_age = min_age});
+  return run_deletion({.selection = selection, .min_age = min_age}, authority, identity);
+}
+
+DeletionResult TestCluster::run_deletion(DeletionOptions options, const Authority& authority,
+                                         const Identity& identity) {
+  options.archives = contacts_;
+  DeletionClient client(make_host_environment(client_host_, issue_credentials(identity)), authority, options);
   client_host_.node = &client;
   EXPECT_TRUE(run_until([&] { return client.get_result().has_value(); }, 1min));
   client_host_.node = nullptr;

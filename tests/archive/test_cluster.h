@@ -51,7 +51,7 @@ class TestCluster {
     bool is_recording = false;
     bool has_live_path = true;
     bool is_cut_off = false;
-    std::optional<uint64_t> device_id;
+    DiskIds disk_ids;
   };
 
   // Archives take turns among three regions, and have two paths each. All are running.
@@ -83,6 +83,9 @@ class TestCluster {
   DeletionResult delete_packets(const Selection& selection, const Authority& authority = get_test_authority(),
                                 const Identity& identity = make_client_identity("operator"),
                                 std::optional<Duration> min_age = {});
+  // Fills in `options.archives`.
+  DeletionResult run_deletion(DeletionOptions options, const Authority& authority = get_test_authority(),
+                              const Identity& identity = make_client_identity("operator"));
   // Kills the archive, and starts it on a copy of `disk`.
   void restore_archive(size_t index, const SimulatedFileSystem& disk);
 

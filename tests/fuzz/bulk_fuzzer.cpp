@@ -53,12 +53,12 @@ void run_steps(Bytes input) {
   for (store.run_completions(now); !store.is_open(); store.run_completions(now)) now = store.poll(now);
   store.store_packets({"a", EpochId{1}}, make_recorded_run(EpochId{1}, {0, 5}));
   BackfillLedger ledger;
-  ReplicaSet replicas(kCredentials, endpoint, store, ledger);
+  ReplicaSet replicas(kCredentials, endpoint, store, ledger, embargo);
   replicas.set_config(now, *kConfig);
   ledger.quotas.set_feeds(kConfig->feeds);
-  const uint64_t disk_id = 1;
+  const DiskIds disk_ids{1};
   SessionContext context{
-      store, ledger, replicas, kConfig, connection.get_environment(), disk_id, embargo, [](const StreamKey&) {
+      store, ledger, replicas, kConfig, connection.get_environment(), disk_ids, embargo, [](const StreamKey&) {
         return std::nullopt;
       }};
   ArchiveSession session(now, connection, context);

@@ -14,9 +14,9 @@ namespace fs = std::filesystem;
 TEST(DeviceId, IsEqualWithinAFileSystemAndDiffersFromAnother) {
   const TemporaryDirectory first;
   const TemporaryDirectory second;
-  EXPECT_EQ(read_device_id(first.get_path()).value(), read_device_id(second.get_path()).value());
-  EXPECT_NE(read_device_id(first.get_path()).value(), read_device_id("/proc").value());
-  EXPECT_FALSE(read_device_id(first.get_path() / "missing"));
+  EXPECT_EQ(read_disk_ids(first.get_path()).value(), read_disk_ids(second.get_path()).value());
+  EXPECT_NE(read_disk_ids(first.get_path()).value(), read_disk_ids("/proc").value());
+  EXPECT_FALSE(read_disk_ids(first.get_path() / "missing"));
 }
 
 TEST(DeviceId, FollowsSubvolumesDatasetsExportsAndLayersToTheirHardware) {
@@ -27,8 +27,8 @@ TEST(DeviceId, FollowsSubvolumesDatasetsExportsAndLayersToTheirHardware) {
     fs::create_directories(root / "with space/data");
     std::ofstream(root / "mounts") << "1 0 0:50 / " << root.string() << "/with\\040space rw shared:1 - " << first
                                    << "\n2 0 0:51 / /proc rw - " << second << "\n3 0 0:52 / /pro rw - zfs other rw\n";
-    return read_device_id(root / "with space/data", root / "mounts").value() ==
-           read_device_id("/proc", root / "mounts").value();
+    return read_disk_ids(root / "with space/data", root / "mounts").value() ==
+           read_disk_ids("/proc", root / "mounts").value();
   };
   EXPECT_TRUE(is_shared("btrfs /dev/sdx rw,subvol=/a", "btrfs /dev/sdx rw,subvol=/b"));
   EXPECT_FALSE(is_shared("btrfs /dev/sdx rw", "btrfs /dev/sdy rw"));
@@ -49,9 +49,23 @@ TEST(DeviceId, PartitionsAndLogicalVolumesLeadToTheirDisk) {
   for (const char* name : {"sda/sda1", "sda/sda2"}) std::ofstream(root / name / "partition") << 1;
   fs::create_symlink("../../sda/sda2", root / "dm-0/slaves/sda2");
   fs::create_symlink("sda/sda1", root / "8:1");
-  for (const char* name : {"8:1", "dm-0", "sda"}) EXPECT_EQ(find_underlying_disk(root / name), root / "sda") << name;
-  EXPECT_EQ(find_underlying_disk(root / "sdb"), root / "sdb");
-  EXPECT_EQ(find_underlying_disk(root / "0:42"), root / "0:42");
+  for (const char* name : {"8:1", "dm-0", "sda"})
+    EXPECT_EQ(find_underlying_disks(root / name), std::set{root / "sda"}) << name;
+  EXPECT_EQ(find_underlying_disks(root / "sdb"), std::set{root / "sdb"});
+  EXPECT_EQ(find_underlying_disks(root / "0:42"), std::set{root / "0:42"});
+  fs::create_symlink("../../sdb", root / "dm-0/slaves/sdb");
+  EXPECT_EQ(find_underlying_disks(root / "dm-0"), (std::set{root / "sda", root / "sdb"}));
+}
+
+TEST(DeviceId, ABtrfsFileSystemLeadsToAllItsDevices) {
+  const TemporaryDirectory directory;
+  const fs::path root = fs::canonical(directory.get_path());
+  const fs::path members = root / "btrfs/uuid/devices";
+  for (const fs::path& path : {root / "sda", root / "sdb", root / "sdc", root / "btrfs/features", members})
+    fs::create_directories(path);
+  for (const char* name : {"sda", "sdb"}) fs::create_symlink(root / name, members / name);
+  EXPECT_EQ(find_btrfs_devices(root / "sdb", root / "btrfs"), (std::set{members / "sda", members / "sdb"}));
+  EXPECT_EQ(find_btrfs_devices(root / "sdc", root / "btrfs"), std::set{root / "sdc"});
 }
 
 }  // namespace

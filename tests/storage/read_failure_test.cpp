@@ -1,6 +1,4 @@
 // What a log does with I/O errors, missing files and files that others have written.
-#include <gtest/gtest-spi.h>
-
 #include "tests/storage/test_log.h"
 
 namespace feedrelay {
@@ -126,7 +124,6 @@ TEST(SegmentLog, OpensADirectoryWithTheSegmentsOfTwoLogs) {
   }
 }
 
-// An open bug.
 TEST(SegmentLog, FreesBlocksThatTwoLogsBothHad) {
   TestLog source;
   TestLog test(2);
@@ -137,7 +134,7 @@ TEST(SegmentLog, FreesBlocksThatTwoLogsBothHad) {
   test.run_for(1s);
   test.log->remove(kStream, {kAllSequences});
   test.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(test.file_system->get_used_bytes(), 0U), "get_used_bytes");
+  EXPECT_EQ(test.file_system->get_used_bytes(), 0U);
 }
 
 TEST(SegmentLog, CommitsWhileItFreesThousandsOfBlocks) {
