@@ -59,7 +59,12 @@ class Archive::State {
   Instant poll(Instant now) {
     embargo.set_delay(now, config_->delay);
     store.run_completions(now);
-    if (!store.is_open()) return store.poll(now);
+    if (!store.is_open()) {
+      if (store.get_open_error() && !store.has_unknown_format())
+        alarms_.set_alarm(now, "read_failed",
+                          store.get_open_error()->message + "; the data directory is opened again every second");
+      return store.poll(now);
+    }
     if (!replicas_) start_service(now);
     endpoint.poll(now);
     if (now >= collect_time_) {
@@ -78,7 +83,7 @@ class Archive::State {
   }
 
   ArchiveStatus get_status() const {
-    if (!replicas_) return {};
+    if (!replicas_) return {.alarms = alarms_.get_alarms()};
     const SegmentLog& log = store.get_log();
     ArchiveStatus status{.is_open = true,
                          .is_caught_up = replicas_->is_caught_up(),
@@ -266,7 +271,9 @@ void Archive::set_config(Instant now, std::shared_ptr<const NetworkConfig> confi
   state_->set_config(now, std::move(config));
 }
 
-std::optional<Error> Archive::get_open_error() const { return state_->store.get_open_error(); }
+std::optional<Error> Archive::get_open_error() const {
+  return state_->store.has_unknown_format() ? state_->store.get_open_error() : std::nullopt;
+}
 
 // Until the store is open, the archive is silent, and diallers keep retransmitting their handshakes.
 void Archive::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {

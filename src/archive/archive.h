@@ -38,7 +38,7 @@ class Archive final : public Node {
   // May be used from another thread. The archive needs no poll after it.
   FeedTap& get_tap();
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
-  // Set if the directory cannot be used, for instance because a later version wrote it. The archive then does nothing.
+  // Set if the directory cannot be used because a later version wrote it. The archive then does nothing.
   std::optional<Error> get_open_error() const;
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;

@@ -42,31 +42,50 @@ ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, u
            seed),
       scoped_deletions_(log_, std::bind_front(&ArchiveStore::add_derived_deletion, this)),
       max_epochs_per_feed_(max_epochs_per_feed) {
+  start_manifest_load();
+}
+
+// It completes after the log's recovery, which is in the same queue.
+void ArchiveStore::start_manifest_load() {
+  open_retry_time_ = kNever;
   disk_->submit(DiskQueue::kWrite, [this](FileSystem& file_system) {
-    return [this, loaded = load_manifest(file_system)](Instant /*now*/) { adopt_manifest(loaded); };
+    bool has_unknown_format = false;
+    Result<LoadedManifest> manifest = load_manifest(file_system, &has_unknown_format);
+    return [this, loaded = std::move(manifest), has_unknown_format](Instant now) {
+      has_unknown_format_ = has_unknown_format || log_.has_unknown_format();
+      open_error_ = loaded || log_.has_unknown_format() ? log_.get_open_error() : loaded.error();
+      if (!open_error_) return adopt_manifest(*loaded);
+      if (!has_unknown_format_) open_retry_time_ = now + kManifestRetryDelay;
+    };
   });
 }
 
-void ArchiveStore::adopt_manifest(const Result<LoadedManifest>& loaded) {
-  if (!loaded) open_error_ = loaded.error();
-  if (get_open_error()) return;
+Instant ArchiveStore::poll_opening(Instant now) {
+  if (now >= open_retry_time_) {
+    if (!log_.is_open()) log_.poll(now);
+    start_manifest_load();
+  }
+  return std::min(open_retry_time_, disk_->get_deadline(now));
+}
+
+void ArchiveStore::adopt_manifest(const LoadedManifest& loaded) {
   is_open_ = true;
-  was_manifest_damaged_ = loaded->is_damaged;
+  was_manifest_damaged_ = loaded.is_damaged;
   if (was_manifest_damaged_) manifest_write_time_ = kLongAgo;
-  if (!loaded->manifest) return;
-  manifest_.unsigned_deletions = loaded->manifest->unsigned_deletions;
+  if (!loaded.manifest) return;
+  manifest_.unsigned_deletions = loaded.manifest->unsigned_deletions;
   for (const Deletion& deletion : manifest_.unsigned_deletions) delete_packets(deletion.stream, deletion.ranges);
-  for (const DeletionOrder& order : loaded->manifest->orders) apply_order(order);
+  for (const DeletionOrder& order : loaded.manifest->orders) apply_order(order);
   synced_order_count_ = manifest_.orders.size();
-  for (const auto& [stream, span] : loaded->manifest->derived_deletions) add_derived_deletion(stream, span);
-  for (const auto& [stream, air_time] : loaded->manifest->air_times) {
+  for (const auto& [stream, span] : loaded.manifest->derived_deletions) add_derived_deletion(stream, span);
+  for (const auto& [stream, air_time] : loaded.manifest->air_times) {
     StreamState& state = find_or_add_stream(stream);
     state.synced_air_time = state.knowledge.air_time = air_time;
     index_cut(stream);
   }
-  for (const Deletion& claim : loaded->manifest->claimed_deletions)
+  for (const Deletion& claim : loaded.manifest->claimed_deletions)
     find_or_add_stream(claim.stream).claimed_deleted = claim.ranges;
-  for (const auto& [stream, marks] : loaded->manifest->marks) {
+  for (const auto& [stream, marks] : loaded.manifest->marks) {
     StreamState& state = find_or_add_stream(stream);
     state.knowledge.merge({.marks = marks});
     state.synced_marks = marks;
@@ -308,9 +327,10 @@ std::vector<DeletionOrder> ArchiveStore::list_orders(uint64_t known_version) con
 }
 
 Instant ArchiveStore::poll(Instant now) {
+  if (!is_open_) return poll_opening(now);
   check_scoped_deletions();
-  Instant deadline = is_open_ ? log_.poll(now) : kNever;
-  if (is_open_ && !is_writing_manifest_) {
+  Instant deadline = log_.poll(now);
+  if (!is_writing_manifest_) {
     const Instant write_time = std::max(manifest_write_time_, manifest_retry_time_);
     if (now >= write_time) {
       start_manifest_write(now);

@@ -20,9 +20,11 @@ class ArchiveStore {
   void run_completions(Instant now);
   Instant poll(Instant now);
 
-  // The functions after these two need an open store.
+  // The functions after these three need an open store.
   bool is_open() const { return is_open_; }
-  const std::optional<Error>& get_open_error() const { return open_error_ ? open_error_ : log_.get_open_error(); }
+  // Why the last attempt to open has failed. It is repeated every second, unless has_unknown_format.
+  const std::optional<Error>& get_open_error() const { return open_error_; }
+  bool has_unknown_format() const { return has_unknown_format_; }
 
   // Returns false if the log is not accepting packets. `age` is that of SegmentLog::append.
   bool store_packets(const StreamKey& stream, PacketRun run, Duration age = {});
@@ -86,7 +88,9 @@ class ArchiveStore {
     std::optional<EpochMarks> synced_marks;
   };
 
-  void adopt_manifest(const Result<LoadedManifest>& loaded);
+  void start_manifest_load();
+  Instant poll_opening(Instant now);
+  void adopt_manifest(const LoadedManifest& loaded);
   void apply_order(const DeletionOrder& order);
   void add_derived_deletion(const StreamKey& stream, const DeletedSpan& span);
   void delete_packets(const StreamKey& stream, const RangeSet& ranges);
@@ -106,6 +110,8 @@ class ArchiveStore {
   const size_t max_epochs_per_feed_;
   bool is_open_ = false;
   std::optional<Error> open_error_;
+  bool has_unknown_format_ = false;
+  Instant open_retry_time_ = kNever;
   std::map<StreamKey, StreamState> streams_;
   std::map<std::string, size_t> epoch_counts_;
   std::map<StreamKey, std::map<Sequence, EpochId>> seamless_successors_;

@@ -53,7 +53,7 @@ struct VersionedManifest {
 
 }  // namespace
 
-Result<LoadedManifest> load_manifest(FileSystem& file_system) {
+Result<LoadedManifest> load_manifest(FileSystem& file_system, bool* has_unknown_format) {
   const Result<std::vector<FileInfo>> files = file_system.list_files();
   if (!files) return tl::unexpected(files.error());
   const auto file = std::ranges::find(*files, kFileName, &FileInfo::name);
@@ -69,6 +69,7 @@ Result<LoadedManifest> load_manifest(FileSystem& file_system) {
     const std::optional<Bytes> body = find_frame_body(Bytes(*bytes).subspan(offset), {0, offset});
     const std::optional<uint32_t> version = decode_frame_body<uint32_t>(body);
     if (version && (*version == 0 || *version > kFormatVersion)) {
+      if (has_unknown_format != nullptr) *has_unknown_format = true;
       return make_error("the manifest has format version {}, not 1 to {}; use the version of feedrelay that wrote it",
                         *version, kFormatVersion);
     }

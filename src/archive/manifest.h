@@ -66,8 +66,8 @@ struct LoadedManifest {
 };
 
 // These block, so they are used only in jobs of the write queue. Loading fails if the file cannot be read, or has
-// an unknown format version.
-Result<LoadedManifest> load_manifest(FileSystem& file_system);
+// an unknown format version, which also sets `has_unknown_format`.
+Result<LoadedManifest> load_manifest(FileSystem& file_system, bool* has_unknown_format = nullptr);
 Result<> save_manifest(FileSystem& file_system, const Manifest& manifest);
 
 }  // namespace feedrelay

@@ -171,4 +171,9 @@ Result<std::vector<SegmentContents>> load_segments(FileSystem& file_system) {
   return file_system.sync_directory().map([&] { return std::move(loaded); });
 }
 
+bool has_unknown_segment_format(FileSystem& file_system) {
+  const Result<std::vector<FileInfo>> files = file_system.list_files();
+  return files && !find_segments(*files);
+}
+
 }  // namespace feedrelay

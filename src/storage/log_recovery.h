@@ -17,6 +17,8 @@ struct SegmentContents {
 // Loads every segment, newest first, and syncs the directory. A segment whose number another one has too, as after
 // copying a peer's files into the directory, is first renamed to a new number.
 Result<std::vector<SegmentContents>> load_segments(FileSystem& file_system);
+// True if load_segments fails for that reason, and not only because of an I/O error.
+bool has_unknown_segment_format(FileSystem& file_system);
 // Syncs the segment, and reads its index file. Without an intact one, it scans the segment, cuts off a torn tail and
 // writes the index file. `files` is the directory's listing.
 SegmentContents load_segment(FileSystem& file_system, const std::vector<FileInfo>& files, SegmentId segment);

@@ -52,10 +52,13 @@ SegmentLog::SegmentLog(Disk& disk, const LogOptions& options, uint64_t seed)
 void SegmentLog::start_recovery() {
   recovery_time_ = kNever;
   disk_.submit(DiskQueue::kWrite, [this](FileSystem& file_system) -> Disk::Completion {
-    return [this, segments = load_segments(file_system)](Instant now) mutable {
+    Result<std::vector<SegmentContents>> loaded = load_segments(file_system);
+    const bool has_unknown_format = !loaded && has_unknown_segment_format(file_system);
+    return [this, segments = std::move(loaded), has_unknown_format](Instant now) mutable {
+      has_unknown_format_ = has_unknown_format;
       if (!segments) {
         open_error_ = segments.error();
-        if (options_.durability == Durability::kBuffered) recovery_time_ = now + kPauseAfterFailure;
+        recovery_time_ = now + kPauseAfterFailure;
         return;
       }
       open_error_.reset();

@@ -39,12 +39,14 @@ class SegmentLog {
   using ReadCallback = std::function<void(Instant now, std::vector<PacketRun> runs)>;
   using ReadProcessor = std::function<Disk::Completion(std::vector<PacketRun> runs)>;
 
-  // Starts recovery. The owner of `disk` runs its completions, and not after destroying the log. A buffered log
-  // repeats a failed recovery every second.
+  // Starts recovery. The owner of `disk` runs its completions, and not after destroying the log. A failed recovery
+  // is repeated every second.
   SegmentLog(Disk& disk, const LogOptions& options, uint64_t seed);
 
   bool is_open() const { return writer_ != nullptr; }
   const std::optional<Error>& get_open_error() const { return open_error_; }
+  // The open error is no I/O error.
+  bool has_unknown_format() const { return has_unknown_format_; }
   // Set from a failed write or sync until a write succeeds.
   const std::optional<Error>& get_write_error() const { return write_error_; }
   // Set while an I/O error hides any packets. They are read again until it ends, or they are removed or replaced.
@@ -120,6 +122,7 @@ class SegmentLog {
   VerifiedPackets verified_;
   std::shared_ptr<SegmentWriter> writer_;  // Used only inside jobs.
   std::optional<Error> open_error_;
+  bool has_unknown_format_ = false;
   Instant recovery_time_ = kNever;  // When to repeat a failed recovery.
   std::optional<Error> write_error_;
   size_t failed_write_bytes_ = 0;

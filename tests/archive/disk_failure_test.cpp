@@ -40,6 +40,24 @@ TEST(DiskFailure, ReadErrorsOnTheLastCopyOnlyDelayARebuild) {
   EXPECT_TRUE(cluster.get_status(1).alarms.empty());
 }
 
+TEST(DiskFailure, AnArchiveThatStartsDuringIoErrorsOpensItsDiskOnceItWorks) {
+  for (const DiskConditions& failing : {DiskConditions{.sync_failure_fraction = 1}, {.read_failure_fraction = 1}}) {
+    TestCluster cluster(2);
+    record_and_stop(cluster);
+    cluster.run_for(3s);
+    cluster.kill_archive(0);
+    cluster.archives[0].file_system->conditions = failing;
+    cluster.start_archive(0);
+    cluster.run_for(5s);
+    EXPECT_FALSE(cluster.archives[0].archive->get_open_error());
+    EXPECT_TRUE(has_alarm(cluster.get_status(0).alarms, "read_failed"));
+    cluster.archives[0].file_system->conditions = {};
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(0).is_caught_up; }, 10s));
+    EXPECT_EQ(cluster.count_stored_packets(0), 1000U);
+    EXPECT_TRUE(cluster.get_status(0).alarms.empty());
+  }
+}
+
 TEST(DiskFailure, BlocksThatStayUnreadableAreFetchedAgain) {
   TestCluster cluster(2);
   record_and_stop(cluster);
