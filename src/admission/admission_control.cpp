@@ -3,7 +3,7 @@
 #include <map>
 
 #include "admission/admission_service.h"
-#include "admission/claim_pauses.h"
+#include "admission/claim_fences.h"
 #include "admission/client_tickets.h"
 #include "admission/displacement_order.h"
 #include "admission/edge_reporter.h"
@@ -115,7 +115,8 @@ class AdmissionControl final : public RelayAdmissionService {
       reporter_.remove_notices(peer, audit->acknowledged_sequences);
       if (!reporter_.is_coordinator(now, peer)) return;
       for (const SubscriptionKey& key : audit->revoked_tickets) revoke_ticket(now, key);
-      for (const SubscriptionKey& key : audit->replaced_claims) end_excess_claim(now, key);
+      for (const ReplacedClaim& claim : audit->replaced_claims) limit_replaced_claim(now, claim);
+      for (const VoidTicket& ticket : audit->void_tickets) reporter_.add_void_ticket(now, ticket);
       return;
     }
     ++status_.invalid_messages;
@@ -128,6 +129,7 @@ class AdmissionControl final : public RelayAdmissionService {
       sample_load(now);
       expire_claims(now);
     }
+    reporter_.expire_void_tickets(now);
     if (now >= reporter_.get_report_time()) reporter_.send_report(now, build_report(now));
     return get_deadline();
   }
@@ -232,9 +234,17 @@ class AdmissionControl final : public RelayAdmissionService {
 
   // An admitted subscription is outside the region's budget and the queue: only higher ranks on this edge limit it.
   Denial apply_admitted_claim(Instant now, Client& client) {
-    const ClaimKind kind = client.claim.kind;
-    const bool was_primary = client.held_kind == ClaimKind::kPrimary;
-    if (was_primary && kind >= ClaimKind::kMove) return Denial::kNone;
+    const ClaimKind max_kind = get_max_kind(now, client);
+    if (client.held_kind == ClaimKind::kPrimary && client.claim.kind >= ClaimKind::kMove) {
+      if (client.claim.generation > client.generation && max_kind == ClaimKind::kPrimary) raise_generation(now, client);
+      return Denial::kNone;
+    }
+    const ClaimKind kind = std::min(client.claim.kind, max_kind);
+    // A replaced claim still gets spare capacity, which is no reason to move here.
+    if (kind != client.claim.kind && (kind == ClaimKind::kStandby || client.claim.kind == ClaimKind::kMove)) {
+      release_claim(client);
+      return Denial::kEdgeFull;
+    }
     if (client.held_kind == ClaimKind::kWaiting && kind != ClaimKind::kPrimary) release_claim(client);
     // Sending has the lowest priority under a repair claim, but receiving the feed would have the highest. A
     // subscriber that is leaving still needs the repairs of what it was sent.
@@ -245,7 +255,6 @@ class AdmissionControl final : public RelayAdmissionService {
       // A suspended subscriber would otherwise alternate between edges that cannot serve it.
       return client.claim.is_suspended && !select_displaced(client) ? Denial::kEdgeFull : Denial::kNone;
     }
-    if (claim_pauses_.deny_claim(client.get_subscription_key(), kind)) return Denial::kEdgeFull;
     // The subscriber may have reconnected, or copied its ticket.
     const auto previous = subscriptions_.find(client.get_subscription_key());
     if (previous != subscriptions_.end() && previous->second != &client) release_claim(*previous->second);
@@ -280,6 +289,7 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     client.is_overflow = !is_attractive(get_bitrate(client));
     ++status_.failover_requests;
+    fences_.record_promotion(now, client.get_subscription_key());
     hold_claim(client, ClaimKind::kPrimary, origin);
     return Denial::kNone;
   }
@@ -330,6 +340,7 @@ class AdmissionControl final : public RelayAdmissionService {
     } else {
       client.is_overflow = false;
       client.start_time = clock_.get_time(now);
+      if (decision.is_ticket_void) client.admission_time.reset();
       tickets_.admit_client(now, client);
       hold_claim(client, ClaimKind::kPrimary, ClaimOrigin::kBudget, decision.id);
       ++status_.accepted_requests;
@@ -350,13 +361,28 @@ class AdmissionControl final : public RelayAdmissionService {
     if (awaits_reply) request_budget(now, client);
   }
 
-  void end_excess_claim(Instant now, const SubscriptionKey& key) {
-    const auto entry = subscriptions_.find(key);
-    if (entry == subscriptions_.end())
-      return claim_pauses_.add_pause(now, key, ClaimKind::kRepair, now + kRenewalTimeout);
+  ClaimKind get_max_kind(Instant now, const Client& client) const {
+    return fences_.get_max_kind(now, client.get_subscription_key(), client.claim.generation);
+  }
+
+  void raise_generation(Instant now, Client& client) {
+    fences_.record_promotion(now, client.get_subscription_key());
+    client.generation = client.claim.generation;
+    send_notice(client);
+    reporter_.schedule_report(kLoadChangeReportDelay);
+  }
+
+  void limit_replaced_claim(Instant now, const ReplacedClaim& claim) {
+    const auto entry = subscriptions_.find(claim.subscription);
+    if (entry == subscriptions_.end() || claim.max_kind > ClaimKind::kRepair) return;
     Client& client = *entry->second;
-    claim_pauses_.add_pause(now, key, client.held_kind, client.claim_time + kRenewalTimeout);
-    release_claim(client);
+    const bool is_primary = client.held_kind == ClaimKind::kPrimary;
+    // The subscriber may have returned, or have told this edge itself.
+    if (is_primary ? client.generation > claim.generation : claim.max_kind == ClaimKind::kRepair) return;
+    fences_.add_fence(now, claim);
+    hold_claim(client, claim.max_kind);
+    if (is_primary && !client.is_silent && client.claim.kind == ClaimKind::kPrimary)
+      send_reply(now, client, claim.max_kind == ClaimKind::kRepair ? Denial::kNone : Denial::kEdgeFull);
   }
 
   void send_notice(const Client& client, ClaimOrigin origin = ClaimOrigin::kEarlierNotice, uint64_t request_id = 0) {
@@ -368,7 +394,8 @@ class AdmissionControl final : public RelayAdmissionService {
                           .request_id = request_id,
                           .admission_time = client.get_rank().admission_time,
                           .start_time = client.start_time,
-                          .is_silent = client.is_silent});
+                          .is_silent = client.is_silent,
+                          .generation = client.generation});
     if (origin == ClaimOrigin::kTicket || limit > 0) reporter_.schedule_report(kLoadChangeReportDelay);
   }
 
@@ -391,6 +418,7 @@ class AdmissionControl final : public RelayAdmissionService {
     requests_.erase(std::exchange(client.request_id, 0));
     const ClaimKind previous_kind = std::exchange(client.held_kind, kind);
     if (kind == previous_kind) return;
+    client.generation = client.claim.generation;
     send_notice(client, origin, request_id);
     if (kind == ClaimKind::kStandby) {
       client.is_silent = false;
@@ -444,6 +472,8 @@ class AdmissionControl final : public RelayAdmissionService {
   void send_reply(Instant now, Client& client, Denial denial) {
     ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now), node_.is_draining};
     reply.is_saturated = shedder_.is_saturated();
+    reply.is_replaced = client.claim.kind == ClaimKind::kPrimary && !is_subscribed(client) &&
+                        get_max_kind(now, client) != ClaimKind::kPrimary;
     const bool seeks_capacity =
         is_shed(client) || client.claim.is_suspended || now - client.move_denial_time < kMoveDenialMemory;
     if (client.held_kind == ClaimKind::kPrimary) {
@@ -497,7 +527,7 @@ class AdmissionControl final : public RelayAdmissionService {
     }
     if (now < lease_scan_time_) return;
     lease_scan_time_ = now + kLeaseScanInterval;
-    claim_pauses_.expire_pauses(now);
+    fences_.expire_fences(now);
     tickets_.expire_revocations(now);
     for (auto& [peer, client] : clients_) {
       if (client.held_kind != ClaimKind::kStandby && now - client.claim_time >= kRenewalTimeout)
@@ -550,7 +580,7 @@ class AdmissionControl final : public RelayAdmissionService {
   std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that hold a claim.
   std::map<uint64_t, OpenRequest> requests_;
   uint64_t last_request_id_ = 0;
-  ClaimPauses claim_pauses_{kClaimLease};
+  ClaimFences fences_;
   std::map<std::string, uint32_t> waiting_counts_;  // By feed.
   // These count primary claims.
   std::map<std::string, uint32_t> feed_counts_;

@@ -88,10 +88,12 @@ struct Claim {
   WallTime ticket_expiry;  // Of the ticket that the subscriber holds.
   bool needs_alternatives = false;
   bool is_suspended = false;  // By its primary edge. A move may then displace a lower rank.
+  // Orders the claims of one subscription at different edges. Only the primary claim with the highest one is kept.
+  uint32_t generation = 0;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sequence, kind, feed, subscription_id, ticket, ticket_expiry, needs_alternatives, is_suspended);
+    visit(sequence, kind, feed, subscription_id, ticket, ticket_expiry, needs_alternatives, is_suspended, generation);
   }
 };
 
@@ -108,11 +110,12 @@ struct ClaimReply {
   std::vector<NodeContact> edges;  // Alternatives with room.
   bool is_saturated = false;
   Denial suspension = Denial::kNone;  // Why the edge keeps a primary claim, and guarantees it no media.
+  bool is_replaced = false;           // The primary claim needs a higher generation.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, denial, prefers_move, has_gateway, is_draining, ticket, ticket_expiry, edges, is_saturated,
-          suspension);
+          suspension, is_replaced);
   }
 };
 
@@ -138,10 +141,11 @@ struct BudgetDecision {
   uint64_t id = 0;
   Denial denial = Denial::kNone;
   std::optional<WallTime> admission_time;  // Set if the coordinator knows the request's subscription.
+  bool is_ticket_void = false;             // That subscription has ended, and its rank with it.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, denial, admission_time);
+    visit(id, denial, admission_time, is_ticket_void);
   }
 };
 
@@ -263,10 +267,13 @@ struct ClaimNotice {
   WallTime admission_time;
   WallTime start_time;     // Since when the connection has held a claim.
   bool is_silent = false;  // The subscriber has missed a renewal.
+  uint32_t generation = 0;
+  bool is_ticket_void = false;  // It repeats a VoidTicket. Unless `kind` is kStandby, the claim uses that ticket.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(subscription, kind, origin, max_subscriptions, sequence, request_id, admission_time, start_time, is_silent);
+    visit(subscription, kind, origin, max_subscriptions, sequence, request_id, admission_time, start_time, is_silent,
+          generation, is_ticket_void);
   }
 };
 
@@ -283,16 +290,40 @@ struct ClaimReport {
   }
 };
 
+// A claim up to `generation` that newer ones at other edges have replaced.
+struct ReplacedClaim {
+  SubscriptionKey subscription;
+  uint32_t generation = 0;
+  ClaimKind max_kind = ClaimKind::kStandby;  // What it may still hold: nothing, or a repair claim.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(subscription, generation, max_kind);
+  }
+};
+
+// The tickets of an ended subscription, up to `admission_time`.
+struct VoidTicket {
+  SubscriptionKey subscription;
+  WallTime admission_time;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(subscription, admission_time);
+  }
+};
+
 // Gateway to edge. Also sent unasked, after an audit. The edge obeys only its coordinator.
 struct ClaimReportReply {
   static constexpr uint8_t kType = kFirstAdmissionMessageType + 9;
   std::vector<uint64_t> acknowledged_sequences;
   std::vector<SubscriptionKey> revoked_tickets;
-  std::vector<SubscriptionKey> replaced_claims;  // By newer ones at other edges.
+  std::vector<ReplacedClaim> replaced_claims;
+  std::vector<VoidTicket> void_tickets;  // The edge keeps them for the gateways that start later.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(acknowledged_sequences, revoked_tickets, replaced_claims);
+    visit(acknowledged_sequences, revoked_tickets, replaced_claims, void_tickets);
   }
 };
 

@@ -9,8 +9,6 @@
 namespace feedrelay {
 namespace {
 
-// A failover cannot tell the edge that it leaves. With that of the next failover, the oldest claim is certainly unused.
-constexpr ptrdiff_t kMaxPrimaryClaimCount = 2;
 constexpr size_t kMaxClaimCount = 4;
 // An edge repeats a notice with each renewal of the ticket.
 constexpr Duration kNoticeLifetime = kTicketRenewalAge * 5 / 2;
@@ -18,8 +16,6 @@ constexpr Duration kScanInterval = 10s;
 constexpr Duration kAuditInterval = 2s;
 // An edge repeats a request for at most one second.
 constexpr Duration kGrantLifetime = 1200ms;
-// A claim that its subscriber has left is reported as silent well within this time.
-constexpr Duration kMaxPrimaryOverlap = 6s;
 
 }  // namespace
 
@@ -28,18 +24,20 @@ std::list<ClaimLedger::Subscription*>* ClaimLedger::Holder::find_lapsed(State st
   return state == State::kInterrupted ? &interrupted : nullptr;
 }
 
-void ClaimLedger::Holder::set_state(Subscription& subscription, State state) {
+const ClaimLedger::Subscription* ClaimLedger::Holder::set_state(Subscription& subscription, State state) {
   if (subscription.state == State::kActive) --active_count;
   if (auto* previous = find_lapsed(subscription.state)) previous->erase(subscription.lapsed_position);
   subscription.state = state;
   if (state == State::kActive) peak_count = std::max(peak_count, ++active_count);
   auto* lapsed = find_lapsed(state);
-  if (lapsed == nullptr) return;
+  if (lapsed == nullptr) return nullptr;
   subscription.lapsed_position = lapsed->insert(lapsed->end(), &subscription);
   // An outage can interrupt no more subscriptions than the holder has had at one time.
-  if (lapsed->size() <= peak_count) return;
-  lapsed->front()->state = State::kVoid;
+  if (lapsed->size() <= peak_count) return nullptr;
+  Subscription* oldest = lapsed->front();
+  oldest->state = State::kVoid;
   lapsed->pop_front();
+  return oldest;
 }
 
 std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, PeerId edge, const ClaimNotice& notice) {
@@ -49,10 +47,24 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, Peer
   });
   const auto [entry, is_unknown] = holder.subscriptions.try_emplace(notice.subscription);
   Subscription& subscription = entry->second;
+  subscription.key = notice.subscription;
   subscription.notice_time = now;
-  if (notice.origin == ClaimOrigin::kTicket && !is_unknown && subscription.state == State::kVoid)
-    return {{edge, notice.subscription}};
   const bool is_end = notice.kind == ClaimKind::kStandby;
+  std::vector<Revocation> revocations;
+  if (notice.is_ticket_void) {
+    subscription.void_admission_time = std::max(subscription.void_admission_time, {notice.admission_time});
+    for (const HeldClaim& claim : subscription.claims) {
+      if (subscription.is_void()) revocations.push_back({claim.edge, notice.subscription});
+    }
+    if (!is_end) revocations.push_back({edge, notice.subscription});
+    return revocations;
+  }
+  const bool has_void_ticket = notice.origin == ClaimOrigin::kTicket && !is_unknown &&
+                               subscription.state == State::kVoid &&
+                               notice.admission_time <= subscription.admission_time;
+  if (has_void_ticket ||
+      (!is_end && notice.origin != ClaimOrigin::kBudget && notice.admission_time <= subscription.void_admission_time))
+    return {{edge, notice.subscription}};
   if (is_end && !is_unknown && notice.origin == ClaimOrigin::kEarlierNotice && subscription.state != State::kActive)
     return {};
   // It was admitted before this record began.
@@ -60,11 +72,23 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, Peer
   holder.set_state(subscription, State::kActive);
   subscription.admission_time = std::max(subscription.admission_time, notice.admission_time);
   subscription.max_subscriptions = notice.max_subscriptions;
-  std::vector<Revocation> revocations;
   update_claims(now, edge, notice, subscription.claims, revocations);
-  if (subscription.claims.empty())
-    holder.set_state(subscription, notice.is_silent ? State::kInterrupted : State::kEnded);
+  if (notice.kind == ClaimKind::kPrimary) demote_replaced_claims(now, subscription, revocations);
+  if (notice.origin == ClaimOrigin::kBudget) {
+    subscription.replacement_time = {};
+    if (notice.max_subscriptions > 0) mark_replaced_subscriptions(now, holder, notice.start_time);
+  }
+  if (!subscription.claims.empty()) return revocations;
+  if (const Subscription* oldest =
+          holder.set_state(subscription, notice.is_silent ? State::kInterrupted : State::kEnded))
+    void_tickets_.push_back({oldest->key, oldest->admission_time});
   return revocations;
+}
+
+void ClaimLedger::mark_replaced_subscriptions(Instant now, Holder& holder, WallTime admission_time) const {
+  for (auto& [key, subscription] : holder.subscriptions) {
+    if (!counts_towards_limit(now, subscription)) subscription.replacement_time = admission_time;
+  }
 }
 
 void ClaimLedger::add_grant(Instant now, PeerId edge, const BudgetRequest& request) {
@@ -74,24 +98,42 @@ void ClaimLedger::add_grant(Instant now, PeerId edge, const BudgetRequest& reque
 
 // Silent claims end first, and then the oldest, because a failover needs the newest.
 void ClaimLedger::update_claims(Instant now, PeerId edge, const ClaimNotice& notice, std::vector<HeldClaim>& claims,
-                                std::vector<Revocation>& revocations) {
+                                std::vector<Revocation>& revocations) const {
   // A subscriber that reconnects to an edge has held its claim without a break.
   const auto previous = std::ranges::find(claims, edge, &HeldClaim::edge);
   const WallTime start_time = previous != claims.end() ? previous->start_time : notice.start_time;
   std::erase_if(
       claims, [&](const HeldClaim& claim) { return claim.edge == edge || now - claim.notice_time >= kNoticeLifetime; });
   if (notice.kind == ClaimKind::kStandby) return;
-  claims.push_back({edge, notice.kind, now, start_time, notice.is_silent});
-  const auto primary_count = std::ranges::count(claims, ClaimKind::kPrimary, &HeldClaim::kind);
-  const bool has_excess_primary = primary_count > kMaxPrimaryClaimCount;
-  if (!has_excess_primary && claims.size() <= kMaxClaimCount) return;
-  const auto excess = std::ranges::min_element(claims, {}, [&](const HeldClaim& claim) {
-    // Hedges add repair claims, which must not end the only primary claim.
-    const bool is_exempt = claim.kind == ClaimKind::kPrimary ? primary_count == 1 : has_excess_primary;
-    return std::pair(is_exempt, !claim.is_silent);
-  });
-  revocations.push_back({excess->edge, notice.subscription, true});
+  claims.push_back({edge, notice.kind, now, start_time, notice.is_silent, notice.generation});
+  if (claims.size() <= kMaxClaimCount) return;
+  // Hedges add repair claims, which must not end the primary claim.
+  const HeldClaim* primary = find_current_primary(now, claims);
+  const auto excess = std::ranges::min_element(
+      claims, {}, [&](const HeldClaim& claim) { return std::pair(&claim == primary, !claim.is_silent); });
+  revocations.push_back({excess->edge, notice.subscription, ClaimKind::kStandby, excess->generation});
   claims.erase(excess);
+}
+
+const ClaimLedger::HeldClaim* ClaimLedger::find_current_primary(Instant now,
+                                                                const std::vector<HeldClaim>& claims) const {
+  const HeldClaim* primary = nullptr;
+  for (const HeldClaim& claim : claims) {
+    if (claim.kind == ClaimKind::kPrimary && is_held(now, claim) &&
+        (primary == nullptr || claim.generation >= primary->generation))
+      primary = &claim;
+  }
+  return primary;
+}
+
+// A failover cannot tell the edge that it leaves. Repairs from there may still arrive, so that claim does not end.
+void ClaimLedger::demote_replaced_claims(Instant now, const Subscription& subscription,
+                                         std::vector<Revocation>& revocations) const {
+  const HeldClaim* primary = find_current_primary(now, subscription.claims);
+  for (const HeldClaim& claim : subscription.claims) {
+    if (&claim != primary && claim.kind == ClaimKind::kPrimary && is_held(now, claim))
+      revocations.push_back({claim.edge, subscription.key, ClaimKind::kRepair, claim.generation});
+  }
 }
 
 bool ClaimLedger::is_held(Instant now, const HeldClaim& claim, Duration failure_grace) const {
@@ -123,26 +165,36 @@ Denial ClaimLedger::check_limit(Instant now, HolderKey holder_key, uint32_t max_
   return possible_count >= max_subscriptions ? Denial::kCapacityUnconfirmed : Denial::kNone;
 }
 
+const ClaimLedger::Subscription* ClaimLedger::find_subscription(const SubscriptionKey& key) const {
+  const auto holder = holders_.find(key.holder);
+  if (holder == holders_.end()) return nullptr;
+  const auto entry = holder->second.subscriptions.find(key);
+  return entry != holder->second.subscriptions.end() ? &entry->second : nullptr;
+}
+
 std::optional<WallTime> ClaimLedger::find_admission_time(Instant now, const SubscriptionKey& key,
                                                          uint32_t max_subscriptions) const {
-  const auto holder = holders_.find(key.holder);
-  if (holder == holders_.end()) return std::nullopt;
-  const auto entry = holder->second.subscriptions.find(key);
-  if (entry == holder->second.subscriptions.end()) return std::nullopt;
-  const Subscription& subscription = entry->second;
-  if (subscription.state == State::kVoid || now - subscription.notice_time > kTicketLifetime) return std::nullopt;
-  const size_t own_count = counts_towards_limit(now, subscription) ? 1 : 0;
-  if (max_subscriptions > 0 && count_limited_subscriptions(now, holder->second) - own_count >= max_subscriptions)
+  const Subscription* subscription = find_subscription(key);
+  if (subscription == nullptr || subscription->is_void() || now - subscription->notice_time > kTicketLifetime)
     return std::nullopt;
-  return subscription.admission_time;
+  const size_t own_count = counts_towards_limit(now, *subscription) ? 1 : 0;
+  if (max_subscriptions > 0 &&
+      count_limited_subscriptions(now, holders_.at(key.holder)) - own_count >= max_subscriptions)
+    return std::nullopt;
+  return subscription->admission_time;
+}
+
+bool ClaimLedger::is_ticket_void(const SubscriptionKey& key) const {
+  const Subscription* subscription = find_subscription(key);
+  return subscription != nullptr && subscription->is_void();
 }
 
 std::vector<ClaimLedger::Revocation> ClaimLedger::audit_limit(Instant now, HolderKey holder_key) const {
   const auto holder = holders_.find(holder_key);
   if (holder == holders_.end()) return {};
-  // Whether all of its claims are silent, and the start of the oldest. In a tie the later admission has replaced the
-  // earlier one.
-  using Seniority = std::tuple<bool, WallTime, Duration, SubscriptionKey>;
+  // Whether all of its claims are silent, when it was replaced, and the start of its oldest claim. In a tie the later
+  // admission has replaced the earlier one.
+  using Seniority = std::tuple<bool, WallTime, WallTime, Duration, SubscriptionKey>;
   std::vector<Seniority> order;
   // The holder may have several grants.
   size_t limit = 0;
@@ -151,10 +203,14 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::audit_limit(Instant now, Holde
     limit = std::max<size_t>(limit, subscription.max_subscriptions);
     if (holder->second.active_count <= limit) return {};
     const Duration negated_admission_time = -subscription.admission_time.time_since_epoch();
-    Seniority& seniority = order.emplace_back(true, WallTime::max(), negated_admission_time, key);
+    Seniority& seniority = order.emplace_back(true, WallTime::max(), WallTime::max(), negated_admission_time, key);
     for (const HeldClaim& claim : subscription.claims) {
-      if (is_held(now, claim))
-        seniority = std::min(seniority, {claim.is_silent, claim.start_time, negated_admission_time, key});
+      if (!is_held(now, claim)) continue;
+      // An older claim was only at an edge that the gateway did not hear.
+      const WallTime replacement_time =
+          claim.start_time > subscription.replacement_time ? subscription.replacement_time : WallTime{};
+      seniority =
+          std::min(seniority, {claim.is_silent, replacement_time, claim.start_time, negated_admission_time, key});
     }
   }
   std::ranges::sort(order);
@@ -170,20 +226,10 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::audit_subscriptions(Instant no
   if (now - audit_time_ < kAuditInterval) return {};
   audit_time_ = now;
   expire_subscriptions(now);
-  const auto is_in_use = [&](const HeldClaim& claim) {
-    return claim.kind == ClaimKind::kPrimary && !claim.is_silent && now - claim.notice_time >= kMaxPrimaryOverlap &&
-           is_held(now, claim);
-  };
   std::vector<Revocation> revocations;
   for (const auto& [holder_key, holder] : holders_) {
     std::ranges::copy(audit_limit(now, holder_key), std::back_inserter(revocations));
-    for (const auto& [key, subscription] : holder.subscriptions) {
-      if (std::ranges::count_if(subscription.claims, is_in_use) < 2) continue;
-      const HeldClaim& oldest = *std::ranges::min_element(subscription.claims, {}, [&](const HeldClaim& claim) {
-        return std::pair(!is_in_use(claim), claim.start_time);
-      });
-      revocations.push_back({oldest.edge, key, true});
-    }
+    for (const auto& [key, subscription] : holder.subscriptions) demote_replaced_claims(now, subscription, revocations);
   }
   return revocations;
 }

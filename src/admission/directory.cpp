@@ -166,7 +166,9 @@ class Directory final : public RelayAdmissionService {
   }
 
   BudgetDecision decide_request(Instant now, EdgeView& edge, const BudgetRequest& request) {
-    if (std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0) return {request.id};
+    const bool is_ticket_void = request.subscription && ledger_.is_ticket_void(*request.subscription);
+    if (std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0)
+      return {request.id, Denial::kNone, {}, is_ticket_void};
     if (request.subscription) {
       if (const auto admission_time =
               ledger_.find_admission_time(now, *request.subscription, request.max_subscriptions))
@@ -182,7 +184,7 @@ class Directory final : public RelayAdmissionService {
     } else {
       schedule_.raise_alert(now);
     }
-    return {request.id, denial};
+    return {request.id, denial, {}, is_ticket_void};
   }
 
   void audit_claims(Instant now, PeerId edge, const ClaimReport& report) {
@@ -194,6 +196,7 @@ class Directory final : public RelayAdmissionService {
       if (notice.max_subscriptions > 0) limited_holders.insert(notice.subscription.holder);
       reply.acknowledged_sequences.push_back(notice.sequence);
     }
+    reply.void_tickets = ledger_.take_void_tickets();
     for (const HolderKey holder : limited_holders)
       std::ranges::copy(ledger_.audit_limit(now, holder), std::back_inserter(revocations));
     send_revocations(revocations, {{edge, std::move(reply)}});
@@ -210,7 +213,11 @@ class Directory final : public RelayAdmissionService {
       ClaimReportReply& reply = replies[revocation.edge];
       if (reply.revoked_tickets.size() + reply.replaced_claims.size() == ClaimReport::kMaxNotices)
         send_audit(revocation.edge, std::exchange(reply, {}));
-      (revocation.ends_claim_only ? reply.replaced_claims : reply.revoked_tickets).push_back(revocation.subscription);
+      if (revocation.max_kind) {
+        reply.replaced_claims.push_back({revocation.subscription, revocation.generation, *revocation.max_kind});
+      } else {
+        reply.revoked_tickets.push_back(revocation.subscription);
+      }
     }
     for (const auto& [edge, reply] : replies) send_audit(edge, reply);
   }

@@ -15,6 +15,7 @@ struct EdgeClient {
   Claim claim;
   Instant claim_time;
   ClaimKind held_kind = ClaimKind::kStandby;    // Never kMove.
+  uint32_t generation = 0;                      // Of what it holds.
   WallTime start_time;                          // When held_kind last ceased to be kStandby, on the region's clock.
   bool is_silent = false;                       // It has missed a renewal of what it holds.
   bool is_overflow = false;                     // It took the edge above kTargetFill.

@@ -35,6 +35,7 @@ void EdgeSession::set_kind(Instant now, ClaimKind new_kind) {
   if (kind == new_kind) return;
   kind = new_kind;
   ++sequence;
+  generation = 0;
   is_confirmed = false;
   send_time = now;
 }
@@ -233,7 +234,10 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;
   Duration interval = session.kind == ClaimKind::kStandby ? standby_interval : kRenewalInterval;
   const bool is_unwelcome = reply.denial != Denial::kNone || (reply.prefers_move && !reply.edges.empty());
-  if (is_unwelcome && session.kind != ClaimKind::kStandby) interval = kUnwelcomeRenewalInterval;
+  if ((is_unwelcome || reply.is_replaced) && session.kind != ClaimKind::kStandby) interval = kUnwelcomeRenewalInterval;
+  // Another edge has granted a move that the subscriber has given up.
+  if (reply.is_replaced && std::ranges::count(sessions_, ClaimKind::kMove, &EdgeSession::kind) == 0)
+    session.generation = 0;
   session.send_time = now + random.draw_duration(interval * 3 / 4, interval);
   // The first standby is the directory's choice, which it shares with other subscribers of the feed.
   if (dial_count_ > 1 || is_unwelcome || candidates_.empty()) add_candidates(std::move(reply.edges));
@@ -288,6 +292,8 @@ void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternat
   needs_alternatives |= session.kind == ClaimKind::kStandby;
   Claim claim{session.sequence, session.kind, feed_, subscription_id_, {}, ticket_expiry_, needs_alternatives};
   claim.is_suspended = suspension_ != Denial::kNone;
+  if (session.generation == 0 && session.kind != ClaimKind::kStandby) session.generation = ++last_generation_;
+  claim.generation = session.generation;
   // Each edge would serve a revoked ticket for a moment.
   if (!session.has_seen_ticket && !needs_admission_) claim.ticket = ticket_;
   const Buffer message = encode_message(claim);

@@ -30,6 +30,7 @@ struct EdgeSession {
   ClaimKind kind = ClaimKind::kStandby;
   uint32_t sequence = 0;       // Changes with the contents of the claim.
   uint32_t sent_sequence = 0;  // Of the last claim that was sent.
+  uint32_t generation = 0;     // 0 until a claim of this kind is sent.
   bool is_confirmed = false;
   bool has_seen_ticket = false;
   Instant send_time = kNever;
@@ -147,6 +148,7 @@ class EdgePool {
   std::vector<Candidate> candidates_;  // Best first.
   std::vector<NodeContact> vacancies_;
   uint64_t dial_count_ = 0;
+  uint32_t last_generation_ = 0;
 };
 
 }  // namespace feedrelay

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "admission/admission_ticket.h"
+
 namespace feedrelay {
 namespace {
 
@@ -13,13 +15,23 @@ constexpr double kMinKnownEdgeFraction = 0.9;
 // Bounds the burst of a report, and the memory for a gateway that does not answer.
 constexpr size_t kMaxNoticesPerReport = 12 * ClaimReport::kMaxNotices;
 constexpr size_t kMaxNoticeCount = 65'536;
+// Newer notices wait behind these, for up to 1.3 s.
+constexpr size_t kMaxVoidTicketCount = 8192;
 constexpr Duration kVacancyLifetime = kEdgeReportInterval + kEdgeReportTimeout;
 
 }  // namespace
 
 void EdgeReporter::add_gateway(PeerId peer, const std::string& name) {
-  gateways_.insert(std::ranges::lower_bound(gateways_, name, {}, &Gateway::name),
-                   Gateway{.peer = peer, .name = name, .notices = held_claims_});
+  Gateway& gateway = *gateways_.insert(std::ranges::lower_bound(gateways_, name, {}, &Gateway::name),
+                                       Gateway{.peer = peer, .name = name, .notices = held_claims_});
+  for (const auto& [time, ticket] : void_tickets_) {
+    const ClaimNotice notice{.subscription = ticket.subscription,
+                             .sequence = ++notice_sequence_,
+                             .admission_time = ticket.admission_time,
+                             .is_ticket_void = true};
+    const auto [entry, is_new] = gateway.notices.try_emplace(ticket.subscription, notice);
+    if (!is_new && entry->second.admission_time <= ticket.admission_time) entry->second.is_ticket_void = true;
+  }
   schedule_report(0s);
 }
 
@@ -130,6 +142,15 @@ void EdgeReporter::add_notice(ClaimNotice notice) {
       pending.origin = replaced.origin;
     pending.request_id = std::max(notice.request_id, replaced.request_id);
   }
+}
+
+void EdgeReporter::add_void_ticket(Instant now, const VoidTicket& ticket) {
+  if (void_tickets_.size() == kMaxVoidTicketCount) void_tickets_.pop_front();
+  void_tickets_.emplace_back(now, ticket);
+}
+
+void EdgeReporter::expire_void_tickets(Instant now) {
+  while (!void_tickets_.empty() && now - void_tickets_.front().first > kTicketLifetime) void_tickets_.pop_front();
 }
 
 void EdgeReporter::remove_notices(PeerId peer, const std::vector<uint64_t>& acknowledged_sequences) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -35,6 +36,9 @@ class EdgeReporter {
   // Sends `notice` to each gateway with each report, until it is acknowledged or replaced. A gateway that connects
   // later gets the last notice of each claim that is still held.
   void add_notice(ClaimNotice notice);
+  // Reported to each gateway that connects while a ticket of that subscription may be valid.
+  void add_void_ticket(Instant now, const VoidTicket& ticket);
+  void expire_void_tickets(Instant now);
   void remove_notices(PeerId peer, const std::vector<uint64_t>& acknowledged_sequences);
 
   // True if a gateway knows another edge that is not saturated.
@@ -65,6 +69,7 @@ class EdgeReporter {
   std::vector<Gateway> gateways_;  // Ascending by name.
   uint64_t sequence_ = 0;
   std::map<SubscriptionKey, ClaimNotice> held_claims_;
+  std::deque<std::pair<Instant, VoidTicket>> void_tickets_;  // With the time of arrival, oldest first.
   uint64_t notice_sequence_ = 0;
   Instant last_report_time_ = kLongAgo;
   Instant next_report_time_ = kLongAgo;

@@ -200,7 +200,7 @@ TEST(AdmissionGuard, ClaimThatOtherEdgesHaveReplacedIsDeniedForOneLease) {
   const Identity holder = make_holder("alice");
   const PeerId peer = fixture.connect_peer(holder);
   const Claim claim = make_claim(7, send_claim(fixture, peer, make_claim(7)));
-  const ClaimReportReply revocation{.replaced_claims = {{get_holder_key(holder), get_feed_key("a"), 7}}};
+  const ClaimReportReply revocation{.replaced_claims = {{{get_holder_key(holder), get_feed_key("a"), 7}}}};
   fixture.edge->receive_message(fixture.now, EdgeFixture::kNodePeer, encode_message(revocation));
   EXPECT_EQ(send_claim(fixture, peer, claim).denial, Denial::kEdgeFull);
   EXPECT_EQ(count_subscriptions(fixture), 0);
@@ -349,11 +349,15 @@ TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
   report.requests.resize(EdgeReport::kMaxRequests / 2);
   for (BudgetRequest& lookup : report.requests) lookup.subscription = key;
   EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
-  const ClaimNotice notice{key,        ClaimKind{UINT8_MAX}, ClaimOrigin{UINT8_MAX}, UINT32_MAX,
-                           UINT64_MAX, UINT64_MAX,           WallTime::max(),        WallTime::max()};
+  const ClaimNotice notice{key,        ClaimKind{UINT8_MAX}, ClaimOrigin{UINT8_MAX}, UINT32_MAX, UINT64_MAX,
+                           UINT64_MAX, WallTime::max(),      WallTime::max(),        true,       UINT32_MAX};
   constexpr size_t kCount = ClaimReport::kMaxNotices;
   EXPECT_LE(encode_message(ClaimReport{UINT64_MAX, std::vector(kCount, notice)}).size(), kMaxMessageBytes);
-  EXPECT_LE(encode_message(ClaimReportReply{std::vector(kCount, UINT64_MAX), std::vector(kCount, key)}).size(),
+  EXPECT_LE(encode_message(ClaimReportReply{std::vector(kCount, UINT64_MAX),
+                                            {},
+                                            std::vector(kCount, ReplacedClaim{key, UINT32_MAX}),
+                                            std::vector(kCount, VoidTicket{key, WallTime::max()})})
+                .size(),
             kMaxMessageBytes);
 }
 

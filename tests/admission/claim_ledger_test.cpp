@@ -7,11 +7,12 @@ namespace {
 
 class ClaimLedgerTest : public testing::Test {
  protected:
-  // Returns the edges at which a ticket is revoked.
+  // Returns the edges at which a claim ends.
   std::vector<uint64_t> notify(uint64_t edge, uint64_t id, ClaimKind kind, ClaimOrigin origin) {
     std::vector<uint64_t> edges;
-    for (const auto& revocation : ledger.apply_notice(now, PeerId{edge}, {{kHolder, 0, id}, kind, origin}))
-      edges.push_back(static_cast<uint64_t>(revocation.edge));
+    for (const auto& revocation : ledger.apply_notice(now, PeerId{edge}, {{kHolder, 0, id}, kind, origin})) {
+      if (revocation.max_kind != ClaimKind::kRepair) edges.push_back(static_cast<uint64_t>(revocation.edge));
+    }
     return edges;
   }
   void admit_and_end(uint64_t id) {
@@ -28,9 +29,10 @@ class ClaimLedgerTest : public testing::Test {
 TEST_F(ClaimLedgerTest, CopiesOfATicketRevokeItsOldestClaims) {
   notify(1, 0, ClaimKind::kPrimary, ClaimOrigin::kBudget);
   EXPECT_TRUE(notify(2, 0, ClaimKind::kPrimary, ClaimOrigin::kTicket).empty());
-  EXPECT_EQ(notify(3, 0, ClaimKind::kPrimary, ClaimOrigin::kTicket), std::vector<uint64_t>{1});
+  EXPECT_TRUE(notify(3, 0, ClaimKind::kPrimary, ClaimOrigin::kTicket).empty());
+  EXPECT_EQ(ledger.audit_subscriptions(now).size(), 2);  // All but one primary claim are demoted.
   EXPECT_TRUE(notify(4, 0, ClaimKind::kRepair, ClaimOrigin::kTicket).empty());
-  EXPECT_TRUE(notify(5, 0, ClaimKind::kRepair, ClaimOrigin::kTicket).empty());
+  EXPECT_EQ(notify(5, 0, ClaimKind::kRepair, ClaimOrigin::kTicket), std::vector<uint64_t>{1});
   EXPECT_EQ(notify(6, 0, ClaimKind::kRepair, ClaimOrigin::kTicket), std::vector<uint64_t>{2});
   EXPECT_EQ(ledger.count_subscriptions(kHolder), 1);
 }
@@ -43,15 +45,11 @@ TEST_F(ClaimLedgerTest, RepairClaimsDoNotRevokeTheOnlyPrimaryClaim) {
 }
 
 TEST_F(ClaimLedgerTest, EndsASilentClaimBeforeOneWithAnOlderNotice) {
-  for (uint64_t id = 0; id < 2; ++id) {
-    notify(1, id, ClaimKind::kPrimary, ClaimOrigin::kBudget);
-    notify(2, id, ClaimKind::kPrimary, ClaimOrigin::kTicket);
-    ledger.apply_notice(now, PeerId{1},
-                        {.subscription = {kHolder, 0, id}, .kind = ClaimKind::kPrimary, .is_silent = true});
-  }
-  EXPECT_EQ(notify(3, 0, ClaimKind::kPrimary, ClaimOrigin::kTicket), std::vector<uint64_t>{1});
-  for (uint64_t edge = 3; edge <= 4; ++edge) notify(edge, 1, ClaimKind::kRepair, ClaimOrigin::kTicket);
-  EXPECT_EQ(notify(5, 1, ClaimKind::kRepair, ClaimOrigin::kTicket), std::vector<uint64_t>{1});
+  notify(1, 0, ClaimKind::kPrimary, ClaimOrigin::kBudget);
+  notify(2, 0, ClaimKind::kPrimary, ClaimOrigin::kTicket);
+  for (uint64_t edge = 3; edge <= 4; ++edge) notify(edge, 0, ClaimKind::kRepair, ClaimOrigin::kTicket);
+  ledger.apply_notice(now, PeerId{1}, {.subscription = {kHolder, 0, 0}, .kind = ClaimKind::kRepair, .is_silent = true});
+  EXPECT_EQ(notify(5, 0, ClaimKind::kRepair, ClaimOrigin::kTicket), std::vector<uint64_t>{1});
 }
 
 TEST_F(ClaimLedgerTest, KeepsAsManyEndedTicketsValidAsWereAdmittedAtOneTime) {
@@ -89,20 +87,31 @@ TEST_F(ClaimLedgerTest, EndedSubscriptionsDoNotVoidOneThatAnOutageHasInterrupted
   EXPECT_TRUE(is_honoured(0));
 }
 
-TEST_F(ClaimLedgerTest, EndsTheOlderOfTwoPrimaryClaimsOnlyIfBothAreRenewed) {
-  ClaimNotice older{.subscription = {kHolder, 0, 0}, .kind = ClaimKind::kPrimary, .start_time = WallTime{1s}};
+TEST_F(ClaimLedgerTest, DemotesThePrimaryClaimWithTheLowerGenerationUntilItsEdgeReportsThat) {
+  ClaimNotice older{.subscription = {kHolder, 0, 0}, .kind = ClaimKind::kPrimary, .generation = 1};
   ClaimNotice newer = older;
-  newer.start_time = WallTime{2s};
-  ledger.apply_notice(now, PeerId{2}, newer);
-  ledger.apply_notice(now, PeerId{1}, older);
+  newer.generation = 2;
+  EXPECT_TRUE(ledger.apply_notice(now, PeerId{2}, newer).empty());
+  for (const auto& revocations : {ledger.apply_notice(now, PeerId{1}, older), ledger.audit_subscriptions(now + 2s)}) {
+    ASSERT_EQ(revocations.size(), 1);
+    EXPECT_EQ(revocations[0].edge, PeerId{1});
+    EXPECT_EQ(revocations[0].max_kind, ClaimKind::kRepair);
+    EXPECT_EQ(revocations[0].generation, 1);
+  }
+  older.kind = ClaimKind::kRepair;
+  ledger.apply_notice(now + 3s, PeerId{1}, older);
   EXPECT_TRUE(ledger.audit_subscriptions(now + 4s).empty());
-  const std::vector<ClaimLedger::Revocation> revocations = ledger.audit_subscriptions(now + 7s);
-  ASSERT_EQ(revocations.size(), 1);
-  EXPECT_EQ(revocations[0].edge, PeerId{1});
-  EXPECT_TRUE(revocations[0].ends_claim_only);
-  older.is_silent = true;
-  ledger.apply_notice(now + 8s, PeerId{1}, older);
-  EXPECT_TRUE(ledger.audit_subscriptions(now + 15s).empty());
+}
+
+TEST_F(ClaimLedgerTest, RepeatedVoidTicketSparesALaterAdmission) {
+  const SubscriptionKey key{kHolder, 0, 0};
+  ledger.apply_notice(now, PeerId{1}, {.subscription = key, .admission_time = WallTime{1s}, .is_ticket_void = true});
+  ClaimNotice notice{
+      .subscription = key, .kind = ClaimKind::kPrimary, .origin = ClaimOrigin::kTicket, .admission_time = WallTime{1s}};
+  EXPECT_EQ(ledger.apply_notice(now, PeerId{2}, notice).size(), 1);
+  notice.admission_time = WallTime{2s};
+  EXPECT_TRUE(ledger.apply_notice(now, PeerId{2}, notice).empty());
+  EXPECT_FALSE(ledger.is_ticket_void(key));
 }
 
 }  // namespace

@@ -115,5 +115,22 @@ TEST(SubscriptionLimit, ClaimAtACrashedEdgeDoesNotCountAgainstALaterSubscription
   }
 }
 
+TEST(SubscriptionLimit, ReplacedSubscriberThatReturnsFirstAfterARestartOfAllEdgesYieldsToItsReplacement) {
+  FakeRegion region({});
+  FakeHost& replaced = add_limited_subscriber(region);
+  region.run_for(5s);
+  replaced.is_cut = true;
+  region.run_for(12s);
+  FakeHost& successor = add_limited_subscriber(region);
+  region.run_for(2s);
+  ASSERT_TRUE(successor.is_served());
+  for (size_t index = 0; index < 4; ++index) restart_node(region, region.get_edge(index));
+  replaced.is_cut = false;
+  cut_group(region, {&successor}, 4s);
+  region.run_for(5s);
+  EXPECT_TRUE(successor.is_served());
+  EXPECT_EQ(replaced.get_suspension_reason(), "subscription_limit");
+}
+
 }  // namespace
 }  // namespace feedrelay
