@@ -52,9 +52,9 @@ class AdmissionControl final : public RelayAdmissionService {
     const NodeConfig* own = config_->find_node(node_.name);
     if (own != nullptr) node_ = *own;
     node_.is_draining |= own == nullptr;
-    DataRate max_bitrate{1};
-    for (const FeedConfig& feed : config_->feeds) max_bitrate = std::max(max_bitrate, feed.bitrate);
-    shedder_.set_typical_bitrate(max_bitrate);
+    max_bitrate_ = DataRate{1};
+    for (const FeedConfig& feed : config_->feeds) max_bitrate_ = std::max(max_bitrate_, feed.bitrate);
+    shedder_.set_typical_bitrate(max_bitrate_);
     for (const auto& [peer, identity] : nodes_) update_gateway(peer, identity);
     for (auto& [peer, client] : clients_) {
       if (!client.claim.feed.empty() && config_->find_feed(client.claim.feed) == nullptr) release_claim(client);
@@ -98,11 +98,11 @@ class AdmissionControl final : public RelayAdmissionService {
       if (claim && is_valid_claim(client->second, *claim)) return handle_claim(now, client->second, std::move(*claim));
     } else if (std::optional<EdgeReportReply> reply = decode_message<EdgeReportReply>(message);
                reply && reporter_.is_gateway(peer)) {
-      const std::vector<BudgetDecision> decisions = std::move(reply->decisions);
+      const auto decisions = reply->is_from_coordinator ? reply->decisions : std::vector<BudgetDecision>{};
       clock_.merge_time(now, reply->region_time);
       reporter_.receive_reply(now, peer, std::move(*reply));
-      for (const BudgetDecision& decision : decisions) resolve_request(now, decision);
-      return;
+      for (const BudgetDecision& decision : decisions) receive_decision(now, decision);
+      return resolve_granted_requests(now);
     } else if (const std::optional<ReportRequest> request = decode_message<ReportRequest>(message);
                request && reporter_.is_gateway(peer)) {
       return reporter_.receive_request(now, *request);
@@ -149,6 +149,8 @@ class AdmissionControl final : public RelayAdmissionService {
     Client* client = nullptr;
     BudgetRequest request;
     Instant deadline;
+    std::optional<BudgetDecision> grant;  // The coordinator's, while other gateways may still object.
+    Instant grant_time = kNever;
   };
 
   // True if it has the subscription's primary claim, whether or not that fits in the uplink.
@@ -185,9 +187,7 @@ class AdmissionControl final : public RelayAdmissionService {
 
   // The claims that must yield before `client` fits in the uplink. nullopt if its rank is too low.
   std::optional<std::vector<PeerId>> select_displaced(const Client& client) const {
-    const DataRate bitrate = get_bitrate(client);
-    // A load that a reload has left above the maximum is no reason to displace more.
-    const DataRate excess = std::min(bitrate, load_ - get_failover_threshold(node_.uplink_rate, bitrate));
+    const DataRate excess = get_excess_load(node_.uplink_rate, load_, get_bitrate(client));
     return displacement_order_.select_displaced(client.get_rank(), excess);
   }
   // A move leaves the reserve alone, unless the subscription is not being served.
@@ -320,6 +320,24 @@ class AdmissionControl final : public RelayAdmissionService {
     request.is_lookup_only = denial != Denial::kNone || client.claim.kind == ClaimKind::kRepair;
     requests_[client.request_id] = {&client, request, now + kBudgetRequestTimeout};
     reporter_.schedule_report(kRequestBatchTime);
+  }
+
+  void receive_decision(Instant now, const BudgetDecision& decision) {
+    const auto entry = requests_.find(decision.id);
+    if (entry == requests_.end()) return;
+    if (decision.denial != Denial::kNone || decision.admission_time) return resolve_request(now, decision);
+    entry->second.grant = decision;
+    entry->second.grant_time = std::min(entry->second.grant_time, now);
+  }
+
+  void resolve_granted_requests(Instant now) {
+    std::vector<BudgetDecision> decisions;
+    for (const auto& [id, entry] : requests_) {
+      if (!entry.grant) continue;
+      if (const std::optional<Denial> denial = reporter_.count_votes(now, id, entry.grant_time))
+        decisions.emplace_back(*entry.grant).denial = *denial;
+    }
+    for (const BudgetDecision& decision : decisions) resolve_request(now, decision);
   }
 
   void resolve_request(Instant now, BudgetDecision decision) {
@@ -544,8 +562,7 @@ class AdmissionControl final : public RelayAdmissionService {
     report.room = shedder_.get_room();
     report.bottleneck = shedder_.get_bottleneck();
     report.silent_load = displacement_order_.get_silent_load();
-    if (const std::optional<ServiceRank> rank = displacement_order_.find_last_rank())
-      report.last_rank = EncodedRank{*rank};
+    report.displacement_steps = displacement_order_.list_steps(max_bitrate_);
     for (const FeedConfig& feed : config_->feeds) {
       if (feed_counts_.contains(feed.name)) report.bitrates.add_bitrate(feed.bitrate);
       if (const auto count = waiting_counts_.find(feed.name); count != waiting_counts_.end())
@@ -575,6 +592,7 @@ class AdmissionControl final : public RelayAdmissionService {
   EdgeReporter reporter_;
   std::shared_ptr<const NetworkConfig> config_;
   NodeConfig node_;
+  DataRate max_bitrate_;  // Of all feeds.
   std::map<PeerId, Identity> nodes_;
   std::map<PeerId, Client> clients_;
   std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that hold a claim.

@@ -166,10 +166,22 @@ struct BitrateSet {
   }
 };
 
+// To free more than `rate` on an edge, a subscription needs a higher rank than `rank`.
+struct DisplacementStep {
+  static constexpr size_t kMaxCount = 4;
+  DataRate rate;
+  EncodedRank rank;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(rate, rank);
+  }
+};
+
 // Edge to each gateway of its region.
 struct EdgeReport {
   static constexpr uint8_t kType = kFirstAdmissionMessageType + 4;
-  static constexpr size_t kMaxFeeds = 96;
+  static constexpr size_t kMaxFeeds = 80;
   static constexpr size_t kMaxRequests = 20;  // One with a `subscription` counts twice.
   uint64_t sequence = 0;
   DataRate uplink_rate;
@@ -180,23 +192,24 @@ struct EdgeReport {
   bool is_saturated = false;
   uint32_t waiting_priority = 0;              // The highest that any gateway has reported to this edge.
   std::vector<FeedKey> feeds;                 // Ascending.
-  std::vector<BudgetRequest> requests;        // Undecided, so not part of `load`. Sent to one gateway only.
+  std::vector<BudgetRequest> requests;        // Undecided, so not part of `load`.
   Duration interval{};                        // Until the next report, at most.
   DataRate room = kUnlimitedRate;             // What its measured capacity lets it add to `load` at once.
   Denial bottleneck = Denial::kCpuSaturated;  // What limits `room`.
   DataRate silent_load;                       // The part of `load` whose subscribers have missed a renewal.
   WallTime region_time;
-  DataRate waiting_load;                 // Declared bitrates of the kWaiting claims.
-  BitrateSet bitrates;                   // Of the primary claims.
-  std::optional<EncodedRank> last_rank;  // Of the primary claim that would be displaced first.
-  uint32_t known_edge_count = 0;         // The highest live_edge_count that any gateway has reported to this edge.
-  bool has_unreported_claims = false;    // This gateway's ledger may lack older claims of grants with a limit.
+  DataRate waiting_load;                             // Declared bitrates of the kWaiting claims.
+  BitrateSet bitrates;                               // Of the primary claims.
+  std::vector<DisplacementStep> displacement_steps;  // Ascending by rate.
+  uint32_t known_edge_count = 0;       // The highest live_edge_count that any gateway has reported to this edge.
+  bool has_unreported_claims = false;  // This gateway's ledger may lack older claims of grants with a limit.
+  bool is_for_coordinator = true;      // Otherwise this gateway can only object to `requests`.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, uplink_rate, load, feed_load, subscription_count, is_draining, is_saturated, waiting_priority,
-          feeds, requests, interval, room, bottleneck, silent_load, region_time, waiting_load, bitrates, last_rank,
-          known_edge_count, has_unreported_claims);
+          feeds, requests, interval, room, bottleneck, silent_load, region_time, waiting_load, bitrates,
+          displacement_steps, known_edge_count, has_unreported_claims, is_for_coordinator);
   }
 };
 
@@ -210,10 +223,12 @@ struct EdgeReportReply {
   Duration report_interval = kEdgeReportInterval;  // The longest that this gateway permits.
   bool has_room = false;                           // One of `edges` is not saturated.
   WallTime region_time;
+  bool is_from_coordinator = true;  // Otherwise `decisions` are votes.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sequence, live_edge_count, waiting_priority, decisions, edges, report_interval, has_room, region_time);
+    visit(sequence, live_edge_count, waiting_priority, decisions, edges, report_interval, has_room, region_time,
+          is_from_coordinator);
   }
 };
 
@@ -228,16 +243,16 @@ struct ReportRequest {
   }
 };
 
-// An edge that a waiting subscription can use if its bitrate fits beside `load`, or its rank is above `last_rank`.
+// An edge that a waiting subscription can use if its bitrate fits beside `load`, or it can displace the excess.
 struct Vacancy {
   NodeContact contact;
   DataRate uplink_rate;
   DataRate load;
-  std::optional<EncodedRank> last_rank;
+  std::vector<DisplacementStep> displacement_steps;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(contact, uplink_rate, load, last_rank);
+    visit(contact, uplink_rate, load, displacement_steps);
   }
 };
 

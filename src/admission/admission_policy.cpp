@@ -9,6 +9,10 @@ DataRate get_failover_threshold(DataRate uplink_rate, DataRate bitrate) {
                   std::min(uplink_rate * kBudgetFill - DataRate{1}, uplink_rate * kRoundedMaxFill - bitrate));
 }
 
+DataRate get_excess_load(DataRate uplink_rate, DataRate load, DataRate bitrate) {
+  return std::min(bitrate, load - get_failover_threshold(uplink_rate, bitrate));
+}
+
 std::string_view get_reason_name(Denial denial) {
   switch (denial) {
     case Denial::kNone:

@@ -51,6 +51,9 @@ enum class Denial : uint8_t {
 
 // The highest load at which an edge with `uplink_rate` takes a failover of `bitrate`. Negative if it never does.
 DataRate get_failover_threshold(DataRate uplink_rate, DataRate bitrate);
+// What must leave an edge with `load` before it takes that failover. A load that a reload has left above the maximum is
+// no reason to displace more than `bitrate`.
+DataRate get_excess_load(DataRate uplink_rate, DataRate load, DataRate bitrate);
 
 std::string_view get_reason_name(Denial denial);
 bool is_final(Denial denial);

@@ -148,7 +148,11 @@ class Directory final : public RelayAdmissionService {
     EdgeReportReply reply{report.sequence, totals_.live_edge_count, get_waiting_priority(now)};
     reply.report_interval = schedule_.get_report_interval(now);
     schedule_.expect_report(edge, now + reply.report_interval);
-    for (const BudgetRequest& request : report.requests) reply.decisions.push_back(decide_request(now, edge, request));
+    reply.is_from_coordinator = report.is_for_coordinator;
+    for (const BudgetRequest& request : report.requests) {
+      reply.decisions.push_back(report.is_for_coordinator ? decide_request(now, edge, request)
+                                                          : vote_on_request(now, edge, request));
+    }
     const PlacementQuery query{.now = now, .excluded_edges = {&edge.contact.name, 1}};
     reply.edges = sample_roomy_edges(region_, query, kAlternativeEdgeCount, random_);
     reply.has_room = std::ranges::any_of(reply.edges, [&](const NodeContact& contact) {
@@ -185,6 +189,21 @@ class Directory final : public RelayAdmissionService {
       schedule_.raise_alert(now);
     }
     return {request.id, denial, {}, is_ticket_void};
+  }
+
+  // Two edges with different coordinators cannot both get the last capacity if one gateway hears both requests: it
+  // counts the first, whoever decides it, and denies the second or objects to it.
+  BudgetDecision vote_on_request(Instant now, EdgeView& edge, const BudgetRequest& request) {
+    if (request.is_lookup_only || std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0)
+      return {request.id};
+    if (totals_.is_coordinator) {
+      const BudgetRequest share{.bitrate = request.bitrate, .priority = totals_.waiting_priority};
+      if (const Denial denial = region_.check_budget(now, totals_, share, true); denial != Denial::kNone)
+        return {request.id, denial};
+      totals_.unaccounted_load += request.bitrate;
+    }
+    edge.endorsed_load += request.bitrate;
+    return {request.id};
   }
 
   void audit_claims(Instant now, PeerId edge, const ClaimReport& report) {

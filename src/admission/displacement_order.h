@@ -41,11 +41,21 @@ class DisplacementOrder {
     return load;
   }
 
-  // Of the claim that yields first, if there is one.
-  std::optional<ServiceRank> find_last_rank() const {
-    if (bitrates_.empty()) return std::nullopt;
-    const auto& [is_silent, key] = bitrates_.rbegin()->first;
-    return is_silent ? ServiceRank{1} : key.rank;  // No grant has a negative priority.
+  // Describes the claims that must end to free a few evenly spaced rates, from the least up to `max_rate`.
+  std::vector<DisplacementStep> list_steps(DataRate max_rate) const {
+    constexpr size_t kLastSample = DisplacementStep::kMaxCount - 1;
+    std::vector<DisplacementStep> steps;
+    DataRate rate;
+    size_t next_sample = 0;
+    for (auto entry = bitrates_.rbegin(); entry != bitrates_.rend() && next_sample <= kLastSample; ++entry) {
+      const auto& [is_silent, key] = entry->first;
+      const auto sample = static_cast<size_t>((rate + entry->second) / max_rate * kLastSample);
+      // No grant has a negative priority.
+      if (sample >= next_sample) steps.push_back({rate, {is_silent ? ServiceRank{1} : key.rank}});
+      next_sample = sample + 1;
+      rate += entry->second;
+    }
+    return steps;
   }
 
  private:

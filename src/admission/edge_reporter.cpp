@@ -59,8 +59,7 @@ void EdgeReporter::schedule_report(Duration delay) {
   next_report_time_ = std::min(next_report_time_, last_report_time_ + delay);
 }
 
-// All edges choose the first suitable gateway by name, so that one gateway decides about the region's last capacity.
-const EdgeReporter::Gateway* EdgeReporter::select_coordinator(Instant now) const {
+std::vector<const EdgeReporter::Gateway*> EdgeReporter::list_qualified_gateways(Instant now) const {
   const auto is_responsive = [now](const Gateway& gateway) {
     return gateway.is_live(now) && now - gateway.unanswered_since < kCoordinatorTimeout;
   };
@@ -68,9 +67,31 @@ const EdgeReporter::Gateway* EdgeReporter::select_coordinator(Instant now) const
   for (const Gateway& gateway : gateways_) {
     if (is_responsive(gateway)) most_edges = std::max(most_edges, gateway.reply.live_edge_count);
   }
+  std::vector<const Gateway*> qualified;
   for (const Gateway& gateway : gateways_) {
-    if (is_responsive(gateway) && gateway.reply.live_edge_count >= most_edges * kMinKnownEdgeFraction) return &gateway;
+    if (is_responsive(gateway) && gateway.reply.live_edge_count >= most_edges * kMinKnownEdgeFraction)
+      qualified.push_back(&gateway);
   }
+  return qualified;
+}
+
+std::optional<Denial> EdgeReporter::count_votes(Instant now, uint64_t request_id, Instant grant_time) const {
+  bool is_complete = true;
+  for (const Gateway* gateway : list_qualified_gateways(now)) {
+    const auto vote = std::ranges::find(gateway->reply.decisions, request_id, &BudgetDecision::id);
+    if (vote == gateway->reply.decisions.end()) {
+      is_complete = false;
+    } else if (vote->denial != Denial::kNone) {
+      return vote->denial;
+    }
+  }
+  return is_complete || now - grant_time >= kCoordinatorTimeout ? std::optional(Denial::kNone) : std::nullopt;
+}
+
+// All edges choose the first suitable gateway by name, so that one gateway decides about the region's last capacity.
+const EdgeReporter::Gateway* EdgeReporter::select_coordinator(Instant now) const {
+  if (const std::vector<const Gateway*> qualified = list_qualified_gateways(now); !qualified.empty())
+    return qualified.front();
   const auto live = std::ranges::find_if(gateways_, [now](const Gateway& gateway) { return gateway.is_live(now); });
   return live != gateways_.end() ? &*live : nullptr;
 }
@@ -94,13 +115,12 @@ void EdgeReporter::send_report(Instant now, EdgeReport report) {
   report.interval = report.waiting_load > DataRate{} ? kEdgeReportInterval : draw_interval(now);
   repeat_time_ = now + kEdgeReportInterval;
   next_report_time_ = now + (report.requests.empty() ? report.interval : kRequestRetransmitInterval);
-  const std::vector<BudgetRequest> requests = std::move(report.requests);
   const Gateway* coordinator = select_coordinator(now);
   for (Gateway& gateway : gateways_) {
     const auto has_limit = [](const auto& entry) { return entry.second.max_subscriptions > 0; };
     if (gateway.has_unreported_claims) gateway.has_unreported_claims = std::ranges::any_of(gateway.notices, has_limit);
     report.has_unreported_claims = gateway.has_unreported_claims;
-    report.requests = &gateway == coordinator ? requests : std::vector<BudgetRequest>{};
+    report.is_for_coordinator = &gateway == coordinator;
     host_.send_message(gateway.peer, encode_message(report));
     if (gateway.is_live(now)) send_notices(gateway);
     gateway.unanswered_since = std::min(gateway.unanswered_since, now);
@@ -207,8 +227,9 @@ std::optional<std::vector<NodeContact>> EdgeReporter::find_vacancies(Instant now
   if (now - vacancy_time_ >= kVacancyLifetime) return std::nullopt;
   std::vector<NodeContact> edges;
   for (const Vacancy& vacancy : vacancies_.edges) {
-    if (vacancy.load <= get_failover_threshold(vacancy.uplink_rate, bitrate) ||
-        (vacancy.last_rank && rank < *vacancy.last_rank))
+    const DataRate excess = get_excess_load(vacancy.uplink_rate, vacancy.load, bitrate);
+    const auto is_obstacle = [&](const DisplacementStep& step) { return step.rate < excess && step.rank <= rank; };
+    if (excess <= vacancy.load && std::ranges::none_of(vacancy.displacement_steps, is_obstacle))
       edges.push_back(vacancy.contact);
   }
   return edges;

@@ -27,9 +27,12 @@ class EdgeReporter {
   // Brings the next report forward to `delay` after the previous one.
   void schedule_report(Duration delay);
   Instant get_report_time() const { return std::min(next_report_time_, repeat_time_); }
-  // Completes `report` and sends it to every gateway; its requests go to the coordinator only.
+  // Completes `report` and sends it to every gateway. The coordinator decides its requests, and the others vote.
   void send_report(Instant now, EdgeReport report);
   void receive_reply(Instant now, PeerId peer, EdgeReportReply reply);
+  // Another gateway may be the coordinator of other edges, so a share that the coordinator has granted at `grant_time`
+  // needs its vote too. Returns the first objection, kNone, or nullopt while a vote is due.
+  std::optional<Denial> count_votes(Instant now, uint64_t request_id, Instant grant_time) const;
   void receive_vacancies(Instant now, VacancyReport report);
   void receive_request(Instant now, const ReportRequest& request);
 
@@ -62,6 +65,8 @@ class EdgeReporter {
 
   Duration draw_interval(Instant now);
   void send_notices(const Gateway& gateway);
+  // Those that answer promptly and hear nearly as many edges as any other, ascending by name.
+  std::vector<const Gateway*> list_qualified_gateways(Instant now) const;
   const Gateway* select_coordinator(Instant now) const;
 
   AdmissionHost& host_;

@@ -214,12 +214,14 @@ std::vector<Vacancy> list_vacancies(const RegionView& region, const PlacementQue
   const auto end = edges.begin() + static_cast<ptrdiff_t>(std::min(2 * kVacancyCount, edges.size()));
   std::ranges::partial_sort(edges.begin(), middle, edges.end(), std::greater<>(),
                             [](const EdgeView* edge) { return get_free_rate(*edge); });
-  std::ranges::partial_sort(middle, end, edges.end(), std::greater<>(),
-                            [](const EdgeView* edge) { return std::optional<ServiceRank>(edge->report.last_rank); });
+  std::ranges::partial_sort(middle, end, edges.end(), std::greater<>(), [](const EdgeView* edge) {
+    const std::vector<DisplacementStep>& steps = edge->report.displacement_steps;
+    return steps.empty() ? std::nullopt : std::optional<ServiceRank>(steps.back().rank);
+  });
   std::vector<Vacancy> vacancies;
   for (auto edge = edges.begin(); edge != end; ++edge)
     vacancies.push_back(
-        {(*edge)->contact, (*edge)->report.uplink_rate, (*edge)->get_load(), (*edge)->report.last_rank});
+        {(*edge)->contact, (*edge)->report.uplink_rate, (*edge)->get_load(), (*edge)->report.displacement_steps});
   return vacancies;
 }
 

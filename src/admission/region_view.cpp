@@ -95,6 +95,7 @@ bool RegionView::apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeRepo
   std::erase_if(edge.placements, [now](const RecentPlacement& placement) { return placement.expiry <= now; });
   report.uplink_rate = std::max(report.uplink_rate, DataRate{1});
   edge.peer = peer;
+  edge.endorsed_load = {};
   edge.report = std::move(report);
   edge.report_time = now;
   edge.due_time = now + std::clamp(edge.report.interval, kEdgeReportInterval, kMaxEdgeReportInterval);
@@ -112,6 +113,7 @@ RegionTotals RegionView::compute_totals(Instant now) const {
   DataRate largest_rate;
   DataRate serving_rate;
   DataRate departed_load;
+  DataRate endorsed_load;
   for (const EdgeView& edge : edges_) {
     const DataRate uplink_rate = edge.report.uplink_rate;
     if (is_installed(now, edge)) {
@@ -128,6 +130,8 @@ RegionTotals RegionView::compute_totals(Instant now) const {
       for (const BudgetRequest& request : edge.report.requests) totals.bitrates.add_bitrate(request.bitrate);
       totals.known_edge_count = std::max(totals.known_edge_count, edge.report.known_edge_count);
       totals.has_unknown_claims |= edge.report.has_unreported_claims;
+      totals.is_coordinator |= edge.report.is_for_coordinator;
+      endorsed_load += edge.endorsed_load;
       totals.placed_load += edge.get_placed_load(now);
       totals.waiting_priority = std::max(totals.waiting_priority, edge.report.waiting_priority);
       if (!edge.is_draining()) serving_rate += uplink_rate;
@@ -145,6 +149,7 @@ RegionTotals RegionView::compute_totals(Instant now) const {
     totals.unaccounted_load = std::max(totals.unaccounted_load, interrupted_load_ - totals.load);
     totals.has_unknown_claims = true;
   }
+  if (totals.is_coordinator) totals.unaccounted_load += endorsed_load;
   // A single edge has no other to keep a reserve on.
   const DataRate surviving_rate = installed_rate > largest_rate ? installed_rate - largest_rate : installed_rate;
   totals.budget = std::min(surviving_rate, serving_rate) * kBudgetFill;

@@ -31,6 +31,7 @@ struct EdgeView {
   // Load that this edge had before it restarted, or may have before its first report.
   DataRate unaccounted_load;
   Instant unaccounted_until = kLongAgo;
+  DataRate endorsed_load;  // Its last report's requests to another coordinator, unless this gateway has objected.
   // By how much its reports have recently shown subscribers leaving, and when last.
   DataRate departed_load;
   Instant departure_time = kLongAgo;
@@ -48,7 +49,7 @@ struct EdgeView {
 struct RegionTotals {
   DataRate budget;
   DataRate load;              // Of live edges, including the subscriptions that wait there.
-  DataRate unaccounted_load;  // Of edges that have just failed: their subscribers are moving.
+  DataRate unaccounted_load;  // Of edges that have just failed, and what other coordinators may be granting.
   DataRate placed_load;
   DataRate min_uplink_rate = kUnlimitedRate;  // Of the edges that count for the reserve.
   DataRate departing_load;                    // An estimate of the part of `load` whose subscribers have left already.
@@ -56,6 +57,7 @@ struct RegionTotals {
   uint32_t waiting_priority = 0;    // The highest in the queues of the region's gateways.
   uint32_t known_edge_count = 0;    // The most live edges that any gateway of the region sees.
   BitrateSet bitrates;              // Of `load` and `unaccounted_load`.
+  bool is_coordinator = false;      // Of at least one live edge.
   bool has_unknown_claims = false;  // The ledger may lack running subscriptions of grants with a limit.
 };
 

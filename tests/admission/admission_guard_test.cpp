@@ -325,25 +325,26 @@ RC_GTEST_PROP(AdmissionGuard, LoadStaysWithinTheUplinkAndMatchesThePermissions,
 
 TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
   const BudgetRequest request{1ULL << 40, DataRate::from_mbps(1e5), UINT64_MAX, UINT32_MAX, UINT32_MAX};
-  EdgeReport report{1ULL << 40,
-                    kUnlimitedRate,
-                    kUnlimitedRate,
-                    kUnlimitedRate,
-                    UINT32_MAX,
-                    true,
-                    true,
-                    UINT32_MAX,
-                    std::vector<FeedKey>(EdgeReport::kMaxFeeds, UINT32_MAX),
-                    std::vector(EdgeReport::kMaxRequests, request),
-                    kMaxEdgeReportInterval,
-                    kUnlimitedRate,
-                    Denial::kUplinkSaturated,
-                    kUnlimitedRate,
-                    WallTime::max(),
-                    kUnlimitedRate,
-                    {UINT64_MAX, UINT64_MAX},
-                    EncodedRank{{INT64_MIN, WallTime::max()}},
-                    UINT32_MAX};
+  EdgeReport report{
+      1ULL << 40,
+      kUnlimitedRate,
+      kUnlimitedRate,
+      kUnlimitedRate,
+      UINT32_MAX,
+      true,
+      true,
+      UINT32_MAX,
+      std::vector<FeedKey>(EdgeReport::kMaxFeeds, UINT32_MAX),
+      std::vector(EdgeReport::kMaxRequests, request),
+      kMaxEdgeReportInterval,
+      kUnlimitedRate,
+      Denial::kUplinkSaturated,
+      kUnlimitedRate,
+      WallTime::max(),
+      kUnlimitedRate,
+      {UINT64_MAX, UINT64_MAX},
+      std::vector(DisplacementStep::kMaxCount, DisplacementStep{kUnlimitedRate, {{INT64_MIN, WallTime::max()}}}),
+      UINT32_MAX};
   EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
   const SubscriptionKey key{UINT64_MAX, UINT32_MAX, UINT64_MAX};
   report.requests.resize(EdgeReport::kMaxRequests / 2);

@@ -218,5 +218,22 @@ TEST(Failover, SubscribersLearnTheNewAddressOfAnEdge) {
   EXPECT_EQ(moved.links.size(), group.size() + 2);
 }
 
+// Each remaining edge serves 80 Mbit/s of a higher priority, and 5 Mbit/s of a lower one.
+TEST(Shortage, LowerRanksThatFreeTooLittleAreNoVacancy) {
+  FakeRegion region({.edge_count = 4, .uplink_mbps = 100, .feed_count = 3});
+  region.change_config([](NetworkConfig& config) { config.feeds[1].bitrate = DataRate::from_mbps(20); });
+  region.change_config([](NetworkConfig& config) { config.feeds[2].bitrate = DataRate::from_mbps(2); });
+  const SubscriberGroup premium = add_group(region, 16, 9);
+  const FakeHost& large = region.add_subscriber("feed-1", {.subscribe_feeds = {"*"}, .priority = 5});
+  for (int index = 0; index < 4; ++index) region.add_subscriber("feed-2");
+  settle_region(region);
+  ASSERT_EQ(region.count_accepted(), 21);
+  for (size_t index = 0; index < 2; ++index) region.kill_host(region.get_edge(index));
+  region.run_for(15s);
+  ASSERT_EQ(count_served(premium), 16);
+  ASSERT_EQ(count_served(region.get_subscribers()), 20);
+  EXPECT_EQ(large.get_suspension_reason(), "region_full");
+}
+
 }  // namespace
 }  // namespace feedrelay
