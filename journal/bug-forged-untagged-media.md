@@ -7,12 +7,14 @@
 **Cause.** Each of up to 94 packets that waited for a list retained a 256 KiB chunk of packet memory. The decision to pause counted only
 unauthenticated packets.
 
-**Fix.** A waiting packet is a copy of its bytes, about 140 KiB per connection at most. A pause also needs authenticated evidence: over 1% of the
-packets that lists have announced must have stayed unverified.
+**Fix.** A waiting packet is a copy of its bytes, about 140 KiB per connection at most. A pause also needs authenticated evidence: lists are numbered,
+and over 1% of the packets must have been in no list that arrived in order. The receiver keeps two lists, so a packet that one list has overtaken is accepted.
 
-**Tests.** `TagList.WaitingPacketsRetainNoPacketMemory`, `TagList.UnlistedPacketsCauseNoPauseWhileTheListedOnesArrive`.
+**What failed.** The first evidence was that announced packets stayed unverified. Ordinary loss supplies that, so a forger could still pause a lossy link.
+And lost lists announce nothing, so the link for which the pause exists never got one.
 
-**Cost.** A packet that has waited is copied and hashed twice.
+**Tests.** `TagList.WaitingPacketsRetainNoPacketMemory`, `TagListsTest.ForgedPacketsCauseNoPauseOnALossyLink`, `TagListsTest.LossOfTheOnlyLists…`.
 
-**Limits.** While a link loses over 1% of its packets, or its receiver drops as many as duplicates, a forger can still cause a pause. Forged packets can
-also fill the waiting list, so that the packets of a lost list need a repair.
+**Cost.** A packet that has waited is copied and hashed twice. The second list takes 1.3 kB for each connection that receives media.
+
+**Limits.** A continuous flood can fill the waiting list, so that the packets of a lost list need a repair.

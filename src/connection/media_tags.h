@@ -1,4 +1,4 @@
-// Per-peer tags of media datagrams: the packet's digest, encrypted with a key of one direction of one connection.
+// Per-peer tags of media datagrams: a MAC of the packet's digest, with a key of one direction of one connection.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

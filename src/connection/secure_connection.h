@@ -153,6 +153,7 @@ class SecureConnection final : public Connection {
   bool is_resumed_ = false;
   bool accepts_delegated_tickets_ = false;
   bool may_list_packets_ = false;
+  uint16_t next_list_number_ = 0;
   bool is_bundling_ = false;
   uint8_t peer_worker_index_ = 0;
   ConnectionId local_id_;

@@ -85,7 +85,7 @@ size_t SecureConnection::list_packets(size_t path_index, std::span<const Packet*
   for (size_t index = 0; index < packets.size(); ++index) {
     if (index % kPacketsPerSend == 0) {
       std::array<uint8_t, kMaxMessageBytes> frame;
-      write_tag_list({tags, packets.size()}, index, frame);
+      write_tag_list({tags, packets.size()}, index, next_list_number_, frame);
       datagrams[datagram_count++] = seal_plaintext(path_index, true, frame, (sealed_list++)->data());
     }
     datagrams[datagram_count++] = {packets[index]->get_body(), packets[index]->get_empty_tag(), packets[index]};

@@ -9,9 +9,16 @@ namespace {
 
 constexpr size_t kHeaderBytes = 2;  // Frame type and tag count.
 constexpr size_t kMinListedPackets = 24;
+// A list that seems further behind follows a long outage, in which the numbers have wrapped.
+constexpr int kMaxReordering = 256;
 constexpr size_t kMaxListsPerBatch = kMaxBurstPackets / kPacketsPerSend;
 
-static_assert(kHeaderBytes + kMaxListedPackets * kListedTagBytes <= kMaxMessageBytes);
+static_assert(kHeaderBytes + kMaxListedPackets * kListedTagBytes + sizeof(uint16_t) <= kMaxMessageBytes);
+
+// The only list of a batch counts twice, so a gap of two in the numbers means that a send is in no list that arrived.
+uint16_t get_next_number(uint16_t number, size_t tag_count) {
+  return static_cast<uint16_t>(number + (tag_count <= kPacketsPerSend ? 2 : 1));
+}
 
 }  // namespace
 
@@ -21,7 +28,8 @@ bool can_list_packets(std::span<const Packet* const> packets) {
          });
 }
 
-void write_tag_list(std::span<const Block> tags, size_t first_index, std::array<uint8_t, kMaxMessageBytes>& frame) {
+void write_tag_list(std::span<const Block> tags, size_t first_index, uint16_t& next_number,
+                    std::array<uint8_t, kMaxMessageBytes>& frame) {
   const size_t tag_count = std::min(tags.size(), kMaxListedPackets);
   frame[0] = kTagListFrameType;
   frame[1] = static_cast<uint8_t>(tag_count);
@@ -29,31 +37,43 @@ void write_tag_list(std::span<const Block> tags, size_t first_index, std::array<
   for (size_t index = first_index; index < first_index + tag_count; ++index, next += kListedTagBytes)
     std::memcpy(next, tags[index < tags.size() ? index : index - tags.size()].data(), kListedTagBytes);
   std::fill(next, frame.data() + frame.size(), 0);
+  store_integer(&frame[frame.size() - sizeof(next_number)], next_number);
+  next_number = get_next_number(next_number, tag_count);
 }
 
 bool TagList::read_frame(Bytes frame) {
   if (frame.size() < kHeaderBytes || frame[0] != kTagListFrameType) return false;
   const size_t byte_count = frame[1] * kListedTagBytes;
-  if (byte_count > std::min(tags_.size(), frame.size() - kHeaderBytes)) return false;
-  std::copy_n(frame.begin() + kHeaderBytes, byte_count, tags_.begin());
-  tag_count_ = frame[1];
-  next_index_ = 0;
-  charge_credit(missing_credit_, missing_tags_.count());
-  missing_tags_.set() >>= kMaxListedPackets - std::min(tag_count_, kPacketsPerSend);
+  if (frame[1] > kMaxListedPackets || byte_count > frame.size() - kHeaderBytes) return false;
+  List& list = lists_[newest_index_ ^= 1];
+  std::copy_n(frame.begin() + kHeaderBytes, byte_count, list.tags.begin());
+  list.tag_count = frame[1];
+  list.next_index = 0;
+  const auto number = load_integer<uint16_t>(frame.last(sizeof(uint16_t)).data());
+  const auto gap = static_cast<int16_t>(number - next_number_);
+  // A path that reorders the lists does the same to their packets.
+  charge_credit(uncovered_credit_, kPacketsPerSend * static_cast<size_t>(gap < 0 ? 1 : std::max(gap - 1, 0)));
+  if (gap >= 0 || gap < -kMaxReordering) next_number_ = get_next_number(number, list.tag_count);
   return true;
 }
 
 // A forger can neither choose nor compute `tag`, so the comparison need not take constant time.
-bool TagList::find_tag(const Block& tag) {
-  for (size_t step = 0; step < tag_count_; ++step) {
-    const size_t index = std::exchange(next_index_, next_index_ + 1 < tag_count_ ? next_index_ + 1 : 0);
-    if (std::memcmp(&tags_[index * kListedTagBytes], tag.data(), kListedTagBytes) != 0) continue;
-    missing_tags_[index] = false;
-    unlisted_credit_ = std::min(unlisted_credit_ + 1, kMaxCredit);
-    missing_credit_ = std::min(missing_credit_ + 1, kMaxCredit);
-    return true;
+bool TagList::List::find_tag(const Block& tag) {
+  for (size_t step = 0; step < tag_count; ++step) {
+    const size_t index = std::exchange(next_index, next_index + 1 < tag_count ? next_index + 1 : 0);
+    if (std::memcmp(&tags[index * kListedTagBytes], tag.data(), kListedTagBytes) == 0) return true;
   }
   return false;
+}
+
+bool TagList::find_tag(const Block& tag) {
+  if (!lists_[newest_index_].find_tag(tag)) {
+    if (!lists_[newest_index_ ^ 1].find_tag(tag)) return false;
+    charge_credit(unlisted_credit_, 1);  // The next list has overtaken it.
+  }
+  unlisted_credit_ = std::min(unlisted_credit_ + 1, kMaxCredit);
+  uncovered_credit_ = std::min(uncovered_credit_ + 1, kMaxCredit);
+  return true;
 }
 
 void TagList::count_unlisted_packet() {
@@ -90,8 +110,8 @@ std::vector<PacketRef> TagList::take_listed_packets() {
 }
 
 bool TagList::take_pause_request() {
-  if (unlisted_credit_ >= 0 || missing_credit_ >= 0) return false;
-  unlisted_credit_ = missing_credit_ = kMaxCredit;
+  if (unlisted_credit_ >= 0 || uncovered_credit_ >= 0) return false;
+  unlisted_credit_ = uncovered_credit_ = kMaxCredit;
   return true;
 }
 

@@ -126,6 +126,24 @@ TEST_F(TagListsTest, HeavyReorderingPausesTheLists) {
   EXPECT_EQ(count_sent(is_untagged), 0U);
 }
 
+TEST_F(TagListsTest, LossOfTheOnlyListsOfManyBatchesPausesTheLists) {
+  drop_lists({1, 3, 5, 7, 9, 11, 13, 15, 17, 19});
+  for (int batch = 0; batch < 30; ++batch) send_batch(kPacketsPerSend);
+  EXPECT_EQ(count_sent(is_untagged), 0U);
+}
+
+TEST_F(TagListsTest, ForgedPacketsCauseNoPauseOnALossyLink) {
+  size_t index = 0;
+  // An altered packet is both: one that is lost, and one that is forged.
+  network.filter = [&](SentDatagram& datagram) {
+    if (is_untagged(datagram) && ++index % 20 == 0) datagram.bytes[100] ^= 1;
+    return true;
+  };
+  for (int batch = 0; batch < 30; ++batch) send_batch();
+  EXPECT_GT(client.get_counters().unlisted_datagrams, 200U);
+  EXPECT_EQ(count_sent(is_untagged), kPacketCount);
+}
+
 TEST(TagList, UnlistedPacketsCauseNoPauseWhileTheListedOnesArrive) {
   uint64_t unlisted_count = 0;
   TagList list(unlisted_count);
@@ -133,8 +151,9 @@ TEST(TagList, UnlistedPacketsCauseNoPauseWhileTheListedOnesArrive) {
   std::vector<Block> tags(kPacketsPerSend);
   for (size_t index = 0; index < tags.size(); ++index) tags[index][0] = static_cast<uint8_t>(index);
   std::array<uint8_t, kMaxMessageBytes> frame{};
-  write_tag_list(tags, 0, frame);
+  uint16_t next_number = 0;
   for (int batch = 0; batch < 20; ++batch) {
+    write_tag_list(tags, 0, next_number, frame);
     ASSERT_TRUE(list.read_frame(frame));
     EXPECT_TRUE(list.take_listed_packets().empty());
     EXPECT_FALSE(list.take_pause_request());

@@ -1,5 +1,5 @@
 // The receiver of tag lists, with any sequence of frames and untagged packets. It accepts exactly the packets whose tag
-// is in the newest valid list, each at most once, and holds a bounded number of the others.
+// is in the last two valid lists, each at most once, and holds a bounded number of the others.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <algorithm>
@@ -25,7 +25,8 @@ Buffer consume_valid_frame(FuzzedDataProvider& input) {
   std::vector<Block> tags(input.ConsumeIntegralInRange<size_t>(1, kMaxBurstPackets));
   for (Block& tag : tags) tag = consume_tag(input);
   std::array<uint8_t, kMaxMessageBytes> frame;
-  write_tag_list(tags, input.ConsumeIntegralInRange<size_t>(0, tags.size() - 1), frame);
+  auto number = input.ConsumeIntegral<uint16_t>();
+  write_tag_list(tags, input.ConsumeIntegralInRange<size_t>(0, tags.size() - 1), number, frame);
   return {frame.begin(), frame.end()};
 }
 
@@ -36,12 +37,12 @@ class CheckedTagList {
                           frame.size() >= 2 + frame[1] * kListedTagBytes;
     FEEDRELAY_CHECK(list_.read_frame(frame) == is_valid);
     if (!is_valid) return;
-    newest_frame_ = frame;
+    frames_ = {frames_[1], frame};
     for (const PacketRef& packet : list_.take_listed_packets()) {
       const auto entry = rejected_tags_.extract(packet->get_header().sequence);
       FEEDRELAY_CHECK(!entry.empty() && is_listed(entry.mapped()));
     }
-    if (list_.take_pause_request()) FEEDRELAY_CHECK(unlisted_count_ > 0 && !list_.take_pause_request());
+    if (list_.take_pause_request()) FEEDRELAY_CHECK(sequence_ > 0 && !list_.take_pause_request());
     check_waiting_count();
   }
 
@@ -55,9 +56,10 @@ class CheckedTagList {
 
  private:
   bool is_listed(const Block& tag) const {
-    for (size_t index = 0; index < newest_frame_[1]; ++index) {
-      if (std::equal(tag.begin(), tag.begin() + kListedTagBytes, &newest_frame_[2 + index * kListedTagBytes]))
-        return true;
+    for (const Buffer& frame : frames_) {
+      for (size_t index = 0; index < frame[1]; ++index) {
+        if (std::equal(tag.begin(), tag.begin() + kListedTagBytes, &frame[2 + index * kListedTagBytes])) return true;
+      }
     }
     return false;
   }
@@ -69,7 +71,7 @@ class CheckedTagList {
 
   uint64_t unlisted_count_ = 0;
   TagList list_{unlisted_count_};
-  Buffer newest_frame_{kTagListFrameType, 0};
+  std::array<Buffer, 2> frames_{Buffer{kTagListFrameType, 0}, Buffer{kTagListFrameType, 0}};
   std::map<Sequence, Block> rejected_tags_;
   Sequence sequence_ = 0;
 };
