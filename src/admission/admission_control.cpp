@@ -525,6 +525,11 @@ class AdmissionControl final : public RelayAdmissionService {
   void sample_load(Instant now) {
     if (now - sample_time_ < kLoadSampleInterval) return;
     sample_time_ = now;
+    for (const auto& [feed, count] : feed_counts_) {
+      const std::optional<double> payload_bytes = host_.find_payload_bytes(feed);
+      if (payload_bytes && payload_sizes_.insert_or_assign(feed, *payload_bytes).second)
+        reporter_.schedule_report(kEdgeReportInterval);
+    }
     for (const PeerId peer : shedder_.update(now, host_.get_load())) {
       update_service_terms(clients_.at(peer));
       notice_counts_[peer] = kNoticeCount;
@@ -564,7 +569,14 @@ class AdmissionControl final : public RelayAdmissionService {
     report.silent_load = displacement_order_.get_silent_load();
     report.displacement_steps = displacement_order_.list_steps(max_bitrate_);
     for (const FeedConfig& feed : config_->feeds) {
-      if (feed_counts_.contains(feed.name)) report.bitrates.add_bitrate(feed.bitrate);
+      if (const auto count = feed_counts_.find(feed.name); count != feed_counts_.end()) {
+        report.bitrates.add_bitrate(feed.bitrate);
+        if (const auto size = payload_sizes_.find(feed.name); size != payload_sizes_.end()) {
+          report.header_load += get_header_load(feed.bitrate * count->second, size->second);
+        } else {
+          report.unmeasured_load += feed.bitrate * count->second;
+        }
+      }
       if (const auto count = waiting_counts_.find(feed.name); count != waiting_counts_.end())
         report.waiting_load += feed.bitrate * count->second;
     }
@@ -600,6 +612,7 @@ class AdmissionControl final : public RelayAdmissionService {
   uint64_t last_request_id_ = 0;
   ClaimFences fences_;
   std::map<std::string, uint32_t> waiting_counts_;  // By feed.
+  std::map<std::string, double> payload_sizes_;     // By feed: the last mean, in bytes.
   // These count primary claims.
   std::map<std::string, uint32_t> feed_counts_;
   uint32_t subscription_count_ = 0;

@@ -204,12 +204,15 @@ struct EdgeReport {
   uint32_t known_edge_count = 0;       // The highest live_edge_count that any gateway has reported to this edge.
   bool has_unreported_claims = false;  // This gateway's ledger may lack older claims of grants with a limit.
   bool is_for_coordinator = true;      // Otherwise this gateway can only object to `requests`.
+  DataRate header_load;                // What headers add to `load`, for the feeds whose packets the edge has seen.
+  DataRate unmeasured_load;            // The part of `load` with the other feeds.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, uplink_rate, load, feed_load, subscription_count, is_draining, is_saturated, waiting_priority,
           feeds, requests, interval, room, bottleneck, silent_load, region_time, waiting_load, bitrates,
-          displacement_steps, known_edge_count, has_unreported_claims, is_for_coordinator);
+          displacement_steps, known_edge_count, has_unreported_claims, is_for_coordinator, header_load,
+          unmeasured_load);
   }
 };
 

@@ -2,7 +2,13 @@
 
 #include <algorithm>
 
+#include "wire/packet.h"
+
 namespace feedrelay {
+
+DataRate get_header_load(DataRate load, double payload_bytes) {
+  return load * (kMediaOverheadBytes / std::max(payload_bytes, kSmallPayloadBytes));
+}
 
 DataRate get_failover_threshold(DataRate uplink_rate, DataRate bitrate) {
   return std::max(uplink_rate * kMaxFill - bitrate,

@@ -18,6 +18,10 @@ inline constexpr double kMaxFill = 0.85;     // Of an edge, when no other has ro
 // Of an edge that takes one more failover while it is below kBudgetFill. The budget relies on that share of each edge,
 // and subscriptions are indivisible.
 inline constexpr double kRoundedMaxFill = 0.9;
+// The declared bitrates with their headers, as a fraction of uplink rate. It is the stricter limit for small payloads.
+inline constexpr double kMaxWireFill = 0.945;
+// One TS packet. Assumed of a feed whose packets an edge has not seen yet.
+inline constexpr double kSmallPayloadBytes = 188;
 
 // Of an edge's busiest worker or its measured uplink. The rest is for keyframes and catch-up.
 inline constexpr double kSaturatedUtilization = 0.9;
@@ -48,6 +52,9 @@ enum class Denial : uint8_t {
   kEdgeIsolated,     // The edge reaches no gateway.
   kUplinkSaturated,  // The edge's uplink carries less than its configured rate.
 };
+
+// What the headers add to `load`. Payloads count as at least kSmallPayloadBytes.
+DataRate get_header_load(DataRate load, double payload_bytes);
 
 // The highest load at which an edge with `uplink_rate` takes a failover of `bitrate`. Negative if it never does.
 DataRate get_failover_threshold(DataRate uplink_rate, DataRate bitrate);

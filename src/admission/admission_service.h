@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -48,6 +49,8 @@ class RelayAdmissionHost : public AdmissionHost {
   virtual void set_service_terms(PeerId peer, const ServiceTerms& terms) = 0;
   // Of all workers, merged.
   virtual WorkerLoad get_load() const = 0;
+  // The mean size of the payloads of `feed` that the node holds. nullopt if it holds none.
+  virtual std::optional<double> find_payload_bytes(const std::string& feed) const = 0;
 };
 
 class RelayAdmissionService : public AdmissionService {

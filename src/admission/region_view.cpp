@@ -24,6 +24,18 @@ bool is_installed(Instant now, const EdgeView& edge) {
   return edge.has_reported() ? now - edge.report_time < kReserveRenewalTime : now < edge.unaccounted_until;
 }
 
+// Whether `load` fits with its headers. The part that no report shows yet is taken to be like the rest.
+Denial check_headers(const RegionTotals& totals, DataRate load) {
+  const double scale = totals.reported_load > DataRate{} ? load / totals.reported_load : 0;
+  const DataRate wire_load = load + totals.header_load * scale;
+  if (wire_load > totals.budget * (kMaxWireFill / kBudgetFill)) return Denial::kUplinkSaturated;
+  // A feed that is off the air must fit once it starts. Only headers that have been measured get a reserve.
+  const DataRate unmeasured_load = scale > 0 ? totals.unmeasured_load * scale : totals.load;
+  return wire_load + get_header_load(unmeasured_load, kSmallPayloadBytes) > totals.serving_rate * kMaxWireFill
+             ? Denial::kCapacityUnconfirmed
+             : Denial::kNone;
+}
+
 }  // namespace
 
 DataRate EdgeView::get_load() const {
@@ -111,7 +123,6 @@ RegionTotals RegionView::compute_totals(Instant now) const {
   RegionTotals totals;
   DataRate installed_rate;
   DataRate largest_rate;
-  DataRate serving_rate;
   DataRate departed_load;
   DataRate endorsed_load;
   for (const EdgeView& edge : edges_) {
@@ -130,18 +141,21 @@ RegionTotals RegionView::compute_totals(Instant now) const {
       for (const BudgetRequest& request : edge.report.requests) totals.bitrates.add_bitrate(request.bitrate);
       totals.known_edge_count = std::max(totals.known_edge_count, edge.report.known_edge_count);
       totals.has_unknown_claims |= edge.report.has_unreported_claims;
+      totals.reported_load += edge.report.load;
+      totals.header_load += edge.report.header_load;
+      totals.unmeasured_load += edge.report.unmeasured_load;
       totals.is_coordinator |= edge.report.is_for_coordinator;
       endorsed_load += edge.endorsed_load;
       totals.placed_load += edge.get_placed_load(now);
       totals.waiting_priority = std::max(totals.waiting_priority, edge.report.waiting_priority);
-      if (!edge.is_draining()) serving_rate += uplink_rate;
+      if (!edge.is_draining()) totals.serving_rate += uplink_rate;
     } else if (now - edge.due_time < kOverdueFailoverTime) {
       totals.unaccounted_load += edge.get_load() + edge.report.waiting_load;
       totals.bitrates.merge_set(edge.report.bitrates);
     }
     if (now < edge.unaccounted_until) {
       totals.unaccounted_load += edge.unaccounted_load;
-      if (!edge.has_reported()) serving_rate += uplink_rate;
+      if (!edge.has_reported()) totals.serving_rate += uplink_rate;
       totals.has_unknown_claims |= !edge.has_reported();
     }
   }
@@ -152,7 +166,7 @@ RegionTotals RegionView::compute_totals(Instant now) const {
   if (totals.is_coordinator) totals.unaccounted_load += endorsed_load;
   // A single edge has no other to keep a reserve on.
   const DataRate surviving_rate = installed_rate > largest_rate ? installed_rate - largest_rate : installed_rate;
-  totals.budget = std::min(surviving_rate, serving_rate) * kBudgetFill;
+  totals.budget = std::min(surviving_rate, totals.serving_rate) * kBudgetFill;
   // As many as have just left may be on their way out. The difference to kTargetFill absorbs a wrong guess.
   totals.departing_load += std::min(departed_load, totals.budget * (kTargetFill / kBudgetFill - 1));
   return totals;
@@ -185,10 +199,11 @@ Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const B
                                 bool counts_departures) const {
   if (totals.live_edge_count == 0 || totals.budget == DataRate{}) return Denial::kNoEdgeAvailable;
   // One byte per second absorbs the rounding of a load that fills the budget exactly.
-  const DataRate room = get_budget(now, totals, request.bitrate) - totals.load + DataRate{1} +
-                        (counts_departures ? totals.departing_load : DataRate{});
+  const DataRate load = totals.load - (counts_departures ? totals.departing_load : DataRate{});
+  const DataRate room = get_budget(now, totals, request.bitrate) - load + DataRate{1};
   if (request.bitrate > room) return Denial::kRegionFull;
   if (request.priority < totals.waiting_priority) return Denial::kHigherPriorityWaiting;
+  if (const Denial denial = check_headers(totals, load + request.bitrate); denial != Denial::kNone) return denial;
   if (request.bitrate > room - totals.unaccounted_load) return Denial::kCapacityUnconfirmed;
   return request.max_subscriptions > 0 && totals.has_unknown_claims ? Denial::kCapacityUnconfirmed : Denial::kNone;
 }

@@ -51,6 +51,11 @@ struct RegionTotals {
   DataRate load;              // Of live edges, including the subscriptions that wait there.
   DataRate unaccounted_load;  // Of edges that have just failed, and what other coordinators may be granting.
   DataRate placed_load;
+  DataRate serving_rate;  // The uplinks of the edges that are up and not draining.
+  // Sums of the live edges' reports.
+  DataRate reported_load;
+  DataRate header_load;
+  DataRate unmeasured_load;
   DataRate min_uplink_rate = kUnlimitedRate;  // Of the edges that count for the reserve.
   DataRate departing_load;                    // An estimate of the part of `load` whose subscribers have left already.
   uint32_t live_edge_count = 0;

@@ -55,6 +55,12 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   void send_message(PeerId peer, Bytes message) override;
   void set_service_terms(PeerId peer, const ServiceTerms& terms) override { peers_.set_service_terms(peer, terms); }
   WorkerLoad get_load() const override { return peers_.get_load(); }
+  std::optional<double> find_payload_bytes(const std::string& name) const override {
+    const Feed* feed = feeds_.find_feed(name);
+    const Epoch* epoch = feed != nullptr ? feed->find_newest_epoch() : nullptr;
+    if (epoch == nullptr || epoch->get_ring().get_packet_count() == 0) return std::nullopt;
+    return epoch->get_mean_wire_size() - kMediaOverheadBytes;
+  }
 
   void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
   void route_ingest_report(Instant now, const std::string& sender, Bytes message);

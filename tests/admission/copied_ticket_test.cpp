@@ -1,5 +1,4 @@
 // A modified subscriber that presents its tickets at several edges, or after its subscriptions have ended.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/admission/edge_fixture.h"
@@ -112,6 +111,7 @@ class CopiedTicketTest : public testing::Test {
     }
     void set_service_terms(PeerId /*peer*/, const ServiceTerms& /*terms*/) override {}
     WorkerLoad get_load() const override { return {}; }
+    std::optional<double> find_payload_bytes(const std::string& /*feed*/) const override { return {}; }
 
     std::vector<std::pair<PeerId, Buffer>> messages;
   };

@@ -26,6 +26,7 @@ class EdgeFixture {
       service_terms[peer] = terms;
     }
     WorkerLoad get_load() const override { return {utilization, 0, served_fraction}; }
+    std::optional<double> find_payload_bytes(const std::string& /*feed*/) const override { return 1316; }
 
     double utilization = 0;
     double served_fraction = 1;

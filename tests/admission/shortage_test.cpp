@@ -235,5 +235,31 @@ TEST(Shortage, LowerRanksThatFreeTooLittleAreNoVacancy) {
   EXPECT_EQ(large.get_suspension_reason(), "region_full");
 }
 
+// With their headers, six subscriptions of 188-byte payloads take 83% of the uplink, and seven 96%.
+TEST(Headers, SubscriptionsOfAFeedThatIsOffTheAirFitWhateverItsPayloads) {
+  for (const auto& [payload_bytes, expected_count] : {std::pair{188.0, 6U}, {1316.0, 8U}}) {
+    FakeRegion region({.edge_count = 1, .uplink_mbps = 100});
+    region.get_edge(0).payload_bytes.reset();
+    const SubscriberGroup group = add_group(region, 8);
+    settle_region(region);
+    EXPECT_EQ(count_accepted(group), 6);
+    EXPECT_TRUE(has_reported(*group.back(), "capacity_unconfirmed"));
+    region.get_edge(0).payload_bytes = payload_bytes;
+    region.run_for(1500ms);
+    EXPECT_EQ(count_accepted(group), expected_count);
+  }
+}
+
+TEST(Headers, ReserveCoversThoseThatHaveBeenMeasured) {
+  for (const auto& [payload_bytes, expected_count] : {std::pair{std::optional(188.0), 6U}, {std::nullopt, 8U}}) {
+    FakeRegion region({.edge_count = 2, .uplink_mbps = 100});
+    for (size_t index = 0; index < 2; ++index) region.get_edge(index).payload_bytes = payload_bytes;
+    const SubscriberGroup group = add_group(region, 8);
+    settle_region(region);
+    EXPECT_EQ(count_accepted(group), expected_count);
+    EXPECT_EQ(has_reported(*group.back(), "uplink_saturated"), expected_count < 8);
+  }
+}
+
 }  // namespace
 }  // namespace feedrelay
