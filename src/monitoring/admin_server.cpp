@@ -1,9 +1,14 @@
 #include "monitoring/admin_server.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <microhttpd.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <climits>
+#include <cstring>
 
 #include "monitoring/dashboard_assets.h"
 #include "runtime/file_descriptor.h"
@@ -55,6 +60,24 @@ MHD_Response* create_reply(Response& response) {
                                            [](void* stream) { delete static_cast<BodyStream*>(stream); });
 }
 
+bool is_loopback(const SocketAddress& address) {
+  const NativeAddress native = NativeAddress::from_address(address);
+  return address.is_ipv4() ? ntohl(native.ipv4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET
+                           : IN6_IS_ADDR_LOOPBACK(&native.ipv6.sin6_addr);
+}
+
+// A web page whose DNS name has been pointed at loopback can read this server through a browser, but only under that
+// name.
+bool is_local_host_name(MHD_Connection* connection) {
+  const char* header = MHD_lookup_connection_value(connection, MHD_HEADER_KIND, MHD_HTTP_HEADER_HOST);
+  if (header == nullptr || header[0] == '[') return true;
+  const std::string name(header, std::strcspn(header, ":"));
+  std::array<char, HOST_NAME_MAX + 1> own_name{};
+  gethostname(own_name.data(), HOST_NAME_MAX);
+  return SocketAddress::parse(name + ":1") || absl::EqualsIgnoreCase(name, "localhost") ||
+         absl::EqualsIgnoreCase(name, own_name.data());
+}
+
 Response create_report_response(const AdminOptions& options, std::string_view path) {
   StatusReport report;
   const StatusSection root = report.get_root();
@@ -95,6 +118,12 @@ Response create_response(AdminServer::Context& context, MHD_Connection* connecti
   if (method != "GET" && method != "HEAD") {
     return {MHD_HTTP_METHOD_NOT_ALLOWED, kPlainText, "only GET and HEAD are allowed\n"};
   }
+  const bool names_holders = path == "/records" || path == "/report" || path == "/network";
+  if (names_holders && is_loopback(options.address) && !is_local_host_name(connection)) {
+    return {
+        MHD_HTTP_FORBIDDEN, kPlainText,
+        "the admin address is loopback; expected a Host header with an IP address, localhost or this host's name\n"};
+  }
   if ((path == "/records" && options.encode_records) || (path == "/report" && options.format_report))
     return create_record_response(options, connection, path);
   const std::lock_guard lock(context.status_mutex);
@@ -128,9 +157,8 @@ MHD_Result handle_request(void* context, MHD_Connection* connection, const char*
 SocketAddress get_admin_address(const NodeConfig& node) {
   const SocketAddress& first = node.get_listen_addresses().at(0);
   // Nodes on one host may share a port number across 127.0.0.0/8.
-  const bool is_loopback =
-      first.is_ipv4() && ntohl(NativeAddress::from_address(first).ipv4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
-  return node.admin_address.value_or(is_loopback ? first : SocketAddress::from_ipv4(INADDR_LOOPBACK, first.port));
+  const bool is_reusable = first.is_ipv4() && is_loopback(first);
+  return node.admin_address.value_or(is_reusable ? first : SocketAddress::from_ipv4(INADDR_LOOPBACK, first.port));
 }
 
 Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminOptions options) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/support/test_endpoint.h"
@@ -37,6 +38,14 @@ TEST_F(RevocationTest, ClientLeavesARevokedNodeThatAnotherNodeReports) {
   network.run_for(1s);
   EXPECT_FALSE(retry.connect_time);
   EXPECT_EQ(second_node.accepted.size(), 1U);
+}
+
+// An open bug that no client can avoid: journal/rights-limits.md.
+TEST_F(RevocationTest, ClientThatReachesOnlyARevokedNodeLeavesIt) {
+  add_entry(server, sign_state(second_node, CertificateState::kRevoked));
+  const RecordingHandler& to_revoked = client.dial(second_node);
+  network.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(to_revoked.close_reason), "close_reason");
 }
 
 TEST_F(RevocationTest, LongListReachesNodesThroughLossAndClientsGetOnlyTheNodesEntries) {

@@ -1,6 +1,7 @@
 """`feedrelay relay` as a daemon: start-up errors, reload, shutdown, NAT and send errors."""
 
 import contextlib
+import http.client
 import json
 import os
 import select
@@ -51,6 +52,23 @@ def test_the_default_admin_address_has_the_udp_port_number(network):
     wait_until(lambda: f"serving status at http://{network.host}:7101" in network.read_log("ingest-1"), "it listens")
     result = run_feedrelay("status", "--config", network.config_path, "--node", "ingest-1")
     assert result.stdout == "ingest ingest-1 is healthy\n"
+
+
+def test_a_loopback_admin_address_serves_records_only_under_local_names(network):
+    network.start_nodes("gateway-west")
+
+    def fetch_status_code(path, host):
+        address = network.get_nodes()["gateway-west"]["admin_address"]
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=5)) as connection:
+            connection.request("GET", path, headers={"Host": host})
+            return connection.getresponse().status
+
+    for path in ("/records", "/report", "/network"):
+        for host in ("localhost:8000", "127.0.0.1", "[::1]:8000", socket.gethostname()):
+            assert fetch_status_code(path, host) == 200
+        for host in ("rebound.example:8000", "127.0.0.1.example"):
+            assert fetch_status_code(path, host) == 403
+    assert fetch_status_code("/metrics", "monitored.example") == 200
 
 
 @pytest.mark.parametrize(

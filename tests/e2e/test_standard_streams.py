@@ -99,6 +99,18 @@ def test_a_subscriber_exits_when_an_anonymous_pipe_is_closed(network, running_fe
     assert "Broken pipe" in network.read_log("command")
 
 
+def test_another_output_continues_when_an_anonymous_pipe_is_closed(network, running_feed, start_command):
+    arguments = f"{SUBSCRIBE} --output - --feed feed-0 --output output.bin --events events.jsonl"
+    subscriber = start_command(arguments, stdout=subprocess.PIPE)
+    assert subscriber.stdout.read(1)
+    subscriber.stdout.close()
+    wait_until(lambda: read_events(network.directory / "events.jsonl", "output_failed"), "the pipe has failed")
+    output_path = network.directory / "output.bin"
+    expected_size = output_path.stat().st_size + 100 * PACKET_BYTES
+    wait_until(lambda: output_path.stat().st_size >= expected_size, "the file has 100 more packets")
+    assert network.stop_process("command") == 1
+
+
 def test_a_blocked_unix_socket_gets_gaps_and_keeps_its_flags(network, running_feed, start_command):
     events_path = network.directory / "events.jsonl"
     reader, writer = socket.socketpair()
