@@ -24,7 +24,7 @@ class CopiedTicketTest : public testing::Test {
     for (size_t index = 0; index < kEdgeCount; ++index) {
       config->nodes.push_back(
           {.name = "edge-" + std::to_string(index), .role = Role::kEdge, .uplink_rate = DataRate::from_mbps(1000)});
-      Edge& edge = edges.emplace_back(issue_credentials(make_node_identity(config->nodes.back().name)));
+      Edge& edge = edges.emplace_back(Edge{issue_credentials(make_node_identity(config->nodes.back().name))});
       edge.service = create_admission_control({nullptr, edge.credentials, index, now, kTestStartWallTime}, config,  //
                                               edge.host);
     }
