@@ -4,9 +4,10 @@
 
 **Cause.** Each connection had its own burst of 1,000 records, and a full ledger dropped the oldest records of anyone.
 
-**Fix.** A connection earns records over time, and all connections of a client share one allowance beyond that. A client with more than half of a full
-ledger loses its own records first.
+**Fix.** A connection earns records over time, and all connections of a client share one allowance beyond that. A client with more than an eighth of a full
+ledger loses its own oldest records first, however recent they are.
 
-**Test.** `ReconnectingDoesNotRenewAClientsAllowance`, `Ledger.AClientWithMostRecordsDisplacesOnlyItsOwn`.
+**Test.** `ReconnectingDoesNotRenewAClientsAllowance`, `Ledger.AClientWithMostRecordsDisplacesOnlyItsOwn`,
+`ClientsWithManyRecentRecordsDisplaceOnlyTheirOwn`.
 
 **Cost.** A holder that starts more than about 15,000 subscriptions at once has its further records delayed.

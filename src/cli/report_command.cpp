@@ -79,7 +79,8 @@ std::vector<const NodeConfig*> collect_records(const NetworkConfig& config, cons
       sources.push_back(node);
     } else {
       spdlog::warn("no complete records from {}: {}", node->name,
-                   body ? "it cannot read a record file, which its log names, or the response is malformed"
+                   body ? "it cannot read a record file, which its log names, or is still copying them from another "
+                          "archive, or the response is malformed"
                         : body.error().message);
     }
   }

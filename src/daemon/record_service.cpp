@@ -4,7 +4,6 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <nlohmann/json.hpp>
 
 #include "monitoring/delivery_report.h"
@@ -19,6 +18,8 @@ constexpr uint64_t kDiskSource = 1;
 constexpr size_t kMaxReportRowCount = 200;
 // Records that are copied while the mutex is held.
 constexpr size_t kRecordsPerPart = 4096;
+// Further ones are dropped while the disk is slow, and are requested again.
+constexpr size_t kMaxEnvelopeCount = 1024;
 
 ClockReading read_clocks() {
   const ClockPair clocks = read_clock_pair();
@@ -28,7 +29,9 @@ ClockReading read_clocks() {
 }  // namespace
 
 RecordService::RecordService(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, SendToNode send)
-    : role_(config->find_node(node_name)->role),
+    : node_name_(node_name),
+      role_(config->find_node(node_name)->role),
+      send_(send),
       config_(std::move(config)),
       keeper_(node_name, config_, Random::draw_system_seed(), read_monotonic_clock(), std::move(send)) {}
 
@@ -38,7 +41,7 @@ void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const s
     const bool has_stalled_feeds =
         std::ranges::any_of(sample.feed_flows, [](const auto& entry) { return !entry.second.is_flowing; });
     const std::lock_guard lock(mutex_);
-    keeper_.review(read_clocks(), sample.status.publishers, has_stalled_feeds);
+    keeper_.review(read_clocks(), sample.status.publishers, has_stalled_feeds, sample.status.links);
     monitor.set_off_air_feeds(keeper_.find_off_air_feeds(now));
     return now + RecordKeeper::kReviewInterval;
   };
@@ -59,8 +62,21 @@ void RecordService::set_config(std::shared_ptr<const NetworkConfig> config) {
 }
 
 void RecordService::receive_message(const std::string& peer, Bytes message) {
+  if (auto envelope = decode_message<ArchiveEnvelope>(message)) return route_envelope(peer, std::move(*envelope));
   const std::lock_guard lock(mutex_);
   keeper_.receive_message(read_clocks(), peer, message);
+}
+
+void RecordService::route_envelope(const std::string& sender, ArchiveEnvelope envelope) {
+  const std::lock_guard lock(mutex_);
+  const NodeConfig* next_hop = find_next_hop(*config_, envelope, sender, node_name_);
+  if (next_hop == nullptr) return;
+  if (next_hop->name != node_name_) {
+    send_(next_hop->name, encode_message(envelope));
+  } else if (envelopes_.size() < kMaxEnvelopeCount) {
+    envelopes_.push_back(std::move(envelope));
+    wakeup_.notify_one();
+  }
 }
 
 // The recent records go into the ledger, from which gateways that have restarted get them.
@@ -85,13 +101,27 @@ void RecordService::record_read_error(const Error& error) {
 void RecordService::run_writer(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "records");
   load_records();
-  std::mutex sleep_mutex;
-  std::unique_lock sleep_lock(sleep_mutex);
-  std::condition_variable_any wakeup;
-  while (!stop.stop_requested()) {
-    wakeup.wait_for(sleep_lock, stop, kWriteInterval, [] { return false; });
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<const NetworkConfig> config = config_;
+  lock.unlock();
+  FileCopier copier(*files_, *config, node_name_, read_wall_clock(), Random::draw_system_seed(),
+                    [this](const ArchiveEnvelope& envelope) { route_envelope(node_name_, envelope); });
+  Instant write_time = read_monotonic_clock() + kWriteInterval;
+  do {
+    const Instant deadline = std::min(write_time, copier.poll(read_monotonic_clock(), *config));
+    const std::string source = copier.find_pending_source();
+    lock.lock();
+    copy_problem_ = source.empty() ? "" : "delivery records of past days are being copied from " + source;
+    wakeup_.wait_for(lock, stop, deadline - read_monotonic_clock(), [this] { return !envelopes_.empty(); });
+    const std::vector<ArchiveEnvelope> envelopes = std::exchange(envelopes_, {});
+    config = config_;
+    lock.unlock();
+    for (const ArchiveEnvelope& envelope : envelopes) copier.receive_envelope(read_monotonic_clock(), envelope);
+    if (read_monotonic_clock() < write_time) continue;
     write_changes();
-  }
+    write_time = read_monotonic_clock() + kWriteInterval;
+  } while (!stop.stop_requested());
+  write_changes();
 }
 
 void RecordService::write_changes() {
@@ -119,6 +149,7 @@ void RecordService::write_status(StatusReport& report) {
   if (role_ == Role::kGateway) return write_delivery_status(create_view(), report);
   const std::lock_guard lock(mutex_);
   if (!disk_problem_.empty()) report.add_problem(disk_problem_);
+  if (!copy_problem_.empty()) report.add_problem(copy_problem_);
 }
 
 Result<std::vector<Record>> RecordService::select_records(const RecordQuery& query) {
@@ -135,6 +166,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
     }
   }
   std::unique_lock lock(mutex_);
+  if (!copy_problem_.empty()) return tl::unexpected(Error{copy_problem_});
   std::vector<Record> recent = keeper_.get_ledger().select_records(query);
   lock.unlock();
   if (!files_) return recent;
@@ -142,10 +174,14 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
   return merged.select_records(query);
 }
 
-// The files, then the ledger, and last the text of a read error, which makes the response malformed.
+// The files, then the ledger, and last the text of a read error or an unfinished copy, which makes the response
+// malformed.
 BodyReader RecordService::encode_records(const RecordQuery& query) {
   const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
-  return [this, query, reader, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
+  std::unique_lock problem_lock(mutex_);
+  const std::string copy_problem = copy_problem_;
+  problem_lock.unlock();
+  return [this, query, reader, copy_problem, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
           has_ended = false]() mutable -> std::optional<Buffer> {
     if (has_ended) return std::nullopt;
     std::optional<std::vector<Record>> records = reader->read_part();
@@ -159,6 +195,7 @@ BodyReader RecordService::encode_records(const RecordQuery& query) {
       record_read_error(*error);
       return Buffer(error->message.begin(), error->message.end());
     }
+    if (has_ended && !copy_problem.empty()) return Buffer(copy_problem.begin(), copy_problem.end());
     Buffer bytes = feedrelay::encode_records(*records, offset);
     offset += bytes.size();
     return bytes;

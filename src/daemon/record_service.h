@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -10,7 +11,7 @@
 #include "monitoring/admin_server.h"
 #include "monitoring/delivery_view.h"
 #include "monitoring/node_monitor.h"
-#include "records/record_files.h"
+#include "records/file_copier.h"
 #include "records/record_keeper.h"
 #include "runtime/event_loop.h"
 
@@ -27,7 +28,7 @@ class RecordService {
   void receive_message(const std::string& peer, Bytes message);
 
   DeliveryView create_view();
-  // Adds a gateway's counts of subscriptions, and an archive's failure to write.
+  // Adds a gateway's counts of subscriptions, and an archive's failure to write or its lack of past days.
   void write_status(StatusReport& report);
   // The bodies of /records and /report.
   BodyReader encode_records(const RecordQuery& query);
@@ -35,16 +36,22 @@ class RecordService {
 
  private:
   Result<std::vector<Record>> select_records(const RecordQuery& query);
+  void route_envelope(const std::string& sender, ArchiveEnvelope envelope);
   void load_records();
   void record_read_error(const Error& error);
   void run_writer(const std::stop_token& stop);
   void write_changes();
 
+  std::string node_name_;
   Role role_;
-  std::mutex mutex_;  // Guards the next four.
+  SendToNode send_;
+  std::mutex mutex_;  // Guards the members before report_mutex_.
   std::shared_ptr<const NetworkConfig> config_;
   RecordKeeper keeper_;
   std::string disk_problem_;
+  std::string copy_problem_;
+  std::vector<ArchiveEnvelope> envelopes_;  // For the writer's thread.
+  std::condition_variable_any wakeup_;
   std::string read_error_;   // The last one that was logged.
   std::mutex report_mutex_;  // Only one /report at a time holds its records in memory.
   std::optional<Timer> review_timer_;

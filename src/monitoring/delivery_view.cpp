@@ -55,6 +55,7 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
          {&view.counts, &view.counts_by_region[record->region], &view.counts_by_feed[record->subject]}) {
       ++counts->by_outcome[finding.outcome];
       ++counts->total;
+      counts->declared_rate += feed->second->bitrate;
       counts->affected += is_gap(finding.outcome) ? 1 : 0;
     }
     if (!is_gap(finding.outcome)) continue;

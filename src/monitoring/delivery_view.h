@@ -16,6 +16,7 @@ struct SubscriptionCounts {
   std::map<Outcome, uint64_t> by_outcome;
   uint64_t total = 0;
   uint64_t affected = 0;
+  DataRate declared_rate;
 
   uint64_t get_count(Outcome outcome) const { return by_outcome.contains(outcome) ? by_outcome.at(outcome) : 0; }
 };

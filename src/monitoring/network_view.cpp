@@ -63,21 +63,29 @@ struct RegionTotals {
   size_t node_count = 0;
   size_t healthy_node_count = 0;
   uint64_t queue_length = 0;
+  uint64_t overdue_queue_length = 0;
   bool is_refusing = false;
   DataRate send_rate;  // Of the edges, like admitted_rate.
   DataRate admitted_rate;
+  DataRate overdue_admitted_rate;
   DataRate budget_rate;
   std::map<std::string, uint64_t> refusals;
 
   void add_load(Role role, const LoadSummary& load) {
     healthy_node_count += load.problem_count == 0 ? 1 : 0;
-    queue_length += load.queue_length;
+    (load.is_overdue ? overdue_queue_length : queue_length) += load.queue_length;
     is_refusing |= load.is_refusing;
     budget_rate = std::max(budget_rate, load.budget_rate);
     for (const RefusalSummary& refusal : load.refusals) refusals[refusal.reason] += refusal.count;
     if (role != Role::kEdge) return;
     send_rate += load.send_rate;
-    admitted_rate += load.admitted_rate;
+    (load.is_overdue ? overdue_admitted_rate : admitted_rate) += load.admitted_rate;
+  }
+
+  // Other nodes may have taken over from an overdue one, and a subscription must count once.
+  uint64_t get_queue_length() const { return std::max(queue_length, overdue_queue_length); }
+  DataRate get_admitted_rate(DataRate recorded_rate) const {
+    return std::clamp(recorded_rate, admitted_rate, admitted_rate + overdue_admitted_rate);
   }
 };
 
@@ -93,13 +101,16 @@ json create_regions(const NetworkConfig& config, const NodeSummaries& summaries,
   for (const auto& [name, totals] : regions) {
     // The budget of edges without an uplink rate is a large fraction of kUnlimitedRate.
     const bool has_budget = totals.budget_rate > DataRate{} && totals.budget_rate < kUnlimitedRate * 0.1;
+    const auto counts = delivery.counts_by_region.find(name);
+    const DataRate recorded_rate =
+        counts != delivery.counts_by_region.end() ? counts->second.declared_rate : DataRate{};
     views.push_back({{"name", name},
                      {"nodes", totals.node_count},
                      {"healthy_nodes", totals.healthy_node_count},
-                     {"queue_length", totals.queue_length},
+                     {"queue_length", totals.get_queue_length()},
                      {"refusing", totals.is_refusing},
                      {"sent_bytes_per_second", format_rate(totals.send_rate)},
-                     {"admitted_bytes_per_second", format_rate(totals.admitted_rate)},
+                     {"admitted_bytes_per_second", format_rate(totals.get_admitted_rate(recorded_rate))},
                      {"budget_bytes_per_second", format_rate(has_budget ? totals.budget_rate : kUnlimitedRate)},
                      {"refusals", totals.refusals}});
     views.back().update(format_counts(delivery.counts_by_region, name));

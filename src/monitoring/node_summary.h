@@ -41,11 +41,12 @@ struct LoadSummary {
   uint32_t queue_length = 0;
   std::vector<RefusalSummary> refusals;
   bool is_refusing = false;  // As in NodeSample.
+  bool is_overdue = false;   // The node has not answered the last request, so others may have taken over this load.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(first_problem, problem_count, is_draining, busy_ppm, send_rate, admitted_rate, budget_rate,
-          subscription_count, feed_count, queue_length, refusals, is_refusing);
+          subscription_count, feed_count, queue_length, refusals, is_refusing, is_overdue);
   }
 };
 

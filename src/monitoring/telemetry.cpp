@@ -36,6 +36,17 @@ struct SummaryReport {
   }
 };
 
+// Requests what a gateway has of `region`, which does not answer the requester.
+struct RelayRequest {
+  static constexpr uint8_t kType = kFirstTelemetryMessageType + 2;
+  std::string region;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(region);
+  }
+};
+
 template <class Value>
 size_t get_encoded_size(const Value& value) {
   Buffer bytes;
@@ -82,6 +93,11 @@ void Telemetry::receive_message(Instant now, const std::string& peer, Bytes mess
     if (!request->includes_region) return;
     request_region_summaries(now);
     waiting_gateways_.insert(peer);
+  } else if (const auto relay_request = decode_message<RelayRequest>(message);
+             relay_request && sender->role == Role::kGateway && nodes_.at(node_name_)->role == Role::kGateway) {
+    const auto is_in_region = [&](const NodeConfig& node) { return node.region == relay_request->region; };
+    send_parts(peer, collect_parts(is_in_region, now - kRefreshInterval - kCollectionTime, kLongAgo));
+    request_direct_summaries(now);
   } else if (auto report = decode_message<SummaryReport>(message)) {
     for (SummaryPart& part : report->parts) store_part(now, *sender, std::move(part));
   }
@@ -90,24 +106,39 @@ void Telemetry::receive_message(Instant now, const std::string& peer, Bytes mess
 Instant Telemetry::poll(Instant now) {
   if (waiting_gateways_.empty()) return kNever;
   if (now < region_request_time_ + kCollectionTime) return region_request_time_ + kCollectionTime;
-  const std::vector<SummaryPart> parts = collect_region_parts();
+  // Passes on late answers to the previous request too, but nothing older, so that a dead node expires at the reader.
+  const std::vector<SummaryPart> parts =
+      collect_parts([this](const NodeConfig& node) { return is_region_member(node); },
+                    region_request_time_ - kMinRequestInterval, region_request_time_);
   for (const std::string& gateway : std::exchange(waiting_gateways_, {})) send_parts(gateway, parts);
   return kNever;
 }
 
 void Telemetry::request_summaries(Instant now) {
-  if (now - request_time_ < kMinRequestInterval) return;
+  const Instant previous_request_time = request_time_;
+  if (request_direct_summaries(now) && first_request_time_ < now) request_relayed_summaries(now, previous_request_time);
+}
+
+bool Telemetry::request_direct_summaries(Instant now) {
+  if (now - request_time_ < kMinRequestInterval) return false;
   if (now - request_time_ > kMaxSummaryAge - kRefreshInterval) first_request_time_ = now;
   request_region_summaries(now);
   request_gateway_summaries();
   request_time_ = now;
+  return true;
 }
 
 NodeSummaries Telemetry::get_summaries(Instant now) const {
   NodeSummaries summaries{{node_name_, summarize_()}};
+  std::map<std::string_view, Instant> newest_times;  // By region.
+  for (const auto& [name, parts] : parts_) {
+    Instant& time = newest_times.try_emplace(nodes_.at(name)->region, kLongAgo).first->second;
+    time = std::max(time, parts[0].arrival_time);
+  }
   for (const auto& [name, parts] : parts_) {
     NodeSummary summary{parts[0].summary.load};
     if (!summary.load || now - parts[0].arrival_time > kMaxSummaryAge) continue;
+    summary.load->is_overdue |= newest_times.at(nodes_.at(name)->region) - parts[0].arrival_time > 2 * kCollectionTime;
     for (const StoredPart& part : parts) {
       if (now - part.arrival_time > kMaxSummaryAge) continue;
       summary.links.insert(summary.links.end(), part.summary.links.begin(), part.summary.links.end());
@@ -140,6 +171,10 @@ bool Telemetry::has_reported_since(const std::string& name, Instant time) const 
   return found != parts_.end() && found->second[0].arrival_time >= time;
 }
 
+bool Telemetry::has_answered_since(const std::string& name, Instant time) const {
+  return has_reported_since(name, time) && !parts_.at(name)[0].is_relayed;
+}
+
 void Telemetry::request_region_summaries(Instant now) {
   if (now - region_request_time_ < kMinRequestInterval) return;
   region_request_time_ = now;
@@ -157,7 +192,7 @@ void Telemetry::request_gateway_summaries() {
     // Moves on to the next gateway that answered the previous request, or simply the next if none did.
     size_t& collector_index = collector_indexes_[region];
     for (size_t step = 0; step <= gateways.size(); ++step, ++collector_index) {
-      if (has_reported_since(gateways[collector_index % gateways.size()], request_time_)) break;
+      if (has_answered_since(gateways[collector_index % gateways.size()], request_time_)) break;
     }
     const bool is_remote = region != nodes_.at(node_name_)->region;
     for (size_t index = 0; index < gateways.size(); ++index) {
@@ -166,13 +201,39 @@ void Telemetry::request_gateway_summaries() {
   }
 }
 
+// Like feeds and records, summaries pass through a third region or a sibling while the direct paths are cut.
+void Telemetry::request_relayed_summaries(Instant now, Instant previous_request_time) {
+  std::map<std::string, const NodeConfig*> relays;  // By region: a gateway that has answered, or null.
+  for (const NodeConfig& node : config_->nodes) {
+    if (node.role != Role::kGateway) continue;
+    const NodeConfig*& relay = relays[node.region];
+    if (relay == nullptr && has_answered_since(node.name, previous_request_time)) relay = &node;
+  }
+  for (const auto& [region, gateway] : relays) {
+    if (gateway != nullptr || region == nodes_.at(node_name_)->region) continue;
+    relay_request_times_[region] = now;
+    for (const auto& [other_region, relay] : relays) {
+      if (relay != nullptr) send_(relay->name, encode_message(RelayRequest{region}));
+    }
+  }
+}
+
 void Telemetry::store_part(Instant now, const NodeConfig& sender, SummaryPart part) {
   const NodeConfig* node = find_node(part.node);
   if (node == nullptr || part.index >= part.count || part.count > kMaxPartCount) return;
-  if (node != &sender && (sender.role != Role::kGateway || sender.region != node->region)) return;
+  if (node != &sender && sender.role != Role::kGateway) return;
+  const bool is_relayed = sender.region != node->region;
+  if (is_relayed) {
+    const auto request = relay_request_times_.find(node->region);
+    // A direct answer to the same refresh is newer.
+    if (request == relay_request_times_.end() || now - request->second > kRefreshInterval ||
+        has_answered_since(node->name, request->second)) {
+      return;
+    }
+  }
   std::vector<StoredPart>& parts = parts_[part.node];
   parts.resize(part.count);
-  parts[part.index] = {now, std::move(part.summary)};
+  parts[part.index] = {now, std::move(part.summary), is_relayed};
 }
 
 void Telemetry::send_parts(const std::string& peer, const std::vector<SummaryPart>& parts) const {
@@ -191,15 +252,18 @@ void Telemetry::send_parts(const std::string& peer, const std::vector<SummaryPar
   if (!report.parts.empty()) send_(peer, encode_message(report));
 }
 
-// Passes on late answers to the previous request too, but nothing older, so that a dead node expires at the reader.
-std::vector<SummaryPart> Telemetry::collect_region_parts() const {
+// The parts that have arrived since `min_time`. A relayed part is not passed on, or two gateways would keep it fresh.
+std::vector<SummaryPart> Telemetry::collect_parts(const std::function<bool(const NodeConfig&)>& is_selected,
+                                                  Instant min_time, Instant overdue_time) const {
   std::vector<SummaryPart> collected;
   for (const auto& [name, parts] : parts_) {
-    if (!is_region_member(*nodes_.at(name))) continue;
+    if (!is_selected(*nodes_.at(name))) continue;
     for (size_t index = 0; index < parts.size(); ++index) {
-      if (parts[index].arrival_time < region_request_time_ - kMinRequestInterval) continue;
+      if (parts[index].arrival_time < min_time || parts[index].is_relayed) continue;
+      NodeSummary summary = parts[index].summary;
+      if (summary.load && parts[index].arrival_time < overdue_time) summary.load->is_overdue = true;
       collected.push_back(
-          {name, static_cast<uint16_t>(index), static_cast<uint16_t>(parts.size()), parts[index].summary});
+          {name, static_cast<uint16_t>(index), static_cast<uint16_t>(parts.size()), std::move(summary)});
     }
   }
   return collected;

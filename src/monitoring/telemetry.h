@@ -1,6 +1,7 @@
 // Collects the summaries of all nodes at the gateway whose network view is being read. That gateway asks the nodes of
-// its region and every other gateway; one gateway of each other region answers for its region too. Nothing is sent
-// unless somebody reads the view, and nothing is retransmitted. Like other protocol code, this does no I/O.
+// its region and every other gateway; one gateway of each other region answers for its region too. A region that
+// does not answer is asked for through the others. Nothing is sent unless somebody reads the view, and nothing is
+// retransmitted. Like other protocol code, this does no I/O.
 #pragma once
 
 #include <functional>
@@ -58,16 +59,21 @@ class Telemetry {
   struct StoredPart {
     Instant arrival_time = kLongAgo;
     NodeSummary summary;
+    bool is_relayed = false;  // By a gateway of another region than the node's.
   };
 
   const NodeConfig* find_node(const std::string& name) const;
   bool is_region_member(const NodeConfig& node) const;
   bool has_reported_since(const std::string& name, Instant time) const;
+  bool has_answered_since(const std::string& name, Instant time) const;
+  bool request_direct_summaries(Instant now);
   void request_region_summaries(Instant now);
   void request_gateway_summaries();
+  void request_relayed_summaries(Instant now, Instant previous_request_time);
   void store_part(Instant now, const NodeConfig& sender, SummaryPart part);
   void send_parts(const std::string& peer, const std::vector<SummaryPart>& parts) const;
-  std::vector<SummaryPart> collect_region_parts() const;
+  std::vector<SummaryPart> collect_parts(const std::function<bool(const NodeConfig&)>& is_selected, Instant min_time,
+                                         Instant overdue_time) const;
 
   std::string node_name_;
   std::shared_ptr<const NetworkConfig> config_;
@@ -78,7 +84,8 @@ class Telemetry {
 
   Instant first_request_time_ = kLongAgo;  // Of the current series of requests.
   Instant request_time_ = kLongAgo;
-  std::map<std::string, size_t> collector_indexes_;  // By region: the gateway that is asked for the whole region.
+  std::map<std::string, size_t> collector_indexes_;     // By region: the gateway that is asked for the whole region.
+  std::map<std::string, Instant> relay_request_times_;  // By the region that did not answer.
 
   Instant region_request_time_ = kLongAgo;
   std::set<std::string> waiting_gateways_;

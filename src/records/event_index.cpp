@@ -18,7 +18,8 @@ std::string_view get_event_name(EventKind kind) {
                               "edge_impaired",
                               "on_air",
                               "feed_ended",
-                              "region_active"};
+                              "region_active",
+                              "path_down"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -30,7 +31,11 @@ std::string describe_event(const Event& event) {
                                 "the venue of {0} is unreachable",
                                 "{0} is unreachable from {1}",
                                 "region {0} is unreachable from {1}",
-                                "{0} loses packets to most of its subscribers"};
+                                "{0} loses packets to most of its subscribers",
+                                "",
+                                "",
+                                "",
+                                "{0} is down"};
   return fmt::format(fmt::runtime(kFormats.at(static_cast<size_t>(event.kind))), event.subject, event.observer);
 }
 
@@ -116,7 +121,7 @@ std::span<const Event> EventIndex::find_events(EventKind kind, const std::string
 std::vector<Event> EventIndex::list_events() const {
   std::vector<Event> all;
   for (const auto& [key, events] : events_) {
-    if (key.first < EventKind::kOnAir) all.insert(all.end(), events.begin(), events.end());
+    if (!is_evidence_kind(key.first)) all.insert(all.end(), events.begin(), events.end());
   }
   std::ranges::stable_sort(all, {}, &Event::start);
   return all;

@@ -63,7 +63,8 @@ Duration EventRecorder::get_short_timeout(Instant now) const {
   return hears_others ? kShortNodeTimeout : kNodeTimeout;
 }
 
-void EventRecorder::review(const ClockReading& time, const NetworkConfig& config, bool is_leader) {
+void EventRecorder::review(const ClockReading& time, const NetworkConfig& config, std::span<const LinkStatus> links,
+                           bool is_leader) {
   if (!std::exchange(is_leader_, is_leader)) leadership_time_ = time.now;
   // Its successor may end them meanwhile.
   if (!is_leader) {
@@ -73,7 +74,10 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
   Conditions conditions;
   find_node_conditions(time, config, conditions);
   record_edge_interruptions(time, config);
+  paths_.review(time.now, config, region_, links);
   if (!is_leader) return;
+  for (const auto& [path, start] : paths_.list_failed_paths(time.now))
+    conditions[{EventKind::kPathDown, path}] = time.to_wall_time(start);
   record_activity(time, config);
   add_unobserved_conditions(time, conditions);
   find_impaired_edges(time, conditions);

@@ -1,4 +1,4 @@
-// Records which nodes, venues and regions a gateway cannot reach, and which of its region's feeds have no input.
+// Records which nodes, paths, venues and regions a gateway cannot reach, and which of its region's feeds have no input.
 #pragma once
 
 #include <map>
@@ -7,6 +7,7 @@
 
 #include "records/edge_silences.h"
 #include "records/feed_recorder.h"
+#include "records/path_monitor.h"
 
 namespace feedrelay {
 
@@ -29,7 +30,7 @@ class EventRecorder {
   void restart_timeouts(Instant now) { listen_time_ = now; }
   // Call it several times a second. Only the region's leader writes records. It ends those of its predecessor
   // where they stand, and continues their events in records of its own.
-  void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
+  void review(const ClockReading& time, const NetworkConfig& config, std::span<const LinkStatus> links, bool is_leader);
 
   bool is_reachable(Instant now, const std::string& node) const;
   // Whether the gateway `node` is reachable, and copies from `region`.
@@ -63,6 +64,7 @@ class EventRecorder {
   std::string region_;
   EventWriter writer_;
   FeedRecorder feeds_;
+  PathMonitor paths_;
   EdgeSilences edge_silences_;
   uint64_t applied_change_ = 0;  // To edge_silences_.
   SendToNode send_;

@@ -67,15 +67,19 @@ void Ledger::expire(WallTime time, size_t max_count) {
   }
 }
 
-void Ledger::limit_client_share(WallTime time, size_t max_count) {
-  if (get_size() <= max_count) return;
-  const auto [client, count] =
-      *std::ranges::max_element(counts_by_client_, {}, [](const auto& entry) { return entry.second; });
-  if (client.empty() || count <= max_count / 2) return;
-  auto position = entries_.lower_bound({{client, 0}, 0});
-  while (get_size() > max_count && position != entries_.end() && position->first.first.client == client) {
-    const Entry& entry = (position++)->second;
-    if (entry.record->get_end() < time) erase_entry(entry);
+void Ledger::limit_client_share(size_t max_count) {
+  while (get_size() > max_count) {
+    const auto [client, count] = *std::ranges::max_element(
+        counts_by_client_, {}, [](const auto& entry) { return entry.first.empty() ? 0 : entry.second; });
+    if (client.empty() || count <= max_count / 8) return;
+    // More than is necessary, because each search may visit every record.
+    size_t excess_count = std::min(count - max_count / 8, get_size() - max_count + max_count / 128);
+    for (auto position = changes_.begin(); excess_count > 0;) {
+      const Entry& entry = *(position++)->second;
+      if (entry.record->series.client != client) continue;
+      erase_entry(entry);
+      --excess_count;
+    }
   }
 }
 

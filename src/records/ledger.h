@@ -25,9 +25,9 @@ class Ledger {
   void publish(const RecordKey& key);
   // Removes the least recently changed records, while they ended before `time` or more than `max_count` remain.
   void expire(WallTime time, size_t max_count);
-  // While more than `max_count` remain and one client has over half of them, removes its records that ended before
-  // `time`.
-  void limit_client_share(WallTime time, size_t max_count);
+  // While more than `max_count` remain, removes the least recently changed records of the client that has most, unless
+  // it has no more than an eighth of `max_count`.
+  void limit_client_share(size_t max_count);
 
   size_t get_size() const { return entries_.size(); }
   const Record* find_record(const RecordKey& key) const;

@@ -36,7 +36,12 @@ enum class EventKind : uint8_t {
   kOnAir,         // From a publisher's first packet to its last.
   kFeedEnded,     // The moment at which a publisher declared its feed off air.
   kRegionActive,  // The region's leader was recording. `silence` is the network's delay.
+  kPathDown,      // No evidence. One path is down while another between the same ends works.
 };
+
+constexpr bool is_evidence_kind(EventKind kind) {
+  return EventKind::kOnAir <= kind && kind <= EventKind::kRegionActive;
+}
 
 // The values are stored.
 enum class RecordStatus : uint8_t {
@@ -67,7 +72,7 @@ struct Record {
   RecordStatus status = RecordStatus::kOpen;
   EventKind event = EventKind::kNone;
   DeliveryState state = DeliveryState::kStarting;
-  std::string subject;  // A subscription's feed. An event's feed, node or region.
+  std::string subject;  // A subscription's feed. An event's feed, node, region or path.
   std::string region;   // Of the gateway that wrote the record.
   std::string node;     // A subscription's edge. The gateway that observed an event.
   WallTime start;
@@ -81,15 +86,15 @@ struct Record {
   WallTime get_end() const { return start + duration; }
   bool is_event() const { return event != EventKind::kNone; }
   bool is_feed_event() const { return is_event() && event <= EventKind::kVenueUnreachable; }
-  bool is_evidence() const { return event >= EventKind::kOnAir; }
+  bool is_evidence() const { return is_evidence_kind(event); }
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kRegionActive &&
-           state <= DeliveryState::kBetweenEpochs && is_event() == series.client.empty() &&
-           std::max({series.client.size(), subject.size(), region.size(), node.size()}) <= kMaxNameBytes &&
-           start >= WallTime{} && 0s <= duration && duration <= kMaxRecordDuration && 0s <= silence &&
-           silence <= kMaxSilence;
+    return status <= RecordStatus::kFinal && event <= EventKind::kPathDown && state <= DeliveryState::kBetweenEpochs &&
+           is_event() == series.client.empty() &&
+           std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
+           subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&
+           0s <= duration && duration <= kMaxRecordDuration && 0s <= silence && silence <= kMaxSilence;
   }
   // A total order on the versions of one key that needs no clock, so that all nodes keep the same version.
   bool supersedes(const Record& other) const { return get_version() > other.get_version(); }

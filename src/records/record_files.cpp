@@ -16,11 +16,11 @@ constexpr size_t kMaxUnwrittenCountPerFile = 250'000;
 // Checkpoints repeat records, so a file is rewritten once it has doubled and grown by this much.
 constexpr uint64_t kMinCompactionGain = 4 << 20;
 
-std::string get_file_name(WallTime time) {
+}  // namespace
+
+std::string format_record_file_name(WallTime time) {
   return absl::FormatTime("%Y-%m-%d.records", absl::FromChrono(time), absl::UTCTimeZone());
 }
-
-}  // namespace
 
 bool decode_records(Bytes bytes, const RecordQuery& query, Ledger& ledger) {
   bool is_intact = true;
@@ -45,7 +45,7 @@ bool merge_records(RecordReader& reader, Ledger& ledger, size_t max_count) {
 Result<> RecordFiles::append_records(std::span<const Record> records) {
   std::map<std::string, std::vector<Record>> days;
   for (const auto& [name, ledger] : std::exchange(unwritten_records_, {})) days[name] = ledger.select_records({});
-  for (const Record& record : records) days[get_file_name(record.start)].push_back(record);
+  for (const Record& record : records) days[format_record_file_name(record.start)].push_back(record);
   Result<> result;
   for (const auto& [name, day] : days) {
     const Result<> written = create_directory_tree(directory_).and_then([this, &name = name, &day = day] {
@@ -89,17 +89,27 @@ Result<> RecordFiles::append_to_file(const fs::path& path, std::span<const Recor
 
 RecordReader RecordFiles::create_reader(const RecordQuery& query) const {
   // A record is in the file of its start, and a frozen subscriber's can be long.
-  const std::string first_name = get_file_name(query.from - 24h);
-  const std::string last_name = get_file_name(query.to + kMaxSilence);
+  const std::string first_name = format_record_file_name(query.from - 24h);
+  const std::string last_name = format_record_file_name(query.to + kMaxSilence);
+  const Result<std::vector<std::string>> names = list_file_names();
+  if (!names) return {{}, query, names.error()};
   std::vector<fs::path> paths;
+  for (const std::string& name : *names) {
+    if (first_name <= name && name <= last_name) paths.push_back(directory_ / name);
+  }
+  return {std::move(paths), query};
+}
+
+Result<std::vector<std::string>> RecordFiles::list_file_names() const {
+  std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator entry(directory_, error); !error && entry != fs::end(entry); entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (entry->path().extension() == ".records" && first_name <= name && name <= last_name) paths.push_back(*entry);
+    if (entry->path().extension() == ".records") names.push_back(entry->path().filename());
   }
-  std::ranges::sort(paths);
-  if (!error || error == std::errc::no_such_file_or_directory) return {std::move(paths), query};
-  return {std::move(paths), query, make_error("cannot list {}: {}", directory_.string(), error.message()).value()};
+  if (error && error != std::errc::no_such_file_or_directory)
+    return make_error("cannot list {}: {}", directory_.string(), error.message());
+  std::ranges::sort(names);
+  return names;
 }
 
 }  // namespace feedrelay

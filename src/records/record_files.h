@@ -18,6 +18,9 @@ bool decode_records(Bytes bytes, const RecordQuery& query, Ledger& ledger);
 // Merges all parts of `reader`. Returns false, and stops, once `ledger` has more than `max_count` records.
 bool merge_records(RecordReader& reader, Ledger& ledger, size_t max_count = SIZE_MAX);
 
+// Of the file that has the records which start at `time`.
+std::string format_record_file_name(WallTime time);
+
 class RecordFiles {
  public:
   explicit RecordFiles(std::filesystem::path directory) : directory_(std::move(directory)) {}
@@ -27,6 +30,9 @@ class RecordFiles {
   Result<> append_records(std::span<const Record> records);
   // Callable from any thread.
   RecordReader create_reader(const RecordQuery& query) const;
+  // Sorted, and so by day.
+  Result<std::vector<std::string>> list_file_names() const;
+  const std::filesystem::path& get_directory() const { return directory_; }
 
  private:
   Result<> append_to_file(const std::filesystem::path& path, std::span<const Record> records);

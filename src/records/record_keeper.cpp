@@ -106,7 +106,7 @@ void RecordKeeper::detect_pause(Instant now) {
 }
 
 void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherStatus>& publishers,
-                          bool has_stalled_feeds) {
+                          bool has_stalled_feeds, std::span<const LinkStatus> links) {
   detect_pause(time.now);
   review_time_ = time.now;
   const Heartbeat previous =
@@ -118,7 +118,7 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   }
   if (self_.role == Role::kIngest) send_inputs(time.now, publishers);
   request_changes(time);
-  ledger_.limit_client_share(time.wall_time - kMaxSilence, kMaxRecordCount);
+  ledger_.limit_client_share(kMaxRecordCount);
   ledger_.expire(time.wall_time - kMaxRecordAge, kMaxRecordCount);
   if (self_.role != Role::kGateway) return;
 
@@ -130,7 +130,7 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   }
   if (catch_up_time_ <= resume_time_ && has_caught_up(time.now)) catch_up_time_ = time.now;
   const bool is_leader = find_leader(time.now).name == self_.name && catch_up_time_ > resume_time_;
-  events_.review(time, *config_, is_leader);
+  events_.review(time, *config_, links, is_leader);
   subscriptions_.review(time, *config_, is_leader);
 }
 

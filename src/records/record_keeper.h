@@ -28,7 +28,8 @@ class RecordKeeper {
   // `peer` is the name of an authenticated node.
   void receive_message(const ClockReading& time, const std::string& peer, Bytes message);
   // Call it every kReviewInterval.
-  void review(const ClockReading& time, const std::vector<PublisherStatus>& publishers, bool has_stalled_feeds);
+  void review(const ClockReading& time, const std::vector<PublisherStatus>& publishers, bool has_stalled_feeds,
+              std::span<const LinkStatus> links = {});
 
   Ledger& get_ledger() { return ledger_; }
   // Set it while an archive reads its files into the ledger.

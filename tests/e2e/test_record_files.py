@@ -6,7 +6,7 @@ import shutil
 import socket
 from pathlib import Path
 
-from local_network import run_feedrelay
+from local_network import run_feedrelay, wait_until
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
 
@@ -34,6 +34,21 @@ def test_record_files_of_the_previous_release_give_the_same_report(network):
     assert report["gaps"] == expected["gaps"]
     assert report["events"] == expected["events"]
     assert report["clients"] == expected["clients"]
+
+
+def test_an_archive_with_a_new_disk_gets_the_records_of_past_days(network):
+    source, directory = start_archive_with_sample(network)
+    # The name of a day that is past whatever the clock says.
+    next(directory.glob("2027-01-08.records")).rename(directory / "2020-01-01.records")
+    others = [name for name in network.get_nodes() if name != source]
+    network.start_nodes(*others)
+    target = next(name for name in others if network.get_nodes()[name]["role"] == "archive")
+    expected = json.loads((SAMPLE_DIRECTORY / "report.json").read_text())
+
+    def has_gaps():
+        return json.loads(network.fetch_admin_page(target, "/report") or "{}").get("gaps") == expected["gaps"]
+
+    wait_until(has_gaps, f"{target} has the sample's gaps")
 
 
 def test_an_unreadable_record_file_fails_the_report_and_not_the_archive(network):

@@ -76,6 +76,22 @@ TEST_F(DeliveryRecordsTest, CutDirectPathsAreNoOutageAndExplainNoSubscribersFaul
   EXPECT_THAT(list_causes("far"), ElementsAre("unreported"));
 }
 
+TEST_F(DeliveryRecordsTest, ACutOfOnePathIsOneEvent) {
+  const std::vector<PathStatus> paths{{PathState::kHealthy}, {PathState::kDown}};
+  links_["a-gateway-0"] = {{"b-gateway-0", true, true, 0, paths}, {"b-gateway-1", true}};
+  links_["b-gateway-0"] = {{"a-gateway-0", true, true, 0, paths}};
+  // A path that is down on only one link indicates that gateway.
+  links_["c-gateway-0"] = {{"a-gateway-0", true, true, 0, paths}, {"a-gateway-1", true, true, 0, {paths[0], paths[0]}}};
+  run_for(10s);
+  links_.clear();
+  run_for(5s);
+  const json events = create_report({})["events"];
+  ASSERT_EQ(events.size(), 1) << events;
+  EXPECT_EQ(events[0]["detail"], "path 1 between a and b is down");
+  EXPECT_EQ(events[0]["start"], format_utc_time(kStart + 10s));
+  EXPECT_EQ(events[0]["end"], format_utc_time(kStart + 20s));
+}
+
 TEST_F(DeliveryRecordsTest, AnEdgesFailureBeforeOrAfterASubscribersDoesNotExplainIt) {
   start_node("b-edge");
   run_for(3s);

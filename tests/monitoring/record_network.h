@@ -131,7 +131,8 @@ class DeliveryRecordsTest : public testing::Test {
       for (const Message& message : std::exchange(messages_, {})) deliver_message(message);
       if (now_.time_since_epoch() % RecordKeeper::kReviewInterval != 0s) continue;
       for (auto& [name, keeper] : keepers_)
-        keeper.review(get_time(), name == "a-ingest" ? update_publishers() : std::vector<PublisherStatus>{}, false);
+        keeper.review(get_time(), name == "a-ingest" ? update_publishers() : std::vector<PublisherStatus>{}, false,
+                      links_[name]);
       for (const std::string& outage : list_outages()) seen_outages_.insert(outage);
     }
   }
@@ -165,6 +166,7 @@ class DeliveryRecordsTest : public testing::Test {
   std::map<std::string, RecordKeeper> keepers_;
   std::vector<Subscriber> subscribers_;
   std::vector<PublisherStatus> publishers_{{"feed", PublisherState::kSending}};
+  std::map<std::string, std::vector<LinkStatus>> links_;  // By node.
   std::vector<Message> messages_;
   double loss_fraction_ = 0;
   std::function<bool(const std::string&, const std::string&)> is_cut_ = [](auto&, auto&) { return false; };

@@ -83,11 +83,22 @@ TEST_F(RecordRetentionTest, ReconnectingDoesNotRenewAClientsAllowance) {
   EXPECT_LT(gateway.get_ledger().get_size(), 31'000);
 }
 
+TEST_F(RecordRetentionTest, ClientsWithManyRecentRecordsDisplaceOnlyTheirOwn) {
+  Ledger& ledger = get_ledger("a-archive");
+  const WallTime now = get_time().wall_time;
+  ledger.merge({.series = {"other", 0}, .start = now});
+  for (uint64_t id = 0; id < RecordKeeper::kMaxRecordCount + 1000; ++id)
+    ledger.merge({.series = {fmt::format("faulty-{}", id % 3), id}, .start = now});
+  keepers_.at("a-archive").review(get_time(), {}, false);
+  EXPECT_LE(ledger.get_size(), RecordKeeper::kMaxRecordCount);
+  EXPECT_NE(ledger.find_record({{"other", 0}, 0}), nullptr);
+}
+
 TEST(Ledger, AClientWithMostRecordsDisplacesOnlyItsOwn) {
   Ledger ledger;
   ledger.merge({.series = {"other", 0}, .start = kStart});
   for (uint64_t id = 0; id < 200; ++id) ledger.merge({.series = {"faulty", id}, .start = kStart});
-  ledger.limit_client_share(kStart + 1s, 100);
+  ledger.limit_client_share(100);
   EXPECT_EQ(ledger.get_size(), 100);
   EXPECT_NE(ledger.find_record({{"other", 0}, 0}), nullptr);
 }

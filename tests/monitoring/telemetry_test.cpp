@@ -76,6 +76,8 @@ class TelemetryTest : public testing::Test {
       total_bytes_ += message.bytes.size();
       if (config_->find_node(message.from)->region != config_->find_node(message.to)->region)
         backbone_bytes_ += message.bytes.size();
+      if (cut_regions_ == std::set{config_->find_node(message.from)->region, config_->find_node(message.to)->region})
+        continue;
       if (dead_nodes_.contains(message.to) || random_.draw_fraction() < loss_fraction_) continue;
       nodes_.at(message.to).receive_message(now_, message.from, message.bytes);
     }
@@ -91,7 +93,7 @@ class TelemetryTest : public testing::Test {
 
   Telemetry& get_viewer() { return nodes_.at("gateway:a:0"); }
   nlohmann::json get_view() {
-    nlohmann::json view = create_network_view(*config_, get_viewer().get_summaries(now_), {.is_current = true});
+    nlohmann::json view = create_network_view(*config_, get_viewer().get_summaries(now_), delivery_);
     view["gateway"] = "gateway:a:0";
     return view;
   }
@@ -101,6 +103,8 @@ class TelemetryTest : public testing::Test {
   std::map<std::string, Telemetry> nodes_;
   std::deque<Message> messages_;
   std::set<std::string> dead_nodes_;
+  std::set<std::string> cut_regions_;
+  DeliveryView delivery_{.is_current = true};
   Instant now_{1h};
   Random random_{1};
   double loss_fraction_ = 0;
@@ -143,6 +147,39 @@ TEST_F(TelemetryTest, ReportsOnlyTheDeadNodesWhicheverGatewayCollects) {
       EXPECT_NE(summaries.contains(node.name), dead_nodes_.contains(node.name)) << node.name;
     EXPECT_FALSE(is_network_healthy(get_view()));
     EXPECT_THAT(format_network_status(get_view()), HasSubstr("1000 of 1002 nodes are healthy"));
+  }
+}
+
+TEST_F(TelemetryTest, ARegionWhoseDirectPathsAreCutIsSeenThroughAnotherUntilItDies) {
+  run_seconds(2);
+  cut_regions_ = {"a", "b"};
+  for (int second = 0; second < 8; ++second) {
+    run_seconds(1);
+    EXPECT_EQ(get_viewer().get_summaries(now_).size(), config_->nodes.size()) << second;
+  }
+  dead_nodes_ = {"gateway:b:0", "gateway:b:1"};
+  run_seconds(6);
+  EXPECT_EQ(get_viewer().get_summaries(now_).size(), config_->nodes.size() * 2 / 3);
+}
+
+TEST_F(TelemetryTest, LoadThatHasMovedFromADeadNodeCountsOnce) {
+  for (const std::string region : {"a", "b"}) {
+    summaries_["gateway:" + region + ":1"].load.value().queue_length = 5;
+    delivery_.counts_by_region[region].declared_rate = DataRate::from_mbps(329 * 100);
+  }
+  run_seconds(2);
+  const nlohmann::json regions = get_view()["regions"];
+  for (const std::string region : {"a", "b"}) {
+    dead_nodes_.insert({"edge:" + region + ":0", "gateway:" + region + ":1"});
+    summaries_["edge:" + region + ":1"].load.value().admitted_rate += DataRate::from_mbps(100);
+    summaries_["gateway:" + region + ":0"].load.value().queue_length = 5;
+  }
+  for (int second = 0; second < 5; ++second) {
+    run_seconds(1);
+    for (const size_t index : {0U, 1U}) {
+      for (const char* key : {"admitted_bytes_per_second", "queue_length"})
+        EXPECT_EQ(get_view()["regions"][index][key], regions[index][key]) << second << key;
+    }
   }
 }
 

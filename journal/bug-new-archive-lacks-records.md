@@ -1,0 +1,13 @@
+# A new archive disk got only 24 hours of delivery records
+
+**Found by** reading, as a known issue. Replacing all archives by the guide lost every older billing record, with exit status 0 from `report`.
+
+**Cause.** Archives got records only from their gateways, which keep one day in memory.
+
+**Fix.** An archive that starts without a file of the current day copies the missing days from every other archive, through the gateways. It is
+unhealthy meanwhile, which the guide's wait for `feedrelay status` covers, and its reports count as incomplete. Days before its newest file are not
+copied, so an operator's deletion lasts.
+
+**Test.** `FileCopierTest`, `test_an_archive_with_a_new_disk_gets_the_records_of_past_days`.
+
+**Cost.** Each other archive sends its files once: about 10 MB a day for 1,500 subscriptions, at 36 kB per round trip.

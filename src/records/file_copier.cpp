@@ -1,0 +1,179 @@
+#include "records/file_copier.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "admin/text_file.h"
+
+namespace feedrelay {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kProgressFileName = "pending-copies";
+// These limit a copy to about 3 MB/s.
+constexpr uint64_t kPartsPerRequest = 32;
+constexpr Duration kMinRequestInterval = 10ms;
+constexpr Duration kRequestTimeout = 500ms;
+constexpr Duration kStoreRetryInterval = 10s;
+// Precedes the name of every record file.
+constexpr std::string_view kFirstFileName = "0";
+// A file's name with this suffix sorts between that file and the next.
+constexpr char kNextFileSuffix = '+';
+
+}  // namespace
+
+FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::string archive_name, WallTime now,
+                       uint64_t seed, SendFunction send)
+    : files_(files),
+      archive_name_(std::move(archive_name)),
+      first_current_name_(format_record_file_name(now)),
+      random_(seed),
+      send_(std::move(send)) {
+  load_progress();
+  // Older files are not restored, because an operator may have deleted them.
+  std::string newest_name(kFirstFileName);
+  for (const std::string& name : files_.list_file_names().value_or(std::vector<std::string>{})) {
+    if (name <= first_current_name_) newest_name = name;
+  }
+  if (newest_name == first_current_name_) return;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kArchive && node.name != archive_name_) sources_.try_emplace(node.name, Source{newest_name});
+  }
+  save_progress();
+}
+
+// Each line has the first file that is still to be copied, and the archive.
+void FileCopier::load_progress() {
+  std::istringstream text(read_text_file(files_.get_directory() / kProgressFileName).value_or(""));
+  for (std::string file_name, archive; text >> file_name && text.ignore() && std::getline(text, archive);)
+    sources_[archive] = {file_name, file_name.ends_with(kNextFileSuffix)};
+}
+
+void FileCopier::save_progress() const {
+  const fs::path path = files_.get_directory() / kProgressFileName;
+  std::string text;
+  for (const auto& [archive, source] : sources_) text += fmt::format("{} {}\n", source.file_name, archive);
+  std::error_code error;
+  if (text.empty()) {
+    fs::remove(path, error);
+    return;
+  }
+  const Result<> saved =
+      create_directory_tree(files_.get_directory()).and_then([&] { return replace_text_file(path, text); });
+  if (!saved) spdlog::warn("a restart would end the copying of delivery records: {}", saved.error().message);
+}
+
+Instant FileCopier::poll(Instant now, const NetworkConfig& config) {
+  if (std::erase_if(sources_, [&](const auto& entry) { return config.find_node(entry.first) == nullptr; }) > 0)
+    save_progress();
+  Instant deadline = kNever;
+  for (auto& [archive, source] : sources_) {
+    if (now >= source.request_time) {
+      // A gateway on the route may be down.
+      if (std::exchange(source.is_request_pending, true)) {
+        source.route = static_cast<uint32_t>(random_.draw_bits());
+      } else {
+        ++source.request_number;
+      }
+      source.request_time = now + kRequestTimeout;
+      send_({archive_name_, archive, source.route,
+             encode_message(FileRequest{source.request_number, source.file_name, source.bytes.size()})});
+    }
+    deadline = std::min(deadline, source.request_time);
+  }
+  return deadline;
+}
+
+std::string FileCopier::find_pending_source() const {
+  for (const auto& [archive, source] : sources_) {
+    if (source.has_answered && source.file_name < first_current_name_) return archive;
+  }
+  return "";
+}
+
+void FileCopier::receive_envelope(Instant now, const ArchiveEnvelope& envelope) {
+  if (const auto request = decode_message<FileRequest>(envelope.message)) {
+    send_file_parts(envelope, *request);
+  } else if (const auto part = decode_message<FilePart>(envelope.message)) {
+    receive_file_part(now, envelope.source, *part);
+  }
+}
+
+// Bytes that cannot be read are sent as zeros, which a reader skips as damage.
+void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request) const {
+  Result<std::vector<std::string>> names = files_.list_file_names();
+  if (!names) return;
+  std::erase_if(*names, [](const std::string& name) {
+    return name.size() > kMaxNameBytes || name.find(' ') != std::string::npos;
+  });
+  FilePart part{request.number};
+  std::optional<FileDescriptor> file;
+  if (const auto name = std::ranges::lower_bound(*names, request.file_name); name != names->end()) {
+    part.file_name = *name;
+    file.emplace(::open((files_.get_directory() / *name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    if (struct stat status{}; ::fstat(file->get(), &status) == 0 && S_ISREG(status.st_mode)) {
+      part.file_version = status.st_ino;
+      part.file_size = static_cast<uint64_t>(status.st_size);
+    }
+    part.offset = *name == request.file_name ? std::min(request.offset, part.file_size) : 0;
+  }
+  for (uint64_t count = 1; !part.is_last; ++count, part.offset += part.bytes.size()) {
+    part.bytes.assign(std::min<uint64_t>(FilePart::kMaxBytes, part.file_size - part.offset), 0);
+    if (!part.bytes.empty())
+      std::ignore = ::pread(file->get(), part.bytes.data(), part.bytes.size(), static_cast<off_t>(part.offset));
+    part.is_last = count == kPartsPerRequest || part.offset + part.bytes.size() == part.file_size;
+    send_({archive_name_, envelope.source, envelope.route, encode_message(part)});
+  }
+}
+
+void FileCopier::receive_file_part(Instant now, const std::string& archive, const FilePart& part) {
+  const auto position = sources_.find(archive);
+  if (position == sources_.end()) return;
+  Source& source = position->second;
+  if (part.request_number != source.request_number || !source.is_request_pending) return;
+  if (part.file_name.empty()) {
+    sources_.erase(position);
+    return save_progress();
+  }
+  if (part.file_name != source.file_name || part.file_version != source.file_version) {
+    source.file_name = part.file_name;
+    source.file_version = part.file_version;
+    source.bytes.clear();
+  }
+  source.has_answered = true;
+  if (part.offset == source.bytes.size()) source.bytes.insert(source.bytes.end(), part.bytes.begin(), part.bytes.end());
+  if (!part.is_last) return;
+  source.is_request_pending = false;
+  source.request_time = now + kMinRequestInterval;
+  if (source.bytes.size() < part.file_size) return;
+  if (const Result<> stored = store_file(source); !stored) {
+    spdlog::warn("cannot store the delivery records of {}: {}", archive, stored.error().message);
+    source.request_time = now + kStoreRetryInterval;
+    return;
+  }
+  source.bytes = Buffer();
+  source.file_name += kNextFileSuffix;
+  save_progress();
+}
+
+// Appends the records that this archive's file of that day lacks.
+Result<> FileCopier::store_file(const Source& source) {
+  Ledger ledger;
+  RecordReader reader({files_.get_directory() / fs::path(source.file_name).filename()}, {});
+  merge_records(reader, ledger);
+  const uint64_t last_own_change = ledger.get_last_change();
+  decode_records(source.bytes, {}, ledger);
+  std::vector<Record> records;
+  ledger.visit_changes(last_own_change, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
+    records.push_back(record);
+    return true;
+  });
+  return files_.append_records(records);
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,127 @@
+#include "records/file_copier.h"
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+namespace feedrelay {
+namespace {
+
+namespace fs = std::filesystem;
+constexpr WallTime kNoon{1'800'014'400s};
+
+// The archives are named after their regions, each of which has two gateways.
+class FileCopierTest : public testing::Test {
+ protected:
+  struct Archive {
+    RecordFiles files;
+    std::optional<FileCopier> copier;
+  };
+
+  void SetUp() override {
+    std::string path = testing::TempDir() + "copier-XXXXXX";
+    ASSERT_NE(mkdtemp(path.data()), nullptr);
+    directory_ = path;
+    for (const std::string name : {"a", "b", "c"}) {
+      config_.nodes.insert(config_.nodes.end(), {{name, Role::kArchive, name},
+                                                 {name + "-gateway-0", Role::kGateway, name},
+                                                 {name + "-gateway-1", Role::kGateway, name}});
+      archives_.emplace(name, std::make_unique<Archive>(Archive{RecordFiles(directory_ / name)}));
+    }
+  }
+  void TearDown() override { fs::remove_all(directory_); }
+
+  void append_records(const std::string& archive, int day, uint64_t first_id, uint64_t count) {
+    std::vector<Record> records;
+    for (uint64_t id = first_id; id < first_id + count; ++id)
+      records.push_back({.series = {"holder", id}, .subject = "feed", .start = kNoon + day * 24h});
+    ASSERT_TRUE(archives_.at(archive)->files.append_records(records));
+  }
+  size_t count_stored_versions(const std::string& archive) {
+    RecordReader reader = archives_.at(archive)->files.create_reader({});
+    size_t count = 0;
+    while (const auto records = reader.read_part()) count += records->size();
+    return count;
+  }
+  void start_archive(const std::string& name) {
+    Archive& archive = *archives_.at(name);
+    archive.copier.emplace(archive.files, config_, name, kNoon, random_.draw_bits(),
+                           [this](const ArchiveEnvelope& envelope) { envelopes_.push_back(envelope); });
+  }
+  void deliver_envelope(const ArchiveEnvelope& envelope) {
+    EXPECT_LE(encode_message(envelope).size(), kMaxMessageBytes);
+    for (std::string sender = envelope.source, node = sender; node != envelope.target;) {
+      const NodeConfig* next_hop = find_next_hop(config_, envelope, sender, node);
+      ASSERT_NE(next_hop, nullptr);
+      if (next_hop->name == dead_gateway_ || random_.draw_fraction() < loss_fraction_) return;
+      sender = std::exchange(node, next_hop->name);
+    }
+    if (auto& copier = archives_.at(envelope.target)->copier) copier->receive_envelope(now_, envelope);
+  }
+  void run_for(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += 50ms) {
+      for (const auto& [name, archive] : archives_) {
+        if (archive->copier) archive->copier->poll(now_, config_);
+      }
+      for (const ArchiveEnvelope& envelope : std::exchange(envelopes_, {})) deliver_envelope(envelope);
+    }
+  }
+  std::string find_pending_source() { return archives_.at("a")->copier.value().find_pending_source(); }
+
+  fs::path directory_;
+  NetworkConfig config_;
+  std::map<std::string, std::unique_ptr<Archive>> archives_;
+  std::vector<ArchiveEnvelope> envelopes_;
+  Instant now_{1h};
+  Random random_{1};
+  std::string dead_gateway_;
+  double loss_fraction_ = 0;
+};
+
+TEST_F(FileCopierTest, ANewDiskGetsEachRecordOfEveryArchiveOnceDespiteLoss) {
+  append_records("b", -400, 0, 5000);
+  append_records("b", -2, 5000, 100);
+  append_records("c", -2, 5050, 100);
+  loss_fraction_ = 0.02;
+  dead_gateway_ = "b-gateway-0";
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(2min);
+  EXPECT_EQ(count_stored_versions("a"), 5150);
+  EXPECT_EQ(find_pending_source(), "");
+  EXPECT_FALSE(fs::exists(directory_ / "a" / "pending-copies"));
+}
+
+TEST_F(FileCopierTest, ACopyGoesOnAfterARestartAndARewriteOfItsFile) {
+  append_records("b", -3, 0, 10);
+  append_records("b", -2, 10, 20'000);
+  for (const char* name : {"a", "b"}) start_archive(name);
+  run_for(500ms);
+  EXPECT_EQ(find_pending_source(), "b");
+  append_records("a", 0, 90'000, 1);
+  start_archive("a");
+  EXPECT_EQ(find_pending_source(), "b");
+  run_for(500ms);
+  append_records("c", -2, 30'000, 20'000);
+  fs::rename(directory_ / "c" / "2027-01-13.records", directory_ / "b" / "2027-01-13.records");
+  run_for(1min);
+  EXPECT_EQ(count_stored_versions("a"), 20'011);
+  EXPECT_EQ(find_pending_source(), "");
+}
+
+TEST_F(FileCopierTest, AnArchiveGetsTheDaysOfItsOutageAndNotThoseThatWereDeleted) {
+  for (const int age : {9, 5, 4}) append_records("b", -age, static_cast<uint64_t>(age), 1);
+  append_records("a", -5, 100, 1);
+  for (const char* name : {"a", "b"}) start_archive(name);
+  run_for(10s);
+  EXPECT_EQ(count_stored_versions("a"), 3);
+}
+
+TEST_F(FileCopierTest, OnlyTheNodesOfItsRoutePassOnAnEnvelope) {
+  const ArchiveEnvelope envelope{"a", "b"};
+  for (const char* sender : {"a", "c", "c-gateway-0", "a-gateway-0", "a-gateway-1"})
+    EXPECT_EQ(find_next_hop(config_, envelope, sender, "b"), nullptr);
+  EXPECT_EQ(find_next_hop(config_, {"a-gateway-0", "b"}, "a-gateway-0", "a-gateway-0"), nullptr);
+}
+
+}  // namespace
+}  // namespace feedrelay
