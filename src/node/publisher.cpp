@@ -69,7 +69,7 @@ class Publisher::State final : public FeedProvider {
       history_.clear();
     }
     if (!standby_) request_.activity.note_packets(input.arrival_time, now);
-    if (standby_ || awaits_numbering_ || awaits_handover_) return std::nullopt;
+    if ((standby_ && !is_recording_) || awaits_numbering_ || awaits_handover_) return std::nullopt;
     return stamper_.stamp_input(now, input, *fingerprint, is_accepted_ && !request_.is_replaced);
   }
 
@@ -393,10 +393,21 @@ class Publisher::State final : public FeedProvider {
       stand_by(now);
     }
     if (claim_ || awaits_numbering_) return;
+    if (standby_ && !scheduler_.is_draining()) review_recording(now);
     history_.discard_before(now - std::max(stamper_.get_delay() * 3 / 2, feed_.get_parameters().delay) -
                             (standby_ ? standby_->get_input_lead() : Duration{}));
     if (!standby_ || now < claim_time_ || scheduler_.is_draining()) return;
     if (const auto takeover = standby_->find_takeover(now, history_, stamper_.get_delay())) claim_feed(now, *takeover);
+  }
+
+  // A standby that reaches no ingest saves its input in an epoch that never airs, in case the active publisher fails.
+  void review_recording(Instant now) {
+    const bool needs_recording = standby_ && standby_->needs_recording(now, stamper_.get_delay());
+    if (std::exchange(is_recording_, needs_recording) == needs_recording) return;
+    if (!needs_recording) return stamper_.replace_epoch(now);
+    spdlog::warn("no ingest answers the standby of feed {}, so it records its input", options_.feed);
+    const auto first = history_.find_after(stamper_.get_last_arrival_time());
+    if (first != history_.end()) stamper_.stamp_history(now, history_, first, first->arrival_time, false);
   }
 
   void stand_by(Instant now) {
@@ -430,6 +441,7 @@ class Publisher::State final : public FeedProvider {
   void claim_feed(Instant now, const Takeover& takeover) {
     claim_ = {takeover.first_packet - history_.begin(), takeover.start_time, takeover.reason};
     claim_time_ = now;
+    is_recording_ = false;
     request_.is_takeover = true;
     request_.activity = {.first_packet_time = takeover.start_time, .last_packet_time = now};
     request_.replaced_epoch = takeover.cut ? std::optional(takeover.cut->epoch) : std::nullopt;
@@ -550,6 +562,7 @@ class Publisher::State final : public FeedProvider {
   bool is_paired_ = options_.is_standby;   // The feed has had a standby.
   InputHistory history_;
   std::optional<StandbyMonitor> standby_;
+  bool is_recording_ = false;  // As the standby.
   std::optional<Claim> claim_;
   Instant claim_time_ = kLongAgo;  // Of the pending claim, or else the earliest of the next one.
   Instant replacement_time_ = kLongAgo;

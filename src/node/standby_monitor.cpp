@@ -157,7 +157,7 @@ bool StandbyMonitor::is_safe_cut(const Checkpoint& checkpoint) const {
          (!input_loss_ || checkpoint.end <= input_loss_->end);
 }
 
-Duration StandbyMonitor::measure_input_lag(const InputHistory& history) const {
+std::optional<Duration> StandbyMonitor::measure_input_lag(const InputHistory& history) const {
   absl::flat_hash_map<uint64_t, Instant> times;
   for (const Checkpoint& checkpoint : recent_checkpoints_) times[checkpoint.fingerprint] = checkpoint.time;
   for (auto entry = history.end(); entry != history.begin();) {
@@ -167,11 +167,20 @@ Duration StandbyMonitor::measure_input_lag(const InputHistory& history) const {
   return {};
 }
 
-void StandbyMonitor::measure_input_lead(Instant now, const InputHistory& history) {
-  if (checkpoints_.empty() || now < lead_measurement_time_ + kLeadMeasurementInterval) return;
-  lead_measurement_time_ = now;
-  if (const std::optional<Instant> time = history.find_last_arrival_time(checkpoints_.back().fingerprint))
-    input_lead_ = std::clamp<Duration>(checkpoints_.back().time - *time, 0s, kMaxInputLag);
+void StandbyMonitor::compare_streams(const InputHistory& history) {
+  if (checkpoints_.empty() || view_time_ < lead_measurement_time_ + kLeadMeasurementInterval) return;
+  lead_measurement_time_ = view_time_;
+  const std::optional<Instant> time = history.find_last_arrival_time(checkpoints_.back().fingerprint);
+  if (time) input_lead_ = std::clamp<Duration>(checkpoints_.back().time - *time, 0s, kMaxInputLag);
+  if (!is_active_stale_) has_same_stream_ = time || measure_input_lag(history);
+}
+
+// A replay can merge two recordings of one stream, but would return both of two different streams.
+bool StandbyMonitor::needs_recording(Instant now, Duration delay) {
+  if (!has_same_stream_ || !active_) return false;
+  if (now - active_->heard_time < round_trip_ + get_standby_timeout(delay)) needs_recording_ = false;
+  needs_recording_ |= now - view_time_ > delay;
+  return needs_recording_;
 }
 
 Duration StandbyMonitor::estimate_transit(Duration delay) const {
@@ -227,7 +236,7 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
   const Duration observation_time = view_time_ - first_view_time_;
-  measure_input_lead(now, history);
+  compare_streams(history);
   if (now - view_time_ > std::max(timeout, round_trip_ + timeout / 2) || observation_time < kMinObservationTime)
     return {};
   // Another standby has just claimed the feed, and is about to cover the same input.
@@ -239,7 +248,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   if (is_active_stale_) {
     // The ingests have restarted. Subscribers may still have the packets up to the last checkpoint to release.
     if (observation_time < kRedialTimeout) return {};
-    if (checkpoints_.back().time + measure_input_lag(history) < now - delay * 5 / 4)
+    if (checkpoints_.back().time + measure_input_lag(history).value_or(0s) < now - delay * 5 / 4)
       return find_first_takeover(now, history, delay);
   }
 
@@ -263,7 +272,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
   if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};
   const auto position = history.find_position(newest.fingerprint, newest.time);
-  const Duration input_lag = position ? Duration{} : measure_input_lag(history);
+  const Duration input_lag = position ? Duration{} : measure_input_lag(history).value_or(0s);
   // Until then, this input is a late copy of what the checkpoint covers.
   const bool is_copy_due = input_lag == Duration{} || now > newest.time + input_lag;
   if (!is_copy_due && stall < timeout && !can_fill_loss) {

@@ -45,6 +45,8 @@ class StandbyMonitor {
   bool is_awaiting_copy(Instant now, Duration delay) const {
     return now - copy_wait_time_ < get_standby_timeout(delay);
   }
+  // True while it is unknown whether any publisher records the same stream, and `history` is about to discard it.
+  bool needs_recording(Instant now, Duration delay);
   // How much earlier this publisher gets the stream than the active one. `history` has to cover that in addition.
   Duration get_input_lead() const { return input_lead_; }
 
@@ -60,9 +62,10 @@ class StandbyMonitor {
   void measure_congestion(Duration queue_delay, Duration elapsed, Duration delay);
   // True if a cut at `checkpoint` loses no packet.
   bool is_safe_cut(const Checkpoint& checkpoint) const;
-  // How much later this publisher gets the stream than the active one. Zero for another stream.
-  Duration measure_input_lag(const InputHistory& history) const;
-  void measure_input_lead(Instant now, const InputHistory& history);
+  // How much later this publisher gets the stream than the active one. Empty for another stream.
+  std::optional<Duration> measure_input_lag(const InputHistory& history) const;
+  // Updates `input_lead_` and `has_same_stream_`.
+  void compare_streams(const InputHistory& history);
   // By which the times of checkpoints are late: from the active publisher to an ingest, and from there to this one.
   Duration estimate_transit(Duration delay) const;
   // Without a cut, because no other publisher is known.
@@ -83,6 +86,8 @@ class StandbyMonitor {
   std::optional<ActivePublisher> active_;
   // No view has named a publisher since `first_view_time_`. `active_` and the checkpoints are from before that.
   bool is_active_stale_ = false;
+  bool has_same_stream_ = false;  // As the last publisher that was compared.
+  bool needs_recording_ = false;
   bool is_reserved_ = false;
   Instant copy_wait_time_ = kLongAgo;
   Duration input_lead_{};

@@ -255,6 +255,31 @@ TEST_P(ReturningStandbyTest, SuppliesWhatTheKilledPublisherHasAnnouncedAndNotSen
   expect_whole_stream();
 }
 
+TEST_F(StandbyTest, AStandbyRecordsWhatAPublisherThatDiesInAnOutageDoesNot) {
+  encode_for(2s);
+  cut_links_ = {{kMain, kIngest0}, {kMain, kIngest1}, {kStandby, kIngest0}, {kStandby, kIngest1}};
+  kill_publisher(main_);
+  encode_for(10s);
+  cut_links_.clear();
+  encode_for(6s);
+  for (uint64_t number = 400; number < 3600; ++number) ASSERT_TRUE(standby_.saved_payloads.contains(number)) << number;
+  EXPECT_TRUE(are_payloads_ascending());
+}
+
+TEST_F(StandbyTest, AStandbyStopsRecordingOnceItHearsOfThePublisherAgain) {
+  encode_for(2s);
+  cut_off(kStandby);
+  encode_for(4s);
+  cut_links_.clear();
+  encode_for(3s);
+  const size_t saved_count = standby_.saved_payloads.size();
+  encode_for(2s);
+  EXPECT_EQ(standby_.saved_payloads.size(), saved_count);
+  kill_publisher(main_);
+  encode_for(2s);
+  expect_whole_stream();
+}
+
 class EarlyInputTest : public testing::WithParamInterface<Duration>, public StandbyTest {
  protected:
   // At the encoder's start, nothing would show the standby that the other publisher's input is only later.

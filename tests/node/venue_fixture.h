@@ -53,6 +53,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     size_t acceptance_count = 0;
     bool is_standby = false;
     Duration clock_step{};
+    std::set<uint64_t> saved_payloads;
   };
 
   explicit StandbyTest(const VenueOptions& options = {}) : delay_(options.delay) {
@@ -99,6 +100,9 @@ class StandbyTest : public testing::Test, private SubscriberListener {
       state.verdict = verdict;
       state.acceptance_count += verdict.decision == Decision::kAccepted ? 1 : 0;
     };
+    const auto on_published = [&state](Instant, const PacketHeader&, Bytes payload) {
+      if (payload.size() == sizeof(uint64_t)) state.saved_payloads.insert(load_integer<uint64_t>(payload.data()));
+    };
     Environment environment = create_environment(*state.host, make_client());
     environment.read_host_clock = [&state, clock = environment.get_host_clock(environment.start_time)] {
       HostClock stepped_clock = clock;
@@ -109,6 +113,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
                                                                               .ingests = ingests_,
                                                                               .on_verdict = on_verdict,
                                                                               .is_standby = state.is_standby,
+                                                                              .on_published = on_published,
                                                                               .continues_rtp_sequence = true});
   }
 
