@@ -231,19 +231,30 @@ bool FeedStamper::can_step_clock(Instant now, Duration step) const {
   return can_end_epoch(now);
 }
 
+// The heartbeat has passed packets that the input still holds, and that the next epoch gets. A cut retracts it.
+EpochCut FeedStamper::cut_epoch(Instant now, Duration step) {
+  const Instant end_time = std::max(last_arrival_time_, now - get_delay() * 3 / 4);
+  update_feed(now);
+  return {.epoch = epoch_.get_id(),
+          .end = epoch_.get_published_end(),
+          .timestamp = epoch_.get_timestamp(end_time),
+          .successor_start = epoch_.get_timestamp(end_time) + step,
+          .takeover_time = epoch_.get_timestamp(now) + step};
+}
+
+bool FeedStamper::skip_rtp_sequences(Instant now, uint16_t count) {
+  if (!can_end_epoch(now)) return false;
+  start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end() + count), epoch_.get_clock_offset(),
+              cut_epoch(now, 0s));
+  return true;
+}
+
 // The previous epoch is repaired until its last slot, so subscribers miss nothing.
 void FeedStamper::step_clock(Instant now, Duration step) {
   spdlog::warn("timestamps of feed {} are corrected by {:+.3f} s, in a new epoch", options_.feed, to_seconds(step));
   std::optional<EpochCut> cut;
   if (publication_->are_timestamps_final) {
-    // The heartbeat has passed packets that the input still holds, and that the next epoch gets. A cut retracts it.
-    const Instant end_time = std::max(last_arrival_time_, now - get_delay() * 3 / 4);
-    update_feed(now);
-    cut = EpochCut{.epoch = epoch_.get_id(),
-                   .end = epoch_.get_published_end(),
-                   .timestamp = epoch_.get_timestamp(end_time),
-                   .successor_start = epoch_.get_timestamp(end_time) + step,
-                   .takeover_time = epoch_.get_timestamp(now) + step};
+    cut = cut_epoch(now, step);
   } else {
     // Nothing has left the host. The saver corrects the spooled packets, and those in memory must not air.
     for (auto& [id, record] : publication_->epochs) record.timestamp_correction += step;

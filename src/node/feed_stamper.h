@@ -64,6 +64,8 @@ class FeedStamper {
   // Starts the empty current epoch with the entries of `history` that can still air, and those that no epoch has.
   void stamp_remaining_input(Instant now, const InputHistory& history);
   void set_checkpoint(const Checkpoint& checkpoint) { first_checkpoint_ = checkpoint_ = checkpoint; }
+  // Continues in a new epoch whose RTP sequence numbers skip `count`. False if the current one cannot end yet.
+  bool skip_rtp_sequences(Instant now, uint16_t count);
   // Starts an epoch if the clock has stepped.
   void review_clock(Instant now);
   // Another publisher has aired the time before `time`. What this one has of that time is only saved.
@@ -80,6 +82,7 @@ class FeedStamper {
   void reset_checkpoints(Instant time, uint64_t fingerprint);
   bool can_end_epoch(Instant now) const;
   bool can_step_clock(Instant now, Duration step) const;
+  EpochCut cut_epoch(Instant now, Duration step);
   void step_clock(Instant now, Duration step);
   void end_epoch_at_overflow(Instant now, Instant resume_time);
 

@@ -19,6 +19,19 @@ std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence) {
   return hash_payload(packet->decrypt(*key, buffer));
 }
 
+std::optional<LastPacket> find_last_packet(const Feed& feed) {
+  std::optional<LastPacket> newest;
+  for (const auto& epoch : feed.get_epochs()) {
+    const Sequence end = epoch->get_ring().get_span().end;
+    const Packet* const packet = epoch->get_ring().find(end - 1);
+    if (packet == nullptr) continue;
+    const Instant time = epoch->get_slot(*packet) - feed.get_parameters().delay;
+    if (!newest || time > newest->time)
+      newest = {{epoch->get_id(), end, packet->get_header().timestamp, hash_packet(*epoch, end - 1)}, time};
+  }
+  return newest;
+}
+
 // The wait is spent out of the delay of the first packets.
 bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay) {
   if (history.find_after(last.time + std::min(delay / 10, kMaxCopySkew)) != history.end()) return true;

@@ -5,8 +5,9 @@
 
 #include <optional>
 
-#include "feed/epoch.h"
+#include "feed/feed.h"
 #include "node/input_history.h"
+#include "node/publish_messages.h"
 
 namespace feedrelay {
 
@@ -18,6 +19,9 @@ struct BoundaryPayload {
 
 // As hash_payload. Empty if `epoch` lacks the packet or its key.
 std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence);
+
+// The newest one that a relay's `feed` has held, with its local arrival time at the publisher.
+std::optional<LastPacket> find_last_packet(const Feed& feed);
 
 // True once `history` has the input around `last`, which may arrive later here and may be held back.
 bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay);

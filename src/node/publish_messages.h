@@ -191,7 +191,8 @@ struct PublishRequest {
   // The send time of the last request that was accepted while `epoch`, or one before it, was on the air.
   std::optional<Instant> confirmation_time;
   bool is_replaced = false;  // The publisher has ended `epoch` before its successor's first packet, at `final_packet`.
-  bool awaits_copy = false;  // The standby will continue the same stream once its input has reached the cut.
+  bool needs_numbering = false;  // Its next epoch is to continue the RTP sequence numbers of the feed.
+  bool awaits_copy = false;      // The standby will continue the same stream once its input has reached the cut.
 
   bool has_epoch(EpochId id) const { return id == epoch || id == previous_epoch; }
   bool is_from(const Term& other_term, EpochId other_epoch) const {
@@ -208,7 +209,7 @@ struct PublishRequest {
   void visit_fields(Visitor& visit) {
     visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
           replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity, first_packet,
-          confirmation_time, is_replaced, awaits_copy);
+          confirmation_time, is_replaced, needs_numbering, awaits_copy);
   }
 };
 
@@ -227,11 +228,13 @@ struct PublishReply {
   std::optional<Coverage> coverage;            // For a standby: of all gateways, in the epoch of the active publisher.
   Term highest_term;                           // That the ingest has ever known.
   std::optional<FirstPacket> successor_start;  // Set if another publisher has replaced this one during an outage.
+  bool is_predecessor_pending = false;         // The ingest knows of no packet of the feed, and has asked the gateways.
+  std::optional<PredecessorEnd> drained_end;  // Of the last publisher that has repaired its packets beside a successor.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
-          highest_term, successor_start);
+          highest_term, successor_start, is_predecessor_pending, drained_end);
   }
 };
 
@@ -245,10 +248,13 @@ struct IngestReport {
   PublisherView view;
   bool is_paired = false;            // The feed has a standby, or has had one.
   std::optional<Coverage> coverage;  // The gateway adds its own.
+  // The ingest may have restarted. The gateway returns the report with its last packet of the feed, if it has one.
+  bool needs_last_packet = false;
+  std::optional<LastPacket> last_packet;  // Its time is relative to `send_time`.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ingest_name, feed, send_time, view, is_paired, coverage);
+    visit(ingest_name, feed, send_time, view, is_paired, coverage, needs_last_packet, last_packet);
   }
 };
 

@@ -27,6 +27,7 @@ constexpr Duration kDampingMemory = 1min;
 // meanwhile.
 constexpr Duration kNumberingTimeout = 500ms;
 
+constexpr Duration kMinRenumberingTime = 1100ms;
 // A publisher that fails has announced, and not sent, the packets of at most this long.
 constexpr Duration kMaxUnsentInput = 200ms;
 
@@ -91,6 +92,7 @@ class Publisher::State final : public FeedProvider {
       review_time_ = align_deadline(now + (is_accepted_ ? 5 : 1) * kReviewInterval, kReviewInterval);
       if (now >= replacement_end_time_) restart_after_replacement();
       if (!claim_ && !request_.is_replaced) stamper_.review_clock(now);
+      review_numbering(now);
       review_role(now);
       if (awaits_numbering_ && is_numbering_due(now)) start_numbering(now);
       announce_epoch();
@@ -197,6 +199,7 @@ class Publisher::State final : public FeedProvider {
   }
 
   void update_progress(Instant now) {
+    request_.needs_numbering = options_.continues_rtp_sequence && !is_accepted_;
     request_.awaits_copy = standby_ && standby_->is_awaiting_copy(now, stamper_.get_delay());
     request_.checkpoints = stamper_.get_checkpoints();
     Duration round_trip = Duration::max();
@@ -305,6 +308,8 @@ class Publisher::State final : public FeedProvider {
     const bool has_overlap = (options_.continues_rtp_sequence || needs_new_epoch_) &&
                              stamper_.get_live_start_time() > environment_.start_time;
     predecessor_ = find_predecessor();
+    numbered_end_ =
+        predecessor_ && options_.continues_rtp_sequence ? std::optional(predecessor_->position) : std::nullopt;
     if ((std::exchange(needs_new_epoch_, false) || is_misnumbered || has_overlap) && !scheduler_.is_draining()) {
       stamper_.restart_epoch(now, rtp_sequence);
       awaits_handover_ = has_overlap;
@@ -347,7 +352,25 @@ class Publisher::State final : public FeedProvider {
 
   bool is_numbering_due(Instant now) const {
     return now - environment_.start_time >= kNumberingTimeout ||
-           std::ranges::all_of(sessions_, [](const auto& session) { return session->get_reply().has_value(); });
+           std::ranges::all_of(sessions_, [](const auto& session) {
+             const std::optional<PublishReply> reply = session->get_reply();
+             return reply && !reply->is_predecessor_pending;
+           });
+  }
+
+  // A predecessor that returns from an outage supplies packets whose RTP sequence numbers this epoch has used too.
+  // Running subscribers then renumber it, and later ones would not. They all agree again from the next epoch on.
+  void review_numbering(Instant now) {
+    // Ingests accept one change of the epoch per second.
+    if (!is_accepted_ || !numbered_end_ || request_.is_replaced || now < air_start_time_ + kMinRenumberingTime) return;
+    PredecessorEnd& numbered_end = *numbered_end_;
+    for (const auto& session : sessions_) {
+      const std::optional<PublishReply> reply = session->get_reply();
+      const std::optional<PredecessorEnd> end = reply ? reply->drained_end : std::nullopt;
+      if (end && end->epoch == numbered_end.epoch && end->end > numbered_end.end &&
+          stamper_.skip_rtp_sequences(now, static_cast<uint16_t>(end->end - numbered_end.end)))
+        numbered_end = *end;
+    }
   }
 
   void start_numbering(Instant now) {
@@ -463,6 +486,7 @@ class Publisher::State final : public FeedProvider {
     spdlog::warn("taking over feed {} ({}) {}", options_.feed, claim.reason,
                  cut && cut->is_seamless ? "in the same stream" : "at a keyframe");
     standby_.reset();
+    numbered_end_.reset();
     PublicationState& publication = stamper_.get_publication();
     is_accepted_ = publication.are_timestamps_final = true;
     request_.confirmation_time = request_.acceptance_time = air_start_time_ = now;
@@ -506,6 +530,7 @@ class Publisher::State final : public FeedProvider {
     std::optional<Verdict> refusal =
         find_refusal(now, sessions_, std::max(kUnreachableTimeout, stamper_.get_delay() / 4));
     bool is_awaiting_reply = false;
+    bool is_predecessor_pending = false;
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
       is_awaiting_reply |= !reply;
@@ -517,6 +542,7 @@ class Publisher::State final : public FeedProvider {
         acceptance_time = std::max(acceptance_time, session->get_reply_time());
       }
       if (is_accepted_) continue;
+      is_predecessor_pending |= reply->is_predecessor_pending;
       // A queued request waits to see whether a rival is alive.
       if (verdict.decision == Decision::kQueued) return;
       // Any ingest can keep a newcomer out.
@@ -529,6 +555,7 @@ class Publisher::State final : public FeedProvider {
     } else if (acceptance) {
       first_acceptance_time_ = std::min(first_acceptance_time_, now);
       if (!is_accepted_ && is_awaiting_reply && now - first_acceptance_time_ < kSecondOpinionTimeout) return;
+      if (is_predecessor_pending && !find_predecessor() && now - first_acceptance_time_ < kNumberingTimeout) return;
       // A lone ingest disagrees with the host's clock. An archive's vote is worth a short wait.
       if (!stamper_.get_publication().are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout)
         return;
@@ -556,10 +583,11 @@ class Publisher::State final : public FeedProvider {
   bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
   std::optional<uint16_t> first_rtp_sequence_;  // If the ingests have named one.
   bool needs_new_epoch_ = false;
-  std::optional<LastPacket> predecessor_;  // Which the epoch on the air follows.
-  bool awaits_handover_ = false;           // The epoch is empty until the input is known to have passed it.
-  Instant replacement_end_time_ = kNever;  // Until then, a replaced epoch is repaired.
-  bool is_paired_ = options_.is_standby;   // The feed has had a standby.
+  std::optional<LastPacket> predecessor_;       // Which the epoch on the air follows.
+  std::optional<PredecessorEnd> numbered_end_;  // Which its RTP sequence numbers continue.
+  bool awaits_handover_ = false;                // The epoch is empty until the input is known to have passed it.
+  Instant replacement_end_time_ = kNever;       // Until then, a replaced epoch is repaired.
+  bool is_paired_ = options_.is_standby;        // The feed has had a standby.
   InputHistory history_;
   std::optional<StandbyMonitor> standby_;
   bool is_recording_ = false;  // As the standby.

@@ -21,6 +21,9 @@ constexpr Duration kMinEpochDuration = 1s;
 // An accepted publisher answers a pull within this time.
 constexpr Duration kSignalTimeout = 2s;
 
+// Gateways redial an ingest that has restarted within this time.
+constexpr Duration kQueryTimeout = 500ms;
+
 // Of one feed. It bounds the epochs that its publishers can send at a time.
 constexpr ptrdiff_t kMaxDrainingCount = 3;
 
@@ -93,6 +96,7 @@ class PublisherGate::Session final : public ConnectionHandler {
     if (reply.verdict.decision != Decision::kRefused) {
       reply.predecessor = gate_.find_predecessor(request);
       reply.successor_start = successor_start;
+      reply.is_predecessor_pending = request.needs_numbering && gate_.query_last_packet(now, request.feed);
     }
     if (link || is_standby) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
@@ -115,6 +119,9 @@ class PublisherGate::Session final : public ConnectionHandler {
           gate_.activities_.record_activity(now, request.feed, new_request->activity, reply.view.has_standby);
         }
       }
+      if (is_draining && request.final_packet) gate_.drained_ends_[request.feed] = request.final_packet->position;
+      if (const auto drained = gate_.drained_ends_.find(request.feed); drained != gate_.drained_ends_.end())
+        reply.drained_end = drained->second;
       reply.view = {.has_standby = reply.view.has_standby};
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
     } else if (reply.view.active) {
@@ -178,7 +185,15 @@ LinkReceiver* PublisherGate::find_link(const std::string& feed) const {
 void PublisherGate::receive_report(Instant now, const std::string& gateway, const IngestReport& report) {
   if (config_->find_feed(report.feed) == nullptr) return;
   views_.record_report(now, gateway, report);
-  if (report.ingest_name == views_.get_ingest_name()) return;
+  if (report.ingest_name == views_.get_ingest_name()) {
+    const auto query = queries_.find(report.feed);
+    if (!report.needs_last_packet || query == queries_.end()) return;
+    query->second.answered_gateways.insert(gateway);
+    if (report.last_packet)
+      last_packets_.try_emplace(
+          report.feed, LastPacket{report.last_packet->position, to_local_time(report.last_packet->time, now, now)});
+    return;
+  }
   Session* const incumbent = find_publisher(report.feed);
   const std::optional<ActivePublisher>& active = report.view.active;
   if (incumbent == nullptr || !active || active->is_finished ||
@@ -187,6 +202,18 @@ void PublisherGate::receive_report(Instant now, const std::string& gateway, cons
   }
   if (incumbent->request.final_packet && !active->is_takeover) return start_draining(now, *incumbent);
   incumbent->close();
+}
+
+bool PublisherGate::query_last_packet(Instant now, const std::string& feed) {
+  if (last_packets_.contains(feed)) return false;
+  const PacketQuery& query = queries_.try_emplace(feed, PacketQuery{now}).first->second;
+  const NodeConfig* const self = config_->find_node(views_.get_ingest_name());
+  const auto is_unanswered = [&](const NodeConfig& node) {
+    return node.role == Role::kGateway && node.region == self->region && !query.answered_gateways.contains(node.name);
+  };
+  if (self == nullptr || std::ranges::none_of(config_->nodes, is_unanswered)) return false;
+  views_.request_last_packet(now, feed);
+  return now < query.start_time + std::min(kQueryTimeout, config_->delay / 5);
 }
 
 bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) const {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/token_bucket.h"
@@ -45,6 +46,14 @@ class PublisherGate {
     Instant time;
   };
 
+  // For the gateways' last packet of a feed, of which this ingest has had none since its start.
+  struct PacketQuery {
+    Instant start_time;
+    std::set<std::string> answered_gateways;
+  };
+
+  // Returns true while the answers are worth waiting for.
+  bool query_last_packet(Instant now, const std::string& feed);
   bool is_publisher_heard(Instant now, const std::string& feed_name, const std::vector<FeedStatus>& feeds) const;
   void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;
@@ -67,9 +76,11 @@ class PublisherGate {
   std::vector<std::unique_ptr<Session>> sessions_;
   PublisherViews views_;
   ActivityLog activities_;
-  std::map<std::string, RateLimit> rate_limits_;    // By feed, so that reconnecting does not renew the burst.
-  std::map<std::string, LastPacket> last_packets_;  // By feed.
-  std::map<std::string, Departure> departures_;     // Of each feed's last publisher that has left.
+  std::map<std::string, RateLimit> rate_limits_;        // By feed, so that reconnecting does not renew the burst.
+  std::map<std::string, LastPacket> last_packets_;      // By feed.
+  std::map<std::string, PacketQuery> queries_;          // By feed.
+  std::map<std::string, PredecessorEnd> drained_ends_;  // By feed.
+  std::map<std::string, Departure> departures_;         // Of each feed's last publisher that has left.
   uint64_t invalid_message_count_ = 0;
 };
 

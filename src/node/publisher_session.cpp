@@ -6,6 +6,7 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kRequestInterval = 50ms;
+constexpr Duration kPendingRequestInterval = 10ms;
 constexpr Duration kAcceptedRequestInterval = 250ms;
 constexpr Duration kRefusedRequestInterval = 500ms;
 constexpr Duration kQueuedReplyTimeout = 300ms;
@@ -69,6 +70,8 @@ void PublisherSession::on_message(Instant now, size_t path_index, Bytes message)
       refusal_time_ = kNever;
       response_time_ = now;
     }
+    // The gateways' answer takes only a round trip.
+    if (reply->is_predecessor_pending) next_request_time_ = std::min(next_request_time_, now + kPendingRequestInterval);
     reply_time_ = now;
     reply_ = std::move(reply);
   } else {

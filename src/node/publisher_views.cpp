@@ -94,12 +94,12 @@ Term PublisherViews::get_highest_term(const std::string& feed) const {
   return views != feeds_.end() ? views->second.highest_term : Term{};
 }
 
-void PublisherViews::send_report(Instant now, const std::string& feed, FeedViews& views) const {
+void PublisherViews::send_report(Instant now, const std::string& feed, FeedViews& views, bool needs_last_packet) const {
   views.report_time = now;
   const PublisherView view = get_view(now, feed);
   const bool is_paired = view.has_standby || (view.active && view.active->is_takeover);
-  host_.send_to_gateways(
-      encode_message(IngestReport{host_.ingest_name, feed, now, get_own_view(now, feed, views), is_paired}));
+  host_.send_to_gateways(encode_message(
+      IngestReport{host_.ingest_name, feed, now, get_own_view(now, feed, views), is_paired, {}, needs_last_packet}));
 }
 
 std::optional<Coverage> PublisherViews::find_coverage(const std::string& feed, const ActivePublisher& active) const {

@@ -34,6 +34,9 @@ class PublisherViews {
   void remove_standby(const std::string& feed) { feeds_[feed].standby_time = kLongAgo; }
   void record_report(Instant now, const std::string& gateway, const IngestReport& report);
 
+  // Asks the gateways for their last packet of `feed`.
+  void request_last_packet(Instant now, const std::string& feed) { send_report(now, feed, feeds_[feed], true); }
+
   // All views of `feed` merged, with the highest-ranking publisher as the active one.
   PublisherView get_view(Instant now, const std::string& feed) const;
   // Unlike the active publisher, it never expires.
@@ -66,7 +69,7 @@ class PublisherViews {
   };
 
   PublisherView get_own_view(Instant now, const std::string& feed, const FeedViews& views) const;
-  void send_report(Instant now, const std::string& feed, FeedViews& views) const;
+  void send_report(Instant now, const std::string& feed, FeedViews& views, bool needs_last_packet = false) const;
 
   Host host_;
   Duration delay_{};

@@ -1,6 +1,7 @@
 #include "node/relay_core.h"
 
 #include "admission/admission_policy.h"
+#include "node/handover.h"
 
 namespace feedrelay {
 namespace {
@@ -145,11 +146,15 @@ void RelayCore::route_ingest_report(Instant now, const std::string& sender, Byte
   } else {
     // Only a standby needs the coverage, and without it the sender learns nothing from its own report.
     const bool is_paired = report->is_paired;
-    const Feed* const feed = is_paired ? feeds_.find_feed(report->feed) : nullptr;
-    report->coverage = feed != nullptr ? describe_coverage(now, *feed) : std::nullopt;
+    const Feed* const feed = feeds_.find_feed(report->feed);
+    report->coverage = feed != nullptr && is_paired ? describe_coverage(now, *feed) : std::nullopt;
+    report->last_packet = feed != nullptr && report->needs_last_packet ? find_last_packet(*feed) : std::nullopt;
+    if (report->last_packet)
+      report->last_packet->time = to_local_time(report->last_packet->time, now, report->send_time);
+    const bool is_returned = is_paired || report->needs_last_packet;
     const Buffer forwarded = encode_message(*report);
     for (const NodeConfig& node : config_->nodes) {
-      if (node.role != Role::kIngest || node.venue != ingest->venue || (&node == ingest && !is_paired)) continue;
+      if (node.role != Role::kIngest || node.venue != ingest->venue || (&node == ingest && !is_returned)) continue;
       if (Upstream* upstream = router_.find_upstream(node.name)) upstream->get_link().send_message(forwarded);
     }
   }

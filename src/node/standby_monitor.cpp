@@ -229,6 +229,12 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
   for (auto checkpoint = chosen.base(); checkpoint != checkpoints_.end(); ++checkpoint) {
     if (auto takeover = find_seamless_cut(*checkpoint, false)) return *takeover;
   }
+  // Another stream needs no fingerprint at the cut, so the packets that the gateways hold after it air too.
+  if (const auto next = chosen.base(); next != checkpoints_.end() && is_safe_cut(*chosen) && coverage_ &&
+                                       coverage_->sequence_end > chosen->end && coverage_->sequence_end < next->end) {
+    return {EpochCut{next->epoch, coverage_->sequence_end.value_or(chosen->end), next->timestamp}, *chosen,
+            find_keyframe(history, next->time + input_lag)};
+  }
   return {EpochCut{chosen->epoch, chosen->end, chosen->timestamp}, *chosen,
           find_keyframe(history, chosen->time + input_lag)};
 }

@@ -49,12 +49,30 @@ TEST_P(OverlapTest, TheSuccessorOfAKilledPublisherRepeatsNoPayload) {
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
 }
 
+TEST_F(HandoverTest, RtpSequenceNumbersContinueIfThePublisherAndBothIngestsRestart) {
+  encode_for(2s);
+  kill_publisher(main_);
+  restart_ingest(kIngest0);
+  restart_ingest(kIngest1);
+  encode_for(1s);
+  start_publisher(main_);
+  encode_for(4s);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
 class OutageTest : public HandoverTest {
  protected:
   OutageTest() : HandoverTest(8s) {
     encode_for(2s);
     cut_off(kMain);
     encode_for(500ms);
+  }
+  // A subscriber that joins later then writes the same numbers as one that has renumbered an epoch.
+  void expect_one_rtp_sequence_per_payload() const {
+    const auto get_offset = [](const Release& release) {
+      return static_cast<uint16_t>(get_rtp_sequence(release.header.epoch, release.header.sequence) - release.payload);
+    };
+    EXPECT_EQ(get_offset(releases_.back()), get_offset(releases_.front()));
   }
   void restore_main() {
     cut_links_.clear();
@@ -68,6 +86,7 @@ TEST_F(OutageTest, AFinishedPublisherThatReconnectsBesideItsSuccessorRepairsItsL
   encode_for(450ms);
   restore_main();
   expect_whole_stream();
+  expect_one_rtp_sequence_per_payload();
 }
 
 TEST_F(OutageTest, AFinishedPublisherRepairsOnlyWhatPrecedesItsSuccessor) {
@@ -84,6 +103,7 @@ TEST_F(OutageTest, AReplacedPublisherRepairsWhatPrecedesItsSuccessorBeforeItIsRe
   restore_main();
   EXPECT_EQ(main_.verdict.reason, "feed_in_use");
   expect_whole_stream();
+  expect_one_rtp_sequence_per_payload();
 }
 
 TEST_F(OutageTest, APublisherThatReturnsAfterItsSuccessorHasFinishedDoesNotHideIt) {
