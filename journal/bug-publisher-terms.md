@@ -13,6 +13,6 @@ While no gateway reaches both ingests, both publishers air. Each side sees exact
 air.
 
 **Test.** `SuccessionTest.TheLaterPublisherStaysAloneAfterAPartition`, `ARivalAtAnotherIngestIsRefused`,
-`AReplacedPublisherThatOutlivesItsSuccessorStartsAnEpoch`, `ReturnTest`.
+`AReplacedPublisherThatOutlivesItsSuccessorStartsAnEpoch`, `ReturnTest`. Expected to fail: `SuccessionTest.OnlyOnePublisherAirsInAPartition`.
 
 **Cost.** Four small reports per second, feed and ingest.

@@ -10,4 +10,4 @@ close each other's.
 
 **Test.** `OutageTest.AFinishedPublisherThatReconnectsBesideItsSuccessorRepairsItsLastPackets`.
 
-**Cost.** The successor has chosen its RTP sequence numbers without those packets, so RTP outputs renumber its epoch.
+**Cost.** The successor has chosen its RTP sequence numbers without those packets, so it starts [another epoch](bug-rtp-numbers-step-back.md).

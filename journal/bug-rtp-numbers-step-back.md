@@ -9,7 +9,14 @@ within 500 ms kept a random number.
 **Fix.** After an old cut in another stream, the numbers continue from the ingests' last packet. A publisher that learns the right number
 only at its acceptance stamps what can still air again, in a new epoch.
 
-**Test.** `StandbyTest.RtpSequenceNumbersNeverStepBackAtALateRestartOfALoneStandby`,
-`SuccessionTest.RtpSequenceNumbersContinueIfNoIngestAnswersAtTheRestart`.
+An ingest that has had no packet of the feed since its start asks the gateways for their last one. A publisher whose predecessor repairs
+packets that it has not counted skips as many numbers in a new epoch, which is the offset by which running subscribers have renumbered.
 
-**Cost.** In the second case up to one delay of input is saved in both epochs. Replay returns it once.
+If the gateways restart too, or reach the ingest only after the publisher has aired, no reachable process knows the last number.
+
+**Test.** `StandbyTest.RtpSequenceNumbersNeverStepBackAtALateRestartOfALoneStandby`,
+`SuccessionTest.RtpSequenceNumbersContinueIfNoIngestAnswersAtTheRestart`,
+`HandoverTest.RtpSequenceNumbersContinueIfThePublisherAndBothIngestsRestart`, `OutageTest`.
+
+**Cost.** In the second case up to one delay of input is saved in both epochs. Replay returns it once. The first publisher at a restarted
+ingest waits for the gateways' answers, at most 500 ms.

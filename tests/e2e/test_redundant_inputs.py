@@ -1,5 +1,6 @@
 """A main and a backup encoder, and the two legs of SMPTE ST 2022-7, with real video."""
 
+import contextlib
 import signal
 import socket
 import struct
@@ -55,13 +56,39 @@ def read_frame_hashes(path):
     return parse_frame_hashes(result.stdout.decode())
 
 
+def list_video_packets(stream):
+    return [packet for packet in split_bytes(stream, 188) if (packet[1] & 0x1F, packet[2]) == (1, 0)]
+
+
+def split_by_encoder(datagrams, backup_clip):
+    """Returns the runs of `datagrams` that come from one encoder. One without video belongs to the next run."""
+    command = [*FFMPEG, "-i", backup_clip, "-c", "copy", "-f", "mpegts", "-"]
+    backup_packets = set(list_video_packets(subprocess.run(command, capture_output=True, check=True).stdout))
+    runs, was_backup = [], None
+    for datagram in reversed(datagrams):
+        packets = list_video_packets(datagram)
+        is_backup = backup_packets.issuperset(packets) if packets else was_backup
+        if is_backup is not None and is_backup != was_backup:
+            runs.insert(0, [])
+        if runs:
+            runs[0].insert(0, datagram)
+        was_backup = is_backup
+    return runs
+
+
+@pytest.fixture
+def exit_stack():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
 def list_input_events(events_path):
     """Omits `ts_error`, which describes an input's content rather than its state."""
     events = [event for event in read_events(events_path) if "input" in event and event["event"] != "ts_error"]
     return [(event["event"], event["input"]) for event in events]
 
 
-def test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back(network, tmp_path):
+def test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back(network, tmp_path, exit_stack):
     clips = [
         encode_clip(tmp_path / "main.ts", duration_s=30),
         encode_clip(tmp_path / "backup.ts", [*H264, "-vf", "negate"], duration_s=30),
@@ -72,10 +99,11 @@ def test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back(netw
     inputs = ["--input", main_url, "--input", f"{backup_url}?mode=listener", "--input-return", "manual"]
     events_path = start_publisher(network, *inputs)
     hash_path = tmp_path / "frames.txt"
-    decoder_url = f"udp://127.0.0.1:{find_free_port()}"
-    decoder = [*FFMPEG, "-analyzeduration", "500000", "-i", decoder_url, *get_hash_options()]
+    decoder_port = find_free_port()
+    received = exit_stack.enter_context(UdpRecorder(decoder_port))
+    decoder = [*FFMPEG, "-analyzeduration", "500000", "-i", f"udp://127.0.0.1:{decoder_port}", *get_hash_options()]
     network.processes["decoder"] = subprocess.Popen([*decoder, "-flush_packets", "1", hash_path])
-    subscriber_events_path = start_subscriber(network, "subscriber", decoder_url)
+    subscriber_events_path = start_subscriber(network, "subscriber", f"udp://127.0.0.1:{received.port}")
 
     def read_decoded_frames():
         return parse_frame_hashes(hash_path.read_text())[:-1] if hash_path.exists() else []
@@ -97,13 +125,20 @@ def test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back(netw
     assert not read_events(subscriber_events_path, "signal_lost")
     expected_events = [("input_lost", 0), ("input_switched", 1), ("input_restored", 0), ("input_switched", 0)]
     assert sorted(list_input_events(events_path)) == sorted(expected_events)
-    frames = read_decoded_frames()
-    backup_indices = [index for index, frame in enumerate(frames) if frame in backup_frames]
-    begin, end = backup_indices[0], backup_indices[-1] + 1
-    # The last frame before each switch may be cut short, and is then in neither clip.
-    find_run(frames[: begin - 1], main_frames)
-    assert find_run(frames[begin:end], backup_frames) % FRAME_RATE == 0
-    assert find_run(frames[end + 1 :], main_frames) % FRAME_RATE in (0, 1)
+    # The last frame before each switch may be cut short. ffmpeg's H.264 decoder can then spoil the next keyframe
+    # interval, although that is intact. So each run also gets a decoder of its own.
+    runs = split_by_encoder(list(received.datagrams), clips[1])
+    assert len(runs) == 3
+    played_frames = set(read_decoded_frames())
+    for index, (run, source_frames) in enumerate(zip(runs, (main_frames, backup_frames, main_frames))):
+        run_path = tmp_path / f"run-{index}.ts"
+        run_path.write_bytes(b"".join(run))
+        frames = read_frame_hashes(run_path)[:-1]
+        assert find_run(frames, source_frames) % FRAME_RATE == 0
+        # The playing decoder lags behind the recording.
+        played_indices = [position for position, frame in enumerate(frames) if frame in played_frames]
+        expected_end = played_indices[-1] + 1 if index == 2 else len(frames)
+        assert played_frames.issuperset(frames[FRAME_RATE if index > 0 else 0 : expected_end])
 
 
 def test_merged_legs_leave_two_subscribers_on_time_as_identical_rtp(network, tmp_path):

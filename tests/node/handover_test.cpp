@@ -1,4 +1,6 @@
 // Where one publisher's packets end and the next one's begin, if neither is a standby.
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -58,6 +60,19 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfThePublisherAndBothIngestsResta
   start_publisher(main_);
   encode_for(4s);
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
+// An open bug: the subscriber has released the successor's packets before anyone can tell it of these.
+TEST_F(HandoverTest, ReportsTheLastPacketsOfAPublisherThatReturnsAfterTheFirstSlotOfItsSuccessor) {
+  encode_for(2s);
+  cut_off(kMain);
+  encode_for(1s);
+  start_publisher(spare_);
+  encode_for(4s);
+  cut_links_.clear();
+  encode_for(1s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size() + gap_packet_count_, 1600), "gap_packet_count_");
 }
 
 class OutageTest : public HandoverTest {

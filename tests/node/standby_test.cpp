@@ -1,4 +1,6 @@
 // When a standby takes over, and from which packet.
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -280,6 +282,13 @@ TEST_F(StandbyTest, AStandbyStopsRecordingOnceItHearsOfThePublisherAgain) {
   expect_whole_stream();
 }
 
+// An open bug: until both have had one payload, a later input looks like a failed one.
+TEST_F(StandbyTest, AnEarlierInputCausesNoTakeoverAtTheStartOfTheEncoder) {
+  main_.encoder.latency_packets = 240;
+  encode_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(standby_.acceptance_count, 0), "acceptance_count");
+}
+
 class EarlyInputTest : public testing::WithParamInterface<Duration>, public StandbyTest {
  protected:
   // At the encoder's start, nothing would show the standby that the other publisher's input is only later.
@@ -407,6 +416,16 @@ TEST_F(BackupEncoderTest, TakesOverAtAKeyframeWhenTheMainEncoderSendsStuffing) {
   main_.encoder = {.get_payload = [](uint64_t) { return kNullPayload; }, .is_content = false};
   expect_switch_at_next_keyframe();
   EXPECT_EQ(std::ranges::count(releases_, kNullPayload, &Release::payload), 0);
+}
+
+// An open bug.
+TEST_F(BackupEncoderTest, RecordsWhatAPublisherThatDiesInAnOutageDoesNot) {
+  cut_off(kStandby);
+  kill_publisher(main_);
+  encode_for(10s);
+  cut_links_.clear();
+  encode_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(standby_.saved_payloads.contains(kBackupBase + 1000)), "saved_payloads");
 }
 
 TEST_F(BackupEncoderTest, WaitsForContentThatTheActivePublisherHolds) {

@@ -1,0 +1,12 @@
+# The test of an encoder switch failed now and then
+
+**Found by** CI runs under load: 1 of 44 when it was traced.
+
+**Cause.** The test, not the product. A switch may cut the last picture short. If that ends within a macroblock, ffmpeg's H.264 decoder spoils
+the next picture that the same thread decodes, and all that refer to it. The archived stream had every video packet of the new encoder, and
+gave the same errors offline, at a picture that moved with `-threads`.
+
+**Fix.** The test decodes each encoder's run of the delivered datagrams separately, which must be exact from its keyframe. The playing
+decoder must be exact from the next keyframe.
+
+**Test.** `test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back`.

@@ -1,0 +1,16 @@
+# A publisher that died while no ingest was reachable left a hole in the recording
+
+**Found by** the developers; it was a known limit.
+
+**Cause.** A standby saved only what it published, and it cannot take over without an ingest.
+
+**Fix.** A standby that has had no view for one delay stamps its history and its input in an epoch that never airs, until it hears of a live
+publisher or claims the feed. Replay merges that epoch by content, now also if it shares only its last timestamp with the next one.
+
+A standby with another stream still does not record. Neither epoch would have air time, so a replay would return both streams after every
+outage that the active publisher survives.
+
+**Test.** `StandbyTest.AStandbyRecordsWhatAPublisherThatDiesInAnOutageDoesNot`, `AStandbyStopsRecordingOnceItHearsOfThePublisherAgain`.
+Expected to fail: `BackupEncoderTest.RecordsWhatAPublisherThatDiesInAnOutageDoesNot`.
+
+**Cost.** After such an outage both publishers upload its input.
