@@ -58,7 +58,7 @@ MergeInput describe_input(const MergedEpoch& epoch, const EpochTimeline& timelin
   MergeInput input{.shift = timeline.get_shift(id),
                    .is_clock_measured = knowledge.marks && !knowledge.marks->clock_leads.empty(),
                    .start_time = timeline.get_start_time(id),
-                   .end_time = timeline.get_end_time(id),
+                   .end_time = timeline.get_end_time(id) + 1ns,  // Exclusive.
                    .air_time = timeline.get_air_time(id),
                    .rival_air_time = timeline.get_rival_air_time(id),
                    .has_never_aired = knowledge.air_time == AirTime{},

@@ -75,7 +75,7 @@ bool StreamMerger::needs_packets(const Lane& lane) const {
 bool StreamMerger::is_concurrent(size_t earlier_index, size_t later_index) const {
   const MergeInput& later = inputs_[later_index];
   return later.predecessor_index != earlier_index &&
-         (later.start_time <= inputs_[earlier_index].end_time || later.replaced_index == earlier_index ||
+         (later.start_time < inputs_[earlier_index].end_time || later.replaced_index == earlier_index ||
           inputs_[earlier_index].replaced_index == later_index);
 }
 
