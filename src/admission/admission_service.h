@@ -84,6 +84,8 @@ class SubscriberHost : public AdmissionHost {
   virtual bool is_healthy(Instant now, PeerId edge) const = 0;
   // True while nothing arrives from the edge.
   virtual bool is_down(Instant now, PeerId edge) const = 0;
+  // True if the edge's link is up, and has last reported kOverloaded.
+  virtual bool is_overloaded(Instant now, PeerId edge) const = 0;
   // Until the slot of the oldest missing packet.
   virtual Duration get_margin(Instant now) const = 0;
   // The network's delay, or a default until an edge has told it.
@@ -103,6 +105,8 @@ class EdgeSelector : public AdmissionService {
   // Empty unless the primary edge has suspended the subscription. The selector keeps the claim, and moves it to an edge
   // with room if there is one.
   virtual std::string_view get_suspension_reason() const = 0;
+  // True while the region has no CPU time for searches. The subscriber then costs it less than one that is served.
+  virtual bool is_paused() const = 0;
   // The subscriber now takes the feed from `current`, and some of its packets from any other of `pulled_edges`. The
   // selector claims capacity there.
   virtual void set_sources(Instant now, std::optional<PeerId> current, std::span<const PeerId> pulled_edges) = 0;

@@ -24,6 +24,9 @@ constexpr Duration kPlacementLifetime = 400ms;
 constexpr size_t kMaxQueueLength = 4096;
 constexpr Duration kQueueTimeout = 20s;
 constexpr Duration kQueueScanInterval = 100ms;
+// About 50 times what the check of one request against one edge takes.
+constexpr Duration kScanPausePerCheck = 2us;
+constexpr Duration kMaxScanPause = 500ms;
 // A queued subscriber repeats its request every second.
 constexpr Duration kQueuedSilenceTimeout = 3500ms;
 // After leaving the queue, a request keeps lower priorities waiting until it has reached its edge.
@@ -76,7 +79,10 @@ class Directory final : public RelayAdmissionService {
   Instant poll(Instant now) override {
     if (!queue_.empty() && now >= scan_time_) {
       scan_queue(now);
-      scan_time_ = now + kQueueScanInterval;
+      // A scan looks at every edge for every request.
+      earliest_scan_time_ =
+          now + std::min(kScanPausePerCheck * std::ssize(queue_) * std::ssize(region_.get_edges()), kMaxScanPause);
+      scan_time_ = std::max(earliest_scan_time_, now + kQueueScanInterval);
     }
     return std::min(queue_.empty() ? kNever : scan_time_, schedule_.poll(now));
   }
@@ -289,8 +295,9 @@ class Directory final : public RelayAdmissionService {
 
     update_totals(now);
     // Room that has just become free goes to the queue first.
-    if (!queue_.empty() && totals_.load + client.bitrate <= totals_.budget) scan_time_ = now;
-    const bool is_behind_queue = !queue_.empty() && scan_time_ <= now;
+    const bool may_fit = totals_.load + client.bitrate <= totals_.budget;
+    if (!queue_.empty() && may_fit) scan_time_ = std::max(now, earliest_scan_time_);
+    const bool is_behind_queue = !queue_.empty() && (may_fit || scan_time_ <= now);
     const Denial denial = is_behind_queue ? check_request(now, client) : place_request(now, client);
     // The subscribers of an edge whose failure has gone unnoticed are counted twice.
     if (denial != Denial::kNone) schedule_.raise_alert(now);
@@ -438,6 +445,7 @@ class Directory final : public RelayAdmissionService {
   std::map<PeerId, Client> clients_;
   std::map<QueueKey, Client*> queue_;
   Instant scan_time_ = kLongAgo;
+  Instant earliest_scan_time_ = kLongAgo;
   uint32_t held_priority_ = 0;
   Instant held_priority_expiry_ = kLongAgo;
   AdmissionStatus status_;

@@ -51,6 +51,7 @@ DirectoryClient::DirectoryClient(std::vector<NodeContact> gateways, uint64_t see
 }
 
 void DirectoryClient::start_request(Instant now, PlacementRequest request, bool is_gradual) {
+  is_gradual |= now - busy_time_ < kMaxPause;
   is_gradual_ = is_gradual;
   is_failover_ = request.is_failover;
   close_time_ = kNever;
@@ -106,6 +107,11 @@ void DirectoryClient::mark_reachable(Instant now, PeerId peer) {
   if (gateway == nullptr) return;
   mark_heard(now, *gateway);
   if (!is_failover_) hedge_time_ = std::max(hedge_time_, now + kCookieHedgeDelay);
+}
+
+void DirectoryClient::mark_busy(Instant now) {
+  busy_time_ = now;
+  is_gradual_ = true;
 }
 
 void DirectoryClient::add_peer(Instant now, PeerId peer) {
@@ -187,7 +193,9 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
     if (&other != gateway) disconnect_gateway(other);
   }
   gateway->send_time = now + kQueuedRepeatInterval;
-  hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_hedge_delay(round_trip_);
+  // A queued request can wait for a late gateway.
+  is_gradual_ |= reply->verdict.decision == Decision::kQueued;
+  hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_gateway_hedge_delay();
   if (is_blind) disconnect_gateway(*gateway);
   blind_reply_count_ = is_blind ? blind_reply_count_ + 1 : 0;
   if (is_blind && blind_reply_count_ < gateways_.size()) {
@@ -200,7 +208,7 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
 
 Duration DirectoryClient::get_gateway_hedge_delay() const {
   const Duration delay = get_hedge_delay(round_trip_);
-  return is_gradual_ ? std::max(delay, kMinGradualHedgeDelay) : delay;
+  return is_gradual_ ? std::max(delay, is_failover_ ? kMinGradualHedgeDelay : kQueuedRepeatInterval) : delay;
 }
 
 void DirectoryClient::dial_next_gateway(Instant now) {
@@ -231,7 +239,10 @@ void DirectoryClient::dial_next_gateway(Instant now) {
 void DirectoryClient::send_request(Instant now, Gateway& gateway) {
   if (++gateway.unanswered_count > kMaxUnansweredRequests) return disconnect_gateway(gateway);
   host_.send_message(*gateway.peer, encode_message(*request_));
-  gateway.send_time = now + get_retransmit_delay(round_trip_, gateway.unanswered_count) * (is_gradual_ ? 3 : 1);
+  const Duration retransmit_delay = get_retransmit_delay(round_trip_, gateway.unanswered_count);
+  gateway.send_time = now + (!is_gradual_   ? retransmit_delay
+                             : is_failover_ ? 3 * retransmit_delay
+                                            : std::max(retransmit_delay, kQueuedRepeatInterval));
 }
 
 Instant DirectoryClient::poll(Instant now) {

@@ -35,6 +35,8 @@ class DirectoryClient {
 
   // These four ignore peers other than gateways.
   void mark_reachable(Instant now, PeerId peer);
+  // A node of the region has no CPU time for newcomers. Requests are gradual for a while.
+  void mark_busy(Instant now);
   void add_peer(Instant now, PeerId peer);
   void remove_peer(Instant now, PeerId peer, CloseReason reason);
   std::optional<PlacementReply> receive_reply(Instant now, PeerId peer, Bytes message);
@@ -83,6 +85,7 @@ class DirectoryClient {
   Random random_;
   size_t next_index_ = 0;
   Duration pause_;  // Between the attempts of a gradual request.
+  Instant busy_time_ = kLongAgo;
   Instant pause_end_ = kLongAgo;
   std::optional<PlacementRequest> request_;
   bool is_failover_ = false;

@@ -28,6 +28,8 @@ constexpr Duration kMaxAmpleRetransmitDelay = 500ms;
 constexpr uint32_t kMinUnansweredClaims = 4;
 // While the edge denies the claim or suggests others, each reply brings current alternatives.
 constexpr Duration kUnwelcomeRenewalInterval = 300ms;
+// An edge announces a suspension and its end by itself.
+constexpr Duration kThrottledClaimInterval = 1500ms;
 
 }  // namespace
 
@@ -283,10 +285,13 @@ void EdgePool::send_claim(Instant now, EdgeSession& session, bool needs_alternat
   RetryBudget& budget = get_retry_budget(now, session.contact.name);
   // A failover must not wait for the budget that the repetitions of an earlier claim have used.
   const bool is_repetition = std::exchange(session.sent_sequence, session.sequence) == session.sequence;
-  if (is_repetition && now < budget.get_ready_time()) {
-    session.send_time = budget.get_ready_time();
+  const Instant ready_time =
+      std::max(budget.get_ready_time(), is_throttled_ ? session.last_send_time + kThrottledClaimInterval : kLongAgo);
+  if (is_repetition && now < ready_time) {
+    session.send_time = ready_time;
     return;
   }
+  session.last_send_time = now;
   if (is_repetition) budget.spend(now, host_.get_delay());
   // The replies of the standby keep the candidates current, for when both edges fail.
   needs_alternatives |= session.kind == ClaimKind::kStandby;

@@ -34,6 +34,7 @@ struct EdgeSession {
   bool is_confirmed = false;
   bool has_seen_ticket = false;
   Instant send_time = kNever;
+  Instant last_send_time = kLongAgo;
   Instant unanswered_since = kNever;
   uint32_t unanswered_count = 0;
 
@@ -56,6 +57,9 @@ class EdgePool {
 
   const std::string& get_feed() const { return feed_; }
   // True once an edge has accepted the subscription.
+  // While it is throttled, a claim that has not changed is repeated rarely.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  bool is_throttled() const { return is_throttled_; }
   bool is_accepted() const { return is_accepted_; }
   void mark_accepted() { is_accepted_ = true; }
   // Why the edge that last answered the primary claim does not serve it.
@@ -138,6 +142,7 @@ class EdgePool {
   bool is_accepted_ = false;
   Denial suspension_ = Denial::kNone;
   Instant denial_time_ = kNever;
+  bool is_throttled_ = false;
   bool needs_admission_ = false;
   std::map<std::string, RetryBudget> retry_budgets_;  // By edge. A missing one is full.
   Buffer ticket_;

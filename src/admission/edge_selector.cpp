@@ -68,6 +68,8 @@ class Selector final : public EdgeSelector {
 
   std::string_view get_suspension_reason() const override { return get_reason_name(suspension_); }
 
+  bool is_paused() const override { return pool_.is_throttled(); }
+
   void set_sources(Instant now, std::optional<PeerId> current, std::span<const PeerId> pulled_edges) override {
     for (EdgeSession& session : pool_.get_sessions())
       session.is_pulled = std::ranges::count(pulled_edges, session.peer) > 0;
@@ -92,6 +94,7 @@ class Selector final : public EdgeSelector {
   void mark_busy(Instant now, PeerId peer) override {
     if (!pool_.is_accepted()) edge_denial_ = Denial::kCpuSaturated;
     if (const EdgeSession* session = pool_.find_session(peer)) pause_.record_overload(now, session->contact.name);
+    directory_.mark_busy(now);
     reconcile(now);
   }
 
@@ -112,6 +115,7 @@ class Selector final : public EdgeSelector {
   void handle_placement(Instant now, PlacementReply reply) {
     const Verdict& verdict = reply.verdict;
     spdlog::debug("the directory names {} edges", reply.edges.size());
+    if (verdict.reason == get_reason_name(Denial::kCpuSaturated)) directory_.mark_busy(now);
     if (verdict.decision == Decision::kAccepted) {
       if (!pool_.is_accepted()) pool_.set_round_trip(directory_.get_round_trip());
       edge_silence_start_ = std::min(edge_silence_start_, now);
@@ -334,7 +338,13 @@ class Selector final : public EdgeSelector {
     assign_claims(now);
     const bool has_edge =
         std::ranges::any_of(sessions, [&](const EdgeSession& session) { return !host_.is_down(now, session.peer); });
-    if (!is_backing_off && pause_.update(now, {host_.get_delay(), host_.get_margin(now), has_edge}, random_)) {
+    for (const EdgeSession& session : sessions) {
+      if (host_.is_overloaded(now, session.peer)) pause_.record_overload(now, session.contact.name);
+    }
+    const bool is_kept = !lacks_primary_ && !sessions[0].prefers_move && host_.is_overloaded(now, sessions[0].peer);
+    pool_.set_throttled(!is_backing_off &&
+                        pause_.update(now, {host_.get_delay(), host_.get_margin(now), has_edge, is_kept}, random_));
+    if (pool_.is_throttled()) {
       pause_search(now);
       return list_edges();
     }

@@ -13,6 +13,8 @@ constexpr int kMaxPause = 8;
 constexpr Duration kOverloadMemory = 2500ms;
 // A search takes a probe, a handshake and a claim. An edge that is up reports its overload within as long.
 constexpr Duration kSearchTime = 500ms;
+// An edge that is late only now and then says so only now and then.
+constexpr Duration kKeptMemory = 1s;
 
 }  // namespace
 
@@ -30,6 +32,10 @@ bool SearchPause::update(Instant now, const Status& status, Random& random) {
     const Duration pause = apply_backoff(2 * status.delay, pause_count_++, kMaxPause * status.delay);
     end_time_ = now + random.draw_duration(pause / 2, pause);
   }
+  if (status.is_kept) kept_time_ = now;
+  // The first reaction of all subscribers to late edges is the largest, so it must not wait for the margin to run out.
+  const bool can_wait = status.has_edge && now - kept_time_ < kKeptMemory && status.margin > status.delay / 2;
+  if (can_wait && now - other_overload_time_ < 2 * kOverloadMemory) return true;
   return now < end_time_ && now - overload_time_ < (status.has_edge ? kOverloadMemory : kSearchTime);
 }
 

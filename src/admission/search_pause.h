@@ -10,13 +10,15 @@ namespace feedrelay {
 
 // When all edges are late, all subscribers search, and their probes, handshakes and queries keep the edges late. The
 // pauses double, so that load decays. A pause needs the word of two edges, and ends when that is outdated: silence may
-// mean failed edges, which only a search replaces, and a single slow edge has siblings with room.
+// mean failed edges, which only a search replaces, and a single slow edge has siblings with room. A subscription that
+// its late edge keeps serving pauses at once, for as long as it has half of the delay left.
 class SearchPause {
  public:
   struct Status {
     Duration delay;
     Duration margin;       // Until the slot of the oldest missing packet.
     bool has_edge = true;  // Some connected edge is up.
+    bool is_kept = false;  // The primary edge is short of CPU time, and goes on serving the subscription.
   };
 
   // `edge` has said that it is short of CPU time.
@@ -28,6 +30,7 @@ class SearchPause {
   std::string last_edge_;
   Instant overload_time_ = kLongAgo;        // Of `last_edge_`.
   Instant other_overload_time_ = kLongAgo;  // Of any other edge.
+  Instant kept_time_ = kLongAgo;
   Instant late_time_ = kLongAgo;
   Instant end_time_ = kLongAgo;
   uint32_t pause_count_ = 0;

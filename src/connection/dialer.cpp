@@ -9,6 +9,7 @@ namespace {
 
 // Rides out short interruptions without a handshake.
 constexpr Duration kRedialDelay = 300ms;
+constexpr Duration kThrottledRedialDelay = 3s;
 constexpr Duration kRejectionBackoff = 2s;
 
 }  // namespace
@@ -24,14 +25,16 @@ void Dialer::close() {
 }
 
 Instant Dialer::poll(Instant now, Instant failure_time, Duration delay) {
-  if (current_->connection != nullptr && now < failure_time + kRedialDelay) {
+  const Instant redial_time = failure_time + (is_throttled_ ? kThrottledRedialDelay : kRedialDelay);
+  if (current_->connection != nullptr && now < redial_time) {
     pending_->close();
-    return failure_time + kRedialDelay;
+    return redial_time;
   }
   if (pending_->connection != nullptr) return kNever;
   if (now < next_dial_time_) return next_dial_time_;
   next_dial_time_ = now + kRedialDelay;
   options_.max_retransmission_interval = get_failure_timeout(delay);
+  options_.retransmits_slowly = is_throttled_;
   pending_->connection = &endpoint_.dial(now, options_, *pending_);
   return now;
 }

@@ -25,6 +25,8 @@ class Dialer {
 
   // Must precede destruction, unless the endpoint is destroyed too.
   void close();
+  // While handshakes may be what overloads the peer or the network, they begin later and are repeated slowly.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   // The current connection counts as silent from `failure_time` on.
   Instant poll(Instant now, Instant failure_time, Duration delay);
 
@@ -47,6 +49,7 @@ class Dialer {
   std::array<Slot, 2> slots_;
   Slot* current_ = slots_.data();
   Slot* pending_ = &slots_[1];
+  bool is_throttled_ = false;
   Instant next_dial_time_ = kLongAgo;
   std::optional<CloseReason> dial_error_;
 };

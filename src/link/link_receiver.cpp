@@ -16,6 +16,8 @@ constexpr Duration kLoadWindow = 200ms;
 // Covers the variation of the rate between windows.
 constexpr double kLoadHeadroom = 1.4;
 constexpr double kChokedShare = 0.4;
+// A throttled link multiplies its idle interval by this, and waits as many more failure timeouts for an answer.
+constexpr int kThrottleFactor = 3;
 // Three failures in quick succession.
 constexpr double kFlappingFailureCount = 2.5;
 // No monotonic clock has run for 36 years. The limit keeps sums of several clock offsets from overflowing.
@@ -78,6 +80,7 @@ FeedPull* LinkReceiver::find_pull(const std::string& feed) {
 void LinkReceiver::set_pull(Instant now, Feed& feed, const Pull& new_pull) {
   FeedPull* pull = find_pull(feed.get_name());
   if (new_pull == (pull != nullptr ? pull->get_pull() : Pull{})) return;
+  ++pull_change_count_;
   if (!is_healthy(now)) known_failure_time_ = get_failure_time();
   renew_pulls();
   std::erase(cancelled_feeds_, feed.get_name());
@@ -167,6 +170,8 @@ Duration LinkReceiver::get_keepalive_period() const {
   // A pull that the upstream has not answered was lost or is not permitted yet, or else the upstream is overloaded.
   // Edges and subscribers are many, and fail over together.
   const bool can_wait = paths_.size() == 1 && idle_interval_ > period && delay_ > kLongDelay;
+  // The pull has a copy on each path, and quick repetitions would be most of a search's cost.
+  if (has_unanswered_pull() && paths_.size() > 1 && is_in_large_mesh_) return period;
   if (has_unanswered_pull())
     return std::clamp((keepalive_time_ - pull_change_time_) / 2, period / (can_wait ? 2 : 6), period);
   // The first reports are also the first samples of the clock.
@@ -187,8 +192,10 @@ Instant LinkReceiver::get_overdue_time() const {
 Instant LinkReceiver::get_next_repetition_time() const {
   const Instant change_time = std::max(pull_change_time_, recovery_time_ == kNever ? kLongAgo : recovery_time_);
   const bool is_repetition = report_time_ >= change_time && cancelled_feeds_.empty();
-  return condition_ == LinkCondition::kOverloaded && is_repetition ? report_time_ + get_failure_timeout(delay_)
-                                                                   : kLongAgo;
+  if (!is_repetition) return kLongAgo;
+  if (is_throttled_ && std::ranges::none_of(pulls_, &FeedPull::is_live))
+    return report_time_ + kThrottleFactor * get_failure_timeout(delay_);
+  return condition_ == LinkCondition::kOverloaded ? report_time_ + get_failure_timeout(delay_) : kLongAgo;
 }
 
 void LinkReceiver::excuse_silence(Instant now, Duration lateness) {
@@ -213,7 +220,9 @@ Instant LinkReceiver::get_failure_time() const {
   const Duration read_timeout = timeout * (adopts_feed_parameters_ && delay_ > kLongDelay ? 3 : 1);
   const Duration echo_timeout =
       round_trip + read_timeout + (is_idle() ? 3 * get_keepalive_period() : progress_interval_);
-  return std::min({silence_time, first_unechoed_time_ + echo_timeout, known_failure_time_});
+  const Duration extension = is_throttled_ ? kThrottleFactor * timeout : 0s;
+  return std::min(std::min(silence_time, first_unechoed_time_ + echo_timeout + extension) + extension,
+                  known_failure_time_);
 }
 
 bool LinkReceiver::has_small_mtu() const {
@@ -473,15 +482,19 @@ FeedPull::LinkContext LinkReceiver::get_pull_context() const {
           is_narrow()};
 }
 
+Duration LinkReceiver::get_requested_interval(Instant now) const {
+  if (is_throttled_) return kThrottleFactor * idle_interval_;
+  const bool is_on_time = get_input_time(now) < get_overdue_time() && is_healthy(now);
+  return is_on_time ? idle_interval_ : std::min(idle_interval_, get_fast_probe_interval(delay_));
+}
+
 void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries) {
   const InboundPath& path = paths_[path_index];
   LinkReport report{.send_time = now,
                     .echo = path.last_progress,
                     .counts = path.echoed_counts,
                     .settle_time = path.settle_time,
-                    .idle_interval = get_input_time(now) < get_overdue_time() && is_healthy(now)
-                                         ? idle_interval_
-                                         : std::min(idle_interval_, get_failure_timeout(delay_) / 4)};
+                    .idle_interval = get_requested_interval(now)};
   for (const FeedPull& pull : pulls_) {
     if (!pull.is_live()) report.train = train_.request_train(now, pull.get_feed().get_wire_rate(), delay_);
   }

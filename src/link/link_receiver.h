@@ -36,6 +36,12 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
     permitted_epochs_ = {epoch, previous};
   }
   void set_damping(bool damps) { damps_ = damps; }
+  void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
+  // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and
+  // neither asks for frequent probes nor repeats its reports quickly.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // How many pulls have begun, changed or ended since the last call.
+  size_t take_pull_change_count() { return std::exchange(pull_change_count_, 0); }
 
   const std::string& get_peer_name() const override { return peer_name_; }
   SourceState get_state(Instant now, const Feed& feed) const override;
@@ -117,6 +123,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   bool is_idle() const;
   Duration get_keepalive_period() const;
   Instant get_overdue_time() const;
+  Duration get_requested_interval(Instant now) const;
   Instant get_next_repetition_time() const;
 
   std::string peer_name_;
@@ -142,7 +149,10 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Instant interruption_time_ = kLongAgo;  // When the last silence of all paths ended.
   FlapDamper damper_;
   bool damps_ = true;
+  bool is_in_large_mesh_ = false;
+  bool is_throttled_ = false;
   bool has_news_ = false;
+  size_t pull_change_count_ = 0;
   uint32_t pull_count_ = 0;
   Duration min_round_trip_ = Duration::max();
   Duration active_time_{};

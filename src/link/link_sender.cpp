@@ -82,10 +82,9 @@ void LinkSender::update_load(Instant now) {
     return now - stream->get_request_time() >
            get_pull_timeout(stream->get_feed().get_parameters().delay, scheduler_.get_policy().is_last_hop);
   });
-  load_ = {
-      .slack = 1h,
-      .interval = scheduler_.is_short_of_cpu(now) ? std::max(usual_idle_interval_, idle_interval_) : idle_interval_,
-      .margin = 1h};
+  load_ = {.slack = 1h,
+           .interval = scheduler_.limits_probes(now) ? std::max(usual_idle_interval_, idle_interval_) : idle_interval_,
+           .margin = 1h};
   for (const auto& stream : streams_) {
     const Feed& feed = stream->get_feed();
     // A feed that is catching up has little margin, but must not make the link frantic.
@@ -125,7 +124,7 @@ bool LinkSender::keeps_idle_interval(Instant now) const {
   if (has_live_streams()) return false;
   const Feed& feed = streams_.front()->get_feed();
   const bool is_test = !connection_.get_peer().is_node && feed.get_offer().get_chain_penalty() < Offer::kNoSupply;
-  return scheduler_.is_short_of_cpu(now) || (!is_test && now - query_start_time_ > feed.get_parameters().delay);
+  return scheduler_.limits_probes(now) || (!is_test && now - query_start_time_ > feed.get_parameters().delay);
 }
 
 void LinkSender::update_interval(Instant now) {

@@ -89,13 +89,13 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
 
   last_report_time_ = now;
   const Duration idle_interval = std::clamp<Duration>(report->idle_interval, 5ms, 2s);
-  // Until the peer has echoed a progress message it has no clock offset, and this end no round trip. A worker that is
-  // short of CPU time answers each request for frequent probes with a single one.
+  // Until the peer has echoed a progress message it has no clock offset, and this end no round trip. A worker that
+  // limits its probes answers each request for frequent probes with a single one.
   needs_progress_ |=
-      !has_report_ || idle_interval < (scheduler_.is_short_of_cpu(now) ? usual_idle_interval_ : idle_interval_);
+      !has_report_ || idle_interval < (scheduler_.limits_probes(now) ? usual_idle_interval_ : idle_interval_);
   has_report_ = true;
   idle_interval_ = idle_interval;
-  usual_idle_interval_ = std::max(usual_idle_interval_, idle_interval);
+  if (idle_interval > get_fast_probe_interval(Duration::max())) usual_idle_interval_ = idle_interval;
   const bool had_round_trip = paths_.get_best_path().has_round_trip();
   // The echo of the arrival time is the peer's sample of this clock.
   paths_.receive_report(now - connection_.get_message_wait(), path_index, *report, load_);

@@ -47,6 +47,7 @@ class Scheduler {
   void set_utilization(double busy_fraction) { previous_utilization_ = std::exchange(utilization_, busy_fraction); }
   // Call it before the worker acts on its input. `wait` is as from get_input_wait.
   void record_input_wait(Instant now, Duration wait);
+  void set_probe_limit(bool is_enabled) { has_probe_limit_ = is_enabled; }
   void set_node_full(bool is_node_full) { is_node_full_ = is_node_full; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Ends every stream of the feed `name`.
@@ -79,6 +80,8 @@ class Scheduler {
   // True while it is late with its input, overloaded or nearly so, and for some seconds afterwards. It then spends no
   // CPU time on making a failover faster.
   bool is_short_of_cpu(Instant now) const { return now - shortage_time_ < kShortageMemory; }
+  // True while links without a live stream get idle probes only.
+  bool limits_probes(Instant now) const { return has_probe_limit_ || is_short_of_cpu(now); }
   // A worker that is busy without any stream is not late yet, but would be with one. Its fixed costs count as a stream.
   bool has_time_for_another_stream() const {
     const auto count = static_cast<double>(stream_count_);
@@ -176,6 +179,7 @@ class Scheduler {
   LinkPolicy policy_;
   bool is_draining_ = false;
   bool is_node_full_ = false;
+  bool has_probe_limit_ = false;
   SendCounters counters_;
   uint64_t sent_packets_ = 0;
   uint64_t sent_bytes_ = 0;

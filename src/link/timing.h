@@ -62,6 +62,9 @@ constexpr Duration get_reorder_allowance(Duration slack) {
 // ticks in a row can be lost within the failure timeout.
 constexpr Duration get_edge_tick_period(Duration delay) { return get_failure_timeout(delay) * 10 / 29; }
 
+// What a receiver asks for in place of its idle interval once a probe is overdue.
+constexpr Duration get_fast_probe_interval(Duration delay) { return get_failure_timeout(delay) / 4; }
+
 // Between the reports that renew a receiver's pulls.
 constexpr Duration get_keepalive_interval(Duration delay) { return get_failure_timeout(delay); }
 

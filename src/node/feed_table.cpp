@@ -105,17 +105,25 @@ void FeedTable::forget_link(const FeedSource* link) {
   needs_review_ = true;
 }
 
+size_t FeedTable::count_live_feeds() const {
+  return static_cast<size_t>(std::ranges::count_if(
+      entries_, [](const auto& held) { return held.second.scheduler.get_current_source() != nullptr; }));
+}
+
 RangeScheduler::Share FeedTable::get_search_share() const {
   const ptrdiff_t active_count =
       std::ranges::count_if(entries_, [](const auto& held) { return held.second.scheduler.is_active(); });
-  RangeScheduler::Share share{.has_room = searching_count_ <= kFewFeeds, .has_spare_cpu = !is_short_of_cpu_};
+  RangeScheduler::Share share{
+      .has_room = searching_count_ <= kFewFeeds, .has_spare_cpu = !is_short_of_cpu_, .may_search = !is_damped_};
   share.search_width =
       std::clamp(kTotalSearchWidth / std::max(static_cast<int>(active_count), 1), kMinSearchWidth, share.search_width);
+  if (is_in_large_mesh_) share.search_width = kMinSearchWidth;
   return share;
 }
 
 // Each review may change the offers and queries of every searching feed, and so cause reviews at other nodes.
 Duration FeedTable::get_review_pause() const {
+  if (is_damped_) return get_failure_timeout(config_->delay) / 4;
   return std::min<Duration>(std::max(searching_count_ - kFewFeeds, 0) * kPausePerFeed,
                             get_failure_timeout(config_->delay) / 4);
 }
@@ -137,7 +145,8 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
         offer.penalty |= Offer::kLacksPacketsBeforeCut;
         entry.feed.set_offer(offer);
       }
-      const Duration interval = entry.scheduler.get_update_interval();
+      const Duration interval =
+          is_damped_ ? get_failure_timeout(config_->delay) / 2 : entry.scheduler.get_update_interval();
       deadline = std::min(deadline, align_deadline(now + interval, interval));
     } else if (epoch != nullptr && epoch->get_last_slot() + 1s > now) {
       deadline = std::min(deadline, now + 1s);

@@ -48,6 +48,10 @@ class FeedTable {
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   // Whether it has been so, or nearly so, within the last seconds.
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
+  // See ChurnLimiter.
+  void set_damped(bool is_damped) { is_damped_ = is_damped; }
+  void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
+  size_t count_live_feeds() const;
   void forget_link(const FeedSource* link);
   // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
   Instant review(Instant now, const CandidateFinder& find_candidates);
@@ -93,6 +97,8 @@ class FeedTable {
   int searching_count_ = 0;  // The feeds that had several pulls at the last review.
   bool needs_review_ = false;
   bool is_short_of_cpu_ = false;
+  bool is_damped_ = false;
+  bool is_in_large_mesh_ = false;
   bool is_saturated_ = false;
 };
 

@@ -36,6 +36,7 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
     feeds_.set_short_of_cpu(is_short_of_cpu);
     router_.set_short_of_cpu(is_short_of_cpu);
   }
+  bool is_in_large_mesh() const { return router_.is_in_large_mesh(); }
   Instant poll(Instant now);
   void append_status(Instant now, NodeStatus& status) const;
 

@@ -24,6 +24,8 @@ constexpr Duration kJoinMargin = 1400ms;
 // With a short delay, the first keyframe is one that is stamped at least this long after the acceptance.
 constexpr Duration kRouteSetupTime = 500ms;
 constexpr Duration kStandbyProbeInterval = 1s;
+// A join that takes longer waits for room or for a node, together with many others.
+constexpr Duration kPromptJoinTime = 2s;
 // A host wakes late and never early, so aiming slightly early centres the releases on their slots.
 constexpr Duration kReleaseLead = 1500us;
 constexpr Duration kMaxReviewLateness = 10ms;
@@ -158,6 +160,7 @@ class Subscriber::State final : public SubscriberHost {
     int restart_count = 0;  // How often restart_link may still renew the pulls.
     Instant next_restart_time = kLongAgo;
     bool was_healthy = true;
+    bool was_overloaded = false;
     bool is_pulling = false;
   };
 
@@ -178,7 +181,8 @@ class Subscriber::State final : public SubscriberHost {
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(*this, PeerId{++last_peer_id_}));
     DialOptions options = make_dial_options(node, static_cast<uint8_t>(random_.draw_bits()), environment_.uplinks);
     if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
-    options.retransmits_slowly = acceptance_time_ && get_delay() >= kAmpleDelay;
+    const bool can_wait = acceptance_time_ || now - environment_.start_time > kPromptJoinTime;
+    options.retransmits_slowly = can_wait && get_delay() >= kAmpleDelay;
     options.is_probe = is_probe;
     options.is_failover = acceptance_time_.has_value();
     options.accepts_delegated_tickets = role == Role::kGateway;
@@ -222,6 +226,10 @@ class Subscriber::State final : public SubscriberHost {
     return peer == nullptr || !peer->link || !peer->link->is_healthy(now);
   }
 
+  bool is_overloaded(Instant now, PeerId edge) const override {
+    return !is_down(now, edge) && find_peer(edge)->link->get_condition() == LinkCondition::kOverloaded;
+  }
+
   Duration get_margin(Instant now) const override { return feed_.get_first_missing_slot(now) - now; }
 
   Duration get_delay() const override { return feed_.get_parameters().delay; }
@@ -262,18 +270,25 @@ class Subscriber::State final : public SubscriberHost {
       }
     }
     feed_.expire(now - kLateRepairTimeout);
+    const bool is_paused = selector_->is_paused();
+    scheduler_.set_share({.may_search = !is_paused});
     // A rarely probed standby fails from one burst of loss, and may be the only edge that can still meet the slot.
     const auto is_up = [&](const auto& peer) { return peer->link && peer->link->is_healthy(now); };
     const bool needs_standby = needs_candidates() && get_margin(now) > 0s && std::ranges::none_of(peers_, is_up);
     bool has_health_changed = false;
+    bool has_overload_changed = false;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
+      peer->link->set_throttled(is_paused);
       if (needs_standby) peer->restart_count = std::max(peer->restart_count, 1);
-      peer->restart_link(now);
+      if (!is_paused) peer->restart_link(now);
       const bool is_peer_healthy = is_healthy(now, peer->id);
+      const bool is_peer_overloaded = is_overloaded(now, peer->id);
+      has_overload_changed |= std::exchange(peer->was_overloaded, is_peer_overloaded) != is_peer_overloaded;
       has_health_changed |= std::exchange(peer->was_healthy, is_peer_healthy) != is_peer_healthy;
     }
     if (has_health_changed) review_edges(now);
+    if (has_overload_changed) selector_->review_edges(now);
     selector_->poll(now);
     const Instant suspension_deadline = update_suspension(now);
     const bool needed_candidates = needs_candidates();
@@ -283,7 +298,7 @@ class Subscriber::State final : public SubscriberHost {
     if (acceptance_time_) report_delivery(now);
     const Instant selector_deadline = selector_->poll(now);
     std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
-    const Duration interval = scheduler_.get_update_interval();
+    const Duration interval = is_paused ? get_failure_timeout(get_delay()) : scheduler_.get_update_interval();
     review_time_ = std::min(selector_deadline, acceptance_time_ ? align_deadline(now + interval, interval) : kNever);
     review_time_ = std::min({review_time_, suspension_deadline, stop_time_});
     for (const auto& peer : peers_) {
@@ -309,7 +324,7 @@ class Subscriber::State final : public SubscriberHost {
   // Standbys are probed rarely. One that has failed may be back together with another edge, or be needed now.
   void review_edges(Instant now) {
     for (const auto& peer : peers_) {
-      if (peer->link && !peer->link->is_healthy(now)) peer->link->renew_pulls();
+      if (peer->link && !peer->link->is_healthy(now) && !selector_->is_paused()) peer->link->renew_pulls();
     }
     selector_->review_edges(now);
   }

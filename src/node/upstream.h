@@ -36,6 +36,10 @@ class Upstream final : public ConnectionHandler {
   // Dials again unless a message arrives by `deadline`, even if the link does not expect a probe yet.
   // Returns the earliest deadline since the last message.
   Instant expect_message(Instant deadline) { return message_deadline_ = std::min(message_deadline_, deadline); }
+  void set_throttled(bool is_throttled) {
+    link_.set_throttled(is_throttled);
+    dialer_.set_throttled(is_throttled);
+  }
   // Returns true if the link has failed or recovered since the last call.
   bool review_health(Instant now);
   Instant poll(Instant now);

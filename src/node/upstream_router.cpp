@@ -16,6 +16,9 @@ constexpr int kLinkStateRepeats = 2;
 // In tokens of a RetryBudget: one per failure timeout. A new version invalidates the route of every feed.
 constexpr int kLinkStateCost = 2;
 constexpr int kRouteComputationCost = 2;
+// In changes of a ChurnLimiter. Every other gateway reads the link state, and computes its routes again.
+constexpr size_t kLinkFailureCost = 24;
+constexpr size_t kMinLargeMeshFeedCount = 8;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
   return left.source == right.source && left.demand <= right.demand * 1.05 && right.demand <= left.demand * 1.05;
@@ -74,7 +77,10 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
     upstream->close();
   }
   upstreams_ = std::move(upstreams);
-  for (const auto& [name, upstream] : upstreams_) upstream->get_link().set_damping(config_->damps_paths);
+  for (const auto& [name, upstream] : upstreams_) {
+    upstream->get_link().set_damping(config_->damps_paths);
+    upstream->get_link().set_in_large_mesh(is_in_large_mesh());
+  }
   rankings_.clear();
   node_ranking_ = NodeRanking(*config_);
   if (!is_gateway) return;
@@ -101,7 +107,7 @@ bool UpstreamRouter::receive_link_state(Instant now, const Upstream& sender, Byt
   if (!state || !link_states_ || !is_from_gateway) return false;
   if (state->origin == make_node_key(self_->name)) return true;
   const uint64_t version = link_states_->get_version();
-  if (link_states_->update(now, *state)) send_link_state(*state, message);
+  if (link_states_->update(now, *state) && !is_damped_) send_link_state(*state, message);
   has_changed = link_states_->get_version() != version;
   return true;
 }
@@ -128,7 +134,7 @@ void UpstreamRouter::publish_link_state(Instant now) {
 
 void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
   // Each version is input for every gateway. If that makes them late, their links flap too.
-  if (now < part.budget.get_ready_time()) return;
+  if (now < part.budget.get_ready_time() || (is_damped_ && now < part.send_time)) return;
   state.version = std::max(state.version, part.state.version + 1ns);
   if (!std::ranges::equal(state.links, part.state.links, is_similar)) {
     part.repeat_count = kLinkStateRepeats;
@@ -137,23 +143,40 @@ void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
   } else if (part.repeat_count > 0) {
     --part.repeat_count;
   }
-  part.send_time = now + (part.repeat_count > 0 ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
-  if (is_short_of_cpu_) part.budget.spend(now, config_->delay, kLinkStateCost);
+  part.send_time =
+      now + (part.repeat_count > 0 && !is_damped_ ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
+  if (is_short_of_cpu_ || is_in_large_mesh()) part.budget.spend(now, config_->delay, kLinkStateCost);
   part.state = std::move(state);
   link_states_->update(now, part.state);
   send_link_state(part.state, encode_message(part.state));
 }
 
+bool UpstreamRouter::is_in_large_mesh() const {
+  return self_->role == Role::kGateway && gateways_.size() >= kFullRateGatewayCount &&
+         config_->feeds.size() >= kMinLargeMeshFeedCount;
+}
+
+void UpstreamRouter::review_churn(Instant now, size_t live_feed_count) {
+  size_t change_count = std::exchange(failure_count_, 0) * kLinkFailureCost;
+  for (const auto& [name, upstream] : upstreams_) change_count += upstream->get_link().take_pull_change_count();
+  if (is_in_large_mesh()) churn_limiter_.update(now, {change_count, live_feed_count, config_->delay});
+  is_damped_ = churn_limiter_.is_damped(now);
+  for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(is_damped_);
+}
+
 Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
   for (const auto& [name, upstream] : upstreams_) {
-    has_health_changed |= upstream->review_health(now);
+    if (!upstream->review_health(now)) continue;
+    has_health_changed = true;
+    failure_count_ += upstream->get_link().is_healthy(now) ? 0 : 1;
   }
   if (!link_states_) return kNever;
   link_states_->expire(now);
   publish_link_state(now);
   if (route_version_ != link_states_->get_version() && now >= route_budget_.get_ready_time()) {
     route_version_ = link_states_->get_version();
-    if (is_short_of_cpu_) route_budget_.spend(now, config_->delay, kRouteComputationCost);
+    if (is_short_of_cpu_ || is_in_large_mesh())
+      route_budget_.spend(now, config_->delay, kRouteComputationCost * (is_damped_ ? 2 : 1));
   }
   for (const NodeConfig* gateway : gateways_) {
     LinkSender* link = gateway->region != self_->region ? find_downstream_(gateway->name) : nullptr;

@@ -9,6 +9,7 @@
 #include "connection/retry_budget.h"
 #include "link/link_sender.h"
 #include "node/upstream.h"
+#include "routing/churn_limiter.h"
 #include "routing/link_state.h"
 #include "routing/range_scheduler.h"
 
@@ -37,6 +38,12 @@ class UpstreamRouter {
 
   // While this is set, link state is sent and routes are computed at a limited rate.
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
+  // See ChurnLimiter. Call review_churn before review.
+  void review_churn(Instant now, size_t live_feed_count);
+  bool is_damped() const { return is_damped_; }
+  // True for a gateway whose links to the others are probed at less than the full rate, if the network has enough feeds
+  // for their searches to raise that rate on all of them.
+  bool is_in_large_mesh() const;
   // Updates the links' health and the link state. Returns when to call it again.
   Instant review(Instant now, bool& has_health_changed);
   // Valid until the next call.
@@ -80,6 +87,9 @@ class UpstreamRouter {
   uint64_t route_version_ = 0;  // That of `link_states_`, as often as route_budget_ allows.
   RetryBudget route_budget_;
   bool is_short_of_cpu_ = false;
+  ChurnLimiter churn_limiter_;
+  size_t failure_count_ = 0;  // Since the last review_churn.
+  bool is_damped_ = false;
   std::map<std::string, Ranking> rankings_;
 };
 

@@ -124,6 +124,7 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
 void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const {
   for (const SourceRating& rating : review.ratings) {
     if (is_assigned(rating.get_source()) || rating.state.is_down) continue;
+    if (follows_route() && &rating != chosen) continue;
     const uint32_t bound = rating.get_penalty_bound();
     if (chosen != nullptr && &rating != chosen) {
       const bool could_be_better =
@@ -164,8 +165,7 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   backoff_.update(now, margin < get_delay() / 3 && now - arrival_time_ < get_delay() && !is_overloaded, get_delay());
   is_late_ = is_live && margin < get_late_margin();
   Review review{now, margin, !is_live || margin < get_delay() * 3 / 4,
-                is_overloaded || backoff_.is_paused(now) || (!is_live && !share_.has_spare_cpu),
-                rate_candidates(now, candidates)};
+                is_overloaded || backoff_.is_paused(now) || follows_route(), rate_candidates(now, candidates)};
   if (const SourceRating* current = review.find_rating(current_); current == nullptr || current->state.offer != nullptr)
     is_source_busy_ = current != nullptr && current->state.offer->is_busy;
   const SourceRating* chosen = choose_source(review);

@@ -35,8 +35,10 @@ class RangeScheduler {
     // How many upstreams of each group are considered beside the assigned ones, and as many again with suspect links.
     int search_width = 4;
     bool has_room = true;  // For duplicates. Without it, every link counts as narrow.
-    // Without it, a peer's query is passed on to the best upstream only, unless that has no supply.
+    // Without it, a peer's query is passed on along the route of link state only.
     bool has_spare_cpu = true;
+    // Without it, the feed takes the route of link state, and queries nobody for itself. See ChurnLimiter.
+    bool may_search = true;
   };
 
   RangeScheduler(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy) {}
@@ -86,6 +88,9 @@ class RangeScheduler {
   Duration get_timeout() const;
   Duration get_late_margin() const { return usual_margin_ * 3 / 5; }
   void update_usual_margin(Instant now);
+  bool follows_route() const {
+    return !share_.may_search || (!share_.has_spare_cpu && feed_.demand.first_slot == kNever);
+  }
   bool has_room() const { return share_.has_room && !is_source_busy_; }
   Ratings rate_candidates(Instant now, std::span<const Candidate> candidates) const;
   bool has_fault(const Review& review, const SourceRating& current) const;
@@ -94,6 +99,7 @@ class RangeScheduler {
   bool has_proof_of_supply(const Review& review, const SourceRating& other) const;
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
+  const SourceRating* follow_route(const Review& review, const SourceRating* current) const;
   const SourceRating* choose_source(const Review& review);
   void move_to(const Review& review, FeedSource* source);
   void review_handover(const Review& review, const SourceRating* current);

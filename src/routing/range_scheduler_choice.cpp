@@ -91,6 +91,19 @@ bool RangeScheduler::is_move_due(const Review& review, const SourceRating& curre
          waiting_time >= get_timeout() / 4;
 }
 
+// The choice depends on no query, so it does not change with their answers.
+const SourceRating* RangeScheduler::follow_route(const Review& review, const SourceRating* current) const {
+  const bool is_starting = review.now - assignment_time_ < get_delay() / 2;
+  // A subscriber's first candidate is the edge that has its claim.
+  if (!policy_.has_common_last_mile && current != nullptr && !current->state.is_down &&
+      (current->has_supply() || is_starting))
+    return current;
+  const auto routed = std::ranges::find_if(review.ratings, [](const SourceRating& rating) {
+    return rating.candidate->has_route && !rating.state.is_down && rating.penalty != kLoopPenalty;
+  });
+  return routed != review.ratings.end() ? &*routed : current;
+}
+
 const SourceRating* RangeScheduler::choose_source(const Review& review) {
   const SourceRating* current = review.find_rating(current_);
   if (current != nullptr && current->penalty == kLoopPenalty) {
@@ -98,6 +111,7 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
     search_end_ = review.now + get_delay() / 4;
   }
   fault_since_ = current == nullptr || has_fault(review, *current) ? std::min(fault_since_, review.now) : kNever;
+  if (follows_route()) return follow_route(review, current);
   const SourceRating* best = current;
   // The routes of link state need the fewest copies. Each backoff returns to them once.
   if (backoff_.is_paused(review.now) && assignment_time_ < backoff_.get_pause_begin()) {

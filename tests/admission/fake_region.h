@@ -43,6 +43,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   void disconnect(PeerId peer) override;
   bool is_healthy(Instant now, PeerId edge) const override { return !is_down(now, edge); }
   bool is_down(Instant now, PeerId edge) const override;
+  bool is_overloaded(Instant /*now*/, PeerId /*edge*/) const override { return false; }
   Duration get_margin(Instant /*now*/) const override { return get_delay(); }
   Duration get_delay() const override;
   bool needs_candidates() const override { return has_impaired_edges || lacks_source; }

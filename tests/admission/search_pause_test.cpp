@@ -41,6 +41,14 @@ TEST_F(SearchPauseTest, SilenceOneSlowEdgeOrAnAmpleMarginPausesNothing) {
   EXPECT_EQ(run_for(4 * kDelay, {"a", "b"}), 1);
 }
 
+TEST_F(SearchPauseTest, ASubscriptionThatALateEdgeKeepsPausesWhileItHasMargin) {
+  status_ = {.delay = kDelay, .margin = kDelay * 3 / 4, .is_kept = true};
+  EXPECT_EQ(run_for(kDelay, {"a"}), 1);
+  EXPECT_EQ(run_for(kDelay, {"a", "b"}), 0);
+  status_.margin = kDelay / 3;
+  EXPECT_EQ(run_for(kDelay, {"a", "b"}), 1);
+}
+
 TEST_F(SearchPauseTest, APauseEndsWhenTheEdgesFail) {
   run_for(20 * kDelay, {"a", "b"});
   status_.has_edge = false;

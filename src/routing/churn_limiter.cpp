@@ -1,0 +1,34 @@
+#include "routing/churn_limiter.h"
+
+#include <utility>
+
+#include "connection/failure_timeout.h"
+
+namespace feedrelay {
+namespace {
+
+// The budget of a node with few feeds is that of this many more: its churn is no considerable load.
+constexpr double kBaseFeedCount = 8;
+constexpr double kChangesPerFeed = 16;
+// In failure timeouts.
+constexpr double kRefillTime = 16;
+// In delays.
+constexpr int kMaxDuration = 8;
+
+}  // namespace
+
+void ChurnLimiter::update(Instant now, const Sample& sample) {
+  const double budget = kChangesPerFeed * (kBaseFeedCount + static_cast<double>(sample.live_feed_count));
+  const double refill_seconds = kRefillTime * to_seconds(get_failure_timeout(sample.delay));
+  const double refill = budget * to_seconds(now - std::exchange(update_time_, now)) / refill_seconds;
+  change_count_ = std::max(0.0, change_count_ - refill) + static_cast<double>(sample.change_count);
+  if (change_count_ <= budget) return;
+  change_count_ = budget;
+  if (!is_damped(now)) {
+    const bool is_repeated = now - end_time_ < duration_;
+    duration_ = is_repeated ? std::min(2 * duration_, kMaxDuration * sample.delay) : 2 * sample.delay;
+  }
+  end_time_ = now + duration_;
+}
+
+}  // namespace feedrelay
