@@ -49,16 +49,36 @@ std::string Finding::describe() const {
 Attribution::Attribution(const NetworkConfig& config, std::span<const Record> events, WallTime now)
     : events_(events), configured_delay_(config.delay), now_(now) {
   for (const NodeConfig& node : config.nodes) regions_.insert(node.region);
-  for (const std::string& region : regions_) {
-    if (events_.is_region_down(region, regions_, kOngoing - 1ns))
-      down_regions_[region] = events_.find_events(EventKind::kRegionUnreachable, region).back().start;
-  }
+  region_outages_ = events_.list_region_outages(regions_);
+}
+
+std::span<const Event> Attribution::find_region_outages(const std::string& region) const {
+  const auto found = region_outages_.find(region);
+  return found != region_outages_.end() ? found->second : std::span<const Event>{};
+}
+
+const Event* Attribution::find_ongoing_outage(const std::string& region) const {
+  const std::span<const Event> outages = find_region_outages(region);
+  return !outages.empty() && outages.back().end == kOngoing ? &outages.back() : nullptr;
 }
 
 bool Attribution::is_unreported(const Record& record) const {
-  const auto down = down_regions_.find(record.region);
+  const Event* outage = find_ongoing_outage(record.region);
   return record.status == RecordStatus::kSilent ||
-         (down != down_regions_.end() && record.get_end() < down->second + kDetectionTime);
+         (outage != nullptr && record.get_end() < outage->start + kDetectionTime);
+}
+
+// The outage of a region that never returns ends with its removal from the configuration, and leaves its records open.
+// Returns that time, or else the end of `record`.
+WallTime Attribution::find_removal_time(const Record& record) const {
+  for (const Event& outage : find_region_outages(record.region)) {
+    if (record.get_end() >= outage.start + kDetectionTime) continue;
+    const bool may_be_outdated = regions_.contains(record.region) && now_ < outage.end + 2 * kMaxCheckpointInterval;
+    // An open record that ends long before the outage was not cut short by it.
+    return may_be_outdated || outage.start - record.get_end() > 2 * kMaxCheckpointInterval ? record.get_end()
+                                                                                           : outage.end;
+  }
+  return record.get_end();
 }
 
 WallTime Attribution::find_lapse_time(const Record& record) const {
@@ -101,8 +121,7 @@ void Attribution::add_off_air_windows(const Record& record, Outcome reported, Wa
       // A subscriber closes its span at the end of an epoch of which it has missed packets.
       if (start >= find_last_packet_time(event) + delay - kSlotTolerance) window.start = std::min(window.start, start);
     }
-    // Release 0.2.0 recorded neither the first packet nor the wait for a keyframe.
-    const bool is_end_exact = events_.find_delay(event.end).has_value();
+    const bool is_end_exact = has_first_packet_time(event);
     const bool is_proven_empty = record.state == DeliveryState::kVenue && record.released_packets == 0;
     const Duration tolerance = !is_end_exact || is_proven_empty        ? kRecoveryTime
                                : record.status < RecordStatus::kClosed ? kSlotTolerance + kSpanClosingTime
@@ -112,6 +131,13 @@ void Attribution::add_off_air_windows(const Record& record, Outcome reported, Wa
       window.end = std::max(window.end, end + 1ns);
     if (window.end > start) windows.push_back(window);
   }
+}
+
+// Release 0.2.0 recorded neither the first packet after a break nor the wait for a keyframe.
+bool Attribution::has_first_packet_time(const Event& off_air) const {
+  const std::span<const Event> runs = events_.find_events(EventKind::kOnAir, off_air.subject);
+  const auto run = std::ranges::lower_bound(runs, off_air.end - kSlotTolerance, {}, &Event::end);
+  return run != runs.end() && run->start <= off_air.end + kSlotTolerance;
 }
 
 // The declaration of the end itself, if the encoder had been silent before it.
@@ -165,12 +191,8 @@ void Attribution::add_edge_windows(const Record& record, Outcome reported, WallT
   }
   // The end of an open record is only that of a checkpoint.
   const bool is_checkpoint = reported == Outcome::kUnreported && record.status == RecordStatus::kOpen;
-  for (const Event& event : events_.find_events(EventKind::kRegionUnreachable, record.region)) {
-    const WallTime confirmation_time = std::min(std::max(event.start, fault_time) + kDetectionTime, event.end - 1ns);
-    if ((is_checkpoint || event.start <= fault_time + kDetectionTime) && event.end > fault_time &&
-        events_.is_region_down(record.region, regions_, confirmation_time)) {
-      add_window(event);
-    }
+  for (const Event& event : find_region_outages(record.region)) {
+    if ((is_checkpoint || event.start <= fault_time + kDetectionTime) && event.end > fault_time) add_window(event);
   }
 }
 
@@ -274,11 +296,16 @@ std::vector<Interval> Attribution::build_timeline(std::span<const Record> series
       unreported_end += record.silence;
     } else if (record.status < RecordStatus::kAbandoned && is_unreported(record)) {
       unreported_end = std::min(now_, record.get_end() + kMaxSilence);
+    } else if (record.status == RecordStatus::kOpen) {
+      unreported_end = std::min({now_, find_removal_time(record), record.get_end() + kMaxSilence});
     }
+    const bool is_removed =
+        record.status == RecordStatus::kOpen && !is_unreported(record) && unreported_end > record.get_end();
     if (is_last) unreported_end = std::min(unreported_end, find_lapse_time(record));
     if (unreported_end > record.get_end())
       add_intervals(record, Outcome::kUnreported, record.get_end(), unreported_end, timeline);
-    timeline.back().is_ongoing = is_last && record.status < RecordStatus::kAbandoned && !has_lapsed(record);
+    timeline.back().is_ongoing =
+        is_last && record.status < RecordStatus::kAbandoned && !is_removed && !has_lapsed(record);
   }
   return timeline;
 }

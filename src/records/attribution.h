@@ -56,7 +56,7 @@ class Attribution {
 
   const EventIndex& get_events() const { return events_; }
   Duration get_delay(WallTime time) const { return events_.find_delay(time).value_or(configured_delay_); }
-  bool is_region_down(const std::string& region) const { return down_regions_.contains(region); }
+  bool is_region_down(const std::string& region) const { return find_ongoing_outage(region) != nullptr; }
   // `series` are the records of one subscription, by index.
   std::vector<Interval> build_timeline(std::span<const Record> series) const;
   // `record` is the last of a subscription that has not ended.
@@ -74,6 +74,10 @@ class Attribution {
     Finding finding;
   };
 
+  std::span<const Event> find_region_outages(const std::string& region) const;
+  const Event* find_ongoing_outage(const std::string& region) const;
+  WallTime find_removal_time(const Record& record) const;
+  bool has_first_packet_time(const Event& off_air) const;
   // The first that contains a moment applies to it.
   std::vector<Window> find_windows(const Record& record, Outcome reported, WallTime start, WallTime end) const;
   void add_off_air_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
@@ -92,7 +96,7 @@ class Attribution {
   Duration configured_delay_;
   WallTime now_;
   std::set<std::string> regions_;
-  std::map<std::string, WallTime> down_regions_;  // Since when.
+  std::map<std::string, std::vector<Event>> region_outages_;
 };
 
 }  // namespace feedrelay

@@ -5,7 +5,26 @@
 #include <algorithm>
 #include <array>
 
+#include "records/record_messages.h"
+
 namespace feedrelay {
+namespace {
+
+// Sorts `events` by start, and joins those that touch.
+std::vector<Event> join_events(std::vector<Event> events) {
+  std::ranges::stable_sort(events, {}, &Event::start);
+  std::vector<Event> joined;
+  for (Event& event : events) {
+    if (joined.empty() || event.start > joined.back().end) {
+      joined.push_back(std::move(event));
+    } else {
+      joined.back().end = std::max(joined.back().end, event.end);
+    }
+  }
+  return joined;
+}
+
+}  // namespace
 
 std::string_view get_event_name(EventKind kind) {
   constexpr std::array kNames{"none",
@@ -54,20 +73,10 @@ EventIndex::EventIndex(std::span<const Record> records) {
     events.push_back(
         {record.event, record.subject, record.node, record.start, is_ongoing ? kOngoing : record.get_end()});
     if (record.event == EventKind::kRegionUnreachable)
-      region_events_.emplace(std::pair{record.region, record.subject}, events.back());
+      region_events_[{record.region, record.subject}].push_back(events.back());
   }
-  for (auto& [key, events] : events_) {
-    std::ranges::sort(events, {}, &Event::start);
-    std::vector<Event> joined;
-    for (Event& event : events) {
-      if (joined.empty() || event.start > joined.back().end) {
-        joined.push_back(std::move(event));
-      } else {
-        joined.back().end = std::max(joined.back().end, event.end);
-      }
-    }
-    events = std::move(joined);
-  }
+  for (auto& [key, events] : events_) events = join_events(std::move(events));
+  for (auto& [key, events] : region_events_) events = join_events(std::move(events));
   for (auto& [key, events] : events_) {
     if (key.first == EventKind::kOffAir) events = remove_air_time(events);
   }
@@ -103,12 +112,11 @@ std::optional<Duration> EventIndex::find_delay(WallTime time) const {
   return std::nullopt;
 }
 
-std::set<std::string> EventIndex::list_active_regions(WallTime time) const {
+std::set<std::string> EventIndex::list_active_regions(WallTime time, Duration margin) const {
   std::set<std::string> regions;
   for (auto activity = activities_.lower_bound(time - 2 * kMaxSpanDuration);
        activity != activities_.end() && activity->first <= time; ++activity) {
-    // The margin covers a change of the region's leader.
-    if (time <= activity->second.end + kMaxCheckpointInterval) regions.insert(activity->second.region);
+    if (time <= activity->second.end + margin) regions.insert(activity->second.region);
   }
   return regions;
 }
@@ -127,20 +135,52 @@ std::vector<Event> EventIndex::list_events() const {
   return all;
 }
 
-// Records, like feeds, pass through a third region while the direct paths are cut.
-bool EventIndex::is_region_down(const std::string& region, const std::set<std::string>& regions, WallTime time) const {
-  const auto cannot_reach = [&](const std::string& observer, const std::string& target) {
-    const auto [first, last] = region_events_.equal_range({observer, target});
-    return std::any_of(first, last,
-                       [&](const auto& entry) { return entry.second.start <= time && time < entry.second.end; });
-  };
-  const std::set<std::string> active_regions = list_active_regions(std::min(time, last_activity_time_));
+const Event* EventIndex::find_region_event(const std::string& observer, const std::string& region,
+                                           WallTime time) const {
+  const auto events = region_events_.find({observer, region});
+  if (events == region_events_.end()) return nullptr;
+  const auto event = std::ranges::upper_bound(events->second, time, {}, &Event::end);
+  return event != events->second.end() && event->start <= time ? &*event : nullptr;
+}
+
+// Records, like feeds, pass through a third region while the direct paths are cut. So every other region has to agree,
+// except one whose records of that time are missing because it was out of contact too.
+const Event* EventIndex::find_region_outage(const std::string& region, const std::set<std::string>& regions,
+                                            WallTime time) const {
+  // The margin covers a change of the region's leader.
+  const std::set<std::string> active_regions =
+      list_active_regions(std::min(time, last_activity_time_), kMaxCheckpointInterval);
   const std::set<std::string>& observers = active_regions.empty() ? regions : active_regions;
-  return std::ranges::any_of(observers, [&](const std::string& observer) {
-    return cannot_reach(observer, region) && std::ranges::all_of(observers, [&](const std::string& other) {
-             return other == region || cannot_reach(other, region) || cannot_reach(observer, other);
-           });
-  });
+  const std::set<std::string> recording_regions = list_active_regions(time + kNodeTimeout, 0s);
+  for (const std::string& observer : observers) {
+    const auto agrees = [&](const std::string& other) {
+      return other == region || find_region_event(other, region, time) != nullptr ||
+             (find_region_event(observer, other, time) != nullptr && !recording_regions.contains(other));
+    };
+    const Event* event = find_region_event(observer, region, time);
+    if (event != nullptr && std::ranges::all_of(observers, agrees)) return event;
+  }
+  return nullptr;
+}
+
+std::map<std::string, std::vector<Event>> EventIndex::list_region_outages(const std::set<std::string>& regions) const {
+  std::set<WallTime> times{last_activity_time_, kOngoing};
+  for (const auto& [start, activity] : activities_) times.insert(activity.end + kMaxCheckpointInterval + 1ns);
+  std::set<std::string> subjects;
+  for (const auto& [key, events] : region_events_) {
+    subjects.insert(key.second);
+    for (const Event& event : events) times.insert({event.start, event.end});
+  }
+  std::map<std::string, std::vector<Event>> outages;
+  for (const std::string& region : subjects) {
+    std::vector<Event> parts;
+    for (auto time = times.begin(); *time < kOngoing; ++time) {
+      if (const Event* event = find_region_outage(region, regions, *time))
+        parts.push_back({event->kind, region, event->observer, *time, *std::next(time)});
+    }
+    outages[region] = join_events(std::move(parts));
+  }
+  return outages;
 }
 
 }  // namespace feedrelay

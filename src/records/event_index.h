@@ -37,9 +37,9 @@ class EventIndex {
   std::vector<Event> list_events() const;
   // The network's delay at `time`, unless the records are older than that evidence.
   std::optional<Duration> find_delay(WallTime time) const;
-  // True if the regions that are in contact agree that they cannot reach `region` at `time`. `regions` stand in
-  // where the records do not say which existed.
-  bool is_region_down(const std::string& region, const std::set<std::string>& regions, WallTime time) const;
+  // By region and start: when the other regions agree that they cannot reach it. `regions` stand in where the records
+  // do not say which existed.
+  std::map<std::string, std::vector<Event>> list_region_outages(const std::set<std::string>& regions) const;
 
  private:
   struct Activity {
@@ -49,13 +49,15 @@ class EventIndex {
   };
 
   std::vector<Event> remove_air_time(const std::vector<Event>& off_air_events) const;
-  std::set<std::string> list_active_regions(WallTime time) const;
+  std::set<std::string> list_active_regions(WallTime time, Duration margin) const;
+  const Event* find_region_event(const std::string& observer, const std::string& region, WallTime time) const;
+  const Event* find_region_outage(const std::string& region, const std::set<std::string>& regions, WallTime time) const;
 
   std::multimap<WallTime, Activity> activities_;  // By start.
   WallTime last_activity_time_;
   std::map<std::pair<EventKind, std::string>, std::vector<Event>> events_;
-  // By the observer's region and the unreachable one.
-  std::multimap<std::pair<std::string, std::string>, Event> region_events_;
+  // By the observer's region and the unreachable one; then by start, and disjoint.
+  std::map<std::pair<std::string, std::string>, std::vector<Event>> region_events_;
 };
 
 }  // namespace feedrelay

@@ -96,7 +96,7 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
     }
   }
   const std::map<std::string, FeedRecorder::Condition> feed_conditions =
-      feeds_.review(time, config, listen_time_, get_short_timeout(time.now));
+      feeds_.review(time, config, config_times_, listen_time_, get_short_timeout(time.now));
   for (const auto& [feed, condition] : feed_conditions) {
     if (condition.kind != EventKind::kNone) conditions[{condition.kind, feed}] = condition.start;
   }
@@ -109,9 +109,11 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
   // A gateway that has just started, or begun to ask other regions, cannot tell yet that an event has ended.
   const auto is_unconfirmed = [&](const Record& record) {
     if (record.is_feed_event())
-      return !feed_conditions.contains(record.subject) && time.now - listen_time_ <= kNodeTimeout;
-    if (record.event == EventKind::kNodeUnreachable && record.subject != name_)
-      return get_heard_time(record.subject) == listen_time_ && config.find_node(record.subject) != nullptr;
+      return feed_conditions.contains(record.subject) && feed_conditions.at(record.subject).is_unknown;
+    if (record.event == EventKind::kNodeUnreachable && record.subject != name_) {
+      const NodeConfig* node = config.find_node(record.subject);
+      return get_heard_time(record.subject) == listen_time_ && node != nullptr && node->region == region_;
+    }
     return record.event == EventKind::kRegionUnreachable && time.now - leadership_time_ <= kNodeTimeout &&
            !(region_times_.contains(record.subject) && region_times_.at(record.subject) > leadership_time_);
   };
@@ -225,15 +227,18 @@ void EventRecorder::find_node_conditions(const ClockReading& time, const Network
     if (node.region != region_) {
       if (node.role != Role::kGateway) continue;
       const auto heard = region_times_.find(node.region);
-      const Instant heard_time =
-          std::max({listen_time_, leadership_time_, heard != region_times_.end() ? heard->second : kLongAgo});
+      const Instant heard_time = std::max({listen_time_, leadership_time_, config_times_.get_region_time(node.region),
+                                           heard != region_times_.end() ? heard->second : kLongAgo});
       if (now - heard_time > kNodeTimeout)
         conditions[{EventKind::kRegionUnreachable, node.region}] = time.to_wall_time(heard_time);
       continue;
     }
-    const Instant heard_time = get_heard_time(node.name);
-    const std::optional<Instant> interruption_start = std::exchange(nodes_[node.name].interruption_start, std::nullopt);
-    if (now - heard_time > (node.role == Role::kEdge ? edge_timeout : kNodeTimeout) || interruption_start) {
+    const Instant config_time = config_times_.get_node_time(node);
+    const Instant heard_time = std::max(get_heard_time(node.name), config_time);
+    std::optional<Instant> interruption_start = std::exchange(nodes_[node.name].interruption_start, std::nullopt);
+    if (interruption_start && *interruption_start < config_time) interruption_start.reset();
+    const Duration timeout = node.role == Role::kEdge && heard_time > config_time ? edge_timeout : kNodeTimeout;
+    if (now - heard_time > timeout || interruption_start) {
       conditions[{EventKind::kNodeUnreachable, node.name}] = time.to_wall_time(interruption_start.value_or(heard_time));
     } else if (now - heard_time > kOverdueTime) {
       send_(node.name, encode_message(HeartbeatRequest{}));

@@ -22,6 +22,8 @@ class EventRecorder {
         send_(std::move(send)),
         listen_time_(now) {}
 
+  // Call it with each `config` before a review gets it.
+  void apply_config(Instant now, const NetworkConfig& config) { config_times_.apply_config(now, config); }
   void receive_heartbeat(Instant now, const NodeConfig& node, Heartbeat heartbeat);
   void receive_inputs(Instant now, const FeedInputs& inputs);
   // A gateway of `region` has answered.
@@ -64,6 +66,7 @@ class EventRecorder {
   std::string region_;
   EventWriter writer_;
   FeedRecorder feeds_;
+  ConfigTimes config_times_;
   PathMonitor paths_;
   EdgeSilences edge_silences_;
   uint64_t applied_change_ = 0;  // To edge_silences_.

@@ -23,6 +23,12 @@ bool FeedRecorder::History::is_off_air() const {
                                  : std::max(declaration_time, off_air_end) >= failure_end;
 }
 
+// In those files, a break that has ended was followed by a match, of whose end nothing is known.
+WallTime FeedRecorder::History::get_break_end() const {
+  const bool is_of_earlier_break = on_air_end == WallTime{} && has_off_air_ended;
+  return std::max(declaration_time, is_of_earlier_break ? WallTime{} : off_air_end);
+}
+
 void FeedRecorder::receive_inputs(Instant now, const FeedInputs& message) {
   Ingest& ingest = ingests_[message.ingest];
   ingest.heard_time = now;
@@ -40,6 +46,8 @@ void FeedRecorder::note_record(const Record& record) {
                   : record.event == EventKind::kFeedEnded ? history.declaration_time
                   : record.event == EventKind::kOffAir    ? history.off_air_end
                                                           : history.failure_end;
+  if (record.event == EventKind::kOffAir && record.get_end() >= end)
+    history.has_off_air_ended = record.status == RecordStatus::kFinal;
   end = std::max(end, record.get_end());
 }
 
@@ -57,7 +65,7 @@ void FeedRecorder::record_packets(const ClockReading& time, const std::string& f
     if (first_time <= history.on_air_end && last_time <= history.on_air_end + kTimeTolerance) return;
     if (record) writer_.extend_event(*record, record->get_end(), true);
     // No gateway has recorded the end of the break.
-    const WallTime break_end = std::max(history.declaration_time, history.off_air_end);
+    const WallTime break_end = history.get_break_end();
     if (history.is_off_air() && WallTime{} < break_end && break_end + kTimeTolerance < first_time) {
       Record off_air = writer_.create_event(EventKind::kOffAir, feed, break_end);
       writer_.extend_event(off_air, first_time, true);
@@ -127,8 +135,9 @@ PublisherState FeedRecorder::record_inputs(const ClockReading& time, const std::
 }
 
 std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockReading& time,
-                                                                    const NetworkConfig& config, Instant listen_time,
-                                                                    Duration venue_timeout) {
+                                                                    const NetworkConfig& config,
+                                                                    const ConfigTimes& config_times,
+                                                                    Instant listen_time, Duration venue_timeout) {
   if (time.now - std::exchange(review_time_, time.now) > kTimeTolerance) first_review_time_ = time.now;
   ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
     note_record(record);
@@ -141,12 +150,15 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
   }
 
   std::map<std::string, Instant> venue_times;
+  std::map<std::string, Instant> ingest_times;  // By venue: since when its oldest ingest has been configured.
   std::map<std::pair<std::string, uint32_t>, std::vector<FeedInput>> inputs;  // By venue and feed hash.
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kIngest || node.region != region_) continue;
     const Ingest& ingest = ingests_[node.name];
     Instant& venue_time = venue_times.try_emplace(node.venue, kLongAgo).first->second;
     venue_time = std::max(venue_time, ingest.heard_time);
+    Instant& ingest_time = ingest_times.try_emplace(node.venue, kNever).first->second;
+    ingest_time = std::min(ingest_time, config_times.get_node_time(node));
     for (const auto& [key, heard] : ingest.inputs) {
       if (time.now - heard.heard_time <= kNodeTimeout) inputs[{node.venue, key.first}].push_back(heard.input);
     }
@@ -161,15 +173,19 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
     record_unheard_start(time, feed, feed_inputs, config.delay);
     const PublisherState state = record_inputs(time, feed.name, feed_inputs);
     const History& history = histories_[feed.name];
+    const Instant feed_time = std::max(listen_time, config_times.get_feed_time(feed));
     if (state < PublisherState::kEncoderSilent && history.is_off_air()) {
-      const WallTime known_end = std::max(history.declaration_time, history.off_air_end);
-      conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(listen_time)};
+      const WallTime known_end = history.get_break_end();
+      conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(feed_time)};
     } else if (time.now - venue->second <= venue_timeout) {
       const EventKind failure =
           state >= PublisherState::kWaiting ? EventKind::kEncoderSilent : EventKind::kPublisherLost;
       conditions[feed.name] = {state == PublisherState::kSending ? EventKind::kNone : failure, time.wall_time};
-    } else if (time.now - listen_time > kNodeTimeout) {
-      conditions[feed.name] = {EventKind::kVenueUnreachable, time.to_wall_time(std::max(venue->second, listen_time))};
+    } else if (const Instant start = std::max(feed_time, ingest_times.at(feed.venue));
+               time.now - start > kNodeTimeout) {
+      conditions[feed.name] = {EventKind::kVenueUnreachable, time.to_wall_time(std::max(venue->second, start))};
+    } else {
+      conditions[feed.name] = {.is_unknown = true};
     }
   }
   return conditions;

@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "records/config_times.h"
 #include "records/event_writer.h"
 #include "records/record_messages.h"
 
@@ -17,16 +18,17 @@ class FeedRecorder {
   struct Condition {
     EventKind kind = EventKind::kNone;
     WallTime start;
+    bool is_unknown = false;  // The feed's ingests may yet be heard.
   };
 
   FeedRecorder(Ledger& ledger, EventWriter& writer, std::string region)
       : ledger_(ledger), writer_(writer), region_(std::move(region)) {}
 
   void receive_inputs(Instant now, const FeedInputs& message);
-  // The leader calls it several times a second. Returns the conditions by feed. A feed is absent while its ingests may
-  // yet be heard: this gateway has been listening since `listen_time`. A venue is unreachable after `venue_timeout`.
-  std::map<std::string, Condition> review(const ClockReading& time, const NetworkConfig& config, Instant listen_time,
-                                          Duration venue_timeout);
+  // The leader calls it several times a second. Returns the conditions of its region's feeds. This gateway has been
+  // listening since `listen_time`. A venue is unreachable after `venue_timeout`.
+  std::map<std::string, Condition> review(const ClockReading& time, const NetworkConfig& config,
+                                          const ConfigTimes& config_times, Instant listen_time, Duration venue_timeout);
 
  private:
   struct HeardInput {
@@ -43,10 +45,13 @@ class FeedRecorder {
     WallTime declaration_time;
     WallTime off_air_end;
     WallTime failure_end;
+    bool has_off_air_ended = false;       // The record with off_air_end is final.
     std::optional<Record> on_air_record;  // This gateway's own, of the publisher `run_id`.
     uint64_t run_id = 0;
 
     bool is_off_air() const;
+    // Up to when the current break is recorded, or zero.
+    WallTime get_break_end() const;
   };
 
   void note_record(const Record& record);

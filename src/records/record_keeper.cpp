@@ -37,6 +37,7 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
 
 void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
   config_ = std::move(config);
+  events_.apply_config(review_time_, *config_);
   nodes_.clear();
   gateways_ = {{self_.region, {}}};
   ledger_peers_.clear();

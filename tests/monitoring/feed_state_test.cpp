@@ -43,6 +43,25 @@ TEST_F(FeedStateTest, AnEndOutlastsRestarts) {
   EXPECT_EQ(get_feed_event(), EventKind::kOffAir);
 }
 
+TEST_F(FeedStateTest, AMatchThatRelease020RecordedDoesNotBecomeOffAir) {
+  for (const auto& node : config_->nodes) start_node(node.name);
+  keepers_.at("a-gateway-0")
+      .get_ledger()
+      .merge({.series = {"", 1},
+              .status = RecordStatus::kFinal,
+              .event = EventKind::kOffAir,
+              .subject = "feed",
+              .region = "a",
+              .start = kStart - 2h,
+              .duration = 10min});
+  start_publisher(kWaiting);
+  run_for(10s);
+  EXPECT_EQ(get_feed_event(), EventKind::kOffAir);
+  start_publisher(kSending);
+  run_for(10s);
+  EXPECT_NEAR(sum_event_seconds(EventKind::kOffAir, kStart - 1h), 10, 0.5);
+}
+
 TEST_F(FeedStateTest, AWaitingPublisherEndsNoOutage) {
   start_publisher(kWaiting);
   run_for(10s);

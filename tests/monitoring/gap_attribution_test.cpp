@@ -42,11 +42,14 @@ class GapAttributionTest : public DeliveryRecordsTest {
     std::erase_if(keepers_, [](const auto& entry) { return entry.first[0] == 'b'; });
   }
 
-  void set_delay(Duration delay) {
+  void reload_config(const std::function<void(NetworkConfig&)>& edit_config) {
     NetworkConfig config = *config_;
-    config.delay = delay;
+    edit_config(config);
     config_ = std::make_shared<const NetworkConfig>(config);
     for (auto& [name, keeper] : keepers_) keeper.set_config(config_);
+  }
+  void set_delay(Duration delay) {
+    reload_config([&](NetworkConfig& config) { config.delay = delay; });
     run_for(5s);
   }
   // The subscriber reports a gap 500 ms after its first slot.
@@ -93,6 +96,51 @@ TEST_F(GapAttributionTest, ANewRegionDoesNotChangeThePast) {
   NetworkConfig larger = *config_;
   larger.nodes.push_back({"d-gateway", Role::kGateway, "d"});
   EXPECT_EQ(create_totals(larger)["gap_seconds_by_cause"]["network"], 17.5);
+}
+
+TEST_F(GapAttributionTest, RemovingADeadRegionDoesNotChangeThePast) {
+  stop_region_b();
+  run_for(20s);
+  const RecordQuery query{.to = get_time().wall_time, .client = "far"};
+  const json totals = create_report(query)["clients"];
+  EXPECT_NEAR(totals[0]["gap_seconds_by_cause"]["network"], 20, 1.5);
+  reload_config(
+      [](NetworkConfig& config) { std::erase_if(config.nodes, [](const auto& node) { return node.region == "b"; }); });
+  run_for(10s);
+  EXPECT_EQ(create_report(query)["clients"], totals);
+}
+
+TEST_F(GapAttributionTest, AddedNodesRegionsAndFeedsHaveNoEventsInThePast) {
+  run_for(20s);
+  const RecordQuery query{.to = get_time().wall_time - 1s};
+  keepers_.erase("a-ingest");
+  reload_config([](NetworkConfig& config) {
+    std::erase_if(config.nodes, [](const auto& node) { return node.name == "a-ingest"; });
+    config.nodes.insert(config.nodes.end(), {{"a-new-ingest", Role::kIngest, "a", "stadium"},
+                                             {"b-new-edge", Role::kEdge, "b"},
+                                             {"d-gateway", Role::kGateway, "d"}});
+    config.feeds.push_back({"new-feed", "stadium"});
+  });
+  run_for(10s);
+  EXPECT_THAT(create_report(query)["events"], IsEmpty());
+  EXPECT_EQ(create_report({})["events"].size(), 5);
+}
+
+TEST_F(GapAttributionTest, ARegionThatIsCutOffExplainsNoGapInAnother) {
+  is_cut_ = [](const std::string& from, const std::string& to) { return from[0] == 'c' && to[0] != 'c'; };
+  run_for(30s);
+  is_cut_ = [](auto&, auto&) { return false; };
+  run_for(10s);
+  add_span(kLastMile, 20s, 28s, 100);
+  EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["last_mile"], 8);
+}
+
+TEST_F(GapAttributionTest, ARegionThatDiesAfterACutOfItsDirectPathsIsAnOutage) {
+  is_cut_ = [](const std::string& from, const std::string& to) { return from[0] == 'a' && to[0] == 'b'; };
+  run_for(30s);
+  stop_region_b();
+  run_for(10s);
+  EXPECT_THAT(list_outages(), ElementsAre("network: far"));
 }
 
 TEST_F(GapAttributionTest, AnEdgeThatReturnsAfterItsGatewayExplainsTheWholeGap) {
