@@ -48,6 +48,11 @@ Scenario load_small_scenario(const std::string& name) {
   return load_scenario("scenarios/small/" + name + ".toml").value();
 }
 
+std::vector<Event> parse_events(const std::string& events) {
+  return make_test_plan(add_events(events, replace_text(kTestScenario, "duration_s = 20", "duration_s = 40")))
+      .scenario.events;
+}
+
 void expect_rates_below(const WorkRates& rates, const WorkRates& healthy, double factor, double max_tls_step_count) {
   EXPECT_LT(rates.sent_count, factor * healthy.sent_count);
   EXPECT_LT(rates.received_count, factor * healthy.received_count);
@@ -76,14 +81,34 @@ TEST(CollapseTest, GatewaysRecoverFromAPauseWithinTwoDelays) {
 
 TEST(CollapseTest, TheCostOfEdgesWithoutSupplyDecays) {
   Scenario scenario = load_small_scenario("collapse-review-edges");
-  scenario.events = make_test_plan(add_events(R"({at_s = 10, action = "pause", target = "gateway:*:*", )"
-                                              R"(duration_s = 20, gaps_allowed = true})",
-                                              replace_text(kTestScenario, "duration_s = 20", "duration_s = 40")))
-                        .scenario.events;
+  scenario.events =
+      parse_events(R"({at_s = 10, action = "pause", target = "gateway:*:*", duration_s = 20, gaps_allowed = true})");
   TierMeter edges(scenario, Role::kEdge);
   const WorkRates healthy = edges.measure_rates(6s, 10s);
   expect_rates_below(edges.measure_rates(20s, 30s), healthy, 3, 16);
   expect_pass(edges.finish());
+}
+
+// The gateways have CPU time to spare, so only their links' failures tell them that more messages do not help.
+TEST(CollapseTest, GatewaysOnFloodedPathsSendNoMoreThanHealthyOnes) {
+  Scenario scenario = load_small_scenario("collapse-review-gateways");
+  scenario.events = parse_events(R"({at_s = 8, action = "impair", target = "path:*", duration_s = 10, )"
+                                 R"(loss_percent = 85, gaps_allowed = true})");
+  TierMeter gateways(scenario, Role::kGateway);
+  const WorkRates healthy = gateways.measure_rates(4s, 8s);
+  expect_rates_below(gateways.measure_rates(12s, 18s), healthy, 1.25, 10);
+  expect_pass(gateways.finish());
+}
+
+// The first measurement lasts until the edges have read all that their subscribers sent during the shortage.
+TEST(CollapseTest, SubscribersOfStarvedEdgesSendFewMessages) {
+  Scenario scenario = load_small_scenario("collapse-review-edges");
+  scenario.events = parse_events(R"({at_s = 10, action = "throttle_cpu", target = "edge:*:*", duration_s = 15, )"
+                                 R"(percent = 30, gaps_allowed = true})");
+  TierMeter edges(scenario, Role::kEdge);
+  const WorkRates healthy = edges.measure_rates(6s, 10s);
+  expect_rates_below(edges.measure_rates(10s, 28s), healthy, 3, 16);
+  expect_rates_below(edges.measure_rates(33s, 38s), healthy, 1.5, 1);
 }
 
 }  // namespace
