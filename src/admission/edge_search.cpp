@@ -181,7 +181,9 @@ void EdgeSearch::search_source(Instant now) {
   }
   wakeup_.schedule(now + get_retransmit_delay(pool_.get_round_trip(), 1));
   // The remembered edges usually suffice, and a directory costs a handshake. A recent attempt has used the spare time.
-  const bool can_wait = pool_.has_spare_time() && !has_recent_attempt(now);
+  // In a gap, nothing is left to hurry for.
+  const bool is_urgent = is_short_of_time(now) && host_.get_margin(now) > 0s;
+  const bool can_wait = pool_.has_spare_time() && !has_recent_attempt(now) && !is_urgent;
   const Instant directory_time = source_search_start_ + (can_wait ? host_.get_delay() / 6 : 0s);
   if (now < directory_time) return wakeup_.schedule(directory_time);
   if (pool_.find_session(0, &EdgeSession::is_reachable) == nullptr && now >= handshake_time_) ask_directory(now);
@@ -189,7 +191,14 @@ void EdgeSearch::search_source(Instant now) {
 
 void EdgeSearch::end_source_search(Instant now) {
   directory_.end_request(now);
-  if (std::exchange(source_search_start_, kNever) == kNever) return;
+  if (source_search_start_ == kNever) return;
+  // Another failure would leave no time to repeat a handshake that has begun.
+  const auto is_in_handshake = [&](const EdgeSession& session) {
+    return !session.is_connected && session.stage == DialStage::kHandshake && !is_dial_overdue(now, session);
+  };
+  if (is_short_of_time(now) && pool_.find_session(0, is_in_handshake) != nullptr)
+    return wakeup_.schedule(now + host_.get_delay() / 16);
+  source_search_start_ = kNever;
   request_count_ = 0;
   request_time_ = kLongAgo;
   // Its dials would still cost their handshakes.

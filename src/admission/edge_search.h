@@ -25,6 +25,9 @@ class EdgeSearch {
   // True if a recent search for a source has needed a handshake.
   bool has_recent_attempt(Instant now) const { return now < source_attempts_.expiry; }
 
+  // True if less than half of the delay is left, which is too little for a search from the start.
+  bool is_short_of_time(Instant now) const { return host_.get_margin(now) < host_.get_delay() / 2; }
+
   // The edge of `session` has answered its probe.
   void mark_reachable(Instant now, EdgeSession& session);
   void ask_directory(Instant now);

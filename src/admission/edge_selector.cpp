@@ -329,6 +329,15 @@ class Selector final : public EdgeSelector {
     wakeup_.schedule(now + host_.get_delay() / 10);
   }
 
+  // An edge that is about to replace the primary one is no standby.
+  bool has_standby(Instant now) {
+    const std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    if (!host_.is_down(now, sessions[0].peer)) return pool_.find_session(1, &EdgeSession::is_preferred) != nullptr;
+    return std::ranges::count_if(sessions, [&](const EdgeSession& session) {
+             return session.is_preferred() && !host_.is_down(now, session.peer);
+           }) >= 2;
+  }
+
   void maintain_subscription(Instant now) {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     // The next edge may refuse too, so the search goes on until one has accepted.
@@ -371,7 +380,8 @@ class Selector final : public EdgeSelector {
     const bool lacks_source = !is_served || (host_.needs_candidates() && !awaits_shedding);
     if (lacks_source) search_end_ = now + host_.get_delay();
     // Edges that had to be replaced have spent the margin for another search, so this one goes on to find a standby.
-    if (lacks_source || (standby == nullptr && now < search_end_ && search_.has_recent_attempt(now))) {
+    if (lacks_source || (now < search_end_ && !has_standby(now) &&
+                         (search_.has_recent_attempt(now) || search_.is_short_of_time(now)))) {
       search_.search_source(now);
     } else if (standby == nullptr) {
       search_.search_standby(now);

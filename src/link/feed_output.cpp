@@ -101,14 +101,12 @@ FeedOutput::BatchRule FeedOutput::select_batch_rule(const Epoch& epoch, bool has
           .deadline = std::max(bucket_.get_ready_time(), waiting_since_ + timeout)};
 }
 
-// A gateway, the next one and an edge may each hold a packet for a tick.
-bool FeedOutput::has_urgent_late_arrival(Instant now, const Epoch& epoch) const {
+// True if the packet cannot wait for a tick. A gateway, the next one and an edge may each hold it for one, and its
+// repair for another.
+bool FeedOutput::is_urgent(Instant now, const Epoch& epoch, Sequence sequence) const {
   const Duration delay = feed_.get_parameters().delay;
-  return delay > kLongDelay && std::ranges::any_of(epoch.late_arrivals, [&](Sequence sequence) {
-           const Packet* packet = epoch.get_ring().find(sequence);
-           return packet != nullptr &&
-                  epoch.get_slot(*packet) - now - feed_.demand.reserve < 3 * get_edge_tick_period(delay);
-         });
+  const Packet* packet = delay > kLongDelay ? epoch.get_ring().find(sequence) : nullptr;
+  return packet != nullptr && epoch.get_slot(*packet) - now - feed_.demand.reserve < 6 * get_edge_tick_period(delay);
 }
 
 bool FeedOutput::advance_epoch(Instant now, Epoch& epoch, bool has_spare_cpu) {
@@ -132,8 +130,9 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch, bool has_spare_cpu) {
   const size_t late_packets = std::min(epoch.late_arrivals.size(), rule.packet_count / 2);
   const size_t fresh_packets = rule.packet_count - late_packets;
   const bool is_full = rule.full_percent && end - begin >= fresh_packets * *rule.full_percent / 100;
-  const Instant ready_time = is_full ? bucket_.get_ready_time() : rule.deadline;
-  if (ready_time > now && !(has_spare_cpu && has_urgent_late_arrival(now, epoch))) {
+  const auto skips_tick = [&](Sequence sequence) { return has_spare_cpu && is_urgent(now, epoch, sequence); };
+  const Instant ready_time = is_full || skips_tick(begin) ? bucket_.get_ready_time() : rule.deadline;
+  if (ready_time > now && std::ranges::none_of(epoch.late_arrivals, skips_tick)) {
     deadline_ = std::min(deadline_, align_deadline(ready_time, get_batch_timeout(margin) / 8));
     return false;
   }

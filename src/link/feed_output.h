@@ -67,7 +67,7 @@ class FeedOutput {
   BatchRule select_batch_rule(const Epoch& epoch, bool has_fresh_packets, Duration margin, DataRate rate) const;
   Instant get_next_tick(Instant time) const;
   bool advance_epoch(Instant now, Epoch& epoch, bool has_spare_cpu);
-  bool has_urgent_late_arrival(Instant now, const Epoch& epoch) const;
+  bool is_urgent(Instant now, const Epoch& epoch, Sequence sequence) const;
   Instant get_short_slack_send_time(const Epoch& epoch, bool has_fresh_packets, Duration timeout) const;
   void forward_late_arrivals(Epoch& epoch);
 

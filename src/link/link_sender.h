@@ -82,6 +82,8 @@ class LinkSender {
   Instant get_progress_time() const;
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
   bool is_suspended(Instant now) const;
+  // True if the peer's next report is overdue by more than the interruption of a healthy path at `delay`.
+  bool is_cut_off(Instant now, Duration delay) const;
   bool is_rate_available(Instant now, const SendStream& stream, Instant slot);
   bool can_afford_tag_lists(const Path& path, Duration time_left) const;
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);

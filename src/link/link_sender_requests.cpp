@@ -45,6 +45,12 @@ void LinkSender::remove_streams_of(const FeedOutput& output) {
   scheduler_.schedule_timer(*this);
 }
 
+bool LinkSender::is_cut_off(Instant now, Duration delay) const {
+  const Duration interval = get_keepalive_interval(delay);
+  const Duration report_interval = usual_idle_interval_ > interval ? get_relaxed_keepalive_interval(delay) : interval;
+  return now - scheduler_.get_input_wait() - last_report_time_ > report_interval + delay / 5;
+}
+
 bool LinkSender::may_send_train(Instant now, const SendStream& stream) {
   return requests_.is_train_due(now, stream) && !scheduler_.has_late_input(now) &&
          (!connection_.get_peer().is_node || scheduler_.has_train_budget(now, stream.get_feed().get_wire_rate()));

@@ -21,8 +21,13 @@ void Scheduler::extend_demand(Instant now, FeedOutput& output, const Demand& dem
 void Scheduler::review_demand(Instant now, Output& entry) {
   FeedOutput& output = *entry.output;
   Demand needed;
-  for (const FeedOutput::Reader& reader : output.get_readers())
-    needed = merge_demands(needed, reader.stream->get_demand());
+  // A gateway that has lost this ingest cannot cancel its pull, and pulls from the other one. The publisher's uplink
+  // may have no room for both copies. The stream stays, so the gateway's next report restores the demand.
+  const bool is_ingest = !policy_.is_last_hop && output.get_feed().get_offer().path.empty();
+  for (const FeedOutput::Reader& reader : output.get_readers()) {
+    if (!is_ingest || !reader.link->is_cut_off(now, output.get_feed().get_parameters().delay))
+      needed = merge_demands(needed, reader.stream->get_demand());
+  }
   Demand& held = output.demand;
   const bool has_ended = needed.first_slot == kNever && held.first_slot != kNever;
   if (!has_ended && needed.reserve >= held.reserve - 4 * kDemandResolution) return;

@@ -97,6 +97,7 @@ class Subscriber::State final : public SubscriberHost {
 
     void on_reachable(Instant now) override {
       state.review_time_ = now;
+      if (link) state.scheduler_.record_contact(now);
       state.selector_->mark_reachable(now, id);
     }
     void on_busy(Instant now) override {

@@ -9,6 +9,9 @@
 namespace feedrelay {
 namespace {
 
+// A joiner starts with about twice this margin at any delay above 1 s, and with more than the delay below.
+constexpr Duration kMinOpeningMargin = 750ms;
+
 // In gateways. An ingest's offer has none.
 bool has_path_length(const SourceRating& rating, size_t length) {
   return rating.state.offer != nullptr && rating.state.offer->path.size() == length;
@@ -51,6 +54,24 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
   return ratings;
 }
 
+void RangeScheduler::record_resumption(Instant time) {
+  if (time - resume_time_ > get_delay() / 2) resume_time_ = time;
+}
+
+// A silence above a fifth of the delay is an outage, and no interruption of a healthy path.
+void RangeScheduler::record_contact(Instant time) {
+  if (contact_time_ != kNever && time <= contact_time_) return;
+  if (time - std::exchange(contact_time_, time) > get_delay() / 5) record_resumption(time);
+}
+
+// A sender whose peer has no margin skips ahead from the time of the request. But the slots from four fifths of the
+// delay after an outage have a healthy path, however long the search has taken since. So `next` is told where to start.
+void RangeScheduler::skip_expiring_slots(const Review& review, const SourceRating& next) {
+  const Instant reachable_slot = review.now + std::min(next.state.round_trip, get_delay() / 6) + get_delay() / 16;
+  if (review.now + review.margin < reachable_slot && reachable_slot < resume_time_ + get_delay() * 4 / 5)
+    first_slot_ = std::max(resume_time_ + get_delay() / 2, reachable_slot);
+}
+
 void RangeScheduler::move_to(const Review& review, FeedSource* source) {
   const SourceRating* previous = review.find_rating(current_);
   spdlog::debug("{}: {} replaces {} (penalty {}) at a margin of {:.0f} ms", feed_.get_name(),
@@ -61,8 +82,10 @@ void RangeScheduler::move_to(const Review& review, FeedSource* source) {
   previous_ = previous_ == nullptr && source != nullptr && previous != nullptr ? current_ : nullptr;
   current_ = source;
   assignment_time_ = review.now;
-  first_slot_ = resume_slot_;
   outbid_since_ = kNever;
+  if (const SourceRating* next = review.find_rating(source)) skip_expiring_slots(review, *next);
+  // The next source may be a guess, so the search goes on.
+  if (previous != nullptr && fault_since_ != kNever) search_end_ = std::max(search_end_, review.now + get_delay() / 4);
   // The previous link keeps what it will have sent when the next one can start.
   if (previous_ != nullptr)
     handover_slot_ = review.now + feed_.get_arrival_margin() + previous->state.round_trip + get_timeout();
@@ -78,6 +101,14 @@ void RangeScheduler::review_handover(const Review& review, const SourceRating* c
   handover_slot_ = kLongAgo;
 }
 
+// A feed that has just been opened is late by construction: for a joiner, or until its chain could have delivered.
+bool RangeScheduler::is_opening(const Review& review, const SourceRating& current) const {
+  const Duration age = review.now - open_time_;
+  if (review.margin > kMinOpeningMargin) return age < get_delay() / 3;
+  return age < std::chrono::milliseconds(current.round_trip_ms) + get_timeout() / 2 &&
+         !is_answer_overdue(review, current);
+}
+
 // A feed is late once it has lost two fifths of its margin, and gets one more hedge for each further fifth.
 void RangeScheduler::choose_hedges(const Review& review, const SourceRating* current) {
   const std::vector<FeedSource*> running = std::exchange(hedges_, {});
@@ -87,10 +118,9 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
   // subscriber leaves it to its edge.
   const bool is_unexplained = !current->state.has_backlog && !policy_.has_common_last_mile &&
                               3 * current->round_trip_ms < to_milliseconds(get_delay());
-  // A feed that has just been opened for a joiner is late by construction.
-  const bool is_opening = review.now - open_time_ < get_delay() / 3 && review.margin > 3 * get_timeout();
-  const bool has_cause = is_opening ? !current->has_supply() || current->get_fault_penalty() >= kFailedPenalty
-                                    : current->penalty > 0 || is_unexplained;
+  const bool has_cause = is_opening(review, *current)
+                             ? !current->has_supply() || current->get_fault_penalty() >= kFailedPenalty
+                             : current->penalty > 0 || is_unexplained;
   if (is_late_ && has_cause) {
     hedge_end_ = review.now + get_late_margin() + get_timeout();
     search_end_ = std::max(search_end_, review.now + get_timeout());
@@ -107,12 +137,15 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
     // The gateway that pulls from the venue hedges there itself. A second one would double the load of the venue's
     // link.
     if (current->link_penalty == 0 && has_path_length(*current, 1) && has_path_length(rating, 0)) continue;
-    const bool may_start = has_proof_of_supply(review, rating) && rating.fetch_ms < to_milliseconds(review.margin) &&
-                           (current->state.has_spare_capacity || rating.is_tested());
+    // Beside a source that is down, a hedge duplicates nothing, and still meets the later slots.
+    const bool is_in_time = rating.fetch_ms < to_milliseconds(review.margin) || current->state.is_down;
+    const bool may_start =
+        has_proof_of_supply(review, rating) && is_in_time && (current->state.has_spare_capacity || rating.is_tested());
     if (may_start || std::ranges::count(running, rating.get_source()) > 0) useful.push_back(&rating);
   }
   std::ranges::sort(useful, [](const SourceRating* left, const SourceRating* right) { return *left < *right; });
   useful.resize(std::min(useful.size(), count));
+  if (running.empty() && !useful.empty() && current->state.is_down) skip_expiring_slots(review, *useful.front());
   for (const SourceRating* rating : useful) {
     hedges_.push_back(rating->get_source());
     if (std::ranges::count(running, hedges_.back()) == 0)
@@ -142,9 +175,13 @@ void RangeScheduler::add_queries(const Review& review, const SourceRating* chose
 // It follows a longer route slowly, and a growing queue hardly at all.
 void RangeScheduler::update_usual_margin(Instant now) {
   const Duration decayed_margin = usual_margin_ - (now - std::exchange(update_time_, now)) / 32;
-  usual_margin_ = feed_.find_newest_epoch() != nullptr
-                      ? std::min(std::max(feed_.get_arrival_margin(), decayed_margin), get_delay())
-                      : 0s;
+  if (feed_.find_newest_epoch() != nullptr) {
+    usual_margin_ = std::min(std::max(feed_.get_arrival_margin(), decayed_margin), get_delay());
+    return;
+  }
+  // A relay can be late with its first packets too. Once their slots have passed, the feed is probably off the air.
+  const bool awaits_first_packet = !policy_.has_common_last_mile && feed_.demand.first_slot > now;
+  usual_margin_ = awaits_first_packet ? get_delay() * 9 / 10 : 0s;
 }
 
 void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, bool is_overloaded) {
@@ -160,7 +197,7 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   update_usual_margin(now);
   const Duration margin = is_live ? feed_.get_first_missing_slot(now) - now : get_delay();
   if (std::exchange(feed_version_, feed_.get_version()) != feed_.get_version()) {
-    if (now - std::exchange(arrival_time_, now) > get_delay() && margin == 0s) resume_slot_ = now + get_delay() / 2;
+    if (now - std::exchange(arrival_time_, now) > get_delay() && margin == 0s) record_resumption(now);
   }
   backoff_.update(now, margin < get_delay() / 3 && now - arrival_time_ < get_delay() && !is_overloaded, get_delay());
   is_late_ = is_live && margin < get_late_margin();
@@ -171,6 +208,7 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   const SourceRating* chosen = choose_source(review);
   PullList pulls;
   if (is_live) {
+    for (const SourceRating& rating : review.ratings) record_contact(rating.state.heard_time);
     if (FeedSource* source = chosen != nullptr ? chosen->get_source() : nullptr; source != current_) {
       move_to(review, source);
       review.ratings = rate_candidates(now, candidates);

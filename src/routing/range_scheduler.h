@@ -51,6 +51,8 @@ class RangeScheduler {
   void update(Instant now, std::span<const Candidate> candidates, bool is_overloaded = false);
   Duration get_update_interval() const;
   void set_share(const Share& share) { share_ = share; }
+  // An upstream, which need not be a candidate yet, was heard at `time`.
+  void record_contact(Instant time);
   // Ends all pulls.
   void stop(Instant now);
   // `source` is about to be destroyed.
@@ -91,18 +93,23 @@ class RangeScheduler {
   bool follows_route() const {
     return !share_.may_search || (!share_.has_spare_cpu && feed_.demand.first_slot == kNever);
   }
+  void record_resumption(Instant time);
   bool has_room() const { return share_.has_room && !is_source_busy_; }
   Ratings rate_candidates(Instant now, std::span<const Candidate> candidates) const;
+  bool is_answer_overdue(const Review& review, const SourceRating& current) const;
   bool has_fault(const Review& review, const SourceRating& current) const;
   bool is_preferred(const Review& review, const SourceRating& current, const SourceRating& other) const;
   bool may_share_last_mile_fault(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool has_proof_of_supply(const Review& review, const SourceRating& other) const;
+  bool may_guess(const Review& review, const SourceRating& current, const SourceRating& other) const;
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
   const SourceRating* follow_route(const Review& review, const SourceRating* current) const;
   const SourceRating* choose_source(const Review& review);
   void move_to(const Review& review, FeedSource* source);
+  void skip_expiring_slots(const Review& review, const SourceRating& next);
   void review_handover(const Review& review, const SourceRating* current);
+  bool is_opening(const Review& review, const SourceRating& current) const;
   void choose_hedges(const Review& review, const SourceRating* current);
   void add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const;
   void set_pulls(Instant now, PullList pulls);
@@ -118,11 +125,10 @@ class RangeScheduler {
   FeedSource* previous_ = nullptr;  // During a handover, has the slots before handover_slot_.
   Instant handover_slot_ = kLongAgo;
   std::vector<FeedSource*> hedges_;
-  Instant hedge_end_ = kLongAgo;  // Hedges last until no slot before this is missing.
-  // A sender that resumes in a gap starts with newer packets. The next one must not skip ahead a second time, so it is
-  // not asked for the slots before this.
-  Instant resume_slot_ = kLongAgo;
-  Instant first_slot_ = kLongAgo;  // resume_slot_ at the last move.
+  Instant hedge_end_ = kLongAgo;    // Hedges last until no slot before this is missing.
+  Instant resume_time_ = kLongAgo;  // Of the first message or packet after the last outage.
+  Instant first_slot_ = kLongAgo;   // No source is asked for the slots before it.
+  Instant contact_time_ = kNever;   // When any upstream was last heard.
   Instant update_time_ = kLongAgo;
   Duration usual_margin_{};  // Of a fresh packet.
   uint64_t feed_version_ = 0;

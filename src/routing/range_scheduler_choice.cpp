@@ -5,6 +5,12 @@
 
 namespace feedrelay {
 
+// A subscriber's pull also waits for its claim.
+bool RangeScheduler::is_answer_overdue(const Review& review, const SourceRating& current) const {
+  return !policy_.has_common_last_mile && current.state.offer == nullptr &&
+         review.now - assignment_time_ > 2 * current.state.round_trip + get_timeout() / 4;
+}
+
 // A suspect link further upstream counts only once packets are overdue, because the node next to it is searching too.
 // Age is the same at every node, so from then on the nodes of a chain search together, and not one after another.
 bool RangeScheduler::has_fault(const Review& review, const SourceRating& current) const {
@@ -14,7 +20,7 @@ bool RangeScheduler::has_fault(const Review& review, const SourceRating& current
   // that one's offer is late.
   const bool is_offer_late =
       current_ == nullptr && review.now - assignment_time_ > current.state.round_trip + get_timeout();
-  return current.link_penalty > 0 || (is_offer_late && !current.is_tested()) ||
+  return current.link_penalty > 0 || is_answer_overdue(review, current) || (is_offer_late && !current.is_tested()) ||
          current.get_fault_penalty() >= (review.is_overdue ? kSuspectPenalty : kFailingPenalty);
 }
 
@@ -45,6 +51,14 @@ bool RangeScheduler::has_proof_of_supply(const Review& review, const SourceRatin
   return other.state.offer->heartbeat_slot > std::max(epoch->get_last_slot(), review.now) + get_timeout() / 4;
 }
 
+// True if `other` may replace a source that is down without proof of supply, which takes a round trip of its chain.
+// That holds for a peer of the source, and for a route of link state once the feed has no time for that round trip.
+bool RangeScheduler::may_guess(const Review& review, const SourceRating& current, const SourceRating& other) const {
+  if (!current.state.is_down) return false;
+  return policy_.has_common_last_mile || other.candidate->group == current.candidate->group ||
+         (other.candidate->has_route && review.margin > 0s && review.margin < get_delay() * 3 / 5);
+}
+
 bool RangeScheduler::may_move(const Review& review, const SourceRating* current, const SourceRating& other) const {
   if (other.state.is_down || other.penalty == kLoopPenalty || may_share_last_mile_fault(review, current, other))
     return false;
@@ -57,12 +71,10 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
     return current->state.condition == LinkCondition::kDraining && !current->has_supply() &&
            other.candidate->has_route && other.get_fault_penalty() < kFailingPenalty;
   if (!other.is_tested()) {
-    // A peer of a source that is down is used without waiting for its offer.
-    const bool is_peer_guess = current->state.is_down && other.candidate->group == current->candidate->group;
     return !current->has_supply() && other.get_fault_penalty() < kFailingPenalty &&
-           (is_peer_guess || (other.state.offer != nullptr && has_proof_of_supply(review, other)));
+           (may_guess(review, *current, other) || (other.state.offer != nullptr && has_proof_of_supply(review, other)));
   }
-  if (!has_proof_of_supply(review, other)) return false;
+  if (!has_proof_of_supply(review, other) && !may_guess(review, *current, other)) return false;
   if (fault_since_ == kNever) return is_preferred(review, *current, other);
   // An offer that was sent before the fault may depend on what has failed.
   const bool is_peer = other.candidate->group == current->candidate->group;
