@@ -200,8 +200,9 @@ std::vector<RangeScheduler::Candidate> UpstreamRouter::rank_upstreams(const Feed
     environment_.record_computation(Computation::kRouteLink, (gateways_.size() + 1) * upstreams_.size());
     for (const auto& [node, cost] : link_states_->rank_upstreams(feed, node_ranking_)) {
       if (Upstream* upstream = find_upstream(node->name))
-        candidates.push_back(
-            {&upstream->get_link(), cost.has_value(), hash_text(node->region, node->role == Role::kIngest ? 1 : 0)});
+        candidates.push_back({&upstream->get_link(), cost.has_value(),
+                              hash_text(node->region, node->role == Role::kIngest ? 1 : 0),
+                              node->role == Role::kIngest});
     }
     return candidates;
   }

@@ -12,9 +12,9 @@ namespace {
 // A joiner starts with about twice this margin at any delay above 1 s, and with more than the delay below.
 constexpr Duration kMinOpeningMargin = 750ms;
 
-// In gateways. An ingest's offer has none.
-bool has_path_length(const SourceRating& rating, size_t length) {
-  return rating.state.offer != nullptr && rating.state.offer->path.size() == length;
+// True for a gateway that takes the feed from an ingest.
+bool pulls_from_venue(const SourceRating& rating) {
+  return rating.state.offer != nullptr && rating.state.offer->path.size() == 1;
 }
 
 }  // namespace
@@ -67,8 +67,9 @@ void RangeScheduler::record_contact(Instant time) {
 // A sender whose peer has no margin skips ahead from the time of the request. But the slots from four fifths of the
 // delay after an outage have a healthy path, however long the search has taken since. So `next` is told where to start.
 void RangeScheduler::skip_expiring_slots(const Review& review, const SourceRating& next) {
-  const Instant reachable_slot = review.now + std::min(next.state.round_trip, get_delay() / 6) + get_delay() / 16;
-  if (review.now + review.margin < reachable_slot && reachable_slot < resume_time_ + get_delay() * 4 / 5)
+  const Duration round_trip = std::min(next.state.round_trip, get_delay() / 6);
+  const Instant reachable_slot = review.now + round_trip + get_delay() / 16;
+  if (review.margin < round_trip / 2 + get_timeout() / 4 && reachable_slot < resume_time_ + get_delay() * 4 / 5)
     first_slot_ = std::max(resume_time_ + get_delay() / 2, reachable_slot);
 }
 
@@ -136,7 +137,7 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
       continue;
     // The gateway that pulls from the venue hedges there itself. A second one would double the load of the venue's
     // link.
-    if (current->link_penalty == 0 && has_path_length(*current, 1) && has_path_length(rating, 0)) continue;
+    if (current->link_penalty == 0 && pulls_from_venue(*current) && rating.candidate->is_ingest) continue;
     // Beside a source that is down, a hedge duplicates nothing, and still meets the later slots.
     const bool is_in_time = rating.fetch_ms < to_milliseconds(review.margin) || current->state.is_down;
     const bool may_start =

@@ -55,7 +55,10 @@ bool RangeScheduler::has_proof_of_supply(const Review& review, const SourceRatin
 // That holds for a peer of the source, and for a route of link state once the feed has no time for that round trip.
 bool RangeScheduler::may_guess(const Review& review, const SourceRating& current, const SourceRating& other) const {
   if (!current.state.is_down) return false;
-  return policy_.has_common_last_mile || other.candidate->group == current.candidate->group ||
+  // The subscribers of stalled or overloaded edges would all move to the first one that answers.
+  if (policy_.has_common_last_mile)
+    return other.is_tested() && !other.state.is_held_down && other.state.condition == LinkCondition::kGood;
+  return other.candidate->group == current.candidate->group ||
          (other.candidate->has_route && review.margin > 0s && review.margin < get_delay() * 3 / 5);
 }
 

@@ -20,6 +20,7 @@ struct SourceCandidate {
   FeedSource* source = nullptr;
   bool has_route = true;  // False if link state shows that the upstream is cut off from the feed's venue.
   uint64_t group = 0;     // Equal for the upstreams of one role and region.
+  bool is_ingest = false;
 };
 
 enum class SourceRole : uint8_t {
