@@ -13,5 +13,4 @@ ignores a stall while the queue on its own way to every ingest has grown with it
 
 **Cost.** A standby whose own uplink was congested does not answer a stall for two delays.
 
-**Still open.** The case above now misses nothing, but two changes of ingest on such an uplink still cost packets in 23 of 30 simulated runs, against 30 of
-30 before (median 600 against 3,100 of 18,236). `test_narrow_venue_uplink.py` shows that, without the archives. The cause is not traced.
+Changes of ingest on such an uplink had [a second cause](bug-ingest-pulls-for-lost-gateway.md).

@@ -33,13 +33,16 @@ class FakeSource final : public FeedSource {
 
   bool is_live() const { return pull.mode == PullMode::kLive; }
   bool is_queried() const { return pull.mode == PullMode::kQuery; }
-  bool is_answered(Instant now) const { return pull.mode != PullMode::kNone && now - pull_time_ >= state.round_trip; }
+  bool is_answered(Instant now) const {
+    return is_answering && pull.mode != PullMode::kNone && now - pull_time_ >= state.round_trip;
+  }
 
   SourceState state{.round_trip = 10ms, .train = TestResult::kPassed};
   Offer offer;
   Instant heard_time;
   Pull pull;
   bool has_heartbeat = true;
+  bool is_answering = true;
   bool was_live = false;
   size_t renewal_count = 0;
 
