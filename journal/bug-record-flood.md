@@ -11,3 +11,6 @@ ledger loses its own oldest records first, however recent they are.
 `ClientsWithManyRecentRecordsDisplaceOnlyTheirOwn`.
 
 **Cost.** A holder that starts more than about 15,000 subscriptions at once has its further records delayed.
+
+**Not fixed.** Such a client still adds 5 records a second to the files, about 30 MB a day. A limit on the total would also refuse true records.
+`AClientThatKeepsReconnectingStopsAddingRecords` is an expected failure.

@@ -1,12 +1,17 @@
-# The last second before a grant's expiry was missing from the totals
+# The last second before a grant's expiry or revocation was missing from the totals
 
 **Found by** the independent records test (model-run): up to 199 released packets were not billed.
 
-**Cause.** Both ends close the connection at the expiry, so no final report could follow.
+**Cause.** The connection closed at once, so no final report could follow. An exit also dropped all but six unacknowledged spans.
 
-**Fix.** The subscriber ends its subscription just before the expiry, with a final report and the same verdict.
+**Fix.** The subscriber ends its subscription just before an expiry, with a final report and the same verdict. After a revocation, both ends keep
+the closed connection's keys for 10 s, and the edge accepts one final report and nothing else. It sends nothing, so the revocation takes effect as
+before. An exit sends up to 150 unacknowledged spans.
 
-**Test.** `test_the_totals_include_the_last_packets_before_a_grant_expires`.
+**Test.** `test_the_totals_include_the_last_packets_before_a_grant_expires`, `test_the_totals_include_the_last_packets_before_a_revocation`,
+`RevokedClientCanSendOnlyAFewLastMessagesAndGetsNothing`, `SendsEveryUnacknowledgedSpanAtTheEnd`.
 
-**Cost.** A holder loses the last 250 ms of its grant. After a revocation, or if the subscriber's clock and the transit together are more than 250 ms
-late, up to a second is still missing.
+**Cost.** A holder loses the last 250 ms of its grant.
+
+**Not fixed.** A subscriber that exits while it reaches no edge takes its unsent spans with it, and that time stays `unreported`. It has no state on
+disk from which a later process could send them. `CutOffExitTest` is an expected failure.

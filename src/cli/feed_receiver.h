@@ -72,6 +72,7 @@ class FeedReceiver final : private SubscriberListener {
   void for_each_delivery(const Function& function);
 
   void on_verdict(Instant now, const Verdict& verdict) override;
+  void write_released_packets(Instant now) override { poll_outputs(now); }
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_late_packet(Duration lateness) override;

@@ -1,6 +1,7 @@
 // An authenticated, encrypted and unreliable channel to one peer, over one to four paths.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 
@@ -41,6 +42,8 @@ class MediaFilter {
                                                  std::span<const Datagram> datagrams) = 0;
 };
 
+using LastMessageHandler = std::function<void(Instant now, Bytes message)>;
+
 // Callbacks run inside Endpoint::receive and Endpoint::poll. They may send, dial and close.
 class ConnectionHandler {
  public:
@@ -61,6 +64,9 @@ class ConnectionHandler {
   // Null if every media datagram is to be verified.
   virtual MediaFilter* find_media_filter() { return nullptr; }
   virtual void on_revocation_answer(Instant /*now*/, const RevocationAnswerFrame& /*answer*/) {}
+  // Called before on_closed if this end closes an accepted connection because a certificate is revoked or expired. The
+  // result, if any, receives the dialler's Endpoint::send_last_message, and must outlive this handler.
+  virtual LastMessageHandler create_last_message_handler() { return {}; }
   // The last callback. The Connection must not be used afterwards.
   virtual void on_closed(Instant now, CloseReason reason) = 0;
 };

@@ -12,6 +12,8 @@ namespace {
 
 // A gateway has a link to fewer nodes, and a subscriber is told fewer edges.
 constexpr size_t kMaxTicketCount = 1024;
+// A client stops once its gateways have confirmed the refusal.
+constexpr Duration kRetentionTime = 10s;
 
 }  // namespace
 
@@ -39,6 +41,23 @@ void ConnectionTable::remove_connection(ConnectionId local_id) {
   entries_.erase(local_id);
 }
 
+void ConnectionTable::retain_connection(Instant now, ConnectionId local_id, const SecureConnection& connection) {
+  FEEDRELAY_CHECK(removed_connections_.back().get() == &connection);
+  if (retained_entries_.contains(local_id)) return;
+  retained_entries_[local_id] = {std::move(removed_connections_.back()), now + kRetentionTime};
+  removed_connections_.pop_back();
+  retention_deadline_ = std::min(retention_deadline_, now + kRetentionTime);
+}
+
+SecureConnection* ConnectionTable::find_retained_connection(Instant now, ConnectionId local_id) const {
+  const auto entry = retained_entries_.find(local_id);
+  return entry != retained_entries_.end() && now < entry->second.deadline ? entry->second.connection.get() : nullptr;
+}
+
+void ConnectionTable::send_last_message(Bytes message) {
+  for (const auto& [local_id, entry] : retained_entries_) entry.connection->send_last_message(message);
+}
+
 void ConnectionTable::set_deadline(ConnectionId local_id, Instant deadline) {
   Entry& entry = entries_.at(local_id);
   deadlines_.erase({entry.deadline, local_id});
@@ -56,6 +75,9 @@ void ConnectionTable::poll(Instant now) {
   // Each connection either closes or moves its deadline past `now`.
   while (get_deadline() <= now) find_connection(deadlines_.begin()->second)->poll(now);
   removed_connections_.clear();
+  if (now < retention_deadline_) return;
+  std::erase_if(retained_entries_, [&](const auto& entry) { return entry.second.deadline <= now; });
+  retention_deadline_ = retained_entries_.empty() ? kNever : now + 1s;
 }
 
 void ConnectionTable::add_media_source(const SocketAddress& remote, SecureConnection& connection) {

@@ -33,6 +33,11 @@ class ConnectionTable {
   // The object stays valid until the end of the next poll, because its member functions may be on the call stack.
   void remove_connection(ConnectionId local_id);
 
+  // Keeps `connection`, which has just been removed, for its dialler's last messages.
+  void retain_connection(Instant now, ConnectionId local_id, const SecureConnection& connection);
+  SecureConnection* find_retained_connection(Instant now, ConnectionId local_id) const;
+  void send_last_message(Bytes message);
+
   // Replaces the time at which SecureConnection::poll is called.
   void set_deadline(ConnectionId local_id, Instant deadline);
   // The same, unless the current one is earlier.
@@ -83,9 +88,11 @@ class ConnectionTable {
   std::set<std::pair<Instant, ConnectionId>> deadlines_;
   absl::flat_hash_map<SocketAddress, absl::InlinedVector<SecureConnection*, 1>> media_receivers_;
   std::vector<std::unique_ptr<SecureConnection>> removed_connections_;
-  std::vector<std::string> revoked_serials_;  // Sorted.
-  size_t revocation_count_ = 0;               // Of the credentials' list, at the last poll.
-  std::optional<TokenKeys> token_keys_;       // Unset until it is needed, which it never is in a client.
+  std::map<ConnectionId, Entry> retained_entries_;  // Until their deadlines.
+  Instant retention_deadline_ = kNever;             // When to look for the next of those.
+  std::vector<std::string> revoked_serials_;        // Sorted.
+  size_t revocation_count_ = 0;                     // Of the credentials' list, at the last poll.
+  std::optional<TokenKeys> token_keys_;             // Unset until it is needed, which it never is in a client.
   std::map<std::string, HeldTicket> tickets_;
   std::set<std::string> outdated_peers_;
 };

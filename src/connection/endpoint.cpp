@@ -110,6 +110,8 @@ class Endpoint::State {
       ++table_.get_counters().malformed_datagrams;
     } else if (SecureConnection* connection = table_.find_connection(header->connection_id)) {
       connection->receive_control(now, route, *header, datagram, is_joined);
+    } else if (SecureConnection* retained = table_.find_retained_connection(now, header->connection_id)) {
+      retained->receive_last_message(now, *header, datagram);
     } else if (!acceptor_ || !acceptor_->keep_early_datagram(now, header->connection_id, route, datagram)) {
       ++table_.get_counters().unauthenticated_datagrams;
     }
@@ -163,6 +165,8 @@ Connection& Endpoint::dial(Instant now, const DialOptions& options, ConnectionHa
 void Endpoint::set_revoked_serials(Instant now, std::vector<std::string> serials) {
   state_->get_table().set_revoked_serials(now, std::move(serials));
 }
+
+void Endpoint::send_last_message(Bytes message) { state_->get_table().send_last_message(message); }
 
 void Endpoint::set_utilization(double busy_fraction) { state_->set_utilization(busy_fraction); }
 

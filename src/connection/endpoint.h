@@ -54,6 +54,9 @@ class Endpoint final : public Node {
   Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler);
   // Closes, and from now on refuses, connections whose peer certificate has one of `serials`.
   void set_revoked_serials(Instant now, std::vector<std::string> serials);
+  // Sends `message` to each node that has closed a connection in the last 10 s because a certificate is revoked or
+  // expired.
+  void send_last_message(Bytes message);
   // The share of recent time that the worker was busy. While it stays near 1, fewer handshakes are accepted.
   void set_utilization(double busy_fraction);
 

@@ -172,6 +172,7 @@ void SecureConnection::receive_frame(Instant now, size_t path_index, Bytes frame
   PathState& path = paths_[path_index];
   if (const auto close_frame = decode_message<CloseFrame>(frame)) {
     discard();
+    if (is_dialler()) retain_if_revoked(now, close_frame->reason);
     handler_->on_closed(now, translate_peer_reason(close_frame->reason));
   } else if (decode_message<PauseListsFrame>(frame)) {
     list_pause_end_ = now + kListPause;
@@ -298,7 +299,9 @@ void SecureConnection::fail(Instant now, CloseReason reason) {
   // The peer has answered, so the ticket may be at fault.
   if (handshake_ && handshake_->has_cookie() && !handshake_->is_suspended())
     table_.remove_ticket(handshake_->get_peer_name());
+  const bool was_accepted = is_established() && !is_dialler() && handler_ != nullptr;
   close(reason);
+  if (was_accepted) retain_if_revoked(now, reason);
   // A client gives up when its own certificate is revoked, and must not when a node's is.
   if (is_dialler() && reason == CloseReason::kRevoked) reason = CloseReason::kPeerRevoked;
   if (handler_ != nullptr) handler_->on_closed(now, reason);

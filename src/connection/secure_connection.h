@@ -42,6 +42,9 @@ class SecureConnection final : public Connection {
   // As PartJoiner::add_part.
   std::optional<Buffer> join_part(const Datagram& part);
   void poll(Instant now);
+  // These two are for a connection that ConnectionTable has retained.
+  void send_last_message(Bytes message);
+  void receive_last_message(Instant now, const ControlHeader& header, const Datagram& datagram);
   void send_frames_once(std::span<const Buffer> frames);
 
   const Environment& get_environment() const override { return table_.get_environment(); }
@@ -111,6 +114,8 @@ class SecureConnection final : public Connection {
   void add_media_sources();
   // Closes without telling the peer or the handler.
   void discard();
+  // Call it directly after an established connection was discarded.
+  void retain_if_revoked(Instant now, CloseReason reason);
   // Closes, and tells both the peer and the handler.
   void fail(Instant now, CloseReason reason);
 
@@ -172,6 +177,8 @@ class SecureConnection final : public Connection {
   std::unique_ptr<PartJoiner> part_joiner_;
   // Null until media input is enabled.
   std::unique_ptr<TagList> tag_list_;
+  LastMessageHandler last_message_handler_;
+  int last_message_count_ = 0;
 };
 
 }  // namespace feedrelay

@@ -17,6 +17,8 @@ constexpr Duration kStartTimeout = 7500ms;
 constexpr Duration kJoinTimeout = 2s;
 // With names of the maximum length, these and the current span fit a ReportBatch.
 constexpr size_t kMaxClosedSpansPerReport = 6;
+// With the final report, these stay within an edge's limit on a client's messages.
+constexpr size_t kMaxBacklogReportCount = 48;
 // Without acknowledgements the oldest span is then dropped, and the records show its time as unreported.
 constexpr size_t kMaxClosedSpanCount = 1024;
 
@@ -76,6 +78,16 @@ bool DeliveryReporter::receive_message(Bytes message) {
   std::erase_if(closed_, [&](const DeliverySpan& span) { return span.index < acknowledgement->end_index; });
   has_news_ |= acknowledgement->end_index == 0 || !closed_.empty();
   return true;
+}
+
+std::vector<Buffer> DeliveryReporter::take_backlog() {
+  std::vector<Buffer> messages;
+  while (closed_.size() > kMaxClosedSpansPerReport && messages.size() < kMaxBacklogReportCount) {
+    messages.push_back(encode_report(false));
+    // Nothing repeats them, so each span is in two messages.
+    closed_.erase(closed_.begin(), closed_.begin() + kMaxClosedSpansPerReport / 2);
+  }
+  return messages;
 }
 
 std::optional<Buffer> DeliveryReporter::finish() {

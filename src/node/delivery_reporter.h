@@ -45,6 +45,8 @@ class DeliveryReporter final : public SuspensionListener {
   std::optional<Buffer> poll(Instant now);
   // Returns false unless `message` is an acknowledgement for this subscription.
   bool receive_message(Bytes message);
+  // Returns messages with the unacknowledged spans that the result of finish has no room for. Call it before that.
+  std::vector<Buffer> take_backlog();
   // Returns the last message, if the subscription was accepted.
   std::optional<Buffer> finish();
 

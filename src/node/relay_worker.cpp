@@ -4,6 +4,7 @@
 
 #include "admission/admission_messages.h"
 #include "connection/input_wait.h"
+#include "node/delivery_messages.h"
 
 namespace feedrelay {
 namespace {
@@ -35,6 +36,13 @@ class RelayWorker::Peer final : public ConnectionHandler {
     } else if (!link || !link->receive_message(now, path_index, message)) {
       ++worker_.invalid_message_count_;
     }
+  }
+  // A client that has lost its rights may still complete its delivery records.
+  LastMessageHandler create_last_message_handler() override {
+    if (!node_name.empty() || !link) return {};
+    return [&owner = worker_.owner_, peer = id](Instant now, Bytes message) {
+      if (message.front() == DeliveryReport::kType) owner.on_peer_message(now, peer, message);
+    };
   }
   void on_closed(Instant now, CloseReason reason) override { worker_.remove_peer(now, *this, reason); }
 

@@ -7,6 +7,8 @@ constexpr Duration kMaxWait = 200ms;
 // A final report is repeated at doubling intervals between these ages.
 constexpr Duration kFirstRepetitionAge = 1s;
 constexpr Duration kMaxRepetitionAge = 10min;
+// The connection passes on no report that is later.
+constexpr Duration kLastReportTimeout = 10s;
 constexpr size_t kMaxFinalReportCount = 20'000;
 // An upper bound for the integers of a ForwardedReport.
 constexpr size_t kEntryOverheadBytes = 22;
@@ -21,17 +23,37 @@ size_t get_entry_bytes(const std::string& client, Bytes message) {
 void ReportForwarder::remove_client(Instant now, PeerId peer, CloseReason reason) {
   auto client = clients_.extract(peer);
   if (!client) return;
-  // A client that has lost its rights cannot send a final report.
-  if (reason == CloseReason::kRevoked || reason == CloseReason::kExpired)
-    add_entry(now, peer, {client.mapped().name, {}, now});
-  const auto report = decode_message<DeliveryReport>(client.mapped().last_report);
+  // A client that has lost its rights may send no final report.
+  if (reason == CloseReason::kRevoked || reason == CloseReason::kExpired) {
+    add_entry(now, peer, rejected_clients_[peer] = {client.mapped().name, {}, now});
+    rejection_time_ = now;
+  }
+  repeat_final_report(now, peer, std::move(client.mapped()));
+}
+
+void ReportForwarder::repeat_final_report(Instant now, PeerId peer, Client client) {
+  const auto report = decode_message<DeliveryReport>(client.last_report);
   if (report && report->is_final && final_reports_.size() < kMaxFinalReportCount)
-    final_reports_.emplace(now + kFirstRepetitionAge, std::pair{peer, std::move(client.mapped())});
+    final_reports_.emplace(now + kFirstRepetitionAge, std::pair{peer, std::move(client)});
+}
+
+bool ReportForwarder::add_last_report(Instant now, PeerId peer, Bytes message) {
+  const auto position = rejected_clients_.find(peer);
+  if (position == rejected_clients_.end() || get_entry_bytes(position->second.name, message) > kMaxBatchBytes)
+    return false;
+  Client& client = position->second;
+  const auto report = decode_message<DeliveryReport>(message);
+  if (!report || !report->is_final || !client.last_report.empty()) return true;
+  client = {client.name, {message.begin(), message.end()}, now};
+  add_entry(now, peer, client);
+  repeat_final_report(now, peer, client);
+  return true;
 }
 
 bool ReportForwarder::add_report(Instant now, PeerId peer, Bytes message) {
   const auto position = clients_.find(peer);
-  if (position == clients_.end() || get_entry_bytes(position->second.name, message) > kMaxBatchBytes) return false;
+  if (position == clients_.end()) return add_last_report(now, peer, message);
+  if (get_entry_bytes(position->second.name, message) > kMaxBatchBytes) return false;
   Client& client = position->second;
   client.last_report.assign(message.begin(), message.end());
   client.report_time = now;
@@ -48,6 +70,7 @@ void ReportForwarder::add_entry(Instant now, PeerId peer, const Client& client) 
 }
 
 Instant ReportForwarder::poll(Instant now) {
+  if (!rejected_clients_.empty() && now - rejection_time_ > kLastReportTimeout) rejected_clients_.clear();
   while (!final_reports_.empty() && final_reports_.begin()->first <= now) {
     auto entry = final_reports_.extract(final_reports_.begin());
     const auto& [peer, client] = entry.mapped();

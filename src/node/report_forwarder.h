@@ -20,7 +20,8 @@ class ReportForwarder {
   void add_client(PeerId peer, const std::string& name) { clients_[peer].name = name; }
   void remove_client(Instant now, PeerId peer, CloseReason reason);
   bool has_client(PeerId peer) const { return clients_.contains(peer); }
-  // Returns false if `peer` is no client, or `message` is too long for a batch.
+  // Returns false if `peer` is no client, or `message` is too long for a batch. A client that has just lost its rights
+  // counts as one for a single final report.
   bool add_report(Instant now, PeerId peer, Bytes message);
   Instant poll(Instant now);
 
@@ -32,10 +33,14 @@ class ReportForwarder {
   };
 
   void add_entry(Instant now, PeerId peer, const Client& client);
+  void repeat_final_report(Instant now, PeerId peer, Client client);
+  bool add_last_report(Instant now, PeerId peer, Bytes message);
   void flush(Instant now);
 
   std::function<void(Bytes message)> send_batch_;
   absl::flat_hash_map<PeerId, Client> clients_;
+  absl::flat_hash_map<PeerId, Client> rejected_clients_;  // Revoked or expired.
+  Instant rejection_time_ = kLongAgo;                     // Of the last one.
   // By the time of their next repetition. Their senders have left, and the gateways may be restarting.
   std::multimap<Instant, std::pair<PeerId, Client>> final_reports_;
   ReportBatch batch_;  // Until the flush, each `wait` holds the time of arrival.

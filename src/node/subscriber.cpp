@@ -64,7 +64,7 @@ class Subscriber::State final : public SubscriberHost {
       return kNever;
     }
     reporter_.note_lateness(now, now - planned_review_time_);
-    const Instant release_deadline = release_buffer_.poll(now);
+    const Instant release_deadline = is_refused_ ? kNever : release_buffer_.poll(now);
     if (now >= endpoint_deadline_) endpoint_deadline_ = endpoint_.poll(now);
     if (now >= review_time_) {
       review(now);
@@ -238,7 +238,11 @@ class Subscriber::State final : public SubscriberHost {
 
   void report_verdict(Instant now, const Verdict& verdict) override {
     // The selector then disconnects the edges.
-    if (verdict.is_final_refusal()) send_final_report();
+    if (verdict.is_final_refusal()) {
+      is_refused_ = true;
+      listener_.write_released_packets(now);
+      send_final_report();
+    }
     listener_.on_verdict(now, verdict);
   }
 
@@ -254,11 +258,17 @@ class Subscriber::State final : public SubscriberHost {
 
   // Nothing acknowledges it, so every edge gets copies.
   void send_final_report() {
+    for (const Buffer& message : reporter_.take_backlog()) {
+      for (const auto& peer : peers_) {
+        if (peer->link) send_message(peer->id, message);
+      }
+    }
     const std::optional<Buffer> report = reporter_.finish();
     if (!report) return;
     for (const auto& peer : peers_) {
       for (int copy = 0; copy < kFinalReportCount && peer->link; ++copy) send_message(peer->id, *report);
     }
+    for (int copy = 0; copy < kFinalReportCount; ++copy) endpoint_.send_last_message(*report);
   }
 
   void review(Instant now) {
@@ -413,6 +423,7 @@ class Subscriber::State final : public SubscriberHost {
   Instant planned_review_time_ = kNever;
   uint64_t invalid_message_count_ = 0;
   bool is_closed_ = false;
+  bool is_refused_ = false;  // The final report is sent, so nothing more may be released.
   std::unique_ptr<EdgeSelector> selector_;
 };
 

@@ -17,6 +17,8 @@ class SubscriberListener : public OutputListener {
  public:
   // The subscriber retries by itself, unless the refusal is final. Failover reports nothing.
   virtual void on_verdict(Instant now, const Verdict& verdict) = 0;
+  // A final refusal follows, whose report does not count what an output still queues.
+  virtual void write_released_packets(Instant /*now*/) {}
 };
 
 struct SubscriberOptions {

@@ -10,6 +10,9 @@
 namespace feedrelay {
 namespace {
 
+// An open event that has a writer is renewed far more often, by any plausible clock.
+constexpr Duration kMaxOpenAge = 10 * kMaxCheckpointInterval;
+
 // Sorts `events` by start, and joins those that touch.
 std::vector<Event> join_events(std::vector<Event> events) {
   std::ranges::stable_sort(events, {}, &Event::start);
@@ -59,19 +62,23 @@ std::string describe_event(const Event& event) {
 }
 
 EventIndex::EventIndex(std::span<const Record> records) {
-  for (size_t index = 0; index < records.size(); ++index) {
-    const Record& record = records[index];
-    if (!record.is_event()) continue;
+  for (const Record& record : records) {
     if (record.event == EventKind::kRegionActive) {
       activities_.emplace(record.start, Activity{record.subject, record.get_end(), record.silence});
       last_activity_time_ = std::max(last_activity_time_, record.get_end());
-      continue;
+      activity_ends_[record.subject] = std::max(activity_ends_[record.subject], record.get_end());
+    } else if (record.event == EventKind::kRegionUnreachable) {
+      unreachable_ends_[record.subject] = std::max(unreachable_ends_[record.subject], record.get_end());
     }
+  }
+  for (size_t index = 0; index < records.size(); ++index) {
+    const Record& record = records[index];
+    if (!record.is_event() || record.event == EventKind::kRegionActive) continue;
     const bool is_last = index + 1 == records.size() || records[index + 1].series != record.series;
-    const bool is_ongoing = is_last && record.status == RecordStatus::kOpen && !record.is_evidence();
+    const bool is_open = is_last && record.status == RecordStatus::kOpen && !record.is_evidence();
     std::vector<Event>& events = events_[{record.event, record.subject}];
     events.push_back(
-        {record.event, record.subject, record.node, record.start, is_ongoing ? kOngoing : record.get_end()});
+        {record.event, record.subject, record.node, record.start, is_open ? find_open_end(record) : record.get_end()});
     if (record.event == EventKind::kRegionUnreachable)
       region_events_[{record.region, record.subject}].push_back(events.back());
   }
@@ -80,6 +87,16 @@ EventIndex::EventIndex(std::span<const Record> records) {
   for (auto& [key, events] : events_) {
     if (key.first == EventKind::kOffAir) events = remove_air_time(events);
   }
+}
+
+// Nobody closes an event after its region has been removed, or has been down for longer than gateways keep records.
+WallTime EventIndex::find_open_end(const Record& record) const {
+  const auto get_end = [&](const std::map<std::string, WallTime>& ends) {
+    return ends.contains(record.region) ? ends.at(record.region) : WallTime{};
+  };
+  if (get_end(activity_ends_) > record.get_end() + kMaxOpenAge) return record.get_end();
+  const WallTime end = std::max(record.get_end(), get_end(unreachable_ends_));
+  return last_activity_time_ > end + kMaxOpenAge ? end : kOngoing;
 }
 
 // A gateway may learn only later that a publisher had started.

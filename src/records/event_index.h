@@ -48,6 +48,7 @@ class EventIndex {
     Duration delay{};
   };
 
+  WallTime find_open_end(const Record& record) const;
   std::vector<Event> remove_air_time(const std::vector<Event>& off_air_events) const;
   std::set<std::string> list_active_regions(WallTime time, Duration margin) const;
   const Event* find_region_event(const std::string& observer, const std::string& region, WallTime time) const;
@@ -55,6 +56,9 @@ class EventIndex {
 
   std::multimap<WallTime, Activity> activities_;  // By start.
   WallTime last_activity_time_;
+  // By region: the latest ends of its activity, and of the records that say that it is unreachable.
+  std::map<std::string, WallTime> activity_ends_;
+  std::map<std::string, WallTime> unreachable_ends_;
   std::map<std::pair<EventKind, std::string>, std::vector<Event>> events_;
   // By the observer's region and the unreachable one; then by start, and disjoint.
   std::map<std::pair<std::string, std::string>, std::vector<Event>> region_events_;

@@ -48,6 +48,35 @@ TEST_F(RevocationTest, ClientThatReachesOnlyARevokedNodeLeavesIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(to_revoked.close_reason), "close_reason");
 }
 
+TEST_F(RevocationTest, RevokedClientCanSendOnlyAFewLastMessagesAndGetsNothing) {
+  const RecordingHandler& dialler = connect();
+  add_entry(server, sign_state(client, CertificateState::kRevoked));
+  network.run_for(1s);
+  ASSERT_EQ(dialler.close_reason, CloseReason::kRevoked);
+  size_t datagram_count = 0;
+  network.filter = [&](const SentDatagram&) { return ++datagram_count > 0; };
+  client.endpoint->send_last_message(Buffer{'a'});
+  const size_t sent_count = datagram_count;
+  network.run_for(1s);
+  const RecordingHandler& acceptor = server.accepted.back();
+  ASSERT_FALSE(acceptor.last_messages.empty());
+  EXPECT_EQ(acceptor.last_messages.front(), "a");
+  EXPECT_EQ(datagram_count, sent_count);
+  for (int count = 0; count < 100; ++count) client.endpoint->send_last_message(Buffer{'b'});
+  network.run_for(1s);
+  EXPECT_EQ(acceptor.last_messages.size(), 64U);
+  EXPECT_TRUE(acceptor.messages.empty());
+}
+
+TEST_F(RevocationTest, RevokedClientsLastMessageIsIgnoredAfterTheTimeout) {
+  connect();
+  add_entry(server, sign_state(client, CertificateState::kRevoked));
+  network.run_for(11s);
+  client.endpoint->send_last_message(Buffer{'a'});
+  network.run_for(1s);
+  EXPECT_TRUE(server.accepted.back().last_messages.empty());
+}
+
 TEST_F(RevocationTest, LongListReachesNodesThroughLossAndClientsGetOnlyTheNodesEntries) {
   for (uint64_t index = 0; index < 200; ++index)
     add_entry(server, sign_revocation({.serial = fmt::format("{:016x}", index), .concerns_node = index % 8 == 0}));

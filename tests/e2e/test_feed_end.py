@@ -4,7 +4,6 @@ import json
 import signal
 import time
 
-import pytest
 from local_network import run_feedrelay, wait_until
 
 
@@ -83,7 +82,6 @@ def test_the_totals_include_the_last_packets_before_a_grant_expires(network, liv
     wait_until(lambda: list_released_bytes(network) == [output_path.stat().st_size], "the report has every byte")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a revocation closes the connection before the final report")
 def test_the_totals_include_the_last_packets_before_a_revocation(network, live_feed):
     network.start_nodes()
     live_feed.start()
@@ -94,4 +92,4 @@ def test_the_totals_include_the_last_packets_before_a_revocation(network, live_f
     run_feedrelay("revoke", "--config", network.config_path, "site")
     network.processes.pop("site").wait(30)
     wait_for_view(network, lambda view: view["subscriptions"] == 1, "the subscription has ended")
-    assert list_released_bytes(network) == [output_path.stat().st_size]
+    wait_until(lambda: list_released_bytes(network) == [output_path.stat().st_size], "the report has every byte")

@@ -1,5 +1,7 @@
 // A real release buffer and delivery reporter, under random faults at every position of a match. The report agrees with
 // the packets that were published and not released.
+#include <gtest/gtest-spi.h>
+
 #include "feed/release_buffer.h"
 #include "node/delivery_reporter.h"
 #include "tests/monitoring/record_network.h"
@@ -211,6 +213,23 @@ TEST_P(FaultScheduleTest, EachHalfHasTheGapOfItsMissedPackets) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScheduleTest, testing::Range<uint64_t>(0, 96));
+
+class CutOffExitTest : public FaultScheduleTest {};
+
+// Open bug: the process ends without a path to any node, and keeps nothing on a disk.
+TEST_P(CutOffExitTest, TheTotalsIncludeWhatWasReleasedAfterTheLastReport) {
+  runs_.push_back({EpochId{1}, {now_, now_ + kHalfDuration}});
+  fault_ = Fault::kAccessLink;
+  fault_time_.start = now_ + 10s;
+  feed_.demand.first_slot = now_;
+  run_until(now_ + 20s);
+  run_for(10s);
+  const json totals = create_report({.client = "holder"})["clients"][0];
+  EXPECT_GT(totals["gap_seconds_by_cause"]["unreported"], 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals["released_packets"], runs_[0].released.size()), "released_packets");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CutOffExitTest, testing::Values(0));
 
 }  // namespace
 }  // namespace feedrelay::records_test

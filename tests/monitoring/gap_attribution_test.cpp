@@ -143,6 +143,21 @@ TEST_F(GapAttributionTest, ARegionThatDiesAfterACutOfItsDirectPathsIsAnOutage) {
   EXPECT_THAT(list_outages(), ElementsAre("network: far"));
 }
 
+TEST_F(GapAttributionTest, AnEventThatNobodyClosedExplainsNoLaterGap) {
+  add_span(kLastMile, 2s, 8s, 100);
+  for (const char* region : {"b", "removed"}) {
+    std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_events({});
+    records.push_back({.series = {"", UINT64_MAX},
+                       .event = EventKind::kNodeUnreachable,
+                       .subject = "b-edge",
+                       .region = region,
+                       .start = kStart - 72h,
+                       .duration = 5s});
+    records.push_back(spans_[0]);
+    EXPECT_EQ(create_delivery_report(*config_, records, {}, get_time().wall_time)["gaps"][0]["cause"], "last_mile");
+  }
+}
+
 TEST_F(GapAttributionTest, AnEdgeThatReturnsAfterItsGatewayExplainsTheWholeGap) {
   stop_region_b();
   run_for(10s);

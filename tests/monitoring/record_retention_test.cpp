@@ -1,4 +1,6 @@
 // Restarts, late peers and faulty clients neither change nor displace stored records.
+#include <gtest/gtest-spi.h>
+
 #include "tests/monitoring/record_network.h"
 
 namespace feedrelay::records_test {
@@ -81,6 +83,25 @@ TEST_F(RecordRetentionTest, ReconnectingDoesNotRenewAClientsAllowance) {
                             encode_message(ReportBatch{{{PeerId{id / 500}, "faulty", 0s, report}}}));
   }
   EXPECT_LT(gateway.get_ledger().get_size(), 31'000);
+}
+
+// Open bug: a limit on the total would also refuse the true records of a subscriber whose link keeps failing.
+TEST_F(RecordRetentionTest, AClientThatKeepsReconnectingStopsAddingRecords) {
+  RecordKeeper& gateway = keepers_.at("a-gateway-1");
+  uint64_t id = 0;
+  const auto add_records = [&] {
+    for (const uint64_t end = id + 31'000; id < end; ++id) {
+      const Buffer report = encode_message(DeliveryReport{id, "feed", 1s, true, {{}}});
+      gateway.receive_message(get_time(), "a-edge",
+                              encode_message(ReportBatch{{{PeerId{id / 500}, "faulty", 0s, report}}}));
+    }
+    return gateway.get_ledger().get_size();
+  };
+  const size_t first_count = add_records();
+  run_for(10s);
+  const size_t added_count = add_records() - first_count;
+  EXPECT_LE(added_count, 10 * 5 + 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(added_count, 0), "added_count");
 }
 
 TEST_F(RecordRetentionTest, ClientsWithManyRecentRecordsDisplaceOnlyTheirOwn) {

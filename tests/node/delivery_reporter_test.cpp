@@ -175,6 +175,16 @@ TEST_F(DeliveryReporterTest, RepeatsSpansUntilTheyAreAcknowledged) {
   for (uint32_t index = 1; index < spans_.size(); ++index) EXPECT_EQ(spans_[index].start, spans_[index - 1].end);
 }
 
+TEST_F(DeliveryReporterTest, SendsEveryUnacknowledgedSpanAtTheEnd) {
+  for (int count = 0; count < 10; ++count) {
+    reporter_.on_gap(now_, kEpoch, {0, 1});
+    run_for(2s);
+  }
+  for (const Buffer& message : reporter_.take_backlog()) receive_report(message);
+  receive_report(reporter_.finish().value());
+  EXPECT_EQ(spans_.size(), 22);
+}
+
 TEST_F(DeliveryReporterTest, BlamesTheLastMileForALinkThatFailsInShortBursts) {
   for (int count = 0; count < 5; ++count) {
     link_.is_failing = true;

@@ -29,6 +29,9 @@ struct RecordingHandler final : ConnectionHandler {
     last_path_index = path_index;
     ++media_call_count;
   }
+  LastMessageHandler create_last_message_handler() override {
+    return [this](Instant /*now*/, Bytes message) { last_messages.emplace_back(message.begin(), message.end()); };
+  }
   void on_closed(Instant /*now*/, CloseReason reason) override {
     FEEDRELAY_CHECK(!close_reason);
     close_reason = reason;
@@ -45,6 +48,7 @@ struct RecordingHandler final : ConnectionHandler {
   std::optional<Instant> connect_time;
   std::optional<CloseReason> close_reason;
   std::vector<std::string> messages;
+  std::vector<std::string> last_messages;
   std::vector<Sequence> sequences;
   size_t last_path_index = 0;
   size_t media_call_count = 0;
