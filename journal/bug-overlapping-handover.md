@@ -12,3 +12,7 @@ its input has passed the boundary, and numbers from the payload after that one. 
 **Test.** `OverlapTest`.
 
 **Cost.** After an overlap, the first packets wait for a tenth of the delay, or up to a third if the input is held. They are not spooled meanwhile.
+
+**Still open.** A successor that starts after its predecessor's end, with a copy so late that it begins before that end, repeats the overlap.
+Dropping it would also drop the start of a second publication of the same content. A successor whose input ends before it is accepted keeps the
+time estimate, and can repeat a payload. `HandoverTest.ASuccessorThatStartsAfterTheEndWithALaterCopyRepeatsNoPayload` is expected to fail.

@@ -7,6 +7,8 @@
 #include "base/rtp_sequence.h"
 #include "node/dial_options.h"
 #include "node/feed_stamper.h"
+#include "node/narrow_uplink_detector.h"
+#include "node/predecessor_tracker.h"
 #include "node/publisher_refusal.h"
 #include "node/publisher_session.h"
 #include "node/standby_monitor.h"
@@ -27,20 +29,8 @@ constexpr Duration kDampingMemory = 1min;
 // meanwhile.
 constexpr Duration kNumberingTimeout = 500ms;
 
+// Ingests accept one change of the epoch per second.
 constexpr Duration kMinRenumberingTime = 1100ms;
-// A publisher that fails has announced, and not sent, the packets of at most this long.
-constexpr Duration kMaxUnsentInput = 200ms;
-
-// Uplinks stay too narrow for a second copy of the feed for this many delays after the last evidence.
-constexpr int kNarrowMemoryDelays = 4;
-
-// True if a path is full, and the others have not been seen to leave room for a second copy at `rate`.
-bool is_narrow(const LinkStatus& link, DataRate rate) {
-  const auto is_full = [](const PathStatus& path) { return path.capacity < kUnlimitedRate; };
-  DataRate total;
-  for (const PathStatus& path : link.paths) total += is_full(path) ? path.capacity : path.delivery_rate * 2;
-  return link.feed_count > 0 && std::ranges::any_of(link.paths, is_full) && total < rate * 2;
-}
 
 }  // namespace
 
@@ -128,6 +118,8 @@ class Publisher::State final : public FeedProvider {
     finish_time_ = std::min(finish_time_, now);
     replacement_end_time_ = kNever;
     if (!has_input_failed) request_.activity.end_time = now;
+    // Without further input there is no new epoch, and the old one must not air again.
+    request_.is_replaced |= needs_new_epoch_;
     if (!request_.is_replaced) request_.final_packet = stamper_.find_last_packet();
     send_request();
     review_time_ = kLongAgo;
@@ -271,8 +263,7 @@ class Publisher::State final : public FeedProvider {
       const bool is_successor = is_accepted_ && *end_time > air_start_time_ &&
                                 (follows_outage || reply->highest_term.outranks(request_.term));
       // Another estimate of a known end must not move the start of this epoch.
-      const bool is_later_end =
-          !predecessor_ || (reply->predecessor && reply->predecessor->position.is_after(predecessor_->position));
+      const bool is_later_end = predecessor_.has_later_end(*reply);
       if (is_successor || !is_accepted_ || (!request_.is_takeover && *end_time < air_start_time_ && is_later_end))
         stamper_.discard_superseded_packets(*end_time);
       was_replaced |= is_successor;
@@ -302,14 +293,15 @@ class Publisher::State final : public FeedProvider {
     stamper_.set_parameters(parameters);
     if (awaits_numbering_) start_numbering(now);
     // The numbering may have timed out, or the predecessor has sent more packets since.
-    const std::optional<uint16_t> rtp_sequence = find_next_rtp_sequence();
+    const std::optional<uint16_t> rtp_sequence = predecessor_.find_next_rtp_sequence();
     const bool is_misnumbered = options_.continues_rtp_sequence && rtp_sequence && rtp_sequence != first_rtp_sequence_;
+    // A restarted ingest learns of the predecessor only after its acceptance.
+    const std::optional<LastPacket> last = predecessor_.find_last_packet();
+    predecessor_.follow_packet(last);
+    if (last) stamper_.discard_superseded_packets(last->time);
     // Input that another publisher has aired must not use up sequence numbers of the epoch that airs.
     const bool has_overlap = (options_.continues_rtp_sequence || needs_new_epoch_) &&
                              stamper_.get_live_start_time() > environment_.start_time;
-    predecessor_ = find_predecessor();
-    numbered_end_ =
-        predecessor_ && options_.continues_rtp_sequence ? std::optional(predecessor_->position) : std::nullopt;
     if ((std::exchange(needs_new_epoch_, false) || is_misnumbered || has_overlap) && !scheduler_.is_draining()) {
       stamper_.restart_epoch(now, rtp_sequence);
       awaits_handover_ = has_overlap;
@@ -320,34 +312,11 @@ class Publisher::State final : public FeedProvider {
     request_.confirmation_time = air_start_time_ = now;
   }
 
-  BoundaryPayload get_predecessor_payload() const {
-    const Instant announced_time = stamper_.get_live_start_time();
-    // Much later packets than these ingests have received have aired through another one.
-    if (!predecessor_ || predecessor_->time < announced_time - kMaxUnsentInput) return {announced_time};
-    return {predecessor_->time, predecessor_->position.payload_hash};
-  }
+  BoundaryPayload get_predecessor_payload() const { return predecessor_.get_boundary(stamper_.get_live_start_time()); }
 
   void complete_handover(Instant now) {
     awaits_handover_ = false;
-    if (const std::optional<LastPacket> newest = find_predecessor()) predecessor_ = newest;
     stamper_.stamp_after_predecessor(now, history_, get_predecessor_payload());
-  }
-
-  // The last packet that any ingest has from another publisher.
-  std::optional<LastPacket> find_predecessor() const {
-    std::optional<LastPacket> newest;
-    for (const auto& session : sessions_) {
-      const std::optional<PublishReply> reply = session->get_reply();
-      if (reply && reply->predecessor && (!newest || reply->predecessor->position.is_after(newest->position)))
-        newest = reply->predecessor;
-    }
-    return newest;
-  }
-
-  std::optional<uint16_t> find_next_rtp_sequence() const {
-    const std::optional<LastPacket> predecessor = find_predecessor();
-    return predecessor ? std::optional(get_rtp_sequence(predecessor->position.epoch, predecessor->position.end))
-                       : std::nullopt;
   }
 
   bool is_numbering_due(Instant now) const {
@@ -361,21 +330,14 @@ class Publisher::State final : public FeedProvider {
   // A predecessor that returns from an outage supplies packets whose RTP sequence numbers this epoch has used too.
   // Running subscribers then renumber it, and later ones would not. They all agree again from the next epoch on.
   void review_numbering(Instant now) {
-    // Ingests accept one change of the epoch per second.
-    if (!is_accepted_ || !numbered_end_ || request_.is_replaced || now < air_start_time_ + kMinRenumberingTime) return;
-    PredecessorEnd& numbered_end = *numbered_end_;
-    for (const auto& session : sessions_) {
-      const std::optional<PublishReply> reply = session->get_reply();
-      const std::optional<PredecessorEnd> end = reply ? reply->drained_end : std::nullopt;
-      if (end && end->epoch == numbered_end.epoch && end->end > numbered_end.end &&
-          stamper_.skip_rtp_sequences(now, static_cast<uint16_t>(end->end - numbered_end.end)))
-        numbered_end = *end;
-    }
+    if (!is_accepted_ || request_.is_replaced || now < air_start_time_ + kMinRenumberingTime) return;
+    const uint64_t count = options_.continues_rtp_sequence ? predecessor_.count_drained_packets() : 0;
+    if (count > 0 && stamper_.skip_rtp_sequences(now, static_cast<uint16_t>(count))) predecessor_.skip_packets(count);
   }
 
   void start_numbering(Instant now) {
     awaits_numbering_ = false;
-    first_rtp_sequence_ = find_next_rtp_sequence();
+    first_rtp_sequence_ = predecessor_.find_next_rtp_sequence();
     if (first_rtp_sequence_) stamper_.restart_epoch(now, first_rtp_sequence_);
     stamper_.stamp_remaining_input(now, history_);
   }
@@ -454,11 +416,11 @@ class Publisher::State final : public FeedProvider {
   // epoch.
   std::optional<uint16_t> choose_rtp_sequence(Instant now, const Takeover& takeover) const {
     const std::optional<EpochCut>& cut = takeover.cut;
-    const std::optional<LastPacket> predecessor = find_predecessor();
+    const std::optional<LastPacket> predecessor = predecessor_.find_last_packet();
     const bool is_past_cut = cut && !cut->is_seamless &&
                              now - takeover.checkpoint.time > stamper_.get_delay() * 2 / 3 && predecessor &&
                              predecessor->position.epoch == cut->epoch && predecessor->position.end > cut->end;
-    return cut && !is_past_cut ? get_rtp_sequence(cut->epoch, cut->end) : find_next_rtp_sequence();
+    return cut && !is_past_cut ? get_rtp_sequence(cut->epoch, cut->end) : predecessor_.find_next_rtp_sequence();
   }
 
   void claim_feed(Instant now, const Takeover& takeover) {
@@ -486,7 +448,7 @@ class Publisher::State final : public FeedProvider {
     spdlog::warn("taking over feed {} ({}) {}", options_.feed, claim.reason,
                  cut && cut->is_seamless ? "in the same stream" : "at a keyframe");
     standby_.reset();
-    numbered_end_.reset();
+    predecessor_.follow_packet({});
     PublicationState& publication = stamper_.get_publication();
     is_accepted_ = publication.are_timestamps_final = true;
     request_.confirmation_time = request_.acceptance_time = air_start_time_ = now;
@@ -506,12 +468,9 @@ class Publisher::State final : public FeedProvider {
 
   // All ingests share the uplinks, so a request through another one would only add to a lag.
   void review_uplinks(Instant now) {
-    const auto narrow_count = std::ranges::count_if(
-        sessions_, [&](const auto& session) { return is_narrow(session->get_status(now), feed_.get_wire_rate()); });
-    // With one uplink, a single full link may be the fault of its ingest.
-    if (narrow_count >= (environment_.uplinks.size() > 1 ? 1 : 2))
-      narrow_end_ = now + kNarrowMemoryDelays * stamper_.get_delay();
-    feed_.set_offer(now < narrow_end_ ? Offer{.fetch_ms = Offer::kNoRoom, .is_busy = true} : Offer{});
+    const bool is_narrow = narrow_uplinks_.review_links(now, sessions_, environment_.uplinks.size(),
+                                                        feed_.get_wire_rate(), stamper_.get_delay());
+    feed_.set_offer(is_narrow ? Offer{.fetch_ms = Offer::kNoRoom, .is_busy = true} : Offer{});
   }
 
   // An ingest closes the connection of a publisher that it replaces, so none came between two acceptances on one.
@@ -555,7 +514,9 @@ class Publisher::State final : public FeedProvider {
     } else if (acceptance) {
       first_acceptance_time_ = std::min(first_acceptance_time_, now);
       if (!is_accepted_ && is_awaiting_reply && now - first_acceptance_time_ < kSecondOpinionTimeout) return;
-      if (is_predecessor_pending && !find_predecessor() && now - first_acceptance_time_ < kNumberingTimeout) return;
+      if (is_predecessor_pending && !predecessor_.find_last_packet() &&
+          now - first_acceptance_time_ < kNumberingTimeout)
+        return;
       // A lone ingest disagrees with the host's clock. An archive's vote is worth a short wait.
       if (!stamper_.get_publication().are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout)
         return;
@@ -583,11 +544,9 @@ class Publisher::State final : public FeedProvider {
   bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
   std::optional<uint16_t> first_rtp_sequence_;  // If the ingests have named one.
   bool needs_new_epoch_ = false;
-  std::optional<LastPacket> predecessor_;       // Which the epoch on the air follows.
-  std::optional<PredecessorEnd> numbered_end_;  // Which its RTP sequence numbers continue.
-  bool awaits_handover_ = false;                // The epoch is empty until the input is known to have passed it.
-  Instant replacement_end_time_ = kNever;       // Until then, a replaced epoch is repaired.
-  bool is_paired_ = options_.is_standby;        // The feed has had a standby.
+  bool awaits_handover_ = false;           // The epoch is empty until the input is known to have passed it.
+  Instant replacement_end_time_ = kNever;  // Until then, a replaced epoch is repaired.
+  bool is_paired_ = options_.is_standby;   // The feed has had a standby.
   InputHistory history_;
   std::optional<StandbyMonitor> standby_;
   bool is_recording_ = false;  // As the standby.
@@ -602,12 +561,13 @@ class Publisher::State final : public FeedProvider {
   Instant first_acceptance_time_ = kNever;
   Instant air_start_time_ = kNever;
   Instant finish_time_ = kNever;  // Or that of a successor's first packet.
-  Instant narrow_end_ = kLongAgo;
+  NarrowUplinkDetector narrow_uplinks_;
   Instant review_time_ = kLongAgo;
 
   Endpoint endpoint_;
   Scheduler scheduler_;
   std::vector<std::unique_ptr<PublisherSession>> sessions_;
+  PredecessorTracker predecessor_{sessions_};
 };
 
 Publisher::Publisher(const Environment& environment, PublisherOptions options)

@@ -229,14 +229,23 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
   for (auto checkpoint = chosen.base(); checkpoint != checkpoints_.end(); ++checkpoint) {
     if (auto takeover = find_seamless_cut(*checkpoint, false)) return *takeover;
   }
-  // Another stream needs no fingerprint at the cut, so the packets that the gateways hold after it air too.
-  if (const auto next = chosen.base(); next != checkpoints_.end() && is_safe_cut(*chosen) && coverage_ &&
-                                       coverage_->sequence_end > chosen->end && coverage_->sequence_end < next->end) {
-    return {EpochCut{next->epoch, coverage_->sequence_end.value_or(chosen->end), next->timestamp}, *chosen,
-            find_keyframe(history, next->time + input_lag)};
+  return choose_keyframe_cut(history, *chosen, input_lag);
+}
+
+// Nothing replaces the packets between such a cut and the keyframe, so it keeps all that the gateways may hold.
+Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const Checkpoint& chosen,
+                                             Duration input_lag) const {
+  Sequence end = chosen.end;
+  if (coverage_ && coverage_->epoch == chosen.epoch) {
+    end = std::clamp(coverage_->sequence_end.value_or(end), end, checkpoints_.back().end);
+  } else {
+    for (const Checkpoint& checkpoint : checkpoints_) {
+      if (history.find_after(checkpoint.time + input_lag) == history.begin()) end = std::max(end, checkpoint.end);
+    }
   }
-  return {EpochCut{chosen->epoch, chosen->end, chosen->timestamp}, *chosen,
-          find_keyframe(history, chosen->time + input_lag)};
+  const Checkpoint& next = *std::ranges::lower_bound(checkpoints_, end, {}, &Checkpoint::end);
+  return {EpochCut{next.epoch, end, next.timestamp}, next.end == end ? next : chosen,
+          find_keyframe(history, next.time + input_lag)};
 }
 
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {

@@ -75,6 +75,8 @@ class StandbyMonitor {
                           InputHistory::Iterator& position) const;
   // At the newest safe checkpoint, or else at the oldest one. If `history` lacks that, at the nearest one that it has.
   Takeover choose_cut(const InputHistory& history, Duration delay, Duration input_lag) const;
+  // For an input that lacks the position of `chosen`. The cut is not before that.
+  Takeover choose_keyframe_cut(const InputHistory& history, const Checkpoint& chosen, Duration input_lag) const;
 
   Instant damping_end_;
   uint64_t term_ = 0;  // The highest one so far, and when it was first seen.

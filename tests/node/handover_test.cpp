@@ -62,6 +62,30 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfThePublisherAndBothIngestsResta
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
 }
 
+TEST_F(HandoverTest, ASuccessorAtRestartedIngestsRepeatsNoPayload) {
+  encode_for(2s);
+  start_publisher(spare_);
+  encode_for(120ms);
+  kill_publisher(main_);
+  restart_ingest(kIngest0);
+  restart_ingest(kIngest1);
+  encode_for(2s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_TRUE(are_payloads_ascending());
+  EXPECT_EQ(releases_.size(), 824);
+}
+
+// An open bug. The input looks like a new publication that begins with the same payloads.
+TEST_F(HandoverTest, ASuccessorThatStartsAfterTheEndWithALaterCopyRepeatsNoPayload) {
+  spare_.encoder.latency_packets = 20;
+  encode_for(2s);
+  finish_publisher(main_);
+  encode_for(30ms);
+  start_publisher(spare_);
+  encode_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
+}
+
 // An open bug: the subscriber has released the successor's packets before anyone can tell it of these.
 TEST_F(HandoverTest, ReportsTheLastPacketsOfAPublisherThatReturnsAfterTheFirstSlotOfItsSuccessor) {
   encode_for(2s);

@@ -289,6 +289,19 @@ TEST_F(StandbyTest, AnEarlierInputCausesNoTakeoverAtTheStartOfTheEncoder) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(standby_.acceptance_count, 0), "acceptance_count");
 }
 
+TEST_F(StandbyTest, ATakeoverAtAKeyframeKeepsTheShortEpochOfAFinishedPublisher) {
+  encode_for(2s);
+  kill_publisher(main_);
+  encode_for(1160ms);
+  finish_publisher(standby_);
+  encode_for(340ms);
+  start_publisher(main_);
+  encode_for(5s);
+  const size_t index = find_takeover();
+  EXPECT_EQ(releases_.at(index - 1).payload, 631);
+  EXPECT_EQ(index, 632);
+}
+
 class EarlyInputTest : public testing::WithParamInterface<Duration>, public StandbyTest {
  protected:
   // At the encoder's start, nothing would show the standby that the other publisher's input is only later.
