@@ -81,6 +81,8 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
     return network_ != nullptr ? std::min(now, network_->get_input_time()) : now;
   }
   Instant get_last_heard_time() const { return last_heard_time_; }
+  // How far the round trip exceeds the shortest one on this connection.
+  Duration get_queue_delay() const { return round_trip_ - std::min(round_trip_, min_round_trip_); }
   LinkCondition get_condition() const { return condition_; }
   Duration get_delay() const { return delay_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.

@@ -159,7 +159,13 @@ bool UpstreamRouter::is_in_large_mesh() const {
 void UpstreamRouter::review_churn(Instant now, size_t live_feed_count) {
   size_t change_count = std::exchange(failure_count_, 0) * kLinkFailureCost;
   for (const auto& [name, upstream] : upstreams_) change_count += upstream->get_link().take_pull_change_count();
-  if (is_in_large_mesh()) churn_limiter_.update(now, {change_count, live_feed_count, config_->delay});
+  if (is_in_large_mesh()) {
+    const auto queued_count = static_cast<size_t>(std::ranges::count_if(upstreams_, [&](const auto& named) {
+      return named.second->get_link().get_queue_delay() > get_failure_timeout(config_->delay) / 8;
+    }));
+    const bool is_congested = is_short_of_cpu_ || 2 * queued_count > upstreams_.size();
+    churn_limiter_.update(now, {change_count, live_feed_count, config_->delay, is_congested});
+  }
   is_damped_ = churn_limiter_.is_damped(now);
   for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(is_damped_);
 }

@@ -14,7 +14,7 @@ class ChurnLimiterTest : public testing::Test {
   double run_for(Duration duration, size_t changes_per_step, size_t live_feed_count) {
     Duration search_time{};
     for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
-      limiter_.update(now_, {limiter_.is_damped(now_) ? 0 : changes_per_step, live_feed_count, kDelay});
+      limiter_.update(now_, {limiter_.is_damped(now_) ? 0 : changes_per_step, live_feed_count, kDelay, is_congested_});
       if (!limiter_.is_damped(now_)) search_time += kStep;
     }
     return to_seconds(search_time) / to_seconds(duration);
@@ -22,6 +22,7 @@ class ChurnLimiterTest : public testing::Test {
 
   ChurnLimiter limiter_;
   Instant now_{1h};
+  bool is_congested_ = true;
 };
 
 TEST_F(ChurnLimiterTest, AFailoverOfEveryFeedOncePerDelayIsNotDamped) {
@@ -41,6 +42,16 @@ TEST_F(ChurnLimiterTest, LastingChurnDecaysAndIsForgottenAfterItsEnd) {
   EXPECT_EQ(run_for(kStep, 1000, 8), 0);
   run_for(2 * kDelay, 0, 8);
   EXPECT_FALSE(limiter_.is_damped(now_));
+}
+
+TEST_F(ChurnLimiterTest, WithoutCongestionOnlyLastingChurnIsDamped) {
+  is_congested_ = false;
+  for (int fault_index = 0; fault_index < 20; ++fault_index) {
+    EXPECT_EQ(run_for(1s, 1000, 8), 1);
+    EXPECT_EQ(run_for(kDelay, 0, 8), 1);
+  }
+  run_for(2 * kDelay, 50, 8);
+  EXPECT_LT(run_for(40 * kDelay, 50, 8), 0.02);
 }
 
 }  // namespace
