@@ -20,4 +20,4 @@ presented while no gateway ran.
 succession gets only spare capacity there, for up to 2 s.
 
 **Limits.** A copy is guaranteed until the coordinator's answer, at most once in 2 s for each edge. If the edge and the coordinator both restart, nothing tells an
-ended subscription from one that their outage has interrupted, and the promise to the second wins.
+ended subscription from one that their outage has interrupted, and the promise to the second wins (`RestartOfTheGatewayAndTheEdge…`, expected to fail).

@@ -1,4 +1,5 @@
 // A modified subscriber that presents its tickets at several edges, or after its subscriptions have ended.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/admission/edge_fixture.h"
@@ -170,6 +171,19 @@ TEST_F(CopiedTicketTest, EndedTicketsThatArePresentedWhileNoGatewayRunsAreRevoke
     run_for(1s);
   }
   EXPECT_EQ(count_honoured_tickets(1), 1);
+}
+
+// An open bug: no node remembers that the subscriptions have ended.
+TEST_F(CopiedTicketTest, RestartOfTheGatewayAndTheEdgeRestoresNoEndedTicket) {
+  const std::vector<Claim> claims = collect_tickets(20);
+  stop_gateway();
+  edges[0].service =
+      create_admission_control({nullptr, edges[0].credentials, 0, now, kTestStartWallTime}, config, edges[0].host);
+  start_gateway();
+  run_for(4s);
+  for (const Claim& claim : claims) send_claim(1, claim);
+  run_for(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_honoured_tickets(1), 1), "count_honoured_tickets");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A publisher whose input begins before its rights do.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/publisher.h"
@@ -31,6 +32,12 @@ TEST(PublisherGrant, InputBeforeTheStartIsNeitherStampedNorSpooled) {
 
 TEST(PublisherGrant, InputIsKeptWhileTheHostClockIsEvidentlyBehind) {
   EXPECT_EQ(stamp_input(kTestStartWallTime + 24h, kTestStartWallTime + 25h).size(), 200U);
+}
+
+// An open bug. The host's clock is an hour behind, so all of this input follows the start of the rights.
+TEST(PublisherGrant, InputIsKeptUntilANodeHasConfirmedTheHostClock) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stamp_input(kTestStartWallTime - 24h, kTestStartWallTime + 30min).size(), 200U),
+                          "stamp_input");
 }
 
 }  // namespace
