@@ -413,7 +413,8 @@ class AdmissionControl final : public RelayAdmissionService {
                           .admission_time = client.get_rank().admission_time,
                           .start_time = client.start_time,
                           .is_silent = client.is_silent,
-                          .generation = client.generation});
+                          .generation = client.generation,
+                          .is_moving = client.claim.kind < ClaimKind::kMove});
     if (origin == ClaimOrigin::kTicket || limit > 0) reporter_.schedule_report(kLoadChangeReportDelay);
   }
 

@@ -287,11 +287,12 @@ struct ClaimNotice {
   bool is_silent = false;  // The subscriber has missed a renewal.
   uint32_t generation = 0;
   bool is_ticket_void = false;  // It repeats a VoidTicket. Unless `kind` is kStandby, the claim uses that ticket.
+  bool is_moving = false;       // The subscriber has lowered its claim, and has not left.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(subscription, kind, origin, max_subscriptions, sequence, request_id, admission_time, start_time, is_silent,
-          generation, is_ticket_void);
+          generation, is_ticket_void, is_moving);
   }
 };
 

@@ -72,7 +72,13 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, Peer
   holder.set_state(subscription, State::kActive);
   subscription.admission_time = std::max(subscription.admission_time, notice.admission_time);
   subscription.max_subscriptions = notice.max_subscriptions;
+  const bool had_share = has_share(now, subscription);
   update_claims(now, edge, notice, subscription.claims, revocations);
+  if (has_share(now, subscription)) {
+    move_times_.erase(subscription.key);
+  } else if (had_share && notice.is_moving) {
+    move_times_[subscription.key] = now;
+  }
   if (notice.kind == ClaimKind::kPrimary) demote_replaced_claims(now, subscription, revocations);
   if (notice.origin == ClaimOrigin::kBudget) {
     subscription.replacement_time = {};
@@ -83,6 +89,20 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, Peer
           holder.set_state(subscription, notice.is_silent ? State::kInterrupted : State::kEnded))
     void_tickets_.push_back({oldest->key, oldest->admission_time});
   return revocations;
+}
+
+bool ClaimLedger::has_share(Instant now, const Subscription& subscription) const {
+  return std::ranges::any_of(subscription.claims, [&](const HeldClaim& claim) {
+    return claim.kind >= ClaimKind::kPrimary && is_held(now, claim);
+  });
+}
+
+std::vector<FeedKey> ClaimLedger::list_moving_feeds(Instant now) const {
+  std::vector<FeedKey> feeds;
+  for (const auto& [key, time] : move_times_) {
+    if (now - time < kFailoverTime) feeds.push_back(key.feed);
+  }
+  return feeds;
 }
 
 void ClaimLedger::mark_replaced_subscriptions(Instant now, Holder& holder, WallTime admission_time) const {
@@ -225,6 +245,7 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::audit_limit(Instant now, Holde
 std::vector<ClaimLedger::Revocation> ClaimLedger::audit_subscriptions(Instant now) {
   if (now - audit_time_ < kAuditInterval) return {};
   audit_time_ = now;
+  std::erase_if(move_times_, [now](const auto& entry) { return now - entry.second >= kFailoverTime; });
   expire_subscriptions(now);
   std::vector<Revocation> revocations;
   for (const auto& [holder_key, holder] : holders_) {

@@ -44,6 +44,8 @@ class ClaimLedger {
   std::optional<WallTime> find_admission_time(Instant now, const SubscriptionKey& key,
                                               uint32_t max_subscriptions) const;
   bool is_ticket_void(const SubscriptionKey& key) const;
+  // One entry for each subscription that has lowered its primary claim within kFailoverTime, and has no other yet.
+  std::vector<FeedKey> list_moving_feeds(Instant now) const;
   // The subscriptions of `holder` that hold a claim of any kind, each counted once.
   size_t count_subscriptions(HolderKey holder) const;
 
@@ -108,6 +110,8 @@ class ClaimLedger {
   const HeldClaim* find_current_primary(Instant now, const std::vector<HeldClaim>& claims) const;
   void demote_replaced_claims(Instant now, const Subscription& subscription,
                               std::vector<Revocation>& revocations) const;
+  // True if the subscription is part of the load that an edge reports.
+  bool has_share(Instant now, const Subscription& subscription) const;
   void mark_replaced_subscriptions(Instant now, Holder& holder, WallTime admission_time) const;
   // True if the edge of `claim` is up, or has failed less than `failure_grace` ago.
   bool is_held(Instant now, const HeldClaim& claim, Duration failure_grace = {}) const;
@@ -116,6 +120,7 @@ class ClaimLedger {
 
   std::map<HolderKey, Holder> holders_;
   std::map<PeerId, Instant> failure_times_;
+  std::map<SubscriptionKey, Instant> move_times_;
   std::vector<VoidTicket> void_tickets_;
   Instant scan_time_ = kLongAgo;
   Instant audit_time_ = kLongAgo;

@@ -47,6 +47,8 @@ class Directory final : public RelayAdmissionService {
 
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) override {
     config_ = std::move(config);
+    bitrates_.clear();
+    for (const FeedConfig& feed : config_->feeds) bitrates_[get_feed_key(feed.name)] = feed.bitrate;
     if (const NodeConfig* own = config_->find_node(name_)) region_.set_config(now, *config_, own->region);
   }
 
@@ -257,6 +259,10 @@ class Directory final : public RelayAdmissionService {
   void update_totals(Instant now) {
     totals_ = region_.compute_totals(now);
     totals_time_ = now;
+    for (const FeedKey feed : ledger_.list_moving_feeds(now)) {
+      if (const auto bitrate = bitrates_.find(feed); bitrate != bitrates_.end())
+        totals_.unaccounted_load += bitrate->second;
+    }
     totals_.waiting_priority = std::max(totals_.waiting_priority, get_waiting_priority(now));
     partial_view_since_ =
         totals_.live_edge_count < totals_.known_edge_count ? std::min(partial_view_since_, now) : kNever;
@@ -435,6 +441,7 @@ class Directory final : public RelayAdmissionService {
   Random random_;
   std::map<FeedKey, uint64_t> placement_counts_;
   std::shared_ptr<const NetworkConfig> config_;
+  std::map<FeedKey, DataRate> bitrates_;
   RegionView region_;
   ClaimLedger ledger_;
   ReportSchedule schedule_{region_, host_};

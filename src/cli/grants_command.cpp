@@ -19,18 +19,24 @@ std::string_view describe_state(const CertificateStates& states, const GrantReco
   return now < record.not_before ? "pending" : "active";
 }
 
-// Keeps the grants in force that expire by `deadline`, unless their name has one that lasts longer.
+// Keeps the grants that expire by `deadline`, unless their name has one that lasts longer. A suspended grant may be
+// resumed, so it counts, but does not renew one that is in force.
 void select_expiring_grants(const CertificateStates& states, std::vector<GrantRecord>& records, const std::string& now,
                             const std::string& deadline) {
   std::erase_if(records, [&](const GrantRecord& record) {
-    const std::string_view state = describe_state(states, record, now);
-    return state != "active" && state != "pending";
+    return record.expiry <= now || states.find_state(record.to_identity()) == CertificateState::kRevoked;
   });
-  std::set<std::string> renewed_names;
+  const auto is_suspended = [&](const GrantRecord& record) {
+    return states.find_state(record.to_identity()) == CertificateState::kSuspended;
+  };
+  std::set<std::pair<std::string, bool>> successors;  // The name, and whether it is suspended.
   for (const GrantRecord& record : records) {
-    if (record.expiry > deadline) renewed_names.insert(record.name);
+    if (record.expiry > deadline) successors.emplace(record.name, is_suspended(record));
   }
-  std::erase_if(records, [&](const GrantRecord& record) { return renewed_names.contains(record.name); });
+  std::erase_if(records, [&](const GrantRecord& record) {
+    return record.expiry > deadline || successors.contains({record.name, false}) ||
+           successors.contains({record.name, is_suspended(record)});
+  });
 }
 
 ExitStatus run_grants(const std::string& config_path, std::optional<double> expiring_days) {

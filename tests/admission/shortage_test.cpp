@@ -261,5 +261,23 @@ TEST(Headers, ReserveCoversThoseThatHaveBeenMeasured) {
   }
 }
 
+TEST(Shortage, FailoverWhoseNewClaimIsDelayedGivesTheQueueNothing) {
+  FakeRegion region({.edge_count = 2, .uplink_mbps = 100, .round_trip = 10ms});
+  const SubscriberGroup existing = add_group(region, 8);
+  const SubscriberGroup queued = add_group(region, 3, 5);
+  settle_region(region);
+  FakeHost& subscriber = *existing[0];
+  auto& selector = static_cast<EdgeSelector&>(*subscriber.service);
+  const PeerId target = selector.get_edges()[1];
+  // Only the edge that it leaves hears of the failover.
+  subscriber.unreachable_hosts = {subscriber.links.at(target).remote};
+  selector.set_sources(region.get_time(), target, {});
+  cut_group(region, {&subscriber}, 1s);
+  subscriber.unreachable_hosts.clear();
+  settle_region(region);
+  EXPECT_EQ(count_served(existing), 8);
+  EXPECT_EQ(count_accepted(queued), 0);
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -192,6 +192,14 @@ def test_grants_reports_those_that_expire_and_are_not_renewed(network):
     assert run_feedrelay(*command, 14).stdout == ""
 
 
+def test_grants_reports_a_suspended_one_that_expires(network):
+    expiry = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3 * 86400))
+    network.grant_profile("sports", *HOLDER_OPTIONS, "--expires", expiry)
+    change_state(network, "suspend", "sports")
+    result = run_feedrelay("grants", "--config", network.config_path, "--expiring-days", 14, expected_status=1)
+    assert [row.split()[0:3:2] for row in result.stdout.splitlines()[1:]] == [["sports", "suspended"]]
+
+
 def test_grants_are_listed_and_changed_by_name(network):
     for name in ("first", "second"):
         arguments = ["--config", network.config_path, "--output", network.directory / f"{name}.toml"]
