@@ -20,3 +20,6 @@ packets that were published and not released. Also `ASilentEncoderBeforeTheEndIs
 
 **Cost.** Gateways' clocks that differ by more than 0.5 s now cause a gap of that difference at a feed's start or end. An encoder that stops more than
 a second before its publisher is a `venue` gap.
+
+**Not fixed.** An outage below 0.5 s whose packets the subscriber never learns of is still off air, and a longer break still ends a cut-off
+subscription until it returns. `AnOutageJustBeforeTheEndIsAGap` and `ACutOffSubscriberStaysAffectedThroughABreak` are expected failures.

@@ -1,4 +1,6 @@
 // A feed is off air only before its first packet, or after its publisher has ended it.
+#include <gtest/gtest-spi.h>
+
 #include "node/activity_log.h"
 #include "tests/monitoring/record_network.h"
 
@@ -139,6 +141,20 @@ TEST_F(FeedStateTest, ACutOffSubscriberStaysAffectedThroughARestartOfThePublishe
   start_publisher(kSending);
   run_for(20s);
   EXPECT_THAT(list_outages(), ElementsAre("unreported: far"));
+}
+
+// Open bug: until it returns, the network cannot tell it from a subscriber that has died.
+TEST_F(FeedStateTest, ACutOffSubscriberStaysAffectedThroughABreak) {
+  subscribers_[1].is_reporting = false;
+  run_for(10s);
+  end_feed();
+  start_publisher(kSending);
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_outages(), ElementsAre("unreported: far")), "list_outages");
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  subscribers_[1].is_reporting = true;
+  run_for(5s);
+  EXPECT_THAT(list_outages(), ElementsAre("last_mile: far"));
 }
 
 TEST(ActivityLog, TellsTheStateFromThePublishersOwnAccount) {

@@ -215,6 +215,13 @@ TEST_F(GapAttributionTest, ASilentEncoderBeforeTheEndIsNotOffAir) {
   EXPECT_NEAR(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2.5, 0.3);
 }
 
+// Open bug: a subscriber that hears nothing more cannot tell this from an error of the gateways' clocks.
+TEST_F(GapAttributionTest, AnOutageJustBeforeTheEndIsAGap) {
+  run_break();
+  add_span(kNetwork, 12s, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_totals(*config_)["gaps"], 1), "gaps");
+}
+
 TEST_F(GapAttributionTest, AnEpochThatTheSubscriberNeverHeardOfIsTheNetworks) {
   run_break();
   publishers_ = {{"feed", PublisherState::kStopped, publishers_[0].activity}};
