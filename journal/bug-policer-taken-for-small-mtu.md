@@ -10,4 +10,6 @@
 
 **Cost.** Each round after a failed one has 1 kB more of probes. The MTU answer has a new field.
 
-**Still open.** Random loss of 50% still causes a false warning in about one of 200 links in five seconds. The next successful probe lifts the limit.
+**Random loss.** At 50% loss, five rounds in a row lacked the largest probe on one of 200 links in five seconds. A small MTU drops nothing but the large
+probes, so a round that also loses a smaller one now counts a sixth. Test: `HeavyRandomLossSplitsNothing`. Cost: on a link with both a small MTU and heavy loss,
+the search takes up to 25 rounds of 50 ms (`ASmallMtuIsFoundDespiteRandomLoss`).

@@ -21,7 +21,7 @@ class PathMtu {
   // The largest size that passes, or kNoLimit if every size that was needed does.
   size_t get_limit() const { return limit_; }
   bool has_started() const { return round_time_ != kLongAgo; }
-  bool has_failed() const { return failure_count_ > 0; }
+  bool has_failed() const { return failure_score_ > 0; }
   // A datagram of `size` is needed. Returns true if that makes the deadline earlier.
   bool request_probe(size_t size);
   Instant get_deadline() const { return pending_round_count_ > 0 ? round_time_ : kNever; }
@@ -30,11 +30,13 @@ class PathMtu {
   void receive_answer(Instant now, size_t largest_size, size_t probe_bytes);
 
  private:
+  ProbeSizes list_probe_sizes() const;
+
   Instant round_time_ = kLongAgo;
   uint16_t required_size_ = kFullDatagramBytes;
   uint16_t limit_ = kNoLimit;
   uint16_t largest_failed_answer_ = 0;
-  uint8_t failure_count_ = 0;        // Consecutive answers below the size that should pass.
+  uint8_t failure_score_ = 0;        // Of the consecutive answers below the size that should pass.
   uint8_t pending_round_count_ = 0;  // Rounds that may still be sent without an answer.
 };
 

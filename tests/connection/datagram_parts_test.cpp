@@ -69,6 +69,29 @@ TEST_F(DatagramPartsTest, RandomLossSplitsNothing) {
   EXPECT_EQ(count_parts(), 0);
 }
 
+// A link with heavy loss probes its MTU every second. No media arrives, as on a path that it has left.
+TEST_F(DatagramPartsTest, HeavyRandomLossSplitsNothing) {
+  Random random(1);
+  network.filter = [&](const SentDatagram& datagram) {
+    return datagram.get_type() != DatagramType::kMedia && random.draw_fraction() > 0.4;
+  };
+  for (Sequence sequence = 0; sequence < 10'000; ++sequence) {
+    server.accepted.back().connection->probe_mtu(0);
+    send_packet(sequence, 1316);
+  }
+  EXPECT_EQ(count_parts(), 0);
+}
+
+TEST_F(DatagramPartsTest, ASmallMtuIsFoundDespiteRandomLoss) {
+  Random random(1);
+  network.filter = [&](const SentDatagram& datagram) {
+    return datagram.bytes.size() <= 1252 && random.draw_fraction() > 0.3;
+  };
+  server.accepted.back().connection->probe_mtu(0);
+  count_delivered_packets(1316);
+  EXPECT_EQ(count_parts(), 40);
+}
+
 TEST_F(DatagramPartsTest, AQueueThatDropsEveryProbeButPassesMediaSplitsNothing) {
   network.filter = [](const SentDatagram& datagram) {
     return datagram.get_type() == DatagramType::kMedia || datagram.bytes.size() < 1300;
