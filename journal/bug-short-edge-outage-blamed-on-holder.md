@@ -16,5 +16,8 @@ an edge is recorded if a subscriber lost its link to it then, and frequent ones 
 
 **Cost.** Three more datagrams a second from each edge to each gateway of its region.
 
-**Not fixed.** With a delay below about 2 s, a subscriber reports before the 1.5 s have passed; the report is right afterwards. An edge that loses
-packets only towards a single holder cannot be told from that holder's link by any observation. Both have expected failures in `gap_attribution_test.cpp`.
+**Short delays.** Below 2 s, a subscriber reports before the 1.5 s have passed, and the live view named the wrong party. It now says `unknown` until the
+events can have arrived (`ADeadVenueIsNeverShownAsTheNetworksFaultAtAShortDelay`, `AHolderIsNamedOnlyAfterItsEdgesTimeoutAtAShortDelay`).
+
+**No fix is possible** for an edge that loses packets only towards a single holder. Whether the edge's side or the holder's side of that route drops a
+datagram, every process sends and receives the same bytes. `AnEdgeThatIsLossyOnlyTowardsItsOnlyHolderIsNotBlamedOnIt` is an expected failure.

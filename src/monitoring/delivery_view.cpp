@@ -84,11 +84,13 @@ void write_delivery_status(const DeliveryView& view, StatusReport& report) {
   section.add_gauge("failed_feeds", "Feeds whose encoder, publisher or venue has failed.",
                     static_cast<double>(std::ranges::count_if(
                         view.feed_events, [](const auto& entry) { return entry.second != EventKind::kOffAir; })));
-  for (const Outcome cause : kGapCauses) {
+  const auto add_cause = [&](Outcome cause) {
     section.add_item("cause", std::string(get_outcome_name(cause)))
         .add_gauge("affected_subscriptions", "Subscriptions in all regions that lack packets for this cause.",
                    static_cast<double>(view.counts.get_count(cause)));
-  }
+  };
+  for (const Outcome cause : kGapCauses) add_cause(cause);
+  add_cause(Outcome::kUnknown);
 }
 
 }  // namespace feedrelay

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "records/record_messages.h"
+
 namespace feedrelay {
 namespace {
 
 // A gateway learns of a fault, and a subscriber stops reporting, within this time of it.
 constexpr Duration kDetectionTime = 3s;
+// The loss of an edge or venue is recorded, and copied to the other gateways, within this time of it.
+constexpr Duration kEventLatency = kShortNodeTimeout + 500ms;
 // After a fault has ended, delivery needs this long beyond the delay: for connections, and for a keyframe.
 constexpr Duration kRecoveryTime = 5s;
 // A publisher's and a subscriber's account of one slot differ by their transit times, and by the gateways' clocks.
@@ -27,8 +31,8 @@ Outcome get_reported_outcome(DeliveryState state) {
 }  // namespace
 
 std::string_view get_outcome_name(Outcome outcome) {
-  constexpr std::array kNames{"starting",  "on_air", "off_air", "venue",     "network",
-                              "last_mile", "host",   "output",  "unreported"};
+  constexpr std::array kNames{"starting",  "on_air", "off_air", "venue",      "network",
+                              "last_mile", "host",   "output",  "unreported", "unknown"};
   return kNames.at(static_cast<size_t>(outcome));
 }
 
@@ -42,7 +46,8 @@ std::string Finding::describe() const {
                                      "the subscriber had no working link to any edge",
                                      "the subscriber's process did not run on time",
                                      "the subscriber's output did not take the packets",
-                                     "the subscriber does not report: its access link or its host has failed"};
+                                     "the subscriber does not report: its access link or its host has failed",
+                                     "the gap has just begun, and its cause is not known yet"};
   return kDescriptions.at(static_cast<size_t>(outcome));
 }
 
@@ -202,7 +207,10 @@ Finding Attribution::find_current(const Record& record) const {
   for (const Window& window : find_windows(record, reported, has_report ? record.start : record.get_end(), now_)) {
     if (window.start <= now_ && now_ < window.end) return window.finding;
   }
-  return {reported};
+  // A fault precedes its gap by the delay, which may be shorter than the timeouts of the nodes.
+  const bool is_link_fault = reported == Outcome::kNetwork || reported == Outcome::kLastMile;
+  const bool awaits_events = is_link_fault && now_ < record.start - get_delay(record.start) + kEventLatency;
+  return {awaits_events ? Outcome::kUnknown : reported};
 }
 
 void Attribution::add_intervals(const Record& record, Outcome reported, WallTime start, WallTime end,

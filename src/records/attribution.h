@@ -23,6 +23,7 @@ enum class Outcome : uint8_t {
   kHost,
   kOutput,
   kUnreported,  // The subscriber did not report, although its edge worked.
+  kUnknown,     // Only from find_current: the gap is too recent for the events that may explain it.
 };
 inline constexpr std::array kGapCauses{Outcome::kVenue, Outcome::kNetwork, Outcome::kLastMile,
                                        Outcome::kHost,  Outcome::kOutput,  Outcome::kUnreported};

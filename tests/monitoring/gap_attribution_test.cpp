@@ -280,12 +280,23 @@ TEST_F(GapAttributionTest, ADeadVenueIsNeverShownAsTheNetworksFault) {
   EXPECT_THAT(seen_outages_, ElementsAre("venue: far"));
 }
 
-// Open bug: the subscriber reports before the ingests' timeout has expired.
+// The subscriber reports before the ingests' timeout has expired.
 TEST_F(GapAttributionTest, ADeadVenueIsNeverShownAsTheNetworksFaultAtAShortDelay) {
   set_delay(500ms);
   stop_ingest();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(seen_outages_, ElementsAre("venue: far")), "network: far");
+  EXPECT_THAT(seen_outages_, ElementsAre("unknown: far", "venue: far"));
   EXPECT_THAT(list_causes("far"), ElementsAre("venue"));
+}
+
+TEST_F(GapAttributionTest, AHolderIsNamedOnlyAfterItsEdgesTimeoutAtAShortDelay) {
+  viewer_ = "b-gateway-0";
+  set_delay(500ms);
+  start_span(subscribers_[1], kLastMile);
+  subscribers_[1].report_time = now_;
+  run_for(1s);
+  EXPECT_THAT(seen_outages_, ElementsAre("unknown: far"));
+  run_for(1s);
+  EXPECT_THAT(list_outages(), ElementsAre("last_mile: far"));
 }
 
 TEST_F(GapAttributionTest, APausedGatewayDatesNoRecordByItsQueue) {
