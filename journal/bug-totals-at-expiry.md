@@ -13,5 +13,4 @@ before. An exit sends up to 150 unacknowledged spans.
 
 **Cost.** A holder loses the last 250 ms of its grant.
 
-**Not fixed.** A subscriber that exits while it reaches no edge takes its unsent spans with it, and that time stays `unreported`. It has no state on
-disk from which a later process could send them. `CutOffExitTest` is an expected failure.
+An exit without any reachable edge is in [bug-exit-while-cut-off.md](bug-exit-while-cut-off.md).

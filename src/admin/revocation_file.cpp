@@ -149,10 +149,14 @@ std::string format_signed_revocations(std::span<const Revocation> revocations) {
   return text;
 }
 
-void open_revocation_cache(const Credentials& credentials, const std::filesystem::path& key_path) {
+std::filesystem::path get_state_path(const std::filesystem::path& key_path, std::string_view suffix) {
   const char* state_directory = secure_getenv("STATE_DIRECTORY");
   std::filesystem::path path = state_directory != nullptr ? state_directory / key_path.filename() : key_path;
-  path += ".revocations";
+  return path += suffix;
+}
+
+void open_revocation_cache(const Credentials& credentials, const std::filesystem::path& key_path) {
+  const std::filesystem::path path = get_state_path(key_path, ".revocations");
   RevocationList& list = credentials.get_revocations();
   RevocationSet stored_entries;
   if (std::error_code error; exists(path, error)) {

@@ -23,9 +23,12 @@ Revocation read_signed_revocation(const TomlValue& table);
 std::vector<Revocation> read_signed_revocations(const TomlValue& array);
 std::string format_signed_revocations(std::span<const Revocation> revocations);
 
+// The name of `key_path` plus `suffix`, in $STATE_DIRECTORY if that is set and otherwise beside `key_path`.
+std::filesystem::path get_state_path(const std::filesystem::path& key_path, std::string_view suffix);
+
 // Adds the entries of the cache file to the list of `credentials`, stores those of a node that the file lacks, and from
-// then on rewrites the file in the background when the list changes. The file is KEY_FILE.revocations, in
-// $STATE_DIRECTORY if that is set and otherwise beside `key_path`. A failed write is logged and repeated.
+// then on rewrites the file in the background when the list changes. The file is KEY_FILE.revocations, at
+// get_state_path. A failed write is logged and repeated.
 void open_revocation_cache(const Credentials& credentials, const std::filesystem::path& key_path);
 
 }  // namespace feedrelay

@@ -40,6 +40,10 @@ class FeedReceiver final : private SubscriberListener {
   // Follows request_stop. The status is kFailure if any output has failed.
   ExitStatus join();
 
+  // Before start, and after join.
+  void add_unsent_report(const UnsentReport& report) { subscriber_.add_unsent_report(report); }
+  const std::vector<UnsentReport>& get_unsent_reports() const { return subscriber_.get_unsent_reports(); }
+
   // Callable from any thread, after attach_monitor.
   FeedSample get_sample() const { return *sampler_->get_latest(); }
 

@@ -7,6 +7,7 @@
 #include "cli/feed_receiver.h"
 #include "cli/option_checks.h"
 #include "cli/process_setup.h"
+#include "cli/unsent_report_files.h"
 #include "monitoring/resource_report.h"
 #include "monitoring/uplink_report.h"
 #include "runtime/signal_watcher.h"
@@ -63,7 +64,7 @@ void write_delivery_status(const Receivers& receivers, StatusReport& report) {
 }
 
 // Runs until a signal, or until every feed has ended.
-ExitStatus run_receivers(ClientSetup& setup, Receivers& receivers) {
+ExitStatus run_receivers(ClientSetup& setup, const std::string& profile_path, Receivers& receivers) {
   EventLoop loop;
   const SignalWatcher signals(loop, {SIGINT, SIGTERM}, [&](Instant, int) { loop.stop(); });
   NodeMonitor monitor(true);
@@ -77,6 +78,12 @@ ExitStatus run_receivers(ClientSetup& setup, Receivers& receivers) {
        }});
   if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
 
+  std::map<std::string, UnsentReportFiles> report_files;
+  for (auto& [feed, receiver] : receivers) {
+    const auto files =
+        report_files.try_emplace(feed, profile_path, setup.credentials.get_identity().serial, feed).first;
+    for (const UnsentReport& report : files->second.get_loaded_reports()) receiver.add_unsent_report(report);
+  }
   std::atomic<size_t> running_count = receivers.size();
   for (auto& [feed, receiver] : receivers) {
     receiver.start([&] {
@@ -87,6 +94,7 @@ ExitStatus run_receivers(ClientSetup& setup, Receivers& receivers) {
   for (auto& [feed, receiver] : receivers) receiver.request_stop();
   std::set<ExitStatus> statuses;
   for (auto& [feed, receiver] : receivers) statuses.insert(receiver.join());
+  for (auto& [feed, receiver] : receivers) report_files.at(feed).store_reports(receiver.get_unsent_reports());
   if (const Result<> recorded = setup.events.flush(); !recorded)
     return report_failure(ExitStatus::kFailure, recorded.error());
   if (statuses.contains(ExitStatus::kFailure)) return ExitStatus::kFailure;
@@ -147,7 +155,7 @@ ExitStatus run_subscribe(const SubscribeArguments& arguments) {
                                   urls->size() > 1 ? fmt::format("feed \"{}\", output {}: ", feed, index) : "");
     spdlog::info("subscribing to feed \"{}\" for {}", feed, (*urls)[index].to_string());
   }
-  return run_receivers(*setup, receivers);
+  return run_receivers(*setup, arguments.profile_path, receivers);
 }
 
 CommandAction define_command(CLI::App& command) {

@@ -15,8 +15,6 @@ constexpr Duration kMinReportInterval = 250ms;
 constexpr Duration kStartTimeout = 7500ms;
 // A subscription that has neither a release nor the packets that are due lacks them from this age on.
 constexpr Duration kJoinTimeout = 2s;
-// With names of the maximum length, these and the current span fit a ReportBatch.
-constexpr size_t kMaxClosedSpansPerReport = 6;
 // With the final report, these stay within an edge's limit on a client's messages.
 constexpr size_t kMaxBacklogReportCount = 48;
 // Without acknowledgements the oldest span is then dropped, and the records show its time as unreported.
@@ -90,12 +88,25 @@ std::vector<Buffer> DeliveryReporter::take_backlog() {
   return messages;
 }
 
-std::optional<Buffer> DeliveryReporter::finish() {
-  if (acceptance_time_ == kNever) return std::nullopt;
+void DeliveryReporter::complete_last_span() {
   add_output_losses(event_time_);
   if (has_pending_releases_ && current_.state != DeliveryState::kDelivering)
     start_span(first_pending_time_, DeliveryState::kDelivering);
   add_pending_releases();
+  current_.end = event_time_ - acceptance_time_;
+}
+
+std::optional<UnsentReport> DeliveryReporter::create_unsent_report(Instant now, WallTime wall_time) {
+  if (acceptance_time_ == kNever) return std::nullopt;
+  complete_last_span();
+  DeliveryReport report{subscription_id_, feed_.get_name(), current_.end, true, closed_};
+  report.spans.push_back(current_);
+  return UnsentReport{std::move(report), wall_time - (now - event_time_)};
+}
+
+std::optional<Buffer> DeliveryReporter::finish() {
+  if (acceptance_time_ == kNever) return std::nullopt;
+  complete_last_span();
   // The newest spans are the ones that have not been sent yet.
   if (closed_.size() > kMaxClosedSpansPerReport)
     closed_.erase(closed_.begin(), closed_.end() - kMaxClosedSpansPerReport);

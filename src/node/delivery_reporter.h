@@ -8,7 +8,7 @@
 
 #include "feed/feed.h"
 #include "link/feed_source.h"
-#include "node/delivery_messages.h"
+#include "node/report_resender.h"
 #include "node/suspension.h"
 
 namespace feedrelay {
@@ -45,6 +45,8 @@ class DeliveryReporter final : public SuspensionListener {
   std::optional<Buffer> poll(Instant now);
   // Returns false unless `message` is an acknowledgement for this subscription.
   bool receive_message(Bytes message);
+  // Returns every unacknowledged span, if the subscription was accepted. Call it at the end, before take_backlog.
+  std::optional<UnsentReport> create_unsent_report(Instant now, WallTime wall_time);
   // Returns messages with the unacknowledged spans that the result of finish has no room for. Call it before that.
   std::vector<Buffer> take_backlog();
   // Returns the last message, if the subscription was accepted.
@@ -70,6 +72,7 @@ class DeliveryReporter final : public SuspensionListener {
   void enter_gap(Instant now, DeliveryState cause, uint64_t packet_count);
   void start_span(Instant time, DeliveryState state);
   void add_pending_releases();
+  void complete_last_span();
   Buffer encode_report(bool is_final);
 
   const Feed& feed_;

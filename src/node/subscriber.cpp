@@ -75,8 +75,13 @@ class Subscriber::State final : public SubscriberHost {
 
   const Feed& get_feed() const { return feed_; }
 
+  ReportResender& get_resender() { return resender_; }
+
   void close() {
-    is_closed_ = true;
+    if (!std::exchange(is_closed_, true) && !is_refused_ && !has_reachable_edge_) {
+      if (auto unsent = reporter_.create_unsent_report(delivery_time_, environment_.get_wall_time(delivery_time_)))
+        resender_.add_report(std::move(*unsent));
+    }
     send_final_report();
     for (const auto& peer : peers_) disconnect(peer->id);
   }
@@ -116,7 +121,8 @@ class Subscriber::State final : public SubscriberHost {
     }
     void on_message(Instant now, size_t path_index, Bytes message) override {
       if (message.front() >= kFirstDeliveryMessageType) {
-        if (!state.reporter_.receive_message(message)) ++state.invalid_message_count_;
+        if (!state.reporter_.receive_message(message) && !state.resender_.receive_message(message))
+          ++state.invalid_message_count_;
       } else if (message.front() >= kFirstAdmissionMessageType) {
         state.review_time_ = now;
         state.selector_->receive_message(now, id, message);
@@ -329,7 +335,12 @@ class Subscriber::State final : public SubscriberHost {
       if (peer->link->is_healthy(now) && (target == nullptr || is_current)) target = &*peer->link;
     }
     const std::optional<Buffer> report = reporter_.poll(now);
-    if (report && target != nullptr) target->send_message(*report);
+    delivery_time_ = now;
+    has_reachable_edge_ = target != nullptr;
+    if (target == nullptr) return;
+    if (report) target->send_message(*report);
+    if (resender_.get_reports().empty()) return;
+    for (const Buffer& message : resender_.poll(now, environment_.get_wall_time(now))) target->send_message(message);
   }
 
   // Standbys are probed rarely. One that has failed may be back together with another edge, or be needed now.
@@ -407,6 +418,7 @@ class Subscriber::State final : public SubscriberHost {
   Random random_;
   Feed feed_;
   DeliveryReporter reporter_;
+  ReportResender resender_;
   Suspension suspension_;
   ReleaseBuffer release_buffer_;
   RangeScheduler scheduler_;
@@ -420,8 +432,10 @@ class Subscriber::State final : public SubscriberHost {
   Instant review_time_ = kLongAgo;
   Instant expiry_check_time_ = kLongAgo;
   Instant stop_time_ = kNever;
+  Instant delivery_time_;  // Of the last call of report_delivery.
   Instant planned_review_time_ = kNever;
   uint64_t invalid_message_count_ = 0;
+  bool has_reachable_edge_ = true;  // At delivery_time_.
   bool is_closed_ = false;
   bool is_refused_ = false;  // The final report is sent, so nothing more may be released.
   std::unique_ptr<EdgeSelector> selector_;
@@ -432,6 +446,8 @@ Subscriber::Subscriber(const Environment& environment, SubscriberOptions options
 Subscriber::~Subscriber() = default;
 
 void Subscriber::close() { state_->close(); }
+const std::vector<UnsentReport>& Subscriber::get_unsent_reports() const { return state_->get_resender().get_reports(); }
+void Subscriber::add_unsent_report(UnsentReport report) { state_->get_resender().add_report(std::move(report)); }
 void Subscriber::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   state_->receive(now, route, datagrams);
 }

@@ -35,8 +35,12 @@ class Subscriber final : public Node {
   Subscriber(const Environment& environment, SubscriberOptions options, SubscriberListener& listener);
   ~Subscriber() override;
 
+  // Sends a report of an earlier subscriber with this certificate.
+  void add_unsent_report(UnsentReport report);
   // Tells the edges that the subscription has ended.
   void close();
+  // After close: the earlier reports that are still unacknowledged, and this subscription's if no edge was reachable.
+  const std::vector<UnsentReport>& get_unsent_reports() const;
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
   Instant poll(Instant now) override;

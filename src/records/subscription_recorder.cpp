@@ -107,7 +107,14 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
   Subscription& subscription = subscriptions_[series];
   if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
   // Subscribers' clocks may be wrong, so they report only durations.
-  const WallTime acceptance_time = time.wall_time - forwarded.wait - report.age;
+  WallTime acceptance_time = time.wall_time - forwarded.wait - report.age;
+  // A later process may send a final report, and has only its wall clock for the time between the two.
+  for (const DeliverySpan& span : report.spans) {
+    const Record* held = report.is_final ? ledger_.find_record({series, span.index}) : nullptr;
+    if (held == nullptr) continue;
+    acceptance_time = held->start - span.start;
+    break;
+  }
   if (!subscription.acceptance_time || abs(acceptance_time - *subscription.acceptance_time) > kMaxClockDifference)
     subscription.acceptance_time = acceptance_time;
   subscription.edge = edge;

@@ -4,7 +4,7 @@ import json
 import signal
 import time
 
-from local_network import run_feedrelay, wait_until
+from local_network import read_events, run_feedrelay, wait_until
 
 
 def wait_for_view(network, predicate, description):
@@ -92,4 +92,29 @@ def test_the_totals_include_the_last_packets_before_a_revocation(network, live_f
     run_feedrelay("revoke", "--config", network.config_path, "site")
     network.processes.pop("site").wait(30)
     wait_for_view(network, lambda view: view["subscriptions"] == 1, "the subscription has ended")
+    wait_until(lambda: list_released_bytes(network) == [output_path.stat().st_size], "the report has every byte")
+
+
+def test_the_next_run_sends_the_report_of_a_subscriber_that_exited_while_cut_off(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    profile = network.grant_profile("site", "--region", "west", "--feeds", "*")
+    output_path = network.directory / "site.bin"
+    events_path = network.directory / "site.events"
+    command = ["subscribe", "--profile", profile, "--feed", "feed-0", "--output", output_path, "--append"]
+    network.start_process("site", *command, "--events", events_path)
+    wait_until(lambda: any(list_released_bytes(network)), "the site has released packets")
+    edges = [name for name, node in network.get_nodes().items() if node["role"] == "edge"]
+    for name in edges:
+        network.stop_process(name, signal.SIGKILL)
+    wait_until(lambda: read_events(events_path, "signal_lost"), "the site has released all that it held")
+    assert network.stop_process("site") == 0
+    assert len(list(network.directory.glob("site.toml.*.report"))) == 1
+    first_size = output_path.stat().st_size
+
+    network.start_nodes(*edges)
+    network.start_process("site", *command)
+    wait_until(lambda: output_path.stat().st_size > first_size, "the second run has released packets")
+    wait_until(lambda: list_released_bytes(network)[0] > first_size, "the report has bytes of the second run")
+    assert network.stop_process("site") == 0
     wait_until(lambda: list_released_bytes(network) == [output_path.stat().st_size], "the report has every byte")

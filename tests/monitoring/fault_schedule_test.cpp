@@ -1,7 +1,5 @@
 // A real release buffer and delivery reporter, under random faults at every position of a match. The report agrees with
 // the packets that were published and not released.
-#include <gtest/gtest-spi.h>
-
 #include "feed/release_buffer.h"
 #include "node/delivery_reporter.h"
 #include "tests/monitoring/record_network.h"
@@ -214,22 +212,46 @@ TEST_P(FaultScheduleTest, EachHalfHasTheGapOfItsMissedPackets) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScheduleTest, testing::Range<uint64_t>(0, 96));
 
-class CutOffExitTest : public FaultScheduleTest {};
+// The subscriber exits 10 s into a cut of its access link, and a later process sends what it has stored.
+class CutOffExitTest : public FaultScheduleTest {
+ protected:
+  void receive_acknowledgement(const DeliveryAcknowledgement& acknowledgement) override {
+    if (resender_) resender_->receive_message(encode_message(acknowledgement));
+    FaultScheduleTest::receive_acknowledgement(acknowledgement);
+  }
 
-// Open bug: the process ends without a path to any node, and keeps nothing on a disk.
+  std::optional<ReportResender> resender_;
+};
+
 TEST_P(CutOffExitTest, TheTotalsIncludeWhatWasReleasedAfterTheLastReport) {
   runs_.push_back({EpochId{1}, {now_, now_ + kHalfDuration}});
   fault_ = Fault::kAccessLink;
   fault_time_.start = now_ + 10s;
   feed_.demand.first_slot = now_;
   run_until(now_ + 20s);
+  const WallTime exit_time = get_time().wall_time;
+  const UnsentReport unsent = reporter_.create_unsent_report(now_, exit_time).value();
   run_for(10s);
-  const json totals = create_report({.client = "holder"})["clients"][0];
-  EXPECT_GT(totals["gap_seconds_by_cause"]["unreported"], 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals["released_packets"], runs_[0].released.size()), "released_packets");
+  EXPECT_GT(create_report({.client = "holder"})["clients"][0]["gap_seconds_by_cause"]["unreported"], 10);
+
+  loss_fraction_ = 0.2;
+  resender_.emplace().add_report(unsent);
+  const Duration clock_step = random_.draw_duration(-1h, 1h);
+  for (const Instant end = now_ + 20s; now_ < end; run_for(kStep)) {
+    for (const Buffer& message : resender_->poll(now_, get_time().wall_time + clock_step)) {
+      if (!is_lost()) forward_report(holder_, message);
+    }
+  }
+  EXPECT_THAT(resender_->get_reports(), IsEmpty());
+  const json report = create_report({.client = "holder"});
+  const json& totals = report["clients"][0];
+  EXPECT_EQ(totals["released_packets"], runs_[0].released.size());
+  EXPECT_NEAR(totals["gap_seconds"], 10 - to_seconds(config_->delay), 0.2);
+  EXPECT_THAT(list_causes("holder"), ElementsAre("last_mile"));
+  EXPECT_EQ(create_report({.to = exit_time + 200ms, .client = "holder"})["clients"], report["clients"]);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CutOffExitTest, testing::Values(0));
+INSTANTIATE_TEST_SUITE_P(Seeds, CutOffExitTest, testing::Range<uint64_t>(0, 8));
 
 }  // namespace
 }  // namespace feedrelay::records_test
