@@ -202,7 +202,10 @@ void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge know
   const StreamKnowledge previous = state.knowledge;
   state.knowledge.merge(knowledge);
   if (!previous.air_time.get_cut()) index_cut(stream);
-  if (state.knowledge.last_timestamp != previous.last_timestamp) state.last_timestamp_time = now_;
+  // Packets from a spool are seconds old, while the offer that names them has the present time.
+  const WallTime source_time = std::max(state.knowledge.last_timestamp,
+                                        state.knowledge.marks ? state.knowledge.marks->published_time : WallTime{});
+  if (std::exchange(state.source_time, source_time) != source_time) state.source_read_time = now_;
   if (state.knowledge.air_time != previous.air_time || !new_claims.get_difference(state.knowledge.deleted).is_empty()) {
     manifest_write_time_ = std::min(manifest_write_time_, now_ + kAirTimeWriteDelay);
   }
@@ -274,7 +277,7 @@ const ArchiveStore::StreamState& ArchiveStore::get_state(const StreamKey& stream
 // No archive learns of a packet before its timestamp, so the publisher's clock has passed `source_time`.
 Sequence ArchiveStore::find_aged_end(Instant now, const StreamKey& stream, Duration age) const {
   const StreamState& state = get_state(stream);
-  const WallTime source_time = state.knowledge.last_timestamp + (now - state.last_timestamp_time);
+  const WallTime source_time = state.source_time + (now - state.source_read_time);
   const StreamIndex& index = log_.get_index().get_stream(stream);
   const IndexEntry* const recent = index.find_entry_at_time(source_time - age);
   return index.find_held_end(recent != nullptr ? recent->range.begin : kEndOfSequences);

@@ -79,7 +79,9 @@ class ArchiveStore {
   struct StreamState {
     StreamKnowledge knowledge;
     uint64_t version = 0;
-    Instant last_timestamp_time;  // When knowledge.last_timestamp was learned.
+    // The epoch's clock had passed `source_time` at `source_read_time`.
+    WallTime source_time;
+    Instant source_read_time;
     std::vector<DeletedSpan> spans;
     std::vector<DeletedSpan> derived_spans;
     RangeSet claimed_deleted;  // By peers.

@@ -10,6 +10,8 @@ constexpr Duration kRecentPacketAge = 5s;
 // Beside a backlog, a late live path gets this long to deliver a packet, because fetching it would keep the path late.
 // A fetch can then still save it within 5 s.
 constexpr Duration kLateOverdueAge = 3s;
+// Archives are reachable for about this long before they have answered: a handshake, an offer and an update interval.
+constexpr Duration kReconnectTime = 1s;
 
 }  // namespace
 
@@ -36,7 +38,7 @@ std::optional<Duration> BacklogScheduler::measure_live_lag(Instant now, std::spa
 }
 
 void BacklogScheduler::update(Instant now, std::span<const ArchiveView> archives, bool has_archives) {
-  if (!has_archives) outage_time_ = now;
+  if (!has_archives) outage_time_ = now - kReconnectTime;
   BacklogLimiter::Sample sample{.has_backlog = has_backlog(now),
                                 .has_archives = has_archives,
                                 .live_lag = measure_live_lag(now, archives),

@@ -33,7 +33,7 @@ class BacklogScheduler {
 
   const Spool& spool_;
   BacklogLimiter limiter_;
-  Instant outage_time_ = kLongAgo;       // When too few archives were last usable.
+  Instant outage_time_ = kLongAgo;       // When too few archives were last reachable.
   Instant live_outage_time_ = kLongAgo;  // When the live path last reached none.
 };
 

@@ -18,6 +18,8 @@ constexpr Duration kOfferInterval = 250ms;
 constexpr size_t kRequiredCopies = 2;
 // An archive that has answered no offer of this age, plus a round trip, leaves the backlog to others.
 constexpr Duration kMaxAnswerAge = 750ms;
+// From this age of its last answer on, it counts as unreachable.
+constexpr Duration kMaxReportAge = 2500ms;
 // While the live path carries the packets, the timers wait this long for the next frame, which polls the saver anyway.
 // Together with the longest delay of an acknowledgement, it is below the bulk channel's least timeout.
 constexpr Duration kTimerSlack = 25ms;
@@ -134,7 +136,8 @@ class Saver::State {
       if (BulkChannel* const channel = archives_[index].link.find_channel())
         views.push_back({*channel, acknowledgements_.find_report(now, index)});
     }
-    backlog_scheduler_.update(now, views, get_usable_archives(now).size() >= kRequiredCopies);
+    // A burst of lost reports is no outage, after which the recent packets would count as backlog.
+    backlog_scheduler_.update(now, views, get_usable_archives(now, kMaxReportAge).size() >= kRequiredCopies);
   }
 
   void process_messages(Instant now, size_t archive_index) {
@@ -225,14 +228,14 @@ class Saver::State {
 
   // The indexes of the archives that answer and can write, one per disk: the feed's replicas first, and otherwise the
   // nearest first.
-  std::vector<size_t> get_usable_archives(Instant now) const {
+  std::vector<size_t> get_usable_archives(Instant now, Duration max_answer_age = kMaxAnswerAge) const {
     std::vector<size_t> usable;
     for (const CopyRole role : {CopyRole::kReplica, CopyRole::kSpare, CopyRole::kDraining}) {
       for (size_t index = 0; index < archives_.size(); ++index) {
         const SaveReport* const report = acknowledgements_.find_report(now, index);
         const BulkChannel* const channel = archives_[index].link.find_channel();
         if (report == nullptr || channel == nullptr ||
-            now - report->offer_time > kMaxAnswerAge + channel->get_round_trip())
+            now - report->offer_time > max_answer_age + channel->get_round_trip())
           continue;
         if (report->is_writable && report->role == role && !find_same_disk(now, usable, *report))
           usable.push_back(index);

@@ -41,6 +41,18 @@ TEST(SlotEmbargo, OutlastsTheTimeouts) { expect_no_packet_before_its_slot(30s, 0
 TEST(SlotEmbargo, DoesNotDependOnTheWallClock) { expect_no_packet_before_its_slot(2500ms, 20s, false); }
 TEST(SlotEmbargo, SurvivesARestart) { expect_no_packet_before_its_slot(5s, 0s, true); }
 
+TEST(SlotEmbargo, IsNotProlongedByPacketsFromTheSpool) {
+  TestCluster cluster;
+  cluster.config->delay = 10s;
+  cluster.start_publisher();
+  const Instant start_time = cluster.network.get_time();
+  cluster.publish_for(2s);
+  for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+  cluster.publish_for(6s);
+  EXPECT_TRUE(cluster.replay({.feed = kFeed, .to = get_recorded_timestamp(300)}).is_complete());
+  EXPECT_LT(cluster.network.get_time(), start_time + 1500ms + 10s + 1s);
+}
+
 TEST(SlotEmbargo, KeepsThePreviousDelayWhileSubscribersApproachALowerOne) {
   TestCluster cluster;
   cluster.config->delay = 5s;
