@@ -3,7 +3,8 @@
 **Found by** the model test of replay, and by comparing the manual's promises with each other.
 
 **How it showed.** A publisher was cut off, its standby took over, and the standby's input then lacked 20 datagrams. The first publisher had them in its spool and
-discarded them on its return. The replay lacked them and was `complete`. `--epoch` returned only the last second of that publisher's backlog.
+discarded them on its return. The replay lacked them and was `complete`. `--epoch` returned only the last second of that publisher's backlog. The second independent test of the core (model-run) also
+found that the declined range became a false gap if the ingests were down meanwhile.
 
 **Cause.** To spare the backbone, an archive declined a replaced epoch's packets wherever it held the successor at the same time. A time proves nothing about content.
 

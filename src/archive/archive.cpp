@@ -112,7 +112,7 @@ class Archive::State {
 
  private:
   void start_service(Instant now) {
-    replicas_.emplace(environment_.credentials, endpoint, store, ledger_, embargo);
+    replicas_.emplace(environment_.credentials, endpoint, store, ledger_, embargo, recorder);
     replicas_->set_config(now, *config_);
     context_.emplace(SessionContext{store, ledger_, *replicas_, config_, environment_, disk_ids_, embargo,
                                     [this](const StreamKey& stream) { return find_save_lag(stream); }, &recorder});

@@ -14,6 +14,8 @@ constexpr Duration kScanInterval = 20ms;
 // Publishers and peers send several messages a second. What a silent one owes is requested from the other sources,
 // such as the next publisher of its spool, long before its channel times out.
 constexpr Duration kMaxSourceSilence = 1s;
+// A live packet that a peer was asked for is then requested from its publisher too, and can still be saved within 5 s.
+constexpr Duration kMaxLiveDeferral = 750ms;
 // 1 Gbit/s of full packets. After a blackout every publisher has a backlog, and all of them at full speed would take
 // the CPU time and memory that the live feeds need to catch up.
 constexpr DataRate kMaxBacklogPacketRate{95'000};
@@ -43,7 +45,9 @@ void BackfillSource::set_available(const StreamKey& stream, RangeSet ranges, std
 }
 
 void BackfillSource::set_live_stream(const StreamKey& stream) {
-  if (std::exchange(live_stream_, stream) != stream) live_begin_.reset();
+  if (std::exchange(live_stream_, stream) == stream) return;
+  live_begin_.reset();
+  deferred_.clear();
 }
 
 bool BackfillSource::process_reply(Instant now, Bytes message) {
@@ -97,11 +101,12 @@ size_t BackfillSource::get_request_limit(Instant now, bool is_urgent) const {
 }
 
 void BackfillSource::request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
-                                     bool is_urgent) {
+                                     bool is_urgent, bool ignores_other_sources) {
   const size_t limit =
       std::min(get_request_limit(now, is_urgent), kMaxOutstandingFetches - (is_urgent ? 0 : kReservedUrgentRequests));
   RangeSet needed = ranges.get_difference(store_.get_log().get_pending(stream));
-  if (ledger_.requested.contains(stream)) needed.remove(ledger_.requested[stream]);
+  const std::map<StreamKey, RangeSet>& claims = ignores_other_sources ? claims_ : ledger_.requested;
+  if (claims.contains(stream)) needed.remove(claims.at(stream));
   const bool is_backlog = live_stream_ && !is_urgent;
   if (needed.is_empty() || (live_stream_ && !ledger_.quotas.admits_fetch(now, stream.feed, is_backlog))) return;
   TokenBucket& bucket = ledger_.backlog_bucket;
@@ -128,7 +133,15 @@ void BackfillSource::request_live_packets(Instant now, BulkChannel& channel) {
   const Sequence end = live->second.ranges.get_bounds().end;
   if (!live_begin_ || end > *live_begin_ + kReservedUrgentRequests * kMaxFetchPackets)
     live_begin_ = end - std::min(end, kMaxFetchPackets);
-  request_packets(now, channel, live->first, live->second.ranges.get_intersection({{*live_begin_, end}}), true);
+  const RangeSet packets = live->second.ranges.get_intersection({{*live_begin_, end}});
+  if (const auto claims = ledger_.requested.find(live->first); claims != ledger_.requested.end()) {
+    if (RangeSet claimed = packets.get_intersection(claims->second); !claimed.is_empty())
+      deferred_.push_back({now + kMaxLiveDeferral, std::move(claimed)});
+  }
+  request_packets(now, channel, live->first, packets, true);
+  for (; !deferred_.empty() && now >= deferred_.front().request_time; deferred_.pop_front())
+    request_packets(now, channel, live->first, deferred_.front().packets.get_intersection(live->second.ranges), true,
+                    true);
   live_begin_ = std::max(*live_begin_, end);
 }
 

@@ -1,6 +1,7 @@
 // Fetches what an archive lacks from whoever has it: a peer archive or a publisher's spool.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "archive/archive_store.h"
@@ -46,13 +47,18 @@ class BackfillSource {
     std::optional<Sequence> epoch_start;
   };
 
+  struct DeferredPackets {
+    Instant request_time;
+    RangeSet packets;
+  };
+
   void release_claim(const StreamKey& stream, const RangeSet& packets);
   void release_all_claims();
   void store_runs(Instant now, const StreamKey& stream, const std::vector<PacketRun>& runs);
   void refuse_early_packets(const StreamKey& stream, std::vector<PacketRun>& runs);
   size_t get_request_limit(Instant now, bool is_urgent) const;
   void request_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& ranges,
-                       bool is_urgent);
+                       bool is_urgent, bool ignores_other_sources = false);
   void request_live_packets(Instant now, BulkChannel& channel);
 
   ArchiveStore& store_;
@@ -65,6 +71,7 @@ class BackfillSource {
   std::map<StreamKey, Availability> available_;
   std::optional<StreamKey> live_stream_;  // Set if the source is a publisher.
   std::optional<Sequence> live_begin_;    // Where its backlog ends.
+  std::deque<DeferredPackets> deferred_;  // Live packets that another source was asked for first.
   Instant scan_time_ = kLongAgo;
 };
 

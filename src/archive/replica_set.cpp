@@ -20,13 +20,14 @@ constexpr Duration kUnreadableRefetchDelay = 5s;
 }  // namespace
 
 ReplicaSet::ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger,
-                       ReplayEmbargo& embargo)
+                       ReplayEmbargo& embargo, const LiveRecorder& recorder)
     : credentials_(std::move(credentials)),
       name_(credentials_.get_identity().name),
       endpoint_(endpoint),
       store_(store),
       ledger_(ledger),
       embargo_(embargo),
+      recorder_(recorder),
       tracker_(store) {}
 
 void ReplicaSet::set_config(Instant now, const NetworkConfig& config) {
@@ -162,17 +163,31 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
   if (reply.is_writable) peer.writable_time = now;
   peer.comparison->known_version = reply.version;
   peer.comparison->request_time = now + kInventoryInterval;
-  peer.comparison->fresh_inventories.push_back({now, std::move(reply.streams)});
+  Comparison& comparison = *peer.comparison;
+  Inventory fresh{now};
+  for (StreamSummary& summary : reply.streams) {
+    // Without a live path, the packets would otherwise be fetched from the spool, over the venue's uplink.
+    if (!comparison.held || !comparison.held->contains(summary.stream) || recorder_.is_receiving(summary.stream)) {
+      fresh.streams.push_back(std::move(summary));
+      continue;
+    }
+    for (Inventory& older : comparison.fresh_inventories)
+      std::erase_if(older.streams, [&](const StreamSummary& other) { return other.stream == summary.stream; });
+    apply_summary(comparison, std::move(summary));
+  }
+  comparison.fresh_inventories.push_back(std::move(fresh));
+}
+
+void ReplicaSet::apply_summary(Comparison& comparison, StreamSummary summary) const {
+  if (is_replica(summary.stream.feed)) comparison.source.set_available(summary.stream, summary.held);
+  (*comparison.held)[summary.stream] = std::move(summary.held);
 }
 
 void ReplicaSet::apply_aged_inventories(Instant now, Comparison& comparison) {
   std::deque<Inventory>& inventories = comparison.fresh_inventories;
   for (; !inventories.empty() && now - inventories.front().arrival_time >= kInventoryAging; inventories.pop_front()) {
     if (!comparison.held) comparison.held.emplace();
-    for (StreamSummary& summary : inventories.front().streams) {
-      if (is_replica(summary.stream.feed)) comparison.source.set_available(summary.stream, summary.held);
-      (*comparison.held)[summary.stream] = std::move(summary.held);
-    }
+    for (StreamSummary& summary : inventories.front().streams) apply_summary(comparison, std::move(summary));
   }
 }
 

@@ -8,6 +8,7 @@
 #include "archive/archive_link.h"
 #include "archive/backfill.h"
 #include "archive/catch_up_tracker.h"
+#include "archive/live_recorder.h"
 #include "archive/replay_embargo.h"
 #include "archive/status.h"
 
@@ -17,7 +18,7 @@ class ReplicaSet {
  public:
   // `store` must be open.
   ReplicaSet(Credentials credentials, Endpoint& endpoint, ArchiveStore& store, BackfillLedger& ledger,
-             ReplayEmbargo& embargo);
+             ReplayEmbargo& embargo, const LiveRecorder& recorder);
 
   // `config` must stay valid until the next call.
   void set_config(Instant now, const NetworkConfig& config);
@@ -72,6 +73,7 @@ class ReplicaSet {
 
   Instant poll_peer(Instant now, Peer& peer);
   void process_inventory(Instant now, Peer& peer, InventoryReply reply);
+  void apply_summary(Comparison& comparison, StreamSummary summary) const;
   void apply_aged_inventories(Instant now, Comparison& comparison);
   void update_placement();
   void reconsider_inventories();
@@ -84,6 +86,7 @@ class ReplicaSet {
   ArchiveStore& store_;
   BackfillLedger& ledger_;
   ReplayEmbargo& embargo_;
+  const LiveRecorder& recorder_;
   const NetworkConfig* config_ = nullptr;
   std::list<Peer> peers_;
   std::vector<const NodeConfig*> candidates_;          // The archives that are not replaced, this one included.

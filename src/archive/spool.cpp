@@ -280,7 +280,8 @@ RangeSet Spool::select_overdue_pending(Instant now, EpochId epoch) const {
   return select_unsaved(epoch, log_.get_pending({feed_, epoch}).get_intersection({{0, newest->range.end}}));
 }
 
-// No archive gets a packet whose timestamp may still change, here or after a crash.
+// No archive gets a packet whose timestamp may still change, here or after a crash. Only a disk that hangs is not
+// waited for, because the packets may have no other copy than in memory.
 OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_end) const {
   const auto unsaved = unsaved_.find(epoch);
   OfferedEpoch offered{.epoch = epoch,
@@ -289,7 +290,9 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
                                         : epoch == current_epoch_ ? next_sequence_
                                                                   : kEndOfSequences,
                        .air_time = get_record(epoch).air_time};
-  if (get_record(epoch).provisional_clock || (unsaved != unsaved_.end() && !is_clock_stored(epoch))) return offered;
+  const bool awaits_record =
+      unsaved != unsaved_.end() && !is_clock_stored(epoch) && disk_.get_max_job_age(now) < kStallTimeout;
+  if (get_record(epoch).provisional_clock || awaits_record) return offered;
   offered.marks = marks_.describe_epoch(epoch, get_timestamp_correction(epoch));
   offered.clock_time = marks_.read_epoch_clock(now, epoch, get_timestamp_correction(epoch));
   if (offered.marks && log_.has_incomplete_segments() && !added_epochs_.contains(epoch)) {
@@ -321,6 +324,14 @@ std::vector<OfferedEpoch> Spool::describe_epochs(Instant now) const {
   const std::vector<EpochId> earlier = list_earlier_epochs();
   for (size_t count = 0; count < earlier.size() && epochs.size() < kMaxOfferedEpochs; ++count)
     epochs.push_back(describe_epoch(now, earlier[(offer_start_index_ + count) % earlier.size()], kEndOfSequences));
+  // Archives record nothing of an epoch without marks, so the others must not vouch that the spool has no further one.
+  if (std::ranges::any_of(epochs, [](const OfferedEpoch& offered) {
+        return !offered.marks && offered.first_unsaved < kEndOfSequences;
+      })) {
+    for (OfferedEpoch& offered : epochs) {
+      if (offered.marks && !offered.marks->has_ended) offered.marks->is_offered = false;
+    }
+  }
   return epochs;
 }
 

@@ -92,6 +92,29 @@ TEST(ProvisionalTime, ThatIsSlightlyBehindDoesNotExposeANewRecordingToAShortRete
   });
 }
 
+TEST(ProvisionalTime, AnEpochIsSavedAlthoughItsFinalClockCannotBeWrittenToAHungDisk) {
+  TestCluster cluster(2);
+  TestNetwork::Host& host = cluster.network.add_host({make_test_address(110)});
+  const auto disk = std::make_shared<SimulatedFileSystem>(1);
+  const auto publication = std::make_shared<PublicationState>();
+  const Environment environment = make_environment(host, issue_credentials(make_client_identity("venue")), 1);
+  Saver saver(environment, {.feed = TestCluster::kFeed, .archives = cluster.get_contacts(), .publication = publication},
+              make_simulated_disk(disk));
+  host.node = &saver;
+  const auto add_packet = [&](Sequence sequence) {
+    const Instant now = cluster.network.get_time();
+    saver.add_packet(now, {kEpoch, sequence, environment.get_wall_time(now)}, Buffer{1});
+  };
+  publication->epochs[kEpoch] = {};
+  add_packet(0);
+  cluster.run_for(2s);
+  disk->conditions = {1h, 1h};
+  add_packet(1);
+  publication->are_timestamps_final = true;
+  EXPECT_TRUE(cluster.run_until([&] { return saver.get_status(cluster.network.get_time()).saved_packets > 0; }, 5s));
+  host.node = nullptr;
+}
+
 // An open bug. The spool is the same as that of a host with a right clock that was off for 40 days.
 TEST(ProvisionalTime, IsCorrectedAfterARebootWithARightClock) {
   const Duration timestamp_error = measure_timestamp_error({1, -kFortyDays}, {2, 0s});

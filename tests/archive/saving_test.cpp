@@ -66,6 +66,41 @@ TEST(Saving, BackfillsABlackoutAcrossAKilledPublisher) {
   EXPECT_EQ(replay.epoch_order, (std::vector{EpochId{1000}, EpochId{999}}));
 }
 
+TEST(Saving, AnArchiveWithoutALivePathFetchesFromItsPeerAndSparesTheVenuesUplink) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  cluster.publish_for(3s);
+  cluster.archives[1].has_live_path = false;
+  cluster.publish_for(5s);
+  const uint64_t served_count = cluster.get_status(0).served_packets;
+  uint64_t uplink_bytes = 0;
+  cluster.network.filter = [&, next_filter = cluster.network.filter](SentDatagram& datagram) {
+    if (datagram.source.ip == make_test_address(100).ip) uplink_bytes += datagram.bytes.size();
+    return next_filter(datagram);
+  };
+  cluster.publish_for(10s);
+  EXPECT_GT(cluster.get_status(0).served_packets - served_count, 1800U);
+  EXPECT_LT(uplink_bytes, make_recorded_run(cluster.epoch, {0, 200}).get_byte_size());
+  EXPECT_TRUE(cluster.wait_until_saved(2s));
+}
+
+TEST(Saving, APeerThatSendsSlowlyDoesNotDelaySaving) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  cluster.publish_for(3s);
+  cluster.archives[1].has_live_path = false;
+  // Only short datagrams, such as inventories, pass from archive 0 to archive 1.
+  cluster.network.filter = [&, next_filter = cluster.network.filter](SentDatagram& datagram) {
+    return next_filter(datagram) &&
+           (datagram.source.ip != cluster.archives[0].host->addresses[0].ip ||
+            datagram.destination.ip != cluster.archives[1].host->addresses[0].ip || datagram.bytes.size() < 1000);
+  };
+  for (int step = 0; step < 60; ++step) {
+    cluster.publish_for(250ms);
+    ASSERT_LT(cluster.get_saver_status().save_lag, 5s);
+  }
+}
+
 TEST(Saving, AKilledPublishersRequestsDoNotDelayItsSuccessor) {
   TestCluster cluster(2);
   cluster.is_publisher_cut_off = true;

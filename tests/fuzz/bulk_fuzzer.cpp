@@ -53,7 +53,8 @@ void run_steps(Bytes input) {
   for (store.run_completions(now); !store.is_open(); store.run_completions(now)) now = store.poll(now);
   store.store_packets({"a", EpochId{1}}, make_recorded_run(EpochId{1}, {0, 5}));
   BackfillLedger ledger;
-  ReplicaSet replicas(kCredentials, endpoint, store, ledger, embargo);
+  const LiveRecorder recorder;
+  ReplicaSet replicas(kCredentials, endpoint, store, ledger, embargo, recorder);
   replicas.set_config(now, *kConfig);
   ledger.quotas.set_feeds(kConfig->feeds);
   const DiskIds disk_ids{1};
