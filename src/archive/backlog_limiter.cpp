@@ -26,7 +26,8 @@ constexpr Duration kMaxGrowthTime = 1min;
 constexpr double kUsedFraction = 0.6;
 // From this lag on, recent packets are fetched too.
 constexpr Duration kFetchLag = 3s;
-// The spool then fails to save even the recent packets in time, so sending them only keeps the live path late.
+// Over congested channels, the spool then fails to save even the recent packets in time, so sending them only keeps
+// the live path late. Without congestion, the lag is that of a lost frame.
 constexpr Duration kMaxRecentSaveLag = 4500ms;
 // A live path that stays late for this long, while the channels meet no congestion, has another cause.
 constexpr Duration kMaxPause = 15s;
@@ -77,7 +78,9 @@ void BacklogLimiter::pause_backlog(Instant now, const Sample& sample) {
   const Duration excess = now - std::max(*late_start_time_, sample.congestion_time) - kMaxPause;
   rate_limit_ = grow_rate(get_pause_rate(sample.input_rate), excess);
   is_paused_ = excess < 0s;
-  limits_recent_packets_ = is_paused_ && (limits_recent_packets_ || sample.recent_save_lag > kMaxRecentSaveLag);
+  const bool is_spool_too_slow =
+      sample.recent_save_lag > kMaxRecentSaveLag && now - sample.congestion_time < kMaxRecentSaveLag;
+  limits_recent_packets_ = is_paused_ && (limits_recent_packets_ || is_spool_too_slow);
 }
 
 void BacklogLimiter::set_base_rate(DataRate rate, const Sample& sample) {
