@@ -36,7 +36,7 @@ void RtpMerger::add_packet(Instant now, size_t input_index, InputPacket packet) 
 
 Instant RtpMerger::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {
   const Duration timeout = is_ending ? 0s : get_merge_timeout(delay);
-  const Instant merge_deadline = merge_packets(now, timeout);
+  const Instant merge_deadline = merge_packets(now, timeout, delay / 2);
   // The marker's time is that of the merged stream: it has yet to see the packets that wait, or are on the later leg.
   const Instant stream_time = std::max(output_time_, now - timeout);
   const Instant marker_deadline = marker_.take_packets(stream_time, is_ending ? 0s : get_hold_limit(delay), output);
@@ -50,7 +50,7 @@ std::optional<Duration> RtpMerger::get_skew() const {
 }
 
 // A `timeout` of zero releases everything. Returns the deadline of the next call.
-Instant RtpMerger::merge_packets(Instant now, Duration timeout) {
+Instant RtpMerger::merge_packets(Instant now, Duration timeout, Duration max_lag) {
   if (!next_) {
     if (const Instant deadline = start_stream(now, timeout); !next_) return deadline;
   }
@@ -65,7 +65,7 @@ Instant RtpMerger::merge_packets(Instant now, Duration timeout) {
     const Leg& leg = legs_[*best_index];
     // Each leg is in order, so a hole that both have passed is final.
     const bool is_next = (get_distance(leg) == 0 && leg.offset) || !legs_[1 - *best_index].entries.empty();
-    const Instant deadline = is_next ? leg.get_first_time() : get_hole_deadline(*best_index, timeout);
+    const Instant deadline = is_next ? leg.get_first_time() : get_hole_deadline(*best_index, timeout, max_lag);
     if (deadline > now && timeout > 0s) return deadline;
     release_first_packet(now, *best_index);
   }
@@ -131,11 +131,14 @@ uint32_t RtpMerger::get_distance(const Leg& leg) const {
          (header.source_id == next_->source_id ? 0 : 1 << 16);
 }
 
-// A leg that carries another stream never times out while the output advances.
-Instant RtpMerger::get_hole_deadline(size_t leg_index, Duration timeout) const {
+// The skew is between the legs, so `timeout` runs from when this leg delivered, which can be after the output's time
+// for the packet. The output lags by `max_lag` at most. A leg that carries another stream never times out while the
+// output advances.
+Instant RtpMerger::get_hole_deadline(size_t leg_index, Duration timeout, Duration max_lag) const {
   const Leg& leg = legs_[leg_index];
   const Leg& other = legs_[1 - leg_index];
-  const Instant deadline = std::max(leg.get_first_time(), output_time_) + timeout;
+  const Instant hole_time = std::max(leg.get_first_time(), output_time_);
+  const Instant deadline = std::min(std::max(hole_time, leg.entries.front().read_time) + timeout, hole_time + max_lag);
   const Instant read_time =
       std::max(leg.entries.front().read_time, other.arrival_time < deadline ? other.read_time : kLongAgo);
   return std::max(deadline, read_time + kInputReadTimeout);

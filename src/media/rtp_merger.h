@@ -52,13 +52,13 @@ class RtpMerger final : public InputCombiner {
     size_t leg_index = 0;
   };
 
-  Instant merge_packets(Instant now, Duration timeout);
+  Instant merge_packets(Instant now, Duration timeout, Duration max_lag);
   Instant start_stream(Instant now, Duration timeout);
   void discard_repeated_packets(size_t leg_index);
   void measure_offset(size_t leg_index, const Entry& entry, const HistoryEntry& original);
   // How many packets lie between the output and the first packet of `leg`. Above 65,535 for another SSRC.
   uint32_t get_distance(const Leg& leg) const;
-  Instant get_hole_deadline(size_t leg_index, Duration timeout) const;
+  Instant get_hole_deadline(size_t leg_index, Duration timeout, Duration max_lag) const;
   void release_first_packet(Instant now, size_t leg_index);
 
   std::array<Leg, kLegCount> legs_;

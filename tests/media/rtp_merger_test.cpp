@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <map>
 
 #include "base/random.h"
 #include "media/rtp_numbering.h"
@@ -20,6 +21,7 @@ class RtpMergerTest : public testing::TestWithParam<int> {
   void run_stream() {
     const std::array<int, 2> lags{std::max(-GetParam(), 0), std::max(GetParam(), 0)};
     Instant deadline = kNever;
+    std::map<int, Instant> delivery_times;  // By index, on the first leg that had the packet.
     for (int time = first_time_; time < kPacketCount + 2000; ++time) {
       const Instant now = kStartTime + time * 1ms;
       for (const size_t leg : {1, 0}) {
@@ -28,6 +30,7 @@ class RtpMergerTest : public testing::TestWithParam<int> {
         InputPacket packet{now, Buffer(8)};
         std::memcpy(packet.payload.data(), &index, sizeof index);
         packet.rtp = make_header_(leg == get_early_leg(), index);
+        delivery_times.emplace(index, now);
         merger_.add_packet(now, leg, std::move(packet));
         deadline = now;
       }
@@ -36,7 +39,8 @@ class RtpMergerTest : public testing::TestWithParam<int> {
       deadline = merger_.take_packets(now, kDelay, false, output_);
       for (const InputPacket& packet : std::span(output_).subspan(previous_count)) {
         ASSERT_LE(packet.arrival_time, now);
-        ASSERT_LE(now - packet.arrival_time, get_merge_timeout(kDelay) + 1ms);
+        const Instant delivery_time = delivery_times.at(load_integer<int>(packet.payload.data()));
+        ASSERT_LE(now - std::max(packet.arrival_time, delivery_time), get_merge_timeout(kDelay) + 1ms);
       }
     }
   }
@@ -123,6 +127,49 @@ TEST_P(RtpMergerTest, DiscardsALegThatCarriesAnotherStream) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SkewMs, RtpMergerTest, testing::Values(0, 3, 50, -50, 450, -450));
+
+// `get_delays` returns when a leg's packet arrives and when it is read, after its index in milliseconds, or nothing.
+using LegDelays = std::optional<std::pair<Duration, Duration>>;
+size_t count_merged_packets(const std::function<LegDelays(size_t leg, int index)>& get_delays,
+                            const std::function<uint32_t(int index)>& get_source_id) {
+  std::multimap<Instant, std::pair<size_t, InputPacket>> schedule;
+  for (int index = 0; index < kPacketCount; ++index) {
+    for (const size_t leg : {0, 1}) {
+      const LegDelays delays = get_delays(leg, index);
+      if (!delays) continue;
+      InputPacket packet{kStartTime + index * 1ms + delays->first, Buffer(8)};
+      packet.rtp = {get_source_id(index), static_cast<uint16_t>(index), static_cast<uint32_t>(index)};
+      schedule.emplace(kStartTime + index * 1ms + delays->second, std::pair(leg, packet));
+    }
+  }
+  RtpMerger merger;
+  InputPackets output;
+  for (Instant now = kStartTime; now < kStartTime + kPacketCount * 1ms + 2s; now += 1ms) {
+    for (auto [entry, end] = schedule.equal_range(now); entry != end; ++entry)
+      merger.add_packet(now, entry->second.first, entry->second.second);
+    merger.take_packets(now, kDelay, false, output);
+  }
+  return output.size();
+}
+
+TEST(RtpMerger, RepairsFromALegThatReturnsByALongerRoute) {
+  const auto get_delays = [](size_t leg, int index) -> LegDelays {
+    if (leg == 1) return index >= 6000 && index % 20 == 0 ? LegDelays() : std::pair(300ms, 300ms);
+    if (index < 3000) return std::pair(0ms, 0ms);
+    return index < 6000 ? LegDelays() : std::pair(700ms, 700ms);
+  };
+  EXPECT_EQ(count_merged_packets(get_delays, [](int) { return 7; }), kPacketCount);
+}
+
+// Each leg's SourceSelector holds the new source's packets for 500 ms.
+TEST(RtpMerger, RepairsFromTheLaterLegAfterAChangeOfSource) {
+  const auto get_delays = [](size_t leg, int index) -> LegDelays {
+    if (leg == 0 && index >= 4000 && index % 20 == 10) return std::nullopt;
+    const Duration skew = leg == 1 ? 300ms : 0ms;
+    return std::pair(skew, skew + (index >= 4000 && index < 4500 ? (4500 - index) * 1ms : 0ms));
+  };
+  EXPECT_EQ(count_merged_packets(get_delays, [](int index) { return index < 4000 ? 7 : 8; }), kPacketCount);
+}
 
 EpochId make_epoch_with_base(uint16_t base) { return EpochId{uint64_t{base} << 48 | 1}; }
 
