@@ -8,6 +8,7 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kTsReportInterval = 5s;
+constexpr Duration kStallCheckInterval = 20ms;
 // A library holds a packet longer if it has travelled faster than the first one of its connection.
 constexpr Duration kReceiveDelayMargin = 100ms;
 
@@ -71,8 +72,11 @@ Duration InputGroup::get_receive_delay() const {
 void InputGroup::close_inputs() { members_.clear(); }
 
 Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {
-  Instant deadline = kNever;
+  const Duration stall_duration = now - std::min(now, poll_time_);
+  poll_time_ = has_healthy_input() ? now + kStallCheckInterval : kNever;
+  Instant deadline = poll_time_;
   for (size_t index = 0; index < healths_.size() && !is_ending; ++index) {
+    if (stall_duration > kInputReadTimeout) healths_[index].note_stall(now, stall_duration + kStallCheckInterval);
     deadline = std::min(deadline, healths_[index].poll(now, get_input_timeout(delay)));
     report_health(index);
     if (now >= ts_monitors_[index].next_report_time) report_ts_errors(now, index);

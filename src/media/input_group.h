@@ -106,6 +106,7 @@ class InputGroup {
   std::optional<InputSwitcher> switcher_;  // Either this one or the next.
   std::optional<RtpMerger> merger_;
   uint64_t switch_count_ = 0;
+  Instant poll_time_ = kNever;  // By when take_packets is called again, unless this process stalls.
   std::list<Member> members_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 // Two frames at 24 frames/s, and their jitter.
 constexpr Duration kMinInputTimeout = 100ms;
+// For libsrt or librist to read what the kernel has queued during a stall, and to pass a packet that it has dropped.
+constexpr Duration kMaxCatchUpTime = 200ms;
 
 }  // namespace
 
@@ -39,10 +41,17 @@ void InputHealth::add_packet(const InputPacket& packet) {
   overdue_time_ = kNever;
 }
 
+void InputHealth::note_stall(Instant now, Duration duration) {
+  if (stall_end_time_ > content_time_) return;
+  stall_end_time_ = now;
+  catch_up_time_ = now + std::min(duration, kMaxCatchUpTime);
+}
+
 Instant InputHealth::poll(Instant now, Duration timeout) {
   if (state_ == InputState::kWaiting) return kNever;
   if (is_healthy()) {
     if (now < content_time_ + timeout) return content_time_ + timeout;
+    if (now < catch_up_time_) return catch_up_time_;
     overdue_time_ = std::min(overdue_time_, now);
     if (now < overdue_time_ + kInputReadTimeout) return overdue_time_ + kInputReadTimeout;
   }

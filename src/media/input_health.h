@@ -30,6 +30,9 @@ Duration get_input_timeout(Duration delay);
 class InputHealth {
  public:
   void add_packet(const InputPacket& packet);
+  // This process has resumed after a stall of `duration`, so the input's library needs time to release what has
+  // arrived. Only the first of the calls without new content between them counts.
+  void note_stall(Instant now, Duration duration);
   // Returns the deadline of the next call.
   Instant poll(Instant now, Duration timeout);
 
@@ -55,7 +58,9 @@ class InputHealth {
   Instant damage_time_ = kLongAgo;
   Instant content_time_ = kLongAgo;
   Instant recovery_time_ = kLongAgo;
-  Instant overdue_time_ = kNever;  // When poll first found that the timeout had passed.
+  Instant stall_end_time_ = kLongAgo;
+  Instant catch_up_time_ = kLongAgo;  // Until then, the input is not judged.
+  Instant overdue_time_ = kNever;     // When poll first found that the timeout had passed.
 };
 
 }  // namespace feedrelay

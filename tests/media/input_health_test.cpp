@@ -77,5 +77,19 @@ TEST(InputContent, FollowsAChangedPmt) {
   EXPECT_FALSE(is_content(tables, kVideoPid));
 }
 
+TEST(InputHealth, WaitsForTheLibraryOnceAfterAStall) {
+  InputHealth health;
+  health.add_packet({Instant{1s}, Buffer{1}});
+  const auto is_healthy_at = [&](Duration time) {
+    health.poll(Instant(time), 500ms);
+    health.poll(Instant(time + kInputReadTimeout), 500ms);
+    return health.is_healthy();
+  };
+  health.note_stall(Instant(1700ms), 700ms);
+  EXPECT_TRUE(is_healthy_at(1850ms));
+  health.note_stall(Instant(1950ms), 90ms);
+  EXPECT_FALSE(is_healthy_at(1950ms));
+}
+
 }  // namespace
 }  // namespace feedrelay
