@@ -79,11 +79,12 @@ Instant FeedReceiver::poll_outputs(Instant now) {
 }
 
 void FeedReceiver::finish_outputs() {
-  for_each_delivery([](Delivery& delivery) { delivery.finish(read_monotonic_clock()); });
+  for_each_delivery([](Delivery& delivery) { delivery.flush_queue(read_monotonic_clock()); });
   for (Destination& destination : destinations_) {
     if (destination.has_failed) continue;
-    const Result<> written = destination.delivery.get_result().and_then([&] { return destination.output->finish(); });
-    if (!written) record_failure(destination, written.error());
+    destination.delivery.finish(read_monotonic_clock());
+    if (const Result<>& written = destination.delivery.get_result(); !written)
+      record_failure(destination, written.error());
   }
 }
 

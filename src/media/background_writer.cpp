@@ -169,6 +169,11 @@ Result<bool> BackgroundWriter::append_immediately(Bytes bytes) {
   return bytes.empty() ? true : append({&bytes, 1});
 }
 
+size_t BackgroundWriter::count_unwritten_bytes() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->unwritten_bytes;
+}
+
 Result<> BackgroundWriter::flush() {
   std::unique_lock lock(state_->mutex);
   // The reader of an empty recording must see its end too.

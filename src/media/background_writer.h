@@ -33,6 +33,7 @@ class BackgroundWriter {
   Result<bool> append(std::span<const Bytes> parts);
   // Like append, but writes at once if nothing is queued and the kernel can do so without blocking, as for a socket.
   Result<bool> append_immediately(Bytes bytes);
+  size_t count_unwritten_bytes() const;
   // Waits until the queue is written. Fails if that makes no progress for some seconds, or a write fails.
   Result<> flush();
 

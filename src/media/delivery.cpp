@@ -105,6 +105,8 @@ Instant Delivery::poll(Instant now) {
 
 void Delivery::finish(Instant now) {
   flush_queue(now);
+  if (result_) result_ = output_.finish();
+  next_drop_report_time_ = kLongAgo;
   update_dropped_count(now);
   write_record(true);
   spdlog::info("{}delivery record: {} packets ({} bytes) released, {} in gaps, {} without a receiver", log_prefix_,
@@ -257,7 +259,6 @@ void Delivery::write_record(bool is_final) {
                                           {"signal_loss_count", counters_.signal_loss_count}});
 }
 
-// Settles every queued packet, so that the next event follows them in stream order.
 void Delivery::flush_queue(Instant now) {
   drop_expired_packets(now);
   write_packets(now);

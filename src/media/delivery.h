@@ -45,7 +45,9 @@ class Delivery final : public ReleaseListener {
 
   // Writes the released packets. Call it after any of the callbacks and at the deadline that it returns.
   Instant poll(Instant now);
-  // Reports what is still queued as a gap, and the delivery record.
+  // Settles every queued packet, so that the next event follows them in stream order.
+  void flush_queue(Instant now);
+  // Flushes the queue, finishes the output unless it has failed, and then writes the delivery record.
   void finish(Instant now);
 
   // Begins each log line, to tell the outputs of one process apart.
@@ -82,7 +84,6 @@ class Delivery final : public ReleaseListener {
   void report_pending_gap(Instant now);
   void report_gap(Instant now, const Gap& gap);
   void write_record(bool is_final);
-  void flush_queue(Instant now);
 
   Output& output_;
   EventWriter& events_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -18,6 +19,11 @@ namespace {
 
 // The thread reads this far ahead of the schedule, so that a slow read does not delay a packet.
 constexpr Duration kReadAhead = 250ms;
+constexpr Duration kScheduleCheckInterval = 20ms;
+// By how much a live writer's clock may be faster than this host's. MPEG-TS allows 30 ppm, and NTP slews by up to 500.
+constexpr double kMaxClockError = 0.001;
+// Bounds what is still read from a pipe after a signal.
+constexpr Duration kMaxBacklogTime = 2s;
 // A pipe that is silent for this long has its partial chunk published.
 constexpr int kIdleTimeoutMs = 100;
 // The default of /proc/sys/fs/pipe-max-size.
@@ -31,6 +37,11 @@ FileDescriptor open_for_reading(const std::string& path) {
   FileDescriptor descriptor(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (descriptor.is_open()) fcntl(descriptor.get(), F_SETPIPE_SZ, kPipeBytes);  // Fails on anything but a pipe.
   return descriptor;
+}
+
+bool is_regular_file(const FileDescriptor& descriptor) {
+  struct stat status {};
+  return fstat(descriptor.get(), &status) == 0 && S_ISREG(status.st_mode);
 }
 
 // Holds scheduled packets on the loop's thread until they are due.
@@ -73,20 +84,20 @@ class FileInput final : public Input {
   FileInput(std::string path, FileDescriptor descriptor, EventLoop& loop, InputListener& listener)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),
+        is_stream_(!is_regular_file(descriptor_)),
         loop_(loop),
         queue_(std::make_shared<DueQueue>(loop, listener)) {}
 
   void allow_restart() override { allows_restart_ = is_named_pipe(path_); }
 
   void start_before_acceptance(DataRate assumed_rate) override {
-    if (thread_.joinable()) return;
-    struct stat status {};
-    if (fstat(descriptor_.get(), &status) == 0 && !S_ISREG(status.st_mode)) start(assumed_rate);
+    if (!thread_.joinable() && is_stream_) start(assumed_rate);
   }
 
   void start(DataRate declared_rate) override {
     declared_rate_ = declared_rate;
     if (thread_.joinable()) return;
+    rate_ = declared_rate;
     thread_ = std::jthread([this](const std::stop_token& stop) {
       StreamPacer pacer(declared_rate_);
       Result<> result;
@@ -97,7 +108,24 @@ class FileInput final : public Input {
     });
   }
 
+  // A file keeps what is not published, and a pipe does not.
+  Duration get_receive_delay() const override {
+    if (!thread_.joinable() || !is_stream_) return {};
+    const Instant now = read_monotonic_clock();
+    const Duration backlog_time = rate_.load().get_duration(static_cast<double>(backlog_bytes_));
+    return std::max(scheduled_time_.load(), now) - now + kReadAhead + std::min(backlog_time, kMaxBacklogTime);
+  }
+
  private:
+  // Returns what waits in a pipe whose writer is not held back by this reader, and otherwise 0.
+  size_t count_live_backlog_bytes() const {
+    int byte_count = 0;
+    pollfd entry{descriptor_.get()};
+    const bool is_live = ioctl(entry.fd, FIONREAD, &byte_count) == 0 &&
+                         byte_count < fcntl(entry.fd, F_GETPIPE_SZ) / 2 && poll(&entry, 1, 0) == 0;
+    return is_live ? static_cast<size_t>(byte_count) : 0;
+  }
+
   // The task is dropped if the input is destroyed first.
   template <class Task>
   void post_to_queue(Task task) {
@@ -109,8 +137,10 @@ class FileInput final : public Input {
   Result<> read_stream(const std::stop_token& stop, StreamPacer& pacer) {
     Buffer block(kReadBytes);
     while (!stop.stop_requested()) {
-      if (read_monotonic_clock() + kReadAhead < scheduled_time_) {
-        std::this_thread::sleep_for(20ms);
+      if (read_monotonic_clock() + kReadAhead < scheduled_time_.load()) {
+        std::this_thread::sleep_for(kScheduleCheckInterval);
+        backlog_bytes_ = count_live_backlog_bytes();
+        if (backlog_bytes_ > 0) pacer.advance_schedule(scale_duration(kScheduleCheckInterval, kMaxClockError));
         continue;
       }
       pollfd entry{descriptor_.get(), POLLIN};
@@ -120,6 +150,8 @@ class FileInput final : public Input {
       if (size < 0) return make_error("cannot read \"{}\": {}", path_, describe_errno());
       pacer.set_declared_rate(declared_rate_);
       schedule_bytes(pacer, Bytes(block).first(static_cast<size_t>(size)));
+      rate_ = pacer.get_rate();
+      if (size < static_cast<ssize_t>(block.size())) backlog_bytes_ = 0;
       if (size == 0 && ready_count > 0) break;
       if (size < static_cast<ssize_t>(block.size())) std::this_thread::sleep_for(kDeliveryInterval);
     }
@@ -168,13 +200,16 @@ class FileInput final : public Input {
 
   std::string path_;
   FileDescriptor descriptor_;
+  const bool is_stream_;
   EventLoop& loop_;
   std::shared_ptr<DueQueue> queue_;
   std::atomic<DataRate> declared_rate_;
   bool allows_restart_ = false;
-  // These two belong to the thread.
+  // Only the thread changes these four.
   Buffer chunk_;
-  Instant scheduled_time_ = kLongAgo;
+  std::atomic<Instant> scheduled_time_ = kLongAgo;
+  std::atomic<DataRate> rate_;
+  std::atomic<size_t> backlog_bytes_ = 0;
   std::jthread thread_;
 };
 

@@ -13,9 +13,10 @@
 #include <mutex>
 #include <thread>
 
-#include "media/background_writer.h"
 #include "media/named_pipe.h"
+#include "media/recording_output.h"
 #include "media/write_deadline.h"
+#include "runtime/file_descriptor.h"
 
 namespace feedrelay {
 namespace {
@@ -23,20 +24,6 @@ namespace {
 // The default of /proc/sys/fs/pipe-max-size: 300 ms at 27.5 Mbit/s.
 constexpr int kPipeBytes = 1 << 20;
 constexpr Duration kReopenInterval = 50ms;
-
-// A recording has no deadline, so a slow disk is bridged by a queue.
-class RecordingOutput final : public Output {
- public:
-  explicit RecordingOutput(std::unique_ptr<BackgroundWriter> writer) : writer_(std::move(writer)) {}
-
-  Result<size_t> write(Instant /*now*/, Instant /*deadline*/, std::span<const Bytes> payloads) override {
-    return writer_->append(payloads).map([&](bool is_queued) { return is_queued ? payloads.size() : 0; });
-  }
-  Result<> finish() override { return writer_->flush(); }
-
- private:
-  const std::unique_ptr<BackgroundWriter> writer_;
-};
 
 // The reader of a pipe or Unix socket is live, so nothing is queued beyond the kernel's buffer. The reader of a named
 // pipe may leave and return.
@@ -55,13 +42,15 @@ class PipeOutput final : public Output {
     stop_watching();
     reopen_time_ = now + kReopenInterval;
     descriptor_ = open_pipe();
-    if (!descriptor_.is_open()) return false;
+    // WriteDeadline replaces descriptor_ for a moment, which poll would take for the reader's exit.
+    FileDescriptor watched_descriptor(fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0));
+    if (!watched_descriptor.is_open()) return false;
     original_flags_ = fcntl(descriptor_.get(), F_GETFL);
     fcntl(descriptor_.get(), F_SETFL, original_flags_ | O_NONBLOCK);
     // Each of these fails on the other kind of descriptor.
     fcntl(descriptor_.get(), F_SETPIPE_SZ, kPipeBytes);
     setsockopt(descriptor_.get(), SOL_SOCKET, SO_SNDBUF, &kPipeBytes, sizeof kPipeBytes);
-    if (is_named_) thread_ = std::thread(&PipeOutput::watch_reader, this);
+    if (is_named_) thread_ = std::thread(&PipeOutput::watch_reader, this, std::move(watched_descriptor));
     is_connected_ = true;
     return true;
   }
@@ -96,10 +85,11 @@ class PipeOutput final : public Output {
 
   // A pipe keeps its unread bytes for the next reader while any end is open, so this closes it as soon as the reader
   // leaves, whether or not a packet is due.
-  void watch_reader() {
-    std::array<pollfd, 2> entries{{{descriptor_.get(), 0}, {stop_event_.get(), POLLIN}}};
+  void watch_reader(FileDescriptor watched_descriptor) {
+    std::array<pollfd, 2> entries{{{watched_descriptor.get(), 0}, {stop_event_.get(), POLLIN}}};
     while (poll(entries.data(), entries.size(), -1) < 0 && errno == EINTR) continue;
     const std::lock_guard lock(mutex_);
+    watched_descriptor = {};
     descriptor_ = {};
     has_reader_left_ = true;
   }
@@ -164,9 +154,7 @@ Result<std::unique_ptr<Output>> open_file_output(const std::string& path, bool a
   const bool exists = (path == "-" ? fstat(STDOUT_FILENO, &status) : stat(path.c_str(), &status)) == 0;
   if (exists && S_ISFIFO(status.st_mode)) return std::make_unique<PipeOutput>(path, is_named_pipe(path));
   if (path == "-" && is_unix_socket(STDOUT_FILENO)) return std::make_unique<PipeOutput>(path, false);
-  Result<std::unique_ptr<BackgroundWriter>> writer = open_recording_writer(path, appends);
-  if (!writer) return tl::unexpected(writer.error());
-  return std::make_unique<RecordingOutput>(std::move(*writer));
+  return open_recording_output(path, appends);
 }
 
 }  // namespace feedrelay

@@ -10,7 +10,8 @@ constexpr uint64_t kPcrModulus = uint64_t{300} << 33;
 using PcrTicks = std::chrono::duration<int64_t, std::ratio<1, 27'000'000>>;
 // The standard allows 100 ms between PCRs, but some multiplexers write one per keyframe.
 constexpr Duration kMaxPcrInterval = 10s;
-// A longer step of the PCR is a splice if the bytes in it come to less than kMinRateRatio of the previous rate.
+// A longer step of the PCR is a splice if the previous step, and the bytes and the units in it at their previous rates,
+// each come to less than kMinRateRatio of it.
 constexpr Duration kMaxUncheckedPcrInterval = 2s;
 constexpr double kMinRateRatio = 0.25;
 // Bound the wait for a PCR. The time bounds it for a live source, which is not read faster than real time.
@@ -63,6 +64,7 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
     flush(now, output);
   }
   previous_pcr_ = pcr;
+  previous_step_ = interval <= kMaxPcrInterval ? interval : Duration{};
   bytes_since_pcr_ = 0;
   units_since_pcr_ = 0;
   other_clock_.reset();
@@ -84,8 +86,13 @@ Duration StreamPacer::estimate_queued_duration() const {
 
 bool StreamPacer::is_continuous(Duration pcr_interval) const {
   if (pcr_interval == Duration{} || pcr_interval > kMaxPcrInterval) return false;
-  return pcr_interval <= kMaxUncheckedPcrInterval || !has_measured_rate_ ||
-         rate_.get_duration(static_cast<double>(bytes_since_pcr_)) >= scale_duration(pcr_interval, kMinRateRatio);
+  if (pcr_interval <= kMaxUncheckedPcrInterval || !has_measured_rate_) return true;
+  const double interval_count =
+      interval_unit_count_ > 0 ? static_cast<double>(units_since_pcr_) / static_cast<double>(interval_unit_count_) : 0;
+  const Duration expected_interval =
+      std::max({previous_step_, rate_.get_duration(static_cast<double>(bytes_since_pcr_)),
+                scale_duration(pcr_interval_, interval_count)});
+  return expected_interval >= scale_duration(pcr_interval, kMinRateRatio);
 }
 
 // Returns the last PCR in `chunk` of the PID whose clock is followed.

@@ -23,6 +23,12 @@ class StreamPacer {
   void add_chunk(Instant now, Buffer chunk, InputPackets& output);
   void flush(Instant now, InputPackets& output);
 
+  // Makes the following chunks due earlier by `duration`, for a live source whose clock is fast.
+  void advance_schedule(Duration duration) {
+    if (ideal_time_ != kLongAgo) ideal_time_ -= duration;
+  }
+  DataRate get_rate() const { return rate_; }
+
  private:
   // The PCRs of another PID since the last one of pcr_pid_.
   struct OtherClock {
@@ -53,6 +59,7 @@ class StreamPacer {
   size_t units_since_pcr_ = 0;
   size_t interval_unit_count_ = 0;  // In pcr_interval_; 0 if rate_ is not from that interval.
   Duration pcr_interval_{};         // Between the last two PCRs.
+  Duration previous_step_{};        // As pcr_interval_, but also of a splice.
   Duration duration_since_pcr_{};   // Already given to chunks.
   Instant ideal_time_ = kLongAgo;   // When the last chunk was due by the stream's own clock.
   Instant scheduled_time_ = kLongAgo;

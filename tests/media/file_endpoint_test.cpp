@@ -8,7 +8,9 @@
 #include <thread>
 
 #include "media/event_writer.h"
+#include "media/write_deadline.h"
 #include "tests/media/input_recorder.h"
+#include "tests/media/process_stall.h"
 #include "tests/media/scratch_file.h"
 #include "tests/media/ts_builder.h"
 
@@ -70,6 +72,29 @@ TEST(FileOutput, ReportsAFullDisk) {
   EXPECT_THAT(output->finish().error().message, testing::HasSubstr("No space left"));
 }
 
+TEST(FileOutput, CountsThePacketsThatItNeverWrites) {
+  const std::unique_ptr<Output> output = open_test_output("/dev/full");
+  ASSERT_EQ(write_payloads(*output, create_numbered_payloads(5)), 5);
+  ASSERT_FALSE(output->finish());
+  EXPECT_EQ(output->get_dropped_count(), 5);
+}
+
+TEST(FileOutput, AppendsAtTheBoundaryOfATsPacket) {
+  const Buffer packet = build_ts_packet({.pid = kVideoPid});
+  for (const size_t partial_size : {0, 1, 100, 187}) {
+    const ScratchFile file;
+    std::string expected;
+    for (int index = 0; index < 10; ++index) expected.append(packet.begin(), packet.end());
+    expected.append(packet.data(), packet.data() + partial_size);
+    std::ofstream(file.path) << expected;
+    const std::unique_ptr<Output> output = open_feed_output(Url::parse(file.path).value(), "feed", true).value();
+    ASSERT_EQ(write_payloads(*output, {packet}), 1);
+    ASSERT_TRUE(output->finish());
+    expected.append((kTsPacketBytes - partial_size) % kTsPacketBytes, '\xff').append(packet.begin(), packet.end());
+    EXPECT_EQ(file.read_text(), expected) << partial_size;
+  }
+}
+
 TEST(PipeOutput, TakesWholePacketsWithoutBlockingAndOutlivesItsReader) {
   const ScratchFile file;
   ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
@@ -128,6 +153,57 @@ TEST(PipeOutput, DiscardsUnreadBytesWhenItsReaderLeavesBetweenWrites) {
   reader = open_reader(file.path);
   EXPECT_TRUE(wait_until([&] { return !output->is_connected(read_monotonic_clock()); }));
   EXPECT_TRUE(wait_until([&] { return output->is_connected(read_monotonic_clock()); }));
+}
+
+// The write that follows the deadline replaces the descriptor. A SIGCONT or another signal restarts poll meanwhile.
+TEST(PipeOutput, KeepsItsReaderWhileItsDescriptorIsRevoked) {
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  const std::unique_ptr<Output> output = open_test_output(file.path);
+  const FileDescriptor reader = open_reader(file.path);
+  const int descriptor = FileDescriptor(dup(reader.get())).get();  // The next free number.
+  ASSERT_TRUE(output->is_connected(read_monotonic_clock()));
+  {
+    const WriteDeadline deadline(descriptor, read_monotonic_clock());
+    ASSERT_TRUE(wait_until([&] { return (fcntl(descriptor, F_GETFL) & O_PATH) != 0; }));
+    stall_process(10ms);
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_TRUE(output->is_connected(read_monotonic_clock()));
+  EXPECT_EQ(write_payloads(*output, create_numbered_payloads(1)), 1);
+}
+
+// The test stays the pipe's writer. At the declared rate, each payload lasts 10 ms.
+class LivePipeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(mkfifo(file_.path.c_str(), 0600), 0);
+    recorder_.emplace(file_.path);
+    writer_ = FileDescriptor(open(file_.path.c_str(), O_WRONLY));
+    for (const Buffer& payload : create_numbered_payloads(kPayloadCount))
+      ASSERT_EQ(write(writer_.get(), payload.data(), payload.size()), payload.size());
+    recorder_->get_input().start(DataRate{131'600});
+  }
+
+  static constexpr size_t kPayloadCount = 150;
+  ScratchFile file_;
+  std::optional<InputRecorder> recorder_;
+  FileDescriptor writer_;
+};
+
+TEST_F(LivePipeTest, DeliversWhatItHasReceivedWithinItsReceiveDelay) {
+  ASSERT_TRUE(recorder_->wait_for_packets(10));
+  const Instant end_time = read_monotonic_clock() + recorder_->get_input().get_receive_delay();
+  EXPECT_GE(end_time, recorder_->arrival_times[0] + (kPayloadCount - 1) * 10ms);
+}
+
+// A late read shifts a payload, so the earliest ones show the schedule.
+TEST_F(LivePipeTest, GainsOnAWriterThatIsAhead) {
+  ASSERT_TRUE(recorder_->wait_for_packets(kPayloadCount));
+  std::vector<Instant> start_times;
+  for (size_t index = 0; index < kPayloadCount; ++index)
+    start_times.push_back(recorder_->arrival_times[index] - static_cast<int>(index) * 10ms);
+  EXPECT_THAT(start_times[0] - std::ranges::min(start_times), testing::AllOf(testing::Gt(10us), testing::Lt(3ms)));
 }
 
 TEST(EventWriter, WritesItsEventsWhenAFailureHasPassed) {

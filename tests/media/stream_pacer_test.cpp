@@ -47,6 +47,13 @@ TEST_F(StreamPacerTest, FollowsPcrsThatAreSecondsApart) {
   EXPECT_NEAR(add_interval(0ms, 9000 * kTicksPerMillisecond), start + 9000, 0.01);
 }
 
+TEST_F(StreamPacerTest, FollowsPcrsThatAreSecondsApartWhenTheBitrateFalls) {
+  const double start = add_interval(0ms, 0);
+  for (int index = 0; index < 1000; ++index) pacer_.add_chunk(Instant(), build_ts_packet({}), packets_);
+  for (const int time : {3000, 6000, 9000})
+    EXPECT_NEAR(add_interval(0ms, time * kTicksPerMillisecond), start + time, 0.01);
+}
+
 TEST_F(StreamPacerTest, FollowsPcrsThatAreMegabytesApart) {
   const double start = add_interval(0ms, 0);
   const Buffer null_packet = build_ts_packet({});
@@ -134,6 +141,15 @@ TEST_F(VariableRatePacerTest, GivesAKeyframeBeforeASpliceOnePcrInterval) {
   const double start = get_time(0);
   add_frame(80ms, 0, 3);
   EXPECT_LE(get_time(0), start + 40);
+}
+
+TEST_F(VariableRatePacerTest, TakesALongStepWithAllItsFramesForNoSplice) {
+  add_frame(80ms, 3, 1);
+  Buffer frame = build_ts_packet({.pid = kVideoPid});
+  ts_set_unitstart(frame.data());
+  for (int index = 4; index < 78; ++index) pacer_.add_chunk(Instant(80ms), frame, packets_);
+  add_frame(80ms, 78, 1);
+  EXPECT_NEAR(get_time(0), 78 * 40, 2);
 }
 
 }  // namespace
