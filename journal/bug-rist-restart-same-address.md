@@ -20,7 +20,7 @@ its SSRC, or, with encryption, by a new nonce whose sequence number does not con
 and lets the first drain. Packets are taken from the callback of librist, because it frees its output queue while another thread
 reads it.
 
-The simple profile and multicast still go to librist directly.
+The simple profile and multicast have a proxy too: see bug-rist-simple-profile-flows.md and bug-rist-multicast-interface.md.
 
 ## Test
 

@@ -5,7 +5,7 @@
 **Cause.** librist binds with `SO_REUSEADDR`, and Linux gives unicast datagrams to the last socket bound. Only a wildcard address
 and the main profile had an exclusive socket.
 
-**Fix.** The input first binds both ports exclusively, and allows reuse only while librist binds. A second publisher exits with 2.
+**Fix.** The input's proxy binds both ports exclusively. A second publisher exits with 2.
 
 **Test.** `RistInput.DoesNotShareThePortsOfTheSimpleProfile`.
 

@@ -187,7 +187,8 @@ Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
   if (Result<> checked = check_output_path(*url, arguments.profile_path, arguments.events_path); !checked)
     return checked;
   if (arguments.is_listing_only) return {};
-  Result<std::unique_ptr<ReplayOutput>> output = open_replay_output(*url);
+  Result<std::unique_ptr<ReplayOutput>> output =
+      open_replay_output(*url, from_seconds(arguments.selection.timeout_seconds));
   if (!output) return make_error("--output {}: {}", url->to_string(), output.error().message);
   setup.output = std::move(*output);
   return {};

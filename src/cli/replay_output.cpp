@@ -16,6 +16,8 @@ constexpr size_t kBatchBytes = size_t{256} << 10;
 constexpr Duration kMaxPause = 1s;
 // After a longer stall, pacing starts afresh instead of catching up in a burst.
 constexpr Duration kMaxLateness = 100ms;
+// A slow link refuses a packet briefly.
+constexpr Duration kMinSendTimeout = 1s;
 
 // Keeps the bytes that its destination has not taken yet.
 class BufferedOutput : public ReplayOutput {
@@ -87,7 +89,9 @@ class FileReplayOutput final : public BufferedOutput {
 
 class PacedReplayOutput final : public BufferedOutput {
  public:
-  explicit PacedReplayOutput(std::unique_ptr<Output> output) : output_(std::move(output)) {}
+  // Fails if `output` refuses a packet for `send_timeout`.
+  PacedReplayOutput(std::unique_ptr<Output> output, std::optional<Duration> send_timeout)
+      : output_(std::move(output)), send_timeout_(send_timeout) {}
 
   Result<Instant> get_ready_time(Instant now, const PacketHeader& header) override {
     if (const auto previous = std::exchange(timestamp_, header.timestamp)) {
@@ -104,6 +108,7 @@ class PacedReplayOutput final : public BufferedOutput {
   void write(Instant now, Bytes payload) override {
     buffer_.assign(payload.begin(), payload.end());
     has_packet_ = true;
+    packet_time_ = now;
     if (const Result<bool> is_drained = drain_buffer(now); !is_drained) error_ = is_drained.error();
   }
 
@@ -134,6 +139,10 @@ class PacedReplayOutput final : public BufferedOutput {
     const Bytes payload = buffer_;
     const Result<size_t> written = is_keyframe_ ? output_->write(now, kNever, {&payload, 1})
                                                 : output_->write_continuation(now, kNever, {&payload, 1});
+    if (written.value_or(1) == 0 && send_timeout_ && now - packet_time_ > *send_timeout_) {
+      return make_error("the host could not send to the output's address for {} s (--timeout)",
+                        to_seconds(*send_timeout_));
+    }
     return written.map([this](size_t count) {
       has_packet_ = count == 0;
       has_written_ |= count > 0;
@@ -142,7 +151,9 @@ class PacedReplayOutput final : public BufferedOutput {
   }
 
   const std::unique_ptr<Output> output_;
+  const std::optional<Duration> send_timeout_;
   std::optional<WallTime> timestamp_;
+  Instant packet_time_;  // When the packet in buffer_ was first offered.
   Instant send_time_ = kLongAgo;
   bool has_packet_ = false;
   bool is_keyframe_ = false;
@@ -154,16 +165,19 @@ class PacedReplayOutput final : public BufferedOutput {
 
 }  // namespace
 
-Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url) {
+Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url, Duration timeout) {
   using Opened = std::unique_ptr<ReplayOutput>;
   // Unlike a site, a replay has no other output to serve until the name resolves.
-  if (url.scheme == Scheme::kUdp || url.scheme == Scheme::kRtp) {
+  const bool is_connectionless = url.scheme == Scheme::kUdp || url.scheme == Scheme::kRtp;
+  if (is_connectionless) {
     if (const Result<SocketAddress> address = resolve_address(url.host, url.port); !address)
       return tl::unexpected(address.error());
   }
   if (url.scheme != Scheme::kFile) {
-    return open_output(url).map([](std::unique_ptr<Output> output) -> Opened {
-      return std::make_unique<PacedReplayOutput>(std::move(output));
+    const std::optional<Duration> send_timeout =
+        is_connectionless ? std::optional(std::max(timeout, kMinSendTimeout)) : std::nullopt;
+    return open_output(url).map([&](std::unique_ptr<Output> output) -> Opened {
+      return std::make_unique<PacedReplayOutput>(std::move(output), send_timeout);
     });
   }
   return open_recording_writer(url.path).map([&](std::unique_ptr<BackgroundWriter> writer) -> Opened {

@@ -27,7 +27,7 @@ class ReplayOutput {
 };
 
 // A file or pipe takes packets as fast as it can. A network output gets them with their original spacing.
-// If its decoder leaves, the next one starts at a keyframe.
-Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url);
+// If its decoder leaves, the next one starts at a keyframe. A UDP or RTP output fails if it cannot send for `timeout`.
+Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url, Duration timeout);
 
 }  // namespace feedrelay

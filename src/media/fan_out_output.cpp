@@ -12,6 +12,11 @@ constexpr size_t kMaxQueuedCount = 16384;
 constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kFinishTimeout = 2s;
 
+// Returns how many of `decoders` it has removed.
+size_t intersect_decoders(std::vector<DecoderId>& decoders, const std::vector<DecoderId>& others) {
+  return std::erase_if(decoders, [&](DecoderId decoder) { return std::ranges::count(others, decoder) == 0; });
+}
+
 }  // namespace
 
 FanOutOutput::FanOutOutput(std::unique_ptr<DecoderTransport> transport)
@@ -19,9 +24,7 @@ FanOutOutput::FanOutOutput(std::unique_ptr<DecoderTransport> transport)
 
 bool FanOutOutput::is_connected(Instant /*now*/) {
   const std::vector<DecoderId> decoders = transport_->list_decoders();
-  const size_t removed_count = std::erase_if(started_decoders_, [&](DecoderId decoder) {
-    return std::find(decoders.begin(), decoders.end(), decoder) == decoders.end();
-  });
+  const size_t removed_count = intersect_decoders(started_decoders_, decoders);
   return removed_count > 0 ? !started_decoders_.empty() : !decoders.empty();
 }
 
@@ -34,13 +37,11 @@ Result<size_t> FanOutOutput::write_continuation(Instant /*now*/, Instant deadlin
   Batch batch{.decoders = transport_->list_decoders(), .deadline = deadline};
   // Where the first decoder starts is the caller's choice: its keyframe may have been in a gap.
   if (started_decoders_.empty()) started_decoders_ = batch.decoders;
-  std::erase_if(batch.decoders,
-                [this](DecoderId decoder) { return std::ranges::count(started_decoders_, decoder) == 0; });
+  intersect_decoders(batch.decoders, started_decoders_);
   batch.release_time = read_monotonic_clock();
   if (batch.decoders.empty() || batch.release_time >= deadline || queued_count_ >= kMaxQueuedCount) return 0;
   if (!continuous_decoders_) continuous_decoders_ = batch.decoders;
-  std::erase_if(*continuous_decoders_,
-                [&](DecoderId decoder) { return std::ranges::count(batch.decoders, decoder) == 0; });
+  intersect_decoders(*continuous_decoders_, batch.decoders);
   for (const Bytes payload : payloads) batch.payloads.emplace_back(payload.begin(), payload.end());
   queued_count_ += payloads.size();
   {
@@ -56,7 +57,8 @@ Result<> FanOutOutput::finish() {
   while (queued_count_ > 0 && read_monotonic_clock() < deadline) std::this_thread::sleep_for(kRetryInterval);
   thread_ = {};
   skipped_count_ += queued_count_.exchange(0);
-  transport_->finish();
+  const std::vector<DecoderId> decoders = transport_->finish();
+  if (continuous_decoders_) intersect_decoders(*continuous_decoders_, decoders);
   return {};
 }
 

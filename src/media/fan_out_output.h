@@ -43,8 +43,9 @@ class DecoderTransport {
   virtual uint64_t get_dropped_count() const { return 0; }
 
   virtual SendResult send_payload(DecoderId decoder, const Payload& payload) = 0;
-  // Waits, for a bounded time, until the library has sent what it has taken.
-  virtual void finish() = 0;
+  // Waits, for a bounded time, until the library has sent what it has taken. Returns the decoders that are not
+  // known to have left before the last packet.
+  virtual std::vector<DecoderId> finish() = 0;
 };
 
 class FanOutOutput final : public Output {

@@ -41,4 +41,10 @@ void PacketPoster::post_loss(uint64_t count) const {
   });
 }
 
+void PacketPoster::post_discard(uint64_t count, std::string reason) const {
+  loop_.post([weak_listener = std::weak_ptr(listener_), count, reason = std::move(reason)](Instant now) {
+    if (const auto listener = weak_listener.lock()) (*listener)->on_discard(now, count, reason);
+  });
+}
+
 }  // namespace feedrelay

@@ -32,7 +32,7 @@ class Input {
   virtual void start_before_acceptance(DataRate /*assumed_rate*/) {}
   // Called once, when the feed is accepted. A file is read only from then on; a network input is live from the start.
   virtual void start(DataRate /*declared_rate*/) {}
-  // How long a library holds a received packet before the input can deliver it.
+  // How long it can take until the input has delivered what it has received by now.
   virtual Duration get_receive_delay() const { return {}; }
 };
 
@@ -46,6 +46,7 @@ class PacketPoster {
 
   void post_packets(InputPackets packets) const;
   void post_loss(uint64_t count) const;
+  void post_discard(uint64_t count, std::string reason) const;
 
  private:
   EventLoop& loop_;

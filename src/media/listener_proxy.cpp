@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "media/multicast.h"
 #include "runtime/udp_sender.h"
 
 namespace feedrelay {
@@ -74,7 +75,8 @@ void ListenerProxy::forward_to_caller(Session& session) const {
     if (source.remote != library_route_.remote) return;
     session.reply_count += datagrams.size();
     session.idle_tick_count = 0;
-    session.peer_socket->send(now, datagrams);
+    if (session.peer_socket) return session.peer_socket->send(now, datagrams);
+    send_until_error(socket_, session.route, datagrams);
   });
 }
 
@@ -82,15 +84,19 @@ Result<ListenerProxy::Session*> ListenerProxy::add_session(const Route& route) {
   if (sessions_.size() >= 2 * kMaxSessionCount) return make_error("{} callers are sending", sessions_.size());
   Result<UdpSocket> loopback_socket = UdpSocket::open({library_route_.remote.ip, 0});
   if (!loopback_socket) return tl::unexpected(loopback_socket.error());
-  Result<UdpSocket> peer_socket = socket_.open_connected(route);
+  // Every socket of a multicast group would get a copy of each datagram.
+  const bool needs_peer_socket = !is_multicast(socket_.get_address());
+  Result<UdpSocket> peer_socket = needs_peer_socket ? socket_.open_connected(route) : UdpSocket();
   if (!peer_socket) return tl::unexpected(peer_socket.error());
   const std::lock_guard lock(mutex_);
   Session& session = sessions_.emplace_back();
   session.route = route;
   session.detect_restart = detect_restart_;
   set_loopback_socket(session, std::move(*loopback_socket));
-  session.peer_socket.emplace(loop_, std::move(*peer_socket), route,
-                              std::bind_front(&ListenerProxy::forward_to_library, this));
+  if (needs_peer_socket) {
+    session.peer_socket.emplace(loop_, std::move(*peer_socket), route,
+                                std::bind_front(&ListenerProxy::forward_to_library, this));
+  }
   return &session;
 }
 

@@ -23,8 +23,21 @@ sockaddr_storage to_storage(const SocketAddress& address) {
 template <class Value>
 Result<> set_group_option(int descriptor, const SocketAddress& group, int name, const Value& value) {
   if (setsockopt(descriptor, group.is_ipv4() ? SOL_IP : SOL_IPV6, name, &value, sizeof value) == 0) return {};
-  return make_error("cannot use multicast group {}: {}; name an interface with the URL option localaddr",
-                    group.to_string(), describe_errno());
+  return make_error(
+      "cannot use multicast group {}: {}; name an interface with the URL option localaddr (for RIST, miface)",
+      group.to_string(), describe_errno());
+}
+
+Result<> join_multicast_group(int descriptor, const SocketAddress& group, unsigned interface_index,
+                              const std::vector<SocketAddress>& sources) {
+  if (sources.empty()) {
+    return set_group_option(descriptor, group, MCAST_JOIN_GROUP, group_req{interface_index, to_storage(group)});
+  }
+  for (const SocketAddress& source : sources) {
+    const group_source_req request{interface_index, to_storage(group), to_storage(source)};
+    if (Result<> joined = set_group_option(descriptor, group, MCAST_JOIN_SOURCE_GROUP, request); !joined) return joined;
+  }
+  return {};
 }
 
 bool has_address(const ifaddrs& entry, const SocketAddress& address) {
@@ -75,6 +88,8 @@ Result<MulticastInterface> MulticastInterface::find(const SocketAddress& group, 
   return make_error("no network interface has the name or address \"{}\"", interface);
 }
 
+bool MulticastInterface::is_on_route() const { return is_routed_ || index_ == find_index_by_route(group_); }
+
 bool MulticastInterface::refresh() {
   const unsigned index = is_routed_ ? find_index_by_route(group_)
                          : address_ ? find_index_by_address(*address_)
@@ -88,16 +103,17 @@ void ignore_other_memberships(int descriptor) {
   setsockopt(descriptor, SOL_IPV6, IPV6_MULTICAST_ALL, &disabled, sizeof disabled);
 }
 
-Result<> join_multicast_group(int descriptor, const SocketAddress& group, unsigned interface_index,
-                              const std::vector<SocketAddress>& sources) {
-  if (sources.empty()) {
-    return set_group_option(descriptor, group, MCAST_JOIN_GROUP, group_req{interface_index, to_storage(group)});
-  }
-  for (const SocketAddress& source : sources) {
-    const group_source_req request{interface_index, to_storage(group), to_storage(source)};
-    if (Result<> joined = set_group_option(descriptor, group, MCAST_JOIN_SOURCE_GROUP, request); !joined) return joined;
-  }
-  return {};
+// An IPv6 socket gets its group from every interface on which any socket has joined it, unless it is bound to one.
+Result<UdpSocket> open_multicast_socket(const SocketAddress& group, unsigned interface_index, UdpSocketOptions options,
+                                        const std::vector<SocketAddress>& sources) {
+  options.interface_index = interface_index;
+  Result<std::vector<UdpSocket>> sockets = UdpSocket::open_group(group, 1, options);
+  if (!sockets) return tl::unexpected(sockets.error());
+  UdpSocket& socket = sockets->front();
+  ignore_other_memberships(socket.get_descriptor());
+  return join_multicast_group(socket.get_descriptor(), group, interface_index, sources).map([&] {
+    return std::move(socket);
+  });
 }
 
 Result<> set_multicast_interface(int descriptor, const SocketAddress& group, unsigned interface_index) {

@@ -6,8 +6,12 @@
 #include <vector>
 
 #include "base/address.h"
+#include "runtime/udp_socket.h"
 
 namespace feedrelay {
+
+// Between the calls of MulticastInterface::refresh.
+inline constexpr Duration kInterfaceCheckInterval = 250ms;
 
 bool is_multicast(const SocketAddress& address);
 
@@ -21,6 +25,8 @@ class MulticastInterface {
   unsigned get_index() const { return is_routed_ && group_.is_ipv4() ? 0 : index_; }
   // Whether the routes choose the interface.
   bool is_routed() const { return is_routed_; }
+  // Whether the route to the group leads over this interface.
+  bool is_on_route() const;
   // Returns true if the interface exists with another index than before. Resolves no name.
   bool refresh();
 
@@ -34,9 +40,9 @@ class MulticastInterface {
 
 // By default, Linux also gives a socket the groups that other sockets have joined, on any interface.
 void ignore_other_memberships(int descriptor);
-// With `sources`, the join is source-specific.
-Result<> join_multicast_group(int descriptor, const SocketAddress& group, unsigned interface_index,
-                              const std::vector<SocketAddress>& sources);
+// Opens a socket that receives `group` from one interface. With `sources`, the join is source-specific.
+Result<UdpSocket> open_multicast_socket(const SocketAddress& group, unsigned interface_index, UdpSocketOptions options,
+                                        const std::vector<SocketAddress>& sources = {});
 Result<> set_multicast_interface(int descriptor, const SocketAddress& group, unsigned interface_index);
 
 }  // namespace feedrelay

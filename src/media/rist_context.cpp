@@ -58,7 +58,7 @@ Result<> start_context(rist_ctx* context) {
 
 Result<RistContext> start_rist_receiver(const RistOptions& options, RistReceiverListener& listener) {
   rist_ctx* created_context = nullptr;
-  rist_receiver_create(&created_context, options.profile, get_logging_settings());
+  rist_receiver_create(&created_context, RIST_PROFILE_MAIN, get_logging_settings());
   RistContext context(created_context);
   // librist frees a flow's output queue while another thread may read it, so the callback replaces that queue.
   rist_receiver_set_output_fifo_size(context.get(), 0);

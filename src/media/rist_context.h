@@ -25,7 +25,7 @@ class RistReceiverListener {
   virtual void on_statistics(const rist_stats_receiver_flow& statistics) = 0;
 };
 
-// Has no peer yet. `listener` must outlive the context.
+// Has the main profile, and no peer yet. `listener` must outlive the context.
 Result<RistContext> start_rist_receiver(const RistOptions& options, RistReceiverListener& listener);
 // Listens at `address` or calls it, as options.is_listener says.
 Result<> add_rist_peer(rist_ctx* context, const RistOptions& options, const SocketAddress& address);

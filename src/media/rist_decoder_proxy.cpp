@@ -66,7 +66,6 @@ Result<> RistDecoderProxy::add_connection(Instant now, const Route& route) {
   RistOptions options = options_;
   options.is_listener = false;
   options.address = socket->get_address();
-  options.peer.miface[0] = '\0';
   Result<std::unique_ptr<RistSender>> sender = RistSender::start(options, flow_id_);
   if (!sender) return tl::unexpected(sender.error());
   Connection& connection = connections_[route];
@@ -84,11 +83,12 @@ Result<> RistDecoderProxy::add_connection(Instant now, const Route& route) {
 Instant RistDecoderProxy::update_connections(Instant now) {
   const auto has_expired = [&](const Connection& connection) {
     if (connection.accept_time == kNever) return now > connection.start_time + kHandshakeTimeout;
-    return now > connection.sender->get_response_time() + options_.get_response_timeout();
+    return connection.silence_timer.has_expired(options_.get_response_timeout());
   };
   RistSenders senders;
   for (auto& [route, connection] : connections_) {
-    if (connection.accept_time == kNever && connection.sender->get_response_time() != kLongAgo &&
+    connection.silence_timer.update_silence(now, connection.sender->get_response_time());
+    if (connection.accept_time == kNever && !connection.silence_timer.has_expired(options_.get_response_timeout()) &&
         count_accepted_connections() < kMaxDecoderCount) {
       connection.accept_time = now;
       spdlog::info("RIST output: connected to {}", route.remote.to_string());

@@ -10,6 +10,7 @@
 
 #include "media/peer_socket.h"
 #include "media/rist_context.h"
+#include "media/silence_timer.h"
 #include "media/warning_limiter.h"
 #include "runtime/event_loop.h"
 #include "runtime/udp_socket.h"
@@ -37,6 +38,7 @@ class RistDecoderProxy {
     std::shared_ptr<RistSender> sender;
     std::optional<Watcher> watcher;
     Instant accept_time = kNever;
+    SilenceTimer silence_timer;
   };
 
   void forward_to_sender(Instant now, const Route& route, std::span<const Datagram> datagrams);

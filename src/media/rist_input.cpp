@@ -15,10 +15,10 @@
 #include "media/remote_address.h"
 #include "media/rist_caller_proxy.h"
 #include "media/rist_context.h"
+#include "media/rist_simple_proxy.h"
 #include "media/rtp_reorder_buffer.h"
-#include "media/wildcard_listener.h"
+#include "media/silence_timer.h"
 #include "runtime/clock.h"
-#include "runtime/native_address.h"
 
 namespace feedrelay {
 namespace {
@@ -29,8 +29,6 @@ constexpr Duration kReadInterval = 1ms;
 // How late librist's statistics may be.
 constexpr Duration kStatisticsTimeout = 500ms;
 constexpr size_t kMaxFlowCount = 64;
-// The simple profile has its RTCP on the next port.
-constexpr size_t kSimplePortCount = 2;
 // The upper half of a timestamp of librist counts seconds.
 constexpr int kTickShift = 16;
 using Ticks = std::chrono::duration<int64_t, std::ratio<1, 1 << kTickShift>>;
@@ -53,55 +51,61 @@ class RistInput final : public Input, private RistReceiverListener {
 
  private:
   struct Flow {
-    RtpHeader last_header;
+    uint16_t last_sequence = 0;   // The streams of a flow share its numbers.
+    uint32_t last_timestamp = 0;  // Of the selected stream.
+    uint32_t skipped_count = 0;   // Since last_timestamp.
+    bool is_discontinuous = false;
     OutageEstimator outage_estimator;
   };
 
+  // librist cannot report the port that it has bound, so a socket reserves one until then.
   Result<> start_listening() {
+    if (is_multicast(options_.address)) {
+      Result<MulticastInterface> interface = MulticastInterface::find(options_.address, options_.interface);
+      if (!interface) return tl::unexpected(interface.error());
+      interface_ = std::move(*interface);
+    }
     Result<RistContext> context = start_rist_receiver(options_, *this);
     if (!context) return tl::unexpected(context.error());
     context_ = std::move(*context);
-    const auto add_peer = [this](const SocketAddress& address) {
-      return add_rist_peer(context_.get(), options_, address);
-    };
-    if (is_multicast(options_.address)) return add_peer(options_.address);
-    if (options_.profile != RIST_PROFILE_SIMPLE) return listen_behind_proxy(add_peer);
-    if (!is_wildcard(options_.address)) return listen_exclusively(add_peer);
-    return WildcardListener::open(options_.address, kSimplePortCount, add_peer).map([this](WildcardListener listener) {
-      wildcard_ = std::move(listener);
-    });
-  }
-
-  // librist binds with SO_REUSEADDR, so a later process could take its datagrams. Sockets without that option reserve
-  // the ports. Each is connected to itself, so that it receives nothing.
-  Result<> listen_exclusively(const WildcardListener::BindCallback& add_peer) {
-    for (SocketAddress address = options_.address; reservations_.size() < kSimplePortCount; ++address.port) {
-      Result<UdpSocket> socket = UdpSocket::open(address, {.buffer_bytes = 4096});
-      if (!socket) return tl::unexpected(socket.error());
-      const NativeAddress native = NativeAddress::from_address(address);
-      if (connect(socket->get_descriptor(), &native.generic, native.get_size()) != 0)
-        return make_error("cannot reserve UDP address {}: {}", address.to_string(), describe_errno());
-      reservations_.push_back(std::move(*socket));
-    }
-    for (const UdpSocket& socket : reservations_) socket.set_address_reuse(true);
-    Result<> result = add_peer(options_.address);
-    for (const UdpSocket& socket : reservations_) socket.set_address_reuse(false);
-    return result;
-  }
-
-  // librist cannot report the port that it has bound, so a socket reserves one until then.
-  Result<> listen_behind_proxy(const WildcardListener::BindCallback& add_peer) {
-    Result<UdpSocket> socket = UdpSocket::open(options_.address);
-    if (!socket) return tl::unexpected(socket.error());
     const Result<UdpSocket> reservation = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0));
     if (!reservation) return tl::unexpected(reservation.error());
     reservation->set_address_reuse(true);
-    return add_peer(reservation->get_address()).map([&] {
-      listener_proxy_.emplace(std::move(*socket), reservation->get_address(),
-                              [detector = RistRestartDetector()](const Datagram& datagram) mutable {
-                                return detector.add_datagram(datagram);
-                              });
-    });
+    library_address_ = reservation->get_address();
+    return add_rist_peer(context_.get(), options_, library_address_).and_then([this] { return open_proxy(); });
+  }
+
+  Result<> open_proxy() {
+    listener_proxy_.reset();
+    simple_proxy_.reset();
+    Result<UdpSocket> socket = open_socket(options_.address);
+    if (!socket) return tl::unexpected(socket.error());
+    if (options_.profile == RIST_PROFILE_SIMPLE) {
+      return open_socket({options_.address.ip, static_cast<uint16_t>(options_.address.port + 1)})
+          .map([&](UdpSocket rtcp_socket) {
+            simple_proxy_.emplace(std::move(*socket), std::move(rtcp_socket), library_address_);
+          });
+    }
+    listener_proxy_.emplace(std::move(*socket), library_address_,
+                            [detector = RistRestartDetector()](const Datagram& datagram) mutable {
+                              return detector.add_datagram(datagram);
+                            });
+    return {};
+  }
+
+  Result<UdpSocket> open_socket(const SocketAddress& address) const {
+    if (!interface_) return UdpSocket::open(address);
+    return open_multicast_socket(address, interface_->get_index(), {.reuses_address = true});
+  }
+
+  // A membership ends with its interface, so this joins again when the interface returns.
+  void follow_interface(Instant now) {
+    if (now < interface_check_time_) return;
+    interface_check_time_ = now + kInterfaceCheckInterval;
+    const bool has_changed = interface_->refresh();
+    if (!has_changed && (listener_proxy_ || simple_proxy_)) return;
+    if (const Result<> opened = open_proxy(); !opened && has_changed)
+      spdlog::warn("{}; still trying", opened.error().message);
   }
 
   // Does nothing until the sender's name has resolved.
@@ -125,8 +129,14 @@ class RistInput final : public Input, private RistReceiverListener {
   }
 
   void forward_packets() {
-    poster_.post_packets(take_packets());
-    if (wildcard_) wildcard_->bind_dialled_addresses();
+    InputPackets packets = take_packets();
+    const bool is_idle = packets.empty();
+    poster_.post_packets(std::move(packets));
+    if (const uint64_t count = other_stream_count_.exchange(0); count > 0) {
+      poster_.post_discard(count, fmt::format("a RIST stream has the virtual port {}, and virt-dst-port is {}",
+                                              other_stream_port_.load(), options_.virtual_port));
+    }
+    if (interface_ && is_idle) follow_interface(read_monotonic_clock());
     if (!options_.is_listener) follow_sender(read_monotonic_clock());
     std::this_thread::sleep_for(kReadInterval);
   }
@@ -136,7 +146,8 @@ class RistInput final : public Input, private RistReceiverListener {
       const std::lock_guard lock(draining_mutex_);
       draining_contexts_.erase(draining_contexts_.begin(), draining_contexts_.lower_bound(now));
     }
-    const bool has_answer = now <= session_time_.load() + options_.get_receive_delay() + kStatisticsTimeout;
+    silence_timer_.update_silence(now, session_time_);
+    const bool has_answer = !silence_timer_.has_expired(options_.get_receive_delay() + kStatisticsTimeout);
     if (const std::optional<SocketAddress> address = remote_.get_address())
       silence_reporter_.update_state(now, has_answer, *address);
     if (has_answer || !remote_.refresh(now)) return;
@@ -159,18 +170,27 @@ class RistInput final : public Input, private RistReceiverListener {
                            static_cast<uint32_t>(block.ts_ntp >> kTickShift)};
     const std::lock_guard lock(mutex_);
     if (flows_.size() > kMaxFlowCount) flows_.clear();
-    const auto [entry, is_new] = flows_.try_emplace(block.flow_id, Flow{header});
-    const RtpHeader previous = std::exchange(entry->second.last_header, header);
-    const auto step = static_cast<uint16_t>(header.sequence - previous.sequence);
-    const Ticks interval(static_cast<int32_t>(header.timestamp - previous.timestamp));
+    const auto [entry, is_new] = flows_.try_emplace(block.flow_id, Flow{header.sequence, header.timestamp});
+    Flow& flow = entry->second;
+    const auto step = static_cast<uint16_t>(header.sequence - std::exchange(flow.last_sequence, header.sequence));
+    flow.skipped_count += step > 1 && step <= kMaxRtpDropout ? step - 1U : 0U;
+    flow.is_discontinuous |= step != 1;
+    // librist leaves this to its caller. It retransmits to the even port.
+    if (options_.virtual_port != 0 && (block.virt_dst_port | 1) != (options_.virtual_port | 1)) {
+      other_stream_port_ = block.virt_dst_port;
+      ++other_stream_count_;
+      return;
+    }
+    const Ticks interval(static_cast<int32_t>(header.timestamp - std::exchange(flow.last_timestamp, header.timestamp)));
     const Instant now = read_monotonic_clock();
     stamper_.note_progress(now);
     const Instant due_time = !is_new && stamper_.is_catching_up(now)
                                  ? stamper_.get_last_arrival_time() + std::chrono::ceil<Duration>(interval)
                                  : now;
-    stamper_.stamp_packet(now, due_time, step != 1, packet);
-    packet.lost_count = std::max(entry->second.outage_estimator.add_packet(packet.arrival_time, header),
-                                 step > 1 && step <= kMaxRtpDropout ? step - 1U : 0U);
+    const bool is_discontinuous = std::exchange(flow.is_discontinuous, false);
+    stamper_.stamp_packet(now, due_time, is_discontinuous, packet);
+    const uint32_t outage_count = flow.outage_estimator.add_packet(packet.arrival_time, header);
+    packet.lost_count = std::max(is_discontinuous ? outage_count : 0, std::exchange(flow.skipped_count, 0));
     packets_.push_back(std::move(packet));
     has_packets_.notify_one();
   }
@@ -183,7 +203,10 @@ class RistInput final : public Input, private RistReceiverListener {
   RemoteAddress remote_;
   PacketPoster poster_;
   std::atomic<Instant> session_time_ = kLongAgo;  // When librist last had a sender's session.
+  SilenceTimer silence_timer_;
   RistSilenceReporter silence_reporter_;
+  std::atomic<uint64_t> other_stream_count_ = 0;  // Discarded packets that are not reported yet.
+  std::atomic<uint16_t> other_stream_port_ = 0;
   std::mutex mutex_;  // For packets_, flows_ and stamper_.
   std::condition_variable has_packets_;
   InputPackets packets_;
@@ -192,8 +215,10 @@ class RistInput final : public Input, private RistReceiverListener {
   std::mutex draining_mutex_;
   std::multimap<Instant, RistContext> draining_contexts_;  // By the time of their removal.
   RistContext context_;                                    // It belongs to the thread of caller_proxy_ while that runs.
-  std::vector<UdpSocket> reservations_;
-  std::optional<WildcardListener> wildcard_;
+  SocketAddress library_address_;
+  std::optional<MulticastInterface> interface_;
+  Instant interface_check_time_ = kLongAgo;
+  std::optional<RistSimpleProxy> simple_proxy_;
   std::optional<ListenerProxy> listener_proxy_;
   std::unique_ptr<RistCallerProxy> caller_proxy_;
   std::jthread thread_;

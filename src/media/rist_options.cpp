@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <span>
 
+#include "media/multicast.h"
+#include "runtime/host_resolver.h"
+
 namespace feedrelay {
 namespace {
 
@@ -84,6 +87,17 @@ void check_role(UrlOptions& options, const RistOptions& result, RistRole role) {
     options.add_error("URL option \"timing-mode\" must be 0 for an input");
 }
 
+// librist ignores miface when it sends.
+void check_multicast_route(Url& url, const std::string& interface_name) {
+  const std::optional<SocketAddress> host = parse_numeric_host(url.host);
+  if (interface_name.empty() || !host || !is_multicast(*host)) return;
+  const Result<MulticastInterface> interface = MulticastInterface::find({host->ip, url.port}, interface_name);
+  if (interface && interface->is_on_route()) return;
+  url.options.add_error(interface ? "librist sends by the host's routes, and the route to the multicast group does not "
+                                    "lead over the interface of URL option \"miface\"; add such a route"
+                                  : interface.error().message);
+}
+
 }  // namespace
 
 // The options are not left to librist's URL parser, which ignores wrong ones and logs the URL with its secret.
@@ -101,14 +115,17 @@ Result<RistOptions> RistOptions::read(Url& url, RistRole role) {
   read_recovery_options(options, result.peer);
   read_encryption_options(options, result);
   read_text(options, {"cname"}, result.peer.cname);
-  read_text(options, {"miface"}, result.peer.miface);
+  result.interface = options.take_text({"miface"}).value_or("");
   // RTCP has the next port, and librist aborts if that is 0.
-  read_number(options, {"virt-dst-port"}, 0, UINT16_MAX - 1, result.peer.virt_dst_port);
+  read_number(options, {"virt-dst-port"}, 0, UINT16_MAX - 1, result.virtual_port);
+  if (result.virtual_port != 0) result.peer.virt_dst_port = result.virtual_port;
+  if (result.profile == RIST_PROFILE_SIMPLE) result.virtual_port = 0;
   read_number(options, {"weight"}, 0, INT32_MAX, result.peer.weight);
   options.ignore_options(
       {"verbose-level", "log_level", "fifo_size", "overrun_nonfatal", "pkt_size", "return-bandwidth"});
   result.is_listener = url.has_at_sign || url.host.empty();
   check_role(options, result, role);
+  if (!result.is_listener) check_multicast_route(url, result.interface);
   if (!result.is_listener) return options.finish().map([&] { return result; });
   return options.finish()
       .and_then([&] { return resolve_address(url.host, url.port); })

@@ -15,6 +15,8 @@ struct RistOptions {
   rist_peer_config peer{};  // Without its address.
   SocketAddress address;    // A caller's is set for each attempt.
   bool is_listener = false;
+  std::string interface;      // Of a multicast group.
+  uint16_t virtual_port = 0;  // Selects the stream of an input, unless it is 0.
 
   // Fails if `url` has any other option left.
   static Result<RistOptions> read(Url& url, RistRole role);

@@ -9,12 +9,18 @@
 #include "media/fan_out_output.h"
 #include "media/remote_address.h"
 #include "media/rist_decoder_proxy.h"
+#include "media/silence_timer.h"
 #include "runtime/clock.h"
 
 namespace feedrelay {
 namespace {
 
 constexpr Duration kUpdateInterval = 20ms;
+// For librist's queue, and a round of repair.
+constexpr Duration kLiveFinishTime = 300ms;
+constexpr int kLastPacketCopyCount = 3;
+// A later copy could arrive after a decoder with the shortest buffer has released the packet.
+constexpr Duration kMaxCopyDelay = 10ms;
 
 // All senders share the flow ID and the sequence numbers, so a decoder that calls two addresses can bond them.
 class RistTransport final : public DecoderTransport {
@@ -46,14 +52,61 @@ class RistTransport final : public DecoderTransport {
     const Instant now = read_monotonic_clock();
     if (now - std::chrono::milliseconds(options_.peer.recovery_length_max) > payload.deadline)
       return SendResult::kExpired;
+    // A librist receiver of the simple profile discards a sender's first datagram. Any other discards the copy.
+    if (options_.profile == RIST_PROFILE_SIMPLE && !has_sent_)
+      sender->send_payload(payload.sequence, payload.release_time, payload.bytes);
+    has_sent_ |= !payload.bytes.empty();
+    if (payload.deadline == kNever && !payload.bytes.empty())
+      last_packet_ = {Buffer(payload.bytes.begin(), payload.bytes.end()), payload.sequence, payload.release_time};
     return sender->send_payload(payload.sequence, payload.release_time, payload.bytes) ? SendResult::kSent
                                                                                        : SendResult::kExpired;
   }
 
-  // librist cannot be asked whether its queue is sent. This leaves time for that, and for a round of repair.
-  void finish() override { std::this_thread::sleep_for(300ms); }
+  // librist cannot be asked whether its queue is sent. Without a deadline, this stays for as long as a decoder can ask
+  // for repairs.
+  std::vector<DecoderId> finish() override {
+    std::vector<DecoderId> decoders = list_decoders();
+    if (!last_packet_) {
+      std::this_thread::sleep_for(kLiveFinishTime);
+      return decoders;
+    }
+    repeat_last_packet();
+    const Instant end_time = read_monotonic_clock() + std::max(kLiveFinishTime, options_.get_receive_delay());
+    std::this_thread::sleep_for(end_time - read_monotonic_clock());
+    std::erase_if(decoders, [&](DecoderId decoder) { return !wait_for_response(decoder, end_time); });
+    return decoders;
+  }
 
  private:
+  struct SentPacket {
+    Buffer bytes;
+    uint64_t sequence = 0;
+    Instant release_time;
+  };
+
+  // A receiver notices a loss only by a later packet.
+  void repeat_last_packet() const {
+    for (const DecoderId decoder : list_decoders()) {
+      const std::shared_ptr<RistSender> sender = find_sender(decoder);
+      for (int count = 0; sender && count < kLastPacketCopyCount; ++count) {
+        if (read_monotonic_clock() < last_packet_->release_time + kMaxCopyDelay)
+          sender->send_payload(last_packet_->sequence, last_packet_->release_time, last_packet_->bytes);
+      }
+    }
+  }
+
+  // Returns whether `decoder` answers after `earliest_time`. A receiver of the simple profile need not answer at all.
+  bool wait_for_response(DecoderId decoder, Instant earliest_time) const {
+    for (SilenceTimer timer; const std::shared_ptr<RistSender> sender = find_sender(decoder);
+         std::this_thread::sleep_for(kUpdateInterval)) {
+      const Instant response_time = sender->get_response_time();
+      if (response_time == kLongAgo || response_time > earliest_time) return true;
+      timer.update_silence(read_monotonic_clock(), response_time);
+      if (timer.has_expired(options_.get_response_timeout())) break;
+    }
+    return false;
+  }
+
   // Does nothing until the receiver's name has resolved.
   Result<> start_sender() {
     const std::optional<SocketAddress> address = remote_->get_address();
@@ -69,12 +122,13 @@ class RistTransport final : public DecoderTransport {
   // Lists calling_sender_ while its receiver answers. Replaces it if another address of the receiver is selected.
   void follow_receiver(const std::stop_token& stop) {
     RistSilenceReporter silence_reporter;
+    SilenceTimer silence_timer;
     for (DecoderId id = 0; !stop.stop_requested(); std::this_thread::sleep_for(kUpdateInterval)) {
       // The simple profile has no session, and its receivers need not answer.
       if (calling_sender_ && options_.profile == RIST_PROFILE_SIMPLE) return;
       const Instant now = read_monotonic_clock();
-      const bool has_answer =
-          calling_sender_ && now <= calling_sender_->get_response_time() + options_.get_response_timeout();
+      if (calling_sender_) silence_timer.update_silence(now, calling_sender_->get_response_time());
+      const bool has_answer = !silence_timer.has_expired(options_.get_response_timeout());
       if (const std::optional<SocketAddress> address = remote_->get_address())
         silence_reporter.update_state(now, has_answer, *address);
       if (has_answer) {
@@ -84,6 +138,7 @@ class RistTransport final : public DecoderTransport {
       if (!list_decoders().empty()) ++id;
       set_senders({});
       if (!remote_->refresh(now)) continue;
+      silence_timer = {};
       if (const Result<> started = start_sender(); !started)
         spdlog::error("cannot call the RIST receiver: {}", started.error().message);
     }
@@ -104,6 +159,8 @@ class RistTransport final : public DecoderTransport {
   const uint32_t flow_id_ = static_cast<uint32_t>(Random::draw_system_seed() << 2) | 2;
   mutable std::mutex mutex_;  // Is never held during a call of librist.
   RistSenders senders_;
+  bool has_sent_ = false;
+  std::optional<SentPacket> last_packet_;  // Of those without a deadline.
   std::optional<RistDecoderProxy> proxy_;
   std::optional<RemoteAddress> remote_;
   std::shared_ptr<RistSender> calling_sender_;

@@ -4,17 +4,11 @@
 
 #include <utility>
 
+#include "media/rist_tunnel.h"
+
 namespace feedrelay {
 namespace {
 
-// The flags of a GRE header (RFC 2890). Each adds four bytes.
-constexpr uint8_t kChecksumFlag = 0x80;
-constexpr uint8_t kKeyFlag = 0x20;
-constexpr uint8_t kSequenceFlag = 0x10;
-constexpr uint16_t kReducedOverheadProtocol = 0x88b6;
-constexpr size_t kPortBytes = 4;
-constexpr size_t kRtpHeaderBytes = 12;
-constexpr uint8_t kFirstRtcpType = 200;
 // Over an hour at 35 Mbit/s.
 constexpr uint32_t kMaxSequenceStep = 1 << 24;
 
@@ -24,13 +18,11 @@ bool RistRestartDetector::add_datagram(const Datagram& datagram) {
   const Bytes bytes(datagram.body.data(), datagram.get_size());
   if (bytes.size() < 4 || ntohs(load_integer<uint16_t>(&bytes[2])) != kReducedOverheadProtocol) return false;
   const auto read_word = [&](size_t offset) { return ntohl(load_integer<uint32_t>(&bytes[offset])); };
-  const auto count_field_bytes = [&](uint8_t flag) { return (bytes[0] & flag) != 0 ? size_t{4} : 0; };
-  const size_t key_offset = 4 + count_field_bytes(kChecksumFlag);
-  const size_t rtp_offset = key_offset + count_field_bytes(kKeyFlag) + count_field_bytes(kSequenceFlag) + kPortBytes;
-  if (bytes.size() < rtp_offset + kRtpHeaderBytes) return false;
-  if ((bytes[0] & kKeyFlag) != 0) return add_encrypted_datagram(read_word(key_offset), read_word(key_offset + 4));
-  // The lowest bit of the SSRC marks a retransmission.
-  const uint32_t flow_id = read_word(rtp_offset + (bytes[rtp_offset + 1] >= kFirstRtcpType ? 4 : 8)) & ~1U;
+  const size_t key_offset = (bytes[0] & kGreChecksumFlag) != 0 ? 8 : 4;
+  const size_t rtp_offset = get_tunnel_header_size(bytes[0]);
+  if (bytes.size() < rtp_offset + kMinRistPacketBytes) return false;
+  if ((bytes[0] & kGreKeyFlag) != 0) return add_encrypted_datagram(read_word(key_offset), read_word(key_offset + 4));
+  const uint32_t flow_id = read_rist_flow_id(bytes.subspan(rtp_offset));
   return std::exchange(flow_id_, flow_id).value_or(flow_id) != flow_id;
 }
 

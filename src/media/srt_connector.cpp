@@ -67,7 +67,8 @@ SrtConnector::~SrtConnector() {
 void SrtConnector::wait_for_events() {
   std::this_thread::sleep_for(kMinWaitTime);
   std::array<SRT_EPOLL_EVENT, kMaxEventCount> events{};
-  const int count = srt_epoll_uwait(epoll_id_, events.data(), events.size(), kWaitTimeoutMs);
+  const int count =
+      srt_epoll_uwait(epoll_id_, events.data(), events.size(), peers_->has_pending_loss() ? 1 : kWaitTimeoutMs);
   ready_listeners_.clear();
   for (const SRT_EPOLL_EVENT& event : std::span(events).first(std::clamp<int>(count, 0, events.size()))) {
     if (std::find(listeners_.begin(), listeners_.end(), event.fd) != listeners_.end())
@@ -100,7 +101,7 @@ Result<> SrtConnector::start() {
   const auto bind_address = [this](const SocketAddress& local) {
     return options_.is_ipv6_only && local.is_ipv4() ? Result<>() : listen_at(local, true);
   };
-  return WildcardListener::open(address, 1, bind_address).map([this](WildcardListener listener) {
+  return WildcardListener::open(address, bind_address).map([this](WildcardListener listener) {
     wildcard_ = std::move(listener);
   });
 }

@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMaxMessagesPerRead = 256;
 constexpr Duration kFinishTimeout = 2s;
+// For a decoder that is short of CPU time to read the last packets of a replay.
+constexpr Duration kDecoderReadTime = 500ms;
 // Message numbers have 26 bits and skip 0.
 constexpr int32_t kMessageNumberCount = (1 << 26) - 1;
 constexpr uint32_t kSequenceMask = INT32_MAX;
@@ -99,6 +101,7 @@ class SrtTransport final : public DecoderTransport {
 
   // A payload above the message size is split. Once its first part is sent it is not offered again.
   SendResult send_payload(DecoderId peer, const Payload& payload) override {
+    has_deadline_ = payload.deadline != kNever;
     const Limits limits = get_limits(peer);
     if (limits.message_bytes == 0) return SendResult::kDisconnected;
     for (size_t offset = 0; offset < payload.bytes.size(); offset += limits.message_bytes) {
@@ -106,10 +109,12 @@ class SrtTransport final : public DecoderTransport {
       if (now - limits.latency > payload.deadline) return SendResult::kExpired;
       SRT_MSGCTRL control = srt_msgctrl_default;
       // Without a deadline, the wait for a full buffer has no limit, and the decoder would discard so old a message.
-      if (payload.deadline != kNever) control.srctime = srt_time_now() - (now - payload.release_time) / 1us;
+      if (has_deadline_) control.srctime = srt_time_now() - (now - payload.release_time) / 1us;
       const auto size = static_cast<int>(std::min(payload.bytes.size() - offset, limits.message_bytes));
-      if (srt_sendmsg2(peer, reinterpret_cast<const char*>(&payload.bytes[offset]), size, &control) != SRT_ERROR)
+      if (srt_sendmsg2(peer, reinterpret_cast<const char*>(&payload.bytes[offset]), size, &control) != SRT_ERROR) {
+        connector_->get_peers().add_sent_message(peer, has_deadline_ ? payload.release_time : now);
         continue;
+      }
       const int error = srt_getlasterror(nullptr);
       if (error == SRT_EASYNCSND && offset == 0) return SendResult::kBufferFull;
       return srt_getsockstate(peer) == SRTS_CONNECTED ? SendResult::kExpired : SendResult::kDisconnected;
@@ -118,17 +123,19 @@ class SrtTransport final : public DecoderTransport {
   }
 
   // A receiver discards what it has not released when the connection closes, so this also waits out its latency.
-  void finish() override {
+  std::vector<DecoderId> finish() override {
     const Instant deadline = read_monotonic_clock() + kFinishTimeout;
+    std::vector<DecoderId> decoders = list_decoders();
     Duration latency{};
-    for (const SRTSOCKET peer : list_decoders()) {
+    for (const SRTSOCKET peer : decoders) {
+      latency = std::max(latency, get_limits(peer).latency);
       while (get_srt_socket_value(peer, SRTO_SNDDATA) > 0 && read_monotonic_clock() < deadline)
         std::this_thread::sleep_for(10ms);
-      latency = std::max(latency, get_limits(peer).latency);
     }
-    std::this_thread::sleep_for(latency);
+    std::this_thread::sleep_for(has_deadline_ || decoders.empty() ? latency : latency + kDecoderReadTime);
     thread_ = {};
     connector_->get_peers().count_unacknowledged_packets();
+    return decoders;
   }
 
  private:
@@ -149,6 +156,7 @@ class SrtTransport final : public DecoderTransport {
   }
 
   std::map<SRTSOCKET, Limits> limits_;
+  bool has_deadline_ = true;  // Of the last payload.
   std::unique_ptr<SrtConnector> connector_;
   std::jthread thread_;
 };

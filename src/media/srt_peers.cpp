@@ -59,6 +59,7 @@ void SrtPeers::remove_peers(const Predicate& should_remove) {
   has_room_ = std::cmp_less(std::count_if(peers_.begin(), peers_.end(), std::mem_fn(&Peer::is_live)), max_live_count_);
   const std::lock_guard lock(mutex_);
   sockets_ = std::move(sockets);
+  std::erase_if(sent_timestamps_, [this](const auto& entry) { return std::ranges::count(sockets_, entry.first) == 0; });
 }
 
 void SrtPeers::add_peer(Instant now, SRTSOCKET socket, const SocketAddress& address) {
@@ -109,6 +110,16 @@ bool SrtPeers::select_source(SRTSOCKET socket, size_t message_bytes) {
   return true;
 }
 
+void SrtPeers::add_sent_message(SRTSOCKET socket, Instant timestamp) {
+  const std::lock_guard lock(mutex_);
+  sent_timestamps_[socket].push_back(timestamp);
+}
+
+std::vector<Instant> SrtPeers::take_sent_timestamps(SRTSOCKET socket) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(sent_timestamps_[socket], {});
+}
+
 std::vector<SRTSOCKET> SrtPeers::get_sockets() const {
   const std::lock_guard lock(mutex_);
   return sockets_;
@@ -116,6 +127,10 @@ std::vector<SRTSOCKET> SrtPeers::get_sockets() const {
 
 size_t SrtPeers::count_open_peers() const {
   return static_cast<size_t>(std::count_if(peers_.begin(), peers_.end(), std::mem_fn(&Peer::is_open)));
+}
+
+bool SrtPeers::has_pending_loss() const {
+  return std::ranges::any_of(peers_, [](const Peer& peer) { return peer.drop_estimator.has_pending_loss(); });
 }
 
 bool SrtPeers::is_stalled() const {
@@ -127,6 +142,8 @@ bool SrtPeers::is_stalled() const {
 void SrtPeers::update_peer(Instant now, Peer& peer) {
   if (!peer.is_open()) return;
   const bool is_input = role_ == SrtRole::kInput;
+  // Before the send buffer is read, so that no message counts as acknowledged too early.
+  if (!is_input) peer.drop_estimator.add_messages(take_sent_timestamps(peer.socket));
   SRT_TRACEBSTATS stats{};
   // It is 0 once libsrt has removed a broken socket.
   const auto unacknowledged_count = static_cast<uint64_t>(get_srt_socket_value(peer.socket, SRTO_SNDDATA));
@@ -145,7 +162,17 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
       static_cast<double>(stats.byteRecvUniqueTotal) - kHeaderBytes * static_cast<double>(stats.pktRecvUniqueTotal);
   if (count != std::exchange(peer.progress_count, count) || is_idle_output) peer.progress_time = now;
   peer.is_silent = now - peer.progress_time > (is_input ? kTakeoverTimeout : kAcknowledgementTimeout);
-  update_dropped_count(peer, count_dropped_packets(stats));
+  if (is_input) return;
+  const uint64_t sender_drop_count = count_dropped_packets(stats);
+  peer.drop_estimator.update_count(read_monotonic_clock(),
+                                   {.unacknowledged_count = unacknowledged_count,
+                                    .reported_loss_count = static_cast<uint64_t>(stats.pktSndLossTotal),
+                                    .sender_drop_count = sender_drop_count,
+                                    .latency = std::chrono::milliseconds(stats.msSndTsbPdDelay),
+                                    .round_trip = from_seconds(stats.msRTT / 1000)});
+  // Without either option, a decoder waits for every packet.
+  const bool may_drop = stats.msSndTsbPdDelay > 0 && get_srt_socket_value(peer.socket, SRTO_TLPKTDROP) != 0;
+  update_dropped_count(peer, sender_drop_count + (may_drop ? peer.drop_estimator.get_count() : 0));
 }
 
 void SrtPeers::update_dropped_count(Peer& peer, uint64_t total_count) {

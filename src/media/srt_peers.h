@@ -6,18 +6,20 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <mutex>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "base/units.h"
+#include "media/srt_drop_estimator.h"
 #include "media/srt_options.h"
 #include "media/srt_socket.h"
 
 namespace feedrelay {
 
-// Any thread may call get_sockets, has_room and get_dropped_count. One thread calls the rest.
+// Any thread may call get_sockets, has_room, add_sent_message and get_dropped_count. One thread calls the rest.
 class SrtPeers {
  public:
   // `max_live_count` connections may make progress at a time. Each socket is added to `epoll_id`.
@@ -34,6 +36,8 @@ class SrtPeers {
   // releases nothing that is behind a missing packet.
   uint64_t take_unread_count() { return std::exchange(unread_count_, 0); }
 
+  // libsrt has taken a message with `timestamp` for the decoder at `socket`.
+  void add_sent_message(SRTSOCKET socket, Instant timestamp);
   // At the end of an output: counts them as dropped.
   void count_unacknowledged_packets();
 
@@ -41,9 +45,12 @@ class SrtPeers {
   std::vector<SRTSOCKET> get_sockets() const;
   bool has_room() const { return has_room_; }
   size_t count_open_peers() const;
+  // A decoder has reported a loss that is not settled yet, so update_peers should be called without delay.
+  bool has_pending_loss() const;
   // The only open connection has carried data, and has stalled since.
   bool is_stalled() const;
-  // Packets that libsrt has given up sending, or still held when a decoder's connection broke.
+  // Packets that libsrt has given up sending, that a decoder may have given up, or that libsrt still held when a
+  // decoder's connection broke.
   uint64_t get_dropped_count() const { return dropped_count_; }
 
  private:
@@ -60,6 +67,7 @@ class SrtPeers {
     double received_bytes = 0;  // Of payloads.
     double read_bytes = 0;
     double read_count = 0;
+    SrtDropEstimator drop_estimator;
     bool is_silent = false;
     Instant removal_time = kNever;  // Set when the connection ends.
 
@@ -68,6 +76,7 @@ class SrtPeers {
   };
 
   void update_peer(Instant now, Peer& peer);
+  std::vector<Instant> take_sent_timestamps(SRTSOCKET socket);
   void update_dropped_count(Peer& peer, uint64_t total_count);
   const Peer* find_sending_primary() const;
   template <class Predicate>
@@ -83,7 +92,8 @@ class SrtPeers {
   std::atomic<bool> has_room_ = true;
   std::atomic<uint64_t> dropped_count_ = 0;
   mutable std::mutex mutex_;
-  std::vector<SRTSOCKET> sockets_;  // Of peers_, for other threads.
+  std::vector<SRTSOCKET> sockets_;                             // Of peers_, for other threads.
+  std::map<SRTSOCKET, std::vector<Instant>> sent_timestamps_;  // Not yet passed to the estimators.
 };
 
 }  // namespace feedrelay

@@ -27,7 +27,6 @@ constexpr size_t kSlotBytes = 9216;
 constexpr size_t kMaxDatagramsPerPass = 512;
 // While datagrams keep coming, they are read at this interval instead of one per wake-up. Their timestamps stay exact.
 constexpr Duration kReadInterval = 1ms;
-constexpr Duration kInterfaceCheckInterval = 250ms;
 
 struct StampedDatagram {
   WallTime timestamp;
@@ -84,16 +83,6 @@ Result<std::vector<UdpSocket>> open_unicast_sockets(const UdpOptions& options) {
   Result<std::vector<UdpSocket>> group = UdpSocket::open_group(address, *count, options.socket);
   if (!group || *count == 1) return group;
   return steer_randomly(*group).map([&] { return std::move(*group); });
-}
-
-// An IPv6 socket gets its group from every interface on which any socket has joined it, unless it is bound to one.
-Result<std::vector<UdpSocket>> open_multicast_socket(UdpOptions options, unsigned interface_index) {
-  options.socket.interface_index = interface_index;
-  Result<std::vector<UdpSocket>> group = UdpSocket::open_group(options.address, 1, options.socket);
-  if (!group) return group;
-  return join_multicast_group(group->front().get_descriptor(), options.address, interface_index,
-                              options.allowed_sources)
-      .map([&] { return std::move(*group); });
 }
 
 class UdpInput final : public Input {
@@ -276,9 +265,12 @@ class MulticastInput final : public Input {
 
   Result<> join_group() {
     input_.reset();
-    return open_multicast_socket(options_, interface_.get_index()).map([this](std::vector<UdpSocket> sockets) {
-      input_.emplace(options_, std::move(sockets), loop_, listener_);
-    });
+    return open_multicast_socket(options_.address, interface_.get_index(), options_.socket, options_.allowed_sources)
+        .map([this](UdpSocket socket) {
+          std::vector<UdpSocket> sockets;
+          sockets.push_back(std::move(socket));
+          input_.emplace(options_, std::move(sockets), loop_, listener_);
+        });
   }
 
  private:

@@ -17,7 +17,6 @@ namespace {
 constexpr int kDefaultMulticastTimeToLive = 16;
 // The most payloads of the largest size, with RTP headers, that fit one GSO batch.
 constexpr size_t kMaxBatchSize = 44;
-constexpr Duration kInterfaceCheckInterval = 250ms;
 // For one datagram, after errors that concern earlier ones.
 constexpr int kMaxRetryCount = 64;
 

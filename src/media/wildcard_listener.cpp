@@ -16,25 +16,20 @@ constexpr size_t kMaxAddressCount = 64;
 
 }  // namespace
 
-Result<WildcardListener> WildcardListener::open(const SocketAddress& wildcard, size_t port_count,
-                                                BindCallback bind_address) {
+Result<WildcardListener> WildcardListener::open(const SocketAddress& wildcard, BindCallback bind_address) {
+  Result<UdpSocket> socket = UdpSocket::open(wildcard, {.buffer_bytes = 65536});
+  if (!socket) return tl::unexpected(socket.error());
   WildcardListener listener;
   listener.bind_address_ = std::move(bind_address);
-  for (SocketAddress address = wildcard; listener.sockets_.size() < port_count; ++address.port) {
-    Result<UdpSocket> socket = UdpSocket::open(address, {.buffer_bytes = 65536});
-    if (!socket) return tl::unexpected(socket.error());
-    listener.sockets_.push_back(std::move(*socket));
-  }
+  listener.socket_ = std::move(*socket);
   listener.bind_interface_addresses();
   return listener;
 }
 
 void WildcardListener::bind_dialled_addresses() {
   std::set<SocketAddress> dialled_addresses;
-  for (const UdpSocket& socket : sockets_) {
-    socket.receive(
-        [&](Instant, const Route& route, std::span<const Datagram>) { dialled_addresses.insert(route.local); });
-  }
+  socket_.receive(
+      [&](Instant, const Route& route, std::span<const Datagram>) { dialled_addresses.insert(route.local); });
   for (const SocketAddress& address : dialled_addresses) {
     if (addresses_.size() == kMaxAddressCount) return;
     if (const Result<> bound = bind_once(address); !bound)
@@ -49,30 +44,26 @@ void WildcardListener::bind_interface_addresses() {
   for (const ifaddrs* entry = interfaces; entry != nullptr && addresses_.size() < kMaxInitialAddressCount;
        entry = entry->ifa_next) {
     const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
-    if (family != AF_INET && (family != AF_INET6 || sockets_[0].get_address().is_ipv4())) continue;
+    if (family != AF_INET && (family != AF_INET6 || socket_.get_address().is_ipv4())) continue;
     NativeAddress native;
     std::memcpy(&native.ipv6, entry->ifa_addr, family == AF_INET ? sizeof native.ipv4 : sizeof native.ipv6);
-    // Binding it needs a scope ID, which SocketAddress lacks, and librist leaks memory when a bind fails.
+    // Binding it needs a scope ID, which SocketAddress lacks.
     if (family == AF_INET6 && IN6_IS_ADDR_LINKLOCAL(&native.ipv6.sin6_addr)) continue;
     SocketAddress address = native.to_address();
-    address.port = sockets_[0].get_address().port;
+    address.port = socket_.get_address().port;
     if (!bind_once(address)) addresses_.erase(address);
   }
   freeifaddrs(interfaces);
 }
 
-// The ports are shared only during the call, so that no other process can bind them.
+// The port is shared only during the call, so that no other process can bind it.
 Result<> WildcardListener::bind_once(SocketAddress address) {
-  address.port = sockets_[0].get_address().port;
+  address.port = socket_.get_address().port;
   if (!addresses_.insert(address).second) return {};
-  set_address_reuse(true);
+  socket_.set_address_reuse(true);
   Result<> result = bind_address_(address);
-  set_address_reuse(false);
+  socket_.set_address_reuse(false);
   return result;
-}
-
-void WildcardListener::set_address_reuse(bool is_allowed) const {
-  for (const UdpSocket& socket : sockets_) socket.set_address_reuse(is_allowed);
 }
 
 }  // namespace feedrelay

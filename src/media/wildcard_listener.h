@@ -1,6 +1,6 @@
-// Lets libsrt and librist listen on every address of the host.
+// Lets libsrt listen on every address of the host.
 //
-// Neither replies from the address that a caller dialled if it is bound to the wildcard, and the caller ignores any
+// It does not reply from the address that a caller dialled if it is bound to the wildcard, and the caller ignores any
 // other. So the library binds each local address by itself. The wildcard socket here receives only what is sent to the
 // remaining addresses, and has those bound in time for the caller's next attempt.
 #pragma once
@@ -17,8 +17,8 @@ class WildcardListener {
   // Binds `address` with SO_REUSEADDR.
   using BindCallback = std::function<Result<>(const SocketAddress& address)>;
 
-  // Reserves `port_count` ports from that of `wildcard`, and calls `bind_address` for the interfaces' addresses.
-  static Result<WildcardListener> open(const SocketAddress& wildcard, size_t port_count, BindCallback bind_address);
+  // Reserves the port of `wildcard`, and calls `bind_address` for the interfaces' addresses.
+  static Result<WildcardListener> open(const SocketAddress& wildcard, BindCallback bind_address);
 
   // Calls the BindCallback for each address that was dialled for the first time. Does not block.
   void bind_dialled_addresses();
@@ -26,10 +26,9 @@ class WildcardListener {
  private:
   void bind_interface_addresses();
   Result<> bind_once(SocketAddress address);
-  void set_address_reuse(bool is_allowed) const;
 
   BindCallback bind_address_;
-  std::vector<UdpSocket> sockets_;
+  UdpSocket socket_;
   std::set<SocketAddress> addresses_;
 };
 

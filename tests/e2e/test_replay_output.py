@@ -81,6 +81,20 @@ def test_a_replay_whose_decoder_restarts_is_incomplete(network):
     assert read_events(events_path)[-1]["event"] == "incomplete"
 
 
+def test_a_replay_to_an_address_that_the_host_refuses_fails_after_its_timeout(network):
+    recording = Recording(network)
+    network.start_nodes()
+    recording.start_publisher()
+    recording.send_packets(100)
+    recording.wait_until_saved()
+    events_path = recording.directory / "replay.jsonl"
+    # Without the option broadcast, the kernel refuses each datagram, as it does without a route.
+    options = ["--profile", recording.holder, "--feed", "feed-0", "--events", events_path, "--timeout", 3]
+    replay = network.start_process("replay", "replay", *options, "--output", "udp://127.255.255.255:7994")
+    assert replay.wait(60) == 1
+    assert "--timeout" in read_events(events_path, "incomplete")[0]["problems"][0]
+
+
 @pytest.mark.parametrize("packet_count", [0, 200])
 def test_a_replay_waits_for_the_reader_of_a_named_pipe(network, packet_count):
     recording = Recording(network)

@@ -19,7 +19,7 @@ class BlockingTransport final : public DecoderTransport {
     last_release_time = payload.release_time;
     return result;
   }
-  void finish() override {}
+  std::vector<DecoderId> finish() override { return list_decoders(); }
 
   std::promise<void> unblock;
   SendResult result = SendResult::kSent;

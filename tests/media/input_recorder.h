@@ -1,6 +1,8 @@
 // Runs an input on an event loop and keeps what it delivers.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <algorithm>
 #include <functional>
 #include <optional>
@@ -53,11 +55,11 @@ class InputRecorder final : public InputListener {
   std::unique_ptr<Input> input_;
 };
 
-// Even, as RIST's simple profile needs.
+// Even, and the next one is free too, as RIST's simple profile needs.
 inline uint16_t find_free_port() {
   while (true) {
     const uint16_t port = UdpSocket::open(SocketAddress::parse("127.0.0.1:0").value()).value().get_address().port;
-    if (port % 2 == 0) return port;
+    if (port % 2 == 0 && UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, port + 1))) return port;
   }
 }
 

@@ -102,6 +102,31 @@ TEST(Multicast, InputAndOutputFollowAnInterfaceThatIsCreatedAgain) {
   EXPECT_TRUE(send_until_received(*output, kSecondPayload, recorder));
 }
 
+// Only net0 has the route to the group at first, and then only net1.
+void expect_separate_rist_interfaces(const std::string& profile) {
+  create_interface(0);
+  create_interface(1);
+  const std::string address = "239.1.1.1:5000?buffer=100&profile=" + profile;
+  InputRecorder first("rist://@" + address + "&miface=net0");
+  InputRecorder second("rist://@" + address + "&miface=net1");
+  ASSERT_TRUE(run_shell("ip route add 239.0.0.0/8 dev net0"));
+  EXPECT_FALSE(open_output(Url::parse("rist://" + address + "&miface=net1").value()));
+  ASSERT_TRUE(send_until_received(*open_test_output("rist://" + address + "&miface=net0"), kFirstPayload, first));
+  ASSERT_TRUE(run_shell("ip link delete net1"));
+  create_interface(1);
+  ASSERT_TRUE(run_shell("ip route replace 239.0.0.0/8 dev net1"));
+  ASSERT_TRUE(send_until_received(*open_test_output("rist://" + address), kSecondPayload, second));
+  EXPECT_THAT(second.payloads, testing::Each(kSecondPayload));
+}
+
+TEST(RistInput, TakesAGroupOnlyFromItsInterface) {
+  if (enter_network_namespace()) expect_separate_rist_interfaces("main");
+}
+
+TEST(RistInput, TakesAGroupOfTheSimpleProfileOnlyFromItsInterface) {
+  if (enter_network_namespace()) expect_separate_rist_interfaces("simple");
+}
+
 TEST(UdpInput, DeliversABroadcastDatagramOnceFromSeveralSockets) {
   if (!enter_network_namespace()) return;
   create_interface(0);

@@ -14,7 +14,10 @@ namespace feedrelay {
 
 class LossyForwarder {
  public:
-  explicit LossyForwarder(uint16_t port) : target_port(port), first_target_port_(port) {}
+  explicit LossyForwarder(uint16_t port, uint16_t local_port = 0)
+      : target_port(port),
+        first_target_port_(port),
+        socket_(UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, local_port)).value()) {}
   LossyForwarder(const LossyForwarder&) = delete;
   ~LossyForwarder() { loop_.stop(); }
 
@@ -48,7 +51,7 @@ class LossyForwarder {
 
   uint16_t first_target_port_;
   std::set<Route> callers_;  // Each gets every reply.
-  UdpSocket socket_ = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)).value();
+  UdpSocket socket_;
   EventLoop loop_;
   Watcher watcher_{loop_, socket_.get_descriptor(), [this](Instant) { forward_datagrams(); }};
   std::jthread thread_{[this] { loop_.run(); }};

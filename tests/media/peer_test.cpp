@@ -355,6 +355,20 @@ TEST(SrtOutput, CountsTheSendBufferOfAConnectionThatBreaks) {
   EXPECT_GE(output->get_dropped_count(), 500);
 }
 
+TEST(SrtOutput, CountsAPacketThatItsDecoderGivesUp) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener&latency=400"));
+  LossyForwarder forwarder(port);
+  forwarder.max_datagram_bytes = 1000;
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), "snddropdelay=-1"));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  EXPECT_EQ(output->get_dropped_count(), 0);
+  ASSERT_EQ(write_payloads(*output, create_numbered_payloads(3)), 3);
+  ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+  ASSERT_TRUE(output->finish());
+  EXPECT_GE(output->get_dropped_count(), 3);
+}
+
 TEST(SrtOutput, CountsThePacketsThatLibsrtGivesUp) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(format_srt_url(port, "mode=listener"));
