@@ -54,6 +54,7 @@ class RistInput final : public Input, private RistReceiverListener {
     uint16_t last_sequence = 0;   // The streams of a flow share its numbers.
     uint32_t last_timestamp = 0;  // Of the selected stream.
     uint32_t skipped_count = 0;   // Since last_timestamp.
+    Instant due_time = kLongAgo;  // Of last_timestamp, by the sender's clock.
     bool is_discontinuous = false;
     OutageEstimator outage_estimator;
   };
@@ -189,7 +190,10 @@ class RistInput final : public Input, private RistReceiverListener {
                                  : now;
     const bool is_discontinuous = std::exchange(flow.is_discontinuous, false);
     stamper_.stamp_packet(now, due_time, is_discontinuous, packet);
-    const uint32_t outage_count = flow.outage_estimator.add_packet(packet.arrival_time, header);
+    // After a stall, librist releases the packets on both sides of a loss at once, so `now` does not show its length.
+    flow.due_time =
+        is_new || interval < 0s ? now : std::min(now, flow.due_time + std::chrono::ceil<Duration>(interval));
+    const uint32_t outage_count = flow.outage_estimator.add_packet(flow.due_time, header);
     packet.lost_count = std::max(is_discontinuous ? outage_count : 0, std::exchange(flow.skipped_count, 0));
     packets_.push_back(std::move(packet));
     has_packets_.notify_one();

@@ -21,6 +21,14 @@ class RistTest : public testing::Test {
     return fmt::format("rist://127.0.0.1:{}?{}", port_, query);
   }
 
+  // It is librist alone, which sends no packet twice.
+  std::unique_ptr<RistSender> start_simple_sender(uint32_t flow_id) const {
+    Url url = Url::parse(get_caller_url("profile=simple")).value();
+    RistOptions options = RistOptions::read(url, RistRole::kOutput).value();
+    options.address = SocketAddress::from_ipv4(INADDR_LOOPBACK, port_);
+    return RistSender::start(options, flow_id).value();
+  }
+
   const uint16_t port_ = find_free_port();
 };
 
@@ -37,21 +45,35 @@ TEST_F(RistTest, ASimpleInputDiscardsASecondSender) {
   EXPECT_THAT(recorder.payloads, testing::Each(kFirstPayload));
 }
 
-// The sender is librist alone, which sends no packet twice.
 TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestarts) {
   InputRecorder recorder(get_listener_url("profile=simple&buffer=2000"));
-  Url url = Url::parse(get_caller_url("profile=simple")).value();
-  RistOptions options = RistOptions::read(url, RistRole::kOutput).value();
-  options.address = SocketAddress::from_ipv4(INADDR_LOOPBACK, port_);
   const std::vector<Buffer> payloads = create_numbered_payloads(20);
   for (const uint32_t run : {0, 1}) {
-    const std::unique_ptr<RistSender> sender = RistSender::start(options, 2 + 2 * run).value();
+    const std::unique_ptr<RistSender> sender = start_simple_sender(2 + 2 * run);
     for (size_t index = 0; index < 10; ++index)
       ASSERT_TRUE(sender->send_payload(index, read_monotonic_clock(), payloads[10 * run + index]));
     recorder.run_until([] { return false; }, 700ms);
   }
   ASSERT_TRUE(recorder.wait_for_packets(payloads.size()));
   EXPECT_EQ(recorder.payloads, payloads);
+}
+
+// The timestamps are 100 us apart. The last two packets are overdue, as after a stall, so librist releases them at
+// once.
+TEST_F(RistTest, AnInputCountsALongLossBetweenOverduePackets) {
+  InputRecorder recorder(get_listener_url("profile=simple&buffer=1000"));
+  const std::unique_ptr<RistSender> sender = start_simple_sender(2);
+  const Instant start_time = read_monotonic_clock();
+  const auto send_packet = [&](int sequence) {
+    ASSERT_TRUE(sender->send_payload(sequence, start_time + sequence * 100us, kFirstPayload));
+  };
+  for (int sequence = 0; sequence < 100; ++sequence) send_packet(sequence);
+  ASSERT_TRUE(recorder.wait_for_packets(100));
+  recorder.run_until([] { return false; }, 500ms);
+  send_packet(100);
+  send_packet(4101);
+  ASSERT_TRUE(recorder.wait_for_packets(102));
+  EXPECT_EQ(recorder.lost_count, 4000);
 }
 
 TEST_F(RistTest, ASimpleInputAsksForARetransmission) {
