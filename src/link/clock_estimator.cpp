@@ -16,12 +16,31 @@ constexpr Duration kMaxWindowDrift = 4500us;
 // Above the jitter of a path without a queue, and below that of a queue that bursts of media pass through.
 constexpr Duration kSteadyTolerance = 5ms;
 constexpr size_t kMinSteadyCount = 3;
+constexpr Duration kMinSampleSpan = kWindow / 3;
+constexpr Duration kMinSampleInterval = 5ms;
 constexpr Duration kNoSample = kNever.time_since_epoch();
 
 }  // namespace
 
+void ClockEstimator::Minima::count_sample(Instant now, Duration round_trip, Duration best_round_trip, bool is_lossy) {
+  // Each sample of a draining queue is the best one so far.
+  if (best_round_trip < steady_round_trip - kSteadyTolerance) {
+    steady_round_trip = best_round_trip;
+    steady_count = 0;
+  }
+  if (now < last_sample_time + kMinSampleInterval) return;
+  first_sample_time = std::min(first_sample_time, now);
+  last_sample_time = now;
+  ++sample_count;
+  steady_count += !is_lossy && round_trip < best_round_trip + kSteadyTolerance ? 1 : 0;
+}
+
+bool ClockEstimator::Minima::has_enough_samples() const {
+  return sample_count >= kMinSteadyCount && last_sample_time >= first_sample_time + kMinSampleSpan;
+}
+
 bool ClockEstimator::Minima::is_steady() const {
-  return steady_count >= std::max(kMinSteadyCount, sample_count * 3 / 4);
+  return has_enough_samples() && steady_count >= std::max(kMinSteadyCount, sample_count * 3 / 4);
 }
 
 void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound, bool is_lossy) {
@@ -37,8 +56,7 @@ void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound
     update_asymmetry(path);
   path.best_round_trip = std::min(path.best_round_trip, path.current.get_round_trip());
   if (path.asymmetry == 0s) path.symmetric_round_trip = path.best_round_trip;
-  ++path.current.sample_count;
-  path.current.steady_count += !is_lossy && inbound + outbound < path.best_round_trip + kSteadyTolerance ? 1 : 0;
+  path.current.count_sample(now, inbound + outbound, path.best_round_trip, is_lossy);
 
   // Paths differ in asymmetry, so only the one with the shortest round trip is followed.
   const bool is_best = std::none_of(paths_.begin(), paths_.end(), [&](const PathWindows& other) {
@@ -56,8 +74,8 @@ void ClockEstimator::update_asymmetry(PathWindows& path) {
   };
   // Only a whole window shows that the other path's samples are not from a queue that is about to drain.
   const bool is_confirmed = std::any_of(paths_.begin(), paths_.end(), [&](const PathWindows& other) {
-    return &other != &path && other.asymmetry == 0s && confirms_offset(other.previous) &&
-           (other.current.inbound == kNoSample || confirms_offset(other.current));
+    return &other != &path && other.asymmetry == 0s && other.previous.has_enough_samples() &&
+           confirms_offset(other.previous) && (other.current.inbound == kNoSample || confirms_offset(other.current));
   });
   const bool is_step = path.best_round_trip - path.current.get_round_trip() > kSteadyTolerance;
   if (is_confirmed || (is_step ? path.previous.is_steady() : path.asymmetry != 0s)) {

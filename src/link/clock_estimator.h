@@ -36,9 +36,15 @@ class ClockEstimator {
   struct Minima {
     Duration inbound = kNever.time_since_epoch();
     Duration outbound = kNever.time_since_epoch();
-    size_t sample_count = 0;
-    size_t steady_count = 0;  // Of the samples, those close to the best round trip.
+    Instant first_sample_time = kNever;
+    Instant last_sample_time = kLongAgo;
+    size_t sample_count = 0;                                 // Samples that were read together count as one.
+    size_t steady_count = 0;                                 // Of the samples, those close to `steady_round_trip`.
+    Duration steady_round_trip = kNever.time_since_epoch();  // The path's best one, within the tolerance.
 
+    void count_sample(Instant now, Duration round_trip, Duration best_round_trip, bool is_lossy);
+    // False if the samples may all have waited in a socket during a pause of either process.
+    bool has_enough_samples() const;
     bool is_steady() const;
     Duration get_round_trip() const { return inbound + outbound; }
     Duration get_midpoint() const { return (inbound - outbound) / 2; }

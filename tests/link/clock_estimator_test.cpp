@@ -52,6 +52,29 @@ TEST(ClockEstimatorQueueTest, IgnoresAQueueThatMovesToTheOtherDirection) {
   }
 }
 
+class ClockEstimatorPauseTest : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(PathCounts, ClockEstimatorPauseTest, testing::Values(1, 2));
+
+// A new link's first messages wait during a pause, and the next ones come after another pause.
+TEST_P(ClockEstimatorPauseTest, CorrectsTheOffsetOfSamplesThatWaitedInASocket) {
+  ClockEstimator estimator;
+  const auto add_samples = [&](Duration time, Duration wait) {
+    for (size_t path = 0; path < GetParam(); ++path)
+      estimator.add_sample(Instant{time}, path, 30ms + wait + 1234ms, 30ms - 1234ms);
+  };
+  for (Duration wait = 1500ms; wait > 1s; wait -= 100ms) add_samples(0s, wait);
+  for (Duration time = 4s; time < 5s; time += 100ms) add_samples(time, 0s);
+  EXPECT_EQ(estimator.select_offset(0s), 1234ms);
+  EXPECT_EQ(estimator.get_round_trip(), 60ms);
+}
+
+TEST(ClockEstimatorQueueTest, DoesNotTakeADrainingQueueForASteadyRoundTrip) {
+  ClockEstimator estimator;
+  for (Duration time{}; time < 10s; time += 100ms)
+    estimator.add_sample(Instant{time}, 0, 30ms + std::max<Duration>(5s - time, 0s) / 10 + 1234ms, 30ms - 1234ms);
+  EXPECT_EQ(estimator.select_offset(0s), 1234ms);
+}
+
 // Both paths lose 50 ms in one direction, the first after 5 s and the second at `second_change_time`. Until then,
 // that direction's delay varies by up to `variation`. By default the wall clocks are far off.
 Duration estimate_offset_after_shortening(Duration second_change_time, Duration variation, Duration host_offset = 0s) {
