@@ -14,4 +14,4 @@ input looks like, so the standby takes over, which loses nothing.
 
 **Test.** `EarlyInputTest`.
 
-**Cost.** After such a takeover the feed runs 15% faster for 7.7 times the lead. The delayed input is not in the spool yet, and a stop waits for it.
+**Cost.** After such a takeover the feed runs 15% faster for 7.7 times the lead. The delayed input is [written ahead](bug-waiting-input-lost-at-sigkill.md), and a stop waits for it.

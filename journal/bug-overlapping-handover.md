@@ -13,6 +13,10 @@ its input has passed the boundary, and numbers from the payload after that one. 
 
 **Cost.** After an overlap, the first packets wait for a tenth of the delay, or up to a third if the input is held. They are not spooled meanwhile.
 
-**Still open.** A successor that starts after its predecessor's end, with a copy so late that it begins before that end, repeats the overlap.
-Dropping it would also drop the start of a second publication of the same content. A successor whose input ends before it is accepted keeps the
-time estimate, and can repeat a payload. `HandoverTest.ASuccessorThatStartsAfterTheEndWithALaterCopyRepeatsNoPayload` is expected to fail.
+**A successor that starts after the end.** With a later copy it begins before that end, and repeated up to 58 payloads on real processes. So did one that
+overlapped a killed publisher only by the input that the latter still held. A successor that starts within a tenth of the delay now waits in the same way.
+It drops its start only if the predecessor's last payload occurs once there and is not its last one: equal stuffing, or a short file that is
+published twice, is no overlap. Tests: `HandoverTest.ASuccessorThatStartsAfterTheEnd*`.
+
+**Still open.** A copy that is later by more than a tenth of the delay repeats the overlap live. Waiting longer would take the time for repair from
+every handover between different streams. A standby recognizes such a copy, because it compares the streams beforehand.

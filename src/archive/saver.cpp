@@ -338,6 +338,10 @@ void Saver::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   state_->spool.add_packet(now, header, payload);
 }
 
+void Saver::write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final) {
+  state_->spool.write_ahead(header, payload, is_keyframe_final);
+}
+
 void Saver::finish() { state_->spool.finish(); }
 
 void Saver::close() { state_->close(); }

@@ -36,6 +36,9 @@ class Saver final : public Node {
 
   // Call it for every packet that Publisher::publish accepts, in that order. The next poll writes it to the spool.
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
+  // Writes a packet that add_packet will get later, in that order, so that it survives a crash. Only then is it offered
+  // before add_packet. It is discarded if another epoch starts first.
+  void write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final);
   // No packet follows. Archives then record the end of the epoch, which proves a replay of it complete.
   void finish();
   // True when every packet, and the end of each epoch that has one, is saved and has left the spool. Exiting earlier

@@ -56,6 +56,7 @@ Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, u
 
 void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   if (header.epoch != current_epoch_ || header.sequence != next_sequence_) append_batch(now);
+  if (header.epoch != ahead_epoch_) discard_ahead_packets();
   if (std::exchange(current_epoch_, header.epoch) != header.epoch) {
     added_epochs_.insert(header.epoch);
     epoch_start_ = header.sequence;
@@ -84,6 +85,53 @@ void Spool::append_batch(Instant now) {
   refusal_time_ = now;
 }
 
+// The log skips these packets when add_packet appends them again, unless it has refused or dropped them.
+void Spool::write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final) {
+  if (header.epoch != ahead_epoch_) {
+    discard_ahead_packets();
+    ahead_epoch_ = header.epoch;
+    ahead_epoch_start_ = header.epoch == current_epoch_ ? epoch_start_ : header.sequence;
+    added_epochs_.insert(header.epoch);
+  }
+  ahead_timestamp_ = header.timestamp;
+  const PacketRecord record{header.sequence, header.timestamp, header.is_keyframe, payload};
+  if (is_keyframe_final) {
+    if (ahead_batch_.get_range().end != header.sequence) append_ahead_batch();
+    return ahead_batch_.append(record);
+  }
+  PacketRun run;
+  run.append(record);
+  log_.append(get_provisional_stream(header.epoch), ahead_epoch_start_, std::move(run));
+}
+
+void Spool::append_ahead_batch() {
+  if (!ahead_batch_.get_range().is_empty())
+    log_.append({feed_, *ahead_epoch_}, ahead_epoch_start_, std::exchange(ahead_batch_, {}));
+}
+
+void Spool::discard_ahead_packets() {
+  if (!ahead_epoch_) return;
+  const EpochId epoch = *std::exchange(ahead_epoch_, std::nullopt);
+  ahead_batch_ = {};
+  remove_released_packets({feed_, epoch});
+  remove_released_packets(get_provisional_stream(epoch));
+}
+
+RangeSet Spool::get_ahead_range(EpochId epoch) const {
+  if (epoch != ahead_epoch_) return {};
+  return RangeSet{SequenceRange{epoch == current_epoch_ ? next_sequence_ : 0, kEndOfSequences}};
+}
+
+RangeSet Spool::get_kept_packets(EpochId epoch) const {
+  RangeSet packets = get_ahead_range(epoch);
+  if (const auto unsaved = unsaved_.find(epoch); unsaved != unsaved_.end()) packets.add(unsaved->second);
+  return packets;
+}
+
+void Spool::remove_released_packets(const StreamKey& stream) {
+  log_.remove(stream, log_.get_index().get_stream(stream).get_held().get_difference(get_kept_packets(stream.epoch)));
+}
+
 RangeSet Spool::select_unsaved(EpochId epoch, const RangeSet& ranges) const {
   const auto unsaved = unsaved_.find(epoch);
   return unsaved == unsaved_.end() ? RangeSet{} : unsaved->second.get_intersection(ranges);
@@ -95,10 +143,12 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
   RangeSet released = unsaved->second.get_intersection(ranges);
   unsaved->second.remove(released);
   has_released_earlier_epoch_ |= epoch != current_epoch_ && !released.is_empty();
-  if (!released.get_intersection(log_.get_pending({feed_, epoch})).is_empty())
-    log_.discard_queued({feed_, epoch}, unsaved->second);
   if (unsaved->second.is_empty()) unsaved_.erase(unsaved);
-  log_.remove({feed_, epoch}, released);
+  for (const StreamKey& stream : {StreamKey{feed_, epoch}, get_provisional_stream(epoch)}) {
+    if (!released.get_intersection(log_.get_pending(stream)).is_empty())
+      log_.discard_queued(stream, get_kept_packets(epoch));
+    log_.remove(stream, released);
+  }
   while (!arrivals_.empty() && select_unsaved(arrivals_.front().epoch, {arrivals_.front().range}).is_empty())
     arrivals_.pop_front();
   return released;
@@ -120,10 +170,8 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
   }
   // A packet can be released while its write is still under way.
   for (const StreamKey& stream : log_.take_changed_streams()) {
-    if (stream.feed != feed_ || !added_epochs_.contains(stream.epoch)) continue;
-    const RangeSet& held = get_stream(stream.epoch).get_held();
-    const auto unsaved = unsaved_.find(stream.epoch);
-    log_.remove(stream, unsaved == unsaved_.end() ? RangeSet(held) : held.get_difference(unsaved->second));
+    const bool is_written = added_epochs_.contains(stream.epoch) || restored_epochs_.contains(stream.epoch);
+    if (is_written && (stream.feed == feed_ || stream.feed == provisional_feed_)) remove_released_packets(stream);
   }
 }
 
@@ -131,15 +179,30 @@ void Spool::adopt_recovered_epochs(Instant now, WallTime wall_time) {
   const std::map<StreamKey, RangeSet> recovered = log_.take_recovered_packets();
   if (recovered.empty()) return;
   for (const auto& [stream, packets] : recovered) {
-    if (stream.feed != feed_) continue;
+    if (stream.feed != feed_ && stream.feed != provisional_feed_) continue;
+    if (stream.feed == provisional_feed_) restore_provisional_packets(stream.epoch, packets);
+    const StreamIndex& index = log_.get_index().get_stream(stream);
     unsaved_[stream.epoch].add(packets);
-    marks_.add_leftover_epoch(stream.epoch, get_stream(stream.epoch), packets.get_bounds().end);
-    const IndexEntry* const first = get_stream(stream.epoch).find_entry(packets.get_bounds().begin);
+    marks_.add_leftover_epoch(stream.epoch, index, packets.get_bounds().end);
+    const IndexEntry* const first = index.find_entry(packets.get_bounds().begin);
     const Duration age =
         first != nullptr ? wall_time - first->first_timestamp - get_timestamp_correction(stream.epoch) : Duration{};
     arrivals_.push_front({now - std::max(age, Duration{}), stream.epoch, packets.get_bounds()});
   }
   std::ranges::stable_sort(arrivals_, {}, &Arrival::time);
+}
+
+// An earlier publisher has exited before it knew the keyframe flags of those of `packets` that have no final copy.
+void Spool::restore_provisional_packets(EpochId epoch, const RangeSet& packets) {
+  const StreamKey stream = get_provisional_stream(epoch);
+  const std::optional<Sequence> epoch_start = log_.get_index().get_stream(stream).get_epoch_start();
+  const RangeSet missing = packets.get_difference(get_stream(epoch).get_held());
+  for (const SequenceRange& range : missing.get_ranges()) {
+    log_.read(stream, range, [this, epoch, epoch_start](Instant /*now*/, std::vector<PacketRun> runs) {
+      restored_epochs_.insert(epoch);
+      for (PacketRun& run : runs) log_.append({feed_, epoch}, epoch_start, std::move(run));
+    });
+  }
 }
 
 // Until its timestamps are final, the publisher corrects them to follow the host's clock.
@@ -233,6 +296,8 @@ bool Spool::is_cut_stored(EpochId epoch) const {
 // shares storage with an archive, a sync would take the bandwidth that saving lacks.
 bool Spool::needs_sync(Instant now) const {
   if (get_save_lag(now) > kMaxUnsyncedLag) return true;
+  if (ahead_epoch_ && ahead_timestamp_ > WallTime{now.time_since_epoch() + source_clock_offset_ + kSyncLag})
+    return true;
   const auto oldest = std::ranges::find_if(arrivals_, [&](const Arrival& arrival) {
     return arrival.epoch != current_epoch_ || arrival.range.end > received_end_;
   });
@@ -241,6 +306,9 @@ bool Spool::needs_sync(Instant now) const {
 
 Instant Spool::poll(Instant now) {
   append_batch(now);
+  if (publication_ != nullptr && publication_->stamped_epoch && publication_->stamped_epoch->id != ahead_epoch_)
+    discard_ahead_packets();
+  append_ahead_batch();
   bool is_syncing = false;
   if (now >= sync_time_ + kSyncInterval) {
     sync_time_ = now;
@@ -308,6 +376,7 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
       offered.saved.add(range);
   }
   if (!log_.are_reads_stalled(now)) offered.overdue = get_stream(epoch).get_held().get_intersection({{0, overdue_end}});
+  offered.overdue.remove(get_ahead_range(epoch));
   offered.overdue.add(select_overdue_pending(now, epoch));
   offered.overdue = merge_closest_ranges(std::move(offered.overdue));
   return offered;

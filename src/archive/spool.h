@@ -23,6 +23,8 @@ class Spool {
         std::shared_ptr<const PublicationState> publication = nullptr);
 
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
+  // As in Saver.
+  void write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final);
   // No packet follows.
   void finish() { marks_.end_epoch(); }
   // Two archives have synced the end of `epoch`.
@@ -83,6 +85,16 @@ class Spool {
   bool is_cut_stored(EpochId epoch) const;
   void write_records(bool needs_air_time);
   const StreamIndex& get_stream(EpochId epoch) const { return log_.get_index().get_stream({feed_, epoch}); }
+  // Holds the packets that were written ahead without a final keyframe flag. The log cannot replace a packet.
+  StreamKey get_provisional_stream(EpochId epoch) const { return {provisional_feed_, epoch}; }
+  // The sequence numbers of `epoch` that may have been written ahead, and that add_packet has not reached.
+  RangeSet get_ahead_range(EpochId epoch) const;
+  // Those, and the unsaved ones.
+  RangeSet get_kept_packets(EpochId epoch) const;
+  void remove_released_packets(const StreamKey& stream);
+  void append_ahead_batch();
+  void discard_ahead_packets();
+  void restore_provisional_packets(EpochId epoch, const RangeSet& packets);
   void adopt_recovered_epochs(Instant now, WallTime wall_time);
   void update_provisional_clock(Duration host_offset);
   void finalize_leftover_epochs(Duration host_offset, WallTime host_time);
@@ -90,6 +102,7 @@ class Spool {
   void abandon_lost_packets(Instant now);
 
   const std::string feed_;
+  const std::string provisional_feed_ = feed_ + "/provisional";
   const uint64_t max_bytes_;
   const std::shared_ptr<const PublicationState> publication_;
   MonitoredDisk disk_;
@@ -101,8 +114,9 @@ class Spool {
   EpochRecords finalized_records_;                     // Replace the provisional ones that the file held at first.
 
   std::map<EpochId, RangeSet> unsaved_;
-  std::deque<Arrival> arrivals_;    // From the oldest that has an unsaved packet.
-  std::set<EpochId> added_epochs_;  // Those of add_packet.
+  std::deque<Arrival> arrivals_;       // From the oldest that has an unsaved packet.
+  std::set<EpochId> added_epochs_;     // Those of add_packet and write_ahead.
+  std::set<EpochId> restored_epochs_;  // Those of restore_provisional_packets.
   std::optional<EpochId> current_epoch_;
   Sequence epoch_start_ = 0;
   Sequence next_sequence_ = 0;
@@ -112,6 +126,11 @@ class Spool {
   PacketRun batch_;
   size_t previous_batch_bytes_ = 0;
   Duration source_clock_offset_{};  // A timestamp minus the local time of the same instant.
+
+  std::optional<EpochId> ahead_epoch_;
+  Sequence ahead_epoch_start_ = 0;
+  WallTime ahead_timestamp_;  // Of the last packet that was written ahead.
+  PacketRun ahead_batch_;
 
   size_t offer_start_index_ = 0;  // In list_earlier_epochs.
   Instant rotation_time_ = kLongAgo;

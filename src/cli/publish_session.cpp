@@ -78,7 +78,8 @@ PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, Cli
                   .publication = publication_,
                   .is_standby = starts_as_standby,
                   .on_published = std::bind_front(&PublishSession::save_packet, this),
-                  .continues_rtp_sequence = true}),
+                  .continues_rtp_sequence = true,
+                  .on_write_ahead = std::bind_front(&PublishSession::write_packet_ahead, this)}),
       input_start_timer_(loop_, [this](Instant) { return start_unaccepted_input(); }),
       drain_timer_(loop_, [this](Instant now) { return check_drain(now); }),
       inputs_(std::move(inputs), setup.events,
@@ -242,6 +243,10 @@ Instant PublishSession::publish_packets(Instant now) {
   }
   marked_packets_.clear();
   return deadline;
+}
+
+void PublishSession::write_packet_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final) {
+  if (saver_) saver_->write_ahead(header, payload, is_keyframe_final);
 }
 
 void PublishSession::save_packet(Instant now, const PacketHeader& header, Bytes payload) {

@@ -21,6 +21,9 @@ constexpr Duration kMaxUnreportedOverflow = 400ms;
 // The input of a shorter lead over the predecessor gets one timestamp.
 constexpr Duration kMinPacedLead = 50ms;
 
+// Longer than the interval at which a publisher repeats its attempt to end an epoch.
+constexpr Duration kDrainRequestTimeout = 500ms;
+
 WallTime to_timestamp(const Epoch& epoch, Instant time) {
   return WallTime{time.time_since_epoch() + epoch.get_info().clock_offset};
 }
@@ -35,6 +38,7 @@ FeedStamper::FeedStamper(const Environment& environment, const PublisherOptions&
       feed_(options.feed, kInitialParameters),
       epoch_(draw_epoch_id({}), options.first_sequence, environment.get_start_offset()) {
   publication_->are_timestamps_final = options.publication == nullptr;
+  input_bucket_.refill(environment.start_time, kInitialParameters.bitrate, kMaxInputBurstBytes);
   register_epoch(environment.start_time);
 }
 
@@ -52,24 +56,33 @@ std::optional<LastPacket> FeedStamper::find_last_packet() const {
                     last_arrival_time_};
 }
 
-Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
-  input.arrival_time = std::max(limit_time_, std::min(input.arrival_time, now));
-  limit_time_ = input.arrival_time;
-  has_overflow_ |= input.follows_overflow;
+Result<> FeedStamper::check_input_limits(const PublisherInput& input, size_t waiting_count) const {
   const Bytes payload = input.payload;
   if (payload.size() > kMaxPayloadBytes) {
     return make_error("a packet of {} bytes exceeds the limit of {} bytes", payload.size(), kMaxPayloadBytes);
   }
   const DataRate bitrate = feed_.get_parameters().bitrate;
-  // After a stall of this process, the input of many seconds is read at once.
-  input_bucket_.refill(input.arrival_time, bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
-  if (input_bucket_.get_balance() < 0) {
+  if (input_bucket_.get_balance() < static_cast<double>(waiting_count * (payload.size() + kMediaOverheadBytes))) {
     return make_error(
         "the input, with {} bytes of headers per packet, exceeds {} times the declared bitrate of {:g} Mbit/s",
         kMediaOverheadBytes, kMaxBitrateFactor, bitrate.to_mbps());
   }
-  if (feed_.find_epoch(epoch_.get_id())->get_ring().get_span().get_size() >= kMaxPacketsPerDelay) {
+  if (feed_.find_epoch(epoch_.get_id())->get_ring().get_span().get_size() + waiting_count >= kMaxPacketsPerDelay) {
     return make_error("the input exceeds {} packets within the delay", kMaxPacketsPerDelay);
+  }
+  return {};
+}
+
+Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
+  input.arrival_time = std::max(limit_time_, std::min(input.arrival_time, now));
+  limit_time_ = input.arrival_time;
+  has_overflow_ |= input.follows_overflow;
+  const Bytes payload = input.payload;
+  // After a stall of this process, the input of many seconds is read at once.
+  input_bucket_.refill(input.arrival_time, feed_.get_parameters().bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
+  // A packet that was written ahead has been checked.
+  if (get_written_held_count() == 0) {
+    if (const Result<> checked = check_input_limits(input, 0); !checked) return tl::unexpected(checked.error());
   }
   input_bucket_.consume(static_cast<double>(payload.size() + kMediaOverheadBytes));
 
@@ -101,12 +114,52 @@ Instant FeedStamper::stamp_paced_input(Instant now) {
   if (!pacer_) return kNever;
   while (const std::optional<InputHistory::Entry> entry = pacer_->take_due_entry(now))
     stamp_packet(now, entry->get_input(), entry->fingerprint, true);
+  write_paced_input(now);
   return pacer_->get_deadline();
 }
 
+void FeedStamper::write_paced_input(Instant now) {
+  while (ahead_times_.size() < count_paced()) {
+    if (!write_ahead(now, pacer_->get_entries()[ahead_times_.size()].get_input(), true)) return;
+  }
+}
+
+bool FeedStamper::write_held_input(Instant now, const PublisherInput& input, bool is_keyframe_final) {
+  write_paced_input(now);
+  PublisherInput held = input;
+  held.arrival_time = std::max(limit_time_, std::min(input.arrival_time, now));
+  if (ahead_times_.size() < count_paced() || has_overflow_ || is_before_grant(held.arrival_time) ||
+      !check_input_limits(held, get_written_held_count()))
+    return false;
+  if (pacer_) held.arrival_time = pacer_->get_due_time(held.arrival_time);
+  return write_ahead(now, held, is_keyframe_final);
+}
+
+// An overflow may end the epoch, and so may the first correction of the clock.
+bool FeedStamper::write_ahead(Instant now, const PublisherInput& input, bool is_keyframe_final) {
+  if (!options_.on_write_ahead || input.follows_overflow || !publication_->are_timestamps_final || is_finished_ ||
+      now < drain_request_time_ + kDrainRequestTimeout)
+    return false;
+  const Sequence sequence = epoch_.get_published_end() + ahead_times_.size();
+  ahead_times_.push_back(std::max(input.arrival_time, ahead_times_.empty() ? last_arrival_time_ : ahead_times_.back()));
+  options_.on_write_ahead({epoch_.get_id(), sequence, epoch_.get_timestamp(ahead_times_.back()), input.is_keyframe},
+                          input.payload, is_keyframe_final);
+  return true;
+}
+
+bool FeedStamper::drain_ahead_packets(Instant now) {
+  drain_request_time_ = now;
+  return ahead_times_.empty();
+}
+
 PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint, bool is_on_air) {
-  if (input.follows_overflow && is_on_air) end_epoch_at_overflow(now, input.arrival_time);
-  last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
+  if (!ahead_times_.empty()) {
+    last_arrival_time_ = ahead_times_.front();
+    ahead_times_.pop_front();
+  } else {
+    if (input.follows_overflow && is_on_air) end_epoch_at_overflow(now, input.arrival_time);
+    last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
+  }
   if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_)))
     epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_);
   const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe);
@@ -172,6 +225,8 @@ void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence,
                               const std::optional<EpochCut>& cut) {
   previous_epoch_ = epoch_.get_id();
   first_packet_.reset();
+  ahead_times_.clear();
+  drain_request_time_ = kLongAgo;
   epoch_ = {draw_epoch_id(rtp_sequence), options_.first_sequence, clock_offset, cut};
   register_epoch(now);
 }
@@ -215,7 +270,8 @@ void FeedStamper::review_clock(Instant now) {
   publication_->host_clock_error = host_offset - clock.offset;
   const Duration step = clock.offset - epoch_.get_clock_offset();
   const Duration max_error = clock.is_host_clock ? kMaxTimestampError : ReferenceClock::kTolerance / 4;
-  if (std::chrono::abs(step) > max_error && can_step_clock(now, step)) step_clock(now, step);
+  if (std::chrono::abs(step) > max_error && can_step_clock(now, step) && drain_ahead_packets(now))
+    step_clock(now, step);
   publication_->are_timestamps_final |= clock.is_verified;
 }
 
@@ -243,7 +299,7 @@ EpochCut FeedStamper::cut_epoch(Instant now, Duration step) {
 }
 
 bool FeedStamper::skip_rtp_sequences(Instant now, uint16_t count) {
-  if (!can_end_epoch(now)) return false;
+  if (!can_end_epoch(now) || !drain_ahead_packets(now)) return false;
   start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end() + count), epoch_.get_clock_offset(),
               cut_epoch(now, 0s));
   return true;

@@ -44,6 +44,9 @@ class FeedStamper {
   // Stamps the input that is due in the InputPacer. Returns when to call it again, or kNever if none waits.
   Instant stamp_paced_input(Instant now);
   bool has_paced_input() const { return pacer_ && !pacer_->is_empty(); }
+  // As Publisher::write_ahead and Publisher::get_written_ahead_count.
+  bool write_held_input(Instant now, const PublisherInput& input, bool is_keyframe_final);
+  size_t get_written_held_count() const { return ahead_times_.size() - std::min(ahead_times_.size(), count_paced()); }
   // Stamps input that has waited. `start_time` is a lower bound for its timestamps.
   void stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first, Instant start_time,
                      bool is_on_air);
@@ -75,6 +78,12 @@ class FeedStamper {
 
  private:
   PacketHeader stamp_packet(Instant now, const PublisherInput& input, uint64_t fingerprint, bool is_on_air);
+  size_t count_paced() const { return pacer_ ? pacer_->get_entries().size() : 0; }
+  Result<> check_input_limits(const PublisherInput& input, size_t waiting_count) const;
+  bool write_ahead(Instant now, const PublisherInput& input, bool is_keyframe_final);
+  void write_paced_input(Instant now);
+  // False until the packets that were written ahead are stamped. No more are written meanwhile.
+  bool drain_ahead_packets(Instant now);
   EpochId draw_epoch_id(std::optional<uint16_t> rtp_sequence);
   void start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
                    const std::optional<EpochCut>& cut);
@@ -99,6 +108,10 @@ class FeedStamper {
   Instant live_start_time_ = kLongAgo;  // Packets that arrived earlier are not sent to the ingests.
   std::optional<FirstPacket> first_packet_;
   std::optional<InputPacer> pacer_;
+  // The arrival times of the packets that were written ahead: those of `pacer_`, then those that the input holds. Each
+  // has its sequence number and timestamp, so the epoch continues until they are stamped, unless it is replaced.
+  std::deque<Instant> ahead_times_;
+  Instant drain_request_time_ = kLongAgo;
   bool is_finished_ = false;
   bool has_parameters_ = false;
 

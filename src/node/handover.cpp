@@ -33,8 +33,10 @@ std::optional<LastPacket> find_last_packet(const Feed& feed) {
 }
 
 // The wait is spent out of the delay of the first packets.
+Duration get_max_copy_lag(Duration delay) { return std::min(delay / 10, kMaxCopySkew); }
+
 bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay) {
-  if (history.find_after(last.time + std::min(delay / 10, kMaxCopySkew)) != history.end()) return true;
+  if (history.find_after(last.time + get_max_copy_lag(delay)) != history.end()) return true;
   return now > last.time + delay / 3 && history.find_after(last.time) != history.end();
 }
 
@@ -42,13 +44,18 @@ InputHistory::Iterator find_handover_start(const InputHistory& history, const Bo
   auto start = history.find_after(last.time);
   Duration best_distance = Duration::max();
   const auto end = history.find_after(last.time + kMaxCopySkew);
+  size_t match_count = 0;
   for (auto entry = history.find_after(last.time - kMaxCopySkew); entry != end; ++entry) {
+    if (hash_payload(entry->payload) != last.hash) continue;
+    ++match_count;
     const Duration distance = std::chrono::abs(entry->arrival_time - last.time);
-    if (distance > best_distance || hash_payload(entry->payload) != last.hash) continue;
+    if (distance > best_distance) continue;
     best_distance = distance;
     start = entry + 1;
   }
-  return start;
+  // Input that begins after `last` may be another stream with equal stuffing, or the same short file again.
+  const bool has_overlap = history.find_after(last.time) != history.begin();
+  return has_overlap || (match_count == 1 && start != history.end()) ? start : history.begin();
 }
 
 const Packet* find_handover_end(const Epoch& epoch, const BoundaryPayload& first) {

@@ -23,6 +23,8 @@ std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence);
 // The newest one that a relay's `feed` has held, with its local arrival time at the publisher.
 std::optional<LastPacket> find_last_packet(const Feed& feed);
 
+// How much later a successor's copy of the stream may be. It waits that long for the predecessor's last payload.
+Duration get_max_copy_lag(Duration delay);
 // True once `history` has the input around `last`, which may arrive later here and may be held back.
 bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay);
 // The entry after `last`, the predecessor's last payload.

@@ -18,6 +18,11 @@ class InputPacer {
   // False once input that arrives at `arrival_time` or later needs no delay.
   bool is_delaying(Instant arrival_time) const { return !is_empty() || get_due_time(arrival_time) > arrival_time; }
   bool is_empty() const { return entries_.empty(); }
+  // Their arrival times are their due times.
+  const std::deque<InputHistory::Entry>& get_entries() const { return entries_; }
+  Instant get_due_time(Instant arrival_time) const {
+    return std::max(arrival_time, due_time_ + scale_duration(arrival_time - input_time_, 1 / kCatchUpFactor));
+  }
   Instant get_deadline() const { return is_empty() ? kNever : entries_.front().arrival_time; }
 
   void add_entry(InputHistory::Entry entry) {
@@ -35,10 +40,6 @@ class InputPacer {
  private:
   // The feed runs this much faster meanwhile. A healthy path has 1.25 times its rate, less the repairs.
   static constexpr double kCatchUpFactor = 1.15;
-
-  Instant get_due_time(Instant arrival_time) const {
-    return std::max(arrival_time, due_time_ + scale_duration(arrival_time - input_time_, 1 / kCatchUpFactor));
-  }
 
   Instant input_time_;
   Instant due_time_;

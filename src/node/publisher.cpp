@@ -60,8 +60,11 @@ class Publisher::State final : public FeedProvider {
       history_.clear();
     }
     if (!standby_) request_.activity.note_packets(input.arrival_time, now);
-    if ((standby_ && !is_recording_) || awaits_numbering_ || awaits_handover_) return std::nullopt;
+    if (!is_stamping()) return std::nullopt;
     return stamper_.stamp_input(now, input, *fingerprint, is_accepted_ && !request_.is_replaced);
+  }
+  bool write_ahead(Instant now, const PublisherInput& input, bool is_keyframe_final) {
+    return is_stamping() && stamper_.write_held_input(now, input, is_keyframe_final);
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
@@ -151,6 +154,8 @@ class Publisher::State final : public FeedProvider {
   }
   void set_demand(Instant /*now*/, Feed& feed, const Demand& demand) override { feed.demand = demand; }
   void close_feed(Instant /*now*/, Feed& feed) override { feed.demand = {}; }
+
+  bool is_stamping() const { return (!standby_ || is_recording_) && !awaits_numbering_ && !awaits_handover_; }
 
   void open_sessions() {
     ReferenceClock* const clock = options_.publication != nullptr ? &stamper_.get_publication().clock : nullptr;
@@ -300,8 +305,9 @@ class Publisher::State final : public FeedProvider {
     predecessor_.follow_packet(last);
     if (last) stamper_.discard_superseded_packets(last->time);
     // Input that another publisher has aired must not use up sequence numbers of the epoch that airs.
-    const bool has_overlap = (options_.continues_rtp_sequence || needs_new_epoch_) &&
-                             stamper_.get_live_start_time() > environment_.start_time;
+    const bool has_overlap =
+        (options_.continues_rtp_sequence || needs_new_epoch_) &&
+        stamper_.get_live_start_time() + get_max_copy_lag(stamper_.get_delay()) > environment_.start_time;
     if ((std::exchange(needs_new_epoch_, false) || is_misnumbered || has_overlap) && !scheduler_.is_draining()) {
       stamper_.restart_epoch(now, rtp_sequence);
       awaits_handover_ = has_overlap;
@@ -583,6 +589,10 @@ Result<PacketHeader> Publisher::publish(Instant now, Instant arrival_time, Bytes
   if (!*header) return make_error("the input precedes the grant, or waits for a takeover or for its numbering");
   return **header;
 }
+bool Publisher::write_ahead(Instant now, const PublisherInput& input, bool is_keyframe_final) {
+  return state_->write_ahead(now, input, is_keyframe_final);
+}
+size_t Publisher::get_written_ahead_count() const { return state_->get_stamper().get_written_held_count(); }
 void Publisher::set_content_time(Instant time) { state_->set_content_time(time); }
 EpochId Publisher::get_epoch() const { return state_->get_stamper().get_epoch().get_id(); }
 WallTime Publisher::get_timestamp(Instant arrival_time) const {

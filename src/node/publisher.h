@@ -30,6 +30,8 @@ struct PublisherOptions {
   // The first input waits for the ingests' replies, so that the epoch's ID continues the RTP sequence numbers of the
   // feed's previous publisher. Until then, get_epoch may change.
   bool continues_rtp_sequence = false;
+  // Called for input that waits, in order. Unless the publisher is replaced, on_published gets the same packet later.
+  std::function<void(const PacketHeader& header, Bytes payload, bool is_keyframe_final)> on_write_ahead;
 };
 
 // Within an epoch, timestamps advance with the monotonic clock. A step of the wall clock starts the next epoch.
@@ -45,6 +47,11 @@ class Publisher final : public Node {
   Result<> add_input(Instant now, const PublisherInput& input);
   // As add_input, but fails if the input has to wait.
   Result<PacketHeader> publish(Instant now, Instant arrival_time, Bytes payload, bool is_keyframe);
+  // Passes `input`, which is held back, to on_write_ahead, unless that is impossible now. add_input must get it after
+  // get_written_ahead_count other packets, with no change except to a keyframe flag that is not final.
+  bool write_ahead(Instant now, const PublisherInput& input, bool is_keyframe_final);
+  // How many of the next packets for add_input have been written ahead.
+  size_t get_written_ahead_count() const;
   // Content has arrived until `time`, although the input may still hold it back. A standby waits for such content.
   void set_content_time(Instant time);
 

@@ -1,6 +1,16 @@
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
+namespace {
+
+Buffer make_id_payload(PayloadId id) {
+  Buffer payload(2 * sizeof(uint64_t));
+  store_integer(payload.data(), id.first);
+  store_integer(&payload[sizeof(uint64_t)], id.second);
+  return payload;
+}
+
+}  // namespace
 
 TestPublisher::TestPublisher(TestCluster& cluster, uint8_t host_number, Duration initial_clock_error)
     : clock_error(initial_clock_error),
@@ -56,12 +66,17 @@ void TestPublisher::stand_by() {
   start_epoch();
 }
 
-void TestPublisher::publish(PayloadId id, Duration age) {
-  Buffer payload(2 * sizeof(uint64_t));
-  store_integer(payload.data(), id.first);
-  store_integer(&payload[sizeof(uint64_t)], id.second);
-  const PacketHeader header{epoch, timestamps_.size(), get_time() - age, id.second % kTestKeyframeInterval == 0};
+void TestPublisher::write_ahead(PayloadId id, size_t index, Duration wait, bool is_keyframe_final) {
   published[epoch].push_back(id);
+  const bool is_keyframe = is_keyframe_final && id.second % kTestKeyframeInterval == 0;
+  saver_->write_ahead({epoch, timestamps_.size() + index, get_time() + wait, is_keyframe}, make_id_payload(id),
+                      is_keyframe_final);
+}
+
+void TestPublisher::publish(PayloadId id, Duration age) {
+  const Buffer payload = make_id_payload(id);
+  const PacketHeader header{epoch, timestamps_.size(), get_time() - age, id.second % kTestKeyframeInterval == 0};
+  if (published[epoch].size() == timestamps_.size()) published[epoch].push_back(id);
   timestamps_.push_back(header.timestamp);
   if (is_accepted) publication_->epochs[epoch].air_time.add(air_end_.value_or(header.timestamp), header.timestamp);
   air_end_ = is_accepted ? std::optional(header.timestamp) : std::nullopt;
@@ -85,7 +100,8 @@ EpochCut TestPublisher::make_cut(const TestPublisher& successor, bool is_seamles
   return {epoch, end, timestamp, is_seamless, start, successor.get_time()};
 }
 
-void PayloadRecord::on_packet(Instant /*now*/, const PacketHeader& /*header*/, Bytes payload) {
+void PayloadRecord::on_packet(Instant /*now*/, const PacketHeader& header, Bytes payload) {
+  keyframe_count += header.is_keyframe ? 1 : 0;
   payloads.emplace_back(load_integer<uint64_t>(payload.data()), load_integer<uint64_t>(&payload[sizeof(uint64_t)]));
 }
 

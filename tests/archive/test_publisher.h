@@ -24,6 +24,8 @@ class TestPublisher {
   void stand_by();
   // `age` is the time since the payload arrived.
   void publish(PayloadId id, Duration age = {});
+  // As the packet that publish will get after `index` others, once `wait` has passed.
+  void write_ahead(PayloadId id, size_t index, Duration wait, bool is_keyframe_final);
   // Counts the time since the last packet as air time, as during the silence of an encoder.
   void record_silence();
   // A cut after all but the last `unaired_count` packets, by `successor`, whose input is `lag` later.
@@ -64,6 +66,7 @@ struct PayloadRecord final : ReplayListener {
   std::string format_runs() const;
 
   std::vector<PayloadId> payloads;
+  size_t keyframe_count = 0;
   EpochRanges gaps;
   std::optional<ReplayResult> result;
 };

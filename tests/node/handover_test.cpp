@@ -75,7 +75,6 @@ TEST_F(HandoverTest, ASuccessorAtRestartedIngestsRepeatsNoPayload) {
   EXPECT_EQ(releases_.size(), 824);
 }
 
-// An open bug. The input looks like a new publication that begins with the same payloads.
 TEST_F(HandoverTest, ASuccessorThatStartsAfterTheEndWithALaterCopyRepeatsNoPayload) {
   spare_.encoder.latency_packets = 20;
   encode_for(2s);
@@ -83,7 +82,19 @@ TEST_F(HandoverTest, ASuccessorThatStartsAfterTheEndWithALaterCopyRepeatsNoPaylo
   encode_for(30ms);
   start_publisher(spare_);
   encode_for(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
+  expect_whole_stream(120ms);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
+TEST_F(HandoverTest, ASuccessorThatStartsAfterTheEndKeepsItsStartBeforeEqualStuffing) {
+  main_.encoder.get_payload = [](uint64_t number) { return number < 399 ? number : kNullPayload; };
+  spare_.encoder.get_payload = [](uint64_t number) { return number % 10 == 0 ? kNullPayload : number; };
+  encode_for(2s);
+  finish_publisher(main_);
+  encode_for(30ms);
+  start_publisher(spare_);
+  encode_for(4s);
+  EXPECT_EQ(releases_.at(find_takeover()).payload, 406);
 }
 
 // An open bug: the subscriber has released the successor's packets before anyone can tell it of these.

@@ -325,6 +325,29 @@ TEST_P(EarlyInputTest, ATakeoverReleasesTheLeadGradually) {
   EXPECT_FALSE(standby_.publisher->has_paced_input());
 }
 
+TEST_P(EarlyInputTest, TheLeadIsWrittenAheadWhileItWaits) {
+  encode_for(GetParam() + 2s);
+  kill_publisher(main_);
+  encode_for(1s);
+  ASSERT_TRUE(standby_.publisher->has_paced_input());
+  ASSERT_FALSE(standby_.ahead_headers.empty());
+  const uint64_t input_count = (2 * GetParam() + 4s) / kPacketInterval;
+  EXPECT_EQ(standby_.ahead_headers.size(), input_count - 1 - *standby_.saved_payloads.rbegin());
+}
+
+TEST_P(EarlyInputTest, AClockStepChangesNoPacketThatIsWrittenAhead) {
+  standby_.encoder.hold_packets = 40;
+  standby_.encoder.writes_ahead = true;
+  encode_for(GetParam() + 2s);
+  kill_publisher(main_);
+  encode_for(2s);
+  const EpochId epoch = standby_.publisher->get_epoch();
+  standby_.clock_step = 3s;
+  encode_for(8 * GetParam());
+  EXPECT_NE(standby_.publisher->get_epoch(), epoch);
+  expect_whole_stream(GetParam() + 20ms);
+}
+
 TEST_P(EarlyInputTest, TheEndOfAPauseOfTheSharedEncoderCausesNoTakeover) {
   main_.encoder.get_payload = standby_.encoder.get_payload = [](uint64_t number) {
     return number < 3000 || number > 5000 ? std::optional(number) : std::nullopt;

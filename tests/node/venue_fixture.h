@@ -34,6 +34,7 @@ struct Encoder {
   uint64_t latency_packets = 0;
   bool is_content = true;
   uint64_t hold_packets = 1;  // The publisher gets this many at once, with their arrival times.
+  bool writes_ahead = false;  // The packets that it holds.
 };
 
 struct VenueOptions {
@@ -54,6 +55,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     bool is_standby = false;
     Duration clock_step{};
     std::set<uint64_t> saved_payloads;
+    std::map<uint64_t, PacketHeader> ahead_headers;  // By payload, of those that are written ahead and not published.
   };
 
   explicit StandbyTest(const VenueOptions& options = {}) : delay_(options.delay) {
@@ -100,8 +102,17 @@ class StandbyTest : public testing::Test, private SubscriberListener {
       state.verdict = verdict;
       state.acceptance_count += verdict.decision == Decision::kAccepted ? 1 : 0;
     };
-    const auto on_published = [&state](Instant, const PacketHeader&, Bytes payload) {
-      if (payload.size() == sizeof(uint64_t)) state.saved_payloads.insert(load_integer<uint64_t>(payload.data()));
+    const auto on_published = [&state](Instant, const PacketHeader& header, Bytes payload) {
+      if (payload.size() != sizeof(uint64_t)) return;
+      const auto number = load_integer<uint64_t>(payload.data());
+      state.saved_payloads.insert(number);
+      if (const auto ahead = state.ahead_headers.extract(number)) {
+        EXPECT_EQ(std::tie(header.epoch, header.sequence, header.timestamp),
+                  std::tie(ahead.mapped().epoch, ahead.mapped().sequence, ahead.mapped().timestamp));
+      }
+    };
+    const auto on_write_ahead = [&state](const PacketHeader& header, Bytes payload, bool) {
+      state.ahead_headers[load_integer<uint64_t>(payload.data())] = header;
     };
     Environment environment = create_environment(*state.host, make_client());
     environment.read_host_clock = [&state, clock = environment.get_host_clock(environment.start_time)] {
@@ -114,7 +125,8 @@ class StandbyTest : public testing::Test, private SubscriberListener {
                                                                               .on_verdict = on_verdict,
                                                                               .is_standby = state.is_standby,
                                                                               .on_published = on_published,
-                                                                              .continues_rtp_sequence = true});
+                                                                              .continues_rtp_sequence = true,
+                                                                              .on_write_ahead = on_write_ahead});
   }
 
   static void kill_publisher(PublisherHost& state) {
@@ -139,7 +151,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   }
 
   // Each encoder has a keyframe every 200 packets.
-  void add_packet(PublisherHost& host, uint64_t age_packets) {
+  void add_packet(PublisherHost& host, uint64_t age_packets, bool is_held = false) {
     const Encoder& encoder = host.encoder;
     const uint64_t number = next_number_ - encoder.latency_packets - age_packets;
     const std::optional<uint64_t> payload = number <= next_number_ ? encoder.get_payload(number) : std::nullopt;
@@ -148,8 +160,12 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     store_integer(bytes.data(), *payload);
     const Instant now = network_.get_time();
     const Instant arrival_time = now - static_cast<int64_t>(age_packets) * kPacketInterval;
-    ASSERT_TRUE(host.publisher->add_input(
-        now, {arrival_time, bytes, number % 200 == encoder.keyframe_phase, encoder.is_content}));
+    const PublisherInput input{arrival_time, bytes, number % 200 == encoder.keyframe_phase, encoder.is_content};
+    if (is_held) {
+      host.publisher->write_ahead(now, input, true);
+    } else {
+      ASSERT_TRUE(host.publisher->add_input(now, input));
+    }
   }
   void encode_for(Duration duration) {
     for (const uint64_t end = next_number_ + duration / kPacketInterval; next_number_ < end; ++next_number_) {
@@ -158,6 +174,10 @@ class StandbyTest : public testing::Test, private SubscriberListener {
         if (!host->publisher) continue;
         if (count > 1) host->publisher->set_content_time(network_.get_time());
         for (uint64_t age = count; (next_number_ + 1) % count == 0 && age-- > 0;) add_packet(*host, age);
+        const uint64_t held_count = host->encoder.writes_ahead ? (next_number_ + 1) % count : 0;
+        for (uint64_t index = host->publisher->get_written_ahead_count();
+             index < held_count && index == host->publisher->get_written_ahead_count(); ++index)
+          add_packet(*host, held_count - 1 - index, true);
       }
       network_.run_for(kPacketInterval);
       network_.history.clear();
