@@ -20,3 +20,4 @@ published twice, is no overlap. Tests: `HandoverTest.ASuccessorThatStartsAfterTh
 
 **Still open.** A copy that is later by more than a tenth of the delay repeats the overlap live. Waiting longer would take the time for repair from
 every handover between different streams. A standby recognizes such a copy, because it compares the streams beforehand.
+A successor whose input ends before it is accepted keeps the time estimate, and can repeat a payload.
