@@ -164,19 +164,25 @@ SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
   return most_urgent;
 }
 
-// Once a gateway is silent, its siblings divide the capacity of the shared paths among themselves.
-bool LinkSender::is_suspended(Instant now) const {
+bool LinkSender::is_suspended(Instant now, const SendStream& stream) const {
+  // The subscriber has probably moved, and its last mile may have no room for this edge's backlog.
+  if (scheduler_.get_policy().is_last_hop && is_cut_off(now, stream.get_feed().get_parameters().delay)) return true;
+  // Once a gateway is silent, its siblings divide the capacity of the shared paths among themselves.
   return paths_.has_shared_rates() && now - last_report_time_ > kGatewaySilence * (paths_.get_count() > 1 ? 1 : 2);
 }
 
 bool LinkSender::is_rate_available(Instant now, const SendStream& stream, Instant slot) {
   const Duration margin = slot - now - stream.get_demand().reserve;
   const Duration delay = stream.get_feed().get_parameters().delay;
-  const DataRate rate = load_.demand * (get_pacing_factor(margin, delay) * kPacingHeadroom);
+  if (scheduler_.get_policy().is_last_hop && load_.slack < kShortSlack &&
+      (catch_up_.is_active() || stream.has_backlog()))
+    catch_up_.update(load_.demand, stream.count_waiting_bytes(), margin - paths_.get_best_path().get_round_trip());
+  const DataRate rate =
+      std::min(load_.demand * (get_pacing_factor(margin, delay) * kPacingHeadroom), catch_up_.get_rate());
   paths_.set_pacing_rate(rate);
+  const double batch_bytes = catch_up_.is_active() ? 0 : std::min(rate.get_bytes(40ms), kBatchBytes);
   pacing_bucket_.refill(now, rate,
-                        std::max(std::min(rate.get_bytes(40ms), kBatchBytes), rate.get_bytes(5ms)) +
-                            rate.get_bytes(scheduler_.get_lateness()));
+                        std::max(batch_bytes, rate.get_bytes(5ms)) + rate.get_bytes(scheduler_.get_lateness()));
   // A backlog sent at once would overflow a narrow last mile. Only a short delay justifies that, for keyframes.
   // After a blackout all feeds have a backlog, which would overflow any link.
   const bool may_burst =
@@ -194,7 +200,7 @@ size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index,
   const Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
   const auto feed_limit =
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
-  const size_t path_limit = paths_.get_batch_limit(path_index);
+  const size_t path_limit = catch_up_.limit_batch(paths_.get_batch_limit(path_index));
   const BurstProbe& probe = paths_.get_path(path_index).burst_probe;
   const bool may_burst = path_limit == kMaxBatchPackets && scheduler_.has_fast_uplink() && probe.has_passed();
   return std::min(feed_limit, may_burst ? kMaxBurstPackets : path_limit);
@@ -212,7 +218,8 @@ bool LinkSender::send_batch(Instant now) {
     stream = find_most_urgent_stream(now, slot);
   }
   if (stream == nullptr && follows_ticks() && streams_.front()->take_tick() && is_progress_due(now)) send_progress(now);
-  if (stream == nullptr || is_suspended(now) || !is_rate_available(now, *stream, slot)) return false;
+  if (stream == nullptr) catch_up_.stop();
+  if (stream == nullptr || is_suspended(now, *stream) || !is_rate_available(now, *stream, slot)) return false;
   const bool has_backlog = stream->has_backlog();
   paths_.set_lateness(scheduler_.get_lateness());
   const std::optional<uint8_t> path_index = paths_.choose_path(now, send_deadline_, has_backlog);
@@ -247,7 +254,8 @@ bool LinkSender::send_batch(Instant now) {
   const DataRate guaranteed_rate = std::max(load_.demand * factor, DataRate{bytes / to_seconds(kGuaranteeBurst)});
   if (is_within_guarantee(now)) service_time_ += guaranteed_rate.get_duration(bytes);
   is_paced_ = pacing_bucket_.get_balance() < 0 || paths_.is_paced(*path_index, has_backlog);
-  if (may_protect(*stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
+  if (may_protect(now, *stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
+  if (catch_up_.is_active() && stream->count_waiting_bytes() == 0) catch_up_.stop();
   if (adds_progress) update_load(now);
   return true;
 }
@@ -281,8 +289,11 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
 }
 
 // Where capacity is short, copies cause the loss and the lag that call for more copies.
-bool LinkSender::may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const {
+bool LinkSender::may_protect(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) const {
   const Path& path = paths_.get_path(path_index);
+  // Copies would double the rate of a catch-up.
+  if (catch_up_.is_active() && batch.epoch->get_slot(*batch.packets.front()) - now > 2 * path.get_round_trip())
+    return false;
   const bool is_limited = paths_.is_slow_to_catch_up() || path.get_capacity() < kUnlimitedRate;
   return !batch.is_deferred && !(is_limited && (!path.is_usable() || path.is_overflowing() || stream.has_backlog()));
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "connection/connection.h"
+#include "link/catch_up_pacer.h"
 #include "link/path_set.h"
 #include "link/redundancy.h"
 #include "link/request_state.h"
@@ -81,14 +82,14 @@ class LinkSender {
   // When a progress message is sent by itself, unless a batch has carried one.
   Instant get_progress_time() const;
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
-  bool is_suspended(Instant now) const;
+  bool is_suspended(Instant now, const SendStream& stream) const;
   // True if the peer's next report is overdue by more than the interruption of a healthy path at `delay`.
   bool is_cut_off(Instant now, Duration delay) const;
   bool is_rate_available(Instant now, const SendStream& stream, Instant slot);
   bool can_afford_tag_lists(const Path& path, Duration time_left) const;
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
   bool can_append_progress() const;
-  bool may_protect(const SendStream& stream, const Batch& batch, uint8_t path_index) const;
+  bool may_protect(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) const;
   void protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
   void send_progress(Instant now);
   LinkProgress prepare_progress(Instant now, uint8_t path_index);
@@ -102,6 +103,7 @@ class LinkSender {
   RequestState requests_;
   RedundancySender redundancy_;
 
+  CatchUpPacer catch_up_;
   TokenBucket pacing_bucket_;
   TokenBucket cap_bucket_;
   TokenBucket rescue_bucket_;

@@ -103,9 +103,14 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   idle_interval_ = idle_interval;
   if (idle_interval > get_fast_probe_interval(Duration::max())) usual_idle_interval_ = idle_interval;
   const bool had_round_trip = paths_.get_best_path().has_round_trip();
+  const auto is_limited = [&] {
+    return path_index < paths_.get_count() && paths_.get_path(path_index).get_capacity() < kUnlimitedRate;
+  };
+  const bool was_limited = is_limited();
   // The echo of the arrival time is the peer's sample of this clock.
   paths_.receive_report(now - connection_.get_message_wait(), path_index, *report, load_);
-  if (!had_round_trip) update_load(now);
+  // The report that shows a full queue also requests what it has dropped, which must not leave at the previous rate.
+  if (!had_round_trip || (!was_limited && is_limited())) update_load(now);
   const Path& path = paths_.get_path(path_index);
   if (had_round_trip && has_live_streams() &&
       now - path.get_confirmed_time() > path.get_round_trip() + load_.interval * 5 / 2)

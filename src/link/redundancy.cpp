@@ -233,6 +233,8 @@ void RedundancySender::close_block(Instant now, const OpenBlock& block) {
 }
 
 void RedundancySender::send_within_budget(Instant now, const DelayedSend& send) {
+  // The paths may have turned out to be constrained since `send` was scheduled.
+  if (paths_.is_constrained() && !send.is_small) return;
   // On a narrow path, redundancy must not displace the packets that are waiting.
   if (paths_.is_slow_to_catch_up() && !paths_.has_capacity(now, send.path_index)) return;
   DataRate rate = load_.demand * (load_.slack < kShortSlack ? kShortDelayBudgetFactor : kBudgetFactor);

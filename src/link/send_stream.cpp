@@ -253,11 +253,13 @@ bool SendStream::is_batch_due(size_t max_packets) const {
   return feed_batch_count_ != output_.get_batch_count() || state.count_waiting_packets(get_next_epoch()) >= max_packets;
 }
 
-bool SendStream::has_backlog() const {
+double SendStream::count_waiting_bytes() const {
   const Epoch& epoch = get_next_epoch();
-  const auto waiting_count = static_cast<double>(states_[next_state_index_].count_waiting_packets(epoch));
-  return waiting_count * epoch.get_mean_wire_size() >
-         epoch.get_wire_rate().get_bytes(get_feed().get_parameters().delay / 8);
+  return static_cast<double>(states_[next_state_index_].count_waiting_packets(epoch)) * epoch.get_mean_wire_size();
+}
+
+bool SendStream::has_backlog() const {
+  return count_waiting_bytes() > get_next_epoch().get_wire_rate().get_bytes(get_feed().get_parameters().delay / 8);
 }
 
 void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {

@@ -70,6 +70,8 @@ class SendStream {
   bool has_deferred_packets() const { return !states_[next_state_index_].deferred.is_empty(); }
   // After find_next_slot has found a packet: true if the waiting packets are more than an eighth of the delay.
   bool has_backlog() const;
+  // After find_next_slot has found a packet. Deferred packets do not count.
+  double count_waiting_bytes() const;
 
   void prefetch_buffers() const;
 

@@ -158,7 +158,12 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
 void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const {
   for (const SourceRating& rating : review.ratings) {
     if (is_assigned(rating.get_source()) || rating.state.is_down) continue;
-    if (follows_route() && &rating != chosen) continue;
+    if (follows_route() && &rating != chosen) {
+      // Without its offer, an upstream that pulls from this node would be the first choice again.
+      if (rating.penalty == kLoopPenalty && (chosen == nullptr || &rating < chosen))
+        pulls.emplace_back(rating.get_source(), Pull{PullMode::kQuery});
+      continue;
+    }
     const uint32_t bound = rating.get_penalty_bound();
     if (chosen != nullptr && &rating != chosen) {
       const bool could_be_better =

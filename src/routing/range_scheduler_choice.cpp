@@ -17,9 +17,10 @@ bool RangeScheduler::has_fault(const Review& review, const SourceRating& current
   if (!current.has_supply()) return true;
   if (review.is_passive) return false;
   // A chain that is starting is untested for a while. A query is passed on to the best upstream first, and to all once
-  // that one's offer is late.
+  // that one's offer is late. A chain that stays untested while the feed is late may be a loop that keeps changing.
+  const Duration age = review.now - assignment_time_;
   const bool is_offer_late =
-      current_ == nullptr && review.now - assignment_time_ > current.state.round_trip + get_timeout();
+      current_ == nullptr ? age > current.state.round_trip + get_timeout() : is_late_ && age > get_delay() / 3;
   return current.link_penalty > 0 || is_answer_overdue(review, current) || (is_offer_late && !current.is_tested()) ||
          current.get_fault_penalty() >= (review.is_overdue ? kSuspectPenalty : kFailingPenalty);
 }

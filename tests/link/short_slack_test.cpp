@@ -31,6 +31,30 @@ TEST_F(ShortSlackTest, AFrameLeavesAtOnceInOneBatch) {
   EXPECT_EQ(subscriber.connection.batch_count, 1);
 }
 
+TEST_F(ShortSlackTest, ABacklogLeavesOnlyAsFastAsItsSlotsRequire) {
+  // 100 ms of the feed.
+  constexpr size_t kPacketCount = 280;
+  const WallTime timestamp = get_wall_time();
+  for (size_t index = 0; index < kPacketCount; ++index) receive_packet(published_end++, timestamp, 1316);
+  run_for(50ms);
+  Downstream& newcomer = add_downstream(false);
+  receive_report(newcomer, make_report());
+  run_for(20ms);
+  EXPECT_LT(newcomer.connection.packets.size(), kPacketCount / 2);
+  run_for(60ms);
+  EXPECT_GE(newcomer.connection.packets.size(), kPacketCount);
+}
+
+TEST_F(ShortSlackTest, ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain) {
+  run_for(200ms);
+  publish_frame(10);
+  run_for(10ms);
+  EXPECT_EQ(subscriber.connection.packets.size(), 0);
+  receive_report(subscriber, make_report());
+  run_for(10ms);
+  EXPECT_EQ(subscriber.connection.packets.size(), 10);
+}
+
 TEST_F(ShortSlackTest, ASmoothStreamLeavesInBatches) {
   constexpr size_t kPacketCount = 200;
   for (size_t index = 0; index < kPacketCount; ++index) {

@@ -82,5 +82,25 @@ TEST(LateSearchTest, ASourceAfterAnOutageStartsRelativeToTheFirstContact) {
   EXPECT_EQ(fixture.sources[1].pull, (Pull{PullMode::kLive, contact_time + kDelay / 2}));
 }
 
+TEST(LateSearchTest, AChainThatStaysUntestedIsLeftForATestedOne) {
+  SchedulerFixture fixture(2, kGatewayPolicy);
+  fixture.run_for(kDelay);
+  stop_input(fixture);
+  fixture.sources[0].offer.penalty = Offer::kUntested;
+  fixture.run_for(kDelay);
+  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
+}
+
+TEST(LateSearchTest, AGatewayThatMayNotSearchPassesTwoSiblingsThatPullFromIt) {
+  SchedulerFixture fixture(3, kGatewayPolicy);
+  fixture.scheduler.set_share({.may_search = false});
+  fixture.sources[0].offer.path = fixture.sources[1].offer.path = {SchedulerFixture::kOwnKey, make_node_key("sibling")};
+  fixture.run_for(kDelay);
+  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[2]);
+  fixture.sources[0].offer.path.clear();
+  fixture.run_for(kDelay);
+  EXPECT_EQ(fixture.count_pulls(PullMode::kLive), 1);
+}
+
 }  // namespace
 }  // namespace feedrelay
