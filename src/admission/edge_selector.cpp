@@ -350,9 +350,11 @@ class Selector final : public EdgeSelector {
     for (const EdgeSession& session : sessions) {
       if (host_.is_overloaded(now, session.peer)) pause_.record_overload(now, session.contact.name);
     }
-    const bool is_kept = !lacks_primary_ && !sessions[0].prefers_move && host_.is_overloaded(now, sessions[0].peer);
-    pool_.set_throttled(!is_backing_off &&
-                        pause_.update(now, {host_.get_delay(), host_.get_margin(now), has_edge, is_kept}, random_));
+    const bool is_welcome = !lacks_primary_ && !sessions[0].prefers_move;
+    const bool is_kept = is_welcome && host_.is_overloaded(now, sessions[0].peer);
+    const SearchPause::Status status{host_.get_delay(), host_.get_margin(now), has_edge, is_kept,
+                                     is_welcome && !is_kept && sessions[0].is_usable() && !sessions[0].is_saturated};
+    pool_.set_throttled(!is_backing_off && pause_.update(now, status, random_));
     if (pool_.is_throttled()) {
       pause_search(now);
       return list_edges();

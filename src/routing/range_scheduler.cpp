@@ -294,7 +294,14 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
         current_ != nullptr || chosen->state.train != TestResult::kPending || !chosen->has_supply();
     if (policy_.hides_shared_faults && is_link_tested && is_healthy(*chosen)) {
       // A sibling may reach an upstream that this node does not.
-      offer.penalty = chosen->has_supply() || std::ranges::all_of(review.ratings, is_healthy) ? 0 : kSuspectPenalty;
+      const auto is_good_but_unreachable = [&](const SourceRating& rating) {
+        return !is_healthy(rating) && rating.state.offer != nullptr &&
+               rating.state.offer->get_chain_penalty() < kFailedPenalty;
+      };
+      const bool is_shared = chosen->has_supply() ? chosen->get_fault_penalty() < kFailingPenalty ||
+                                                        std::ranges::none_of(review.ratings, is_good_but_unreachable)
+                                                  : std::ranges::all_of(review.ratings, is_healthy);
+      offer.penalty = is_shared ? 0 : kSuspectPenalty;
       offer.round_trip_ms = 0;
     }
     // Its own failover is faster than a search by each of its subscribers.

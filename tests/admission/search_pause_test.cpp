@@ -49,6 +49,17 @@ TEST_F(SearchPauseTest, ASubscriptionThatALateEdgeKeepsPausesWhileItHasMargin) {
   EXPECT_EQ(run_for(kDelay, {"a", "b"}), 1);
 }
 
+TEST_F(SearchPauseTest, APauseEndsOnceAnEdgeWithoutOverloadHasRestoredTheMargin) {
+  status_.is_served = true;
+  // The last report of the idle standby "b" stays in force.
+  run_for(kStep, {"a", "b"});
+  EXPECT_EQ(run_for(kDelay / 5, {"b"}), 0);
+  status_.margin = kDelay * 3 / 4;
+  EXPECT_EQ(run_for(kStep, {"b"}), 1);
+  status_ = {.delay = kDelay, .margin = kDelay / 3};
+  EXPECT_EQ(run_for(kDelay, {"b"}), 1);
+}
+
 TEST_F(SearchPauseTest, APauseEndsWhenTheEdgesFail) {
   run_for(20 * kDelay, {"a", "b"});
   status_.has_edge = false;

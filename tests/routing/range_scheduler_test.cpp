@@ -309,6 +309,17 @@ TEST_F(EdgeSchedulerTest, ReportsALackOfSupplyThatASiblingMayNotShare) {
   EXPECT_GE(feed.get_offer().penalty, kSuspectPenalty);
 }
 
+TEST_F(EdgeSchedulerTest, ReportsAFailingChainIfOnlyItsOwnLinkRulesOutAGoodOne) {
+  sources[0].offer.penalty = sources[1].offer.penalty = kFailingPenalty;
+  sources[2].state.train = TestResult::kFailed;
+  run_for(kFailoverTime);
+  EXPECT_EQ(scheduler.get_current_source(), &sources[0]);
+  EXPECT_GE(feed.get_offer().penalty, kSuspectPenalty);
+  sources[2].offer.penalty = kFailingPenalty;
+  run_for(kFailoverTime);
+  EXPECT_EQ(feed.get_offer().penalty, 0);
+}
+
 // A gateway with real links, whose only upstream is the next gateway of a cycle.
 struct CycleNode : TestRelay {
   explicit CycleNode(const std::string& name) : range_scheduler(feed, {.own_key = make_node_key(name)}) {
