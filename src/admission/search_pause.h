@@ -12,14 +12,14 @@ namespace feedrelay {
 // pauses double, so that load decays. A pause needs the word of two edges, and ends when that is outdated: silence may
 // mean failed edges, which only a search replaces, and a single slow edge has siblings with room. A subscription that
 // its late edge keeps serving pauses at once, for as long as it has half of the delay left. A subscription that
-// has regained that margin from an edge without overload ends its pause, so that it can answer the next failure.
+// an edge without overload serves on time again ends its pause, so that it can answer the next failure.
 class SearchPause {
  public:
   struct Status {
     Duration delay;
-    Duration margin;       // Until the slot of the oldest missing packet.
-    bool has_edge = true;  // Some connected edge is up.
-    bool is_kept = false;  // The primary edge is short of CPU time, and goes on serving the subscription.
+    Duration margin;         // Until the slot of the oldest missing packet.
+    bool has_edge = true;    // Some connected edge is up.
+    bool is_kept = false;    // The primary edge is short of CPU time, and goes on serving the subscription.
     bool is_served = false;  // The primary edge is usable, reports no overload, and asks for no move.
   };
 

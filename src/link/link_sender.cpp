@@ -240,6 +240,7 @@ bool LinkSender::send_batch(Instant now) {
   }
 
   Batch batch;
+  batch.path_index = *path_index;
   stream->take_batch(now, batch_limit, batch);
   last_batch_time_ = now;
   // Appending the progress message to a batch saves a system call.

@@ -66,7 +66,7 @@ class LinkSender {
   // The supply of the feed of `stream` has changed.
   void announce_offer(Instant now, const SendStream& stream);
 
-  void apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest);
+  void apply_request(Instant now, const FeedRequest& request, const ReportHorizon& horizon, bool is_newest);
   bool may_send_train(Instant now, const SendStream& stream);
   bool keeps_idle_interval(Instant now) const;
   void update_load(Instant now);

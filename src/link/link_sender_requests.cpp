@@ -34,7 +34,7 @@ void LinkSender::set_permitted_feed(const std::string& feed) {
   });
   const std::optional<FeedRequest> request = std::exchange(requests_.unpermitted_request, std::nullopt);
   if (request && request->feed == feed) {
-    apply_request(last_report_time_, *request, kLongAgo, true);
+    apply_request(last_report_time_, *request, {}, true);
     scheduler_.wake_link(last_report_time_, *this);
   }
   scheduler_.schedule_timer(*this);
@@ -119,7 +119,7 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   // A report that was overtaken may still list holes, but must not undo a newer change of mode.
   const bool is_newest = report->send_time >= requests_.newest_report_send_time;
   requests_.newest_report_send_time = std::max(requests_.newest_report_send_time, report->send_time);
-  const Instant horizon = report->echo ? std::min(now, report->echo->send_time - report->settle_time) : kLongAgo;
+  const ReportHorizon horizon = paths_.get_report_horizon(now, path_index, *report, load_);
   for (const FeedRequest& request : report->entries) {
     // A stream that started now would send its oldest packets to the peer's previous address.
     const bool must_wait = request.mode == PullMode::kLive && connection_.is_address_pending(path_index);
@@ -136,7 +136,7 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   return true;
 }
 
-void LinkSender::apply_request(Instant now, const FeedRequest& request, Instant horizon, bool is_newest) {
+void LinkSender::apply_request(Instant now, const FeedRequest& request, const ReportHorizon& horizon, bool is_newest) {
   auto stream = std::find_if(streams_.begin(), streams_.end(),
                              [&](const auto& held) { return held->get_feed().get_name() == request.feed; });
   const bool is_same_pull = stream != streams_.end() && request.mode != PullMode::kNone &&

@@ -80,6 +80,7 @@ void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad&
   measure_delay(now, report);
   measure_delivery(report, load);
   echo_arrival_time_ = now;
+  forget_idle_queue(now, report, load);
   adjust_capacity(now, load);
   if (has_overflowed() || get_queue_delay() > kCongestionQueueDelay) burst_probe.record_congestion(now);
   if (report.counts.padded_count > last_counts_.padded_count) unconfirmed_padding_count_ = 0;
@@ -143,6 +144,18 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
   }
   rate_window_start_ = receive_time;
   rate_window_bytes_ = report.counts.received_bytes;
+}
+
+// The rare probes of an idle path correct its delay only slowly, and what it delivers is no measure of its capacity. So
+// until it has carried media, one sample without a queue ends the effect of an earlier queue, or of a stalled peer.
+void Path::forget_idle_queue(Instant now, const LinkReport& report, const LinkLoad& load) {
+  if (load.demand == DataRate{}) idle_time_ = now;
+  const Duration excess = transit_ - (report.echo->receive_time - report.echo->send_time);
+  if (now - idle_time_ > round_trip_ + 2 * kRateWindow || capacity_ >= kUnlimitedRate || has_overflowed() ||
+      is_recently_lossy() || get_queue_delay() - excess > kShortQueueDelay)
+    return;
+  transit_ -= excess;
+  capacity_ = kUnlimitedRate;
 }
 
 // A queue that a burst has filled is usually long enough for ordinary batches, which cost far less than small ones.

@@ -84,6 +84,7 @@ class Path {
  private:
   void measure_delay(Instant now, const LinkReport& report);
   void measure_delivery(const LinkReport& report, const LinkLoad& load);
+  void forget_idle_queue(Instant now, const LinkReport& report, const LinkLoad& load);
   void record_overflow(Instant now);
   void adjust_capacity(Instant now, const LinkLoad& load);
   Duration get_queue_delay() const { return transit_ - std::min(base_transit_, previous_base_transit_); }
@@ -124,6 +125,7 @@ class Path {
   uint64_t rate_window_bytes_ = 0;
   DataRate delivery_rate_;  // A maximum that decays.
   DataRate capacity_ = kUnlimitedRate;
+  Instant idle_time_ = kLongAgo;  // Of the last report while the link had no demand.
   Instant capacity_change_time_ = kLongAgo;
   Instant overflow_start_ = kLongAgo;
   Instant overflow_end_ = kLongAgo;

@@ -215,4 +215,20 @@ Duration PathSet::get_settle_time(Instant now, uint8_t index, const LinkLoad& lo
   return skew + get_reorder_allowance(load.slack);
 }
 
+// The settle time is limited, so that one slow path does not delay the repairs of all. But paths that are full have no
+// room for repairs of what still waits in the queue of one of them.
+ReportHorizon PathSet::get_report_horizon(Instant now, size_t index, const LinkReport& report,
+                                          const LinkLoad& load) const {
+  if (!report.echo) return {};
+  ReportHorizon horizon{std::min(now, report.echo->send_time - report.settle_time)};
+  if (!is_constrained_ || !paths_[index].has_round_trip()) return horizon;
+  for (const uint8_t other : ranking_) {
+    if (other == index || !paths_[other].is_usable()) continue;
+    const Duration lag =
+        std::min(paths_[other].get_slow_transit() - paths_[index].get_typical_transit(), load.slack / 2);
+    horizon.extra_lags[other] = std::clamp<Duration>(lag - report.settle_time, 0s, 1h);
+  }
+  return horizon;
+}
+
 }  // namespace feedrelay

@@ -10,6 +10,7 @@
 #include "connection/connection.h"
 #include "link/bonding_mode.h"
 #include "link/path.h"
+#include "link/report_horizon.h"
 
 namespace feedrelay {
 
@@ -70,6 +71,8 @@ class PathSet {
   size_t get_batch_limit(uint8_t index) const;
   // How long before a message on path `index` a packet must have been sent, on any path, to arrive before it.
   Duration get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const;
+  // `report` has arrived on path `index`.
+  ReportHorizon get_report_horizon(Instant now, size_t index, const LinkReport& report, const LinkLoad& load) const;
 
  private:
   void rank_paths(const LinkLoad& load);

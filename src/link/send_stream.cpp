@@ -71,7 +71,8 @@ Instant SendStream::skip_to_keyframe(Instant first_slot, bool is_new_pull) {
   return skipped_ ? std::max(first_slot, epochs.front()->get_slot(skipped_->end)) : first_slot;
 }
 
-bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay) {
+bool SendStream::apply_request(Instant now, const FeedRequest& request, const ReportHorizon& horizon,
+                               Duration one_way_delay) {
   const Duration delay = get_feed().get_parameters().delay;
   const bool is_new_pull = request.mode != mode_ || request.pull_number != pull_number_;
   if (is_new_pull) states_.clear();
@@ -110,14 +111,15 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, Instant 
       state.start_slot = demand_.first_slot;
       state.pending.add({0, std::min(state.start, epoch_request.next_held)});
     }
-    if (horizon >= last_horizon_) queue_repairs(state, epoch_request, horizon);
+    if (horizon.time >= last_horizon_) queue_repairs(state, epoch_request, horizon);
   }
-  last_horizon_ = std::max(last_horizon_, horizon);
+  last_horizon_ = std::max(last_horizon_, horizon.time);
   return is_new_pull;
 }
 
-void SendStream::queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon) {
-  std::erase_if(state.repair_sends, [&](const RepairSend& send) { return send.time <= horizon; });
+void SendStream::queue_repairs(EpochState& state, const EpochRequest& request, const ReportHorizon& horizon) {
+  std::erase_if(state.repair_sends,
+                [&](const RepairSend& send) { return horizon.covers_send(send.time, send.path_index); });
   if (request.missing.empty()) return;
   ++counters_.loss_reports;
   const auto missing = decode_ranges(request.missing);
@@ -129,11 +131,20 @@ void SendStream::queue_repairs(EpochState& state, const EpochRequest& request, I
   const Epoch* epoch = get_feed().find_epoch(state.id);
   const SequenceRange span = epoch != nullptr ? epoch->get_ring().get_span() : SequenceRange{};
   const Sequence start = state.is_open ? state.start : state.cursor;
+  RangeSet in_transit;
+  for (size_t index = 0; has_several_paths_ && index < state.fresh_sends.size(); ++index) {
+    const FreshSend& send = state.fresh_sends[index];
+    const Sequence end =
+        index + 1 < state.fresh_sends.size() ? state.fresh_sends[index + 1].previous_cursor : state.cursor;
+    if (send.time <= horizon.time && !horizon.covers_send(send.time, send.path_index))
+      in_transit.add({send.previous_cursor, end});
+  }
   for (const SequenceRange range : *missing) {
     state.add_repair(intersect_ranges({std::max(range.begin, start), range.end}, span));
     if (state.pending.get_ranges().size() < kMaxRepairRanges)
       state.pending.add({range.begin, std::min(range.end, start)});
   }
+  state.repairs.remove(in_transit);
   for (const RepairSend& send : state.repair_sends) {
     state.repairs.remove(send.range);
     state.deferred.remove(send.range);
@@ -265,6 +276,7 @@ bool SendStream::has_backlog() const {
 void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
   feed_batch_count_ = output_.get_batch_count();
   EpochState& state = states_[next_state_index_];
+  has_several_paths_ |= batch.path_index != 0;
   batch.epoch = &get_next_epoch();
   batch.is_deferred = state.count_waiting_packets(*batch.epoch) == 0;
   take_repairs(now, state, max_packets, batch);
@@ -290,7 +302,7 @@ void SendStream::take_repairs(Instant now, EpochState& state, size_t max_packets
     for (Sequence sequence = range.begin; sequence < range.end; ++sequence) {
       if (const Packet* packet = batch.epoch->get_ring().find(sequence)) batch.packets[batch.size++] = packet;
     }
-    if (state.repair_sends.size() < kMaxRepairRanges) state.repair_sends.push_back({now, range});
+    if (state.repair_sends.size() < kMaxRepairRanges) state.repair_sends.push_back({now, range, batch.path_index});
   }
 }
 
@@ -309,7 +321,7 @@ void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, 
   batch.size = size;
   if (state.cursor == previous_cursor) return;
   if (state.fresh_sends.size() >= kMaxFreshSends) state.fresh_sends.erase(state.fresh_sends.begin());
-  state.fresh_sends.push_back({now, previous_cursor});
+  state.fresh_sends.push_back({now, previous_cursor, batch.path_index});
 }
 
 // The packets stamped from a fifth of the delay before the end of an outage have a healthy path. They are among those
@@ -398,9 +410,9 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     progress.backlog_ms += static_cast<uint32_t>(
         to_milliseconds(epoch.get_wire_rate().get_duration(waiting_count * epoch.get_mean_wire_size())));
 
-    // A horizon that is an eighth of the delay older than this one can come only from a much faster path.
-    std::erase_if(state.fresh_sends,
-                  [&](const FreshSend& send) { return send.time < horizon - feed.get_parameters().delay / 8; });
+    // A much faster path has a horizon that is an eighth of the delay older. A ReportHorizon reaches further back.
+    const Instant oldest_time = horizon - feed.get_parameters().delay / (has_several_paths_ ? 1 : 8);
+    std::erase_if(state.fresh_sends, [&](const FreshSend& send) { return send.time < oldest_time; });
     const auto unsettled = std::partition_point(state.fresh_sends.begin(), state.fresh_sends.end(),
                                                 [&](const FreshSend& send) { return send.time <= horizon; });
     entry.settled.end = unsettled != state.fresh_sends.end() ? unsettled->previous_cursor : state.cursor;

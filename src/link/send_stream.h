@@ -12,6 +12,7 @@
 #include "link/epoch_announcer.h"
 #include "link/feed_output.h"
 #include "link/link_status.h"
+#include "link/report_horizon.h"
 #include "link/timing.h"
 
 namespace feedrelay {
@@ -26,6 +27,7 @@ struct Batch {
   size_t wire_bytes = 0;
   const Epoch* epoch = nullptr;
   bool is_deferred = false;
+  uint8_t path_index = 0;  // Set by the caller of take_batch.
 
   std::span<const Packet* const> get_packets() const { return {packets.data(), size}; }
 };
@@ -46,8 +48,8 @@ class SendStream {
   void limit_reserve(Duration limit) { demand_.reserve = std::min(demand_.reserve, limit); }
   Instant get_request_time() const { return request_time_; }
 
-  // `horizon` is the local time up to which the report covers what was sent. Returns true if it starts a new pull.
-  bool apply_request(Instant now, const FeedRequest& request, Instant horizon, Duration one_way_delay);
+  // Returns true if `request` starts a new pull.
+  bool apply_request(Instant now, const FeedRequest& request, const ReportHorizon& horizon, Duration one_way_delay);
   void add_late_arrivals(EpochId epoch, const RangeSet& late);
 
   // Returns true if the peer has to be told about a new epoch before it can use its packets.
@@ -82,10 +84,12 @@ class SendStream {
   struct FreshSend {
     Instant time;
     Sequence previous_cursor = 0;
+    uint8_t path_index = 0;
   };
   struct RepairSend {
     Instant time;
     SequenceRange range;
+    uint8_t path_index = 0;
   };
   struct EpochState {
     EpochId id{};
@@ -111,7 +115,7 @@ class SendStream {
   EpochState& get_state(EpochId id);
   Instant get_first_slot(const FeedRequest& request, Instant send_time) const;
   Instant skip_to_keyframe(Instant first_slot, bool is_new_pull);
-  void queue_repairs(EpochState& state, const EpochRequest& request, Instant horizon);
+  void queue_repairs(EpochState& state, const EpochRequest& request, const ReportHorizon& horizon);
   void collect_pending(EpochState& state, const Epoch& epoch) const;
   // The end of the fresh packets that may be sent now.
   Sequence find_fresh_end(const Epoch& epoch) const;
@@ -125,6 +129,7 @@ class SendStream {
 
   SendCounters& counters_;
   PullMode mode_ = PullMode::kNone;
+  bool has_several_paths_ = false;
   uint32_t pull_number_ = 0;
   Demand demand_;
   Instant end_slot_ = kNever;

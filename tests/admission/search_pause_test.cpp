@@ -54,7 +54,7 @@ TEST_F(SearchPauseTest, APauseEndsOnceAnEdgeWithoutOverloadHasRestoredTheMargin)
   // The last report of the idle standby "b" stays in force.
   run_for(kStep, {"a", "b"});
   EXPECT_EQ(run_for(kDelay / 5, {"b"}), 0);
-  status_.margin = kDelay * 3 / 4;
+  status_.margin = kDelay / 3;
   EXPECT_EQ(run_for(kStep, {"b"}), 1);
   status_ = {.delay = kDelay, .margin = kDelay / 3};
   EXPECT_EQ(run_for(kDelay, {"b"}), 1);

@@ -8,13 +8,13 @@ namespace {
 class PathTest : public testing::Test {
  protected:
   // One progress interval, whose report arrives at once.
-  void exchange_messages(DataRate demand, size_t packet_count, size_t lost_count) {
+  void exchange_messages(DataRate demand, size_t packet_count, size_t lost_count, Duration queue_delay = {}) {
     now_ += 100ms;
     path.record_media(now_, packet_count, packet_count * 1000);
     LinkProgress progress;
     path.stamp_progress(now_, progress);
     report_.send_time = now_;
-    report_.echo = Echo{now_, now_};
+    report_.echo = Echo{now_, now_ + queue_delay};
     report_.counts.sent_count = progress.sent_count;
     report_.counts.received_count += packet_count - lost_count + 1;
     report_.counts.received_bytes += (packet_count - lost_count) * 1000;
@@ -36,6 +36,23 @@ TEST_F(PathTest, AStandbyLinkHasCapacityAfterHeavyLoss) {
   ASSERT_LT(path.get_capacity(), kDemand);
   for (int index = 0; index < 20; ++index) exchange_messages({}, 0, 0);
   EXPECT_GT(path.get_capacity(), kDemand * 2);
+}
+
+TEST_F(PathTest, AStallOfAnIdlePeerDoesNotLimitTheNextPull) {
+  constexpr DataRate kDemand = DataRate::from_mbps(20);
+  exchange_messages({}, 0, 0);
+  for (const Duration wait : {1500ms, 1000ms, 500ms}) exchange_messages({}, 0, 0, wait);
+  ASSERT_LT(path.get_capacity(), kDemand);
+  exchange_messages(kDemand, 0, 0);
+  EXPECT_GT(path.get_capacity(), kDemand * 2);
+}
+
+TEST_F(PathTest, AQueueThatLastsLimitsTheNextPull) {
+  constexpr DataRate kDemand = DataRate::from_mbps(20);
+  exchange_messages({}, 0, 0);
+  for (int index = 0; index < 3; ++index) exchange_messages({}, 0, 0, 200ms);
+  exchange_messages(kDemand, 0, 0, 200ms);
+  EXPECT_LT(path.get_capacity(), kDemand);
 }
 
 }  // namespace
