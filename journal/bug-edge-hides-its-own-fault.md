@@ -1,0 +1,11 @@
+# An edge hid a fault that its sibling did not share
+
+**Found by** `one-chain-grey` seed 2000098 (model-run).
+
+**How it showed.** One gateway was choked, and one edge had a bad link to the other. Its subscribers missed 528 packets, and never queried the healthy edge.
+
+**Cause.** An edge hides the faults beyond its gateways, because its siblings have the same gateways. It also did so when it knew of a good chain that only its own link ruled out.
+
+**Fix.** It then reports a suspect chain, so its subscribers search once packets are overdue.
+
+**Test.** `EdgeSchedulerTest.ReportsAFailingChainIfOnlyItsOwnLinkRulesOutAGoodOne`.
