@@ -10,4 +10,4 @@ could show the queue. The edge that the subscriber had left still sent into the 
 **Fix.** Such a backlog leaves only as fast as its oldest slot requires (`catch_up_pacer.h`), and without copies while a repair round remains. The first report that shows a
 full queue lowers the rate at once. An edge sends no media to a subscriber whose report is overdue by a fifth of the delay.
 
-**Tests.** `ShortSlackTest.ABacklogLeavesOnlyAsFastAsItsSlotsRequire` and `ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain`. The three regressions pass those 30 seeds.
+**Tests.** `ShortSlackEdgeTest.ABacklogLeavesOnlyAsFastAsItsSlotsRequire` and `ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain`. The three regressions pass those 30 seeds.

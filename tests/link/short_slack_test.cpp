@@ -8,7 +8,8 @@ namespace {
 
 class ShortSlackTest : public testing::Test, protected TestRelay {
  protected:
-  ShortSlackTest() {
+  explicit ShortSlackTest(const LinkPolicy& policy = {}) {
+    scheduler.set_policy(policy);
     feed.set_parameters({300ms, DataRate::from_mbps(30)});
     publish_frame(1);
     receive_report(subscriber, make_report());
@@ -25,13 +26,18 @@ class ShortSlackTest : public testing::Test, protected TestRelay {
   Downstream& subscriber = add_downstream(false);
 };
 
+class ShortSlackEdgeTest : public ShortSlackTest {
+ protected:
+  ShortSlackEdgeTest() : ShortSlackTest({.is_last_hop = true}) {}
+};
+
 TEST_F(ShortSlackTest, AFrameLeavesAtOnceInOneBatch) {
   publish_frame(60);
   EXPECT_EQ(subscriber.connection.packets.size(), 60);
   EXPECT_EQ(subscriber.connection.batch_count, 1);
 }
 
-TEST_F(ShortSlackTest, ABacklogLeavesOnlyAsFastAsItsSlotsRequire) {
+TEST_F(ShortSlackEdgeTest, ABacklogLeavesOnlyAsFastAsItsSlotsRequire) {
   // 100 ms of the feed.
   constexpr size_t kPacketCount = 280;
   const WallTime timestamp = get_wall_time();
@@ -45,7 +51,7 @@ TEST_F(ShortSlackTest, ABacklogLeavesOnlyAsFastAsItsSlotsRequire) {
   EXPECT_GE(newcomer.connection.packets.size(), kPacketCount);
 }
 
-TEST_F(ShortSlackTest, ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain) {
+TEST_F(ShortSlackEdgeTest, ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain) {
   run_for(200ms);
   publish_frame(10);
   run_for(10ms);
