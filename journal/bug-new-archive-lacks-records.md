@@ -11,3 +11,9 @@ copied, so an operator's deletion lasts.
 **Test.** `FileCopierTest`, `test_an_archive_with_a_new_disk_gets_the_records_of_past_days`.
 
 **Cost.** Each other archive sends its files once: about 10 MB a day for 1,500 subscriptions, at 36 kB per round trip.
+
+**A source that had not answered** counted as having nothing, which two independent tests found (model-run). With the old archives' gateways down, the guide's
+replacement lost every past record, and `report` exited with 0. Such a source is now pending too. Only an archive that has files and reaches no gateway is exempt,
+so that a backup can be read alone. Tests: `ANewDiskIsIncompleteUntilEveryArchiveHasAnswered`, `AnOldDiskIsIncompleteOnceTheNetworkIsKnownToRun`,
+`test_an_archive_with_a_new_disk_fails_the_report_while_the_other_is_down`. Cost: if an archive starts without a file of the current day while all others are down,
+`report` exits with 1 until they answer or leave `network.toml`.

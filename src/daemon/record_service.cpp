@@ -111,7 +111,7 @@ void RecordService::run_writer(const std::stop_token& stop) {
     const Instant deadline = std::min(write_time, copier.poll(read_monotonic_clock(), *config));
     const std::string source = copier.find_pending_source();
     lock.lock();
-    copy_problem_ = source.empty() ? "" : "delivery records of past days are being copied from " + source;
+    copy_problem_ = source.empty() ? "" : "delivery records of past days have yet to be copied from " + source;
     wakeup_.wait_for(lock, stop, deadline - read_monotonic_clock(), [this] { return !envelopes_.empty(); });
     const std::vector<ArchiveEnvelope> envelopes = std::exchange(envelopes_, {});
     config = config_;

@@ -91,9 +91,15 @@ Instant FileCopier::poll(Instant now, const NetworkConfig& config) {
 
 std::string FileCopier::find_pending_source() const {
   for (const auto& [archive, source] : sources_) {
-    if (source.has_answered && source.file_name < first_current_name_) return archive;
+    if (source.file_name < first_current_name_ && (source.has_answered || !is_serving_backup())) return archive;
   }
   return "";
+}
+
+// It has files, and no gateway has sent it a record since its start.
+bool FileCopier::is_serving_backup() const {
+  const std::vector<std::string> names = files_.list_file_names().value_or(std::vector<std::string>{});
+  return !names.empty() && std::ranges::count(names, first_current_name_) == 0;
 }
 
 void FileCopier::receive_envelope(Instant now, const ArchiveEnvelope& envelope) {

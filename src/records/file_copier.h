@@ -25,7 +25,7 @@ class FileCopier {
   void receive_envelope(Instant now, const ArchiveEnvelope& envelope);
   // Returns the next deadline.
   Instant poll(Instant now, const NetworkConfig& config);
-  // An archive that has files of past days which are still to be copied, or an empty string.
+  // An archive that may have files of past days which are still to be copied, or an empty string.
   std::string find_pending_source() const;
 
  private:
@@ -40,6 +40,7 @@ class FileCopier {
     Instant request_time = kLongAgo;  // Of the next request.
   };
 
+  bool is_serving_backup() const;
   void load_progress();
   void save_progress() const;
   void send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request) const;

@@ -14,11 +14,11 @@ SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
 def start_archive_with_sample(network):
     """Returns the archive's name and its directory of record files."""
     name = next(name for name, node in network.get_nodes().items() if node["role"] == "archive")
-    network.start_nodes(name)
     directory = network.directory / f"{name}.data" / "delivery"
-    directory.mkdir(exist_ok=True)
+    directory.mkdir(parents=True)
     for path in SAMPLE_DIRECTORY.glob("*.records"):
         shutil.copy(path, directory)
+    network.start_nodes(name)
     return name, directory
 
 
@@ -49,6 +49,13 @@ def test_an_archive_with_a_new_disk_gets_the_records_of_past_days(network):
         return json.loads(network.fetch_admin_page(target, "/report") or "{}").get("gaps") == expected["gaps"]
 
     wait_until(has_gaps, f"{target} has the sample's gaps")
+
+
+def test_an_archive_with_a_new_disk_fails_the_report_while_the_other_is_down(network):
+    archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
+    network.start_nodes(*(name for name in network.get_nodes() if name != archives[0]))
+    wait_until(lambda: list(network.directory.glob("*.data/delivery/*.records")), "the archive has today's records")
+    assert archives[1] not in read_report(network, expected_status=1)["sources"]
 
 
 def test_an_unreadable_record_file_fails_the_report_and_not_the_archive(network):

@@ -94,7 +94,7 @@ TEST_F(FileCopierTest, ANewDiskGetsEachRecordOfEveryArchiveOnceDespiteLoss) {
 TEST_F(FileCopierTest, ACopyGoesOnAfterARestartAndARewriteOfItsFile) {
   append_records("b", -3, 0, 10);
   append_records("b", -2, 10, 20'000);
-  for (const char* name : {"a", "b"}) start_archive(name);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
   run_for(500ms);
   EXPECT_EQ(find_pending_source(), "b");
   append_records("a", 0, 90'000, 1);
@@ -114,6 +114,29 @@ TEST_F(FileCopierTest, AnArchiveGetsTheDaysOfItsOutageAndNotThoseThatWereDeleted
   for (const char* name : {"a", "b"}) start_archive(name);
   run_for(10s);
   EXPECT_EQ(count_stored_versions("a"), 3);
+}
+
+TEST_F(FileCopierTest, ANewDiskIsIncompleteUntilEveryArchiveHasAnswered) {
+  append_records("b", -2, 0, 10);
+  for (const char* name : {"a", "c"}) start_archive(name);
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "b");
+  append_records("a", 0, 100, 1);
+  start_archive("a");
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "b");
+  start_archive("b");
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "");
+}
+
+TEST_F(FileCopierTest, AnOldDiskIsIncompleteOnceTheNetworkIsKnownToRun) {
+  append_records("a", -5, 0, 1);
+  start_archive("a");
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "");
+  append_records("a", 0, 100, 1);
+  EXPECT_EQ(find_pending_source(), "b");
 }
 
 TEST_F(FileCopierTest, OnlyTheNodesOfItsRoutePassOnAnEnvelope) {
