@@ -17,3 +17,7 @@ The brief ranks missed packets first. So a region with small payloads refuses ea
 more, admits 68.6% of its uplinks and not up to 80%, whatever the payloads turn out to be. The others get `capacity_unconfirmed`, and join within 1.5 s of the first packets.
 
 **Still open.** An edge cannot measure the CPU cost of a feed that is off the air, so one that is short of CPU time can still admit too many.
+
+**The guess refused other feeds** (found by the independent test of the clients, model-run). With 65% of an uplink waiting for a feed, a live one was refused at 70%.
+The guess now limits only the feeds that subscribers already wait for (`SubscribersThatWaitForOneFeedLeaveTheBudgetToAnother`). Cost: 10 bytes in an edge's report. If the
+awaited feed does have small payloads and others have filled the budget meanwhile, the lowest ranks are suspended when it starts.

@@ -15,3 +15,7 @@ while it coordinates some edge, so a region that agrees has one decider as befor
 **Cost.** A join waits for the slowest responsive gateway, 100 ms at most. Reports to the other gateways carry the requests too.
 
 **Limits.** Gateways that share no edge cannot tell a partition from the failure of the other edges. After a failure they must admit into the reserve.
+
+**The subscription limit** had the same fault (found by the independent test of the clients, model-run). A coordinator that heard nine of ten edges did not count a
+holder's subscription at the tenth. The vote now covers the limit, and an edge accepts the audit of a limit from the coordinator of any edge. Tests:
+`SubscriptionLimit.HoldsWhileTheCoordinatorDoesNotHearTheHoldersEdge`, `…WhoseCoordinatorDoesNotHearTheSuccessor`. If no gateway hears both edges, nobody can count both.

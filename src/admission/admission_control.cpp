@@ -113,6 +113,7 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (const std::optional<ClaimReportReply> audit = decode_message<ClaimReportReply>(message);
                audit && reporter_.is_gateway(peer)) {
       reporter_.remove_notices(peer, audit->acknowledged_sequences);
+      for (const SubscriptionKey& key : audit->excess_subscriptions) revoke_ticket(now, key);
       if (!reporter_.is_coordinator(now, peer)) return;
       for (const SubscriptionKey& key : audit->revoked_tickets) revoke_ticket(now, key);
       for (const ReplacedClaim& claim : audit->replaced_claims) limit_replaced_claim(now, claim);
@@ -303,6 +304,11 @@ class AdmissionControl final : public RelayAdmissionService {
   // Its ticket may be invalid, have expired or be revoked.
   static bool was_admitted(const Client& client) { return client.claim.ticket_expiry != WallTime{}; }
 
+  bool has_unmeasured_subscriptions(const std::string& feed) const {
+    const auto has_feed = [&](const auto& entry) { return entry.second.client->claim.feed == feed; };
+    return !payload_sizes_.contains(feed) && (feed_counts_.contains(feed) || std::ranges::any_of(requests_, has_feed));
+  }
+
   void request_budget(Instant now, Client& client) {
     if (client.held_kind != ClaimKind::kStandby) release_claim(client);
     if (client.request_id != 0) return;
@@ -318,6 +324,7 @@ class AdmissionControl final : public RelayAdmissionService {
     // A ticket also fails if its issuer is revoked, or if the region's clock has jumped.
     if (was_admitted(client) && !tickets_.is_revoked(client)) request.subscription = client.get_subscription_key();
     request.is_lookup_only = denial != Denial::kNone || client.claim.kind == ClaimKind::kRepair;
+    request.has_unmeasured_feed = has_unmeasured_subscriptions(client.claim.feed);
     requests_[client.request_id] = {&client, request, now + kBudgetRequestTimeout};
     reporter_.schedule_report(kRequestBatchTime);
   }
@@ -325,7 +332,11 @@ class AdmissionControl final : public RelayAdmissionService {
   void receive_decision(Instant now, const BudgetDecision& decision) {
     const auto entry = requests_.find(decision.id);
     if (entry == requests_.end()) return;
-    if (decision.denial != Denial::kNone || decision.admission_time) return resolve_request(now, decision);
+    // Another gateway may know that the limit is reached.
+    const bool is_limit_unconfirmed =
+        decision.denial == Denial::kCapacityUnconfirmed && entry->second.request.max_subscriptions > 0;
+    if ((decision.denial != Denial::kNone && !is_limit_unconfirmed) || decision.admission_time)
+      return resolve_request(now, decision);
     entry->second.grant = decision;
     entry->second.grant_time = std::min(entry->second.grant_time, now);
   }
@@ -335,7 +346,7 @@ class AdmissionControl final : public RelayAdmissionService {
     for (const auto& [id, entry] : requests_) {
       if (!entry.grant) continue;
       if (const std::optional<Denial> denial = reporter_.count_votes(now, id, entry.grant_time))
-        decisions.emplace_back(*entry.grant).denial = *denial;
+        decisions.emplace_back(*entry.grant).denial = *denial != Denial::kNone ? *denial : entry.grant->denial;
     }
     for (const BudgetDecision& decision : decisions) resolve_request(now, decision);
   }
@@ -586,6 +597,12 @@ class AdmissionControl final : public RelayAdmissionService {
       if (report.feeds.size() < EdgeReport::kMaxFeeds) report.feeds.push_back(get_feed_key(feed));
     }
     std::ranges::sort(report.feeds);
+    for (const auto& [feed, count] : feed_counts_) {
+      if (payload_sizes_.contains(feed)) continue;
+      const auto index =
+          static_cast<size_t>(std::ranges::find(report.feeds, get_feed_key(feed)) - report.feeds.begin());
+      if (index < report.feeds.size()) report.unmeasured_feed_bits[index / 8] |= static_cast<uint8_t>(1 << index % 8);
+    }
     size_t request_count = 0;
     for (const auto& [id, entry] : requests_) {
       request_count += entry.request.subscription ? 2 : 1;

@@ -129,11 +129,12 @@ struct BudgetRequest {
   // Set if the subscriber has a ticket that is invalid or has expired. A subscription that the coordinator knows needs
   // no share.
   std::optional<SubscriptionKey> subscription;
-  bool is_lookup_only = false;  // The edge would not admit a new subscription, so no share is granted.
+  bool is_lookup_only = false;       // The edge would not admit a new subscription, so no share is granted.
+  bool has_unmeasured_feed = false;  // Others already wait for the first packets of its feed.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, bitrate, holder, max_subscriptions, priority, subscription, is_lookup_only);
+    visit(id, bitrate, holder, max_subscriptions, priority, subscription, is_lookup_only, has_unmeasured_feed);
   }
 };
 
@@ -206,13 +207,19 @@ struct EdgeReport {
   bool is_for_coordinator = true;      // Otherwise this gateway can only object to `requests`.
   DataRate header_load;                // What headers add to `load`, for the feeds whose packets the edge has seen.
   DataRate unmeasured_load;            // The part of `load` with the other feeds.
+  std::array<uint8_t, kMaxFeeds / 8> unmeasured_feed_bits{};  // One for each index in `feeds`.
+
+  bool is_feed_unmeasured(FeedKey feed) const {
+    const auto index = static_cast<size_t>(std::ranges::find(feeds, feed) - feeds.begin());
+    return index < std::min(feeds.size(), kMaxFeeds) && (unmeasured_feed_bits[index / 8] >> index % 8 & 1) != 0;
+  }
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, uplink_rate, load, feed_load, subscription_count, is_draining, is_saturated, waiting_priority,
           feeds, requests, interval, room, bottleneck, silent_load, region_time, waiting_load, bitrates,
-          displacement_steps, known_edge_count, has_unreported_claims, is_for_coordinator, header_load,
-          unmeasured_load);
+          displacement_steps, known_edge_count, has_unreported_claims, is_for_coordinator, header_load, unmeasured_load,
+          unmeasured_feed_bits);
   }
 };
 
@@ -339,10 +346,12 @@ struct ClaimReportReply {
   std::vector<SubscriptionKey> revoked_tickets;
   std::vector<ReplacedClaim> replaced_claims;
   std::vector<VoidTicket> void_tickets;  // The edge keeps them for the gateways that start later.
+  // Above their holders' limits. They count from the coordinator of any edge, which may hear more than this edge's.
+  std::vector<SubscriptionKey> excess_subscriptions{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(acknowledged_sequences, revoked_tickets, replaced_claims, void_tickets);
+    visit(acknowledged_sequences, revoked_tickets, replaced_claims, void_tickets, excess_subscriptions);
   }
 };
 

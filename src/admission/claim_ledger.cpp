@@ -237,7 +237,8 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::audit_limit(Instant now, Holde
   std::vector<Revocation> revocations;
   for (size_t index = limit; index < order.size(); ++index) {
     const auto& key = std::get<SubscriptionKey>(order[index]);
-    for (const HeldClaim& claim : holder->second.subscriptions.at(key).claims) revocations.push_back({claim.edge, key});
+    for (const HeldClaim& claim : holder->second.subscriptions.at(key).claims)
+      revocations.push_back({.edge = claim.edge, .subscription = key, .exceeds_limit = true});
   }
   return revocations;
 }

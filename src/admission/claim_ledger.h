@@ -26,6 +26,7 @@ class ClaimLedger {
     // If set, the ticket stays valid, and the claim may hold no more than this.
     std::optional<ClaimKind> max_kind;
     uint32_t generation = 0;  // Of that claim.
+    bool exceeds_limit = false;
   };
 
   std::vector<Revocation> apply_notice(Instant now, PeerId edge, const ClaimNotice& notice);

@@ -205,7 +205,15 @@ class Directory final : public RelayAdmissionService {
     if (request.is_lookup_only || std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0)
       return {request.id};
     if (totals_.is_coordinator) {
-      const BudgetRequest share{.bitrate = request.bitrate, .priority = totals_.waiting_priority};
+      // The coordinator may not hear the edges of the holder's other subscriptions.
+      const bool is_known =
+          request.subscription && ledger_.find_admission_time(now, *request.subscription, request.max_subscriptions);
+      if (!is_known &&
+          ledger_.check_limit(now, request.holder, request.max_subscriptions) == Denial::kSubscriptionLimit)
+        return {request.id, Denial::kSubscriptionLimit};
+      const BudgetRequest share{.bitrate = request.bitrate,
+                                .priority = totals_.waiting_priority,
+                                .has_unmeasured_feed = request.has_unmeasured_feed};
       if (const Denial denial = region_.check_budget(now, totals_, share, true); denial != Denial::kNone)
         return {request.id, denial};
       totals_.unaccounted_load += request.bitrate;
@@ -238,10 +246,13 @@ class Directory final : public RelayAdmissionService {
     };
     for (const ClaimLedger::Revocation& revocation : revocations) {
       ClaimReportReply& reply = replies[revocation.edge];
-      if (reply.revoked_tickets.size() + reply.replaced_claims.size() == ClaimReport::kMaxNotices)
+      if (reply.revoked_tickets.size() + reply.replaced_claims.size() + reply.excess_subscriptions.size() ==
+          ClaimReport::kMaxNotices)
         send_audit(revocation.edge, std::exchange(reply, {}));
       if (revocation.max_kind) {
         reply.replaced_claims.push_back({revocation.subscription, revocation.generation, *revocation.max_kind});
+      } else if (revocation.exceeds_limit && totals_.is_coordinator) {
+        reply.excess_subscriptions.push_back(revocation.subscription);
       } else {
         reply.revoked_tickets.push_back(revocation.subscription);
       }
@@ -325,8 +336,9 @@ class Directory final : public RelayAdmissionService {
 
   Denial check_request(Instant now, const Client& client) const {
     const Grant& grant = client.identity.grant;
-    const BudgetRequest request{0, client.bitrate, get_holder_key(client.identity), grant.max_subscriptions,
-                                grant.priority};
+    BudgetRequest request{0, client.bitrate, get_holder_key(client.identity), grant.max_subscriptions, grant.priority};
+    request.has_unmeasured_feed =
+        totals_.unmeasured_load > DataRate{} && region_.is_feed_unmeasured(now, get_feed_key(client.request.feed));
     // A request waits for the departures to be reported, but is not refused because of them.
     const bool is_last_attempt = has_timed_out(now, client);
     const Denial denial = check_budget(now, request, is_last_attempt);

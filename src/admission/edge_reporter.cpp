@@ -77,15 +77,18 @@ std::vector<const EdgeReporter::Gateway*> EdgeReporter::list_qualified_gateways(
 
 std::optional<Denial> EdgeReporter::count_votes(Instant now, uint64_t request_id, Instant grant_time) const {
   bool is_complete = true;
+  Denial denial = Denial::kNone;
   for (const Gateway* gateway : list_qualified_gateways(now)) {
     const auto vote = std::ranges::find(gateway->reply.decisions, request_id, &BudgetDecision::id);
     if (vote == gateway->reply.decisions.end()) {
       is_complete = false;
+    } else if (vote->denial == Denial::kCapacityUnconfirmed) {
+      denial = vote->denial;  // Another gateway may know a definite reason.
     } else if (vote->denial != Denial::kNone) {
       return vote->denial;
     }
   }
-  return is_complete || now - grant_time >= kCoordinatorTimeout ? std::optional(Denial::kNone) : std::nullopt;
+  return is_complete || now - grant_time >= kCoordinatorTimeout ? std::optional(denial) : std::nullopt;
 }
 
 // All edges choose the first suitable gateway by name, so that one gateway decides about the region's last capacity.

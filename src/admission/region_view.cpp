@@ -25,11 +25,13 @@ bool is_installed(Instant now, const EdgeView& edge) {
 }
 
 // Whether `load` fits with its headers. The part that no report shows yet is taken to be like the rest.
-Denial check_headers(const RegionTotals& totals, DataRate load) {
+Denial check_headers(const RegionTotals& totals, DataRate load, bool has_unmeasured_feed) {
   const double scale = totals.reported_load > DataRate{} ? load / totals.reported_load : 0;
   const DataRate wire_load = load + totals.header_load * scale;
   if (wire_load > totals.budget * (kMaxWireFill / kBudgetFill)) return Denial::kUplinkSaturated;
-  // A feed that is off the air must fit once it starts. Only headers that have been measured get a reserve.
+  // A feed that is off the air must fit once it starts. Only headers that have been measured get a reserve. A guess
+  // about one feed refuses no other, which may be on the air.
+  if (!has_unmeasured_feed) return Denial::kNone;
   const DataRate unmeasured_load = scale > 0 ? totals.unmeasured_load * scale : totals.load;
   return wire_load + get_header_load(unmeasured_load, kSmallPayloadBytes) > totals.serving_rate * kMaxWireFill
              ? Denial::kCapacityUnconfirmed
@@ -172,6 +174,12 @@ RegionTotals RegionView::compute_totals(Instant now) const {
   return totals;
 }
 
+bool RegionView::is_feed_unmeasured(Instant now, FeedKey feed) const {
+  return std::ranges::any_of(edges_, [&](const EdgeView& edge) {
+    return edge.report.unmeasured_load > DataRate{} && edge.is_live(now) && edge.report.is_feed_unmeasured(feed);
+  });
+}
+
 // A subscription finds no edge only if each one is above its failover threshold. Loads are multiples of the divisor.
 DataRate RegionView::get_budget(Instant now, const RegionTotals& totals, DataRate bitrate) const {
   BitrateSet bitrates = totals.bitrates;
@@ -203,7 +211,9 @@ Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const B
   const DataRate room = get_budget(now, totals, request.bitrate) - load + DataRate{1};
   if (request.bitrate > room) return Denial::kRegionFull;
   if (request.priority < totals.waiting_priority) return Denial::kHigherPriorityWaiting;
-  if (const Denial denial = check_headers(totals, load + request.bitrate); denial != Denial::kNone) return denial;
+  if (const Denial denial = check_headers(totals, load + request.bitrate, request.has_unmeasured_feed);
+      denial != Denial::kNone)
+    return denial;
   if (request.bitrate > room - totals.unaccounted_load) return Denial::kCapacityUnconfirmed;
   return request.max_subscriptions > 0 && totals.has_unknown_claims ? Denial::kCapacityUnconfirmed : Denial::kNone;
 }

@@ -81,6 +81,8 @@ class RegionView {
 
   // Linear in the number of edges.
   RegionTotals compute_totals(Instant now) const;
+  // True if subscribers wait for the first packets of `feed` at an edge that is up.
+  bool is_feed_unmeasured(Instant now, FeedKey feed) const;
   // Whether the region, whose current totals are `totals`, can take `request`. With `counts_departures`, the
   // departing load counts as room.
   Denial check_budget(Instant now, const RegionTotals& totals, const BudgetRequest& request,

@@ -36,7 +36,9 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
     links.at(peer).permitted_feed = terms.feed;
   }
   WorkerLoad get_load() const override { return {utilization}; }
-  std::optional<double> find_payload_bytes(const std::string& /*feed*/) const override { return payload_bytes; }
+  std::optional<double> find_payload_bytes(const std::string& feed) const override {
+    return feed == off_air_feed ? std::nullopt : payload_bytes;
+  }
   PeerId connect(Instant now, const NodeContact& node, Role role) override;
   PeerId probe_edge(Instant now, const NodeContact& edge) override;
   void start_handshake(Instant now, PeerId edge) override;
@@ -87,6 +89,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   std::optional<CloseReason> rejection;  // Of every subscriber's handshake.
   double utilization = 0;
   std::optional<double> payload_bytes = 1316;  // Of every feed. Empty while they are off the air.
+  std::string off_air_feed;
   size_t sent_bytes = 0;
   // Subscribers only.
   std::vector<std::pair<Instant, Verdict>> verdicts;

@@ -250,6 +250,28 @@ TEST(Headers, SubscriptionsOfAFeedThatIsOffTheAirFitWhateverItsPayloads) {
   }
 }
 
+TEST(Headers, SubscribersThatWaitForOneFeedLeaveTheBudgetToAnother) {
+  FakeRegion region({.edge_count = 1, .uplink_mbps = 100});
+  region.get_edge(0).off_air_feed = "feed-0";
+  const SubscriberGroup waiting = add_group(region, 7);
+  SubscriberGroup others;
+  while (others.size() < 3) {
+    others.push_back(&region.add_subscriber("feed-1"));
+    region.run_for(1s);
+  }
+  EXPECT_EQ(count_accepted(waiting), 6);
+  EXPECT_EQ(count_accepted(others), 2);
+}
+
+TEST(Headers, ABurstForAFeedThatIsOffTheAirFitsWhateverItsPayloads) {
+  FakeRegion region({.edge_count = 1, .uplink_mbps = 100});
+  region.get_edge(0).off_air_feed = "feed-0";
+  region.run_for(4s);
+  for (int index = 0; index < 8; ++index) region.add_subscriber("feed-0");
+  settle_region(region);
+  EXPECT_EQ(region.count_accepted(), 6);
+}
+
 TEST(Headers, ReserveCoversThoseThatHaveBeenMeasured) {
   for (const auto& [payload_bytes, expected_count] : {std::pair{std::optional(188.0), 6U}, {std::nullopt, 8U}}) {
     FakeRegion region({.edge_count = 2, .uplink_mbps = 100});

@@ -31,6 +31,36 @@ TEST(SubscriptionLimit, SuspendsAReplacedSubscriberWhoseEdgeHasRestarted) {
   EXPECT_LT(successor.longest_outage, 50ms);
 }
 
+// The first gateway still hears 90% of the edges, and stays their coordinator.
+TEST(SubscriptionLimit, HoldsWhileTheCoordinatorDoesNotHearTheHoldersEdge) {
+  FakeRegion region({.edge_count = 10});
+  const FakeHost& first = add_limited_subscriber(region);
+  region.run_for(5s);
+  first.find_pulled_edge()->unreachable_hosts = {&region.get_gateway(0)};
+  region.run_for(8s);
+  for (int index = 0; index < 4; ++index) add_limited_subscriber(region);
+  region.run_for(30s);
+  EXPECT_EQ(region.count_accepted(), 1);
+  EXPECT_LT(first.longest_outage, 50ms);
+}
+
+TEST(SubscriptionLimit, SuspendsAReplacedSubscriberWhoseCoordinatorDoesNotHearTheSuccessor) {
+  FakeRegion region({.edge_count = 10});
+  FakeHost& replaced = add_limited_subscriber(region);
+  region.run_for(5s);
+  replaced.is_cut = true;
+  region.run_for(12s);
+  const FakeHost& successor = add_limited_subscriber(region);
+  region.run_for(2s);
+  successor.find_pulled_edge()->unreachable_hosts = {&region.get_gateway(0), &replaced};
+  region.run_for(8s);
+  replaced.is_cut = false;
+  region.run_for(10s);
+  EXPECT_FALSE(replaced.is_served());
+  EXPECT_EQ(replaced.get_suspension_reason(), "subscription_limit");
+  EXPECT_LT(successor.longest_outage, 50ms);
+}
+
 TEST(SubscriptionLimit, SuspendedSubscriberAsksOneEdgeAFewTimesASecond) {
   FakeRegion region({});
   FakeHost& replaced = add_limited_subscriber(region);
