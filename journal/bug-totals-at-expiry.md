@@ -14,3 +14,7 @@ before. An exit sends up to 150 unacknowledged spans.
 **Cost.** A holder loses the last 250 ms of its grant.
 
 An exit without any reachable edge is in [bug-exit-while-cut-off.md](bug-exit-while-cut-off.md).
+
+**With a gateway down**, the refusal after a revocation takes 6 s, and the final report billed that wait as gaps. Their spans displaced up to 169 released packets
+(found by the independent test of the clients, model-run). The subscription now ends at its last release after an edge's rejection, unless another edge has served it
+since. Tests: `TheWaitForTheRefusalAfterARejectionIsNoGap`, `ARejectionThatAnotherEdgeContradictsHidesNoLaterGap`.

@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "base/containers.h"
+#include "feed/delay_slew.h"
 
 namespace feedrelay {
 namespace {
 
-// Releases run this much faster or slower while the delay changes.
-constexpr double kDelaySlewRate = 0.2;
 // Clients take the parameters from a node's message. These limits are far above those of network.toml, and keep the
 // sizes that derive from them in range.
 constexpr DataRate kMaxBitrate = DataRate::from_mbps(1e6);

@@ -47,6 +47,8 @@ void DeliveryReporter::note_link(Instant now, const FeedSource& link, bool is_cu
   }
   const bool is_working = !state.is_down && !state.is_failing && !failure_times_.contains(edge);
   if (is_working || state.condition == LinkCondition::kOverloaded) working_link_time_ = now;
+  // Another edge contradicts the rejection. A handshake does not: an edge completes it before it rejects.
+  if (is_working && state.offer != nullptr && rejection_ && now - rejection_->time > kRecoveryTime) rejection_.reset();
 }
 
 std::optional<Buffer> DeliveryReporter::poll(Instant now) {
@@ -76,6 +78,22 @@ bool DeliveryReporter::receive_message(Bytes message) {
   std::erase_if(closed_, [&](const DeliverySpan& span) { return span.index < acknowledgement->end_index; });
   has_news_ |= acknowledgement->end_index == 0 || !closed_.empty();
   return true;
+}
+
+void DeliveryReporter::note_rejection(Instant now) {
+  if (!rejection_ && acceptance_time_ != kNever) rejection_ = {now, current_, closed_packets_, closed_bytes_};
+}
+
+// The refusal takes seconds while a gateway is down. The subscriber releases what it holds, and is owed no more.
+void DeliveryReporter::discard_spans_after_rejection() {
+  const std::optional<Rejection> rejection = std::exchange(rejection_, std::nullopt);
+  if (!rejection || (closed_.empty() ? current_ : closed_.front()).index > rejection->span.index) return;
+  std::erase_if(closed_, [&](const DeliverySpan& span) { return span.index >= rejection->span.index; });
+  current_ = rejection->span;
+  closed_packets_ = rejection->closed_packets;
+  closed_bytes_ = rejection->closed_bytes;
+  end_time_ = std::max(rejection->time, current_.state == DeliveryState::kDelivering ? release_time_ : kLongAgo);
+  add_pending_releases();
 }
 
 std::vector<Buffer> DeliveryReporter::take_backlog() {
@@ -257,8 +275,10 @@ void DeliveryReporter::update_state(Instant now) {
     return;
   }
   add_pending_releases();
-  // A gap keeps the edge at which it began.
-  const bool has_moved = current_.state <= DeliveryState::kVenue && current_.edge != edge_;
+  // A gap keeps the edge at which it began, until none of its packets were due from there. It may be a wait for a feed
+  // that is off air, whose edge must be the current one when a fault begins.
+  const bool has_outlasted_edge = current_.state == DeliveryState::kNetwork && left_edges_.empty() && !is_suspended_;
+  const bool has_moved = (current_.state <= DeliveryState::kVenue || has_outlasted_edge) && current_.edge != edge_;
   if (has_moved || now - acceptance_time_ - current_.start >= kMaxSpanDuration) start_span(now, current_.state);
 }
 
@@ -298,8 +318,9 @@ void DeliveryReporter::add_pending_releases() {
 
 Buffer DeliveryReporter::encode_report(bool is_final) {
   if (current_.state == DeliveryState::kDelivering) add_pending_releases();
-  current_.end = event_time_ - acceptance_time_;
-  DeliveryReport report{subscription_id_, feed_.get_name(), current_.end, is_final};
+  current_.end = std::max(current_.start, std::min(event_time_, end_time_) - acceptance_time_);
+  DeliveryReport report{subscription_id_, feed_.get_name(), std::max(current_.end, event_time_ - acceptance_time_),
+                        is_final};
   report.spans.assign(closed_.begin(),
                       closed_.begin() + static_cast<ptrdiff_t>(std::min(closed_.size(), kMaxClosedSpansPerReport)));
   report.spans.push_back(current_);

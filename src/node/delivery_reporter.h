@@ -45,6 +45,10 @@ class DeliveryReporter final : public SuspensionListener {
   std::optional<Buffer> poll(Instant now);
   // Returns false unless `message` is an acknowledgement for this subscription.
   bool receive_message(Bytes message);
+  // An edge has closed its link because the certificate is revoked or has expired.
+  void note_rejection(Instant now);
+  // Call it at a final refusal, before take_backlog.
+  void discard_spans_after_rejection();
   // Returns every unacknowledged span, if the subscription was accepted. Call it at the end, before take_backlog.
   std::optional<UnsentReport> create_unsent_report(Instant now, WallTime wall_time);
   // Returns messages with the unacknowledged spans that the result of finish has no room for. Call it before that.
@@ -62,6 +66,14 @@ class DeliveryReporter final : public SuspensionListener {
   void on_resumed(Instant now) override;
 
  private:
+  // The state at the first of the current rejections.
+  struct Rejection {
+    Instant time;
+    DeliverySpan span;
+    uint64_t closed_packets = 0;
+    uint64_t closed_bytes = 0;
+  };
+
   bool is_feed_complete(Instant now) const;
   Duration get_fault_memory() const;
   DeliveryState find_cause(Instant now) const;
@@ -101,8 +113,10 @@ class DeliveryReporter final : public SuspensionListener {
 
   Instant acceptance_time_ = kNever;
   Instant event_time_ = kLongAgo;  // The latest `now`.
+  Instant end_time_ = kNever;      // Set if the grant has ended before the subscription.
   DeliverySpan current_;
   std::vector<DeliverySpan> closed_;  // Unacknowledged.
+  std::optional<Rejection> rejection_;
   std::string edge_;
   std::vector<std::pair<Instant, std::string>> left_edges_;  // Those whose packets may still be due, oldest first.
   std::map<std::string, Instant> failure_times_;             // When each edge's link last lost what the edge held.

@@ -140,6 +140,8 @@ class Subscriber::State final : public SubscriberHost {
     }
     MediaFilter* find_media_filter() override { return link ? &*link : nullptr; }
     void on_closed(Instant now, CloseReason reason) override {
+      if (link && (reason == CloseReason::kRevoked || reason == CloseReason::kExpired))
+        state.reporter_.note_rejection(now);
       state.detach(*this);
       state.selector_->remove_peer(now, id, reason);
     }
@@ -247,6 +249,7 @@ class Subscriber::State final : public SubscriberHost {
     if (verdict.is_final_refusal()) {
       is_refused_ = true;
       listener_.write_released_packets(now);
+      reporter_.discard_spans_after_rejection();
       send_final_report();
     }
     listener_.on_verdict(now, verdict);

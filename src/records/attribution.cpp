@@ -120,11 +120,14 @@ void Attribution::add_off_air_windows(const Record& record, Outcome reported, Wa
     const Duration delay = get_delay(event.start);
     Window window{event.start + delay, event.end + get_delay(event.end), {Outcome::kOffAir, &event}};
     if (window.end + kRecoveryTime <= start) continue;
+    const WallTime latest_end = event.end + events_.find_delay_range(event.end, get_delay(event.end)).second;
     if (!event.is_declared) {
       if (has_no_gap_packets && reported <= Outcome::kNetwork) window.start = event.start - kDetectionTime;
     } else if (has_no_gap_packets || (has_report && end > window.end)) {
       // A subscriber closes its span at the end of an epoch of which it has missed packets.
-      if (start >= find_last_packet_time(event) + delay - kSlotTolerance) window.start = std::min(window.start, start);
+      const Duration min_delay = events_.find_delay_range(event.start, delay).first;
+      if (start >= find_last_packet_time(event) + min_delay - kSlotTolerance)
+        window.start = std::min(window.start, start);
     }
     const bool is_end_exact = has_first_packet_time(event);
     const bool is_proven_empty = record.state == DeliveryState::kVenue && record.released_packets == 0;
@@ -132,7 +135,7 @@ void Attribution::add_off_air_windows(const Record& record, Outcome reported, Wa
                                : record.status < RecordStatus::kClosed ? kSlotTolerance + kSpanClosingTime
                                                                        : kSlotTolerance;
     // After the end of an open record, the report that closes it may be under way.
-    if (has_no_gap_packets && record.get_end() <= window.end + tolerance && end <= window.end + kRecoveryTime)
+    if (has_no_gap_packets && record.get_end() <= latest_end + tolerance && end <= latest_end + kRecoveryTime)
       window.end = std::max(window.end, end + 1ns);
     if (window.end > start) windows.push_back(window);
   }
@@ -156,18 +159,35 @@ WallTime Attribution::find_last_packet_time(const Event& off_air) const {
 // It overrides a holder's fault only for the packets that cannot have left the venue before their slots.
 void Attribution::add_venue_windows(const Record& record, Outcome reported, WallTime start,
                                     std::vector<Window>& windows) const {
+  const auto first_index = std::ssize(windows);
+  std::vector<Window> exact_windows;
+  std::set<std::string> route_regions;
   for (const EventKind kind : {EventKind::kEncoderSilent, EventKind::kPublisherLost, EventKind::kVenueUnreachable}) {
     if (kind == EventKind::kEncoderSilent && record.gap_packets > 0) continue;
     for (const Event& event : events_.find_events(kind, record.subject)) {
+      const WallTime first_slot = event.start + get_delay(event.start);
       const WallTime last_slot = event.end + get_delay(event.end);
       if (start >= last_slot) continue;
       if (reported <= Outcome::kNetwork) {
         windows.push_back({event.start - kDetectionTime, last_slot + kRecoveryTime, {Outcome::kVenue, &event}});
-      } else if (const WallTime first_slot = event.start + get_delay(event.start); first_slot < event.end) {
+        exact_windows.push_back({first_slot, last_slot, {Outcome::kVenue, &event}});
+        if (event.region != record.region) route_regions.insert({event.region, record.region});
+      } else if (first_slot < event.end) {
         windows.push_back({first_slot, event.end, {Outcome::kVenue, &event}});
       }
     }
   }
+  if (reported != Outcome::kNetwork) return;
+  // While the two regions are cut apart, the venue is charged only with the slots of its own failure.
+  const size_t venue_window_count = exact_windows.size();
+  for (const std::string& region : route_regions) {
+    for (const Event& outage : find_region_outages(region)) {
+      const WallTime last_slot = outage.end + get_delay(outage.end);
+      if (start < last_slot) exact_windows.push_back({outage.start, last_slot, {Outcome::kNetwork}});
+    }
+  }
+  if (exact_windows.size() > venue_window_count)
+    windows.insert(windows.begin() + first_index, exact_windows.begin(), exact_windows.end());
 }
 
 // A publisher was on air while the subscriber heard of none.

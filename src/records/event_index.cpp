@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "feed/delay_slew.h"
 #include "records/record_messages.h"
 
 namespace feedrelay {
@@ -77,8 +78,8 @@ EventIndex::EventIndex(std::span<const Record> records) {
     const bool is_last = index + 1 == records.size() || records[index + 1].series != record.series;
     const bool is_open = is_last && record.status == RecordStatus::kOpen && !record.is_evidence();
     std::vector<Event>& events = events_[{record.event, record.subject}];
-    events.push_back(
-        {record.event, record.subject, record.node, record.start, is_open ? find_open_end(record) : record.get_end()});
+    events.push_back({record.event, record.subject, record.node, record.start,
+                      is_open ? find_open_end(record) : record.get_end(), false, record.region});
     if (record.event == EventKind::kRegionUnreachable)
       region_events_[{record.region, record.subject}].push_back(events.back());
   }
@@ -127,6 +128,19 @@ std::optional<Duration> EventIndex::find_delay(WallTime time) const {
   if (activity != activities_.begin()) return std::prev(activity)->second.delay;
   if (activity != activities_.end() && activity->first - time <= kMaxCheckpointInterval) return activity->second.delay;
   return std::nullopt;
+}
+
+std::pair<Duration, Duration> EventIndex::find_delay_range(WallTime time, Duration delay) const {
+  std::pair range{delay, delay};
+  for (auto activity = activities_.lower_bound(time - 2 * kMaxSpanDuration);
+       activity != activities_.end() && activity->first <= time + delay; ++activity) {
+    const Duration elapsed = std::max<Duration>(time - activity->second.end - kRegionCheckpointInterval, 0s);
+    const Duration max_change = scale_duration(elapsed, kDelaySlewRate);
+    const Duration reached =
+        std::clamp(delay, activity->second.delay - max_change, activity->second.delay + max_change);
+    range = {std::min(range.first, reached), std::max(range.second, reached)};
+  }
+  return range;
 }
 
 std::set<std::string> EventIndex::list_active_regions(WallTime time, Duration margin) const {

@@ -20,6 +20,7 @@ struct Event {
   WallTime start;
   WallTime end;              // Or kOngoing.
   bool is_declared = false;  // An off-air event that starts exactly where its publisher ended the feed.
+  std::string region{};      // Of the observer.
 };
 
 // In snake_case.
@@ -37,6 +38,9 @@ class EventIndex {
   std::vector<Event> list_events() const;
   // The network's delay at `time`, unless the records are older than that evidence.
   std::optional<Duration> find_delay(WallTime time) const;
+  // The least and the greatest delay with which a subscriber may release a packet stamped at `time`. It approaches a
+  // new `delay` gradually.
+  std::pair<Duration, Duration> find_delay_range(WallTime time, Duration delay) const;
   // By region and start: when the other regions agree that they cannot reach it. `regions` stand in where the records
   // do not say which existed.
   std::map<std::string, std::vector<Event>> list_region_outages(const std::set<std::string>& regions) const;

@@ -89,6 +89,45 @@ TEST_F(GapAttributionTest, ALowerDelayDoesNotChangeThePast) {
   EXPECT_EQ(create_totals(*config_)["gaps"], 0);
 }
 
+// The subscriber is still 2.9 s behind the new delay at the first packet.
+TEST_F(GapAttributionTest, ADelayThatIsLoweredJustBeforeAMatchAddsNoGap) {
+  set_delay(6s);
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(30s);
+  reload_config([](NetworkConfig& config) { config.delay = 2500ms; });
+  run_for(3s);
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
+  run_for(30s);
+  add_span(kBetweenEpochs, 15s + 5s, 48s + 4500ms);
+  EXPECT_EQ(create_totals(*config_)["gaps"], 0);
+  spans_.back().duration += 4s;
+  EXPECT_EQ(create_totals(*config_)["gaps"], 1);
+}
+
+TEST_F(GapAttributionTest, ADelayThatIsRaisedJustBeforeTheEndAddsNoGap) {
+  reload_config([](NetworkConfig& config) { config.delay = 6s; });
+  run_for(2s);
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(30s);
+  add_span(kNetwork, 12s + 3500ms, 40s);
+  EXPECT_EQ(create_totals(*config_)["gaps"], 0);
+}
+
+TEST_F(GapAttributionTest, ARestartOfThePublisherTakesOnlyItsOwnSlotsFromABackboneCut) {
+  is_cut_ = [](const std::string& from, const std::string& to) { return from[0] == 'a' && to[0] != 'a'; };
+  run_for(8s);
+  publishers_[0].state = PublisherState::kLost;
+  run_for(1500ms);
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
+  run_for(6500ms);
+  is_cut_ = [](auto&, auto&) { return false; };
+  run_for(10s);
+  add_span(kNetwork, 12500ms, 26500ms, 1250);
+  const json seconds = create_totals(*config_)["gap_seconds_by_cause"];
+  EXPECT_NEAR(seconds["venue"], 1.5, 0.5);
+  EXPECT_NEAR(seconds["network"], 12.5, 0.5);
+}
+
 TEST_F(GapAttributionTest, ANewRegionDoesNotChangeThePast) {
   stop_region_b();
   run_for(20s);

@@ -88,6 +88,44 @@ TEST_F(DeliveryReporterTest, BlamesTheLastMileEvenIfItHasRecoveredBeforeTheSlot)
   EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile, kDelivering));
 }
 
+TEST_F(DeliveryReporterTest, AWaitFollowsAChangeOfEdgeSoThatALaterFaultNamesTheCurrentOne) {
+  reporter_.on_signal_changed(now_, false);
+  run_for(5s, false);
+  edge_ = "second";
+  run_for(15s, false);
+  link_.is_down = true;
+  run_for(3s, false);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork, kNetwork, kLastMile));
+  EXPECT_EQ(spans_[4].edge, "second");
+}
+
+TEST_F(DeliveryReporterTest, TheWaitForTheRefusalAfterARejectionIsNoGap) {
+  reporter_.note_rejection(now_);
+  run_for(2s);
+  reporter_.on_signal_changed(now_, false);
+  run_for(4s, false);
+  reporter_.discard_spans_after_rejection();
+  spans_.clear();
+  receive_report(reporter_.finish().value());
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering));
+  EXPECT_EQ(spans_[1].released_bytes, released_bytes_);
+  EXPECT_EQ(spans_[1].end, 7900ms);
+  EXPECT_EQ(last_report_.age, 11'900ms);
+}
+
+TEST_F(DeliveryReporterTest, ARejectionThatAnotherEdgeContradictsHidesNoLaterGap) {
+  const Offer offer;
+  link_.offer = &offer;
+  reporter_.note_rejection(now_);
+  run_for(3s);
+  reporter_.on_gap(now_, kEpoch, {10, 13});
+  run_for(3s);
+  reporter_.discard_spans_after_rejection();
+  spans_.clear();
+  receive_report(reporter_.finish().value());
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork, kDelivering));
+}
+
 TEST_F(DeliveryReporterTest, DoesNotBlameTheLastMileForAnOverloadedEdge) {
   link_ = {.condition = LinkCondition::kOverloaded, .is_failing = true};
   run_for(3s);
