@@ -242,7 +242,16 @@ Instant PublishSession::publish_packets(Instant now) {
     if (!added) reject_packet(now, added.error().message);
   }
   marked_packets_.clear();
+  if (saver_) write_held_packets(now);
   return deadline;
+}
+
+void PublishSession::write_held_packets(Instant now) {
+  while (const std::optional<HeldPacket> held = inputs_.reserve_held_packet(publisher_.get_written_ahead_count())) {
+    const InputPacket& packet = *held->packet;
+    const PublisherInput input{packet.arrival_time, packet.payload, packet.is_keyframe, true, packet.follows_overflow};
+    if (!publisher_.write_ahead(now, input, held->is_keyframe_final)) return;
+  }
 }
 
 void PublishSession::write_packet_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final) {

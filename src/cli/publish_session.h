@@ -42,6 +42,7 @@ class PublishSession {
   void handle_input_end(Instant now, const Result<>& result);
   void end_input(Instant end_time);
   Instant publish_packets(Instant now);
+  void write_held_packets(Instant now);
   void write_packet_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final);
   void save_packet(Instant now, const PacketHeader& header, Bytes payload);
   void warn_of_splitting(size_t payload_size);

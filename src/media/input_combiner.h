@@ -12,6 +12,9 @@ class InputCombiner {
   // Appends the packets that are ready to `output`. Their arrival times never decrease. With `is_ending`, no packet is
   // held back. Returns the deadline of the next call.
   virtual Instant take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) = 0;
+  // The packet that take_packets will append after `index` others, if that is known. The combiner is then bound to it.
+  // Valid until the next call of the others.
+  virtual std::optional<HeldPacket> reserve_held_packet(size_t index) = 0;
 };
 
 }  // namespace feedrelay

@@ -60,6 +60,7 @@ class InputGroup {
 
   // As in InputCombiner. With `is_ending`, the inputs are no longer judged.
   Instant take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output);
+  std::optional<HeldPacket> reserve_held_packet(size_t index) { return get_combiner().reserve_held_packet(index); }
   // The operator's command: see InputSwitcher::select_input.
   void select_input(size_t input_index);
   // Reports the losses and errors that are not reported yet.

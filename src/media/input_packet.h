@@ -40,4 +40,10 @@ struct InputPacket {
 
 using InputPackets = std::vector<InputPacket>;
 
+// A packet that an input has not passed on yet.
+struct HeldPacket {
+  const InputPacket* packet = nullptr;
+  bool is_keyframe_final = false;
+};
+
 }  // namespace feedrelay

@@ -18,7 +18,9 @@ void InputSwitcher::add_packet(Instant /*now*/, size_t input_index, InputPacket 
 }
 
 Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {
-  Instant deadline = mark_keyframes(now, is_ending ? Duration{} : get_hold_limit(delay));
+  Instant deadline = kNever;
+  for (InputBuffer& input : inputs_)
+    deadline = std::min(deadline, mark_keyframes(input, now, is_ending ? Duration{} : get_hold_limit(delay)));
   for (size_t index = 0; index < inputs_.size(); ++index)
     inputs_[index].damper.update(now, healths_[index].is_healthy());
 
@@ -31,14 +33,19 @@ Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending,
     // Encoders that start or recover together do so in any order.
     const Instant failover_time = healths_[*alternative].get_recovery_time() + timeout;
     is_off_air_ = now >= failover_time;
-    if (is_off_air_) air_packets(healths_[active_index_].get_content_time(), output);
+    if (is_off_air_) {
+      air_reserved_packets(output);
+      air_packets(healths_[active_index_].get_content_time(), output);
+    }
     deadline = std::min(deadline, is_off_air_ ? kNever : failover_time);
   }
   if (is_off_air_) fail_over();
+  reservable_time_ = kLongAgo;
   if (!is_off_air_) {
     const Instant latest_time = approach_preferred_input(now, output);
     const Instant content_time = find_alternative() ? healths_[active_index_].get_content_time() : kNever;
     air_packets(is_ending ? kNever : std::min(latest_time, content_time), output);
+    reservable_time_ = inputs_.size() > 1 ? std::min(latest_time, healths_[active_index_].get_content_time()) : kNever;
   }
 
   for (size_t index = 0; index < inputs_.size(); ++index) {
@@ -47,18 +54,31 @@ Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending,
   return deadline;
 }
 
+std::optional<HeldPacket> InputSwitcher::reserve_held_packet(size_t index) {
+  const InputBuffer& input = inputs_[active_index_];
+  const size_t marked_count = input.packets.size();
+  if (index >= marked_count + input.marker.get_held_count()) return std::nullopt;
+  const HeldPacket held = index < marked_count ? HeldPacket{&input.packets[index], true}
+                                               : input.marker.get_held_packet(index - marked_count);
+  if (held.packet->arrival_time > reservable_time_) return std::nullopt;
+  reserved_count_ = std::max(reserved_count_, index + 1);
+  reserved_time_ = std::max(reserved_time_, held.packet->arrival_time);
+  return held;
+}
+
+Instant InputSwitcher::get_earliest_switch_time() const {
+  return std::max(aired_time_, reserved_time_) - kMaxRestamping;
+}
+
 void InputSwitcher::select_input(size_t input_index) {
   preferred_index_ = input_index;
   has_command_ = input_index != active_index_;
 }
 
-Instant InputSwitcher::mark_keyframes(Instant now, Duration hold_limit) {
-  Instant deadline = kNever;
-  for (InputBuffer& input : inputs_) {
-    deadline = std::min(deadline, input.marker.take_packets(now, hold_limit, marked_packets_));
-    std::move(marked_packets_.begin(), marked_packets_.end(), std::back_inserter(input.packets));
-    marked_packets_.clear();
-  }
+Instant InputSwitcher::mark_keyframes(InputBuffer& input, Instant now, Duration hold_limit) {
+  const Instant deadline = input.marker.take_packets(now, hold_limit, marked_packets_);
+  std::move(marked_packets_.begin(), marked_packets_.end(), std::back_inserter(input.packets));
+  marked_packets_.clear();
   return deadline;
 }
 
@@ -88,7 +108,7 @@ void InputSwitcher::fail_over() {
   size_t best_index = active_index_;
   Instant best_time = kNever;
   for (size_t index = 0; index < inputs_.size(); ++index) {
-    const Instant time = find_keyframe_time(index, aired_time_ - kMaxRestamping).value_or(kNever);
+    const Instant time = find_keyframe_time(index, get_earliest_switch_time()).value_or(kNever);
     if (time < best_time) std::tie(best_index, best_time) = std::pair(index, time);
   }
   if (best_time == kNever) return;
@@ -101,10 +121,11 @@ Instant InputSwitcher::approach_preferred_input(Instant now, InputPackets& outpu
   const InputBuffer& preferred = inputs_[preferred_index_];
   if (preferred_index_ == active_index_ || !healths_[preferred_index_].is_healthy()) return kNever;
   if (!has_command_ && preferred.damper.is_held_down(now)) return kNever;
-  const std::optional<Instant> keyframe_time = find_keyframe_time(preferred_index_, aired_time_ - kMaxRestamping);
+  const std::optional<Instant> keyframe_time = find_keyframe_time(preferred_index_, get_earliest_switch_time());
   if (!keyframe_time) return preferred.marker.get_first_held_time() - 1ns;
   // The active input's marker still holds packets that precede the keyframe.
   if (inputs_[active_index_].marker.get_first_held_time() < *keyframe_time) return *keyframe_time - 1ns;
+  air_reserved_packets(output);
   air_packets(*keyframe_time - 1ns, output);
   activate_input(preferred_index_, *keyframe_time, has_command_ ? SwitchReason::kCommand : SwitchReason::kReturn);
   return kNever;
@@ -128,7 +149,14 @@ void InputSwitcher::air_packets(Instant latest_time, InputPackets& output) {
   for (; !packets.empty() && packets.front().arrival_time <= latest_time; packets.pop_front()) {
     aired_time_ = packets.front().arrival_time = std::max(aired_time_, packets.front().arrival_time);
     output.push_back(std::move(packets.front()));
+    reserved_count_ -= reserved_count_ > 0 ? 1 : 0;
   }
+}
+
+void InputSwitcher::air_reserved_packets(InputPackets& output) {
+  if (reserved_count_ == 0) return;
+  mark_keyframes(inputs_[active_index_], reserved_time_, 0s);
+  air_packets(reserved_time_, output);
 }
 
 }  // namespace feedrelay

@@ -38,6 +38,7 @@ class InputSwitcher final : public InputCombiner {
 
   void add_packet(Instant now, size_t input_index, InputPacket packet) override;
   Instant take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) override;
+  std::optional<HeldPacket> reserve_held_packet(size_t index) override;
 
   // Makes `input_index` the preferred input. It airs from its next keyframe at which it is healthy.
   void select_input(size_t input_index);
@@ -53,7 +54,7 @@ class InputSwitcher final : public InputCombiner {
     FlapDamper damper{5s, 60s};
   };
 
-  Instant mark_keyframes(Instant now, Duration hold_limit);
+  Instant mark_keyframes(InputBuffer& input, Instant now, Duration hold_limit);
   // The first healthy input other than the active one.
   std::optional<size_t> find_alternative() const;
   std::optional<Instant> find_keyframe_time(size_t input_index, Instant earliest_time) const;
@@ -62,6 +63,9 @@ class InputSwitcher final : public InputCombiner {
   void activate_input(size_t input_index, Instant keyframe_time, SwitchReason reason);
   void discard_packets(size_t input_index, Instant end_time);
   void air_packets(Instant latest_time, InputPackets& output);
+  void air_reserved_packets(InputPackets& output);
+  // A switch can only follow the packets that have aired or are reserved.
+  Instant get_earliest_switch_time() const;
 
   std::span<const InputHealth> healths_;
   ReturnMode return_mode_;
@@ -72,6 +76,9 @@ class InputSwitcher final : public InputCombiner {
   bool has_command_ = false;  // select_input has not taken effect yet.
   bool is_off_air_ = false;   // The active input has failed, and no input has had a keyframe since.
   Instant aired_time_ = kLongAgo;
+  Instant reservable_time_ = kLongAgo;  // No switch or failure will drop the active input's packets up to this.
+  size_t reserved_count_ = 0;           // Of the active input's next packets.
+  Instant reserved_time_ = kLongAgo;    // Of the last of them.
   std::optional<InputSwitch> switch_;
 };
 

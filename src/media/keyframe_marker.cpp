@@ -65,6 +65,11 @@ Instant KeyframeMarker::take_packets(Instant now, Duration hold_limit, InputPack
   return kNever;
 }
 
+HeldPacket KeyframeMarker::get_held_packet(size_t index) const {
+  const uint64_t datagram_index = first_held_index_ + index;
+  return {&held_packets_[index], !is_undecided(datagram_index) && find_candidate(datagram_index) == nullptr};
+}
+
 void KeyframeMarker::read_packet(Instant arrival_time, const FramedPacket& framed) {
   const TsPacket& packet = framed.packet;
   has_pes_packets_ |= starts_pes(packet);

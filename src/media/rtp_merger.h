@@ -25,6 +25,9 @@ class RtpMerger final : public InputCombiner {
   // Each leg's packets are in order, and have `rtp`. In the output, `lost_count` counts those that both legs lost.
   void add_packet(Instant now, size_t input_index, InputPacket packet) override;
   Instant take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) override;
+  std::optional<HeldPacket> reserve_held_packet(size_t index) override {
+    return index < marker_.get_held_count() ? std::optional(marker_.get_held_packet(index)) : std::nullopt;
+  }
 
   // Returns how many packets were dropped since the last call, because they belong to another stream than the output's.
   uint64_t take_stray_count() { return std::exchange(stray_count_, 0); }

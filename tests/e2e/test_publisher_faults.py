@@ -218,7 +218,6 @@ def test_archives_that_started_behind_refuse_an_expired_grant_once_corrected(net
         assert "expired" in run_feedrelay(*command, expected_status=3).stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="packets that are held behind a PAT are not in the spool yet")
 def test_sigkill_loses_no_input_that_is_held_behind_a_pat(network, venue):
     null_packet = b"\x47\x1f\xff\x10".ljust(188, b"\xff")
     pat_packet = bytes.fromhex("474000100000b00d0001c100000001f0002ab104b2").ljust(188, b"\xff")

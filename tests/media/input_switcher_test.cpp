@@ -48,6 +48,7 @@ class InputSwitcherTest : public testing::Test {
         const Duration encoder_time = time_ - (index == 0 ? 0ms : backup_phase_);
         if (encoder_time % kFrameInterval == 0ms && faults_[index] != Fault::kSilence) {
           InputPacket packet{now, build_datagram(encoder_time % kKeyframeInterval == 0ms, faults_[index], random_)};
+          if (has_frequent_tables_) move_tables(encoder_time, packet.payload);
           packet.source.stream_id = static_cast<uint32_t>(index);
           healths_[index].add_packet(packet);
           switcher_.add_packet(now, index, std::move(packet));
@@ -56,10 +57,29 @@ class InputSwitcherTest : public testing::Test {
       }
       InputPackets packets;
       switcher_.take_packets(now, delay_, false, packets);
-      for (const InputPacket& packet : packets)
+      for (const InputPacket& packet : packets) {
         aired_.push_back({packet.source.stream_id, packet.arrival_time - kStartTime, time_, packet.is_keyframe});
+        if (reserved_payloads_.empty()) continue;
+        ASSERT_EQ(packet.payload, reserved_payloads_.front());
+        reserved_payloads_.pop_front();
+      }
+      if (reserves_packets_) reserve_packets();
       if (const std::optional<InputSwitch> change = switcher_.take_switch()) switches_.push_back(*change);
     }
+  }
+
+  // Puts tables at the end every 300 ms, and not before keyframes. Makes each datagram unique.
+  void move_tables(Duration encoder_time, Buffer& datagram) {
+    if (encoder_time % kKeyframeInterval == 0ms)
+      std::ranges::copy(concatenate({build_ts_packet({}), build_ts_packet({})}), datagram.begin());
+    store_integer(&datagram[datagram.size() - 2 * kTsPacketBytes - sizeof(uint64_t)], random_.draw_bits());
+    if (encoder_time % 300ms != 0ms) return;
+    datagram.resize(datagram.size() - 2 * kTsPacketBytes);
+    datagram = concatenate({datagram, build_pat(), build_pmt(PMT_STREAMTYPE_VIDEO_AVC)});
+  }
+  void reserve_packets() {
+    for (; const auto held = switcher_.reserve_held_packet(reserved_payloads_.size()); ++reservation_count_)
+      reserved_payloads_.push_back(held->packet->payload);
   }
 
   // Returns the last packet before each change of the input, and the first after it.
@@ -83,6 +103,10 @@ class InputSwitcherTest : public testing::Test {
   InputSwitcher switcher_{healths_, ReturnMode::kAuto};
   std::vector<AiredPacket> aired_;
   std::vector<InputSwitch> switches_;
+  bool has_frequent_tables_ = false;
+  bool reserves_packets_ = false;
+  std::deque<Buffer> reserved_payloads_;
+  size_t reservation_count_ = 0;
 };
 
 class InputFailureTest : public InputSwitcherTest,
@@ -111,6 +135,19 @@ INSTANTIATE_TEST_SUITE_P(Faults, InputFailureTest,
                                                           std::pair(Fault::kRandomBytes, InputState::kDamaged),
                                                           std::pair(Fault::kRandomPackets, InputState::kDamaged)),
                                           testing::Values(5020, 5320, 5340), testing::Values(400, 2500)));
+
+TEST_F(InputSwitcherTest, AirsEveryReservedPacketThroughFailuresAndCommands) {
+  has_frequent_tables_ = reserves_packets_ = true;
+  for (int round = 0; round < 200 && !HasFatalFailure(); ++round) {
+    const size_t index = random_.draw_bits() % 2;
+    faults_ = {};
+    faults_[index] = std::array{Fault::kNone, Fault::kSilence, Fault::kNullPackets}[random_.draw_bits() % 3];
+    if (faults_[index] == Fault::kNone) switcher_.select_input(index);
+    run_until(time_ + random_.draw_duration(100ms, 3s));
+  }
+  EXPECT_GT(switches_.size(), 50);
+  EXPECT_GT(reservation_count_, aired_.size() / 2);
+}
 
 TEST_F(InputSwitcherTest, PassesOnStuffingThatEndsBeforeTheTimeout) {
   run_until(3100ms);
