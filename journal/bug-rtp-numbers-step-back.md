@@ -20,3 +20,7 @@ If the gateways restart too, or reach the ingest only after the publisher has ai
 
 **Cost.** In the second case up to one delay of input is saved in both epochs. Replay returns it once. The first publisher at a restarted
 ingest waits for the gateways' answers, at most 500 ms.
+
+**After reordering.** The independent core test (model-run) restarted a publisher whose uplink reordered packets, and the numbers stepped back by one or
+two. The ingest took the last packet of a batch for the newest. It now takes the highest.
+`HandoverTest.RtpSequenceNumbersContinueIfTheLastPacketsWereReordered` shows it.

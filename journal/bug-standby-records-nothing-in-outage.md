@@ -14,3 +14,7 @@ outage that the active publisher survives.
 Expected to fail: `BackupEncoderTest.RecordsWhatAPublisherThatDiesInAnOutageDoesNot`.
 
 **Cost.** After such an outage both publishers upload its input.
+
+**Considered for another stream.** The standby could keep its recording back, and discard it if the same publisher is heard again. After a mere restart
+of that publisher, the replay would then hold the whole outage twice in place of a short hole. Filling only the holes needs a mark in the stored epoch,
+and a rule for it in the replay's merge. Neither is built.

@@ -391,7 +391,11 @@ void PublisherGate::receive_media(Instant now, Session& session, size_t path_ind
   }
   const std::string& feed = session.request.feed;
   const DataRate max_rate = config_->find_feed(feed)->bitrate * kMaxBitrateFactor;
-  if (!packets.empty()) record_last_packet(now, session, packets.back()->get_header());
+  // The uplink may have reordered them.
+  const auto last = std::ranges::max_element(packets, {}, [&](const Packet* packet) {
+    return std::pair(packet->get_header().epoch == session.request.epoch, packet->get_header().sequence);
+  });
+  if (last != packets.end()) record_last_packet(now, session, (*last)->get_header());
   RateLimit& limit = rate_limits_[feed];
   limit.bucket.refill(now, max_rate, kMaxInputBurstBytes + max_rate.get_bytes(config_->delay));
   while (!packets.empty() && limit.bucket.get_balance() >= 0) {

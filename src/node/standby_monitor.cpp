@@ -128,14 +128,19 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
     while (recent_checkpoints_.front().time < checkpoint.time - std::max(kMaxInputLag, delay))
       recent_checkpoints_.pop_front();
   }
-  while (checkpoints_.size() > 1 && checkpoints_.front().time < view_time_ - delay) checkpoints_.pop_front();
+  // A publisher that only sends goes on with its checkpoints while a later copy has yet to reach the cut.
+  const Instant oldest_time = std::clamp(active_->heard_time, view_time_ - input_lag_, view_time_) - delay;
+  while (checkpoints_.size() > 1 && checkpoints_.front().time < oldest_time) checkpoints_.pop_front();
 }
 
 // Counts the packets between checkpoints in both inputs. A checkpoint waits until this publisher may have its packet.
 void StandbyMonitor::compare_inputs(const InputHistory& history, Duration delay) {
-  if (input_loss_ && input_loss_->time < view_time_ - delay / 2) input_loss_.reset();
+  // A later copy has later slots, but the cut must reach the subscribers before its own slot.
+  const Instant oldest_loss_time = view_time_ - std::min(delay / 2 + input_lag_, delay * 3 / 4);
+  const Instant due_time = view_time_ - get_standby_timeout(delay) / 4 - input_lag_;
+  if (input_loss_ && input_loss_->time < oldest_loss_time) input_loss_.reset();
   for (const Checkpoint& checkpoint : checkpoints_) {
-    if (checkpoint.end < compared_end_ || checkpoint.time > view_time_ - get_standby_timeout(delay) / 4) continue;
+    if (checkpoint.end < compared_end_ || checkpoint.time > due_time) continue;
     compared_end_ = checkpoint.end + 1;
     const std::optional<uint64_t> index = history.find_unique_index(checkpoint.fingerprint);
     has_lost_match_ = last_match_ && !index;
@@ -145,7 +150,7 @@ void StandbyMonitor::compare_inputs(const InputHistory& history, Duration delay)
     const uint64_t own_count = *index - previous->input_index;
     const uint64_t active_count = checkpoint.end - previous->checkpoint.end;
     if (own_count < active_count) own_loss_time_ = view_time_;
-    if (own_count > active_count && !input_loss_ && previous->checkpoint.time > view_time_ - delay / 2)
+    if (own_count > active_count && !input_loss_ && previous->checkpoint.time > oldest_loss_time)
       input_loss_ = previous->checkpoint;
   }
 }
@@ -172,7 +177,10 @@ void StandbyMonitor::compare_streams(const InputHistory& history) {
   lead_measurement_time_ = view_time_;
   const std::optional<Instant> time = history.find_last_arrival_time(checkpoints_.back().fingerprint);
   if (time) input_lead_ = std::clamp<Duration>(checkpoints_.back().time - *time, 0s, kMaxInputLag);
-  if (!is_active_stale_) has_same_stream_ = time || measure_input_lag(history);
+  const std::optional<Duration> lag =
+      time ? std::max(*time - checkpoints_.back().time, Duration{}) : measure_input_lag(history);
+  if (lag) input_lag_ = std::min(*lag, kMaxInputLag);
+  if (!is_active_stale_) has_same_stream_ = lag.has_value();
 }
 
 // A replay can merge two recordings of one stream, but would return both of two different streams.
@@ -288,16 +296,16 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};
   const auto position = history.find_position(newest.fingerprint, newest.time);
   const Duration input_lag = position ? Duration{} : measure_input_lag(history).value_or(0s);
-  // Until then, this input is a late copy of what the checkpoint covers.
-  const bool is_copy_due = input_lag == Duration{} || now > newest.time + input_lag;
+  // Until then, this input is a late copy of what the network has. A publisher that only sends has later checkpoints.
+  const Instant copy_time =
+      (input_lag > Duration{} ? std::min(newest.time, active_->heard_time) : newest.time) + input_lag;
+  const bool is_copy_due = input_lag == Duration{} || now > copy_time;
   if (!is_copy_due && stall < timeout && !can_fill_loss) {
     if (now - (history.end() - 1)->add_time < kInputTimeout) copy_wait_time_ = now;
     return {};
   }
   // This publisher's input has failed too, and earlier.
-  if (!position &&
-      find_content(is_copy_due ? history.find_after(newest.time + input_lag) : later_input) == history.end())
-    return {};
+  if (!position && find_content(is_copy_due ? history.find_after(copy_time) : later_input) == history.end()) return {};
 
   Takeover takeover = choose_cut(history, delay, input_lag);
   takeover.reason = "input_incomplete";

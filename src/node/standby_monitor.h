@@ -64,7 +64,7 @@ class StandbyMonitor {
   bool is_safe_cut(const Checkpoint& checkpoint) const;
   // How much later this publisher gets the stream than the active one. Empty for another stream.
   std::optional<Duration> measure_input_lag(const InputHistory& history) const;
-  // Updates `input_lead_` and `has_same_stream_`.
+  // Updates `input_lead_`, `input_lag_` and `has_same_stream_`.
   void compare_streams(const InputHistory& history);
   // By which the times of checkpoints are late: from the active publisher to an ingest, and from there to this one.
   Duration estimate_transit(Duration delay) const;
@@ -93,6 +93,7 @@ class StandbyMonitor {
   bool is_reserved_ = false;
   Instant copy_wait_time_ = kLongAgo;
   Duration input_lead_{};
+  Duration input_lag_{};  // As measure_input_lag, at the last match.
   Instant lead_measurement_time_ = kLongAgo;
   std::deque<Checkpoint> checkpoints_;         // Of one epoch, in order.
   std::deque<Checkpoint> recent_checkpoints_;  // Of any epoch, for the longest input lag.

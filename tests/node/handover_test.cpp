@@ -62,6 +62,28 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfThePublisherAndBothIngestsResta
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
 }
 
+TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheLastPacketsWereReordered) {
+  main_.encoder.hold_packets = 2;
+  encode_for(2s);
+  std::map<SocketAddress, SentDatagram> first_datagrams;  // Of each pair, by ingest.
+  const auto filter = network_.filter;
+  network_.filter = [&](SentDatagram& datagram) {
+    if (datagram.source != make_test_address(kMain) || datagram.get_type() != DatagramType::kMedia) return true;
+    if (first_datagrams.try_emplace(datagram.destination, datagram).second) return false;
+    network_.inject_datagram(datagram);
+    network_.inject_datagram(first_datagrams.extract(datagram.destination).mapped());
+    return false;
+  };
+  encode_for(10ms);
+  network_.filter = filter;
+  kill_publisher(main_);
+  encode_for(1s);
+  start_publisher(main_);
+  encode_for(4s);
+  EXPECT_EQ(releases_.at(find_takeover() - 1).payload, 401);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
 TEST_F(HandoverTest, ASuccessorAtRestartedIngestsRepeatsNoPayload) {
   encode_for(2s);
   start_publisher(spare_);

@@ -302,6 +302,41 @@ TEST_F(StandbyTest, ATakeoverAtAKeyframeKeepsTheShortEpochOfAFinishedPublisher) 
   EXPECT_EQ(index, 632);
 }
 
+class LaterCopyTest : public testing::WithParamInterface<Duration>, public StandbyTest {
+ protected:
+  LaterCopyTest() {
+    standby_.encoder.latency_packets = GetParam() / kPacketInterval;
+    encode_for(6s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Lags, LaterCopyTest, testing::Values(150ms, 300ms, 1s, 4s));
+
+TEST_P(LaterCopyTest, TakesOverFromAPublisherThatOnlySends) {
+  network_.filter = [filter = network_.filter](SentDatagram& datagram) {
+    return datagram.destination != make_test_address(kMain) && filter(datagram);
+  };
+  encode_for(std::max<Duration>(GetParam() + 400ms, 700ms));
+  EXPECT_EQ(standby_.acceptance_count, 1);
+  encode_for(4s);
+  expect_whole_stream(GetParam() + 20ms);
+}
+
+TEST_P(LaterCopyTest, CausesNoTakeoverWhileBothInputsAreComplete) {
+  encode_for(20s);
+  EXPECT_EQ(standby_.acceptance_count, 0);
+}
+
+using ShortLagTest = LaterCopyTest;
+INSTANTIATE_TEST_SUITE_P(Lags, ShortLagTest, testing::Values(150ms, 300ms, 1s));
+
+TEST_P(ShortLagTest, FillsADropoutOfTheActiveInput) {
+  main_.encoder.get_payload = [](uint64_t number) {
+    return number < 1300 || number >= 1360 ? std::optional(number) : std::nullopt;
+  };
+  encode_for(6s);
+  expect_whole_stream(GetParam() + 20ms);
+}
+
 class EarlyInputTest : public testing::WithParamInterface<Duration>, public StandbyTest {
  protected:
   // At the encoder's start, nothing would show the standby that the other publisher's input is only later.
