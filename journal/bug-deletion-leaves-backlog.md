@@ -17,10 +17,10 @@ An order that outlives its command must not erase what is published afterwards:
 | Danger | Rule |
 |---|---|
 | `--all`, or `--to` in the future | The order ends at the archives' clock readings |
-| A publisher's clock is behind | That end is converted with the epoch's measured lead over the same archives. Without one, the least lead that an archive has seen in an offer serves |
+| A publisher's clock is behind | That end is converted with the epoch's measured lead over the same archives. Without one, the leads that they have seen in its offers serve |
 | A spool has unconfirmed timestamps | It is kept, as [a deletion of known packets](bug-unconfirmed-time-pruned.md) keeps it |
 
-For an epoch whose own publisher never reached an archive, the next publisher on its host supplies that clock. It is wrong if the clock was set in between: by up to 10 s, or by more if an ingest had the same error.
+The first conversion was wrong in three ways; see [bug-deletion-time-from-wrong-clock.md](bug-deletion-time-from-wrong-clock.md).
 
 **Tests.** `ReplayCompleteness.ADeletion*`, `AReplacedPublisherDoesNotRestoreDeletedPayloads`, and `DeletionScope.AppliesToPacketsThatAnArchiveSavedBeforeItGotTheOrder`.
 

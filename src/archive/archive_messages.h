@@ -67,8 +67,8 @@ struct OfferedEpoch {
   std::optional<EpochMarks> marks;  // Not set while its timestamps may change.
   RangeSet saved;      // Packets after `first_unsaved` that need no further copy to be saved. It may omit some.
   RangeSet to_verify;  // Those of the archive's unverified packets that another disk has too.
-  // The epoch's clock at the offer. For an epoch of an earlier publisher, the host's present clock stands in. Not set
-  // without `marks`, or if the publisher does not compare its clock with the network's.
+  // The epoch's clock at the offer. Not set without `marks`, if the host has rebooted since the epoch, or if the
+  // publisher does not compare its clock with the network's.
   std::optional<WallTime> clock_time;
 
   template <class Visitor>

@@ -1,6 +1,7 @@
 #include "archive/archive_session.h"
 
 #include "archive/time_search.h"
+#include "base/random.h"
 
 namespace feedrelay {
 namespace {
@@ -20,6 +21,13 @@ void hide_earlier_times(WallTime not_before, ListedStream& listed) {
   StreamKnowledge& knowledge = listed.summary.knowledge;
   hide_time(knowledge.first_timestamp);
   if (knowledge.marks && knowledge.marks->first_timestamp) hide_time(*knowledge.marks->first_timestamp);
+}
+
+std::vector<ClockLead> measure_offered_leads(Instant now, const Environment& environment, const OfferedEpoch& epoch) {
+  if (!epoch.clock_time) return {};
+  const Duration lead = std::clamp(*epoch.clock_time - environment.get_wall_time(now), kLongAgo.time_since_epoch(),
+                                   kNever.time_since_epoch());
+  return {{hash_text(environment.credentials.get_identity().name), lead, lead}};
 }
 
 }  // namespace
@@ -126,10 +134,7 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   if (!offer.epochs.empty()) source_.set_live_stream({offer.feed, offer.epochs.front().epoch});
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
-    if (epoch.marks && epoch.clock_time) {
-      epoch.marks->estimated_lead = std::clamp(*epoch.clock_time - context_.environment.get_wall_time(now),
-                                               kLongAgo.time_since_epoch(), Duration{});
-    }
+    if (epoch.marks) epoch.marks->offered_leads = measure_offered_leads(now, context_.environment, epoch);
     merge_offered_knowledge(stream, epoch);
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);

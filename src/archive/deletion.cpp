@@ -16,10 +16,14 @@ DeletionClient::DeletionClient(const Environment& environment, Authority authori
       authority_(std::move(authority)),
       options_(options),
       survey_(environment, options.selection, options.archives, options.timeout, SurveyPurpose::kDeletion,
-              {[this](Instant, size_t index, Bytes message) {
+              {[this](Instant now, size_t index, Bytes message) {
                  if (decode_message<DeleteReply>(message)) confirmed_archives_.insert(index);
+                 if (copy_search_) copy_search_->get_fetcher().process_reply(now, index, message);
                },
-               [this](Instant, size_t index) { asked_archives_.erase(index); }}) {
+               [this](Instant now, size_t index) {
+                 asked_archives_.erase(index);
+                 if (copy_search_) copy_search_->get_fetcher().cancel_requests(now, index);
+               }}) {
   survey_.get_endpoint().set_revoked_serials(environment.start_time, options.revoked_serials);
 }
 
@@ -36,10 +40,11 @@ Instant DeletionClient::poll(Instant now) {
     expiry_time_ = now + options_.timeout;
     const Result<DeleteRequest> request = make_request();
     if (request) request_ = *request;
-    if (!request || options_.is_dry_run) finish(request ? std::nullopt : std::optional(request.error()));
+    if (!request) finish(request.error());
   }
-  if (request_ && !result_) send_requests(now);
-  return result_ ? kNever : survey_.poll(now);
+  const Instant deadline = copy_search_ && !result_ ? poll_copy_search(now) : kNever;
+  if (request_ && !copy_search_ && !result_) options_.is_dry_run ? finish({}) : send_requests(now);
+  return result_ ? kNever : std::min(deadline, survey_.poll(now));
 }
 
 Result<DeleteRequest> DeletionClient::make_request() {
@@ -83,6 +88,7 @@ Result<DeleteRequest> DeletionClient::make_request() {
   DeleteRequest request;
   order.scope = make_scope();
   order.sign(authority_);
+  start_copy_search(order, request);
   if (!order.ranges.empty() || order.scope) request.orders.push_back(std::move(order));
   // Passing on the orders that too few archives have synced lets a second run finish the first.
   std::map<Signature, size_t> synced_counts;
@@ -113,6 +119,44 @@ std::optional<DeletionScope> DeletionClient::make_scope() {
   for (const auto& [name, reply] : survey_.get_replies())
     scope.clock_readings.push_back({hash_text(name), reply.wall_time});
   return scope;
+}
+
+// A selection of an epoch means only that epoch's packets, and the next run of a retention deletes the copies.
+void DeletionClient::start_copy_search(const DeletionOrder& order, DeleteRequest& request) {
+  const Selection& selection = options_.selection;
+  if (!order.scope || order.scope->epoch || order.ranges.empty() || options_.min_age || !(order.from || order.to))
+    return;
+  const MergedEpochs epochs = merge_replies(survey_.get_replies());
+  for (DeletionOrder& copy_order : order_unsaved_copies(selection, epochs, order.ranges, *order.scope)) {
+    copy_order.sign(authority_);
+    request.orders.push_back(std::move(copy_order));
+  }
+  copy_search_.emplace(survey_, options_.timeout, selection, epochs, order.ranges);
+}
+
+Instant DeletionClient::poll_copy_search(Instant now) {
+  const Instant deadline = copy_search_->poll(now);
+  if (!copy_search_->get_result()) return deadline;
+  const Result<std::vector<CopySearch::Copies>> found = *copy_search_->get_result();
+  copy_search_.reset();
+  expiry_time_ = now + options_.timeout;
+  if (!found) {
+    finish(Error{"nothing was deleted: " + found.error().message});
+    return kNever;
+  }
+  const std::string& feed = options_.selection.feed;
+  for (const CopySearch::Copies& copies : *found) {
+    DeletionOrder order{feed, copies.first_timestamp, copies.last_timestamp + 1ns, {{copies.epoch, copies.range}}};
+    order.sign(authority_);
+    request_->orders.push_back(std::move(order));
+    epochs_.push_back({.feed = feed,
+                       .epoch = copies.epoch,
+                       .first_timestamp = copies.first_timestamp,
+                       .last_timestamp = copies.last_timestamp,
+                       .range = copies.range,
+                       .certain_range = copies.range});
+  }
+  return kNever;
 }
 
 void DeletionClient::send_requests(Instant now) {

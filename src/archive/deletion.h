@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "archive/copy_search.h"
 #include "archive/recording_survey.h"
 
 namespace feedrelay {
@@ -18,7 +19,7 @@ struct DeletionOptions {
 };
 
 struct DeletionResult {
-  std::vector<RecordedEpoch> epochs;  // What was selected.
+  std::vector<RecordedEpoch> epochs;  // What was selected, and then its copies in other epochs.
   // Set if nothing was deleted, or if fewer than two archives have confirmed it.
   std::optional<Error> error;
   std::vector<std::string> doubts;               // As in Listing.
@@ -44,6 +45,8 @@ class DeletionClient final : public Node {
   size_t get_required_count() const { return std::min<size_t>(2, survey_.get_archive_count()); }
   Result<DeleteRequest> make_request();
   std::optional<DeletionScope> make_scope();
+  void start_copy_search(const DeletionOrder& order, DeleteRequest& request);
+  Instant poll_copy_search(Instant now);
   void send_requests(Instant now);
   void finish(std::optional<Error> error);
 
@@ -55,6 +58,7 @@ class DeletionClient final : public Node {
   std::set<std::string> unconfirmed_feeds_;
   std::vector<std::string> kept_epoch_warnings_;
   std::optional<DeleteRequest> request_;
+  std::optional<CopySearch> copy_search_;  // `request_` waits for it.
   Instant expiry_time_;
   std::set<size_t> asked_archives_;
   std::set<size_t> confirmed_archives_;

@@ -65,8 +65,9 @@ std::unique_ptr<Disk> make_spool_disk(std::unique_ptr<FileSystem> file_system) {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_archive_disk(const fs::path& directory) {
-  Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(directory, PageCache::kBypass);
+Result<std::unique_ptr<Disk>> open_archive_disk(const fs::path& directory, bool* is_disk_failure) {
+  Result<std::unique_ptr<FileSystem>> file_system =
+      open_posix_file_system(directory, PageCache::kBypass, is_disk_failure);
   if (!file_system) return tl::unexpected(file_system.error());
   if (*file_system == nullptr) return make_error("another process is using the data directory {}", directory.string());
   return make_threaded_disk(std::move(*file_system), kArchiveReaderCount);

@@ -38,8 +38,9 @@ struct EpochMarks {
   std::vector<ClockLead> clock_leads;       // By node ID.
   // Set if the timestamps may be too early, because no node could confirm them. The epoch ended before it.
   std::optional<WallTime> latest_end_time;
-  // The least OfferedEpoch::clock_time minus an archive's clock on receipt, and at most zero. Archives set it.
-  std::optional<Duration> estimated_lead;
+  // OfferedEpoch::clock_time minus the clock of each archive on receipt, by node ID. Archives set them.
+  std::vector<ClockLead> offered_leads;
+  bool is_clock_lost = false;  // Its host has rebooted, so no later offer has a clock time.
 
   // True if the archives have all that they will ever get of the epoch.
   bool is_settled() const { return has_ended && first_unsaved >= published_end; }
@@ -54,7 +55,7 @@ struct EpochMarks {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit_version3_fields(visit);
-    visit(estimated_lead);
+    visit(offered_leads, is_clock_lost);
   }
   // Those that version 3 of the manifest has.
   template <class Visitor>

@@ -141,8 +141,8 @@ uint64_t FetchServer::serve_requests(BulkChannel& channel, SegmentLog& log, cons
 }
 
 SequenceRange FetchClient::send_request(Instant now, BulkChannel& channel, const StreamKey& stream, SequenceRange range,
-                                        bool is_urgent) {
-  return request_first_packets(now, channel, stream, {range}, is_urgent).get_bounds();
+                                        bool needs_digests) {
+  return request_first_packets(now, channel, stream, {range}, false, needs_digests).get_bounds();
 }
 
 RangeSet FetchClient::request_first_packets(Instant now, BulkChannel& channel, const StreamKey& stream,

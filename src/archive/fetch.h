@@ -70,7 +70,7 @@ class FetchClient {
   size_t get_outstanding_count() const { return requests_.size(); }
   // Requests the start of `range`, and returns that part.
   SequenceRange send_request(Instant now, BulkChannel& channel, const StreamKey& stream, SequenceRange range,
-                             bool is_urgent = false);
+                             bool needs_digests = false);
   // Requests the first of `packets`, which may be many short ranges, and returns those.
   RangeSet request_first_packets(Instant now, BulkChannel& channel, const StreamKey& stream, const RangeSet& packets,
                                  bool is_urgent, bool needs_digests = false);

@@ -42,8 +42,12 @@ RangeSet ReplayFetcher::Reader::find_holes() const {
   return holes;
 }
 
-ReplayFetcher::ReplayFetcher(RecordingSurvey& survey, Duration timeout)
-    : survey_(survey), timeout_(timeout), sources_(survey.get_archive_count()), preference_(sources_.size()) {
+ReplayFetcher::ReplayFetcher(RecordingSurvey& survey, Duration timeout, bool needs_digests)
+    : survey_(survey),
+      timeout_(timeout),
+      needs_digests_(needs_digests),
+      sources_(survey.get_archive_count()),
+      preference_(sources_.size()) {
   std::iota(preference_.begin(), preference_.end(), 0);
 }
 
@@ -218,7 +222,8 @@ void ReplayFetcher::request_packets(Instant now, const StreamKey& stream, Reader
     unassigned.remove(supply.held.get_difference(supply.failed));
     while (!needed.is_empty() && needed.get_bounds().begin < end &&
            client.get_outstanding_count() < kMaxOutstandingFetches) {
-      const SequenceRange range = client.send_request(now, *channel, stream, needed.get_ranges().front());
+      const SequenceRange range =
+          client.send_request(now, *channel, stream, needed.get_ranges().front(), needs_digests_);
       needed.remove(range);
       supply.requested.add(range);
     }

@@ -19,10 +19,11 @@ class ReplayFetcher {
   struct End {};
   using Item = std::variant<PacketRun, Gap, Wait, End>;
 
-  // A hole that may still be filled is waited for until nothing has changed for `timeout`.
-  ReplayFetcher(RecordingSurvey& survey, Duration timeout);
+  // A hole that may still be filled is waited for until nothing has changed for `timeout`. `needs_digests` is that of
+  // FetchRequest.
+  ReplayFetcher(RecordingSurvey& survey, Duration timeout, bool needs_digests = false);
 
-  // The first call for `stream` starts to fetch `packets`. After End, do not ask for that stream again.
+  // The first call for `stream` starts to fetch `packets`. After End, the next call starts again.
   Item take_item(Instant now, const StreamKey& stream, const RangeSet& packets);
   // True if any archive has ever said so, even one that has been lost since.
   bool is_deleted(const StreamKey& stream, Sequence sequence) const;
@@ -70,6 +71,7 @@ class ReplayFetcher {
 
   RecordingSurvey& survey_;
   const Duration timeout_;
+  const bool needs_digests_;
   std::vector<Source> sources_;
   std::vector<size_t> preference_;  // Archive indexes. One that is slow or stalls moves to the end.
   std::map<StreamKey, Reader> readers_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "archive/epoch_timeline.h"
-
 namespace feedrelay {
 namespace {
 
@@ -59,6 +57,7 @@ MergeInput describe_input(const MergedEpoch& epoch, const EpochTimeline& timelin
                    .is_clock_measured = knowledge.marks && !knowledge.marks->clock_leads.empty(),
                    .start_time = timeline.get_start_time(id),
                    .end_time = timeline.get_end_time(id) + 1ns,  // Exclusive.
+                   .first_sequence = epoch.published.begin,
                    .air_time = timeline.get_air_time(id),
                    .rival_air_time = timeline.get_rival_air_time(id),
                    .has_never_aired = knowledge.air_time == AirTime{},
@@ -75,27 +74,34 @@ MergeInput describe_input(const MergedEpoch& epoch, const EpochTimeline& timelin
 
 }  // namespace
 
-ReplayPlan plan_replay(const Selection& selection, const Listing& listing, const ListReplies& replies) {
-  if (selection.epoch || selection.first_sequence || selection.last_sequence)
-    return {{{{selection.feed, listing.epochs.front().epoch}, {listing.epochs.front().range}}}, {MergeInput{}}};
-  MergedEpochs epochs = merge_replies(replies);
-  std::erase_if(epochs, [&](const auto& entry) { return entry.first.feed != selection.feed; });
-  const EpochTimeline timeline(epochs, selection.feed);
-  const std::map<EpochId, SequenceRange> ranges = extend_over_deletions(listing, epochs, timeline);
+ReplayPlan plan_merge(const std::string& feed, const MergedEpochs& epochs, const EpochTimeline& timeline,
+                      const std::map<EpochId, RangeSet>& packets) {
   std::vector<EpochId> order;
-  order.reserve(ranges.size());
-  for (const auto& [id, range] : ranges) order.push_back(id);
+  order.reserve(packets.size());
+  for (const auto& [id, ranges] : packets) order.push_back(id);
   std::ranges::sort(order, {}, [&](EpochId id) { return timeline.get_rank(id); });
   std::map<EpochId, size_t> indexes;
   for (const EpochId id : order) indexes.emplace(id, indexes.size());
 
   ReplayPlan plan;
   for (const EpochId id : order) {
-    const StreamKey stream{selection.feed, id};
-    plan.parts.push_back({stream, select_owed_packets(epochs.at(stream), timeline, id, ranges.at(id))});
-    plan.inputs.push_back(describe_input(epochs.at(stream), timeline, id, ranges.at(id), indexes));
+    const StreamKey stream{feed, id};
+    plan.parts.push_back({stream, packets.at(id)});
+    plan.inputs.push_back(describe_input(epochs.at(stream), timeline, id, packets.at(id).get_bounds(), indexes));
   }
   return plan;
+}
+
+ReplayPlan plan_replay(const Selection& selection, const Listing& listing, const ListReplies& replies) {
+  if (selection.epoch || selection.first_sequence || selection.last_sequence)
+    return {{{{selection.feed, listing.epochs.front().epoch}, {listing.epochs.front().range}}}, {MergeInput{}}};
+  MergedEpochs epochs = merge_replies(replies);
+  std::erase_if(epochs, [&](const auto& entry) { return entry.first.feed != selection.feed; });
+  const EpochTimeline timeline(epochs, selection.feed);
+  std::map<EpochId, RangeSet> packets;
+  for (const auto& [id, range] : extend_over_deletions(listing, epochs, timeline))
+    packets[id] = select_owed_packets(epochs.at({selection.feed, id}), timeline, id, range);
+  return plan_merge(selection.feed, epochs, timeline, packets);
 }
 
 }  // namespace feedrelay

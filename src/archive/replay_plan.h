@@ -1,6 +1,7 @@
 // Decides which packets a replay reads from each epoch, and which missing ones are gaps.
 #pragma once
 
+#include "archive/epoch_timeline.h"
 #include "archive/listing.h"
 #include "archive/stream_merger.h"
 
@@ -16,6 +17,10 @@ struct ReplayPlan {
   std::vector<ReplayPart> parts;
   std::vector<MergeInput> inputs;
 };
+
+// Reads `packets` of each epoch. `timeline` is that of `epochs` and `feed`.
+ReplayPlan plan_merge(const std::string& feed, const MergedEpochs& epochs, const EpochTimeline& timeline,
+                      const std::map<EpochId, RangeSet>& packets);
 
 // A selection that names an epoch gets all of it.
 ReplayPlan plan_replay(const Selection& selection, const Listing& listing, const ListReplies& replies);

@@ -5,19 +5,43 @@
 namespace feedrelay {
 namespace {
 
-// The time of the deletion by the epoch's clock. Where that is uncertain it is early, so that no later packet is
-// erased.
-WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& marks) {
-  WallTime time = WallTime::max();
-  std::vector<WallTime> readings;
-  for (const ClockReading& reading : scope.clock_readings) {
-    readings.push_back(reading.time);
-    const auto lead = std::ranges::find(marks.clock_leads, reading.node_id, &ClockLead::node_id);
-    if (lead != marks.clock_leads.end()) time = std::min(time, reading.time + lead->minimum);
+template <class Value>
+Value find_lower_median(std::vector<Value> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+WallTime find_median_reading(const DeletionScope& scope) {
+  std::vector<WallTime> times;
+  times.reserve(scope.clock_readings.size());
+  for (const ClockReading& reading : scope.clock_readings) times.push_back(reading.time);
+  return find_lower_median(std::move(times));
+}
+
+// The publisher's own measurement allows for the transit time.
+std::optional<Duration> find_min_lead(const EpochMarks& marks, uint64_t node_id) {
+  for (const std::vector<ClockLead>* leads : {&marks.clock_leads, &marks.offered_leads}) {
+    const auto lead = std::ranges::find(*leads, node_id, &ClockLead::node_id);
+    if (lead != leads->end()) return lead->minimum;
   }
-  if (time != WallTime::max()) return time;
-  std::ranges::sort(readings);
-  return readings[(readings.size() - 1) / 2] + *marks.estimated_lead;
+  return {};
+}
+
+// The time of the deletion by the epoch's clock. An erasure is final, so whichever leads are known yet, one archive
+// whose clock is wrong or has been set since can only make the result early. `marks` has an offered lead.
+WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& marks) {
+  std::vector<WallTime> times;
+  for (const ClockReading& reading : scope.clock_readings) {
+    if (const std::optional<Duration> lead = find_min_lead(marks, reading.node_id))
+      times.push_back(reading.time + *lead);
+  }
+  if (times.size() < 2) {
+    std::vector<Duration> leads;
+    leads.reserve(marks.offered_leads.size());
+    for (const ClockLead& lead : marks.offered_leads) leads.push_back(std::min(lead.minimum, Duration{}));
+    times.push_back(find_median_reading(scope) + find_lower_median(std::move(leads)));
+  }
+  return find_lower_median(std::move(times));
 }
 
 }  // namespace
@@ -30,8 +54,10 @@ void ScopedDeletions::add_order(const DeletionOrder& order) {
 std::vector<DeletedSpan> ScopedDeletions::find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const {
   const auto orders = orders_.find(stream.feed);
   // Only an offer tells how far the timestamps can be trusted.
-  if (orders == orders_.end() || !knowledge.marks || !knowledge.marks->estimated_lead) return {};
+  if (orders == orders_.end() || !knowledge.marks) return {};
   const EpochMarks& marks = *knowledge.marks;
+  const bool is_clock_known = !marks.offered_leads.empty();
+  if (!is_clock_known && !marks.is_clock_lost) return {};
   const WallTime last_time = knowledge.get_last_published_time();
   const WallTime first_time = std::min(knowledge.first_timestamp, marks.first_timestamp.value_or(last_time));
   std::vector<DeletedSpan> rules;
@@ -40,7 +66,10 @@ std::vector<DeletedSpan> ScopedDeletions::find_rules(const StreamKey& stream, co
     const WallTime selected_end = order.to.value_or(WallTime::max());
     if (selected_end <= first_time || order.from > last_time || scope.epoch.value_or(stream.epoch) != stream.epoch)
       continue;
-    const WallTime end = std::min(selected_end, convert_deletion_time(scope, marks));
+    // Such an epoch may be later than the order, with a clock that was behind.
+    if (!is_clock_known && !(order.from && order.to)) continue;
+    const WallTime end =
+        std::min(selected_end, is_clock_known ? convert_deletion_time(scope, marks) : find_median_reading(scope));
     if (end > first_time && (scope.epoch || !marks.may_be_later_than(order.from, end)))
       rules.push_back({scope.sequences, order.from, end});
   }

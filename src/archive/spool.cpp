@@ -164,7 +164,6 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
   if (has_adopted_) adopt_recovered_epochs(now, wall_time);
   if (publication_ != nullptr) {
     const Duration host_offset = wall_time.time_since_epoch() - now.time_since_epoch();
-    marks_.set_host_offset(host_offset);
     update_provisional_clock(host_offset);
     if (has_adopted_) finalize_leftover_epochs(host_offset, wall_time);
   }

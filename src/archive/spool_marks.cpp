@@ -10,6 +10,7 @@ namespace feedrelay {
 namespace {
 
 constexpr const char* kTemporaryFileName = "marks.new";
+constexpr const char* kClockFileName = "clocks.v1";
 constexpr Duration kLoadRetryDelay = 1s;
 constexpr Duration kUpdateInterval = 100ms;
 // The error of one comparison with a node's clock, on a path without a queue.
@@ -25,14 +26,15 @@ SpoolMarks::SpoolMarks(Disk& disk, std::shared_ptr<const PublicationState> publi
 void SpoolMarks::start_load() {
   load_time_ = kNever;
   disk_.submit(DiskQueue::kWrite, [this](FileSystem& file_system) {
-    return [this, loaded = load_list_file<StoredEpoch>(file_system, kFileName)](Instant now) {
-      if (loaded) return adopt_file(*loaded);
+    return [this, loaded = load_list_file<StoredEpoch>(file_system, kFileName),
+            clocks = load_list_file<StoredClock>(file_system, kClockFileName)](Instant now) {
+      if (loaded && clocks) return adopt_file(*loaded, *clocks);
       load_time_ = now + kLoadRetryDelay;
     };
   });
 }
 
-void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored) {
+void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored, const std::vector<StoredClock>& clocks) {
   is_loaded_ = true;
   stored_ = stored;
   if (stored.empty()) return;
@@ -43,6 +45,12 @@ void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored) {
     EpochMarks& marks = find_or_add_leftover(epoch.epoch).marks;
     marks.predecessor = epoch.predecessor;
     marks.latest_end_time = std::max(marks.latest_end_time, epoch.latest_end_time);
+  }
+  for (const StoredClock& clock : clocks) {
+    const auto entry = std::ranges::find(entries_, clock.epoch, &Entry::epoch);
+    if (entry != entries_.end() && publication_ != nullptr &&
+        clock.monotonic_clock_id == publication_->monotonic_clock_id)
+      entry->clock_offset = clock.offset;
   }
 }
 
@@ -106,14 +114,15 @@ void SpoolMarks::poll(Instant now) {
   // Uses the read queue, so that its sync does not delay the packets' writes. The log reports a failing disk.
   is_writing_ = true;
   stored_ = list_stored_epochs();
-  disk_.submit(DiskQueue::kRead, [this, stored = stored_](FileSystem& file_system) {
+  disk_.submit(DiskQueue::kRead, [this, stored = stored_, clocks = list_stored_clocks()](FileSystem& file_system) {
+    store_list_file(file_system, kClockFileName, kTemporaryFileName, clocks);
     store_list_file(file_system, kFileName, kTemporaryFileName, stored);
     return [this](Instant /*now*/) { is_writing_ = false; };
   });
 }
 
 void SpoolMarks::measure_clock_leads(Entry& entry) const {
-  if (!entry.clock_offset || !publication_->are_timestamps_final) return;
+  if (entry.is_leftover || !entry.clock_offset || !publication_->are_timestamps_final) return;
   const Duration offset = *entry.clock_offset + publication_->epochs.at(entry.epoch).timestamp_correction;
   for (const auto& [name, node_offset] : publication_->clock.get_peer_offsets()) {
     const Duration lead = offset - node_offset;
@@ -124,9 +133,8 @@ void SpoolMarks::measure_clock_leads(Entry& entry) const {
 
 std::optional<WallTime> SpoolMarks::read_epoch_clock(Instant now, EpochId epoch, Duration timestamp_correction) const {
   const auto entry = std::ranges::find(entries_, epoch, &Entry::epoch);
-  if (publication_ == nullptr || entry == entries_.end()) return {};
-  const Duration offset = entry->clock_offset ? *entry->clock_offset + timestamp_correction
-                                              : ReferenceClock(publication_->clock).select_clock(host_offset_).offset;
+  if (entry == entries_.end() || !entry->clock_offset) return {};
+  const Duration offset = *entry->clock_offset + timestamp_correction;
   return WallTime{std::clamp(now.time_since_epoch() + offset, Duration{}, kNever.time_since_epoch())};
 }
 
@@ -138,10 +146,20 @@ std::vector<SpoolMarks::StoredEpoch> SpoolMarks::list_stored_epochs() const {
   return stored;
 }
 
+std::vector<SpoolMarks::StoredClock> SpoolMarks::list_stored_clocks() const {
+  std::vector<StoredClock> clocks;
+  for (const Entry& entry : entries_) {
+    if (entry.clock_offset && publication_->monotonic_clock_id != 0)
+      clocks.push_back({entry.epoch, publication_->monotonic_clock_id, *entry.clock_offset});
+  }
+  return clocks;
+}
+
 std::optional<EpochMarks> SpoolMarks::describe_epoch(EpochId epoch, Duration timestamp_correction) const {
   const auto entry = std::ranges::find(entries_, epoch, &Entry::epoch);
   if (entry == entries_.end()) return {};
   EpochMarks marks = entry->marks;
+  marks.is_clock_lost = publication_ != nullptr && is_loaded_ && entry->is_leftover && !entry->clock_offset;
   if (marks.first_timestamp) *marks.first_timestamp += timestamp_correction;
   for (WallTime* time : {&marks.last_timestamp, &marks.published_time}) {
     if (*time != WallTime{}) *time += timestamp_correction;

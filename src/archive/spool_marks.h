@@ -27,8 +27,6 @@ class SpoolMarks {
   void set_latest_end_time(EpochId epoch, WallTime time) { find_or_add_leftover(epoch).marks.latest_end_time = time; }
   // Forgets `epoch`, if it has ended. Returns false if there was nothing to forget.
   bool release_epoch(EpochId epoch);
-  // `offset` is the host's wall clock minus its monotonic clock.
-  void set_host_offset(Duration offset) { host_offset_ = offset; }
   void poll(Instant now);
 
   // `timestamp_correction` is that of the epoch's record.
@@ -43,6 +41,16 @@ class SpoolMarks {
   bool is_drained() const;
 
  private:
+  struct StoredClock {
+    EpochId epoch{};
+    uint64_t monotonic_clock_id = 0;
+    Duration offset{};  // As Entry::clock_offset.
+
+    template <class Visitor>
+    void visit_fields(Visitor& visit) {
+      visit(epoch, monotonic_clock_id, offset);
+    }
+  };
   struct StoredEpoch {
     EpochId epoch{};
     std::optional<EpochId> predecessor;
@@ -58,13 +66,14 @@ class SpoolMarks {
     EpochId epoch{};
     EpochMarks marks;  // Before the correction of timestamps.
     bool is_leftover = false;
-    std::optional<Duration> clock_offset;  // Its timestamps minus this process's monotonic clock.
+    std::optional<Duration> clock_offset;  // Its timestamps minus the monotonic clock. Unknown after a reboot.
   };
 
   void start_load();
   Entry& find_or_add_leftover(EpochId epoch);
-  void adopt_file(const std::vector<StoredEpoch>& stored);
+  void adopt_file(const std::vector<StoredEpoch>& stored, const std::vector<StoredClock>& clocks);
   std::vector<StoredEpoch> list_stored_epochs() const;
+  std::vector<StoredClock> list_stored_clocks() const;
   void start_epoch(const PacketHeader& header);
   void measure_clock_leads(Entry& entry) const;
 
@@ -75,7 +84,6 @@ class SpoolMarks {
   std::optional<EpochId> last_epoch_;  // Of this process, or else of the file.
   uint64_t input_run_ = 0;             // Of `last_epoch_`.
   Duration stamping_offset_{};         // The last packet's timestamp minus the time at which it was added.
-  Duration host_offset_{};
   bool is_loaded_ = false;
   Instant load_time_ = kNever;  // Of the next attempt.
   bool is_writing_ = false;

@@ -15,14 +15,37 @@ constexpr Duration kMaxArrivalJitter = 10ms;
 constexpr Duration kMaxAlignedJitter = 50ms;
 // Bounds the error of an offset that a cut or an equal payload has given. MPEG-TS tables recur at longer intervals.
 constexpr Duration kNearRadius = 250ms;
-// Bounds the difference between two inputs' latencies: a standby keeps 1.5 delays of its input.
-constexpr Duration kMaxInputLag = 5s;
+// An epoch that begins after another one's end repeats payloads of it that are at most this old.
+constexpr Duration kMaxHandoverLag = 2s;
 // Two inputs that differ for no more packets have each lost some of the same stream.
 constexpr size_t kMaxDivergence = 16;
 // A comparison of two windows is repeated when they have advanced by this fraction.
 constexpr size_t kScansPerWindow = 16;
 
+bool is_concurrent(const std::vector<MergeInput>& inputs, size_t earlier_index, size_t later_index) {
+  const MergeInput& later = inputs[later_index];
+  return later.predecessor_index != earlier_index &&
+         (later.start_time < inputs[earlier_index].end_time || later.replaced_index == earlier_index ||
+          inputs[earlier_index].replaced_index == later_index);
+}
+
+// The epochs of one spool have the same input, and so no copies of each other's packets.
+bool is_handover(const std::vector<MergeInput>& inputs, size_t earlier_index, size_t later_index) {
+  const MergeInput& earlier = inputs[earlier_index];
+  const MergeInput& later = inputs[later_index];
+  if (!earlier.is_clock_measured || !later.is_clock_measured || later.start_time >= earlier.end_time + kMaxHandoverLag)
+    return false;
+  size_t index = later_index;
+  while (index > earlier_index && inputs[index].predecessor_index.value_or(index) < index)
+    index = *inputs[index].predecessor_index;
+  return index != earlier_index;
+}
+
 }  // namespace
+
+bool may_share_payloads(const std::vector<MergeInput>& inputs, size_t earlier_index, size_t later_index) {
+  return is_concurrent(inputs, earlier_index, later_index) || is_handover(inputs, earlier_index, later_index);
+}
 
 StreamMerger::Step StreamMerger::take_step() {
   for (;;) {
@@ -71,19 +94,11 @@ bool StreamMerger::needs_packets(const Lane& lane) const {
   return !lane.has_ended && (lanes_.size() > 1 ? !lane.window.is_full() : lane.window.get_size() == 0);
 }
 
-// Epochs that follow each other are never compared, so a file that is published twice is replayed twice.
-bool StreamMerger::is_concurrent(size_t earlier_index, size_t later_index) const {
-  const MergeInput& later = inputs_[later_index];
-  return later.predecessor_index != earlier_index &&
-         (later.start_time < inputs_[earlier_index].end_time || later.replaced_index == earlier_index ||
-          inputs_[earlier_index].replaced_index == later_index);
-}
-
 bool StreamMerger::can_open_next_input() const {
   if (next_index_ == inputs_.size() || lanes_.size() == kMaxLaneCount) return false;
   const MergeInput& input = inputs_[next_index_];
   const auto is_near = [&](const Lane& lane) {
-    return is_concurrent(lane.index, next_index_) &&
+    return may_share_payloads(inputs_, lane.index, next_index_) &&
            lane.get_head().timestamp + lane.input->shift >= input.start_time - MergeWindow::kSpan;
   };
   return lanes_.empty() || (std::ranges::any_of(lanes_, is_near) &&
@@ -94,10 +109,12 @@ void StreamMerger::open_next_input() {
   const size_t index = next_index_++;
   const MergeInput& input = inputs_[index];
   for (const Lane& lane : lanes_) {
-    if (!is_concurrent(lane.index, index)) continue;
+    if (!may_share_payloads(inputs_, lane.index, index)) continue;
     const bool is_seamless = input.replaced_index == lane.index && input.seamless_cut;
-    relations_[{lane.index, index}] = {is_seamless ? input.seamless_cut->offset : input.shift - lane.input->shift,
-                                       is_seamless};
+    relations_[{lane.index, index}] = {
+        .offset = is_seamless ? input.seamless_cut->offset : input.shift - lane.input->shift,
+        .is_before_cut = is_seamless,
+        .is_handover = !is_concurrent(inputs_, lane.index, index)};
   }
   lanes_.push_back({index, &input});
   for (Lane& lane : lanes_) lane.window.set_indexed(lanes_.size() > 1);
@@ -146,7 +163,9 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
   if (relation.scan_countdown-- > 0) return;
   relation.scan_countdown = lane.window.get_size() / kScansPerWindow;
   const bool are_clocks_measured = lane.input->is_clock_measured && other.input->is_clock_measured;
-  const Duration max_radius = are_clocks_measured ? kMaxInputLag : MergeWindow::kSpan;
+  const Duration max_radius = relation.is_handover  ? kMaxHandoverLag
+                              : are_clocks_measured ? kMaxInputLag
+                                                    : MergeWindow::kSpan;
   // A stream that repeats fits at several offsets, of which the nearest one counts.
   for (Duration radius = kNearRadius; radius < 2 * max_radius; radius *= 2) {
     const auto positions =
@@ -157,6 +176,10 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
     const Duration correction = std::chrono::abs(offset - relation.offset);
     // The match may be with another pass of a loop.
     if (lane.window.has_period(correction, kNearRadius) || other.window.has_period(correction, kNearRadius)) break;
+    // A second publication of a file begins where the first one began.
+    if (relation.is_handover && lane.window.get_record(positions->first).sequence - lane.input->first_sequence <=
+                                    other.window.get_record(positions->second).sequence - other.input->first_sequence)
+      break;
     relation.offset = offset;
     relation.is_same_stream = lane.has_shared_stream = other.has_shared_stream = true;
     return;
@@ -194,14 +217,17 @@ bool StreamMerger::is_displaced(const Lane& lane) {
   const WallTime timestamp = lane.get_head().timestamp;
   const bool is_rival_on_air = lane.input->rival_air_time.contains(AirTime::to_position(timestamp));
   if (is_rival_on_air && lane.input->has_never_aired && !lane.has_shared_stream) return true;
-  if (is_rejoining(lane)) return false;
-
+  // Then it fills a hole of its own stream, and only a third epoch can displace it.
+  const bool rejoins = is_rejoining(lane);
   const std::optional<RivalPacket>& previous = lane.previous_rival;
   const bool follows_rival = previous && !previous->is_shared && previous->timestamp <= timestamp;
-  if (follows_rival && (previous->timestamp == timestamp || (previous->is_last_selected && is_rival_on_air)))
+  if (!rejoins && follows_rival &&
+      (previous->timestamp == timestamp || (previous->is_last_selected && is_rival_on_air)))
     return true;
   return std::ranges::any_of(lanes_, [&](const Lane& other) {
     if (&other == &lane || !other.has_head_aired() || find_copy(other, lane)) return false;
+    const Relation* const relation = find_relation(lane, other);
+    if (rejoins && (relation == nullptr || relation->is_same_stream || relation->is_before_cut)) return false;
     const WallTime next_time = convert_time(other.get_head().timestamp, other, lane);
     const bool is_first_selected = other.input->is_start_trimmed && !other.previous_timestamp;
     return next_time >= timestamp && ((follows_rival && next_time - previous->timestamp <= kMaxPause) ||
@@ -226,8 +252,8 @@ bool StreamMerger::precedes(const Lane& lane, const Lane& other) {
 }
 
 StreamMerger::Lane& StreamMerger::choose_lane() {
-  auto chosen = std::ranges::find(lanes_, current_index_, &Lane::index);
-  if (chosen == lanes_.end()) chosen = lanes_.begin();
+  const auto current = std::ranges::find(lanes_, current_index_, &Lane::index);
+  auto chosen = current != lanes_.end() ? current : lanes_.begin();
   // The order need not be transitive, for instance if an input was reordered.
   for (size_t round = 1; round < lanes_.size(); ++round) {
     const auto earlier =
@@ -235,11 +261,15 @@ StreamMerger::Lane& StreamMerger::choose_lane() {
     if (earlier == lanes_.end()) break;
     chosen = earlier;
   }
-  return *chosen;
+  // A detour over a packet that did not air must not interrupt a stream that did.
+  const bool keeps_current = current != lanes_.end() && chosen != current && current->has_head_aired() &&
+                             chosen->has_head_aired() && !precedes(*chosen, *current);
+  return keeps_current ? *current : *chosen;
 }
 
 void StreamMerger::note_returned_packet(Lane& lane) {
   current_index_ = lane.index;
+  copies_.clear();
   lane.previous_rival.reset();
   const WallTime timestamp = lane.get_head().timestamp;
   for (Lane& other : lanes_) {
@@ -250,8 +280,9 @@ void StreamMerger::note_returned_packet(Lane& lane) {
     // Equal stuffing does not make two streams the same.
     const bool is_shared = position && relation->is_same_stream;
     if (is_shared) {
-      if (lane.window.is_unique(0, kNearRadius))
-        set_offset(lane, timestamp, other, other.window.get_record(*position).timestamp);
+      const PacketRecord& copy = other.window.get_record(*position);
+      copies_.push_back({other.index, copy.sequence, copy.timestamp});
+      if (lane.window.is_unique(0, kNearRadius)) set_offset(lane, timestamp, other, copy.timestamp);
       lane.unshared_count = other.unshared_count = 0;
     }
     if (relation != nullptr) relation->is_aligned = is_shared && position == 0;

@@ -14,6 +14,9 @@
 
 namespace feedrelay {
 
+// Bounds the difference between two inputs' latencies: a standby keeps 1.5 delays of its input.
+inline constexpr Duration kMaxInputLag = 5s;
+
 // The selected packets of one epoch.
 struct MergeInput {
   struct SeamlessCut {
@@ -27,6 +30,7 @@ struct MergeInput {
   // Of the whole epoch, on the common axis.
   WallTime start_time;
   WallTime end_time;
+  Sequence first_sequence = 0;  // Of the whole epoch.
   // As in EpochTimeline.
   RangeSet air_time;
   RangeSet rival_air_time;
@@ -39,6 +43,9 @@ struct MergeInput {
   bool is_end_trimmed = false;
 };
 
+// True if a merge compares the two. `inputs` are in the order of their start times.
+bool may_share_payloads(const std::vector<MergeInput>& inputs, size_t earlier_index, size_t later_index);
+
 class StreamMerger {
  public:
   struct Step {
@@ -48,6 +55,11 @@ class StreamMerger {
     size_t input_index = 0;
     PacketRecord record;  // Its payload is valid until the next take_step.
   };
+  struct Copy {
+    size_t input_index = 0;
+    Sequence sequence = 0;
+    WallTime timestamp;
+  };
 
   // `inputs` are in the order of their start times.
   explicit StreamMerger(std::vector<MergeInput> inputs) : inputs_(std::move(inputs)) {}
@@ -56,6 +68,8 @@ class StreamMerger {
   Step take_step();
   void add_run(size_t input_index, PacketRun run);
   void end_input(size_t input_index);
+  // After kPacket: the same packet of the same stream in other inputs. They are left out.
+  const std::vector<Copy>& get_copies() const { return copies_; }
 
  private:
   // The last packet that aired in another epoch.
@@ -85,9 +99,9 @@ class StreamMerger {
     bool is_same_stream = false;
     bool is_aligned = false;    // The two heads are the same packet, unless an input lacks some.
     size_t scan_countdown = 0;  // In packets.
+    bool is_handover = false;   // The later input began after the earlier one's end, perhaps with a late copy of it.
   };
 
-  bool is_concurrent(size_t earlier_index, size_t later_index) const;
   bool can_open_next_input() const;
   void open_next_input();
   bool needs_packets(const Lane& lane) const;
@@ -115,6 +129,7 @@ class StreamMerger {
   std::list<Lane> lanes_;
   std::map<std::pair<size_t, size_t>, Relation> relations_;  // By input indexes, the lower one first.
   std::optional<size_t> current_index_;                      // Of the last returned packet.
+  std::vector<Copy> copies_;
 };
 
 }  // namespace feedrelay

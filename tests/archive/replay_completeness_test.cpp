@@ -370,6 +370,28 @@ TEST_F(ReplayCompleteness, ARefusedPublisherIsLeftOutWhileTheActiveOnesEncoderIs
   expect_replay({kFeed}, true, "0-199");
 }
 
+TEST_F(ReplayCompleteness, ASuccessorThatBeginsWithALateCopyOfThePreviousEndRepeatsNoPayload) {
+  standby_.start();
+  publish(200);
+  times_.resize(150);
+  cluster_.run_for(50ms);
+  publish({&standby_}, 200);
+  main_.stop();
+  standby_.stop();
+  expect_replay({kFeed}, true, "0-349");
+}
+
+TEST_F(ReplayCompleteness, AShortStreamThatTwoHostsPublishInTurnIsReplayedTwice) {
+  standby_.start();
+  cluster_.run_for(1s);
+  publish(80);
+  times_.clear();
+  publish({&standby_}, 80);
+  main_.stop();
+  standby_.stop();
+  expect_replay({kFeed}, true, "0-79 0-79");
+}
+
 TEST_F(ReplayCompleteness, AStreamThatIsPublishedTwiceIsReplayedTwice) {
   for (const Duration clock_error : {0s, -5s}) {
     main_.clock_error = clock_error;

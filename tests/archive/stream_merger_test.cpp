@@ -95,6 +95,12 @@ TEST(StreamMerger, DoesNotInterleaveTwoStreams) {
   EXPECT_EQ(merge_inputs({{"abcdef", 0ms, false}, {"WXYZ", 30ms, false}}), "abcdefWXYZ");
 }
 
+// The successor's input is earlier, so no payload links it to the first epoch. Its first epoch has not aired.
+TEST(StreamMerger, FinishesAnAiredEpochBeforeASuccessorThatAnUnairedOneLeadsTo) {
+  EXPECT_EQ(merge_inputs({{"abcde"}, {"WXYZ", 70ms, false}, {"WXYZ01", 70ms}}), "abcdeWXYZ01");
+  EXPECT_EQ(merge_inputs({{"abcde"}, {"UVWXYZ", 30ms, false}, {"WXYZ01", 70ms}}), "abcdeWXYZ01");
+}
+
 TEST(StreamMerger, ATableThatTwoEncodersShareDoesNotAlignThem) {
   EXPECT_EQ(merge_inputs({{"ab_#_cdefgh", 0ms, false}, {"UVWX_#_YZ", 30ms}}), "abUVWX_#_YZh");
 }

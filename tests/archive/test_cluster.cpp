@@ -83,8 +83,9 @@ void TestCluster::start_archive(size_t index) {
   const ArchiveOptions options{
       [&host](Instant, const std::vector<std::string>& feeds) { host.is_recording = !feeds.empty(); }, 400'000,
       ArchiveOptions{}.scrub_rate, max_epochs_per_feed, host.disk_ids};
-  host.archive = std::make_unique<Archive>(make_host_environment(*host.host, host.credentials), config, options,
-                                           make_simulated_disk(host.file_system));
+  Environment environment = make_host_environment(*host.host, host.credentials);
+  environment.start_wall_time += host.clock_error;
+  host.archive = std::make_unique<Archive>(environment, config, options, make_simulated_disk(host.file_system));
   host.host->node = host.archive.get();
 }
 

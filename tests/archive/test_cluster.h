@@ -52,6 +52,7 @@ class TestCluster {
     bool has_live_path = true;
     bool is_cut_off = false;
     DiskIds disk_ids;
+    Duration clock_error{};  // From its next start on.
   };
 
   // Archives take turns among three regions, and have two paths each. All are running.

@@ -25,6 +25,7 @@ TestPublisher::TestPublisher(TestCluster& cluster, uint8_t host_number, Duration
 void TestPublisher::start() {
   publication_ = std::make_shared<PublicationState>();
   publication_->are_timestamps_final = true;
+  publication_->monotonic_clock_id = boot_id;
   const auto on_saved = [this](Instant, EpochId saved_epoch, SequenceRange range) {
     for (Sequence sequence = range.begin; sequence < range.end; ++sequence)
       saved.insert(published.at(saved_epoch).at(sequence));

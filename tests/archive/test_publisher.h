@@ -41,6 +41,7 @@ class TestPublisher {
   bool is_accepted = true;    // It records air time.
   bool has_live_path = true;  // Its packets reach the archives' taps.
   bool has_bulk_path = true;
+  uint64_t boot_id = 1;  // Change it before start, for a reboot.
   EpochId epoch{};
   std::map<EpochId, std::vector<PayloadId>> published;  // By sequence number.
   std::set<PayloadId> saved;

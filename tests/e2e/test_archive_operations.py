@@ -98,3 +98,17 @@ def test_a_feed_starts_and_is_saved_on_a_full_or_read_only_spool_disk(network, m
     live.send_packets(100)
     live.wait_until_saved()
     assert "spool_full" in [event["name"] for event in read_events(live.events_path, "alarm")]
+
+
+@pytest.mark.parametrize("mount_options", ["nr_inodes=1", "ro"])
+def test_an_archive_on_a_full_or_read_only_disk_exits_with_a_status_that_its_unit_restarts(network, mount_options):
+    in_namespace = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*in_namespace, "true"]).returncode != 0:
+        pytest.skip("user namespaces are unavailable")
+    mount_point = network.directory / "disk"
+    mount_point.mkdir()
+    mount_and_run = ["sh", "-c", f'mount -t tmpfs -o {mount_options} tmpfs "$0" && exec "$@"', mount_point]
+    options = ["--config", network.config_path, "--node", ARCHIVES[0], "--data-dir", mount_point / "data"]
+    command = [*in_namespace, *mount_and_run, FEEDRELAY, "archive", *options]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert (result.returncode, "--data-dir" in result.stderr) == (1, True)

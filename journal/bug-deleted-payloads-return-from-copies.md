@@ -1,0 +1,23 @@
+# Deleted payloads came back from the replaced epoch
+
+**Found by** the independent venue test (model-run). It was a regression of [saving a replaced publisher's whole backlog](bug-replaced-backlog-declined.md).
+
+**How it showed.** A standby with a copy 300 ms later had taken over. After `delete --from --to`, a replay returned the first 113 of the 1,500 payloads that had aired in that range.
+
+**Cause.** Each epoch was deleted by its own timestamps. The replaced publisher had stamped those payloads before `--from`, and replay fills one epoch's holes from the other.
+
+**Fix.** Before it signs, `delete` runs replay's merger over the digests of the packets around both times, and adds every copy of a selected packet that the merge returns. A copy is never in a whole
+replay, so nothing outside the selection is lost. Copies that are still in a spool get a scoped order, with the sequence numbers that the seamless cut gives.
+
+| Option | Problem |
+|---|---|
+| Shift the times by the cut's offset | Jitter moves a keyframe's packets across the boundary, and the offset of an earlier input changes while it plays faster |
+| Hide the copies in replay | They stay on disk, and `--epoch` serves them |
+| Delete a payload if any of its timestamps is selected | Erases packets that aired outside the range |
+
+**Tests.** `DeletionOfCopies.*`. Two of them check the reverse: an epoch that was saved by digests has its own payloads, and outlasts its successor.
+
+**Cost.** Where epochs overlap near a time, `delete` has the archives read up to 65,536 packets of each, and waits for the slots of the newest ones.
+
+**Not fixed.** Copies in a spool cannot be compared, because the selected payloads are gone when they arrive. Without a seamless cut, or if one input has lacked datagrams since it,
+some can remain, for at most the difference between the two publishers' timestamps. Repeating the command does not find them.

@@ -1,0 +1,90 @@
+// A deletion outlives its command. No wrong clock may make it erase later packets, or spare earlier ones.
+#include "tests/archive/test_publisher.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr const char* kFeed = TestCluster::kFeed;
+
+class DeletionClocks : public testing::Test {
+ protected:
+  void set_archive_clock(size_t index, Duration clock_error) {
+    cluster_.kill_archive(index);
+    cluster_.archives[index].clock_error = clock_error;
+    cluster_.start_archive(index);
+    cluster_.run_for(3s);
+  }
+  void publish(uint64_t count) {
+    for (uint64_t index = 0; index < count; ++index) {
+      publisher_.publish({0, index});
+      cluster_.run_for(10ms);
+    }
+  }
+  // Returns the first timestamp of its 400 packets.
+  WallTime record_offline() {
+    publisher_.is_accepted = publisher_.has_live_path = publisher_.has_bulk_path = false;
+    publisher_.start();
+    const WallTime start_time = publisher_.get_time();
+    publish(400);
+    cluster_.run_for(1s);
+    publisher_.kill();
+    return start_time;
+  }
+  std::string save_and_replay() {
+    publisher_.clock_error = 0s;
+    publisher_.has_bulk_path = true;
+    publisher_.start();
+    cluster_.run_for(5s);
+    publisher_.stop();
+    return replay_payloads(cluster_).format_runs();
+  }
+
+  TestCluster cluster_;
+  TestPublisher publisher_{cluster_, 110};
+};
+
+TEST_F(DeletionClocks, AnArchiveWithAWrongClockDoesNotSpareASpool) {
+  for (const Duration clock_error : {120s, -120s}) {
+    set_archive_clock(2, clock_error);
+    record_offline();
+    ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+    EXPECT_EQ(save_and_replay(), "");
+  }
+}
+
+TEST_F(DeletionClocks, AnArchiveWhoseClockWasAheadErasesNoLaterPacket) {
+  set_archive_clock(0, 300s);
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  set_archive_clock(0, 0s);
+  for (const size_t index : {1U, 2U}) cluster_.archives[index].is_cut_off = true;
+  publisher_.start();
+  publish(400);
+  for (const size_t index : {1U, 2U}) cluster_.archives[index].is_cut_off = false;
+  publisher_.stop();
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
+}
+
+TEST_F(DeletionClocks, ALaterSpoolWhoseClockWasBehindIsKept) {
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  publisher_.clock_error = -300s;
+  record_offline();
+  EXPECT_EQ(save_and_replay(), "0-399");
+}
+
+TEST_F(DeletionClocks, ALaterSpoolWhoseClockWasBehindIsKeptAfterAReboot) {
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  publisher_.clock_error = -300s;
+  record_offline();
+  ++publisher_.boot_id;
+  EXPECT_EQ(save_and_replay(), "0-399");
+}
+
+TEST_F(DeletionClocks, ARangeWithBothTimesAppliesToASpoolAfterAReboot) {
+  const WallTime start_time = record_offline();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time + 1s, start_time + 3s}).error);
+  ++publisher_.boot_id;
+  EXPECT_EQ(save_and_replay(), "0-99 300-399");
+}
+
+}  // namespace
+}  // namespace feedrelay

@@ -1,0 +1,94 @@
+// A deletion by time also erases the copies that another publisher has stamped differently.
+#include "tests/archive/test_publisher.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr const char* kFeed = TestCluster::kFeed;
+constexpr Duration kPacketInterval = 10ms;
+
+// The main publisher is cut off after payload 199, and goes on recording. The parameter is its standby's clock error.
+class DeletionOfCopies : public testing::TestWithParam<Duration> {
+ protected:
+  DeletionOfCopies() {
+    main_.start();
+    standby_.start();
+    cluster_.run_for(1s);
+    publish({&main_}, 200);
+    standby_.start_epoch(main_.make_cut(standby_, true));
+    main_.is_accepted = main_.has_live_path = main_.has_bulk_path = false;
+    publish({&main_, &standby_}, 1800);
+  }
+
+  void publish(const std::vector<TestPublisher*>& publishers, uint64_t count) {
+    for (; count > 0; --count) {
+      for (TestPublisher* publisher : publishers) publisher->publish({0, times_.size()});
+      times_.push_back(publishers.back()->get_time());
+      cluster_.run_for(kPacketInterval);
+    }
+  }
+  void save_backlog() {
+    main_.has_bulk_path = true;
+    main_.stop();
+  }
+  void expect_payloads_deleted(uint64_t begin, uint64_t end) {
+    EXPECT_EQ(replay_payloads(cluster_).format_runs(), fmt::format("0-{} {}-1999", begin - 1, end));
+    for (const PayloadId& id : replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).payloads)
+      ASSERT_TRUE(id.second < begin || id.second >= end) << id.second;
+  }
+
+  TestCluster cluster_{2};
+  TestPublisher main_{cluster_, 110};
+  TestPublisher standby_{cluster_, 111, GetParam()};
+  std::vector<WallTime> times_;  // By payload index, and the clock of the publisher on air.
+};
+INSTANTIATE_TEST_SUITE_P(ClockErrors, DeletionOfCopies, testing::Values(-1s, 30ms, 1s));
+
+TEST_P(DeletionOfCopies, ErasesThoseThatAreSaved) {
+  save_backlog();
+  standby_.stop();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[700], times_[1200]}).error);
+  expect_payloads_deleted(700, 1200);
+}
+
+TEST_P(DeletionOfCopies, ErasesThoseOfARangeThatIsShorterThanTheDifferenceOfTheClocks) {
+  save_backlog();
+  standby_.stop();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[700], times_[702]}).error);
+  expect_payloads_deleted(700, 702);
+}
+
+TEST_P(DeletionOfCopies, ErasesThoseThatAreStillInASpool) {
+  standby_.stop();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[700], times_[1200]}).error);
+  save_backlog();
+  expect_payloads_deleted(700, 1200);
+}
+
+TEST_P(DeletionOfCopies, ADryRunErasesNone) {
+  save_backlog();
+  standby_.stop();
+  const DeletionResult result = cluster_.run_deletion({{kFeed, times_[700], times_[1200]}, {}, true});
+  EXPECT_EQ(result.epochs.size(), 3U);
+  EXPECT_EQ(replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).format_runs(), "0-1999");
+}
+
+TEST_P(DeletionOfCopies, AnEpochThatWasSavedByDigestsOutlastsTheDeletionOfItsSuccessor) {
+  save_backlog();
+  standby_.stop();
+  ASSERT_FALSE(cluster_.delete_packets({.feed = kFeed, .epoch = standby_.epoch}).error);
+  for (const size_t index : {0U, 1U}) cluster_.kill_archive(index, true);
+  for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
+  EXPECT_EQ(replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).format_runs(), "0-1999");
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-1999");
+}
+
+TEST_P(DeletionOfCopies, ABacklogIsSavedWholeAfterTheDeletionOfItsSuccessor) {
+  standby_.stop();
+  ASSERT_FALSE(cluster_.delete_packets({.feed = kFeed, .epoch = standby_.epoch}).error);
+  save_backlog();
+  EXPECT_EQ(replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).format_runs(), "0-1999");
+}
+
+}  // namespace
+}  // namespace feedrelay
