@@ -15,3 +15,6 @@ checkpoints of that time are kept until then.
 
 **Limit.** A dropout is filled only if its end reaches the standby within three quarters of the delay of its start. Later, subscribers would
 release the packets behind it before they learn of the cut.
+
+**After an outage of the standby,** a copy that was 7 s later counted as another stream, and the takeover repeated 6 s. There were no checkpoints for the
+time that the copy had reached. The last measured lag now holds until the copy is past the outage. Test: `StandbyTest.RemembersTheLagOfItsCopyOverAnOutage`.

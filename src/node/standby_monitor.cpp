@@ -169,6 +169,8 @@ std::optional<Duration> StandbyMonitor::measure_input_lag(const InputHistory& hi
     const auto match = times.find((--entry)->fingerprint);
     if (entry->is_content && match != times.end()) return std::max(entry->arrival_time - match->second, Duration{});
   }
+  // After an outage, a later copy is still at a time of which there are no checkpoints.
+  if (has_same_stream_ && view_time_ < first_view_time_ + input_lag_ + kInputTimeout) return input_lag_;
   return {};
 }
 

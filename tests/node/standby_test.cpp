@@ -326,6 +326,18 @@ TEST_P(LaterCopyTest, CausesNoTakeoverWhileBothInputsAreComplete) {
   EXPECT_EQ(standby_.acceptance_count, 0);
 }
 
+TEST_F(StandbyTest, RemembersTheLagOfItsCopyOverAnOutage) {
+  standby_.encoder.latency_packets = 7s / kPacketInterval;
+  encode_for(8s);
+  cut_off(kStandby);
+  encode_for(5s);
+  cut_links_.clear();
+  encode_for(4s);
+  kill_publisher(main_);
+  encode_for(10s);
+  expect_whole_stream(7s + 20ms);
+}
+
 using ShortLagTest = LaterCopyTest;
 INSTANTIATE_TEST_SUITE_P(Lags, ShortLagTest, testing::Values(150ms, 300ms, 1s));
 
