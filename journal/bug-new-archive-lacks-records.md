@@ -17,3 +17,7 @@ replacement lost every past record, and `report` exited with 0. Such a source is
 so that a backup can be read alone. Tests: `ANewDiskIsIncompleteUntilEveryArchiveHasAnswered`, `AnOldDiskIsIncompleteOnceTheNetworkIsKnownToRun`,
 `test_an_archive_with_a_new_disk_fails_the_report_while_the_other_is_down`. Cost: if an archive starts without a file of the current day while all others are down,
 `report` exits with 1 until they answer or leave `network.toml`.
+
+**A restart of the whole network** on a later day then failed every report for some seconds, because each archive waited for the other. The reproducer of a monthly
+report showed that. A pending copy now concerns only periods that begin before the archive's first day, and archives that all answer are complete together
+(`test_archives_that_have_yet_to_copy_from_each_other_are_complete_together`).

@@ -12,6 +12,7 @@
 #include "monitoring/admin_server.h"
 #include "monitoring/delivery_report.h"
 #include "monitoring/report_text.h"
+#include "records/file_copier.h"
 #include "records/record_files.h"
 #include "runtime/clock.h"
 
@@ -65,6 +66,12 @@ Result<std::string> fetch_records(const NodeConfig& node, const RecordQuery& que
   });
 }
 
+// The size of `body` without the text of a pending copy.
+size_t get_record_bytes(std::string_view body) {
+  const size_t max_text_bytes = std::min(body.size(), kPendingCopyPrefix.size() + kMaxNameBytes);
+  return std::min(body.find(kPendingCopyPrefix, body.size() - max_text_bytes), body.size());
+}
+
 // Archives have the history, and each region's gateways the newest counts. Returns the nodes that answered.
 std::vector<const NodeConfig*> collect_records(const NetworkConfig& config, const RecordQuery& query, Ledger& ledger) {
   std::vector<std::pair<const NodeConfig*, std::future<Result<std::string>>>> requests;
@@ -73,16 +80,25 @@ std::vector<const NodeConfig*> collect_records(const NetworkConfig& config, cons
       requests.emplace_back(&node, std::async(std::launch::async, fetch_records, node, query));
   }
   std::vector<const NodeConfig*> sources;
+  std::vector<const NodeConfig*> copying_archives;
   for (auto& [node, request] : requests) {
     const Result<std::string> body = request.get();
-    if (body && decode_records({reinterpret_cast<const uint8_t*>(body->data()), body->size()}, query, ledger)) {
-      sources.push_back(node);
+    const size_t size = body ? get_record_bytes(*body) : 0;
+    if (body && decode_records({reinterpret_cast<const uint8_t*>(body->data()), size}, query, ledger)) {
+      (size == body->size() ? sources : copying_archives).push_back(node);
     } else {
       spdlog::warn("no complete records from {}: {}", node->name,
-                   body ? "it cannot read a record file, which its log names, or is still copying them from another "
-                          "archive, or the response is malformed"
+                   body ? "it cannot read a record file, which its log names, or the response is malformed"
                         : body.error().message);
     }
+  }
+  // All archives together have whatever they have yet to copy from each other.
+  if (std::ranges::count(sources, Role::kArchive, &NodeConfig::role) + std::ssize(copying_archives) ==
+      std::ranges::count(config.nodes, Role::kArchive, &NodeConfig::role)) {
+    sources.insert(sources.end(), copying_archives.begin(), copying_archives.end());
+  } else {
+    for (const NodeConfig* archive : copying_archives)
+      spdlog::warn("no complete records from {}: it has yet to copy past days from another archive", archive->name);
   }
   return sources;
 }

@@ -31,6 +31,7 @@ ClockReading read_clocks() {
 RecordService::RecordService(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, SendToNode send)
     : node_name_(node_name),
       role_(config->find_node(node_name)->role),
+      start_time_(read_wall_clock()),
       send_(send),
       config_(std::move(config)),
       keeper_(node_name, config_, Random::draw_system_seed(), read_monotonic_clock(), std::move(send)) {}
@@ -111,7 +112,7 @@ void RecordService::run_writer(const std::stop_token& stop) {
     const Instant deadline = std::min(write_time, copier.poll(read_monotonic_clock(), *config));
     const std::string source = copier.find_pending_source();
     lock.lock();
-    copy_problem_ = source.empty() ? "" : "delivery records of past days have yet to be copied from " + source;
+    copy_problem_ = source.empty() ? "" : std::string(kPendingCopyPrefix) + source;
     wakeup_.wait_for(lock, stop, deadline - read_monotonic_clock(), [this] { return !envelopes_.empty(); });
     const std::vector<ArchiveEnvelope> envelopes = std::exchange(envelopes_, {});
     config = config_;
@@ -152,6 +153,11 @@ void RecordService::write_status(StatusReport& report) {
   if (!copy_problem_.empty()) report.add_problem(copy_problem_);
 }
 
+// The gateways supply the day on which this archive has started.
+bool RecordService::needs_past_days(const RecordQuery& query) const {
+  return format_record_file_name(query.from) < format_record_file_name(start_time_);
+}
+
 Result<std::vector<Record>> RecordService::select_records(const RecordQuery& query) {
   Ledger merged;
   if (files_) {
@@ -166,7 +172,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
     }
   }
   std::unique_lock lock(mutex_);
-  if (!copy_problem_.empty()) return tl::unexpected(Error{copy_problem_});
+  if (!copy_problem_.empty() && needs_past_days(query)) return tl::unexpected(Error{copy_problem_});
   std::vector<Record> recent = keeper_.get_ledger().select_records(query);
   lock.unlock();
   if (!files_) return recent;
@@ -179,7 +185,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
 BodyReader RecordService::encode_records(const RecordQuery& query) {
   const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
   std::unique_lock problem_lock(mutex_);
-  const std::string copy_problem = copy_problem_;
+  const std::string copy_problem = needs_past_days(query) ? copy_problem_ : "";
   problem_lock.unlock();
   return [this, query, reader, copy_problem, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
           has_ended = false]() mutable -> std::optional<Buffer> {

@@ -35,6 +35,7 @@ class RecordService {
   Result<std::string> format_report(const RecordQuery& query);
 
  private:
+  bool needs_past_days(const RecordQuery& query) const;
   Result<std::vector<Record>> select_records(const RecordQuery& query);
   void route_envelope(const std::string& sender, ArchiveEnvelope envelope);
   void load_records();
@@ -44,6 +45,7 @@ class RecordService {
 
   std::string node_name_;
   Role role_;
+  WallTime start_time_;
   SendToNode send_;
   std::mutex mutex_;  // Guards the members before report_mutex_.
   std::shared_ptr<const NetworkConfig> config_;

@@ -12,6 +12,9 @@
 
 namespace feedrelay {
 
+// Followed by an archive's name, it ends a body of /records that may lack files of that archive.
+inline constexpr std::string_view kPendingCopyPrefix = "delivery records of past days have yet to be copied from ";
+
 // It reads and writes files, so call it on the thread that appends to `files`.
 class FileCopier {
  public:

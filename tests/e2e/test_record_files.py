@@ -56,6 +56,14 @@ def test_an_archive_with_a_new_disk_fails_the_report_while_the_other_is_down(net
     network.start_nodes(*(name for name in network.get_nodes() if name != archives[0]))
     wait_until(lambda: list(network.directory.glob("*.data/delivery/*.records")), "the archive has today's records")
     assert archives[1] not in read_report(network, expected_status=1)["sources"]
+    run_feedrelay("report", "--config", network.config_path, "--from", "now")
+
+
+def test_archives_that_have_yet_to_copy_from_each_other_are_complete_together(network):
+    archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
+    network.start_nodes(*archives)
+    wait_until(lambda: not any(network.fetch_admin_page(name, "/report") for name in archives), "both wait for a copy")
+    assert sorted(read_report(network)["sources"]) == sorted(archives)
 
 
 def test_an_unreadable_record_file_fails_the_report_and_not_the_archive(network):
