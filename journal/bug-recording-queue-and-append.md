@@ -7,6 +7,9 @@
 **Fix.** After a failure, the packets that are not written whole count as dropped. `--append` fills an incomplete last packet
 up with 0xff, if the new data starts with whole packets.
 
-**Test.** `FileOutput.CountsThePacketsThatItNeverWrites`, `FileOutput.AppendsAtTheBoundaryOfATsPacket`.
+The independent check of this fix (model-run) found that it padded 0.4% of intact M2TS recordings, whose timestamps had the value of
+the sync byte. The search now begins at a multiple of the new data's packet size.
+
+**Test.** `FileOutput.CountsThePacketsThatItNeverWrites`, `FileOutput.AppendsAtTheBoundaryOf*`.
 
 **Cost.** 8 bytes for each queued packet. A failure at the exit is only in the subscriber's own `delivery_record`.

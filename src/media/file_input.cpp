@@ -97,7 +97,6 @@ class FileInput final : public Input {
   void start(DataRate declared_rate) override {
     declared_rate_ = declared_rate;
     if (thread_.joinable()) return;
-    rate_ = declared_rate;
     thread_ = std::jthread([this](const std::stop_token& stop) {
       StreamPacer pacer(declared_rate_);
       Result<> result;
@@ -112,18 +111,26 @@ class FileInput final : public Input {
   Duration get_receive_delay() const override {
     if (!thread_.joinable() || !is_stream_) return {};
     const Instant now = read_monotonic_clock();
-    const Duration backlog_time = rate_.load().get_duration(static_cast<double>(backlog_bytes_));
-    return std::max(scheduled_time_.load(), now) - now + kReadAhead + std::min(backlog_time, kMaxBacklogTime);
+    return std::max(scheduled_time_.load(), now) - now + kReadAhead + unscheduled_duration_.load();
   }
 
  private:
-  // Returns what waits in a pipe whose writer is not held back by this reader, and otherwise 0.
-  size_t count_live_backlog_bytes() const {
+  size_t count_backlog_bytes() const {
     int byte_count = 0;
+    return ioctl(descriptor_.get(), FIONREAD, &byte_count) == 0 ? static_cast<size_t>(byte_count) : 0;
+  }
+
+  // The pipe has a backlog, and its writer is live: it is neither held back by this reader, nor has it left.
+  bool is_live_writer_ahead() const {
     pollfd entry{descriptor_.get()};
-    const bool is_live = ioctl(entry.fd, FIONREAD, &byte_count) == 0 &&
-                         byte_count < fcntl(entry.fd, F_GETPIPE_SZ) / 2 && poll(&entry, 1, 0) == 0;
-    return is_live ? static_cast<size_t>(byte_count) : 0;
+    const size_t byte_count = count_backlog_bytes();
+    return byte_count > 0 && std::cmp_less(byte_count, fcntl(entry.fd, F_GETPIPE_SZ) / 2) && poll(&entry, 1, 0) == 0;
+  }
+
+  void update_unscheduled_duration(const StreamPacer& pacer) {
+    if (!is_stream_) return;
+    const Duration backlog_time = pacer.get_rate().get_duration(static_cast<double>(count_backlog_bytes()));
+    unscheduled_duration_ = pacer.estimate_hold_time() + std::min(backlog_time, kMaxBacklogTime);
   }
 
   // The task is dropped if the input is destroyed first.
@@ -137,10 +144,10 @@ class FileInput final : public Input {
   Result<> read_stream(const std::stop_token& stop, StreamPacer& pacer) {
     Buffer block(kReadBytes);
     while (!stop.stop_requested()) {
+      update_unscheduled_duration(pacer);
       if (read_monotonic_clock() + kReadAhead < scheduled_time_.load()) {
         std::this_thread::sleep_for(kScheduleCheckInterval);
-        backlog_bytes_ = count_live_backlog_bytes();
-        if (backlog_bytes_ > 0) pacer.advance_schedule(scale_duration(kScheduleCheckInterval, kMaxClockError));
+        if (is_live_writer_ahead()) pacer.advance_schedule(scale_duration(kScheduleCheckInterval, kMaxClockError));
         continue;
       }
       pollfd entry{descriptor_.get(), POLLIN};
@@ -150,8 +157,6 @@ class FileInput final : public Input {
       if (size < 0) return make_error("cannot read \"{}\": {}", path_, describe_errno());
       pacer.set_declared_rate(declared_rate_);
       schedule_bytes(pacer, Bytes(block).first(static_cast<size_t>(size)));
-      rate_ = pacer.get_rate();
-      if (size < static_cast<ssize_t>(block.size())) backlog_bytes_ = 0;
       if (size == 0 && ready_count > 0) break;
       if (size < static_cast<ssize_t>(block.size())) std::this_thread::sleep_for(kDeliveryInterval);
     }
@@ -205,11 +210,10 @@ class FileInput final : public Input {
   std::shared_ptr<DueQueue> queue_;
   std::atomic<DataRate> declared_rate_;
   bool allows_restart_ = false;
-  // Only the thread changes these four.
+  // Only the thread changes these three.
   Buffer chunk_;
   std::atomic<Instant> scheduled_time_ = kLongAgo;
-  std::atomic<DataRate> rate_;
-  std::atomic<size_t> backlog_bytes_ = 0;
+  std::atomic<Duration> unscheduled_duration_{};  // Of what the pacer and the pipe hold.
   std::jthread thread_;
 };
 

@@ -76,6 +76,10 @@ void StreamPacer::flush(Instant now, InputPackets& output) {
   schedule_chunks(now, duration, duration, output);
 }
 
+Duration StreamPacer::estimate_hold_time() const {
+  return chunks_.empty() ? Duration{} : std::min(pcr_interval_, kMaxQueueTime) + estimate_queued_duration();
+}
+
 // A keyframe may have a thousand times the bytes of the last PCR interval, so the count of units bounds the estimate.
 Duration StreamPacer::estimate_queued_duration() const {
   const Duration byte_duration = rate_.get_duration(static_cast<double>(queued_bytes_));

@@ -28,6 +28,8 @@ class StreamPacer {
     if (ideal_time_ != kLongAgo) ideal_time_ -= duration;
   }
   DataRate get_rate() const { return rate_; }
+  // By how much the chunks that wait for a PCR can be due after those that are scheduled.
+  Duration estimate_hold_time() const;
 
  private:
   // The PCRs of another PID since the last one of pcr_pid_.

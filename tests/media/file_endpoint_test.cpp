@@ -95,6 +95,21 @@ TEST(FileOutput, AppendsAtTheBoundaryOfATsPacket) {
   }
 }
 
+TEST(FileOutput, AppendsAtTheBoundaryOfAnM2tsPacketWhoseTimestampHasTheSyncByte) {
+  Buffer packet = build_ts_packet({.pid = kVideoPid});
+  packet.insert(packet.begin(), {0, kTsSyncByte, 0, 0});
+  for (const size_t partial_size : {0, 3, 100}) {
+    const ScratchFile file;
+    std::string contents;
+    for (int index = 0; index < 20; ++index) contents.append(packet.begin(), packet.end());
+    std::ofstream(file.path) << contents.append(packet.data(), packet.data() + partial_size);
+    const std::unique_ptr<Output> output = open_feed_output(Url::parse(file.path).value(), "feed", true).value();
+    ASSERT_EQ(write_payloads(*output, {packet}), 1);
+    ASSERT_TRUE(output->finish());
+    EXPECT_EQ(file.read_text().size(), (partial_size == 0 ? 21 : 22) * packet.size()) << partial_size;
+  }
+}
+
 TEST(PipeOutput, TakesWholePacketsWithoutBlockingAndOutlivesItsReader) {
   const ScratchFile file;
   ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
@@ -192,6 +207,13 @@ class LivePipeTest : public testing::Test {
 };
 
 TEST_F(LivePipeTest, DeliversWhatItHasReceivedWithinItsReceiveDelay) {
+  ASSERT_TRUE(recorder_->wait_for_packets(10));
+  const Instant end_time = read_monotonic_clock() + recorder_->get_input().get_receive_delay();
+  EXPECT_GE(end_time, recorder_->arrival_times[0] + (kPayloadCount - 1) * 10ms);
+}
+
+TEST_F(LivePipeTest, DeliversTheBacklogOfAWriterThatHasLeftWithinItsReceiveDelay) {
+  writer_ = {};
   ASSERT_TRUE(recorder_->wait_for_packets(10));
   const Instant end_time = read_monotonic_clock() + recorder_->get_input().get_receive_delay();
   EXPECT_GE(end_time, recorder_->arrival_times[0] + (kPayloadCount - 1) * 10ms);

@@ -54,6 +54,14 @@ TEST_F(StreamPacerTest, FollowsPcrsThatAreSecondsApartWhenTheBitrateFalls) {
     EXPECT_NEAR(add_interval(0ms, time * kTicksPerMillisecond), start + time, 0.01);
 }
 
+TEST_F(StreamPacerTest, ReportsHowLongItHoldsTheChunksThatWaitForAPcr) {
+  add_interval(0ms, 0);
+  add_interval(0ms, 1000 * kTicksPerMillisecond);
+  EXPECT_EQ(pacer_.estimate_hold_time(), 0s);
+  pacer_.add_chunk(Instant(), build_ts_packet({}), packets_);
+  EXPECT_GT(pacer_.estimate_hold_time(), 500ms);
+}
+
 TEST_F(StreamPacerTest, FollowsPcrsThatAreMegabytesApart) {
   const double start = add_interval(0ms, 0);
   const Buffer null_packet = build_ts_packet({});
