@@ -8,14 +8,17 @@ once lacked a replay's last 3 packets.
 drops were counted. The output closed half a round trip after its last packet was due.
 
 **Fix.** A receiver drops no packet before its latency has passed. `SrtDropEstimator` therefore counts the packets whose
-acknowledgement took the latency plus the shortest round trip, up to the number of losses reported for them. A replay closes
+acknowledgement took the latency plus half the shortest round trip, up to the number of losses reported for them. A replay closes
 500 ms later. The final `delivery_record` is written after the output has finished.
+
+The independent check of this fix (model-run) still got `complete` with `tlpktdrop=0` on the output, which does not bind the
+decoder, and with 20 ms of jitter, which made an acknowledgement faster than the whole mean round trip. Both now count.
 
 A default latency of 1 s for replays was tried and removed: a decoder's default buffer of 8,192 packets holds that only up to
 86 Mbit/s, so faster replays would lose packets on a perfect link.
 
-**Test.** `SrtOutput.CountsAPacketThatItsDecoderGivesUp`, `SrtDropEstimatorTest.*`.
-The loss of the last packets did not repeat, and has no test.
+**Test.** `SrtOutput.CountsAPacketThatItsDecoderGivesUp`, `SrtOutput.CountsItsDecodersDropsAlthoughItsOwnDroppingIsOff` and
+`SrtDropEstimatorTest.*`. The loss of the last packets did not repeat, and has no test.
 
-**Cost.** The count errs upwards, because acknowledgements are 10 ms apart: 103 for 26. A replay whose repairs arrive in the
-last 10 ms of the latency can be `incomplete` without a loss.
+**Cost.** The count errs upwards, by a factor of four or more. A replay whose repairs come late can be `incomplete` although its
+decoder has every packet, as after a cut of 300 ms at the default latency.

@@ -21,8 +21,7 @@ timestamp, so a wait within the latency does not move it at the decoder. A packe
 dropped and counted. The UDP sockets of SRT callers have a send timeout of 5 ms, and failed calls share one UDP socket, so other
 SRT outputs do not stall either.
 
-What the library has taken just before a suspension is still sent afterwards. A message TTL would stop that for SRT, but it also
-ends retransmissions, and libsrt counts neither: a late packet would become a silent loss. librist has no such control.
+What the library has taken just before a suspension is still sent afterwards. See bug-late-packets-after-suspension.md.
 
 ## Test
 

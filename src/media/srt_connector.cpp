@@ -202,11 +202,15 @@ int SrtConnector::check_caller(void* connector, SRTSOCKET socket, int /*version*
   };
   if (!matches_stream_id(self.options_.stream_id, stream_id))
     return reject(SRT_REJX_FORBIDDEN, "its stream ID differs");
-  if (!self.peers_->has_room()) {
+  const std::lock_guard lock(self.handshake_mutex_);
+  std::vector<SRTSOCKET> pending_sockets;
+  for (const auto& handshake : self.handshakes_) {
+    if (srt_getsockstate(handshake.first) == SRTS_CONNECTED) pending_sockets.push_back(handshake.first);
+  }
+  if (!self.peers_->has_room(pending_sockets)) {
     if (self.role_ == SrtRole::kInput) return reject(SRT_REJX_CONFLICT, "another caller is sending");
     return reject(SRT_REJX_OVERLOAD, fmt::format("{} decoders are connected, which is the limit", kMaxDecoderCount));
   }
-  const std::lock_guard lock(self.handshake_mutex_);
   self.handshakes_.emplace(socket, address);
   return 0;
 }

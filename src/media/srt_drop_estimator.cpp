@@ -18,7 +18,9 @@ void SrtDropEstimator::add_messages(std::span<const Instant> timestamps) {
 void SrtDropEstimator::update_count(Instant now, const Statistics& statistics) {
   // A queue on the link delays the packets, but not the time at which the decoder gives them up.
   if (statistics.round_trip != kInitialRoundTrip) min_round_trip_ = std::min(min_round_trip_, statistics.round_trip);
-  const Duration timeout = statistics.latency + std::min(min_round_trip_, statistics.round_trip);
+  // round_trip is a mean. With jitter, the handshake that set the decoder's clock and the acknowledgement can be
+  // faster.
+  const Duration timeout = statistics.latency + std::min(min_round_trip_, statistics.round_trip) / 2;
   if (statistics.reported_loss_count > reported_loss_count_) {
     loss_reports_.push_back({first_index_ + timestamps_.size(), statistics.reported_loss_count - reported_loss_count_});
     reported_loss_count_ = statistics.reported_loss_count;

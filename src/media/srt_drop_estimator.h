@@ -1,7 +1,7 @@
 // Estimates from above how many packets an SRT decoder has given up as too late.
 //
 // A decoder acknowledges those packets as if it had them, but not before their latency has passed. So a packet can be
-// among them only if the decoder has reported a loss, and its acknowledgement takes the latency and a round trip.
+// among them only if the decoder has reported a loss, and its acknowledgement takes longer than the latency.
 #pragma once
 
 #include <deque>

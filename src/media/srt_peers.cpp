@@ -56,14 +56,14 @@ void SrtPeers::remove_peers(const Predicate& should_remove) {
     srt_close(peer.socket);
     return true;
   });
-  has_room_ = std::cmp_less(std::count_if(peers_.begin(), peers_.end(), std::mem_fn(&Peer::is_live)), max_live_count_);
   const std::lock_guard lock(mutex_);
+  live_count_ = static_cast<size_t>(std::ranges::count_if(peers_, &Peer::is_live));
   sockets_ = std::move(sockets);
   std::erase_if(sent_timestamps_, [this](const auto& entry) { return std::ranges::count(sockets_, entry.first) == 0; });
 }
 
 void SrtPeers::add_peer(Instant now, SRTSOCKET socket, const SocketAddress& address) {
-  if (!has_room_) {
+  if (!has_room()) {
     srt_close(socket);
     return;
   }
@@ -125,6 +125,12 @@ std::vector<SRTSOCKET> SrtPeers::get_sockets() const {
   return sockets_;
 }
 
+bool SrtPeers::has_room(std::span<const SRTSOCKET> pending_sockets) const {
+  const std::lock_guard lock(mutex_);
+  const auto is_pending = [this](SRTSOCKET socket) { return std::ranges::count(sockets_, socket) == 0; };
+  return live_count_ + static_cast<size_t>(std::ranges::count_if(pending_sockets, is_pending)) < max_live_count_;
+}
+
 size_t SrtPeers::count_open_peers() const {
   return static_cast<size_t>(std::count_if(peers_.begin(), peers_.end(), std::mem_fn(&Peer::is_open)));
 }
@@ -170,8 +176,8 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
                                     .sender_drop_count = sender_drop_count,
                                     .latency = std::chrono::milliseconds(stats.msSndTsbPdDelay),
                                     .round_trip = from_seconds(stats.msRTT / 1000)});
-  // Without either option, a decoder waits for every packet.
-  const bool may_drop = stats.msSndTsbPdDelay > 0 && get_srt_socket_value(peer.socket, SRTO_TLPKTDROP) != 0;
+  // Without a latency, a decoder waits for every packet. libsrt does not reveal the decoder's own tlpktdrop.
+  const bool may_drop = stats.msSndTsbPdDelay > 0;
   update_dropped_count(peer, sender_drop_count + (may_drop ? peer.drop_estimator.get_count() : 0));
 }
 

@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -43,7 +44,8 @@ class SrtPeers {
 
   // Oldest first. An input's connection that has ended is listed until its buffer is read.
   std::vector<SRTSOCKET> get_sockets() const;
-  bool has_room() const { return has_room_; }
+  // Whether another connection fits beside the live ones and those of `pending_sockets` that are not added yet.
+  bool has_room(std::span<const SRTSOCKET> pending_sockets = {}) const;
   size_t count_open_peers() const;
   // A decoder has reported a loss that is not settled yet, so update_peers should be called without delay.
   bool has_pending_loss() const;
@@ -89,9 +91,9 @@ class SrtPeers {
   std::list<Peer> peers_;
   SRTSOCKET source_ = SRT_INVALID_SOCK;  // Of an input.
   uint64_t unread_count_ = 0;
-  std::atomic<bool> has_room_ = true;
   std::atomic<uint64_t> dropped_count_ = 0;
   mutable std::mutex mutex_;
+  size_t live_count_ = 0;
   std::vector<SRTSOCKET> sockets_;                             // Of peers_, for other threads.
   std::map<SRTSOCKET, std::vector<Instant>> sent_timestamps_;  // Not yet passed to the estimators.
 };

@@ -2,11 +2,15 @@
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
+#include <srt/access_control.h>
+#include <srt/srt.h>
 
 #include <algorithm>
+#include <latch>
 #include <list>
 
 #include "media/fan_out_output.h"
+#include "runtime/native_address.h"
 #include "tests/media/input_recorder.h"
 #include "tests/media/lossy_forwarder.h"
 
@@ -343,6 +347,30 @@ TEST(SrtOutput, KeepsItsUdpSocketForSuccessiveCalls) {
   EXPECT_EQ(sources.size(), 1);
 }
 
+TEST(SrtOutput, RejectsTheSurplusOfDecodersThatCallAtOnce) {
+  const uint16_t port = find_free_port();
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(port, "mode=listener"));
+  const NativeAddress address = NativeAddress::from_address(SocketAddress::from_ipv4(INADDR_LOOPBACK, port));
+  std::vector<SRTSOCKET> sockets(2 * kMaxDecoderCount);
+  std::ranges::generate(sockets, srt_create_socket);
+  std::latch start_latch(std::ssize(sockets));
+  std::atomic<size_t> rejection_count = 0;
+  std::vector<std::jthread> threads;
+  threads.reserve(sockets.size());
+  for (const SRTSOCKET socket : sockets) {
+    threads.emplace_back([&, socket] {
+      const int timeout_ms = 20'000;
+      srt_setsockflag(socket, SRTO_CONNTIMEO, &timeout_ms, sizeof timeout_ms);
+      start_latch.arrive_and_wait();
+      srt_connect(socket, &address.generic, static_cast<int>(address.get_size()));
+      if (srt_getrejectreason(socket) == SRT_REJX_OVERLOAD) ++rejection_count;
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(rejection_count, kMaxDecoderCount);
+  for (const SRTSOCKET socket : sockets) srt_close(socket);
+}
+
 TEST(SrtOutput, CountsTheSendBufferOfAConnectionThatBreaks) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(format_srt_url(port, "mode=listener"));
@@ -355,18 +383,24 @@ TEST(SrtOutput, CountsTheSendBufferOfAConnectionThatBreaks) {
   EXPECT_GE(output->get_dropped_count(), 500);
 }
 
-TEST(SrtOutput, CountsAPacketThatItsDecoderGivesUp) {
+void expect_count_of_decoder_drops(std::string_view query) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(format_srt_url(port, "mode=listener&latency=400"));
   LossyForwarder forwarder(port);
   forwarder.max_datagram_bytes = 1000;
-  const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), "snddropdelay=-1"));
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), query));
   ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
   EXPECT_EQ(output->get_dropped_count(), 0);
   ASSERT_EQ(write_payloads(*output, create_numbered_payloads(3)), 3);
   ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
   ASSERT_TRUE(output->finish());
   EXPECT_GE(output->get_dropped_count(), 3);
+}
+
+TEST(SrtOutput, CountsAPacketThatItsDecoderGivesUp) { expect_count_of_decoder_drops("snddropdelay=-1"); }
+
+TEST(SrtOutput, CountsItsDecodersDropsAlthoughItsOwnDroppingIsOff) {
+  expect_count_of_decoder_drops("snddropdelay=-1&tlpktdrop=0");
 }
 
 TEST(SrtOutput, CountsThePacketsThatLibsrtGivesUp) {
