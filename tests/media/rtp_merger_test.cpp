@@ -41,6 +41,7 @@ class RtpMergerTest : public testing::TestWithParam<int> {
         ASSERT_LE(packet.arrival_time, now);
         const Instant delivery_time = delivery_times.at(load_integer<int>(packet.payload.data()));
         ASSERT_LE(now - std::max(packet.arrival_time, delivery_time), get_merge_timeout(kDelay) + 1ms);
+        ASSERT_LE(now - packet.arrival_time, kDelay / 2);
       }
     }
   }
