@@ -8,8 +8,8 @@ the first network's stream.
 
 **Fix.** The input opens the socket as a UDP input does, and its proxy passes the datagrams to librist. That adds IPv6
 groups, an interface that is created again, and lossless restarts. An unknown interface is an error, where librist fell back
-to the default route. An output exits with 2 if `miface` is not on the group's route.
+to the default route. An output exits with 2 if the group's route leads over another interface than `miface`.
 
-**Test.** `RistInput.TakesAGroup*`.
+**Test.** `RistInput.TakesAGroup*`, `RistOutput.AcceptsTheLoopbackInterfaceForAGroup`.
 
 **Cost.** One more loopback hop and thread.

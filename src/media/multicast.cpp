@@ -88,7 +88,10 @@ Result<MulticastInterface> MulticastInterface::find(const SocketAddress& group, 
   return make_error("no network interface has the name or address \"{}\"", interface);
 }
 
-bool MulticastInterface::is_on_route() const { return is_routed_ || index_ == find_index_by_route(group_); }
+bool MulticastInterface::is_route_elsewhere() const {
+  const unsigned route_index = find_index_by_route(group_);
+  return !is_routed_ && route_index != 0 && route_index != index_;
+}
 
 bool MulticastInterface::refresh() {
   const unsigned index = is_routed_ ? find_index_by_route(group_)

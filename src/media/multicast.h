@@ -25,8 +25,8 @@ class MulticastInterface {
   unsigned get_index() const { return is_routed_ && group_.is_ipv4() ? 0 : index_; }
   // Whether the routes choose the interface.
   bool is_routed() const { return is_routed_; }
-  // Whether the route to the group leads over this interface.
-  bool is_on_route() const;
+  // Whether the group has a route, and it leads over another interface.
+  bool is_route_elsewhere() const;
   // Returns true if the interface exists with another index than before. Resolves no name.
   bool refresh();
 

@@ -11,6 +11,8 @@ namespace feedrelay {
 namespace {
 
 constexpr int kStatisticsIntervalMs = 100;
+// A sender of librist sends 101 packets of a burst per interval. Its default of 5 ms allows only 210 Mbit/s.
+constexpr int kSendIntervalMs = 1;
 constexpr Duration kSilenceWarningTime = 2s;
 
 // librist reports a peer with other settings only in its log.
@@ -99,6 +101,7 @@ Result<std::unique_ptr<RistSender>> RistSender::start(const RistOptions& options
   rist_ctx* context = nullptr;
   rist_sender_create(&context, options.profile, flow_id, get_logging_settings());
   sender->context_.reset(context);
+  rist_jitter_max_set(context, kSendIntervalMs);
   // librist's connection callback never reports that a receiver that it calls has left.
   const auto read_statistics = [](void* self, const rist_stats* statistics) {
     if (statistics->stats.sender_peer.received > 0)

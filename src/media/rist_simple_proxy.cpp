@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/random.h"
 #include "media/rist_tunnel.h"
 #include "runtime/udp_sender.h"
 
@@ -21,6 +22,13 @@ constexpr Duration kIdleTimeout = 2s;
 constexpr std::array<uint8_t, 8> kTunnelHeader{
     0, 0x08, kReducedOverheadProtocol >> 8, kReducedOverheadProtocol & 0xff, 0x07, 0xb3, 0x07, 0xb0};
 constexpr size_t kMaxPacketBytes = 9000;
+// Timestamps of one run step back by the skew between bonded routes at most. They step forward by more than the elapsed
+// time if this process has stalled.
+constexpr Duration kMaxBackwardStep = 5s;
+constexpr Duration kMaxForwardStep = 10min;
+// A run whose sequence numbers advance by this much at most continues, whatever its timestamps do.
+constexpr uint16_t kMaxContinuousStep = 100;
+using RtpTicks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
 
 // An empty receiver report, and a source description with an empty CNAME (RFC 3550).
 std::array<uint8_t, 20> build_source_description(uint32_t flow_id) {
@@ -36,7 +44,26 @@ Bytes remove_tunnel_header(Bytes bytes) {
   return bytes.subspan(std::min(bytes.size(), get_tunnel_header_size(bytes[0])));
 }
 
+// Keeps the lowest bit, which marks a retransmission.
+void replace_flow_id(uint8_t* ssrc, uint32_t old_id, uint32_t new_id) {
+  const uint32_t value = ntohl(load_integer<uint32_t>(ssrc));
+  if ((value & ~1U) == old_id) store_integer(ssrc, htonl(new_id | (value & 1)));
+}
+
 }  // namespace
+
+bool RistSimpleProxy::Flow::add_packet(Instant now, Bytes packet) {
+  if (is_rist_rtcp(packet) || (packet[11] & 1) != 0) return false;
+  const uint16_t next_sequence = ntohs(load_integer<uint16_t>(&packet[2]));
+  const uint32_t next_timestamp = ntohl(load_integer<uint32_t>(&packet[4]));
+  const auto sequence_step = static_cast<uint16_t>(next_sequence - std::exchange(sequence, next_sequence));
+  const RtpTicks timestamp_step(static_cast<int32_t>(next_timestamp - std::exchange(timestamp, next_timestamp)));
+  const Instant previous_time = std::exchange(packet_time, now);
+  // A slower route still brings the previous run for a moment.
+  if (previous_time == kLongAgo || now < restart_time + kIdleTimeout) return false;
+  return sequence_step > kMaxContinuousStep &&
+         (timestamp_step < -kMaxBackwardStep || timestamp_step > now - previous_time + kMaxForwardStep);
+}
 
 RistSimpleProxy::RistSimpleProxy(UdpSocket rtp_socket, UdpSocket rtcp_socket, const SocketAddress& library_address)
     : rtp_socket_(std::move(rtp_socket)),
@@ -58,7 +85,7 @@ void RistSimpleProxy::forward_to_library(Instant now, const Route& route, std::s
         spdlog::warn("the packets of the RIST peer {} are not of this URL's profile", route.remote.to_string());
       continue;
     }
-    const Result<Flow*> opened = open_flow(now, read_rist_flow_id(packet));
+    const Result<Flow*> opened = open_flow(now, packet);
     if (!opened) {
       if (warning_limiter_.try_acquire())
         spdlog::warn("cannot receive from the RIST sender {}: {}", route.remote.to_string(), opened.error().message);
@@ -77,34 +104,47 @@ void RistSimpleProxy::forward_to_sender(const Flow& flow) const {
   flow.loopback_socket.receive([&](Instant, const Route& source, std::span<const Datagram> datagrams) {
     if (source.remote != library_route_.remote) return;
     for (const Datagram& datagram : datagrams) {
-      const Datagram reply{remove_tunnel_header({datagram.body.data(), datagram.get_size()})};
-      if (reply.body.empty()) continue;
+      const Bytes packet = remove_tunnel_header({datagram.body.data(), datagram.get_size()});
+      if (packet.empty()) continue;
+      // Reports and repair requests name the flow in different fields.
+      Buffer bytes(packet.begin(), packet.end());
+      for (size_t offset = 4; offset + 4 <= bytes.size(); offset += 4)
+        replace_flow_id(&bytes[offset], flow.library_flow_id, flow.sender_flow_id);
+      const Datagram reply{bytes};
       for (const auto& [route, time] : flow.rtcp_times) send_until_error(rtcp_socket_, route, {&reply, 1});
     }
   });
 }
 
-// Returns the flow with `flow_id`, for which librist has a session.
-Result<RistSimpleProxy::Flow*> RistSimpleProxy::open_flow(Instant now, uint32_t flow_id) {
-  if (!flows_.contains(flow_id)) {
+// Returns the flow of `packet`, for which librist has a session.
+Result<RistSimpleProxy::Flow*> RistSimpleProxy::open_flow(Instant now, Bytes packet) {
+  const uint32_t flow_id = read_rist_flow_id(packet);
+  // Stray datagrams displace no flow that is live.
+  if (!flows_.contains(flow_id) && flows_.size() == kMaxFlowCount) {
+    flows_.erase(std::ranges::min_element(flows_, {}, [&](const auto& entry) {
+      return entry.second.datagram_time + kIdleTimeout < now ? 0 : entry.second.datagram_count;
+    }));
+  }
+  const auto [entry, is_new] = flows_.try_emplace(flow_id);
+  Flow& flow = entry->second;
+  if (is_new) flow.sender_flow_id = flow.library_flow_id = flow_id;
+  if (flow.add_packet(now, packet)) {
+    flow.library_flow_id = static_cast<uint32_t>(Random::draw_system_seed() << 2) | 2;
+    flow.restart_time = now;
+    flow.datagram_time = kLongAgo;
+    flow.watcher.reset();
+  }
+  if (!flow.watcher) {
     Result<UdpSocket> socket = UdpSocket::open({library_route_.remote.ip, 0});
     if (!socket) return tl::unexpected(socket.error());
-    // Stray datagrams displace no flow that is live.
-    if (flows_.size() == kMaxFlowCount) {
-      flows_.erase(std::ranges::min_element(flows_, {}, [&](const auto& entry) {
-        return entry.second.datagram_time + kIdleTimeout < now ? 0 : entry.second.datagram_count;
-      }));
-    }
-    Flow& flow = flows_[flow_id];
     flow.loopback_socket = std::move(*socket);
     flow.watcher.emplace(loop_, flow.loopback_socket.get_descriptor(),
                          [this, &flow](Instant) { forward_to_sender(flow); });
   }
-  Flow& flow = flows_[flow_id];
   ++flow.datagram_count;
   // librist ignores data until one RTCP packet has created its peer, and another its flow.
   if (std::exchange(flow.datagram_time, now) + kSessionTimeout < now) {
-    for (int count = 0; count < 2; ++count) send_in_tunnel(flow, build_source_description(flow_id));
+    for (int count = 0; count < 2; ++count) send_in_tunnel(flow, build_source_description(flow.library_flow_id));
   }
   return &flow;
 }
@@ -112,6 +152,8 @@ Result<RistSimpleProxy::Flow*> RistSimpleProxy::open_flow(Instant now, uint32_t 
 void RistSimpleProxy::send_in_tunnel(const Flow& flow, Bytes packet) {
   tunnel_packet_.assign(kTunnelHeader.begin(), kTunnelHeader.end());
   tunnel_packet_.insert(tunnel_packet_.end(), packet.begin(), packet.end());
+  replace_flow_id(&tunnel_packet_[kTunnelHeader.size() + get_ssrc_offset(packet)], flow.sender_flow_id,
+                  flow.library_flow_id);
   const Datagram datagram{tunnel_packet_};
   send_until_error(flow.loopback_socket, library_route_, {&datagram, 1});
 }

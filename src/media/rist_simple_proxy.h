@@ -2,7 +2,8 @@
 // in the tunnel of the main profile (VSF TR-06-2), from a loopback socket of its own.
 //
 // librist's own simple profile puts the packets of all senders into one flow, discards that flow when a sender
-// restarts, and discards the first packet of each sender.
+// restarts, and discards the first packet of each sender. A sender that restarts with the same SSRC gets another one
+// towards librist.
 #pragma once
 
 #include <map>
@@ -23,16 +24,26 @@ class RistSimpleProxy {
 
  private:
   struct Flow {
+    uint32_t sender_flow_id = 0;
+    uint32_t library_flow_id = 0;
     UdpSocket loopback_socket;
     std::optional<Watcher> watcher;
     std::map<Route, Instant> rtcp_times;  // A bonding sender has several routes.
     Instant datagram_time = kLongAgo;
     uint64_t datagram_count = 0;
+    Instant restart_time = kLongAgo;
+    // Of the last RTP packet that was no retransmission.
+    Instant packet_time = kLongAgo;
+    uint16_t sequence = 0;
+    uint32_t timestamp = 0;
+
+    // Returns true if `packet` is the first of a new run of the sender.
+    bool add_packet(Instant now, Bytes packet);
   };
 
   void forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams);
   void forward_to_sender(const Flow& flow) const;
-  Result<Flow*> open_flow(Instant now, uint32_t flow_id);
+  Result<Flow*> open_flow(Instant now, Bytes packet);
   void send_in_tunnel(const Flow& flow, Bytes packet);
 
   const UdpSocket rtp_socket_;

@@ -28,9 +28,11 @@ inline size_t get_tunnel_header_size(uint8_t gre_flags) {
 // `packet` is RTP or RTCP, of at least kMinRistPacketBytes.
 inline bool is_rist_rtcp(Bytes packet) { return packet[1] >= 200; }
 
+inline size_t get_ssrc_offset(Bytes packet) { return is_rist_rtcp(packet) ? 4 : 8; }
+
 // The lowest bit of the SSRC marks a retransmission.
 inline uint32_t read_rist_flow_id(Bytes packet) {
-  return ntohl(load_integer<uint32_t>(&packet[is_rist_rtcp(packet) ? 4 : 8])) & ~1U;
+  return ntohl(load_integer<uint32_t>(&packet[get_ssrc_offset(packet)])) & ~1U;
 }
 
 }  // namespace feedrelay

@@ -127,6 +127,13 @@ TEST(RistInput, TakesAGroupOfTheSimpleProfileOnlyFromItsInterface) {
   if (enter_network_namespace()) expect_separate_rist_interfaces("simple");
 }
 
+// The host has no source address for a group on the loopback interface.
+TEST(RistOutput, AcceptsTheLoopbackInterfaceForAGroup) {
+  if (!enter_network_namespace()) return;
+  ASSERT_TRUE(run_shell("ip route add 239.0.0.0/8 dev lo"));
+  EXPECT_TRUE(open_output(Url::parse("rist://239.1.1.1:5000?miface=lo").value()));
+}
+
 TEST(UdpInput, DeliversABroadcastDatagramOnceFromSeveralSockets) {
   if (!enter_network_namespace()) return;
   create_interface(0);

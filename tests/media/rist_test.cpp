@@ -1,5 +1,6 @@
 // What RIST inputs and outputs add to librist.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/rist_context.h"
 #include "tests/media/input_recorder.h"
@@ -22,11 +23,29 @@ class RistTest : public testing::Test {
   }
 
   // It is librist alone, which sends no packet twice.
-  std::unique_ptr<RistSender> start_simple_sender(uint32_t flow_id) const {
-    Url url = Url::parse(get_caller_url("profile=simple")).value();
+  static std::unique_ptr<RistSender> start_sender(uint16_t port, std::string_view query, uint32_t flow_id) {
+    Url url = Url::parse(fmt::format("rist://127.0.0.1:{}?{}", port, query)).value();
     RistOptions options = RistOptions::read(url, RistRole::kOutput).value();
-    options.address = SocketAddress::from_ipv4(INADDR_LOOPBACK, port_);
+    options.address = SocketAddress::from_ipv4(INADDR_LOOPBACK, port);
     return RistSender::start(options, flow_id).value();
+  }
+
+  // Two runs of a sender have one SSRC and ten packets each. The timestamps of the second have `clock_step`.
+  void expect_lossless_restart_with_one_ssrc(const std::string& query, Duration clock_step) const {
+    InputRecorder recorder(get_listener_url(query + "&buffer=3000"));
+    const std::vector<Buffer> payloads = create_numbered_payloads(20);
+    for (const size_t run : {0, 1}) {
+      const std::unique_ptr<RistSender> sender = start_sender(port_, query, 2);
+      recorder.run_until([] { return false; }, 500ms);
+      for (size_t index = 0; index < 10; ++index) {
+        const Instant timestamp = read_monotonic_clock() + 1h + (run == 0 ? Duration{} : clock_step);
+        ASSERT_TRUE(sender->send_payload(index, timestamp, payloads[10 * run + index]));
+      }
+      recorder.run_until([] { return false; }, 300ms);
+    }
+    recorder.run_until([&] { return recorder.payloads.size() >= payloads.size(); }, 10s);
+    EXPECT_TRUE(recorder.payloads == payloads && recorder.lost_count == 0)
+        << recorder.payloads.size() << " packets arrived, and " << recorder.lost_count << " count as lost";
   }
 
   const uint16_t port_ = find_free_port();
@@ -49,7 +68,7 @@ TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestarts) {
   InputRecorder recorder(get_listener_url("profile=simple&buffer=2000"));
   const std::vector<Buffer> payloads = create_numbered_payloads(20);
   for (const uint32_t run : {0, 1}) {
-    const std::unique_ptr<RistSender> sender = start_simple_sender(2 + 2 * run);
+    const std::unique_ptr<RistSender> sender = start_sender(port_, "profile=simple", 2 + 2 * run);
     for (size_t index = 0; index < 10; ++index)
       ASSERT_TRUE(sender->send_payload(index, read_monotonic_clock(), payloads[10 * run + index]));
     recorder.run_until([] { return false; }, 700ms);
@@ -58,11 +77,71 @@ TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestarts) {
   EXPECT_EQ(recorder.payloads, payloads);
 }
 
+TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestartsWithItsSsrcAndEarlierTimestamps) {
+  expect_lossless_restart_with_one_ssrc("profile=simple", -1min);
+}
+
+TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestartsWithItsSsrcAndLaterTimestamps) {
+  expect_lossless_restart_with_one_ssrc("profile=simple", 1h);
+}
+
+// Known issue: librist puts both runs into one flow.
+TEST_F(RistTest, AMainInputLosesNothingOfASenderThatRestartsWithItsSsrc) {
+  EXPECT_NONFATAL_FAILURE(expect_lossless_restart_with_one_ssrc("profile=main", -1min), "packets arrived");
+}
+
+TEST_F(RistTest, ASimpleInputAsksForARetransmissionAfterARestartWithTheSameSsrc) {
+  InputRecorder recorder(get_listener_url("profile=simple&buffer=2000"));
+  const uint16_t forwarder_port = find_free_port();
+  LossyForwarder rtp_forwarder(port_, forwarder_port);
+  const LossyForwarder rtcp_forwarder(port_ + 1, forwarder_port + 1);
+  std::unique_ptr<RistSender> sender;
+  uint64_t sequence = 0;
+  Duration clock_offset = 1h;
+  const auto send_packet = [&](const Buffer& payload) {
+    sender->send_payload(sequence++, read_monotonic_clock() + clock_offset, payload);
+    return count_payloads(recorder, payload) > 0;
+  };
+  sender = start_sender(forwarder_port, "profile=simple&buffer=2000", 2);
+  ASSERT_TRUE(recorder.run_until([&] { return send_packet(kFirstPayload); }));
+  sender.reset();
+  sender = start_sender(forwarder_port, "profile=simple&buffer=2000", 2);
+  sequence = 0;
+  clock_offset = 0s;
+  ASSERT_TRUE(recorder.run_until([&] { return send_packet(kSecondPayload); }));
+  rtp_forwarder.max_datagram_bytes = 1000;
+  const Buffer large_payload(1316, 3);
+  send_packet(large_payload);
+  ASSERT_TRUE(recorder.run_until([&] { return rtp_forwarder.drop_count > 0; }));
+  rtp_forwarder.max_datagram_bytes = SIZE_MAX;
+  ASSERT_TRUE(recorder.run_until([&] { return send_packet(Buffer(188, 4)); }));
+  EXPECT_EQ(count_payloads(recorder, large_payload), 1);
+}
+
+// With librist's default, any 404 packets that are queued at the end of a burst include three pauses of 5 ms. The
+// fastest of them show the pause, also on a busy host.
+TEST_F(RistTest, ASenderPausesOnlyBrieflyWithinABurst) {
+  constexpr size_t kWindowSize = 404;
+  InputRecorder recorder(fmt::format("udp://127.0.0.1:{}", port_));
+  const std::unique_ptr<RistSender> sender = start_sender(port_, "profile=simple", 2);
+  uint64_t sequence = 0;
+  ASSERT_TRUE(recorder.run_until([&] {
+    for (int count = 0; count < 5000; ++count) sender->send_payload(sequence++, read_monotonic_clock(), kFirstPayload);
+    const Instant start_time = read_monotonic_clock() + 5ms;
+    recorder.run_until([] { return false; }, 500ms);
+    const std::vector<Instant> times = std::exchange(recorder.arrival_times, {});
+    for (size_t index = 0; index + kWindowSize < times.size(); ++index) {
+      if (times[index] > start_time && times[index + kWindowSize] - times[index] < 12ms) return true;
+    }
+    return false;
+  }));
+}
+
 // The timestamps are 100 us apart. The last two packets are overdue, as after a stall, so librist releases them at
 // once.
 TEST_F(RistTest, AnInputCountsALongLossBetweenOverduePackets) {
   InputRecorder recorder(get_listener_url("profile=simple&buffer=1000"));
-  const std::unique_ptr<RistSender> sender = start_simple_sender(2);
+  const std::unique_ptr<RistSender> sender = start_sender(port_, "profile=simple", 2);
   const Instant start_time = read_monotonic_clock();
   const auto send_packet = [&](int sequence) {
     ASSERT_TRUE(sender->send_payload(sequence, start_time + sequence * 100us, kFirstPayload));
