@@ -10,7 +10,9 @@
 
 #include "lab/emulator/delay_queue.h"
 #include "lab/emulator/prefault.h"
+#include "lab/emulator/scheduling.h"
 #include "lab/emulator/thread_setup.h"
+#include "runtime/input_timestamps.h"
 #include "runtime/udp_sender.h"
 
 namespace feedrelay::lab {
@@ -21,19 +23,24 @@ constexpr Duration kBatchGranularity = 500us;
 // A busy thread reads and delivers this often. That lengthens a link by up to twice as much, and never shortens it.
 constexpr Duration kBatchingInterval = 1ms;
 // A real network does not slow down when the hosts are busy. At an equal priority, a hundred light processes would keep
-// one of these threads behind for good. Without the privilege, the priority stays as it is.
+// one of these threads behind for good. Where the relays are ranked just below this value, a few dozen of them do the
+// same, so the threads are real-time there. Without the privilege, the priority stays as it is.
 constexpr int kNiceValue = -20;
+// In reads of a socket.
+constexpr size_t kInputWaitSampleInterval = 64;
 
 }  // namespace
 
 class Emulator::Worker {
  public:
-  explicit Worker(SharedLinks& links) : table_(links.make_table()), queue_(loop_, links.clock, kBatchGranularity) {}
+  explicit Worker(SharedLinks& links)
+      : links_(links), table_(links.make_table()), queue_(loop_, links.clock, kBatchGranularity) {}
   ~Worker() { stop(); }
 
   Result<SocketAddress> add_forwarding(Forwarding forwarding) {
     Result<UdpSocket> socket = UdpSocket::open(forwarding.listen_address);
     if (!socket) return tl::unexpected(socket.error());
+    enable_input_timestamps(socket->get_descriptor());
     Listener& listener = listeners_.emplace_back(Listener{std::move(forwarding), std::move(*socket)});
     watchers_.emplace_back(loop_, listener.socket.get_descriptor(), [this, &listener](Instant) {
       receive_datagrams(listener.socket, [&](Instant now, const Route& route, std::span<const Datagram> datagrams) {
@@ -50,6 +57,7 @@ class Emulator::Worker {
       set_up_thread("emulator");
       if (!is_bulk) setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kNiceValue);
       prefault_heap(heap_bytes);
+      if (!is_bulk && links_.plan.scenario.delay > kMinRankedDelay) set_priority(Priority::kRealTime);
       loop_.set_batching_interval(kBatchingInterval, [] { return kBatchingInterval; });
       loop_.run();
       cpu_time_ = read_thread_cpu_time();
@@ -65,7 +73,7 @@ class Emulator::Worker {
     return cpu_time_;
   }
 
-  Duration get_max_lag() const { return queue_.get_max_lag(); }
+  Duration get_max_lag() const { return std::max(queue_.get_max_lag(), max_input_wait_); }
 
   void add_subscription_fault(const PlannedEvent& event, size_t subscription_index) {
     loop_.post(
@@ -120,6 +128,7 @@ class Emulator::Worker {
       error_ = socket.error();
       return false;
     }
+    enable_input_timestamps(socket->get_descriptor());
     flow.watcher.reset();
     flow.socket = std::move(*socket);
     flow.watcher.emplace(loop_, flow.socket.get_descriptor(), [this, &flow, client_address](Instant) {
@@ -132,13 +141,18 @@ class Emulator::Worker {
 
   // A thread that read faster than it delivers would take ever more memory, and page faults would slow it further.
   void receive_datagrams(const UdpSocket& socket, const UdpSocket::ReceiveCallback& on_receive) {
-    if (!queue_.has_backlog(read_monotonic_clock())) socket.receive(on_receive);
+    const Instant now = read_monotonic_clock();
+    if (queue_.has_backlog(now)) return;
+    if (++read_count_ % kInputWaitSampleInterval == 0 && links_.clock.to_scenario_time(now) >= 0s)
+      max_input_wait_ = std::max(max_input_wait_, peek_input_wait(socket.get_descriptor()).value_or(0s));
+    socket.receive(on_receive);
   }
 
   void send_batch(const UdpSocket& socket, const DatagramBatch& batch) {
     send_datagrams(socket, batch.route, batch.list_datagrams(datagrams_), send_counters_);
   }
 
+  const SharedLinks& links_;
   EventLoop loop_;
   LinkTable table_;
   DelayQueue queue_;
@@ -148,6 +162,8 @@ class Emulator::Worker {
   std::vector<Datagram> datagrams_;
   UdpSendCounters send_counters_;
   std::optional<Error> error_;
+  size_t read_count_ = 0;
+  Duration max_input_wait_{};
   Duration cpu_time_{};
   std::thread thread_;
 };

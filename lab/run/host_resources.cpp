@@ -19,6 +19,7 @@ constexpr DataRate kEdgeWorkerLoad = DataRate::from_mbps(11'000);
 constexpr DataRate kLoadThreadLoad = DataRate::from_mbps(5'000);
 constexpr DataRate kForwardingThreadLoad = DataRate::from_mbps(1'000);
 constexpr double kEmulatorThreadFlowCount = 100;
+constexpr double kEmulatorThreadGatewayLinkCount = 500;
 constexpr DataRate kSubscriptionFixedLoad = DataRate::from_mbps(5);
 constexpr double kMixedSizeCostFactor = 16;
 // Subscriptions that may all be requested at once, whose handshakes must not queue for long.
@@ -99,10 +100,12 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   const double gateway_workers =
       std::max(feed_bitrate * cost_factor / kForwardingThreadLoad,
                subscription_count / static_cast<double>(gateway_count) / kGatewayWorkerSubscriptionCount);
-  // Control datagrams do not shrink with the bitrate, and each publisher has a channel to every archive.
+  // Control datagrams do not shrink with the bitrate, each publisher has a channel to every archive, and each gateway a
+  // link from every other.
   const double emulator_threads = std::max(
-      emulated_bitrate * cost_factor / kForwardingThreadLoad,
-      static_cast<double>(plan.feeds.size() * (topology.regions + topology.archives)) / kEmulatorThreadFlowCount);
+      {emulated_bitrate * cost_factor / kForwardingThreadLoad,
+       static_cast<double>(plan.feeds.size() * (topology.regions + topology.archives)) / kEmulatorThreadFlowCount,
+       static_cast<double>(gateway_count * gateway_count) / kEmulatorThreadGatewayLinkCount});
   const double edge_workers = std::max(
       edge_load / kEdgeWorkerLoad, subscription_count / static_cast<double>(edge_count) / kEdgeWorkerSubscriptionCount);
   // A short delay means small batches, many reports, and no time for a thread to fall behind.

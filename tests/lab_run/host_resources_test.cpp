@@ -23,6 +23,11 @@ TEST(HostResourcesTest, GivesEdgesWorkersForTheirLoadWithinTheCores) {
   EXPECT_EQ(small.emulator_thread_count, 1);
 }
 
+TEST(HostResourcesTest, TheEmulatorGrowsWithTheGatewayMesh) {
+  EXPECT_EQ(choose_sizing(load_plan("weak-subscribers"), {}, 32).emulator_thread_count, 4);
+  EXPECT_EQ(choose_sizing(load_plan("weak-subscribers"), {}, 14).emulator_thread_count, 2);
+}
+
 TEST(HostResourcesTest, RefusesAScenarioThatExceedsTheMemoryOrTheDisk) {
   Plan plan = make_test_plan();
   EXPECT_TRUE(check_free_space(plan, testing::TempDir()));
