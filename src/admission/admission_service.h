@@ -78,6 +78,8 @@ class SubscriberHost : public AdmissionHost {
   virtual PeerId probe_edge(Instant now, const NodeContact& edge) = 0;
   // Continues after mark_reachable, as connect does.
   virtual void start_handshake(Instant now, PeerId edge) = 0;
+  // Sends `message` only on the path of the peer's last admission message.
+  virtual void send_on_last_path(PeerId peer, Bytes message) { send_message(peer, message); }
   // No remove_peer follows.
   virtual void disconnect(PeerId peer) = 0;
   // False while the edge's link is down or impaired, or has recently failed to deliver the feed.

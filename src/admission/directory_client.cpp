@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace feedrelay {
 namespace {
@@ -14,6 +15,8 @@ constexpr uint32_t kMaxUnansweredRequests = 8;
 constexpr Duration kMinGradualHedgeDelay = 500ms;
 constexpr uint32_t kMaxGradualDialCount = 2;
 constexpr Duration kMinPause = 400ms;
+// Once a node has said that it has no CPU time.
+constexpr Duration kMinNewcomerPause = 2s;
 constexpr Duration kMaxPause = 8s;
 constexpr Duration kLingerTime = 1500ms;
 constexpr uint32_t kHandshakeRoundTrips = 2;
@@ -112,6 +115,7 @@ void DirectoryClient::mark_reachable(Instant now, PeerId peer) {
 void DirectoryClient::mark_busy(Instant now) {
   busy_time_ = now;
   is_gradual_ = true;
+  if (!is_failover_) pause_ = std::max(pause_, kMinNewcomerPause);
 }
 
 void DirectoryClient::add_peer(Instant now, PeerId peer) {
@@ -121,6 +125,7 @@ void DirectoryClient::add_peer(Instant now, PeerId peer) {
   round_trip_ = std::min<Duration>((now - gateway->dial_time) / kHandshakeRoundTrips, 500ms);
   mark_heard(now, *gateway);
   gateway->is_connected = true;
+  gateway->has_queued = false;
   gateway->send_time = now;
   gateway->unanswered_count = 0;
   hedge_time_ = std::max(hedge_time_, now + get_gateway_hedge_delay());
@@ -194,7 +199,8 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
   }
   gateway->send_time = now + kQueuedRepeatInterval;
   // A queued request can wait for a late gateway.
-  is_gradual_ |= reply->verdict.decision == Decision::kQueued;
+  gateway->has_queued = reply->verdict.decision == Decision::kQueued;
+  is_gradual_ |= gateway->has_queued;
   hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_gateway_hedge_delay();
   if (is_blind) disconnect_gateway(*gateway);
   blind_reply_count_ = is_blind ? blind_reply_count_ + 1 : 0;
@@ -238,7 +244,11 @@ void DirectoryClient::dial_next_gateway(Instant now) {
 
 void DirectoryClient::send_request(Instant now, Gateway& gateway) {
   if (++gateway.unanswered_count > kMaxUnansweredRequests) return disconnect_gateway(gateway);
-  host_.send_message(*gateway.peer, encode_message(*request_));
+  if (std::exchange(gateway.has_queued, false)) {
+    host_.send_on_last_path(*gateway.peer, encode_message(*request_));
+  } else {
+    host_.send_message(*gateway.peer, encode_message(*request_));
+  }
   const Duration retransmit_delay = get_retransmit_delay(round_trip_, gateway.unanswered_count);
   gateway.send_time = now + (!is_gradual_   ? retransmit_delay
                              : is_failover_ ? 3 * retransmit_delay

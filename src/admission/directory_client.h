@@ -61,6 +61,7 @@ class DirectoryClient {
     NodeContact contact;
     std::optional<PeerId> peer;
     bool is_connected = false;
+    bool has_queued = false;  // Its last reply has queued the request, and no repetition has followed.
     Instant dial_time = kLongAgo;
     Instant send_time = kNever;
     uint32_t unanswered_count = 0;

@@ -33,6 +33,7 @@ DialHandshake::DialHandshake(Instant now, const Environment& environment, Connec
       expiry_time_(now + options.handshake_timeout),
       max_interval_(options.max_retransmission_interval),
       retransmits_slowly_(options.retransmits_slowly),
+      rotates_paths_(options.rotates_paths),
       is_probe_(options.is_probe),
       is_failover_(options.is_failover) {
   for (const Route& route : options.routes) paths_.push_back({route});
@@ -123,9 +124,12 @@ void DialHandshake::poll(Instant now) {
   if (is_peer_busy_ && !is_probe_ && !tls_) create_client_hello();
   ++retransmission_count_;
   retransmission_time_ = now + compute_interval();
+  const bool takes_one_path =
+      rotates_paths_ && (is_peer_busy_ || retransmits_slowly_ || retransmission_count_ > kRetransmissionsBeforeBackoff);
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
     paths_[path_index].has_answered_cookie = false;
-    send_on_path(path_index);
+    if (!takes_one_path || path_index == static_cast<size_t>(retransmission_count_) % paths_.size())
+      send_on_path(path_index);
   }
 }
 

@@ -75,6 +75,7 @@ class DialHandshake {
   int retransmission_count_ = 0;
   Duration max_interval_;
   bool retransmits_slowly_;
+  bool rotates_paths_;
   bool is_probe_;
   bool is_failover_;
   bool is_peer_busy_ = false;

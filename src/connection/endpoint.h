@@ -20,6 +20,8 @@ struct DialOptions {
   Duration max_retransmission_interval = 400ms;
   // For a dial that can wait. Thousands may be pending at once when a node stalls.
   bool retransmits_slowly = false;
+  // For a dial that has other peers to try. Once the silence suggests overload, each retransmission takes one path.
+  bool rotates_paths = false;
   // Stops at the peer's cookie, which costs neither end any cryptography: ConnectionHandler::on_reachable is called,
   // and the dial waits for Connection::start_handshake.
   bool is_probe = false;

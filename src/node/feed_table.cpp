@@ -113,8 +113,10 @@ size_t FeedTable::count_live_feeds() const {
 RangeScheduler::Share FeedTable::get_search_share() const {
   const ptrdiff_t active_count =
       std::ranges::count_if(entries_, [](const auto& held) { return held.second.scheduler.is_active(); });
-  RangeScheduler::Share share{
-      .has_room = searching_count_ <= kFewFeeds, .has_spare_cpu = !is_short_of_cpu_, .may_search = !is_damped_};
+  RangeScheduler::Share share{.has_room = searching_count_ <= kFewFeeds,
+                              .has_spare_cpu = !is_short_of_cpu_,
+                              .may_search = !is_damped_,
+                              .passes_queries = !is_damped_ || !is_edge_};
   share.search_width =
       std::clamp(kTotalSearchWidth / std::max(static_cast<int>(active_count), 1), kMinSearchWidth, share.search_width);
   if (is_in_large_mesh_) share.search_width = kMinSearchWidth;

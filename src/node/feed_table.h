@@ -29,6 +29,7 @@ class FeedTable {
 
   FeedTable(Role role, size_t worker_count, UpdateSender send_update)
       : is_ingest_(role == Role::kIngest),
+        is_edge_(role == Role::kEdge),
         policy_{.hides_shared_faults = role == Role::kEdge},
         worker_count_(worker_count),
         send_update_(std::move(send_update)) {}
@@ -87,6 +88,7 @@ class FeedTable {
   void send_to_tap(Instant now, const Feed& feed);
 
   bool is_ingest_;
+  bool is_edge_;
   RangeScheduler::Policy policy_;
   size_t worker_count_;
   UpdateSender send_update_;

@@ -125,6 +125,7 @@ class Subscriber::State final : public SubscriberHost {
           ++state.invalid_message_count_;
       } else if (message.front() >= kFirstAdmissionMessageType) {
         state.review_time_ = now;
+        admission_path_index = path_index;
         state.selector_->receive_message(now, id, message);
         if (link) detect_outage_end(now);
         // The message may be the permission that a pull is waiting for.
@@ -166,7 +167,8 @@ class Subscriber::State final : public SubscriberHost {
     Connection* connection = nullptr;  // Null once closed. The peer is then removed at the next review.
     std::optional<LinkReceiver> link;  // To edges only.
     Instant admission_message_time = kNever;
-    int restart_count = 0;  // How often restart_link may still renew the pulls.
+    size_t admission_path_index = 0;  // Of that message.
+    int restart_count = 0;            // How often restart_link may still renew the pulls.
     Instant next_restart_time = kLongAgo;
     bool was_healthy = true;
     bool was_overloaded = false;
@@ -192,6 +194,7 @@ class Subscriber::State final : public SubscriberHost {
     if (get_delay() < kAmpleDelay) options.max_retransmission_interval = get_failure_timeout(get_delay());
     const bool can_wait = acceptance_time_ || now - environment_.start_time > kPromptJoinTime;
     options.retransmits_slowly = can_wait && get_delay() >= kAmpleDelay;
+    options.rotates_paths = role == Role::kGateway && get_delay() >= kAmpleDelay;
     options.is_probe = is_probe;
     options.is_failover = acceptance_time_.has_value();
     options.accepts_delegated_tickets = role == Role::kGateway;
@@ -220,6 +223,10 @@ class Subscriber::State final : public SubscriberHost {
 
   void send_message(PeerId id, Bytes message) override {
     if (Peer* peer = find_peer(id)) peer->connection->send_on_all_paths(message);
+  }
+
+  void send_on_last_path(PeerId id, Bytes message) override {
+    if (Peer* peer = find_peer(id)) peer->connection->send_message(peer->admission_path_index, message);
   }
 
   bool is_healthy(Instant now, PeerId edge) const override {

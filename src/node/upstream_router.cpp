@@ -19,6 +19,10 @@ constexpr int kRouteComputationCost = 2;
 // In changes of a ChurnLimiter. Every other gateway reads the link state, and computes its routes again.
 constexpr size_t kLinkFailureCost = 24;
 constexpr size_t kMinLargeMeshFeedCount = 8;
+// More than jitter explains.
+constexpr Duration kMinQueueDelay = 30ms;
+// From this many edges on, their searches are a considerable part of their gateways' load.
+constexpr ptrdiff_t kMinLargeRegionEdgeCount = 32;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
   return left.source == right.source && left.demand <= right.demand * 1.05 && right.demand <= left.demand * 1.05;
@@ -81,6 +85,10 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
     upstream->get_link().set_damping(config_->damps_paths);
     upstream->get_link().set_in_large_mesh(is_in_large_mesh());
   }
+  is_in_large_region_ =
+      self_->role == Role::kEdge && std::ranges::count_if(config_->nodes, [&](const NodeConfig& node) {
+                                      return node.role == Role::kEdge && node.region == self_->region;
+                                    }) >= kMinLargeRegionEdgeCount;
   rankings_.clear();
   node_ranking_ = NodeRanking(*config_);
   if (!is_gateway) return;
@@ -156,17 +164,26 @@ bool UpstreamRouter::is_in_large_mesh() const {
          config_->feeds.size() >= kMinLargeMeshFeedCount;
 }
 
+bool UpstreamRouter::are_upstreams_overloaded(Instant now) const {
+  int balance = 0;
+  for (const auto& [name, upstream] : upstreams_) {
+    const LinkReceiver& link = upstream->get_link();
+    if (link.is_healthy(now)) balance += link.get_condition() == LinkCondition::kOverloaded ? 1 : -1;
+  }
+  return balance > 0;
+}
+
 void UpstreamRouter::review_churn(Instant now, size_t live_feed_count) {
   size_t change_count = std::exchange(failure_count_, 0) * kLinkFailureCost;
   for (const auto& [name, upstream] : upstreams_) change_count += upstream->get_link().take_pull_change_count();
   if (is_in_large_mesh()) {
-    const auto queued_count = static_cast<size_t>(std::ranges::count_if(upstreams_, [&](const auto& named) {
-      return named.second->get_link().get_queue_delay() > get_failure_timeout(config_->delay) / 8;
-    }));
+    const auto queued_count = static_cast<size_t>(std::ranges::count_if(
+        upstreams_, [&](const auto& named) { return named.second->get_link().get_queue_delay() > kMinQueueDelay; }));
     const bool is_congested = is_short_of_cpu_ || 2 * queued_count > upstreams_.size();
     churn_limiter_.update(now, {change_count, live_feed_count, config_->delay, is_congested});
   }
-  is_damped_ = churn_limiter_.is_damped(now);
+  if (is_in_large_region_ && are_upstreams_overloaded(now)) upstream_overload_time_ = now;
+  is_damped_ = churn_limiter_.is_damped(now) || now - upstream_overload_time_ < config_->delay;
   for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(is_damped_);
 }
 

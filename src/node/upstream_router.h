@@ -40,6 +40,7 @@ class UpstreamRouter {
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   // See ChurnLimiter. Call review_churn before review.
   void review_churn(Instant now, size_t live_feed_count);
+  // An edge of a large region is damped too, while most of its gateways say that they are overloaded.
   bool is_damped() const { return is_damped_; }
   // True for a gateway whose links to the others are probed at less than the full rate, if the network has enough feeds
   // for their searches to raise that rate on all of them.
@@ -66,6 +67,7 @@ class UpstreamRouter {
   };
 
   bool is_upstream(const NodeConfig& node) const;
+  bool are_upstreams_overloaded(Instant now) const;
   void publish_link_state(Instant now);
   void publish_part(Instant now, OwnPart& part, LinkState state);
   void send_link_state(const LinkState& state, Bytes message);
@@ -88,7 +90,9 @@ class UpstreamRouter {
   RetryBudget route_budget_;
   bool is_short_of_cpu_ = false;
   ChurnLimiter churn_limiter_;
-  size_t failure_count_ = 0;  // Since the last review_churn.
+  size_t failure_count_ = 0;         // Since the last review_churn.
+  bool is_in_large_region_ = false;  // Only for an edge.
+  Instant upstream_overload_time_ = kLongAgo;
   bool is_damped_ = false;
   std::map<std::string, Ranking> rankings_;
 };

@@ -193,7 +193,7 @@ void RangeScheduler::update_usual_margin(Instant now) {
 void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, bool is_overloaded) {
   // Without a demand of its own, a node only passes its peers' queries on.
   const bool is_live = feed_.demand.first_slot != kNever;
-  if (!is_live && now >= feed_.demand.query_end) return stop(now);
+  if (!is_live && (now >= feed_.demand.query_end || !share_.passes_queries)) return stop(now);
   if (!is_live) {
     current_ = previous_ = nullptr;
     hedges_.clear();

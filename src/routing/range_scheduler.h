@@ -39,6 +39,7 @@ class RangeScheduler {
     bool has_spare_cpu = true;
     // Without it, the feed takes the route of link state, and queries nobody for itself. See ChurnLimiter.
     bool may_search = true;
+    bool passes_queries = true;  // Without it, a peer's query opens no feed.
   };
 
   RangeScheduler(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy) {}

@@ -1,5 +1,6 @@
 #include "runtime/host_load.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <fstream>
@@ -14,6 +15,7 @@ namespace {
 constexpr double kContentionFraction = 0.03;
 constexpr Duration kContentionMemory = 10s;
 constexpr double kMinRunFraction = 0.12;
+constexpr double kOneFeedRunFraction = 0.005;
 // Keyframes make the load swing, and /proc/stat counts in steps of 10 ms.
 constexpr Duration kAveragingTime = 700ms;
 // Between two readings of /proc/stat, where hundreds of threads may take them.
@@ -61,12 +63,16 @@ double HostLoadMeter::measure_load(const ThreadTimes& times, const std::function
   const ThreadTimes previous = std::exchange(times_, times);
   const double elapsed = to_seconds(times.time - previous.time);
   if (elapsed <= 0) return load_;
-  if (to_seconds(times.run_queue_time - previous.run_queue_time) > kContentionFraction * elapsed)
-    contention_time_ = times.time;
+  const Duration run_queue_time = times.run_queue_time - previous.run_queue_time;
+  if (to_seconds(run_queue_time) > kContentionFraction * elapsed) contention_time_ = times.time;
   run_fraction_ += (to_seconds(times.run_time - previous.run_time) / elapsed - run_fraction_) *
                    get_weight(times.time - previous.time);
   const bool is_small = run_fraction_ < kMinRunFraction;
-  if (!has_contention() || (is_small && run_fraction_ * static_cast<double>(peer_count_) < 1)) {
+  // An idle edge hardly runs, and so hardly waits, but would get the newcomers that its peers refuse.
+  if (run_queue_time > (times.run_time - previous.run_time) / 4) wait_time_ = times.time;
+  const bool is_one_of_many = std::max(run_fraction_, kOneFeedRunFraction) * static_cast<double>(peer_count_) >= 1;
+  const bool competes = is_small ? is_one_of_many && times.time - wait_time_ < kContentionMemory : has_contention();
+  if (!competes) {
     ticks_.reset();
     return load_ = 0;
   }

@@ -48,7 +48,8 @@ class HostLoadMeter {
  private:
   ThreadTimes times_{.time = kLongAgo};
   Instant contention_time_ = kLongAgo;
-  double run_fraction_ = 0;  // A mean.
+  Instant wait_time_ = kLongAgo;  // When it last waited for a considerable part of the time that it ran.
+  double run_fraction_ = 0;       // A mean.
   size_t peer_count_ = 1;
   std::optional<CpuTicks> ticks_;
   Instant ticks_time_ = kLongAgo;

@@ -46,5 +46,11 @@ TEST(HostLoadMeter, ReportsTheHostOnlyToABusyThreadThatWaitsForCores) {
   EXPECT_NEAR(measure_host_load(0.01, 0.5, 300), 0.9, 0.001);
 }
 
+TEST(HostLoadMeter, ReportsTheHostToAnIdleThreadWithHundredsOfPeers) {
+  EXPECT_NEAR(measure_host_load(0.001, 0.001, 300), 0.9, 0.001);
+  EXPECT_EQ(measure_host_load(0.001, 0.0001, 300), 0);
+  EXPECT_EQ(measure_host_load(0.001, 0.001, 30), 0);
+}
+
 }  // namespace
 }  // namespace feedrelay
