@@ -63,12 +63,17 @@ class SrtInput final : public Input {
       // On receiving, srctime is when the message was due, on libsrt's clock.
       const Duration age = std::chrono::microseconds(control.srctime > 0 ? srt_time_now() - control.srctime : 0);
       const Instant now = read_monotonic_clock();
+      stamper_.note_progress(now);
+      // A broken connection gives no srctime. What it still holds after a stall of this process is overdue.
+      const bool is_overdue =
+          control.srctime == 0 && stamper_.is_catching_up(now) && srt_getsockstate(peer) != SRTS_CONNECTED;
+      const Instant due_time = is_overdue ? stamper_.get_last_arrival_time() : now - age;
       const bool is_new_peer = peer != std::exchange(peer_, peer);
       InputPacket& packet = packets.emplace_back();
       packet.payload.assign(message.begin(), message.begin() + size);
       packet.lost_count = is_new_peer ? 0 : count_skipped_messages(last_control_, control);
       last_control_ = control;
-      stamper_.stamp_packet(now, now - age, is_new_peer || packet.lost_count > 0, packet);
+      stamper_.stamp_packet(now, due_time, is_new_peer || packet.lost_count > 0, packet);
     }
     const size_t count = packets.size();
     poster_.post_packets(std::move(packets));

@@ -13,6 +13,7 @@
 #include "runtime/native_address.h"
 #include "tests/media/input_recorder.h"
 #include "tests/media/lossy_forwarder.h"
+#include "tests/media/process_stall.h"
 
 namespace feedrelay {
 namespace {
@@ -234,6 +235,19 @@ TEST(SrtInput, CountsWhatItHoldsBehindAMissingPacketWhenTheEncoderDisconnects) {
   ASSERT_TRUE(recorder.run_until([&] { return recorder.lost_count > 0; }));
   EXPECT_EQ(recorder.payloads.size(), 5);
   EXPECT_EQ(recorder.lost_count, 14);
+}
+
+TEST(SrtInput, MarksAnOverflowIfItsConnectionBreaksAroundAStall) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener&latency=2000"));
+  std::unique_ptr<Output> output = open_test_output(format_srt_url(port, ""));
+  ASSERT_TRUE(recorder.run_until([&] { return write_if_connected(*output, kFirstPayload) == 1; }));
+  recorder.run_until([] { return false; }, 500ms);
+  output.reset();
+  stall_process(2s);
+  ASSERT_TRUE(send_until_received(*open_test_output(format_srt_url(port, "")), kSecondPayload, recorder));
+  EXPECT_EQ(recorder.payloads[0], kFirstPayload);
+  EXPECT_THAT(recorder.overflow_indexes, testing::Contains(1));
 }
 
 TEST(SrtInput, CountsNoLossForAPacketThatFecRebuilds) {
