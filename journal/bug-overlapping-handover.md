@@ -18,6 +18,9 @@ overlapped a killed publisher only by the input that the latter still held. A su
 It drops its start only if the predecessor's last payload occurs once there and is not its last one: equal stuffing, or a short file that is
 published twice, is no overlap. Tests: `HandoverTest.ASuccessorThatStartsAfterTheEnd*`.
 
+Such a successor is accepted at once, and replaces its epoch twice. Ingests allowed one change a second, so its packets waited that long, which the
+core test's random faults showed. They now allow two at once. Test: `ShortDelayHandoverTest`.
+
 **Still open.** A copy that is later by more than a tenth of the delay repeats the overlap live. Waiting longer would take the time for repair from
 every handover between different streams. A standby recognizes such a copy, because it compares the streams beforehand.
 A successor whose input ends before it is accepted keeps the time estimate, and can repeat a payload.

@@ -61,7 +61,8 @@ class PublisherGate::Session final : public ConnectionHandler {
   void update_request(Instant now, PublishRequest new_request) {
     if (new_request.feed != request.feed) return;
     if (new_request.epoch != request.epoch && now >= epoch_change_time_ + kMinEpochDuration) {
-      epoch_change_time_ = now;
+      // A starting publisher may need two changes at once: for its RTP sequence numbers, and for an overlap.
+      epoch_change_time_ = std::max(epoch_change_time_ + kMinEpochDuration, now - kMinEpochDuration);
     } else {
       std::tie(new_request.epoch, new_request.previous_epoch) = std::tie(request.epoch, request.previous_epoch);
     }

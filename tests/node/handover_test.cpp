@@ -132,6 +132,23 @@ TEST_F(HandoverTest, ReportsTheLastPacketsOfAPublisherThatReturnsAfterTheFirstSl
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size() + gap_packet_count_, 1600), "gap_packet_count_");
 }
 
+class ShortDelayHandoverTest : public HandoverTest, public testing::WithParamInterface<Duration> {
+ protected:
+  ShortDelayHandoverTest() : HandoverTest(600ms) {}
+};
+INSTANTIATE_TEST_SUITE_P(Pauses, ShortDelayHandoverTest, testing::Values(0ms, 20ms, 45ms));
+
+// The successor replaces its epoch twice: for its numbering, and for the overlap.
+TEST_P(ShortDelayHandoverTest, ASuccessorThatIsAcceptedAtOnceMissesNoSlot) {
+  spare_.encoder.latency_packets = 10;
+  encode_for(2s);
+  finish_publisher(main_);
+  encode_for(GetParam());
+  start_publisher(spare_);
+  encode_for(3s);
+  expect_whole_stream(70ms);
+}
+
 class OutageTest : public HandoverTest {
  protected:
   OutageTest() : HandoverTest(8s) {
