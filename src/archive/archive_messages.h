@@ -196,16 +196,17 @@ struct EmbargoState {
 struct InventoryReply {
   static constexpr uint8_t kType = kFirstBulkMessageType + 6;
   uint64_t version = 0;
-  // Both hold what changed after known_version.
+  // Both hold what changed after known_version, up to `version`.
   std::vector<StreamSummary> streams;
   std::vector<DeletionOrder> orders;
   DiskIds disk_ids;
   bool is_writable = true;
   EmbargoState embargo;
+  bool is_partial = false;  // The sender has later changes, for the next request.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(version, streams, orders, disk_ids, is_writable, embargo);
+    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial);
   }
 };
 

@@ -7,6 +7,8 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxOfferedEpochs = 64;
+// Deleted epochs stay known, so their number has no limit. So many fit in a message with the longest air times.
+constexpr size_t kMaxInventoryChanges = 2048;
 // Room for a fetch reply, or for the deletion of all epochs of a feed. Only a publisher sends many large messages at
 // once.
 constexpr size_t kMaxMessageBytesFromClient = size_t{2} << 20;
@@ -21,6 +23,11 @@ void hide_earlier_times(WallTime not_before, ListedStream& listed) {
   StreamKnowledge& knowledge = listed.summary.knowledge;
   hide_time(knowledge.first_timestamp);
   if (knowledge.marks && knowledge.marks->first_timestamp) hide_time(*knowledge.marks->first_timestamp);
+}
+
+bool is_wholly_deleted(const StreamKnowledge& knowledge) {
+  return !knowledge.deleted.is_empty() && knowledge.known.get_difference(knowledge.deleted).is_empty() &&
+         (!knowledge.marks || knowledge.marks->is_settled());
 }
 
 std::vector<ClockLead> measure_offered_leads(Instant now, const Environment& environment, const OfferedEpoch& epoch) {
@@ -233,6 +240,11 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
   };
   for (const StreamKey& stream : streams) {
     ListedStream listed{context_.store.summarize_stream(stream), context_.find_save_lag(stream)};
+    // A listing of all feeds has every epoch that was ever deleted, and needs only that fact.
+    if (request.feed.empty() && is_wholly_deleted(listed.summary.knowledge)) {
+      add_stream({.summary = {stream, {.deleted = listed.summary.knowledge.deleted}}});
+      continue;
+    }
     hide_earlier_times(not_before, listed);
     std::optional<EpochMarks>& marks = listed.summary.knowledge.marks;
     if (marks && marks->predecessor && is_before_grant({stream.feed, *marks->predecessor})) marks->predecessor.reset();
@@ -256,9 +268,10 @@ void ArchiveSession::add_orders(const ListRequest& request, ListReply& reply) co
 
 void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request) {
   const ArchiveStore& store = context_.store;
-  channel_.send(InventoryReply{store.get_version(), store.summarize_changes(request.known_version),
-                               store.list_orders(request.known_version), context_.disk_ids, store.is_writable(now),
-                               context_.embargo.get_state(now)});
+  const uint64_t version = store.limit_version(request.known_version, kMaxInventoryChanges);
+  channel_.send(InventoryReply{version, store.summarize_changes(request.known_version, version),
+                               store.list_orders(request.known_version, version), context_.disk_ids,
+                               store.is_writable(now), context_.embargo.get_state(now), version < store.get_version()});
 }
 
 }  // namespace feedrelay

@@ -316,17 +316,30 @@ std::vector<StreamKey> ArchiveStore::list_streams(const std::string& feed) const
   return streams;
 }
 
-std::vector<StreamSummary> ArchiveStore::summarize_changes(uint64_t known_version) const {
+uint64_t ArchiveStore::limit_version(uint64_t known_version, size_t max_count) const {
+  std::vector<uint64_t> versions(std::ranges::upper_bound(order_versions_, known_version), order_versions_.end());
+  for (const auto& [stream, state] : streams_) {
+    if (state.version > known_version) versions.push_back(state.version);
+  }
+  if (versions.size() <= max_count) return version_;
+  const auto first_omitted = versions.begin() + static_cast<ptrdiff_t>(max_count);
+  std::ranges::nth_element(versions, first_omitted);
+  return *first_omitted - 1;
+}
+
+std::vector<StreamSummary> ArchiveStore::summarize_changes(uint64_t known_version, uint64_t last_version) const {
   std::vector<StreamSummary> summaries;
   for (const auto& [stream, state] : streams_) {
-    if (state.version > known_version) summaries.push_back(summarize_stream(stream));
+    if (state.version > known_version && state.version <= last_version) summaries.push_back(summarize_stream(stream));
   }
   return summaries;
 }
 
-std::vector<DeletionOrder> ArchiveStore::list_orders(uint64_t known_version) const {
-  const auto known_count = std::ranges::upper_bound(order_versions_, known_version) - order_versions_.begin();
-  return {manifest_.orders.begin() + known_count, manifest_.orders.end()};
+std::vector<DeletionOrder> ArchiveStore::list_orders(uint64_t known_version, uint64_t last_version) const {
+  const auto find_end = [this](uint64_t version) {
+    return manifest_.orders.begin() + (std::ranges::upper_bound(order_versions_, version) - order_versions_.begin());
+  };
+  return {find_end(known_version), find_end(std::max(known_version, last_version))};
 }
 
 Instant ArchiveStore::poll(Instant now) {

@@ -67,8 +67,10 @@ class ArchiveStore {
   std::vector<StreamKey> list_streams(const std::string& feed) const;
   // Rises with every change of what is held or known.
   uint64_t get_version() const { return version_; }
-  std::vector<StreamSummary> summarize_changes(uint64_t known_version) const;
-  std::vector<DeletionOrder> list_orders(uint64_t known_version = 0) const;
+  // The last version up to which at most `max_count` streams and orders have changed after `known_version`.
+  uint64_t limit_version(uint64_t known_version, size_t max_count) const;
+  std::vector<StreamSummary> summarize_changes(uint64_t known_version, uint64_t last_version = UINT64_MAX) const;
+  std::vector<DeletionOrder> list_orders(uint64_t known_version = 0, uint64_t last_version = UINT64_MAX) const;
   bool is_writable(Instant now) const { return !log_.get_write_error() && !manifest_error_ && !log_.find_stall(now); }
   bool was_manifest_damaged() const { return was_manifest_damaged_; }
   const std::optional<Error>& get_manifest_error() const { return manifest_error_; }

@@ -136,4 +136,13 @@ std::optional<std::pair<size_t, size_t>> MergeWindow::find_common_position(const
   return {};
 }
 
+std::pair<size_t, size_t> MergeWindow::find_common_start(const MergeWindow& other, std::pair<size_t, size_t> positions,
+                                                         Duration radius) const {
+  auto [position, other_position] = positions;
+  while (position > 0 && other_position > 0 && has_same_payload(--position, other, --other_position)) {
+    if (is_unique(position, radius) && other.is_unique(other_position, radius)) positions = {position, other_position};
+  }
+  return positions;
+}
+
 }  // namespace feedrelay

@@ -48,6 +48,9 @@ class MergeWindow {
   std::optional<size_t> find_first_copy(const MergeWindow& other, Search search) const;
   // The first pair of copies after which the two streams go on alike. Two encoders may emit the same table.
   std::optional<std::pair<size_t, size_t>> find_common_position(const MergeWindow& other, Search search) const;
+  // The first pair of unique payloads from which the two streams are equal up to `positions`, which is such a pair.
+  std::pair<size_t, size_t> find_common_start(const MergeWindow& other, std::pair<size_t, size_t> positions,
+                                              Duration radius) const;
 
  private:
   struct Entry {

@@ -158,11 +158,12 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
   }
   embargo_.merge_peer_state(now, reply.embargo);
   peer.disk_ids = std::move(reply.disk_ids);
-  if (!std::exchange(peer.has_replied, true) || peer.is_lost) tracker_.reset();
+  if (!peer.has_replied || peer.is_lost) tracker_.reset();
+  peer.has_replied |= !reply.is_partial;
   peer.contact_time = now;
   if (reply.is_writable) peer.writable_time = now;
   peer.comparison->known_version = reply.version;
-  peer.comparison->request_time = now + kInventoryInterval;
+  peer.comparison->request_time = reply.is_partial ? now : now + kInventoryInterval;
   Comparison& comparison = *peer.comparison;
   Inventory fresh{now};
   for (StreamSummary& summary : reply.streams) {

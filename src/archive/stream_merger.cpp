@@ -159,32 +159,42 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
     relation.scan_countdown = 0;
     return;
   }
-  relation.is_aligned = false;
+  const bool has_equal_heads =
+      std::exchange(relation.is_aligned, false) && lane.window.has_same_payload(0, other.window, 0);
   if (relation.scan_countdown-- > 0) return;
   relation.scan_countdown = lane.window.get_size() / kScansPerWindow;
+  const std::optional<Duration> offset = search_offset(lane, other, relation, has_equal_heads);
+  relation.is_same_stream = offset.has_value();
+  if (!offset) return;
+  relation.offset = *offset;
+  lane.has_shared_stream = other.has_shared_stream = true;
+}
+
+// The input that waited for a paused host has one timestamp. So the offset can jump, and then differs for each packet.
+std::optional<Duration> StreamMerger::search_offset(const Lane& lane, const Lane& other, const Relation& relation,
+                                                    bool has_equal_heads) {
+  const auto measure_offset = [&](std::pair<size_t, size_t> positions) {
+    return lane.window.get_record(positions.first).timestamp - other.window.get_record(positions.second).timestamp;
+  };
   const bool are_clocks_measured = lane.input->is_clock_measured && other.input->is_clock_measured;
   const Duration max_radius = relation.is_handover  ? kMaxHandoverLag
                               : are_clocks_measured ? kMaxInputLag
                                                     : MergeWindow::kSpan;
+  std::optional<std::pair<size_t, size_t>> positions;
   // A stream that repeats fits at several offsets, of which the nearest one counts.
-  for (Duration radius = kNearRadius; radius < 2 * max_radius; radius *= 2) {
-    const auto positions =
-        lane.window.find_common_position(other.window, make_search(lane, other, std::min(radius, max_radius)));
-    if (!positions) continue;
-    const Duration offset =
-        lane.window.get_record(positions->first).timestamp - other.window.get_record(positions->second).timestamp;
-    const Duration correction = std::chrono::abs(offset - relation.offset);
-    // The match may be with another pass of a loop.
-    if (lane.window.has_period(correction, kNearRadius) || other.window.has_period(correction, kNearRadius)) break;
-    // A second publication of a file begins where the first one began.
-    if (relation.is_handover && lane.window.get_record(positions->first).sequence - lane.input->first_sequence <=
-                                    other.window.get_record(positions->second).sequence - other.input->first_sequence)
-      break;
-    relation.offset = offset;
-    relation.is_same_stream = lane.has_shared_stream = other.has_shared_stream = true;
-    return;
-  }
-  relation.is_same_stream = false;
+  for (Duration radius = kNearRadius; !positions && radius < 2 * max_radius; radius *= 2)
+    positions = lane.window.find_common_position(other.window, make_search(lane, other, std::min(radius, max_radius)));
+  if (!positions && has_equal_heads)
+    positions = lane.window.find_common_position(other.window, {-measure_offset({0, 0}), kNearRadius});
+  if (!positions) return {};
+  const Duration correction = std::chrono::abs(measure_offset(*positions) - relation.offset);
+  // The match may be with another pass of a loop.
+  if (lane.window.has_period(correction, kNearRadius) || other.window.has_period(correction, kNearRadius)) return {};
+  // A second publication of a file begins where the first one began.
+  if (relation.is_handover && lane.window.get_record(positions->first).sequence - lane.input->first_sequence <=
+                                  other.window.get_record(positions->second).sequence - other.input->first_sequence)
+    return {};
+  return measure_offset(lane.window.find_common_start(other.window, *positions, kNearRadius));
 }
 
 std::optional<size_t> StreamMerger::find_copy(const Lane& lane, const Lane& other) {
@@ -192,10 +202,13 @@ std::optional<size_t> StreamMerger::find_copy(const Lane& lane, const Lane& othe
   if (relation == nullptr || relation->is_before_cut) return {};
   if (relation->is_aligned) return 0;
   if (relation->is_same_stream) {
-    if (const auto position = lane.window.find_first_copy(other.window, make_search(lane, other, kNearRadius)))
-      return position;
-    if (const auto position = other.window.find_first_copy(lane.window, make_search(other, lane, kNearRadius)))
-      return *position == 0 ? position : std::nullopt;
+    const auto position = lane.window.find_first_copy(other.window, make_search(lane, other, kNearRadius));
+    if (position == 0) return position;
+    const auto reverse_position = other.window.find_first_copy(lane.window, make_search(other, lane, kNearRadius));
+    // If each head is later in the other lane, one of the matches is a recurring table.
+    if (position && reverse_position > 0) return {};
+    if (position) return position;
+    if (reverse_position) return *reverse_position == 0 ? reverse_position : std::nullopt;
   }
   return has_same_head(lane, other, kMaxArrivalJitter) ? std::optional<size_t>(0) : std::nullopt;
 }

@@ -114,6 +114,9 @@ class StreamMerger {
   MergeWindow::Search make_search(const Lane& lane, const Lane& other, Duration radius);
   bool has_same_head(const Lane& lane, const Lane& other, Duration max_distance);
   void compare_streams(Lane& lane, Lane& other, Relation& relation);
+  // Relation::offset at the first payload that the two windows share. `has_equal_heads`: they were aligned until now.
+  std::optional<Duration> search_offset(const Lane& lane, const Lane& other, const Relation& relation,
+                                        bool has_equal_heads);
   // The position in `other` of the packet at the head of `lane`.
   std::optional<size_t> find_copy(const Lane& lane, const Lane& other);
 

@@ -1,4 +1,5 @@
 // What an operator waits for before removing an archive or its disk.
+#include "archive/manifest.h"
 #include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
@@ -25,6 +26,40 @@ void reload_archives(TestCluster& cluster, const std::function<void(NetworkConfi
   for (TestCluster::ArchiveHost& host : cluster.archives) {
     if (host.archive) host.archive->set_config(cluster.network.get_time(), cluster.config);
   }
+}
+
+TEST(CatchUp, MoreDeletedEpochsThanOneMessageHoldsAreComparedAndListed) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  cluster.publish_for(1s);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.kill_publisher();
+  AirTime air_time;
+  for (size_t index = 0; index < AirTime::kMaxRangeCount; ++index) {
+    const WallTime time = WallTime{} + static_cast<int64_t>(index) * 1000h;
+    air_time.add(time, time + 500h);
+  }
+  Manifest manifest;
+  for (uint64_t id = 1; id <= 9000; ++id) {
+    const StreamKey stream{"removed", EpochId{id}};
+    manifest.unsigned_deletions.push_back({stream, {{0, 1}}});
+    manifest.air_times.push_back({stream, air_time});
+  }
+  Buffer bytes;
+  MessageWriter{bytes}(manifest.air_times);
+  ASSERT_GT(bytes.size(), kMaxBulkMessageBytes);
+  cluster.kill_archive(0);
+  ASSERT_TRUE(save_manifest(*cluster.archives[0].file_system, manifest));
+  cluster.start_archive(0);
+  cluster.wipe_archive(1);
+  cluster.start_archive(1);
+  const auto is_caught_up = [&](size_t index) { return cluster.get_status(index).is_caught_up; };
+  ASSERT_TRUE(cluster.run_until([&] { return is_caught_up(0) && is_caught_up(1); }, 60s));
+  EXPECT_EQ(cluster.count_stored_packets(1), 200U);
+  ReplayRecord record;
+  cluster.replay(record, {.is_listing_only = true});
+  EXPECT_TRUE(record.is_complete());
+  EXPECT_EQ(record.listing.epochs.size(), 1U);
 }
 
 TEST(CatchUp, CopiesOnDrainingArchivesCountOnlyIfTooFewOthersRemain) {

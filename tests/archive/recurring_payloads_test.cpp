@@ -45,12 +45,15 @@ struct Recording {
   RangeSet indexes;
   Duration latency{};
   Duration max_jitter{};
+  SequenceRange burst{};  // Its host was paused, and these arrived together with the next one.
 
   std::vector<WallTime> draw_timestamps(Random& random) const {
     std::vector<WallTime> timestamps;
     WallTime time;
     for (int64_t index = 0; index < std::ssize(stream); ++index) {
-      time = std::max(time, kStartTime + latency + index * kInterval + random.draw_duration(0s, max_jitter + 1ns));
+      const auto arrival_index = burst.contains(index) ? static_cast<int64_t>(burst.end) : index;
+      time =
+          std::max(time, kStartTime + latency + arrival_index * kInterval + random.draw_duration(0s, max_jitter + 1ns));
       timestamps.push_back(time);
     }
     return timestamps;
@@ -148,6 +151,26 @@ TEST_P(RecurringPayloads, ALateTakeoverWithALaterInputReturnsAConstantRateStream
   const size_t start = (cut_end_ - random_.draw_index(kPacketsPerSecond)) / 40 * 40;
   const Recording successor{stream, {{start, kStreamSize}}, random_.draw_duration(1s, 5s), 2ms};
   expect_same_stream(merge_takeover(random_, {stream, {{0, cut_end_}}, 0s, 2ms}, cut_end_, successor, false), stream);
+}
+
+// The socket buffer may hold only the start of the burst.
+TEST_P(RecurringPayloads, TheBurstOfAPausedPublisherIsReturnedOnce) {
+  const Stream stream = make_constant_rate_stream(random_, 0);
+  const size_t pause_begin = cut_end_ + random_.draw_index(2) * random_.draw_index(100);
+  const SequenceRange burst{pause_begin, pause_begin + 500 + random_.draw_index(8 * kPacketsPerSecond)};
+  for (const size_t end : {burst.begin + 400, burst.end + 200}) {
+    expect_same_stream(merge_takeover(random_, {stream, {{0, end}}, 0s, 0s, burst}, cut_end_,
+                                      {stream, {{cut_end_, kStreamSize}}}, true),
+                       stream);
+  }
+}
+
+TEST_P(RecurringPayloads, AnEpochThatBeginsWithABurstIsReturnedOnce) {
+  const Stream stream = make_constant_rate_stream(random_, 0);
+  const SequenceRange burst{cut_end_, cut_end_ + 500 + random_.draw_index(4 * kPacketsPerSecond)};
+  expect_same_stream(merge_takeover(random_, {stream, {{0, kStreamSize}}}, kStreamSize,
+                                    {stream, {{burst.begin, burst.end + 200}}, 0s, 0s, burst}, false),
+                     stream);
 }
 
 TEST_P(RecurringPayloads, EqualTablesDoNotMixTwoEncoders) {
