@@ -77,7 +77,10 @@ def test_callers_follow_a_host_name_to_a_new_address(network, live_feed, old_hos
 
 @pytest.mark.xfail(raises=AssertionError, reason="libsrt and librist send what they hold when the process resumes")
 def test_an_srt_output_sends_no_old_packet_after_a_suspension(network, live_feed):
-    """`maxbw` is below the feed's rate, so that libsrt holds packets at any moment."""
+    """`maxbw` is below the feed's rate, so that libsrt holds packets at any moment.
+
+    The suspension is shorter than the 1 s after which libsrt itself may drop them all.
+    """
     network.start_nodes()
     live_feed.start()
     url = f"srt://{network.host}:{PEER_PORT}"
@@ -91,9 +94,9 @@ def test_an_srt_output_sends_no_old_packet_after_a_suspension(network, live_feed
         for _ in range(20):
             capture.recv(2048)
         network.processes["srt-output"].send_signal(signal.SIGSTOP)
-        time.sleep(1)
+        time.sleep(0.2)
         released_number = live_feed.read_numbers()[-1]
-        capture.settimeout(0.5)
+        capture.settimeout(0.3)
         with pytest.raises(TimeoutError):
             while True:
                 capture.recv(2048)
