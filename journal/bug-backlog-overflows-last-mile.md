@@ -7,7 +7,11 @@
 **Cause.** With a short slack, an edge may send in bursts, for the sake of keyframes. It also sent the backlog of a failover that way, with copies, before any report
 could show the queue. The edge that the subscriber had left still sent into the same queue.
 
-**Fix.** Such a backlog leaves only as fast as its oldest slot requires (`catch_up_pacer.h`), and without copies while a repair round remains. The first report that shows a
+**Fix.** Such a backlog leaves evenly at 2.5 times the feed's rate, or as fast as its oldest slot requires (`catch_up_pacer.h`), and without copies while a repair round remains. The first report that shows a
 full queue lowers the rate at once. An edge sends no media to a subscriber whose report is overdue by a fifth of the delay.
 
-**Tests.** `ShortSlackEdgeTest.ABacklogLeavesOnlyAsFastAsItsSlotsRequire` and `ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain`. The three regressions pass those 30 seeds.
+With 1.6 times the rate, `standby-fails-as-the-source` failed 8 of 48 seeds instead of 1: the margin grew too slowly for the next failure.
+
+**Tests.** `ShortSlackEdgeTest.ABacklogLeavesOnlyAsFastAsItsSlotsRequire` and `ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain`.
+
+**Still open.** `port-change-on-narrow-access-link` misses up to 5 packets with 2 of 108 seeds.

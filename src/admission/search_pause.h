@@ -20,7 +20,7 @@ class SearchPause {
     Duration margin;         // Until the slot of the oldest missing packet.
     bool has_edge = true;    // Some connected edge is up.
     bool is_kept = false;    // The primary edge is short of CPU time, and goes on serving the subscription.
-    bool is_served = false;  // The primary edge is usable, reports no overload, and asks for no move.
+    bool is_served = false;  // The primary edge is up, reports no overload, and asks for no move.
   };
 
   // `edge` has said that it is short of CPU time.

@@ -9,8 +9,8 @@
 namespace feedrelay {
 
 // With a short slack, a link may send in bursts, for the sake of keyframes. But the backlog of a failover or an
-// interruption would overflow a narrow last mile before the first report could show that. So it leaves only as fast as
-// its oldest slot requires.
+// interruption would overflow a narrow last mile before the first report could show that. So it leaves evenly, and
+// faster than kMinRateFactor only if its oldest slot requires that.
 class CatchUpPacer {
  public:
   // `time_left` is until the oldest of the `waiting_bytes` has no time for a repair any more.
@@ -28,8 +28,8 @@ class CatchUpPacer {
   }
 
  private:
-  // A healthy path has 1.25 times the demand, and its queue takes the difference for a round trip.
-  static constexpr double kMinRateFactor = 1.6;
+  // As with a long slack. A slower catch-up leaves no margin for the next fault.
+  static constexpr double kMinRateFactor = 2.5;
   static constexpr Duration kBatchDuration = 5ms;
 
   DataRate rate_ = kUnlimitedRate;

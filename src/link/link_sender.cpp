@@ -165,8 +165,10 @@ SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
 }
 
 bool LinkSender::is_suspended(Instant now, const SendStream& stream) const {
-  // The subscriber has probably moved, and its last mile may have no room for this edge's backlog.
-  if (scheduler_.get_policy().is_last_hop && is_cut_off(now, stream.get_feed().get_parameters().delay)) return true;
+  // The feed has probably moved to another link, and the client's line may have no room for both.
+  const LinkPolicy& policy = scheduler_.get_policy();
+  if ((policy.is_last_hop || policy.is_first_hop) && is_cut_off(now, stream.get_feed().get_parameters().delay))
+    return true;
   // Once a gateway is silent, its siblings divide the capacity of the shared paths among themselves.
   return paths_.has_shared_rates() && now - last_report_time_ > kGatewaySilence * (paths_.get_count() > 1 ? 1 : 2);
 }

@@ -21,6 +21,7 @@ struct LinkPolicy {
   bool damps_paths = true;
   bool suppresses_reports = true;
   bool is_last_hop = false;
+  bool is_first_hop = false;
 };
 
 class PathSet {

@@ -43,6 +43,7 @@ class Publisher::State final : public FeedProvider {
         stamper_(environment_, options_, random_),
         endpoint_(environment),
         scheduler_(*this, random_.draw_bits()) {
+    scheduler_.set_policy({.is_first_hop = true});
     if (options_.is_standby) standby_.emplace();
     open_sessions();
     send_request();

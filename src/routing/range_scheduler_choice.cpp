@@ -39,6 +39,8 @@ bool RangeScheduler::may_share_last_mile_fault(const Review& review, const Sourc
   if (!policy_.has_common_last_mile || current == nullptr || !current->has_supply() || current->state.is_silent ||
       current->link_penalty < kSuspectPenalty)
     return false;
+  // The edge itself reports a fault that its siblings do not share.
+  if (current->get_fault_penalty() >= current->link_penalty + kFailingPenalty) return false;
   return !other.is_tested() || other.state.has_lossy_train ||
          other.link_penalty >= (review.margin < usual_margin_ * 2 / 5 ? kFailedPenalty : kSuspectPenalty);
 }

@@ -45,9 +45,9 @@ TEST_F(ShortSlackEdgeTest, ABacklogLeavesOnlyAsFastAsItsSlotsRequire) {
   run_for(50ms);
   Downstream& newcomer = add_downstream(false);
   receive_report(newcomer, make_report());
-  run_for(20ms);
+  run_for(10ms);
   EXPECT_LT(newcomer.connection.packets.size(), kPacketCount / 2);
-  run_for(60ms);
+  run_for(70ms);
   EXPECT_GE(newcomer.connection.packets.size(), kPacketCount);
 }
 
@@ -59,6 +59,14 @@ TEST_F(ShortSlackEdgeTest, ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain
   receive_report(subscriber, make_report());
   run_for(10ms);
   EXPECT_EQ(subscriber.connection.packets.size(), 10);
+}
+
+TEST_F(ShortSlackTest, APublisherSendsNoMediaToAnIngestThatIsCutOff) {
+  scheduler.set_policy({.is_first_hop = true});
+  run_for(200ms);
+  publish_frame(10);
+  run_for(10ms);
+  EXPECT_EQ(subscriber.connection.packets.size(), 0);
 }
 
 TEST_F(ShortSlackTest, ASmoothStreamLeavesInBatches) {

@@ -91,6 +91,18 @@ TEST(LateSearchTest, AChainThatStaysUntestedIsLeftForATestedOne) {
   EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
 }
 
+TEST(LateSearchTest, ASubscriberLeavesAnEdgeThatReportsItsOwnFaultForASuspectOne) {
+  for (const uint32_t offer_penalty : {0U, kFailingPenalty}) {
+    SchedulerFixture fixture(2, {.has_common_last_mile = true});
+    fixture.run_for(kDelay);
+    fixture.sources[0].state.is_failing = true;
+    fixture.sources[0].offer.penalty = offer_penalty;
+    fixture.sources[1].state.has_lossy_train = true;
+    fixture.run_for(kDelay / 4);
+    EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[offer_penalty == 0 ? 0 : 1]);
+  }
+}
+
 TEST(LateSearchTest, AGatewayThatMayNotSearchPassesTwoSiblingsThatPullFromIt) {
   SchedulerFixture fixture(3, kGatewayPolicy);
   fixture.scheduler.set_share({.may_search = false});
