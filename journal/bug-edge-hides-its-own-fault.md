@@ -8,4 +8,7 @@
 
 **Fix.** It then reports a suspect chain, so its subscribers search once packets are overdue.
 
-**Test.** `EdgeSchedulerTest.ReportsAFailingChainIfOnlyItsOwnLinkRulesOutAGoodOne`.
+**A second case**, seed 1000005: an edge whose own input was choked moved from gateway to gateway. Each new link seemed healthy at first, so it reported no fault until
+its margin was gone. An edge that has left two failing links within one delay now reports a fault while the feed is late.
+
+**Tests.** `EdgeSchedulerTest.ReportsAFailingChainIfOnlyItsOwnLinkRulesOutAGoodOne` and `ReportsALateFeedAfterTwoLinksHaveFailedInTurn`.

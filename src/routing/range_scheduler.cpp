@@ -80,6 +80,8 @@ void RangeScheduler::move_to(const Review& review, FeedSource* source) {
                 current_ != nullptr ? current_->get_peer_name() : "nothing",
                 previous != nullptr ? previous->penalty : 0, to_milliseconds(review.margin));
   change_count_ += current_ != nullptr && source != nullptr ? 1 : 0;
+  if (previous != nullptr && previous->link_penalty >= kFailingPenalty)
+    link_failure_times_ = {link_failure_times_[1], review.now};
   previous_ = previous_ == nullptr && source != nullptr && previous != nullptr ? current_ : nullptr;
   current_ = source;
   assignment_time_ = review.now;
@@ -309,6 +311,11 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
                                  review.now - fault_since_ < get_timeout() &&
                                  std::ranges::any_of(review.ratings, is_healthy);
     if (policy_.hides_shared_faults && is_failing_over) offer.penalty = std::min(offer.penalty, kSuspectPenalty);
+    // Two links that fail in turn suggest a fault of this node's own line, on which each next one seems healthy at
+    // first.
+    if (policy_.hides_shared_faults && is_late_ && !review.is_passive &&
+        review.now - link_failure_times_[0] < get_delay())
+      offer.penalty = std::max(offer.penalty, kFailedPenalty);
   }
   if (policy_.own_key) offer.path.push_back(*policy_.own_key);
   feed_.set_offer(offer);

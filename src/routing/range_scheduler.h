@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -135,6 +136,8 @@ class RangeScheduler {
   uint64_t feed_version_ = 0;
   Instant arrival_time_ = kNever;
   PullList pulls_;
+  // When the last two sources were left for a fault of their own link, the older first.
+  std::array<Instant, 2> link_failure_times_{kLongAgo, kLongAgo};
   Instant fault_since_ = kNever;
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.
   Instant search_end_ = kLongAgo;

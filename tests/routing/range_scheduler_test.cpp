@@ -320,6 +320,19 @@ TEST_F(EdgeSchedulerTest, ReportsAFailingChainIfOnlyItsOwnLinkRulesOutAGoodOne) 
   EXPECT_EQ(feed.get_offer().penalty, 0);
 }
 
+TEST_F(EdgeSchedulerTest, ReportsALateFeedAfterTwoLinksHaveFailedInTurn) {
+  lag = kDelay;
+  for (size_t index = 0; index < 2; ++index) {
+    sources[index].state.is_down = true;
+    run_for(kDelay / 4);
+    ASSERT_EQ(scheduler.get_current_source(), &sources[index + 1]);
+    EXPECT_EQ(feed.get_offer().penalty, index == 0 ? 0 : kFailedPenalty);
+  }
+  lag = 0s;
+  run_step();
+  EXPECT_EQ(feed.get_offer().penalty, 0);
+}
+
 // A gateway with real links, whose only upstream is the next gateway of a cycle.
 struct CycleNode : TestRelay {
   explicit CycleNode(const std::string& name) : range_scheduler(feed, {.own_key = make_node_key(name)}) {
