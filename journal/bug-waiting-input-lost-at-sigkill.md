@@ -22,4 +22,4 @@ The log cannot replace a packet, so a PAT whose keyframe flag is undecided goes 
 **Cost.** A step of the clock waits for the packets that are written ahead. A recovered PAT may lack its keyframe flag.
 
 **Still open.** Nothing is written ahead before a node has confirmed the clock, or while a starting publisher waits for its first sequence number.
-The lead is lost if the standby's spool is lost with it.
+Nor is the input that waits for a due change of encoder, or for the later leg of a merge. The lead is lost if the standby's spool is lost with it.

@@ -119,6 +119,16 @@ TEST_F(HandoverTest, ASuccessorThatStartsAfterTheEndKeepsItsStartBeforeEqualStuf
   EXPECT_EQ(releases_.at(find_takeover()).payload, 406);
 }
 
+// An open bug: the successor waits only for a tenth of the delay.
+TEST_F(HandoverTest, ASuccessorWithAMuchLaterCopyRepeatsNoPayload) {
+  spare_.encoder.latency_packets = 200;
+  encode_for(2s);
+  finish_publisher(main_);
+  start_publisher(spare_);
+  encode_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
+}
+
 // An open bug: the subscriber has released the successor's packets before anyone can tell it of these.
 TEST_F(HandoverTest, ReportsTheLastPacketsOfAPublisherThatReturnsAfterTheFirstSlotOfItsSuccessor) {
   encode_for(2s);
