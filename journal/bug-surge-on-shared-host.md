@@ -14,7 +14,10 @@ edges can fill a host too.
 | Before | 2,022 | 29 million | 72% |
 | After | 1,455 | 0 | 0 |
 
-**Tests.** `HostLoadMeter.ReportsTheHostOnly…`, `LoadShedderTest.ANearlyFullSharedHost…`.
+**A second cause.** In one full-size run, the edges took 3,000 more subscriptions within 4 s of a dip in delivery, and then suspended 85% of all. The dip had made the host look idle, and each new estimate
+divided the new load by a utilization that did not show its cost yet. On a host that has been over 65% busy, the means of the last 4 s now limit the room too.
+
+**Tests.** `HostLoadMeter.ReportsTheHostOnly…`, `LoadShedderTest.ANearlyFullSharedHost…` and `ADipInTheLoad…`.
 
 **Cost.** About a quarter fewer subscriptions are admitted on a shared host.
 

@@ -20,6 +20,11 @@ constexpr double kPriorUtilization = 0.02;
 // A worker's own utilization shows nothing of a shared host until that is full, and then all its nodes are late at
 // once. The rest is for what a path cut or a crash costs them.
 constexpr double kMaxHostUtilization = 0.85;
+// A host's load dips while delivery is disturbed, and shows a newcomer's whole cost only seconds later. So on a host
+// that has been busy for some time, the means of that time limit the room too. The start of its nodes is too short for
+// that.
+constexpr Duration kHostAveragingTime = 4s;
+constexpr double kBusyHostUtilization = 0.65;
 // Of what an overloaded worker has served. The rest lets the remaining subscriptions catch up.
 constexpr double kRetainedFraction = 0.95;
 // Until a worker has measured the effect of a new limit.
@@ -106,15 +111,25 @@ void LoadShedder::estimate_capacity(Instant now, const WorkerLoad& load) {
   const DataRate uplink_capacity =
       has_uplink_sample ? served_load_ * (kSaturatedUtilization / load.uplink_utilization) : kUnlimitedRate;
   capacity_ = load.is_overloaded() ? DataRate{} : std::min(cpu_capacity, uplink_capacity);
-  // The other processes are taken to grow with this one.
-  host_capacity_ = load.host_utilization > 0
-                       ? (mean_load_ + prior_load_) * (kMaxHostUtilization / load.host_utilization) - prior_load_
-                       : kUnlimitedRate;
+  estimate_host_capacity(elapsed, load.host_utilization);
   const bool is_uplink_limited = load.is_overloaded() ? load.is_uplink_limited : uplink_capacity < cpu_capacity;
   if (load.is_overloaded()) overload_time_ = now;
   if (load.is_overloaded() && is_uplink_limited) uplink_overload_time_ = now;
   bottleneck_ = is_uplink_limited || now - uplink_overload_time_ < kUplinkProbeTime ? Denial::kUplinkSaturated
                                                                                     : Denial::kCpuSaturated;
+}
+
+// The other processes are taken to grow with this one.
+void LoadShedder::estimate_host_capacity(double elapsed_seconds, double host_utilization) {
+  const auto extrapolate_load = [this](DataRate load, double utilization) {
+    return (load + prior_load_) * (kMaxHostUtilization / utilization) - prior_load_;
+  };
+  const double weight = 1 - std::exp(-elapsed_seconds / to_seconds(kHostAveragingTime));
+  past_host_utilization_ += (host_utilization - past_host_utilization_) * weight;
+  past_load_ += (served_load_ - past_load_) * weight;
+  host_capacity_ = host_utilization > 0 ? extrapolate_load(mean_load_, host_utilization) : kUnlimitedRate;
+  if (past_host_utilization_ > kBusyHostUtilization)
+    host_capacity_ = std::min(host_capacity_, extrapolate_load(past_load_, past_host_utilization_));
 }
 
 void LoadShedder::adjust_limit(Instant now, const WorkerLoad& load) {

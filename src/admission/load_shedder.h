@@ -57,6 +57,7 @@ class LoadShedder {
   };
 
   void estimate_capacity(Instant now, const WorkerLoad& load);
+  void estimate_host_capacity(double elapsed_seconds, double host_utilization);
   void adjust_limit(Instant now, const WorkerLoad& load);
   void raise_limit();
   std::vector<PeerId> apply_limit(Instant now);
@@ -78,6 +79,9 @@ class LoadShedder {
   double mean_utilization_ = 0;
   DataRate mean_load_;
   DataRate mean_sent_load_;
+  // Averages over a longer time.
+  double past_host_utilization_ = 0;
+  DataRate past_load_;
   double peak_cost_ = 0;  // Utilization per byte per second. A maximum that decays.
   DataRate capacity_ = kUnlimitedRate;
   DataRate host_capacity_ = kUnlimitedRate;

@@ -102,5 +102,27 @@ TEST_F(LoadShedderTest, ANearlyFullSharedHostStopsNewcomersButNoMoves) {
   EXPECT_GT(shedder_.get_room_for_moves(), kBitrate * 50);
 }
 
+TEST_F(LoadShedderTest, ADipInTheLoadOfAFullHostAdmitsFewNewcomers) {
+  size_t count = kCount;
+  const auto run_with_newcomers = [&](Duration duration, double host_utilization) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += 100ms) {
+      shedder_.update(now_, {.cpu_utilization = 0.1, .host_utilization = host_utilization});
+      while (shedder_.get_room() >= kBitrate) shedder_.add_subscription(make_key(count++), 0, kBitrate);
+    }
+  };
+  run_with_newcomers(20s, 0.86);
+  EXPECT_EQ(count, kCount);
+  run_with_newcomers(2s, 0.7);
+  EXPECT_GT(count, kCount);
+  EXPECT_LT(count, kCount * 115 / 100);
+}
+
+TEST_F(LoadShedderTest, ABriefLoadOfTheHostLeavesNoLimit) {
+  for (int index = 0; index < 30; ++index)
+    shedder_.update(now_ += 100ms, {.cpu_utilization = 0.1, .host_utilization = 1});
+  shedder_.update(now_ += 100ms, {.cpu_utilization = 0.1, .host_utilization = 0.4});
+  EXPECT_GT(shedder_.get_room(), kBitrate * kCount);
+}
+
 }  // namespace
 }  // namespace feedrelay
