@@ -20,3 +20,5 @@ Refuting an experiment by the throughput before its first cut also refuted real 
 **Tests.** `UplinkMeterTest.SitesWithoutReports…`, `OverloadTest.SurgeOf2Or12Seconds…`.
 
 **Still open.** Newcomers that are accepted before the first loss are suspended, some before their first packet: `expected_failures/optimistic-uplink-fast-surge.toml`.
+Until an edge exceeds its real rate, it observes exactly what an edge with a true `uplink_mbps` does, which has to admit 1,000 joins in 2 s. So only test traffic
+ahead of the admissions could tell the two apart, and that would overflow the same queue. A later run of 30 seeds had losses at existing subscribers in 4.

@@ -11,5 +11,21 @@ Loss that began while the edge had fewer than four sites may be their own, so an
 
 **Tests.** `UplinkMeterTest.LossWhoseThroughputFalls…`, `AnExperimentThatLosesItsSites…`, `LossThatBeginsAtAFewSites…`, and the scenario, which passes 60 of 60 seeds.
 
-**Still open.** The experiment has no control group: loss that begins at all sites and ends by itself just after a cut still confirms it. So do policers at over three quarters of
-an edge's sites (`expected_failures/most-sites-policed.toml`; 3 of 30 seeds with 55% of a region's sites).
+**Policers.** A cut slows every link, so it ends the loss at policed sites too, and confirms the limit. Shedding then gives some of them their full rate again, and
+their loss returns while the edge sends no more. That now lifts the limit for 20 s (`LossThatReturnsOnlyAtTheServedSitesLiftsAConfirmedLimit`).
+
+The table counts seeds in which healthy subscriptions missed packets. The first column is `most-sites-policed.toml` with 40 holders, 60 subscriptions and 80% policed.
+The second is `uplink-shortage.toml` with a further fall to 50 Mbit/s after 1.6 s. The third counts only the initial subscriptions of `optimistic-uplink-fast-surge.toml`.
+
+| Rule | Policed, of 45 | Second fall, of 20 | Surge, of 30 |
+|---|---|---|---|
+| None | 4 | 14 | 4 |
+| The loss returns after shedding, or the throughput falls below the experiment's highest | 0 | Not run | 8 |
+| The loss returns after shedding, and began at a steady load | 1 | 19 | 5 |
+| The same, and a site without loss was seen | 1 | Not run | 5 |
+| The loss began at a steady load, and returns at only some sites (chosen) | 2 | 14 | 4 |
+
+On 90 other seeds of the first column, the chosen rule reduced 16,993 missed packets in 7 seeds to 1,390 in 2.
+
+**Still open.** The edge must shed before it can tell. Policed subscriptions, which miss packets anyway, then report `uplink_saturated`
+(`expected_failures/most-sites-policed.toml`, every seed). Loss that begins at all sites and ends by itself just after a cut still confirms it.

@@ -28,6 +28,14 @@ constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
 constexpr double kForeignLossNoise = 1.5;
+// Loss shows policers if it returns within this time of a cut, and reaches both of these.
+constexpr Duration kPolicerDetectionTime = 2s;
+constexpr double kMinPolicerLoss = 0.15;
+constexpr double kMinPolicerLossRatio = 0.6;  // Of the loss before the experiment.
+// The rate of an edge at its limit varies by this factor between windows.
+constexpr double kSendRateNoise = 1.1;
+// Each further experiment would shed subscriptions again.
+constexpr Duration kPolicerMemory = 20s;
 // Per second. The rate doubles each second while some demand waits for it. Otherwise it grows slowly near the measured
 // rate, and faster as that measurement ages.
 constexpr double kFastGrowth = 0.7;
@@ -85,6 +93,13 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
   // Loss is expected during an experiment, and above a confirmed rate, so less evidence suffices.
   const bool is_expected = cut_count_ > 0 || (confirmed_rate_ > DataRate{} && measurement.send_rate > confirmed_rate_);
+  if (has_policed_sites(now, measurement)) {
+    foreign_loss_ = *steady_load_loss_;
+    foreign_loss_memory_ = kPolicerMemory;
+    foreign_loss_expiry_ = now + kPolicerMemory;
+    settle_time_ = kWindow;
+    return lift_limit();
+  }
   if (is_expected ? has_common_loss_ : is_new_loss) {
     settle_time_ = kWindow + measurement.round_trip;
     return handle_loss(now, measurement);
@@ -106,9 +121,22 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   }
 }
 
+// A cut slows every link, so it also ends the loss at policers. Shedding then gives some links their full rate again.
+// On a full uplink they lose nothing, and one that has become slower still loses packets on all links.
+bool UplinkMeter::has_policed_sites(Instant now, const Measurement& measurement) const {
+  if (!steady_load_loss_ || !is_confirmed() || now - cut_time_ >= kPolicerDetectionTime) return false;
+  const bool has_shed = measurement.demand > DataRate{} && measurement.demand <= limit_;
+  const DataRate safe_rate = confirmed_rate_ > DataRate{} ? confirmed_rate_ : limit_;
+  return has_shed && measurement.send_rate < safe_rate * kSendRateNoise &&
+         measurement.loss > std::max(kMinPolicerLoss, *steady_load_loss_ * kMinPolicerLossRatio) &&
+         measurement.common_loss < measurement.loss / 2;
+}
+
 void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   const DataRate delivery_rate = measurement.get_delivery_rate();
   spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss, measurement.send_rate.to_mbps());
+  if (limit_ >= kUnlimitedRate)
+    steady_load_loss_ = measurement.demand <= loss_free_rates_[0] ? std::optional(measurement.loss) : std::nullopt;
   max_loss_ = std::max(measurement.loss, cut_count_ > 0 ? max_loss_ : 0);
   has_responded_ = measurement.loss < max_loss_ / 2 && !has_recent_foreign_loss(now);
   // Loss is reported late, so the first measurement is too low for a comparison.

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -63,6 +64,7 @@ class UplinkMeter {
 
   Measurement measure_window(Instant now, const std::vector<UplinkSample>& starts,
                              const std::vector<UplinkSample>& ends);
+  bool has_policed_sites(Instant now, const Measurement& measurement) const;
   void handle_loss(Instant now, const Measurement& measurement);
   void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
   bool has_recent_foreign_loss(Instant now) const;
@@ -74,6 +76,8 @@ class UplinkMeter {
   Duration settle_time_{};  // Until the reports show a new limit. The window is discarded then.
   DataRate limit_ = kUnlimitedRate;
   bool has_common_loss_ = false;
+  // The loss that began the current limit, unless it followed a rise of the load, which points to the uplink.
+  std::optional<double> steady_load_loss_;
   // In the current experiment.
   double max_loss_ = 0;
   DataRate delivery_rate_;      // After the previous cut. 0 if that is unknown.

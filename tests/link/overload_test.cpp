@@ -238,6 +238,35 @@ TEST_F(UplinkMeterTest, LossThatBeginsAtAFewSitesAndEndsDuringAnExperimentConfir
   EXPECT_EQ(meter_.get_confirmation_count(), 0);
 }
 
+TEST_F(UplinkMeterTest, LossThatReturnsOnlyAtTheServedSitesLiftsAConfirmedLimit) {
+  run_for(1s);
+  uplink_rate_ = kDemand * 0.6;
+  run_for(1s);
+  ASSERT_TRUE(meter_.is_confirmed());
+  uplink_rate_ = kUnlimitedRate;
+  sample_.demand = kDemand * 0.5;
+  random_loss_ = 0.35;
+  lossy_link_count_ = 18;
+  run_for(700ms);
+  EXPECT_EQ(meter_.get_limit(), kUnlimitedRate);
+  sample_.demand = kDemand;
+  lossy_link_count_ = 40;
+  min_limit_ = kUnlimitedRate;
+  run_for(10s);
+  EXPECT_EQ(min_limit_, kUnlimitedRate);
+}
+
+TEST_F(UplinkMeterTest, AnUplinkThatBecomesSlowerAgainKeepsItsLimit) {
+  run_for(1s);
+  uplink_rate_ = kDemand * 0.6;
+  run_for(1s);
+  ASSERT_TRUE(meter_.is_confirmed());
+  sample_.demand = kDemand * 0.5;
+  uplink_rate_ = kDemand * 0.35;
+  run_for(2s);
+  EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.1);
+}
+
 TEST_F(UplinkMeterTest, LossAtHalfOfTheSitesStartsNoExperiment) {
   random_loss_ = 0.3;
   lossy_link_count_ = 20;
