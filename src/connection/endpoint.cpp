@@ -166,6 +166,11 @@ void Endpoint::set_revoked_serials(Instant now, std::vector<std::string> serials
   state_->get_table().set_revoked_serials(now, std::move(serials));
 }
 
+bool Endpoint::is_revoked_or_expired(Instant now, const Identity& peer) const {
+  const ConnectionTable& table = state_->get_table();
+  return table.is_revoked(peer) || peer.expiry <= table.get_environment().get_wall_time(now);
+}
+
 void Endpoint::send_last_message(Bytes message) { state_->get_table().send_last_message(message); }
 
 void Endpoint::set_utilization(double busy_fraction) { state_->set_utilization(busy_fraction); }

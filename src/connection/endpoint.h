@@ -56,6 +56,7 @@ class Endpoint final : public Node {
   Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler);
   // Closes, and from now on refuses, connections whose peer certificate has one of `serials`.
   void set_revoked_serials(Instant now, std::vector<std::string> serials);
+  bool is_revoked_or_expired(Instant now, const Identity& peer) const;
   // Sends `message` to each node that has closed a connection in the last 10 s because a certificate is revoked or
   // expired.
   void send_last_message(Bytes message);

@@ -84,6 +84,13 @@ void DeliveryReporter::note_rejection(Instant now) {
   if (!rejection_ && acceptance_time_ != kNever) rejection_ = {now, current_, closed_packets_, closed_bytes_};
 }
 
+// No final report can withdraw a span that the gateways have recorded.
+void DeliveryReporter::note_report_sent(Instant now) {
+  if (!rejection_ || rejection_->span.index == current_.index) return;
+  rejection_.reset();
+  note_rejection(now);
+}
+
 // The refusal takes seconds while a gateway is down. The subscriber releases what it holds, and is owed no more.
 void DeliveryReporter::discard_spans_after_rejection() {
   const std::optional<Rejection> rejection = std::exchange(rejection_, std::nullopt);

@@ -47,6 +47,8 @@ class DeliveryReporter final : public SuspensionListener {
   bool receive_message(Bytes message);
   // An edge has closed its link because the certificate is revoked or has expired.
   void note_rejection(Instant now);
+  // The last result of poll has been sent to an edge.
+  void note_report_sent(Instant now);
   // Call it at a final refusal, before take_backlog.
   void discard_spans_after_rejection();
   // Returns every unacknowledged span, if the subscription was accepted. Call it at the end, before take_backlog.

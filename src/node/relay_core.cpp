@@ -19,6 +19,7 @@ RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const
       region_(config->find_node(environment.credentials.get_identity().name)->region),
       feeds_(feeds),
       peers_(peers),
+      endpoint_(worker.get_endpoint()),
       router_(environment, worker.get_endpoint(), *this,
               [&worker](const std::string& name) { return worker.find_node_link(name); }) {
   if (role_ == Role::kIngest) {
@@ -83,7 +84,9 @@ void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
     node_names_[peer] = identity.name;
     node_peers_[identity.name] = peer;
   } else if (role_ == Role::kEdge) {
-    report_forwarder_.add_client(peer, identity.name);
+    report_forwarder_.add_client(peer, identity.name, [this, identity](Instant time) {
+      return endpoint_.is_revoked_or_expired(time, identity);
+    });
   }
   if (admission_) admission_->add_peer(now, peer, identity);
 }

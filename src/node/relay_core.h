@@ -73,6 +73,7 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   std::shared_ptr<const NetworkConfig> config_;
   FeedTable& feeds_;
   DownstreamPeers& peers_;
+  const Endpoint& endpoint_;
   UpstreamRouter router_;
   std::optional<PublisherGate> gate_;
   std::unique_ptr<RelayAdmissionService> admission_;

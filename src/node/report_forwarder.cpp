@@ -10,6 +10,10 @@ constexpr Duration kMaxRepetitionAge = 10min;
 // The connection passes on no report that is later.
 constexpr Duration kLastReportTimeout = 10s;
 constexpr size_t kMaxFinalReportCount = 20'000;
+// As long as the gateways count a silent subscription.
+constexpr Duration kMaxLostClientAge = 1h;
+constexpr size_t kMaxLostClientCount = 5000;
+constexpr Duration kLostClientReviewInterval = 1s;
 // An upper bound for the integers of a ForwardedReport.
 constexpr size_t kEntryOverheadBytes = 22;
 constexpr size_t kMaxBatchBytes = kMaxMessageBytes - 3;
@@ -23,18 +27,39 @@ size_t get_entry_bytes(const std::string& client, Bytes message) {
 void ReportForwarder::remove_client(Instant now, PeerId peer, CloseReason reason) {
   auto client = clients_.extract(peer);
   if (!client) return;
-  // A client that has lost its rights may send no final report.
+  Client& state = client.mapped();
+  // These reasons also occur if this edge's certificate is at fault.
   if (reason == CloseReason::kRevoked || reason == CloseReason::kExpired) {
-    add_entry(now, peer, rejected_clients_[peer] = {client.mapped().name, {}, now});
+    rejected_clients_[peer] = {state.name, {}, now};
     rejection_time_ = now;
   }
-  repeat_final_report(now, peer, std::move(client.mapped()));
+  const bool has_ended = repeat_final_report(now, peer, state);
+  if (state.last_report.empty() || !state.is_rejected) return;
+  if (state.is_rejected(now)) return add_entry(now, peer, {state.name, {}, now});
+  if (has_ended) return;
+  if (lost_clients_.size() == kMaxLostClientCount) lost_clients_.pop_front();
+  lost_clients_.emplace_back(peer, Client{state.name, {}, now, std::move(state.is_rejected)});
 }
 
-void ReportForwarder::repeat_final_report(Instant now, PeerId peer, Client client) {
+// Returns false unless the last report of `client` is final.
+bool ReportForwarder::repeat_final_report(Instant now, PeerId peer, const Client& client) {
   const auto report = decode_message<DeliveryReport>(client.last_report);
-  if (report && report->is_final && final_reports_.size() < kMaxFinalReportCount)
-    final_reports_.emplace(now + kFirstRepetitionAge, std::pair{peer, std::move(client)});
+  if (!report || !report->is_final) return false;
+  if (final_reports_.size() < kMaxFinalReportCount) {
+    final_reports_.emplace(now + kFirstRepetitionAge,
+                           std::pair{peer, Client{client.name, client.last_report, client.report_time}});
+  }
+  return true;
+}
+
+void ReportForwarder::review_lost_clients(Instant now) {
+  lost_client_review_time_ = now + kLostClientReviewInterval;
+  std::erase_if(lost_clients_, [&](const auto& entry) {
+    const auto& [peer, client] = entry;
+    if (!client.is_rejected(now)) return now - client.report_time > kMaxLostClientAge;
+    add_entry(now, peer, {client.name, {}, now});
+    return true;
+  });
 }
 
 bool ReportForwarder::add_last_report(Instant now, PeerId peer, Bytes message) {
@@ -71,6 +96,7 @@ void ReportForwarder::add_entry(Instant now, PeerId peer, const Client& client) 
 
 Instant ReportForwarder::poll(Instant now) {
   if (!rejected_clients_.empty() && now - rejection_time_ > kLastReportTimeout) rejected_clients_.clear();
+  if (now >= lost_client_review_time_) review_lost_clients(now);
   while (!final_reports_.empty() && final_reports_.begin()->first <= now) {
     auto entry = final_reports_.extract(final_reports_.begin());
     const auto& [peer, client] = entry.mapped();

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -14,10 +15,15 @@ namespace feedrelay {
 
 class ReportForwarder {
  public:
+  // Returns true if a client's certificate is revoked or has expired.
+  using RejectionCheck = std::function<bool(Instant now)>;
+
   // `send_batch` sends its argument to every gateway of the region.
   explicit ReportForwarder(std::function<void(Bytes message)> send_batch) : send_batch_(std::move(send_batch)) {}
 
-  void add_client(PeerId peer, const std::string& name) { clients_[peer].name = name; }
+  void add_client(PeerId peer, const std::string& name, RejectionCheck is_rejected = {}) {
+    clients_[peer] = {.name = name, .is_rejected = std::move(is_rejected)};
+  }
   void remove_client(Instant now, PeerId peer, CloseReason reason);
   bool has_client(PeerId peer) const { return clients_.contains(peer); }
   // Returns false if `peer` is no client, or `message` is too long for a batch. A client that has just lost its rights
@@ -28,12 +34,14 @@ class ReportForwarder {
  private:
   struct Client {
     std::string name;
-    Buffer last_report;
-    Instant report_time;
+    Buffer last_report{};
+    Instant report_time{};
+    RejectionCheck is_rejected{};
   };
 
   void add_entry(Instant now, PeerId peer, const Client& client);
-  void repeat_final_report(Instant now, PeerId peer, Client client);
+  bool repeat_final_report(Instant now, PeerId peer, const Client& client);
+  void review_lost_clients(Instant now);
   bool add_last_report(Instant now, PeerId peer, Bytes message);
   void flush(Instant now);
 
@@ -43,7 +51,11 @@ class ReportForwarder {
   Instant rejection_time_ = kLongAgo;                     // Of the last one.
   // By the time of their next repetition. Their senders have left, and the gateways may be restarting.
   std::multimap<Instant, std::pair<PeerId, Client>> final_reports_;
-  ReportBatch batch_;  // Until the flush, each `wait` holds the time of arrival.
+  // Those that have left without a final report, oldest first. The gateways count them as affected while they have
+  // rights.
+  std::deque<std::pair<PeerId, Client>> lost_clients_;
+  Instant lost_client_review_time_ = kLongAgo;  // Of the next review.
+  ReportBatch batch_;                           // Until the flush, each `wait` holds the time of arrival.
   size_t batch_bytes_ = 0;
   Instant flush_time_ = kNever;
 };

@@ -348,7 +348,10 @@ class Subscriber::State final : public SubscriberHost {
     delivery_time_ = now;
     has_reachable_edge_ = target != nullptr;
     if (target == nullptr) return;
-    if (report) target->send_message(*report);
+    if (report) {
+      target->send_message(*report);
+      reporter_.note_report_sent(now);
+    }
     if (resender_.get_reports().empty()) return;
     for (const Buffer& message : resender_.poll(now, environment_.get_wall_time(now))) target->send_message(message);
   }

@@ -156,24 +156,26 @@ WallTime Attribution::find_last_packet_time(const Event& off_air) const {
 }
 
 // A venue's failure explains no gap that began after the slots of its end, and a silent encoder has no missed packets.
-// It overrides a holder's fault only for the packets that cannot have left the venue before their slots.
+// It overrides another fault only for the packets that cannot have left the venue before their slots.
 void Attribution::add_venue_windows(const Record& record, Outcome reported, WallTime start,
                                     std::vector<Window>& windows) const {
   const auto first_index = std::ssize(windows);
   std::vector<Window> exact_windows;
   std::set<std::string> route_regions;
   for (const EventKind kind : {EventKind::kEncoderSilent, EventKind::kPublisherLost, EventKind::kVenueUnreachable}) {
-    if (kind == EventKind::kEncoderSilent && record.gap_packets > 0) continue;
+    const bool is_silence = kind == EventKind::kEncoderSilent;
     for (const Event& event : events_.find_events(kind, record.subject)) {
       const WallTime first_slot = event.start + get_delay(event.start);
       const WallTime last_slot = event.end + get_delay(event.end);
       if (start >= last_slot) continue;
-      if (reported <= Outcome::kNetwork) {
+      if (reported <= Outcome::kNetwork && !(is_silence && record.gap_packets > 0)) {
         windows.push_back({event.start - kDetectionTime, last_slot + kRecoveryTime, {Outcome::kVenue, &event}});
         exact_windows.push_back({first_slot, last_slot, {Outcome::kVenue, &event}});
         if (event.region != record.region) route_regions.insert({event.region, record.region});
       } else if (first_slot < event.end) {
-        windows.push_back({first_slot, event.end, {Outcome::kVenue, &event}});
+        // No packet of a silence is repaired after its end.
+        windows.push_back({first_slot, is_silence ? last_slot : event.end, {Outcome::kVenue, &event}});
+        exact_windows.push_back(windows.back());
       }
     }
   }

@@ -11,12 +11,39 @@ constexpr Duration kMaxInheritanceAge = kMaxCheckpointInterval + 15s;
 
 }  // namespace
 
+std::string get_link_name(const std::string& edge, const std::string& gateway) {
+  return "link from " + edge + " to " + gateway;
+}
+
 void EventRecorder::receive_heartbeat(Instant now, const NodeConfig& node, Heartbeat heartbeat) {
   Node& state = nodes_[node.name];
   heartbeat.run_age = std::max<Duration>(heartbeat.run_age, 0s);
+  if (node.role == Role::kEdge) {
+    if (state.direct_heard_time != kLongAgo && state.direct_heartbeat.run_id == heartbeat.run_id)
+      direct_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.direct_heartbeat.run_age);
+    state.direct_heartbeat = heartbeat;
+    state.direct_heard_time = now;
+  }
+  update_node(now, node, std::move(heartbeat));
+}
+
+void EventRecorder::receive_relayed_heartbeat(Instant now, const NodeConfig& edge, Heartbeat heartbeat) {
+  const Node& state = nodes_[edge.name];
+  heartbeat.run_age = std::max<Duration>(heartbeat.run_age, 0s);
+  const bool is_outdated = state.heard_time != kLongAgo && state.heartbeat.run_id == heartbeat.run_id
+                               ? heartbeat.run_age <= state.heartbeat.run_age
+                               : heartbeat.run_id == state.previous_run_id;
+  if (!is_outdated) update_node(now, edge, std::move(heartbeat));
+}
+
+void EventRecorder::update_node(Instant now, const NodeConfig& node, Heartbeat heartbeat) {
+  Node& state = nodes_[node.name];
   if (state.heard_time != kLongAgo && state.heartbeat.run_id != heartbeat.run_id) {
-    state.interruption_start = state.heard_time;
+    state.interruption_start = std::min(state.heard_time, state.interruption_start.value_or(kNever));
+    state.previous_run_id = state.heartbeat.run_id;
   } else if (state.heard_time != kLongAgo && node.role == Role::kEdge) {
+    // The relayed copy of a later heartbeat may have arrived first.
+    heartbeat.run_age = std::max(heartbeat.run_age, state.heartbeat.run_age);
     // By the edge's clock, so that a late thread of this gateway causes no silence.
     edge_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.heartbeat.run_age);
   }
@@ -146,6 +173,7 @@ void EventRecorder::record_edge_interruptions(const ClockReading& time, const Ne
   });
   applied_change_ = ledger_.get_last_change();
   edge_silences_.expire(time.now);
+  direct_silences_.expire(time.now);
   // A shorter interruption is repaired before the slots.
   for (const EdgeSilences::Silence& silence : edge_silences_.take_interruptions(config.delay / 3)) {
     if (!is_leader_ || silence.start < leadership_time_) continue;
@@ -171,7 +199,7 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
   }
   std::erase_if(edges, [&](const auto& entry) {
     return entry.second.failing_clients.size() < 2 &&
-           !edge_silences_.find_loss_start(time.now, std::string(entry.first));
+           !direct_silences_.find_loss_start(time.now, std::string(entry.first));
   });
   if (edges.empty()) return;
   for (const auto& [series, record] : ledger_.get_current_records()) {
@@ -181,7 +209,7 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
   for (const auto& [name, edge] : edges) {
     if (edge.failing_count <= 2 * edge.delivering_count || !is_reachable(time.now, std::string(name))) continue;
     conditions[{EventKind::kEdgeImpaired, std::string(name)}] =
-        time.to_wall_time(edge_silences_.find_loss_start(time.now, std::string(name)).value_or(time.now));
+        time.to_wall_time(direct_silences_.find_loss_start(time.now, std::string(name)).value_or(time.now));
   }
 }
 
@@ -243,6 +271,9 @@ void EventRecorder::find_node_conditions(const ClockReading& time, const Network
     } else if (now - heard_time > kOverdueTime) {
       send_(node.name, encode_message(HeartbeatRequest{}));
     }
+    const Instant direct_time = std::max({nodes_[node.name].direct_heard_time, listen_time_, config_time});
+    if (node.role == Role::kEdge && heard_time - direct_time > kShortNodeTimeout && now - heard_time <= timeout)
+      conditions[{EventKind::kPathDown, get_link_name(node.name, name_)}] = time.to_wall_time(direct_time);
   }
 }
 

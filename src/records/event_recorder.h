@@ -11,6 +11,9 @@
 
 namespace feedrelay {
 
+// The subject of an EventKind::kPathDown while only other gateways than `gateway` hear `edge`.
+std::string get_link_name(const std::string& edge, const std::string& gateway);
+
 class EventRecorder {
  public:
   EventRecorder(Ledger& ledger, const NodeConfig& gateway, uint64_t seed, Instant now, SendToNode send)
@@ -25,6 +28,8 @@ class EventRecorder {
   // Call it with each `config` before a review gets it.
   void apply_config(Instant now, const NetworkConfig& config) { config_times_.apply_config(now, config); }
   void receive_heartbeat(Instant now, const NodeConfig& node, Heartbeat heartbeat);
+  // Another gateway has received `heartbeat` from `edge`.
+  void receive_relayed_heartbeat(Instant now, const NodeConfig& edge, Heartbeat heartbeat);
   void receive_inputs(Instant now, const FeedInputs& inputs);
   // A gateway of `region` has answered.
   void mark_region_heard(Instant now, const std::string& region) { region_times_[region] = now; }
@@ -43,13 +48,17 @@ class EventRecorder {
  private:
   struct Node {
     Heartbeat heartbeat;
-    Instant heard_time = kLongAgo;
+    Instant heard_time = kLongAgo;  // Directly or through another gateway.
+    std::optional<uint64_t> previous_run_id;
+    Heartbeat direct_heartbeat;  // Edges only.
+    Instant direct_heard_time = kLongAgo;
     Instant run_start_time = kNever;
     std::optional<Instant> interruption_start;  // Of a restart that no review has seen yet.
   };
   using EventKey = std::pair<EventKind, std::string>;
   using Conditions = std::map<EventKey, WallTime>;  // With their start.
 
+  void update_node(Instant now, const NodeConfig& node, Heartbeat heartbeat);
   Instant get_heard_time(const std::string& node) const;
   Duration get_idle_time(Instant now) const;
   Duration get_short_timeout(Instant now) const;
@@ -68,8 +77,9 @@ class EventRecorder {
   FeedRecorder feeds_;
   ConfigTimes config_times_;
   PathMonitor paths_;
-  EdgeSilences edge_silences_;
-  uint64_t applied_change_ = 0;  // To edge_silences_.
+  EdgeSilences edge_silences_;    // In which no gateway heard the edge.
+  EdgeSilences direct_silences_;  // In which this one did not.
+  uint64_t applied_change_ = 0;   // To edge_silences_.
   SendToNode send_;
   std::map<std::string, Node> nodes_;
   std::map<std::string, Instant> region_times_;

@@ -36,7 +36,7 @@ enum class EventKind : uint8_t {
   kOnAir,         // From a publisher's first packet to its last.
   kFeedEnded,     // The moment at which a publisher declared its feed off air.
   kRegionActive,  // The region's leader was recording. `silence` is the network's delay.
-  kPathDown,      // No evidence. One path is down while another between the same ends works.
+  kPathDown,      // No evidence. One path is down while another between the same ends, or to another gateway, works.
 };
 
 constexpr bool is_evidence_kind(EventKind kind) {
@@ -106,8 +106,9 @@ struct Record {
   }
 
  private:
-  std::tuple<bool, Duration, RecordStatus> get_version() const {
-    return {status >= RecordStatus::kClosed, duration, status};
+  // Of two gateways that abandon a subscription, the earlier prevails.
+  std::tuple<bool, Duration, RecordStatus, Duration> get_version() const {
+    return {status >= RecordStatus::kClosed, duration, status, status == RecordStatus::kAbandoned ? -silence : 0s};
   }
 };
 

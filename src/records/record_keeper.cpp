@@ -63,7 +63,8 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
     if (!is_local) events_.mark_region_heard(time.now, sender.region);
   } else if (const auto batch = decode_message<ReportBatch>(message); batch && sender.role == Role::kEdge) {
     // The leader then depends on this gateway for the edge's reports.
-    const bool publishes_all = has_event(EventKind::kNodeUnreachable, peer);
+    const bool publishes_all = has_event(EventKind::kNodeUnreachable, peer) ||
+                               has_event(EventKind::kPathDown, get_link_name(peer, find_leader(time.now).name));
     if (!is_stale) subscriptions_.receive_batch(time, *config_, peer, *batch, publishes_all);
   } else if (const auto inputs = decode_message<FeedInputs>(message); inputs && is_local && !is_stale) {
     const bool is_direct = inputs->ingest == peer;
@@ -72,7 +73,12 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
     const NodeConfig& leader = find_leader(time.now);
     if (is_direct && leader.name != self_.name) send_(leader.name, Buffer(message.begin(), message.end()));
   } else if (auto heartbeat = decode_message<Heartbeat>(message); heartbeat && is_local) {
+    if (sender.role == Role::kEdge && !is_stale) relay_heartbeat({peer, *heartbeat});
     receive_heartbeat(time.now, sender, std::move(*heartbeat));
+  } else if (auto relayed = decode_message<RelayedHeartbeat>(message); relayed && is_local) {
+    const auto edge = nodes_.find(relayed->edge);
+    if (sender.role == Role::kGateway && edge != nodes_.end() && edge->second->role == Role::kEdge)
+      events_.receive_relayed_heartbeat(time.now, *edge->second, std::move(relayed->heartbeat));
   } else if (decode_message<HeartbeatRequest>(message)) {
     send_(peer, encode_heartbeat(time.now));
   } else if (const auto feeds = decode_message<OffAirFeeds>(message); feeds && sender.role == Role::kGateway) {
@@ -96,6 +102,14 @@ void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Hear
     }
   }
   events_.receive_heartbeat(now, sender, std::move(heartbeat));
+}
+
+void RecordKeeper::relay_heartbeat(const RelayedHeartbeat& heartbeat) {
+  if (self_.role != Role::kGateway) return;
+  for (const NodeConfig* gateway : gateways_.at(self_.region)) {
+    if (gateway->name == self_.name) return;
+    send_(gateway->name, encode_message(heartbeat));
+  }
 }
 
 void RecordKeeper::detect_pause(Instant now) {

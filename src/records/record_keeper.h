@@ -39,6 +39,7 @@ class RecordKeeper {
   std::set<std::string> find_off_air_feeds(Instant now) const;
 
  private:
+  void relay_heartbeat(const RelayedHeartbeat& heartbeat);
   void detect_pause(Instant now);
   Buffer encode_heartbeat(Instant now) const;
   void send_to_gateways(const Buffer& message);

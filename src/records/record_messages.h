@@ -73,6 +73,18 @@ struct Heartbeat {
   }
 };
 
+// An edge's Heartbeat, from a gateway to those of its region that precede it as leader.
+struct RelayedHeartbeat {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 9;
+  std::string edge;
+  Heartbeat heartbeat;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(edge, heartbeat);
+  }
+};
+
 // Requests an overdue Heartbeat.
 struct HeartbeatRequest {
   static constexpr uint8_t kType = kFirstRecordMessageType + 1;

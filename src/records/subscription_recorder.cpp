@@ -45,7 +45,7 @@ bool is_valid_report(const DeliveryReport& report, const NetworkConfig& config) 
 void SubscriptionRecorder::receive_batch(const ClockReading& time, const NetworkConfig& config, const std::string& edge,
                                          const ReportBatch& batch, bool publishes_all) {
   for (const ForwardedReport& forwarded : batch.reports) {
-    if (forwarded.message.empty()) rejected_clients_.emplace(forwarded.client, edge);
+    if (forwarded.message.empty()) rejected_clients_.emplace(forwarded.client, edge, forwarded.peer);
     const auto report = decode_message<DeliveryReport>(forwarded.message);
     if (!report || (!publishes_all && extend_record(time.now, forwarded, *report))) continue;
     if (is_valid_report(*report, config)) record_report(time, edge, forwarded, *report, publishes_all);
@@ -143,7 +143,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
     subscription.checkpoint_time = time.now;
     ledger_.publish({series, report.spans.back().index});
   }
-  if (is_leader_) acknowledge_spans(time.now, report, subscription);
+  if (is_leader_ || publishes_all) acknowledge_spans(time.now, report, subscription);
 }
 
 void SubscriptionRecorder::acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription) {
@@ -184,10 +184,16 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
     return entry.second.record == nullptr && time.now - entry.second.heard_time > 2 * kSilenceTimeout;
   });
   std::vector<const Record*> silent_records;
-  for (const auto& [series, subscription] : subscriptions_) {
+  for (auto& [series, subscription] : subscriptions_) {
     if (subscription.record == nullptr) continue;
-    if (!rejected_clients_.empty() && rejected_clients_.contains({series.client, subscription.edge})) {
-      ledger_.merge(change_status(*subscription.record, RecordStatus::kAbandoned));
+    // It goes on at another edge, with a renewed certificate.
+    if (subscription.rejection_time && subscription.heard_time > *subscription.rejection_time + kOverdueTime)
+      subscription.rejection_time.reset();
+    if (!rejected_clients_.empty() && rejected_clients_.contains({series.client, subscription.edge, subscription.peer}))
+      subscription.rejection_time = time.now;
+    // Until the timeout, its final report may be under way.
+    if (subscription.rejection_time && time.now - subscription.heard_time > kSilenceTimeout) {
+      abandon_rejected(time, subscription);
     } else if (is_leader && time.now - subscription.heard_time > kOverdueTime) {
       review_overdue(time.now, config, subscription);
       if (subscription.record->status == RecordStatus::kSilent) silent_records.push_back(subscription.record.get());
@@ -195,6 +201,18 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
   }
   rejected_clients_.clear();
   if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
+}
+
+// A subscription that was silent before its rejection stays affected until then.
+void SubscriptionRecorder::abandon_rejected(const ClockReading& time, const Subscription& subscription) {
+  const Record& record = *subscription.record;
+  Record abandoned = change_status(record, RecordStatus::kAbandoned);
+  if (record.status == RecordStatus::kSilent ||
+      *subscription.rejection_time - std::max(subscription.heard_time, listen_time_) > kSilenceTimeout) {
+    abandoned.silence =
+        std::clamp<Duration>(time.to_wall_time(*subscription.rejection_time) - record.get_end(), 0s, kMaxSilence);
+  }
+  ledger_.merge(abandoned);
 }
 
 void SubscriptionRecorder::review_overdue(Instant now, const NetworkConfig& config, const Subscription& subscription) {

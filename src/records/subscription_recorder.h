@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
 
 #include "base/token_bucket.h"
 #include "records/ledger.h"
@@ -22,10 +23,11 @@ class SubscriptionRecorder {
   SubscriptionRecorder(Ledger& ledger, std::string region, SendToNode send)
       : ledger_(ledger), region_(std::move(region)), send_(std::move(send)) {}
 
-  // With `publishes_all`, every report is a change of the ledger, and not only those that change a state.
+  // `publishes_all` is for an edge that the leader does not hear. Every report is then a change of the ledger, and not
+  // only those that change a state, and this gateway acknowledges them.
   void receive_batch(const ClockReading& time, const NetworkConfig& config, const std::string& edge,
                      const ReportBatch& batch, bool publishes_all);
-  // Call it several times a second. Only the region's leader acknowledges and marks silence.
+  // Call it several times a second. Only the region's leader marks silence.
   void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
   // This node could not have received reports until now.
   void restart_timeouts(Instant now) { listen_time_ = now; }
@@ -42,7 +44,8 @@ class SubscriptionRecorder {
     // The spans before this index have been recorded since closed_time.
     uint32_t closed_end = 0;
     Instant closed_time;
-    bool is_replacement = false;  // It has ended the silence of an earlier subscription.
+    std::optional<Instant> rejection_time;  // When its edge closed the connection, because the rights had ended.
+    bool is_replacement = false;            // It has ended the silence of an earlier subscription.
   };
   struct RecordLimit {
     TokenBucket bucket;
@@ -57,6 +60,7 @@ class SubscriptionRecorder {
                      const DeliveryReport& report, bool publishes_all);
   void acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription);
   void apply_changes(Instant now);
+  void abandon_rejected(const ClockReading& time, const Subscription& subscription);
   void review_overdue(Instant now, const NetworkConfig& config, const Subscription& subscription);
   void abandon_silent(WallTime now, const std::vector<const Record*>& silent_records);
 
@@ -65,7 +69,8 @@ class SubscriptionRecorder {
   SendToNode send_;
   absl::flat_hash_map<SeriesKey, Subscription> subscriptions_;
   uint64_t applied_change_ = 0;
-  std::set<std::pair<std::string, std::string>> rejected_clients_;       // With their edges, since the last review.
+  std::set<std::tuple<std::string, std::string, PeerId>>
+      rejected_clients_;  // With their connections, since the last review.
   std::map<std::pair<std::string, PeerId>, RecordLimit> record_limits_;  // By edge and connection.
   std::map<std::string, TokenBucket> client_buckets_;  // For the records that a connection has not earned.
   Instant listen_time_ = kLongAgo;

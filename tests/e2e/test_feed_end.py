@@ -92,7 +92,7 @@ def test_the_totals_include_the_last_packets_before_a_revocation(network, live_f
     run_feedrelay("revoke", "--config", network.config_path, "site")
     network.processes.pop("site").wait(30)
     wait_for_view(network, lambda view: view["subscriptions"] == 1, "the subscription has ended")
-    wait_until(lambda: list_released_bytes(network) == [output_path.stat().st_size], "the report has every byte")
+    assert list_released_bytes(network) == [output_path.stat().st_size]
 
 
 def test_the_next_run_sends_the_report_of_a_subscriber_that_exited_while_cut_off(network, live_feed):

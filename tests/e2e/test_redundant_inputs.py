@@ -125,20 +125,24 @@ def test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back(netw
     assert not read_events(subscriber_events_path, "signal_lost")
     expected_events = [("input_lost", 0), ("input_switched", 1), ("input_restored", 0), ("input_switched", 0)]
     assert sorted(list_input_events(events_path)) == sorted(expected_events)
-    # The last frame before each switch may be cut short. ffmpeg's H.264 decoder can then spoil the next keyframe
-    # interval, although that is intact. So each run also gets a decoder of its own.
+    played_frames = read_decoded_frames()
     runs = split_by_encoder(list(received.datagrams), clips[1])
     assert len(runs) == 3
-    played_frames = set(read_decoded_frames())
+    expected_frames, excused_indices = [], set()
     for index, (run, source_frames) in enumerate(zip(runs, (main_frames, backup_frames, main_frames))):
         run_path = tmp_path / f"run-{index}.ts"
         run_path.write_bytes(b"".join(run))
-        frames = read_frame_hashes(run_path)[:-1]
-        assert find_run(frames, source_frames) % FRAME_RATE == 0
-        # The playing decoder lags behind the recording.
-        played_indices = [position for position, frame in enumerate(frames) if frame in played_frames]
-        expected_end = played_indices[-1] + 1 if index == 2 else len(frames)
-        assert played_frames.issuperset(frames[FRAME_RATE if index > 0 else 0 : expected_end])
+        frames = read_frame_hashes(run_path)
+        first_index = find_run(frames[:-1], source_frames)
+        assert first_index % FRAME_RATE == 0
+        expected_frames += frames
+        # The last frame before a switch may be truncated. Only then can ffmpeg's H.264 decoder corrupt the next
+        # keyframe interval, which the separate decoding of that run shows to be intact.
+        if frames[-1] != source_frames[first_index + len(frames) - 1]:
+            excused_indices.update(range(len(expected_frames) - 1, len(expected_frames) + FRAME_RATE))
+    # The playing decoder lags behind the recording, but has reached the last run.
+    assert len(expected_frames) - len(frames) < len(played_frames) <= len(expected_frames)
+    assert {index for index, frame in enumerate(played_frames) if frame != expected_frames[index]} <= excused_indices
 
 
 def test_merged_legs_leave_two_subscribers_on_time_as_identical_rtp(network, tmp_path):

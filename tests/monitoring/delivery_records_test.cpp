@@ -123,6 +123,74 @@ TEST_F(DeliveryRecordsTest, ALeaderThatLosesAnEdgeReliesOnItsSibling) {
   EXPECT_THAT(seen_outages_, IsEmpty());
 }
 
+TEST_F(DeliveryRecordsTest, AnEdgeThatOnlyTheLeaderHasLostExplainsNoGap) {
+  is_cut_ = [](const std::string& from, const std::string& to) { return from == "b-gateway-0" && to == "b-edge"; };
+  run_for(12s);
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  run_for(10s);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  is_cut_ = [](auto&, auto&) { return false; };
+  run_for(10s);
+  EXPECT_THAT(seen_outages_, ElementsAre("last_mile: far"));
+  EXPECT_THAT(list_causes("far"), ElementsAre("last_mile"));
+  const json events = create_report({})["events"];
+  ASSERT_EQ(events.size(), 1) << events;
+  EXPECT_EQ(events[0]["detail"], "link from b-edge to b-gateway-0 is down");
+  EXPECT_FALSE(events[0]["end"].is_null());
+}
+
+TEST_F(DeliveryRecordsTest, AnEdgeThatDiesAfterTheLeaderHasLostItExplainsAGap) {
+  is_cut_ = [](const std::string& from, const std::string& to) { return from == "b-gateway-0" && to == "b-edge"; };
+  run_for(12s);
+  keepers_.erase("b-edge");
+  run_for(10s);
+  EXPECT_THAT(seen_outages_, ElementsAre("network: far"));
+}
+
+TEST_F(DeliveryRecordsTest, ASiblingAcknowledgesTheSpansOfAnEdgeThatTheLeaderHasLost) {
+  size_t message_count = 0;
+  is_cut_ = [](const std::string& from, const std::string& to) { return from == "b-gateway-0" && to == "b-edge"; };
+  run_for(5s);
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  for (int step = 0; step < 100; ++step) {
+    run_for(kStep);
+    for (const Message& message : messages_) {
+      const auto acknowledgement = decode_message<DeliveryAcknowledgement>(message.bytes);
+      if (acknowledgement && acknowledgement->end_index == 1 && message.sender == "b-gateway-1") ++message_count;
+    }
+  }
+  EXPECT_GT(message_count, 0);
+}
+
+TEST_F(DeliveryRecordsTest, ARevocationEndsTheGapOfACutOffSubscriberWithoutErasingIt) {
+  subscribers_[1].is_reporting = false;
+  run_for(10s);
+  forward_report(subscribers_[1], {});
+  run_for(20s);
+  EXPECT_THAT(list_outages(), IsEmpty());
+  EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["gap_seconds_by_cause"]["unreported"], 10.5, 0.8);
+}
+
+TEST_F(DeliveryRecordsTest, ARevokedSubscriptionWaitsForItsFinalReportAndHasNoGapWithoutOne) {
+  subscribers_[1].is_reporting = false;
+  forward_report(subscribers_[1], {});
+  run_for(1500ms);
+  EXPECT_EQ(create_view().counts.total, 2);
+  run_for(5s);
+  EXPECT_EQ(create_view().counts.total, 1);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+  EXPECT_THAT(list_causes("far"), IsEmpty());
+}
+
+TEST_F(DeliveryRecordsTest, ARejectionDoesNotEndASubscriptionThatKeepsReporting) {
+  forward_report(subscribers_[1], {});
+  run_for(10s);
+  EXPECT_EQ(create_view().counts.total, 2);
+  subscribers_[1].is_reporting = false;
+  run_for(10s);
+  EXPECT_THAT(list_outages(), ElementsAre("unreported: far"));
+}
+
 TEST_F(DeliveryRecordsTest, AnOffAirFeedIsNoOutageWhenItsVenueShutsDownOrItsLeaderDies) {
   publishers_[0].state = PublisherState::kStopped;
   run_for(config_->delay);

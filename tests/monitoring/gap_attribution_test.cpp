@@ -217,6 +217,21 @@ TEST_F(GapAttributionTest, ASilentEncoderExplainsNoMissedPacket) {
   EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["network"], 7);
 }
 
+TEST_F(GapAttributionTest, ASilentEncoderDuringAnotherFaultHasItsSlotsAndNoneOfTheMissedPackets) {
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(12s);
+  publishers_[0].state = PublisherState::kSending;
+  run_for(20s);
+  for (const auto& [state, cause] : {std::pair{kLastMile, "last_mile"}, {kHost, "host"}, {kNetwork, "network"}}) {
+    spans_.clear();
+    add_span(state, 7500ms, 29500ms, 1000);
+    const json totals = create_totals(*config_);
+    EXPECT_NEAR(totals["gap_seconds_by_cause"]["venue"], 12, 0.5) << cause;
+    EXPECT_NEAR(totals["gap_seconds_by_cause"][cause], 10, 0.5) << cause;
+    EXPECT_EQ(totals["gap_packets"], 1000);
+  }
+}
+
 TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
   for (int second = 0; second < 8; ++second)
     add_span(second % 2 == 0 ? kOutput : kHost, second * 1s, (second + 1) * 1s, 1);

@@ -113,6 +113,18 @@ TEST_F(DeliveryReporterTest, TheWaitForTheRefusalAfterARejectionIsNoGap) {
   EXPECT_EQ(last_report_.age, 11'900ms);
 }
 
+TEST_F(DeliveryReporterTest, ARefusalWithdrawsNoSpanThatAnotherEdgeHasReceived) {
+  reporter_.note_rejection(now_);
+  edge_ = "standby";
+  run_for(500ms);
+  reporter_.note_report_sent(now_);
+  reporter_.discard_spans_after_rejection();
+  receive_report(reporter_.finish().value());
+  ASSERT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kDelivering));
+  EXPECT_EQ(last_report_.spans.back().index, 2);
+  EXPECT_EQ(spans_[1].released_bytes + spans_[2].released_bytes, released_bytes_);
+}
+
 TEST_F(DeliveryReporterTest, ARejectionThatAnotherEdgeContradictsHidesNoLaterGap) {
   const Offer offer;
   link_.offer = &offer;
@@ -287,6 +299,26 @@ TEST(ReportForwarder, RepeatsOnlyAFinalReportAfterItsSenderHasLeft) {
   EXPECT_EQ(reports[0].peer, PeerId{2});
   EXPECT_EQ(reports[0].wait, last_time - start);
   EXPECT_GT(reports[0].wait, 10min);
+}
+
+TEST(ReportForwarder, ReportsTheEndOfALostClientsRightsOnceAndNotThatOfItsOwn) {
+  // The second reason stands for the expiry of the edge's certificate.
+  for (const CloseReason reason : {CloseReason::kClosedByPeer, CloseReason::kExpired}) {
+    const Instant start{1h};
+    std::vector<Instant> rejection_times;
+    Instant now = start;
+    ReportForwarder forwarder([&](Bytes message) {
+      const ReportBatch batch = decode_message<ReportBatch>(message).value();
+      for (const ForwardedReport& report : batch.reports) {
+        if (report.message.empty()) rejection_times.push_back(now - report.wait);
+      }
+    });
+    forwarder.add_client(PeerId{1}, "holder", [&](Instant time) { return time >= start + 30s; });
+    forwarder.add_report(start, PeerId{1}, encode_message(DeliveryReport{1, "feed", 1s, false, {{}}}));
+    forwarder.remove_client(start, PeerId{1}, reason);
+    for (; now < start + 60s; now += 100ms) forwarder.poll(now);
+    EXPECT_THAT(rejection_times, ElementsAre(start + 30s));
+  }
 }
 
 TEST(OutputLossCounter, CountsTheWorstOutputOfEachEpisode) {

@@ -1,0 +1,19 @@
+# Revoking a cut-off subscriber erased its gap, or let it grow for an hour
+
+**Found by** the independent clients test (model-run), as a lead.
+
+**How it shows.** A revocation 5 or 8 s into an access cut left no gap and an availability of 100%. After 25 s, the gap grew beyond the revocation.
+
+**Cause.** A gateway ended a rejected subscription at its last report. An edge reported a rejection only for an open connection, and also when its
+own certificate was at fault. The subscription also ended before its final report could arrive, so the totals were briefly incomplete.
+And a final report omitted the span at the standby edge, which had already been recorded and so stayed open.
+
+**Fix.** A subscription that was silent ends at the rejection, and any other one with its final report or after 3 s. An edge checks the
+certificates of the clients that it has lost once a second, for an hour. A refusal discards only spans that were never sent.
+
+**Test.** `ARefusalWithdrawsNoSpanThatAnotherEdgeHasReceived`,
+`ARevocationEndsTheGapOfACutOffSubscriberWithoutErasingIt`, `ARevokedSubscriptionWaitsForItsFinalReportAndHasNoGapWithoutOne`,
+`ARejectionDoesNotEndASubscriptionThatKeepsReporting`, `ReportsTheEndOfALostClientsRightsOnceAndNotThatOfItsOwn`,
+`test_the_totals_include_the_last_packets_before_a_revocation`.
+
+**Cost.** An edge keeps up to 5,000 identities. One that restarts forgets them, and the gap then lasts up to an hour as before.
