@@ -19,5 +19,7 @@ so that a backup can be read alone. Tests: `ANewDiskIsIncompleteUntilEveryArchiv
 `report` exits with 1 until they answer or leave `network.toml`.
 
 **A restart of the whole network** on a later day then failed every report for some seconds, because each archive waited for the other. The reproducer of a monthly
-report showed that. A pending copy now concerns only periods that begin before the archive's first day, and archives that all answer are complete together
+report showed that. A pending copy now concerns only periods that begin before the archive's start, and archives that all answer are complete together
 (`test_archives_that_have_yet_to_copy_from_each_other_are_complete_together`).
+The first version exempted the whole current day, which gateways that have restarted lack too (found by the independent check of these fixes, model-run;
+`ANewDiskIsIncompleteUntilItHasTheCurrentDayToo`).

@@ -153,11 +153,6 @@ void RecordService::write_status(StatusReport& report) {
   if (!copy_problem_.empty()) report.add_problem(copy_problem_);
 }
 
-// The gateways supply the day on which this archive has started.
-bool RecordService::needs_past_days(const RecordQuery& query) const {
-  return format_record_file_name(query.from) < format_record_file_name(start_time_);
-}
-
 Result<std::vector<Record>> RecordService::select_records(const RecordQuery& query) {
   Ledger merged;
   if (files_) {
@@ -172,7 +167,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
     }
   }
   std::unique_lock lock(mutex_);
-  if (!copy_problem_.empty() && needs_past_days(query)) return tl::unexpected(Error{copy_problem_});
+  if (!copy_problem_.empty() && query.from < start_time_) return tl::unexpected(Error{copy_problem_});
   std::vector<Record> recent = keeper_.get_ledger().select_records(query);
   lock.unlock();
   if (!files_) return recent;
@@ -185,7 +180,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
 BodyReader RecordService::encode_records(const RecordQuery& query) {
   const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
   std::unique_lock problem_lock(mutex_);
-  const std::string copy_problem = needs_past_days(query) ? copy_problem_ : "";
+  const std::string copy_problem = query.from < start_time_ ? copy_problem_ : "";
   problem_lock.unlock();
   return [this, query, reader, copy_problem, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
           has_ended = false]() mutable -> std::optional<Buffer> {

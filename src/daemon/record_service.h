@@ -35,7 +35,6 @@ class RecordService {
   Result<std::string> format_report(const RecordQuery& query);
 
  private:
-  bool needs_past_days(const RecordQuery& query) const;
   Result<std::vector<Record>> select_records(const RecordQuery& query);
   void route_envelope(const std::string& sender, ArchiveEnvelope envelope);
   void load_records();
@@ -45,7 +44,7 @@ class RecordService {
 
   std::string node_name_;
   Role role_;
-  WallTime start_time_;
+  WallTime start_time_;  // A period from this time on needs no other archive's files.
   SendToNode send_;
   std::mutex mutex_;  // Guards the members before report_mutex_.
   std::shared_ptr<const NetworkConfig> config_;

@@ -91,7 +91,7 @@ Instant FileCopier::poll(Instant now, const NetworkConfig& config) {
 
 std::string FileCopier::find_pending_source() const {
   for (const auto& [archive, source] : sources_) {
-    if (source.file_name < first_current_name_ && (source.has_answered || !is_serving_backup())) return archive;
+    if (source.file_name <= first_current_name_ && (source.has_answered || !is_serving_backup())) return archive;
   }
   return "";
 }

@@ -56,6 +56,7 @@ def test_an_archive_with_a_new_disk_fails_the_report_while_the_other_is_down(net
     network.start_nodes(*(name for name in network.get_nodes() if name != archives[0]))
     wait_until(lambda: list(network.directory.glob("*.data/delivery/*.records")), "the archive has today's records")
     assert archives[1] not in read_report(network, expected_status=1)["sources"]
+    run_feedrelay("report", "--config", network.config_path, "--from", "now-60s", expected_status=1)
     run_feedrelay("report", "--config", network.config_path, "--from", "now")
 
 

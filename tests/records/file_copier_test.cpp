@@ -130,6 +130,15 @@ TEST_F(FileCopierTest, ANewDiskIsIncompleteUntilEveryArchiveHasAnswered) {
   EXPECT_EQ(find_pending_source(), "");
 }
 
+TEST_F(FileCopierTest, ANewDiskIsIncompleteUntilItHasTheCurrentDayToo) {
+  append_records("b", 0, 0, 20'000);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(500ms);
+  EXPECT_EQ(find_pending_source(), "b");
+  run_for(1min);
+  EXPECT_EQ(find_pending_source(), "");
+}
+
 TEST_F(FileCopierTest, AnOldDiskIsIncompleteOnceTheNetworkIsKnownToRun) {
   append_records("a", -5, 0, 1);
   start_archive("a");
