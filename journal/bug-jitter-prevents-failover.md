@@ -10,7 +10,11 @@ fail, and a failed spare is no better than the failing link.
 **Fix.** The messages of a train are numbered. A bottleneck keeps their order, so the longest time by which one is overtaken is jitter.
 Up to that much is deducted from the spread, as a least-squares fit of the arrival times indicates. Deducting all of it passed too many choked links.
 
-**Test.** `TrainMeterJitterTest.JitterFailsNoIdleLinkAndPassesNoChokedOne`.
+**A second cause** remained, and the same case still missed 900 to 4,062 packets. A receiver compares the packet counts of consecutive progress messages. One that overtook
+packets counted as loss, and the surplus of the next one was ignored, so both edges failed in turn without any loss. Packets that turn up late now excuse as many of the next
+deficit (`reorder_filter.h`).
+
+**Tests.** `TrainMeterJitterTest.JitterFailsNoIdleLinkAndPassesNoChokedOne` and `ReorderFilterTest.*`.
 
 **Cost.** A choked spare can pass, and then fails on the feed itself. In a model with 25 ms of jitter and half the feed's rate, 55 of 2,000 trains of
 7 messages passed, and 1 of 2,000 with 18. Jitter that keeps the order still counts against a train: one train cannot tell it from a bottleneck.

@@ -325,7 +325,8 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   // An upstream that catches up overflows a narrow link, which is no fault of the link.
   const bool has_room = !is_narrow() && train_.get_result_time() != kLongAgo && train_.has_spare_capacity(demand_);
   if (path.last_progress && (has_room || std::ranges::none_of(pulls_, &FeedPull::has_backlog))) {
-    const uint64_t received_count = path.counts.received_count - path.echoed_counts.received_count;
+    const uint64_t arrived_count = path.counts.received_count - path.echoed_counts.received_count;
+    const uint64_t received_count = sent_count - path.reorder_filter.count_lost_packets(now, sent_count, arrived_count);
     // The upstream avoids a bad path, so its probes say nothing about the link.
     if (now - path.media_time < get_failure_timeout(delay_) || std::popcount(path.loss_history) <= count_lossy_probes())
       loss_check_.add_packets(now, sent_count, received_count);

@@ -17,6 +17,7 @@
 #include "link/link_status.h"
 #include "link/loss_check.h"
 #include "link/parity.h"
+#include "link/reorder_filter.h"
 #include "link/train_meter.h"
 
 namespace feedrelay {
@@ -101,7 +102,8 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
     Duration outbound_transit{};
     Duration min_inbound_transit = Duration::max();
     uint16_t loss_history = 0;  // One bit per progress message.
-    Duration queue_delay{};     // Of the last progress message.
+    ReorderFilter reorder_filter;
+    Duration queue_delay{};  // Of the last progress message.
     Instant media_time = kLongAgo;
     PathStatus status;
   };
