@@ -2,7 +2,7 @@
 
 **Found by** CI runs under load: 1 of 44 when it was traced.
 
-**Cause.** The test, not the product. A switch may cut the last picture short. If that ends within a macroblock, ffmpeg's H.264 decoder spoils
+**Cause.** A switch may cut the last picture short. If that ends within a macroblock, ffmpeg's H.264 decoder spoils
 the next picture that the same thread decodes, and all that refer to it. The archived stream had every video packet of the new encoder, and
 gave the same errors offline, at a picture that moved with `-threads`.
 
@@ -13,3 +13,6 @@ decoder must show the same frames in the same order. Only after a truncated pict
 cases with one thread of ffmpeg 5.1, and in 40 with three. The test meets few of them because ffmpeg, as the encoder, sends each picture in a burst.
 
 **Test.** `test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back`.
+
+**Not fixed.** Such a decoder loses one more keyframe interval at a switch. To avoid that, the publisher would have to hold each picture until the
+next begins, and rewrite the datagram that has parts of both. That was not tried. `ASwitchAirsNoTruncatedPicture` is an expected failure.

@@ -16,4 +16,7 @@ certificates of the clients that it has lost once a second, for an hour. A refus
 `ARejectionDoesNotEndASubscriptionThatKeepsReporting`, `ReportsTheEndOfALostClientsRightsOnceAndNotThatOfItsOwn`,
 `test_the_totals_include_the_last_packets_before_a_revocation`.
 
-**Cost.** An edge keeps up to 5,000 identities. One that restarts forgets them, and the gap then lasts up to an hour as before.
+**Cost.** An edge keeps up to 5,000 identities.
+
+**Not fixed.** An edge that restarts forgets them, and the gap then lasts up to an hour. The records would need the certificate's serial and expiry.
+`test_a_revocation_ends_a_silent_subscription_after_a_restart_of_its_edge` is an expected failure.

@@ -4,12 +4,13 @@ import json
 import signal
 import time
 
+import pytest
 from local_network import read_events, run_feedrelay, wait_until
 
 
-def wait_for_view(network, predicate, description):
+def wait_for_view(network, predicate, description, timeout_s=30):
     gateway = next(name for name, node in network.get_nodes().items() if node["role"] == "gateway")
-    wait_until(lambda: predicate(json.loads(network.fetch_admin_page(gateway, "/network"))), description)
+    wait_until(lambda: predicate(json.loads(network.fetch_admin_page(gateway, "/network"))), description, timeout_s)
 
 
 def wait_for_feed_state(network, state):
@@ -93,6 +94,21 @@ def test_the_totals_include_the_last_packets_before_a_revocation(network, live_f
     network.processes.pop("site").wait(30)
     wait_for_view(network, lambda view: view["subscriptions"] == 1, "the subscription has ended")
     assert list_released_bytes(network) == [output_path.stat().st_size]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an edge that restarts forgets the clients that it has lost")
+def test_a_revocation_ends_a_silent_subscription_after_a_restart_of_its_edge(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    profile = network.grant_profile("site", "--region", "west", "--feeds", "*")
+    network.start_process("site", "subscribe", "--profile", profile, "--feed", "feed-0", "--output", "/dev/null")
+    wait_until(lambda: any(list_released_bytes(network)), "the site has released packets")
+    edges = [name for name, node in network.get_nodes().items() if node["role"] == "edge"]
+    for name in ["site", *edges]:
+        network.stop_process(name, signal.SIGKILL)
+    network.start_nodes(*edges)
+    run_feedrelay("revoke", "--config", network.config_path, "site")
+    wait_for_view(network, lambda view: view["subscriptions"] == 1, "the subscription has ended", timeout_s=8)
 
 
 def test_the_next_run_sends_the_report_of_a_subscriber_that_exited_while_cut_off(network, live_feed):

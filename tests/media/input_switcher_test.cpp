@@ -1,5 +1,6 @@
 #include "media/input_switcher.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/random.h"
@@ -49,6 +50,8 @@ class InputSwitcherTest : public testing::Test {
         if (encoder_time % kFrameInterval == 0ms && faults_[index] != Fault::kSilence) {
           InputPacket packet{now, build_datagram(encoder_time % kKeyframeInterval == 0ms, faults_[index], random_)};
           if (has_frequent_tables_) move_tables(encoder_time, packet.payload);
+          // Clears payload_unit_start_indicator in every second datagram.
+          if (has_long_pictures_ && encoder_time % (2 * kFrameInterval) != 0ms) packet.payload[1] &= 0xbf;
           packet.source.stream_id = static_cast<uint32_t>(index);
           healths_[index].add_packet(packet);
           switcher_.add_packet(now, index, std::move(packet));
@@ -104,10 +107,22 @@ class InputSwitcherTest : public testing::Test {
   std::vector<AiredPacket> aired_;
   std::vector<InputSwitch> switches_;
   bool has_frequent_tables_ = false;
+  bool has_long_pictures_ = false;  // Of two datagrams each.
   bool reserves_packets_ = false;
   std::deque<Buffer> reserved_payloads_;
   size_t reservation_count_ = 0;
 };
+
+// Open bug: after a truncated picture, ffmpeg's H.264 decoder can corrupt the next keyframe interval.
+TEST_F(InputSwitcherTest, ASwitchAirsNoTruncatedPicture) {
+  has_long_pictures_ = true;
+  run_until(3060ms);
+  faults_[0] = Fault::kSilence;
+  run_until(6s);
+  const auto cuts = list_cuts();
+  ASSERT_EQ(cuts.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cuts[0].first.arrival_time, 3020ms), "arrival_time");
+}
 
 class InputFailureTest : public InputSwitcherTest,
                          public testing::WithParamInterface<std::tuple<std::pair<Fault, InputState>, int, int>> {};
