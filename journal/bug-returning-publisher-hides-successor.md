@@ -15,3 +15,7 @@ no message about them could reach it before. It has reported `signal_lost` for t
 **Test.** `OutageTest`.
 
 **Cost.** The refusal of such a publisher, or its new epoch, comes up to a quarter of the delay later.
+
+**Held packets.** Random handovers on real processes lost 21 packets without a gap although the publisher returned in time. It had held them behind a PAT
+at its last heartbeat, so the truncated epoch's heartbeat was older than that one, and nodes ignored its end. They now take a later end from an older heartbeat too.
+Test: `HandoverTest.AReplacedPublisherRepairsThePacketsThatItHeldAtItsOutage`.

@@ -91,6 +91,9 @@ void Epoch::merge_info(Instant now, const EpochInfo& info) {
     // A standby has received the input since before its takeover.
     if (info_.cut) start_ = std::min(start_, info_.cut->successor_start);
     info_.age_ms = static_cast<uint32_t>(std::min<Duration>(info.heartbeat - start_, 1h) / 1ms);
+  } else if (cut_end_ == kNoCut && info.heartbeat <= info_.heartbeat) {
+    // A replaced publisher ends its epoch with packets that it still held at a later heartbeat.
+    info_.published_end = std::max(info_.published_end, info.published_end);
   }
   for (const KeyGeneration& key : info.keys) {
     const auto position = std::partition_point(info_.keys.begin(), info_.keys.end(), [&](const KeyGeneration& held) {

@@ -142,6 +142,19 @@ TEST_F(HandoverTest, ReportsTheLastPacketsOfAPublisherThatReturnsAfterTheFirstSl
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size() + gap_packet_count_, 1600), "gap_packet_count_");
 }
 
+// Its last heartbeat before the outage is later than all packets that it repairs.
+TEST_F(HandoverTest, AReplacedPublisherRepairsThePacketsThatItHeldAtItsOutage) {
+  main_.encoder.hold_packets = 40;
+  spare_.encoder.latency_packets = 30;
+  encode_for(2195ms);
+  cut_off(kMain);
+  start_publisher(spare_);
+  encode_for(1200ms);
+  cut_links_.clear();
+  encode_for(4s);
+  expect_whole_stream(170ms);
+}
+
 class ShortDelayHandoverTest : public HandoverTest, public testing::WithParamInterface<Duration> {
  protected:
   ShortDelayHandoverTest() : HandoverTest(600ms) {}
