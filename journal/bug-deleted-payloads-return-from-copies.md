@@ -15,9 +15,11 @@ replay, so nothing outside the selection is lost. Copies that are still in a spo
 | Hide the copies in replay | They stay on disk, and `--epoch` serves them |
 | Delete a payload if any of its timestamps is selected | Erases packets that aired outside the range |
 
-**Tests.** `DeletionOfCopies.*`. Two of them check the reverse: an epoch that was saved by digests has its own payloads, and outlasts its successor.
+**Tests.** `DeletionOfCopies.*`. Two of them check the reverse: an epoch that was saved by digests has its own payloads, and outlasts its successor. `ReplayModelTest` now
+expects exactly the payloads with selected timestamps to go, and passed with 400 seeds.
 
 **Cost.** Where epochs overlap near a time, `delete` has the archives read up to 65,536 packets of each, and waits for the slots of the newest ones.
 
 **Not fixed.** Copies in a spool cannot be compared, because the selected payloads are gone when they arrive. Without a seamless cut, or if one input has lacked datagrams since it,
-some can remain, for at most the difference between the two publishers' timestamps. Repeating the command does not find them.
+some can remain, for at most the difference between the two publishers' timestamps. Repeating the command does not find them, and one with a wider range does.
+`DeletionOfSpooledCopies.ErasesThemAfterALossInOneInput` is expected to fail.

@@ -62,6 +62,14 @@ if(NOT FEEDRELAY_SANITIZERS)
   set_tests_properties(scenarios.expected_failures/join-before-cut
                        PROPERTIES LABELS scenarios PASS_REGULAR_EXPRESSION "packets were missed")
 
+  # An open bug of about a fifth of the seeds.
+  set(path ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/expected_failures/some_seeds/archive-pauses-during-live-outage.toml)
+  add_test(NAME scenarios.expected_failures/archive-pauses-during-live-outage
+           COMMAND sh -c [[seq 1 100 | xargs -n 1 sh -c '"$0" "$@" || exit 255' "$@"]] sh
+                   $<TARGET_FILE:feedrelay-lab> simulate ${path} --jobs 1 --seed)
+  set_tests_properties(scenarios.expected_failures/archive-pauses-during-live-outage
+                       PROPERTIES LABELS scenarios PASS_REGULAR_EXPRESSION "saved more than 5 s after publication")
+
   math(EXPR last_seed "${first_seed} + ${family_seed_count} - 1")
   foreach(seed RANGE ${first_seed} ${last_seed})
     add_simulation_test(families/${seed} 2 ${PROJECT_SOURCE_DIR}/bench/scenario_families.py all --first ${seed}

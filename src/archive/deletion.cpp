@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "feed/reference_clock.h"
 
 namespace feedrelay {
 namespace {
@@ -12,7 +13,7 @@ constexpr Duration kMaxClockError = 1min;
 }  // namespace
 
 DeletionClient::DeletionClient(const Environment& environment, Authority authority, const DeletionOptions& options)
-    : credentials_(environment.credentials),
+    : environment_(environment),
       authority_(std::move(authority)),
       options_(options),
       survey_(environment, options.selection, options.archives, options.timeout, SurveyPurpose::kDeletion,
@@ -38,7 +39,7 @@ Instant DeletionClient::poll(Instant now) {
     finish(Error{*survey_.get_refusal()});
   } else if (survey_.get_listing() && !request_) {
     expiry_time_ = now + options_.timeout;
-    const Result<DeleteRequest> request = make_request();
+    const Result<DeleteRequest> request = make_request(now);
     if (request) request_ = *request;
     if (!request) finish(request.error());
   }
@@ -47,7 +48,7 @@ Instant DeletionClient::poll(Instant now) {
   return result_ ? kNever : std::min(deadline, survey_.poll(now));
 }
 
-Result<DeleteRequest> DeletionClient::make_request() {
+Result<DeleteRequest> DeletionClient::make_request(Instant now) {
   const Listing& listing = *survey_.get_listing();
   const Selection& selection = options_.selection;
   if (!listing.problems.empty()) return make_error("nothing was deleted: {}", listing.problems.front());
@@ -86,7 +87,7 @@ Result<DeleteRequest> DeletionClient::make_request() {
     epochs_.push_back(std::move(epoch));
   }
   DeleteRequest request;
-  order.scope = make_scope();
+  order.scope = make_scope(now);
   order.sign(authority_);
   start_copy_search(order, request);
   if (!order.ranges.empty() || order.scope) request.orders.push_back(std::move(order));
@@ -99,7 +100,7 @@ Result<DeleteRequest> DeletionClient::make_request() {
   for (const auto& [name, reply] : survey_.get_replies()) {
     for (const DeletionOrder& earlier : reply.orders) {
       size_t& synced_count = synced_counts[earlier.signature];
-      if (synced_count >= get_required_count() || !earlier.verify_signature(credentials_)) continue;
+      if (synced_count >= get_required_count() || !earlier.verify_signature(environment_.credentials)) continue;
       synced_count = get_required_count();
       request.orders.push_back(earlier);
       unconfirmed_feeds_.insert(earlier.feed);
@@ -108,7 +109,7 @@ Result<DeleteRequest> DeletionClient::make_request() {
   return request;
 }
 
-std::optional<DeletionScope> DeletionClient::make_scope() {
+std::optional<DeletionScope> DeletionClient::make_scope(Instant now) {
   const Selection& selection = options_.selection;
   DeletionScope scope{
       selection.epoch,
@@ -118,6 +119,12 @@ std::optional<DeletionScope> DeletionClient::make_scope() {
   if (selection.feed.empty() || (needs_epoch && !scope.epoch)) return std::nullopt;
   for (const auto& [name, reply] : survey_.get_replies())
     scope.clock_readings.push_back({hash_text(name), reply.wall_time});
+  // Archives that are ahead, and are corrected later, would erase new packets until that time has come.
+  const WallTime host_time = environment_.get_wall_time(now);
+  const Duration lead = scope.clock_readings.empty() ? Duration{} : scope.find_median_time() - host_time;
+  if (lead > ReferenceClock::kTolerance) {
+    for (ClockReading& reading : scope.clock_readings) reading.time -= lead;
+  }
   return scope;
 }
 

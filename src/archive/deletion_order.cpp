@@ -1,5 +1,7 @@
 #include "archive/deletion_order.h"
 
+#include <algorithm>
+
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -14,6 +16,12 @@ Buffer encode_signed_bytes(const DeletionOrder& order) {
 }
 
 }  // namespace
+
+WallTime DeletionScope::find_median_time() const {
+  std::vector<ClockReading> readings = clock_readings;
+  std::ranges::sort(readings, {}, &ClockReading::time);
+  return readings[(readings.size() - 1) / 2].time;
+}
 
 void DeletionOrder::sign(const Authority& authority) { signature = authority.sign_bytes(encode_signed_bytes(*this)); }
 

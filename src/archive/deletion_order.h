@@ -52,6 +52,9 @@ struct DeletionScope {
   SequenceRange sequences = kAllSequences;
   std::vector<ClockReading> clock_readings;  // Of the archives, just before the order was signed.
 
+  // The lower median of `clock_readings`, which is not empty.
+  WallTime find_median_time() const;
+
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(epoch, sequences, clock_readings);

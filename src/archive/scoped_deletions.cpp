@@ -11,13 +11,6 @@ Value find_lower_median(std::vector<Value> values) {
   return values[(values.size() - 1) / 2];
 }
 
-WallTime find_median_reading(const DeletionScope& scope) {
-  std::vector<WallTime> times;
-  times.reserve(scope.clock_readings.size());
-  for (const ClockReading& reading : scope.clock_readings) times.push_back(reading.time);
-  return find_lower_median(std::move(times));
-}
-
 // The publisher's own measurement allows for the transit time.
 std::optional<Duration> find_min_lead(const EpochMarks& marks, uint64_t node_id) {
   for (const std::vector<ClockLead>* leads : {&marks.clock_leads, &marks.offered_leads}) {
@@ -39,7 +32,7 @@ WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& mar
     std::vector<Duration> leads;
     leads.reserve(marks.offered_leads.size());
     for (const ClockLead& lead : marks.offered_leads) leads.push_back(std::min(lead.minimum, Duration{}));
-    times.push_back(find_median_reading(scope) + find_lower_median(std::move(leads)));
+    times.push_back(scope.find_median_time() + find_lower_median(std::move(leads)));
   }
   return find_lower_median(std::move(times));
 }
@@ -69,7 +62,7 @@ std::vector<DeletedSpan> ScopedDeletions::find_rules(const StreamKey& stream, co
     // Such an epoch may be later than the order, with a clock that was behind.
     if (!is_clock_known && !(order.from && order.to)) continue;
     const WallTime end =
-        std::min(selected_end, is_clock_known ? convert_deletion_time(scope, marks) : find_median_reading(scope));
+        std::min(selected_end, is_clock_known ? convert_deletion_time(scope, marks) : scope.find_median_time());
     if (end > first_time && (scope.epoch || !marks.may_be_later_than(order.from, end)))
       rules.push_back({scope.sequences, order.from, end});
   }

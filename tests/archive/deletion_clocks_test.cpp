@@ -1,4 +1,6 @@
 // A deletion outlives its command. No wrong clock may make it erase later packets, or spare earlier ones.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -84,6 +86,25 @@ TEST_F(DeletionClocks, ARangeWithBothTimesAppliesToASpoolAfterAReboot) {
   ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time + 1s, start_time + 3s}).error);
   ++publisher_.boot_id;
   EXPECT_EQ(save_and_replay(), "0-99 300-399");
+}
+
+// An open bug: the spool is the same as that of ALaterSpoolWhoseClockWasBehindIsKeptAfterAReboot.
+TEST_F(DeletionClocks, ADeletionOfAllAppliesToASpoolAfterAReboot) {
+  record_offline();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  ++publisher_.boot_id;
+  const std::string runs = save_and_replay();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, ""), "0-399");
+}
+
+TEST_F(DeletionClocks, ArchivesThatWereAllAheadEraseNoLaterPacket) {
+  for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 300s);
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 0s);
+  publisher_.start();
+  publish(400);
+  publisher_.stop();
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
 }
 
 }  // namespace

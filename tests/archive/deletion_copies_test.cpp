@@ -1,4 +1,6 @@
 // A deletion by time also erases the copies that another publisher has stamped differently.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -63,6 +65,32 @@ TEST_P(DeletionOfCopies, ErasesThoseThatAreStillInASpool) {
   ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[700], times_[1200]}).error);
   save_backlog();
   expect_payloads_deleted(700, 1200);
+}
+
+// An open bug: the cut does not tell that the standby's input has lacked datagrams.
+TEST(DeletionOfSpooledCopies, ErasesThemAfterALossInOneInput) {
+  TestCluster cluster(2);
+  TestPublisher main(cluster, 110);
+  TestPublisher standby(cluster, 111, -1s);
+  main.start();
+  standby.start();
+  cluster.run_for(1s);
+  std::vector<WallTime> times;
+  for (uint64_t index = 0; index < 1500; ++index) {
+    if (index == 200) standby.start_epoch(main.make_cut(standby, true));
+    main.is_accepted = main.has_live_path = main.has_bulk_path = index < 200;
+    main.publish({0, index});
+    if (index >= 200 && index / 20 != 20) standby.publish({0, index});
+    times.push_back(standby.get_time());
+    cluster.run_for(kPacketInterval);
+  }
+  standby.stop();
+  ASSERT_FALSE(cluster.delete_packets({kFeed, times[700], times[1200]}).error);
+  main.has_bulk_path = true;
+  main.stop();
+  const std::string runs = replay_payloads(cluster).format_runs();
+  EXPECT_TRUE(runs.starts_with("0-699 ") && runs.ends_with("-1499")) << runs;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-699 1200-1499"), "runs");
 }
 
 TEST_P(DeletionOfCopies, ADryRunErasesNone) {

@@ -59,8 +59,9 @@ class ReplayModel {
   void check_deletion(const PayloadRecord& before) {
     const WallTime start = kTestStartWallTime + 1s;
     const Duration length = static_cast<int64_t>(tick_ - kFirstTick) * kTick;
-    const DeletionResult deletion =
-        cluster.delete_packets({TestCluster::kFeed, start + length / 3, start + length * 2 / 3});
+    const WallTime from = start + length / 3;
+    const WallTime to = start + length * 2 / 3;
+    const DeletionResult deletion = cluster.delete_packets({TestCluster::kFeed, from, to});
     ASSERT_FALSE(deletion.error) << deletion.error->message;
     std::set<PayloadId> deleted;
     for (const RecordedEpoch& epoch : deletion.epochs) {
@@ -73,6 +74,13 @@ class ReplayModel {
     const std::set<PayloadId> returned(after.payloads.begin(), after.payloads.end());
     for (const PayloadId& id : before.payloads)
       ASSERT_TRUE(returned.contains(id) || deleted.contains(id) || !aired_.contains(id)) << "omitted: " << id.second;
+    for (size_t index = 0; index < before.payloads.size(); ++index) {
+      const PayloadId id = before.payloads[index];
+      const bool is_selected = before.timestamps[index] >= from && before.timestamps[index] < to;
+      if (is_selected || aired_.contains(id)) {
+        ASSERT_NE(returned.contains(id), is_selected) << "payload " << id.second;
+      }
+    }
     const bool has_both_ends = returned.contains(before.payloads.front()) && returned.contains(before.payloads.back());
     const auto is_lacking = [&](const PayloadId& id) { return aired_.contains(id) && !returned.contains(id); };
     EXPECT_FALSE(has_both_ends && std::ranges::any_of(before.payloads, is_lacking) && after.is_complete());

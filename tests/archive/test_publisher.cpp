@@ -102,6 +102,7 @@ EpochCut TestPublisher::make_cut(const TestPublisher& successor, bool is_seamles
 }
 
 void PayloadRecord::on_packet(Instant /*now*/, const PacketHeader& header, Bytes payload) {
+  timestamps.push_back(header.timestamp);
   keyframe_count += header.is_keyframe ? 1 : 0;
   payloads.emplace_back(load_integer<uint64_t>(payload.data()), load_integer<uint64_t>(&payload[sizeof(uint64_t)]));
 }

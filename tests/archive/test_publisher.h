@@ -67,6 +67,7 @@ struct PayloadRecord final : ReplayListener {
   std::string format_runs() const;
 
   std::vector<PayloadId> payloads;
+  std::vector<WallTime> timestamps;
   size_t keyframe_count = 0;
   EpochRanges gaps;
   std::optional<ReplayResult> result;
