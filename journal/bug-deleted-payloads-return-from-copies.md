@@ -7,7 +7,9 @@
 **Cause.** Each epoch was deleted by its own timestamps. The replaced publisher had stamped those payloads before `--from`, and replay fills one epoch's holes from the other.
 
 **Fix.** Before it signs, `delete` runs replay's merger over the digests of the packets around both times, and adds every copy of a selected packet that the merge returns. A copy is never in a whole
-replay, so nothing outside the selection is lost. Copies that are still in a spool get a scoped order, with the sequence numbers that the seamless cut gives.
+replay, so nothing outside the selection is lost. Copies that are still in a spool get a scoped order, with the sequence numbers that the seamless cut gives, from the selection's start
+plus the cut's offset on. That start first had a margin of 250 ms for jitter. The independent storage test (model-run) showed that it erased the only copies of payloads in a dropout of the
+successor's input (`DeletionOfSpooledCopies.KeepsEarlierPayloadsThatTheSuccessorLacks`).
 
 | Option | Problem |
 |---|---|
@@ -21,5 +23,5 @@ expects exactly the payloads with selected timestamps to go, and passed with 400
 **Cost.** Where epochs overlap near a time, `delete` has the archives read up to 65,536 packets of each, and waits for the slots of the newest ones.
 
 **Not fixed.** Copies in a spool cannot be compared, because the selected payloads are gone when they arrive. Without a seamless cut, or if one input has lacked datagrams since it,
-some can remain, for at most the difference between the two publishers' timestamps. Repeating the command does not find them, and one with a wider range does.
+some can remain, for at most the difference between the two publishers' timestamps. Jitter can leave the first few. Repeating the command does not find them, and one with a wider range does.
 `DeletionOfSpooledCopies.ErasesThemAfterALossInOneInput` is expected to fail.

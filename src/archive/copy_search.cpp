@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kSearchRadius = 2 * MergeWindow::kSpan;
 constexpr double kMinSearchCount = 1024;
 constexpr double kMaxSearchCount = 32'768;
-// Of the difference between two publishers' timestamps of one payload that a cut gives.
-constexpr Duration kMaxOffsetError = 250ms;
 
 RangeSet select_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary) {
   if (epoch.first_time - kSearchRadius > time || epoch.last_time + kSearchRadius < time) return {};
@@ -110,7 +108,7 @@ void CopySearch::add_copy(const StreamMerger::Copy& copy) {
 }
 
 // If one input has lacked datagrams since the cut, the sequence numbers are off by as many. The times then restrict the
-// order to payloads that the successor has had.
+// order to payloads that the successor has had. They have no margin for jitter, which could erase an only copy.
 std::vector<DeletionOrder> order_unsaved_copies(const Selection& selection, const MergedEpochs& epochs,
                                                 const std::vector<EpochRange>& selected, const DeletionScope& scope) {
   std::vector<DeletionOrder> orders;
@@ -129,11 +127,10 @@ std::vector<DeletionOrder> order_unsaved_copies(const Selection& selection, cons
     // A successor whose input is earlier plays faster, so the offset grows by up to that lead.
     const Duration offset = cut->timestamp - cut->successor_start;
     const WallTime end_time = std::min(selection.to.value_or(successor.last_time) + kMaxInputLag, successor.last_time);
-    orders.push_back(
-        {.feed = selection.feed,
-         .from = std::max(selection.from.value_or(WallTime{}), successor.first_time) + offset - kMaxOffsetError,
-         .to = end_time + offset + kMaxOffsetError,
-         .scope = DeletionScope{cut->epoch, copies.get_bounds(), scope.clock_readings}});
+    orders.push_back({.feed = selection.feed,
+                      .from = std::max(selection.from.value_or(WallTime{}), successor.first_time) + offset,
+                      .to = end_time + offset + 1ns,
+                      .scope = DeletionScope{cut->epoch, copies.get_bounds(), scope.clock_readings}});
   }
   return orders;
 }

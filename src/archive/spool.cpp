@@ -19,6 +19,8 @@ constexpr Duration kSyncInterval = 1s;
 constexpr Duration kAbandonInterval = 1min;
 constexpr Duration kFullAlarmHoldTime = 2s;
 constexpr Duration kStallTimeout = 2s;
+// Above the longest lead of a standby's input.
+constexpr Duration kMaxAheadTime = 1min;
 // The resolution of the save lag.
 constexpr Duration kArrivalInterval = 100ms;
 constexpr size_t kMaxOfferedEpochs = 32;
@@ -377,6 +379,13 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
   if (!log_.are_reads_stalled(now)) offered.overdue = get_stream(epoch).get_held().get_intersection({{0, overdue_end}});
   offered.overdue.remove(get_ahead_range(epoch));
   offered.overdue.add(select_overdue_pending(now, epoch));
+  // Archives take a timestamp for a time that has come, and an earlier publisher may have written ahead.
+  if (offered.clock_time && !added_epochs_.contains(epoch)) {
+    const WallTime time = *offered.clock_time - get_timestamp_correction(epoch);
+    const IndexEntry* const future = get_stream(epoch).find_entry_at_time(time);
+    if (future != nullptr && future->last_timestamp < time + kMaxAheadTime)
+      offered.overdue.remove(SequenceRange{future->range.begin, kEndOfSequences});
+  }
   offered.overdue = merge_closest_ranges(std::move(offered.overdue));
   return offered;
 }

@@ -67,11 +67,11 @@ TEST_P(DeletionOfCopies, ErasesThoseThatAreStillInASpool) {
   expect_payloads_deleted(700, 1200);
 }
 
-// An open bug: the cut does not tell that the standby's input has lacked datagrams.
-TEST(DeletionOfSpooledCopies, ErasesThemAfterALossInOneInput) {
+// Deletes the times of the standby's payloads 700 to 1199, while the replaced publisher is cut off.
+std::string delete_after_dropout(SequenceRange dropout, Duration standby_clock_error) {
   TestCluster cluster(2);
   TestPublisher main(cluster, 110);
-  TestPublisher standby(cluster, 111, -1s);
+  TestPublisher standby(cluster, 111, standby_clock_error);
   main.start();
   standby.start();
   cluster.run_for(1s);
@@ -80,15 +80,25 @@ TEST(DeletionOfSpooledCopies, ErasesThemAfterALossInOneInput) {
     if (index == 200) standby.start_epoch(main.make_cut(standby, true));
     main.is_accepted = main.has_live_path = main.has_bulk_path = index < 200;
     main.publish({0, index});
-    if (index >= 200 && index / 20 != 20) standby.publish({0, index});
+    if (index >= 200 && !dropout.contains(index)) standby.publish({0, index});
     times.push_back(standby.get_time());
     cluster.run_for(kPacketInterval);
   }
   standby.stop();
-  ASSERT_FALSE(cluster.delete_packets({kFeed, times[700], times[1200]}).error);
+  EXPECT_FALSE(cluster.delete_packets({kFeed, times[700], times[1200]}).error);
   main.has_bulk_path = true;
   main.stop();
-  const std::string runs = replay_payloads(cluster).format_runs();
+  return replay_payloads(cluster).format_runs();
+}
+
+TEST(DeletionOfSpooledCopies, KeepsEarlierPayloadsThatTheSuccessorLacks) {
+  const std::string runs = delete_after_dropout({660, 700}, 0s);
+  EXPECT_TRUE(runs.starts_with("0-699 ") && runs.ends_with("-1499")) << runs;
+}
+
+// An open bug: the cut does not tell that the standby's input has lacked datagrams.
+TEST(DeletionOfSpooledCopies, ErasesThemAfterALossInOneInput) {
+  const std::string runs = delete_after_dropout({400, 420}, -1s);
   EXPECT_TRUE(runs.starts_with("0-699 ") && runs.ends_with("-1499")) << runs;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-699 1200-1499"), "runs");
 }

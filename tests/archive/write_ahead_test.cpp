@@ -48,6 +48,21 @@ TEST_F(WriteAheadTest, TheNextPublisherSavesWhatAKilledOneHadWrittenAhead) {
   EXPECT_TRUE(record.is_complete());
 }
 
+TEST_F(WriteAheadTest, ARecoveredLeadLetsNoPacketBeReplayedBeforeItsSlot) {
+  cluster_.config->delay = 10s;
+  for (size_t index = 0; index < cluster_.archives.size(); ++index)
+    cluster_.archives[index].archive->set_config(cluster_.network.get_time(), cluster_.config);
+  publish_until(100);
+  const WallTime last_time = publisher_.get_time() - kInterval;
+  write_ahead_until(700);
+  cluster_.run_for(50ms);
+  publisher_.kill();
+  publisher_.start();
+  cluster_.run_for(3s);
+  EXPECT_EQ(replay_payloads(cluster_, {TestCluster::kFeed, {}, last_time}).format_runs(), "0-98");
+  EXPECT_GE(publisher_.get_time(), last_time + 10s - kInterval);
+}
+
 TEST_F(WriteAheadTest, SavesAnEpochThatWasOnlyWrittenAhead) {
   write_ahead_until(40);
   cluster_.run_for(50ms);
