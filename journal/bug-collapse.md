@@ -14,6 +14,10 @@
 | A query cost as much as a live pull, and each gateway passed it on to several others | Idle probes after one delay, or at once during a shortage. A gateway that is short of CPU time passes a query on to one upstream |
 | A stale backlog got one answer per message | One per run of reports or repeated claims |
 | An edge shed subscriptions, down to none, for input that had arrived during a stall | Such input, and input whose wait is shrinking, is no overload |
+| In a large mesh, each lost or late message made gateways search, and the searches lost more | `ChurnLimiter`: a gateway whose pulls and links keep changing follows link state alone, with longer timeouts. On paths with 85% loss it sent 3,624 messages a second, against 738 when healthy; now it sends fewer than when healthy. See also [bug-damping-after-one-fault.md](bug-damping-after-one-fault.md) |
+| A paused subscriber still probed, repeated claims and queried | The pause throttles those too, and begins while the margin lasts. Starved edges receive 2.2 times their healthy input, and no longer 4.4 times |
+| Every edge passed its subscribers' queries to late gateways, and redialled them | An edge of a large region is damped while most of its gateways report an overload |
+| Newcomers flooded late gateways | [bug-newcomers-starve-gateways.md](bug-newcomers-starve-gateways.md) |
 
 The fan-out of queries was the loop that kept the gateways saturated after the others were broken: 500 reviews a second of feeds that they only passed queries on for, against 80 of their own.
 
@@ -22,17 +26,23 @@ Applying the cheaper rules all the time, and not only during a shortage or after
 **The simulator** charged 300 µs for each handshake datagram, cached or not, and nothing for routing. It now charges TLS flights, route computations and reviews.
 
 **Tests.** `CollapseTest.*`, `LateInputTest.*`, `SearchPauseTest.*`, `HandshakeAcceptorTest.WorkerWithLateInput…` and `BusyWorker…`,
-`OverloadDetectorTest.InputFromAStall…`, `UdpNetwork.TellsANodeAfterAStall…`, and `scenarios/small/collapse-review-*.toml` with four seeds each.
+`OverloadDetectorTest.InputFromAStall…`, `UdpNetwork.TellsANodeAfterAStall…`, `ChurnLimiterTest.*`, the regression `gateway-pause-in-large-region`, and `scenarios/small/collapse-review-*.toml` with four seeds each.
 
 **Cost.** A node with late input notices a dead upstream later by as much as its input waits, and accepts two connections a second. After a stall, an edge that has also lost
-capacity sheds load up to 4 s later. The kernel timestamps every datagram.
+capacity sheds load up to 4 s later. The kernel timestamps every datagram. A damped node notices a dead upstream about 1.5 s later, and does not leave one that is merely slow.
 
-**Still open.** Real processes still collapse on fewer cores. One run each, on a host with other load:
+**Still open.** On a full shared host, a region that is late still needs about a fifth more CPU time than one that is on time, so it stays late while the load lasts. Delivery no longer stops, but most packets are missed.
+One run each, on a virtual machine whose speed varied by a factor of two, and with other load:
 
-| Scaled copy | 5 cores | 4 cores | 3 cores |
-|---|---|---|---|
-| `thousand-nodes`, 216 edges and 3,410 subscriptions | 0 missed | 2.3 million missed from the gateway kill on; partial recovery | 2.8 million missed |
-| `weak-subscribers`, 21 gateways and 540 subscriptions | 0 missed; gateways take 70 CPU seconds | Almost nothing delivered from the start; 156 CPU seconds | The same; 126 CPU seconds |
+| Run | Before the damping | Now |
+|---|---|---|
+| `thousand-nodes` on 22 cores | 9.7 million missed | 2.6 million missed; 8% to 55% of the healthy rate is delivered |
+| `weak-subscribers` on 14 cores | 18.3 million missed | 5.6 million missed; the emulator's two threads are up to 2.4 s behind |
+| One region of `thousand-nodes` on 7 cores | Collapses at the surge | Three of five runs collapse at a gateway's kill or restart, or when the host slows down |
+
+What a late gateway still receives: edge reports, which alerts and unanswered reports make five times as frequent; heartbeats; and delivery records, which each gateway of a region
+sends to every other. A subscriber whose edges have no supply, but CPU time, holds a dozen connections. A large mesh behind a network that queues for seconds, as
+[the lab's did](bug-emulator-starved-by-relays.md), does not recover.
 
 Gateways shed no load (`expected_failures/all-gateways-short-of-cpu.toml`). `collapse-review-edges` misses 3 packets in 1 of 25 seeds. `uplink-shortage` fails 4 of 200 seeds;
 in the two that were traced, one subscription resumed about 0.1 s late. A faster rise of the measured limit did not lower that rate, and cost existing subscribers packets in 2 of 60 surges.

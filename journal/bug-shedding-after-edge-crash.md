@@ -2,8 +2,10 @@
 
 **Found by** the simulations of CI.
 
-**How it shows.** `edge-crash-on-busy-edges` suspends 21.5% of the subscriptions with seed 1000000, which passed in 0.2.0 and is in `known_failures.txt`. Of seeds 2000 to 2047, 3 fail in 0.2.0 and 1 now; in another sample, 8 of 80 fail.
+**How it shows.** `edge-crash-on-busy-edges` suspends about a fifth of the subscriptions in 11 of 120 seeds; 0.2.0 does in 9 of the same seeds.
 
-**Cause.** Not traced. The edges cut their load to 24 to 38% while they catch up.
+**Cause.** In those seeds the remaining edges are at their CPU capacity. They then cut their load to 24 to 38% while they catch up, far more than they have to. On a full shared host, six edges cut theirs to 10 to 30% at once.
 
-**Not fixed.**
+**Tried.** Limiting the first cut did not lower the rate of failures.
+
+**Not fixed.** `expected_failures/edge-crash-at-capacity.toml` shows it.
