@@ -6,6 +6,8 @@
 
 **Cause.** A cut fails every link between the regions at once. That exhausted the budget of `ChurnLimiter`, so no gateway searched for the next two delays.
 
-**Fix.** Changes count in full only while the node is short of CPU time, or most of its links queue. Otherwise they count at a limited rate, and must go on for more than a delay.
+The independent network test (model-run) then showed the same after a pause of all gateways for 0.31 s, which counted as a shortage for 2.5 s.
 
-**Tests.** `ChurnLimiterTest.WithoutCongestionOnlyLastingChurnIsDamped`, and the regressions `large-mesh-cut-then-choke` and `large-mesh-outage`.
+**Fix.** Changes count in full only once the node has been late, or most of its links have queued, for three failure timeouts. Otherwise they count at a limited rate, and must go on for more than a delay.
+
+**Tests.** `ChurnLimiterTest.WithoutCongestionOnlyLastingChurnIsDamped`, and the regressions `large-mesh-cut-then-choke`, `large-mesh-pause-then-faults` and `large-mesh-outage`.

@@ -13,6 +13,12 @@ A queued request is repeated and answered on one path, and on all paths only aft
 
 **Tried.** Extrapolating the host's load by its rise changed nothing in five runs. Nor did fewer edge reports while the queue waits for CPU time.
 
-**Tests.** The regression `joins-on-slow-gateways`, and `HostLoadMeter.ReportsTheHostToAnIdleThread…`.
+**Found by the independent network test (model-run) in the first version.**
+
+- The rotation of paths and the alternation of sizes were in step, so a subscriber with a small MTU and a dead gateway address never joined.
+- Every queued request paused after two dead gateways, and reported `gateway_unreachable`. Now only one that has met a busy node pauses, and it reports `cpu_saturated`.
+- The reply took the path of the request's first copy, although that path was cut in the other direction.
+
+**Tests.** The regression `joins-on-slow-gateways`, `HostLoadMeter.ReportsTheHostToAnIdleThread…`, `HandshakeTest.RotatingDial…`, `RefusalReason.QueuedRequestsFind…` and `SilenceAfterABusyAnswer…`, and `RelayTest.AnswersAQueuedRequest…`.
 
 **Cost.** A join during a gateway's stall can be admitted up to 4 s later.

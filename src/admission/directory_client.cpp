@@ -118,6 +118,10 @@ void DirectoryClient::mark_busy(Instant now) {
   if (!is_failover_) pause_ = std::max(pause_, kMinNewcomerPause);
 }
 
+bool DirectoryClient::has_met_busy_node(Instant now) const {
+  return now - busy_time_ < kMaxPause + kGatewaySilenceTimeout;
+}
+
 void DirectoryClient::add_peer(Instant now, PeerId peer) {
   Gateway* gateway = find_gateway(peer);
   if (gateway == nullptr) return;
@@ -198,9 +202,7 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
     if (&other != gateway) disconnect_gateway(other);
   }
   gateway->send_time = now + kQueuedRepeatInterval;
-  // A queued request can wait for a late gateway.
   gateway->has_queued = reply->verdict.decision == Decision::kQueued;
-  is_gradual_ |= gateway->has_queued;
   hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_gateway_hedge_delay();
   if (is_blind) disconnect_gateway(*gateway);
   blind_reply_count_ = is_blind ? blind_reply_count_ + 1 : 0;

@@ -42,6 +42,8 @@ class DirectoryClient {
   std::optional<PlacementReply> receive_reply(Instant now, PeerId peer, Bytes message);
   Instant poll(Instant now);
 
+  // True from mark_busy until a pause and the dials after it have ended. Silence says nothing about a gateway then.
+  bool has_met_busy_node(Instant now) const;
   // Estimated from the last handshake.
   Duration get_round_trip() const { return round_trip_; }
   // Since when the current request has been waiting for a gateway that does not refuse it to answer, or kNever.

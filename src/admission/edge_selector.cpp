@@ -227,7 +227,9 @@ class Selector final : public EdgeSelector {
     }
     if (has_edges) return "edge_unreachable";
     const std::optional<DirectoryClient::Refusal> refusal = directory_.find_refusal(now);
-    return refusal ? refusal->reason : "gateway_unreachable";
+    if (refusal) return refusal->reason;
+    return std::string(directory_.has_met_busy_node(now) ? get_reason_name(Denial::kCpuSaturated)
+                                                         : "gateway_unreachable");
   }
 
   // Why a request has no verdict, although nodes answer.

@@ -34,6 +34,7 @@ DialHandshake::DialHandshake(Instant now, const Environment& environment, Connec
       max_interval_(options.max_retransmission_interval),
       retransmits_slowly_(options.retransmits_slowly),
       rotates_paths_(options.rotates_paths),
+      first_path_index_(options.worker_index),
       is_probe_(options.is_probe),
       is_failover_(options.is_failover) {
   for (const Route& route : options.routes) paths_.push_back({route});
@@ -126,10 +127,11 @@ void DialHandshake::poll(Instant now) {
   retransmission_time_ = now + compute_interval();
   const bool takes_one_path =
       rotates_paths_ && (is_peer_busy_ || retransmits_slowly_ || retransmission_count_ > kRetransmissionsBeforeBackoff);
+  // Each path gets both sizes in turn. Each dial starts elsewhere, because it may be given up before it has tried all.
+  const size_t next_path_index = (first_path_index_ + static_cast<size_t>(retransmission_count_) / 2) % paths_.size();
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
     paths_[path_index].has_answered_cookie = false;
-    if (!takes_one_path || path_index == static_cast<size_t>(retransmission_count_) % paths_.size())
-      send_on_path(path_index);
+    if (!takes_one_path || path_index == next_path_index) send_on_path(path_index);
   }
 }
 

@@ -76,6 +76,7 @@ class DialHandshake {
   Duration max_interval_;
   bool retransmits_slowly_;
   bool rotates_paths_;
+  size_t first_path_index_;  // Of the rotation, modulo the number of paths. A subscriber's worker index is random.
   bool is_probe_;
   bool is_failover_;
   bool is_peer_busy_ = false;

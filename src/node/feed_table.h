@@ -47,6 +47,7 @@ class FeedTable {
 
   // Whether worker 0 is short of CPU time.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  bool is_saturated() const { return is_saturated_; }
   // Whether it has been so, or nearly so, within the last seconds.
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   // See ChurnLimiter.

@@ -64,7 +64,7 @@ Instant RelayCore::poll(Instant now) {
 
 void RelayCore::review(Instant now) {
   last_review_time_ = now;
-  router_.review_churn(now, feeds_.count_live_feeds());
+  router_.review_churn(now, feeds_.count_live_feeds(), feeds_.is_saturated());
   feeds_.set_damped(router_.is_damped());
   bool has_health_changed = false;
   review_time_ = router_.review(now, has_health_changed);

@@ -25,7 +25,8 @@ class RelayWorker::Peer final : public ConnectionHandler {
   PeerId id;
   Connection& connection;
   std::string node_name;               // Empty for a client.
-  size_t last_path_index = 0;          // Of an admission message.
+  size_t last_path_index = kMaxPaths;  // Of an admission message.
+  bool repeats_path = false;           // The message before it took the same path.
   Instant unlisted_deadline = kNever;  // When a node that has left the configuration is disconnected.
   std::optional<LinkSender> link;      // A gateway's clients have none.
   bool is_suspended = false;
@@ -33,7 +34,7 @@ class RelayWorker::Peer final : public ConnectionHandler {
  private:
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (message.front() >= kFirstAdmissionMessageType && is_within_rate(now)) {
-      last_path_index = path_index;
+      repeats_path = std::exchange(last_path_index, path_index) == path_index;
       if (!is_stale_repetition(now, message)) worker_.owner_.on_peer_message(now, id, message);
     } else if (!link || !link->receive_message(now, path_index, message)) {
       ++worker_.invalid_message_count_;
@@ -160,8 +161,8 @@ void RelayWorker::send_on_all_paths(PeerId peer, Bytes message) {
   if (found == nullptr) return;
   // The tickets arrive first, because the subscriber dials as soon as it has the reply.
   if (const auto placement = decode_message<PlacementReply>(message)) {
-    // Thousands of subscribers may be queued. Each repeats its request, on all paths if the reply is lost.
-    if (placement->verdict.decision == Decision::kQueued)
+    // Thousands of subscribers may be queued. Each repeats its request on a path that has brought a reply, or on all.
+    if (placement->verdict.decision == Decision::kQueued && found->repeats_path)
       return found->connection.send_message(found->last_path_index, message);
     std::vector<std::string> edge_names;
     for (const NodeContact& edge : placement->edges) edge_names.push_back(edge.name);

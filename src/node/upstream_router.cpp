@@ -21,6 +21,8 @@ constexpr size_t kLinkFailureCost = 24;
 constexpr size_t kMinLargeMeshFeedCount = 8;
 // More than jitter explains.
 constexpr Duration kMinQueueDelay = 30ms;
+// In failure timeouts. What has queued during a brief stall is gone sooner.
+constexpr int kMinCongestionTime = 3;
 // From this many edges on, their searches are a considerable part of their gateways' load.
 constexpr ptrdiff_t kMinLargeRegionEdgeCount = 32;
 
@@ -173,13 +175,14 @@ bool UpstreamRouter::are_upstreams_overloaded(Instant now) const {
   return balance > 0;
 }
 
-void UpstreamRouter::review_churn(Instant now, size_t live_feed_count) {
+void UpstreamRouter::review_churn(Instant now, size_t live_feed_count, bool is_late) {
   size_t change_count = std::exchange(failure_count_, 0) * kLinkFailureCost;
   for (const auto& [name, upstream] : upstreams_) change_count += upstream->get_link().take_pull_change_count();
   if (is_in_large_mesh()) {
     const auto queued_count = static_cast<size_t>(std::ranges::count_if(
         upstreams_, [&](const auto& named) { return named.second->get_link().get_queue_delay() > kMinQueueDelay; }));
-    const bool is_congested = is_short_of_cpu_ || 2 * queued_count > upstreams_.size();
+    congestion_start_ = is_late || 2 * queued_count > upstreams_.size() ? std::min(congestion_start_, now) : kNever;
+    const bool is_congested = congestion_start_ <= now - kMinCongestionTime * get_failure_timeout(config_->delay);
     churn_limiter_.update(now, {change_count, live_feed_count, config_->delay, is_congested});
   }
   if (is_in_large_region_ && are_upstreams_overloaded(now)) upstream_overload_time_ = now;

@@ -39,7 +39,7 @@ class UpstreamRouter {
   // While this is set, link state is sent and routes are computed at a limited rate.
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   // See ChurnLimiter. Call review_churn before review.
-  void review_churn(Instant now, size_t live_feed_count);
+  void review_churn(Instant now, size_t live_feed_count, bool is_late);
   // An edge of a large region is damped too, while most of its gateways say that they are overloaded.
   bool is_damped() const { return is_damped_; }
   // True for a gateway whose links to the others are probed at less than the full rate, if the network has enough feeds
@@ -90,6 +90,7 @@ class UpstreamRouter {
   RetryBudget route_budget_;
   bool is_short_of_cpu_ = false;
   ChurnLimiter churn_limiter_;
+  Instant congestion_start_ = kNever;
   size_t failure_count_ = 0;         // Since the last review_churn.
   bool is_in_large_region_ = false;  // Only for an edge.
   Instant upstream_overload_time_ = kLongAgo;

@@ -13,7 +13,7 @@ namespace feedrelay {
 // changes have a budget. Beyond it the node is *damped*: it follows link state alone, with longer timeouts, which takes
 // fewer messages than a healthy network does. Each damping that follows another closely lasts twice as long.
 //
-// One fault can also fail most links at once, and the node must then search. Its changes end soon, so without a sign of
+// One fault can also fail most links at once, and the node must then search. Its changes end soon, so without lasting
 // congestion only changes that go on for more than a delay exhaust the budget.
 class ChurnLimiter {
  public:
@@ -21,7 +21,7 @@ class ChurnLimiter {
     size_t change_count = 0;  // Of pulls and of link health, since the last update.
     size_t live_feed_count = 0;
     Duration delay{};
-    bool is_congested = false;  // Messages wait in this node, or on most of its links.
+    bool is_congested = false;  // Messages keep waiting in this node, or on most of its links.
   };
 
   void update(Instant now, const Sample& sample);

@@ -85,6 +85,31 @@ TEST(RefusalReason, BecomesGatewayUnreachableWhenTheGatewaysFail) {
   EXPECT_EQ(group[1]->verdicts.back().second.reason, "gateway_unreachable");
 }
 
+TEST(RefusalReason, QueuedRequestsFindTheLastGatewayPromptly) {
+  FakeRegion region({.gateway_count = 6, .edge_count = 2, .uplink_mbps = 100});
+  region.add_subscribers(8, 1ms, 8);
+  region.run_for(2s);
+  region.add_subscribers(7, 1ms, 8);
+  region.run_for(2s);
+  for (size_t index = 1; index < 6; ++index) region.kill_host(region.get_gateway(index));
+  region.run_for(8s);
+  for (const FakeHost* subscriber : region.get_subscribers())
+    EXPECT_FALSE(has_reported(*subscriber, "gateway_unreachable"));
+}
+
+TEST(RefusalReason, SilenceAfterABusyAnswerIsCalledUnreachableOnlyAfterThePause) {
+  FakeRegion region({});
+  for (size_t index = 0; index < 2; ++index) region.kill_host(region.get_gateway(index));
+  const FakeHost& subscriber = region.add_subscriber("feed-0");
+  region.run_for(100ms);
+  dynamic_cast<EdgeSelector&>(*subscriber.service).mark_busy(region.get_time(), subscriber.links.begin()->first);
+  region.run_for(8s);
+  EXPECT_TRUE(has_reported(subscriber, "cpu_saturated"));
+  EXPECT_FALSE(has_reported(subscriber, "gateway_unreachable"));
+  region.run_for(25s);
+  EXPECT_TRUE(has_reported(subscriber, "gateway_unreachable"));
+}
+
 TEST(RefusalReason, SlowJoinIsNotCalledUnreachable) {
   for (const Duration round_trip : {320ms, 450ms, 600ms}) {
     FakeRegion region({.round_trip = round_trip});

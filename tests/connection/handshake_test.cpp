@@ -69,6 +69,18 @@ TEST_F(HandshakeTest, ProbeWaitsAtTheCookieAndThenConnectsInOneRoundTrip) {
   EXPECT_EQ(server.get_counters().completed_handshakes, 1);
 }
 
+TEST_F(HandshakeTest, RotatingDialConnectsOnEitherPathWithASmallMtu) {
+  options.rotates_paths = true;
+  for (const SocketAddress& dead_address : server.host.addresses) {
+    network.filter = [&](const SentDatagram& sent) {
+      return sent.bytes.size() <= 548 && sent.destination != dead_address;
+    };
+    RecordingHandler& dialler = client.dial(options);
+    network.run_for(4s);
+    EXPECT_TRUE(dialler.connect_time);
+  }
+}
+
 TEST_F(HandshakeTest, ConfirmedConnectionSendsNothingByItself) {
   connect();
   network.history.clear();

@@ -73,6 +73,34 @@ TEST(RelayTest, DisconnectsANodeHalfAMinuteAfterItsRemovalFromTheConfiguration) 
   EXPECT_EQ(handler.close_reason, CloseReason::kClosedByPeer);
 }
 
+TEST(RelayTest, AnswersAQueuedRequestOnThePathsThatItTakes) {
+  TestNetwork network;
+  const std::vector addresses{make_test_address(2), make_test_address(3)};
+  const NetworkConfig config{.nodes = {{"gateway", Role::kGateway, "region", "", addresses}},
+                             .feeds = {{"feed", "venue", DataRate::from_mbps(16)}}};
+  TestNetwork::Host& host = network.add_host(addresses);
+  Relay relay({make_environment(host, issue_credentials(make_node_identity("gateway")))},
+              std::make_shared<NetworkConfig>(config), nullptr);
+  host.node = &relay.get_worker(0);
+  Identity identity = make_client_identity("client");
+  identity.grant.subscribe_feeds = {"*"};
+  TestEndpoint client(network, {make_test_address(1)}, issue_credentials(identity));
+  RecordingHandler& handler =
+      client.dial(DialOptions{.peer_name = "gateway", .routes = {{.remote = addresses[0]}, {.remote = addresses[1]}}});
+  network.run_for(1s);
+  const auto count_replies = [&](std::initializer_list<size_t> path_indexes) {
+    handler.messages.clear();
+    for (const size_t index : path_indexes)
+      handler.connection->send_message(index, encode_message(PlacementRequest{.sequence = 1, .feed = "feed"}));
+    network.run_for(500ms);
+    return handler.messages.size();
+  };
+  count_replies({0, 1});
+  EXPECT_EQ(count_replies({0, 1}), 2);
+  EXPECT_EQ(count_replies({1}), 1);
+  EXPECT_EQ(count_replies({0, 1}), 2);
+}
+
 TEST(RelayTest, LiftsThePathRatesThatAReloadHasRemoved) {
   TestNetwork network;
   const SocketAddress address = make_test_address(2);
