@@ -19,5 +19,6 @@ more, admits 68.6% of its uplinks and not up to 80%, whatever the payloads turn 
 **Still open.** An edge cannot measure the CPU cost of a feed that is off the air, so one that is short of CPU time can still admit too many.
 
 **The guess refused other feeds** (found by the independent test of the clients, model-run). With 65% of an uplink waiting for a feed, a live one was refused at 70%.
-The guess now limits only the feeds that subscribers already wait for (`SubscribersThatWaitForOneFeedLeaveTheBudgetToAnother`). Cost: 10 bytes in an edge's report. If the
-awaited feed does have small payloads and others have filled the budget meanwhile, the lowest ranks are suspended when it starts.
+Exempting other feeds from the guess failed the independent check (model-run): their subscribers were suspended when the awaited feed started with small payloads.
+They are now admitted up to the 97.5% that an edge can send, in place of 94.5% (`SubscribersThatWaitForOneFeedLeaveTheRestOfTheUplinkToAnother`). Above that the two promises
+conflict, and the refusal stays. Cost: 10 bytes in an edge's report.

@@ -12,6 +12,8 @@ constexpr Duration kReserveRenewalTime = 120s;
 constexpr Duration kDepartureMemory = 1s;
 // Subscribers that have had no edge at all find the first one that returns within this time.
 constexpr Duration kReturnTime = 5s;
+// What an edge can send of media and its headers, as a fraction of its uplink rate.
+constexpr double kMaxMediaFill = 0.975;
 
 std::string_view get_edge_name(const EdgeView& edge) { return edge.contact.name; }
 
@@ -29,11 +31,11 @@ Denial check_headers(const RegionTotals& totals, DataRate load, bool has_unmeasu
   const double scale = totals.reported_load > DataRate{} ? load / totals.reported_load : 0;
   const DataRate wire_load = load + totals.header_load * scale;
   if (wire_load > totals.budget * (kMaxWireFill / kBudgetFill)) return Denial::kUplinkSaturated;
-  // A feed that is off the air must fit once it starts. Only headers that have been measured get a reserve. A guess
-  // about one feed refuses no other, which may be on the air.
-  if (!has_unmeasured_feed) return Denial::kNone;
+  // A feed that is off the air must fit once it starts. Only headers that have been measured get a reserve.
+  // Another feed may be on the air, so the guess refuses it only if the uplinks could not carry both.
+  const double max_fill = has_unmeasured_feed ? kMaxWireFill : kMaxMediaFill;
   const DataRate unmeasured_load = scale > 0 ? totals.unmeasured_load * scale : totals.load;
-  return wire_load + get_header_load(unmeasured_load, kSmallPayloadBytes) > totals.serving_rate * kMaxWireFill
+  return wire_load + get_header_load(unmeasured_load, kSmallPayloadBytes) > totals.serving_rate * max_fill
              ? Denial::kCapacityUnconfirmed
              : Denial::kNone;
 }

@@ -250,7 +250,7 @@ TEST(Headers, SubscriptionsOfAFeedThatIsOffTheAirFitWhateverItsPayloads) {
   }
 }
 
-TEST(Headers, SubscribersThatWaitForOneFeedLeaveTheBudgetToAnother) {
+TEST(Headers, SubscribersThatWaitForOneFeedLeaveTheRestOfTheUplinkToAnother) {
   FakeRegion region({.edge_count = 1, .uplink_mbps = 100});
   region.get_edge(0).off_air_feed = "feed-0";
   const SubscriberGroup waiting = add_group(region, 7);
@@ -260,7 +260,8 @@ TEST(Headers, SubscribersThatWaitForOneFeedLeaveTheBudgetToAnother) {
     region.run_for(1s);
   }
   EXPECT_EQ(count_accepted(waiting), 6);
-  EXPECT_EQ(count_accepted(others), 2);
+  // A second one would need 104% of the uplink if feed-0 starts with small payloads.
+  EXPECT_EQ(count_accepted(others), 1);
 }
 
 TEST(Headers, ABurstForAFeedThatIsOffTheAirFitsWhateverItsPayloads) {
