@@ -10,3 +10,7 @@ the current edge was billed to the holder.
 **Fix.** Such a span ends once no packet can be due from its edge, a delay and a second after the move.
 
 **Test.** `AWaitFollowsAChangeOfEdgeSoThatALaterFaultNamesTheCurrentOne`.
+
+**The fix's own bug** (found by the independent check, model-run). A blackout's packets are counted in its last span, so the first one looked empty, and 1.5 s of
+encoder silence in it billed 6.5 s to the venue. A span now has missed packets if a later one counts packets that were due in it
+(`ASilentEncoderTakesOnlyItsOwnSlotsFromAGapOfSeveralSpans`).

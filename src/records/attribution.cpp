@@ -28,6 +28,23 @@ Outcome get_reported_outcome(DeliveryState state) {
   return kOutcomes.at(static_cast<size_t>(state));
 }
 
+// The slot of the first packet that `record` counts as missed.
+WallTime get_first_missed_slot(const Record& record) {
+  return record.start - (record.status == RecordStatus::kAbandoned ? 0s : record.silence);
+}
+
+// For each record, whether missed packets were due in it. The last span of a blackout counts those of all its spans.
+std::vector<bool> mark_missed_packets(std::span<const Record> series) {
+  std::vector<bool> marks(series.size());
+  WallTime first_slot = kOngoing;
+  for (size_t index = series.size(); index-- > 0;) {
+    const Record& record = series[index];
+    marks[index] = record.gap_packets > 0 || (record.state == DeliveryState::kNetwork && first_slot < record.get_end());
+    if (record.gap_packets > 0) first_slot = std::min(first_slot, get_first_missed_slot(record));
+  }
+  return marks;
+}
+
 }  // namespace
 
 std::string_view get_outcome_name(Outcome outcome) {
@@ -96,11 +113,11 @@ WallTime Attribution::find_lapse_time(const Record& record) const {
 }
 
 std::vector<Attribution::Window> Attribution::find_windows(const Record& record, Outcome reported, WallTime start,
-                                                           WallTime end) const {
+                                                           WallTime end, bool has_missed_packets) const {
   std::vector<Window> windows;
   if (!is_gap(reported)) return windows;
   add_off_air_windows(record, reported, start, end, windows);
-  if (reported <= Outcome::kHost) add_venue_windows(record, reported, start, windows);
+  if (reported <= Outcome::kHost) add_venue_windows(record, reported, start, has_missed_packets, windows);
   if (reported == Outcome::kLastMile || reported == Outcome::kUnreported) {
     add_edge_windows(record, reported, start, windows);
   } else if (record.state == DeliveryState::kBetweenEpochs) {
@@ -157,7 +174,7 @@ WallTime Attribution::find_last_packet_time(const Event& off_air) const {
 
 // A venue's failure explains no gap that began after the slots of its end, and a silent encoder has no missed packets.
 // It overrides another fault only for the packets that cannot have left the venue before their slots.
-void Attribution::add_venue_windows(const Record& record, Outcome reported, WallTime start,
+void Attribution::add_venue_windows(const Record& record, Outcome reported, WallTime start, bool has_missed_packets,
                                     std::vector<Window>& windows) const {
   const auto first_index = std::ssize(windows);
   std::vector<Window> exact_windows;
@@ -168,7 +185,7 @@ void Attribution::add_venue_windows(const Record& record, Outcome reported, Wall
       const WallTime first_slot = event.start + get_delay(event.start);
       const WallTime last_slot = event.end + get_delay(event.end);
       if (start >= last_slot) continue;
-      if (reported <= Outcome::kNetwork && !(is_silence && record.gap_packets > 0)) {
+      if (reported <= Outcome::kNetwork && !(is_silence && has_missed_packets)) {
         windows.push_back({event.start - kDetectionTime, last_slot + kRecoveryTime, {Outcome::kVenue, &event}});
         exact_windows.push_back({first_slot, last_slot, {Outcome::kVenue, &event}});
         if (event.region != record.region) route_regions.insert({event.region, record.region});
@@ -226,7 +243,8 @@ void Attribution::add_edge_windows(const Record& record, Outcome reported, WallT
 Finding Attribution::find_current(const Record& record) const {
   const bool has_report = !is_unreported(record);
   const Outcome reported = has_report ? get_reported_outcome(record.state) : Outcome::kUnreported;
-  for (const Window& window : find_windows(record, reported, has_report ? record.start : record.get_end(), now_)) {
+  for (const Window& window :
+       find_windows(record, reported, has_report ? record.start : record.get_end(), now_, record.gap_packets > 0)) {
     if (window.start <= now_ && now_ < window.end) return window.finding;
   }
   // A fault precedes its gap by the delay, which may be shorter than the timeouts of the nodes.
@@ -236,8 +254,8 @@ Finding Attribution::find_current(const Record& record) const {
 }
 
 void Attribution::add_intervals(const Record& record, Outcome reported, WallTime start, WallTime end,
-                                std::vector<Interval>& timeline) const {
-  const std::vector<Window> windows = find_windows(record, reported, start, end);
+                                bool has_missed_packets, std::vector<Interval>& timeline) const {
+  const std::vector<Window> windows = find_windows(record, reported, start, end, has_missed_packets);
   const auto first_index = std::ssize(timeline);
   do {
     Interval interval{start, end, {reported}, &record};
@@ -285,7 +303,7 @@ Duration Attribution::measure_air_time(const std::string& feed, WallTime start, 
 // Returns false if the events do not show that any was published then.
 bool Attribution::distribute_gap_packets(const Record& record, std::vector<Interval>& timeline) const {
   if (record.gap_packets == 0) return true;
-  const WallTime first_slot = record.start - (record.status == RecordStatus::kAbandoned ? 0s : record.silence);
+  const WallTime first_slot = get_first_missed_slot(record);
   std::vector<std::pair<Interval*, Duration>> weights;
   Duration total_weight{};
   for (auto interval = timeline.rbegin(); interval != timeline.rend() && interval->end > first_slot; ++interval) {
@@ -312,11 +330,12 @@ bool Attribution::distribute_gap_packets(const Record& record, std::vector<Inter
 }
 
 std::vector<Interval> Attribution::build_timeline(std::span<const Record> series) const {
+  const std::vector<bool> has_missed_packets = mark_missed_packets(series);
   std::vector<Interval> timeline;
   for (size_t index = 0; index < series.size(); ++index) {
     const Record& record = series[index];
     const Outcome reported = get_reported_outcome(record.state);
-    add_intervals(record, reported, record.start, record.get_end(), timeline);
+    add_intervals(record, reported, record.start, record.get_end(), has_missed_packets[index], timeline);
     WallTime unreported_end = record.get_end();
     const bool is_last = index + 1 == series.size();
     if (!is_last) {
@@ -333,7 +352,7 @@ std::vector<Interval> Attribution::build_timeline(std::span<const Record> series
         record.status == RecordStatus::kOpen && !is_unreported(record) && unreported_end > record.get_end();
     if (is_last) unreported_end = std::min(unreported_end, find_lapse_time(record));
     if (unreported_end > record.get_end())
-      add_intervals(record, Outcome::kUnreported, record.get_end(), unreported_end, timeline);
+      add_intervals(record, Outcome::kUnreported, record.get_end(), unreported_end, false, timeline);
     timeline.back().is_ongoing =
         is_last && record.status < RecordStatus::kAbandoned && !is_removed && !has_lapsed(record);
   }

@@ -80,15 +80,17 @@ class Attribution {
   WallTime find_removal_time(const Record& record) const;
   bool has_first_packet_time(const Event& off_air) const;
   // The first that contains a moment applies to it.
-  std::vector<Window> find_windows(const Record& record, Outcome reported, WallTime start, WallTime end) const;
+  std::vector<Window> find_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
+                                   bool has_missed_packets) const;
   void add_off_air_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
                            std::vector<Window>& windows) const;
   WallTime find_last_packet_time(const Event& off_air) const;
-  void add_venue_windows(const Record& record, Outcome reported, WallTime start, std::vector<Window>& windows) const;
+  void add_venue_windows(const Record& record, Outcome reported, WallTime start, bool has_missed_packets,
+                         std::vector<Window>& windows) const;
   void add_on_air_windows(const Record& record, std::vector<Window>& windows) const;
   WallTime find_lapse_time(const Record& record) const;
   void add_edge_windows(const Record& record, Outcome reported, WallTime start, std::vector<Window>& windows) const;
-  void add_intervals(const Record& record, Outcome reported, WallTime start, WallTime end,
+  void add_intervals(const Record& record, Outcome reported, WallTime start, WallTime end, bool has_missed_packets,
                      std::vector<Interval>& timeline) const;
   Duration measure_air_time(const std::string& feed, WallTime start, WallTime end) const;
   bool distribute_gap_packets(const Record& record, std::vector<Interval>& timeline) const;

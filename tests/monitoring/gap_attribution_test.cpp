@@ -232,6 +232,18 @@ TEST_F(GapAttributionTest, ASilentEncoderDuringAnotherFaultHasItsSlotsAndNoneOfT
   }
 }
 
+TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromAGapOfSeveralSpans) {
+  run_for(6s);
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1500ms);
+  publishers_[0].state = PublisherState::kSending;
+  run_for(20s);
+  add_span(kNetwork, 12500ms, 22s);
+  add_span(kNetwork, 22s, 32s, 900);
+  spans_.back().silence = 9500ms;
+  EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
+}
+
 TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
   for (int second = 0; second < 8; ++second)
     add_span(second % 2 == 0 ? kOutput : kHost, second * 1s, (second + 1) * 1s, 1);
