@@ -38,6 +38,24 @@ EpochRanges select_packets(const EpochRanges& packets, const Selection& selectio
   return selected;
 }
 
+// The packets from the last keyframe up to `selection.from`, unless one of them is lacking. That keyframe may lie in an
+// earlier epoch, because each publisher continues the stream without a pause.
+EpochRanges select_keyframe_prefix(const EpochRanges& packets, const Selection& selection) {
+  if (!selection.starts_at_keyframe || selection.epoch) return {};
+  Sequence first = 0;
+  while (get_recorded_timestamp(first) < *selection.from) ++first;
+  const Sequence last_due = get_recorded_timestamp(first) == *selection.from ? first : first - 1;
+  const RangeSet prefix{SequenceRange{last_due - last_due % kRecordingKeyframeInterval, first + 1}};
+  RangeSet lacking = prefix;
+  EpochRanges selected;
+  for (const auto& [epoch, ranges] : packets) {
+    selected[epoch] = ranges.get_intersection(prefix);
+    lacking.remove(ranges);
+  }
+  if (selection.to && get_recorded_timestamp(first) >= *selection.to) return {};
+  return lacking.is_empty() ? selected : EpochRanges{};
+}
+
 void add_packets(EpochRanges& ranges, const EpochRanges& others) {
   for (const auto& [epoch, set] : others) ranges[epoch].add(set);
 }
@@ -224,7 +242,8 @@ class FaultRun {
   void check_exact_replay(const EpochRanges& recorded) {
     const Selection selection = draw_selection(true);
     const ReplayRecord record = cluster_.replay(selection);
-    const EpochRanges expected = select_packets(recorded, selection);
+    EpochRanges expected = select_packets(recorded, selection);
+    add_packets(expected, select_keyframe_prefix(recorded, selection));
     EXPECT_EQ(count_difference(expected, record.packets), 0U);
     EXPECT_EQ(count_difference(record.packets, expected), 0U);
   }
