@@ -17,3 +17,5 @@ Keeping answered probes for the whole of a late search gained nothing.
 **Cost.** A subscriber with less than half of the delay left makes the handshake for its next standby up to half a delay earlier.
 
 **Still open.** Most remaining failures have a round trip of 120 ms at a delay of 1 or 1.5 s, and all but one of 12 or 20 edges fail. [Each failed edge costs a timeout and three round trips](edge-search.md#what-remains).
+
+`scenarios.expected_failures/all-but-one-edge-fail` shows what remains.

@@ -54,13 +54,22 @@ if(NOT FEEDRELAY_SANITIZERS)
                          " max_[a-z_]+ is ")
   endforeach()
 
-  # An open bug of about 4% of the seeds. xargs stops at the first failure.
-  set(path ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/regressions/join-behind-restarted-gateway.toml)
-  add_test(NAME scenarios.expected_failures/join-before-cut
-           COMMAND sh -c [[seq 1000000 1000299 | xargs -n 1 sh -c '"$0" "$@" || exit 255' "$@"]] sh
-                   $<TARGET_FILE:feedrelay-lab> simulate ${path} --jobs 1 --seed)
-  set_tests_properties(scenarios.expected_failures/join-before-cut
-                       PROPERTIES LABELS scenarios PASS_REGULAR_EXPRESSION "packets were missed")
+  # Open bugs of only some seeds. xargs stops at the first failure.
+  function(add_seed_search_test name path)
+    add_test(NAME scenarios.expected_failures/${name}
+             COMMAND sh -c [[seq 1000000 1000599 | xargs -n 1 sh -c '"$0" "$@" || exit 255' "$@"]] sh
+                     $<TARGET_FILE:feedrelay-lab> simulate ${path} --jobs 1 --seed)
+    set_tests_properties(scenarios.expected_failures/${name}
+                         PROPERTIES LABELS scenarios PASS_REGULAR_EXPRESSION "packets were missed")
+  endfunction()
+
+  add_seed_search_test(join-before-cut
+                       ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/regressions/join-behind-restarted-gateway.toml)
+  file(GLOB some_seed_paths CONFIGURE_DEPENDS lab_simulate/expected_failures/some_seeds/*.toml)
+  foreach(path IN LISTS some_seed_paths)
+    cmake_path(GET path STEM name)
+    add_seed_search_test(${name} ${path})
+  endforeach()
 
   # An open bug of about a fifth of the seeds.
   set(path ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/expected_failures/some_seeds/archive-pauses-during-live-outage.toml)
