@@ -65,10 +65,8 @@ if(NOT FEEDRELAY_SANITIZERS)
 
   add_seed_search_test(join-before-cut
                        ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/regressions/join-behind-restarted-gateway.toml)
-  file(GLOB some_seed_paths CONFIGURE_DEPENDS lab_simulate/expected_failures/some_seeds/*.toml)
-  foreach(path IN LISTS some_seed_paths)
-    cmake_path(GET path STEM name)
-    add_seed_search_test(${name} ${path})
+  foreach(name all-but-one-edge-fail cut-ends-on-narrow-uplink one-narrow-detour-left)
+    add_seed_search_test(${name} ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/expected_failures/some_seeds/${name}.toml)
   endforeach()
 
   # An open bug of about a fifth of the seeds.
