@@ -8,11 +8,16 @@ once lacked a replay's last 3 packets.
 drops were counted. The output closed half a round trip after its last packet was due.
 
 **Fix.** A receiver drops no packet before its latency has passed. `SrtDropEstimator` therefore counts the packets whose
-acknowledgement took the latency plus half the shortest round trip, up to the number of losses reported for them. A replay closes
+acknowledgement took the latency plus the shortest round trip, up to the number of losses reported for them. A replay closes
 500 ms later. The final `delivery_record` is written after the output has finished.
 
 The independent check of this fix (model-run) still got `complete` with `tlpktdrop=0` on the output, which does not bind the
-decoder, and with 20 ms of jitter, which made an acknowledgement faster than the whole mean round trip. Both now count.
+decoder, and with 20 ms of jitter, which made an acknowledgement faster than the whole mean round trip. The first now counts.
+
+Half a round trip as the threshold covered the second, but was a regression, found by the independent rights check (model-run): with a
+round trip of 90 ms and 0.3% loss, repaired packets were billed as gaps and `replay` exited with 4. The count uses the whole round trip
+again. An acknowledgement that is earlier by at most four mean deviations of the round trip (and half a round trip) is a possible
+drop: it makes a replay `incomplete`, and is not billed. A live delivery over a link with jitter can therefore miss a drop in its count.
 
 A default latency of 1 s for replays was tried and removed: a decoder's default buffer of 8,192 packets holds that only up to
 86 Mbit/s, so faster replays would lose packets on a perfect link.

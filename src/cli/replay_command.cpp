@@ -141,6 +141,9 @@ class ReplaySession final : private ReplayListener {
     if (const uint64_t dropped_count = setup_.output != nullptr ? setup_.output->get_dropped_count() : 0) {
       result_.problems.push_back(fmt::format("the output has dropped {} packets", dropped_count));
       result_.outcome = ReplayOutcome::kIncomplete;
+    } else if (setup_.output != nullptr && setup_.output->has_possible_drop()) {
+      result_.problems.emplace_back("the decoder may have dropped a late retransmission: raise the output's latency");
+      result_.outcome = ReplayOutcome::kIncomplete;
     }
     if (setup_.output != nullptr && !setup_.output->has_continuous_receiver()) {
       result_.problems.emplace_back("no decoder was connected from the first packet to the last");

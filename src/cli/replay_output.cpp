@@ -117,6 +117,7 @@ class PacedReplayOutput final : public BufferedOutput {
   }
 
   uint64_t get_dropped_count() const override { return skipped_count_ + output_->get_dropped_count(); }
+  bool has_possible_drop() const override { return output_->has_possible_drop(); }
   bool has_continuous_receiver() const override { return output_->has_continuous_receiver(); }
 
  private:

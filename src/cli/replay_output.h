@@ -19,6 +19,8 @@ class ReplayOutput {
   virtual Result<> finish(const std::function<bool()>& is_interrupted) = 0;
   // The packets that were written, and then given up on the way to the receiver. Final after finish.
   virtual uint64_t get_dropped_count() const { return 0; }
+  // See Output::has_possible_drop.
+  virtual bool has_possible_drop() const { return false; }
   // As in Output.
   virtual bool has_continuous_receiver() const { return true; }
   // Renames a regular file to PATH.partial, so that it cannot pass for a whole recording. Returns the new path, which

@@ -41,6 +41,8 @@ class DecoderTransport {
   // The release thread calls these two, so they neither block nor call the library.
   virtual std::vector<DecoderId> list_decoders() const = 0;
   virtual uint64_t get_dropped_count() const { return 0; }
+  // See Output::has_possible_drop.
+  virtual bool has_possible_drop() const { return false; }
 
   virtual SendResult send_payload(DecoderId decoder, const Payload& payload) = 0;
   // Waits, for a bounded time, until the library has sent what it has taken. Returns the decoders that are not
@@ -58,6 +60,7 @@ class FanOutOutput final : public Output {
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override;
   Result<size_t> write_continuation(Instant now, Instant deadline, std::span<const Bytes> payloads) override;
   uint64_t get_dropped_count() const override { return skipped_count_ + transport_->get_dropped_count(); }
+  bool has_possible_drop() const override { return transport_->has_possible_drop(); }
   bool has_continuous_receiver() const override { return !continuous_decoders_ || !continuous_decoders_->empty(); }
   Result<> finish() override;
 

@@ -29,6 +29,8 @@ class Output {
   }
   // Packets that were taken, and then given up for one of the receivers.
   virtual uint64_t get_dropped_count() const { return 0; }
+  // A decoder may have dropped a packet that get_dropped_count excludes for lack of evidence.
+  virtual bool has_possible_drop() const { return false; }
   // Whether one receiver was attached for all of the packets that were taken.
   virtual bool has_continuous_receiver() const { return true; }
   // Waits, for a bounded time, until what was taken has left this process.

@@ -8,6 +8,10 @@ namespace {
 
 // libsrt reports this until it has a measurement.
 constexpr Duration kInitialRoundTrip = 100ms;
+// libsrt's mean round trip moves by an eighth of each sample's deviation, so this gives four mean deviations, as in
+// RFC 6298.
+constexpr int kJitterFactor = 32;
+constexpr int kSmoothingDivisor = 16;
 
 }  // namespace
 
@@ -15,12 +19,21 @@ void SrtDropEstimator::add_messages(std::span<const Instant> timestamps) {
   timestamps_.insert(timestamps_.end(), timestamps.begin(), timestamps.end());
 }
 
+void SrtDropEstimator::add_round_trip(Duration round_trip) {
+  if (round_trip == kInitialRoundTrip || round_trip == last_round_trip_) return;
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  if (const std::optional<Duration> previous = std::exchange(last_round_trip_, round_trip))
+    mean_round_trip_change_ += (std::chrono::abs(round_trip - *previous) - mean_round_trip_change_) / kSmoothingDivisor;
+}
+
 void SrtDropEstimator::update_count(Instant now, const Statistics& statistics) {
+  add_round_trip(statistics.round_trip);
   // A queue on the link delays the packets, but not the time at which the decoder gives them up.
-  if (statistics.round_trip != kInitialRoundTrip) min_round_trip_ = std::min(min_round_trip_, statistics.round_trip);
+  const Duration round_trip = std::min(min_round_trip_, statistics.round_trip);
+  const Duration timeout = statistics.latency + round_trip;
   // round_trip is a mean. With jitter, the handshake that set the decoder's clock and the acknowledgement can be
   // faster.
-  const Duration timeout = statistics.latency + std::min(min_round_trip_, statistics.round_trip) / 2;
+  const Duration jitter_margin = std::min(kJitterFactor * mean_round_trip_change_, round_trip / 2);
   if (statistics.reported_loss_count > reported_loss_count_) {
     loss_reports_.push_back({first_index_ + timestamps_.size(), statistics.reported_loss_count - reported_loss_count_});
     reported_loss_count_ = statistics.reported_loss_count;
@@ -31,6 +44,8 @@ void SrtDropEstimator::update_count(Instant now, const Statistics& statistics) {
     } else if (!loss_reports_.empty() && timestamps_.front() + timeout <= now) {
       ++drop_count_;
       if (--loss_reports_.front().packet_count == 0) loss_reports_.pop_front();
+    } else if (!loss_reports_.empty() && timestamps_.front() + timeout - jitter_margin <= now) {
+      has_possible_drop_ = true;
     }
     ++first_index_;
     while (!loss_reports_.empty() && loss_reports_.front().end_index <= first_index_) loss_reports_.pop_front();

@@ -1,10 +1,11 @@
-// Estimates from above how many packets an SRT decoder has given up as too late.
+// Estimates how many packets an SRT decoder has given up as too late.
 //
 // A decoder acknowledges those packets as if it had them, but not before their latency has passed. So a packet can be
-// among them only if the decoder has reported a loss, and its acknowledgement takes longer than the latency.
+// among them only if the decoder has reported a loss, and its acknowledgement takes the latency and a round trip.
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <span>
 
 #include "base/units.h"
@@ -28,6 +29,8 @@ class SrtDropEstimator {
 
   // Excludes the sender's drops.
   uint64_t get_count() const { return drop_count_; }
+  // A loss was acknowledged too early for get_count, but so late that it can be a drop, given the link's jitter.
+  bool has_possible_drop() const { return has_possible_drop_; }
   bool has_pending_loss() const { return !loss_reports_.empty(); }
 
  private:
@@ -36,13 +39,18 @@ class SrtDropEstimator {
     uint64_t packet_count = 0;
   };
 
+  void add_round_trip(Duration round_trip);
+
   std::deque<Instant> timestamps_;  // Of the unacknowledged messages.
   uint64_t first_index_ = 0;        // Of the first of them.
   std::deque<LossReport> loss_reports_;
   uint64_t reported_loss_count_ = 0;
   uint64_t sender_drop_count_ = 0;  // Removed from timestamps_.
   Duration min_round_trip_ = Duration::max();
+  std::optional<Duration> last_round_trip_;
+  Duration mean_round_trip_change_{};
   uint64_t drop_count_ = 0;
+  bool has_possible_drop_ = false;
 };
 
 }  // namespace feedrelay

@@ -103,6 +103,7 @@ class SrtTransport final : public DecoderTransport {
 
   std::vector<DecoderId> list_decoders() const override { return connector_->get_peers().get_sockets(); }
   uint64_t get_dropped_count() const override { return connector_->get_peers().get_dropped_count(); }
+  bool has_possible_drop() const override { return connector_->get_peers().has_possible_drop(); }
 
   // A payload above the message size is split. Once its first part is sent it is not offered again.
   SendResult send_payload(DecoderId peer, const Payload& payload) override {

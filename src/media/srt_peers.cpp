@@ -179,6 +179,7 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
   // Without a latency, a decoder waits for every packet. libsrt does not reveal the decoder's own tlpktdrop.
   const bool may_drop = stats.msSndTsbPdDelay > 0;
   update_dropped_count(peer, sender_drop_count + (may_drop ? peer.drop_estimator.get_count() : 0));
+  if (may_drop && peer.drop_estimator.has_possible_drop()) has_possible_drop_ = true;
 }
 
 void SrtPeers::update_dropped_count(Peer& peer, uint64_t total_count) {

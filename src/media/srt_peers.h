@@ -20,7 +20,8 @@
 
 namespace feedrelay {
 
-// Any thread may call get_sockets, has_room, add_sent_message and get_dropped_count. One thread calls the rest.
+// Any thread may call get_sockets, has_room, add_sent_message, get_dropped_count and has_possible_drop. One thread
+// calls the rest.
 class SrtPeers {
  public:
   // `max_live_count` connections may make progress at a time. Each socket is added to `epoll_id`.
@@ -54,6 +55,8 @@ class SrtPeers {
   // Packets that libsrt has given up sending, that a decoder may have given up, or that libsrt still held when a
   // decoder's connection broke.
   uint64_t get_dropped_count() const { return dropped_count_; }
+  // See Output::has_possible_drop.
+  bool has_possible_drop() const { return has_possible_drop_; }
 
  private:
   struct Peer {
@@ -92,6 +95,7 @@ class SrtPeers {
   SRTSOCKET source_ = SRT_INVALID_SOCK;  // Of an input.
   uint64_t unread_count_ = 0;
   std::atomic<uint64_t> dropped_count_ = 0;
+  std::atomic<bool> has_possible_drop_ = false;
   mutable std::mutex mutex_;
   size_t live_count_ = 0;
   std::vector<SRTSOCKET> sockets_;                             // Of peers_, for other threads.

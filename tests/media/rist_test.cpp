@@ -85,6 +85,11 @@ TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestartsWithItsSsrcAndLate
   expect_lossless_restart_with_one_ssrc("profile=simple", 1h);
 }
 
+// Known issue: a step of less than 5 s can also be the skew between bonded routes.
+TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestartsWithItsSsrcAndSlightlyEarlierTimestamps) {
+  EXPECT_NONFATAL_FAILURE(expect_lossless_restart_with_one_ssrc("profile=simple", -4500ms), "packets arrived");
+}
+
 // Known issue: librist puts both runs into one flow.
 TEST_F(RistTest, AMainInputLosesNothingOfASenderThatRestartsWithItsSsrc) {
   EXPECT_NONFATAL_FAILURE(expect_lossless_restart_with_one_ssrc("profile=main", -1min), "packets arrived");

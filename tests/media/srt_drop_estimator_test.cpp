@@ -26,16 +26,20 @@ TEST_F(SrtDropEstimatorTest, CountsReportedLossesThatAreAcknowledgedAfterTheLate
   EXPECT_EQ(update_count(175ms, 0, 2), 2);
 }
 
-TEST_F(SrtDropEstimatorTest, CountsALossWhoseAcknowledgementIsFasterThanTheMeanRoundTrip) {
+TEST_F(SrtDropEstimatorTest, ReportsAPossibleDropIfJitterCanExplainAnEarlyAcknowledgement) {
+  for (int index = 0; index < 50; ++index)
+    estimator_.update_count(Instant(index * 1ms), {10, 0, 0, 120ms, 50ms + index % 2 * 1ms});
   update_count(55ms, 6, 1);
-  EXPECT_EQ(update_count(150ms, 0, 1), 1);
+  EXPECT_EQ(update_count(150ms, 0, 1), 0);
+  EXPECT_TRUE(estimator_.has_possible_drop());
 }
 
 TEST_F(SrtDropEstimatorTest, CountsNoLossThatIsRepairedInTime) {
   update_count(55ms, 6, 2);
-  EXPECT_EQ(update_count(140ms, 0, 2), 0);
+  EXPECT_EQ(update_count(165ms, 0, 2), 0);
   estimator_.add_messages(std::vector(10, Instant(200ms)));
   EXPECT_EQ(update_count(900ms, 0, 2), 0) << "only the acknowledgements were late";
+  EXPECT_FALSE(estimator_.has_possible_drop());
 }
 
 TEST_F(SrtDropEstimatorTest, DoesNotCountTheSendersDropsAgain) {
