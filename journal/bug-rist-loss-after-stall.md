@@ -6,7 +6,8 @@ were missing and `lost_packets` was 2,126.
 **Cause.** A step of over 3,000 sequence numbers is a loss only if the elapsed time matches it. After a stall, librist releases
 overdue packets at once, also those on both sides of a loss, so no time elapsed and the step counted as a restart.
 
-**Fix.** The elapsed time is measured between due times, which follow the sender's timestamps and never pass the host's clock.
+**Fix.** The elapsed time is measured between due times, which follow the sender's timestamps and never pass the host's clock. They start 500 ms before it:
+CI showed that a late first packet otherwise compressed the measured rate, in 6 of 120 runs on busy cores.
 
 **Test.** `RistTest.AnInputCountsALongLossBetweenOverduePackets`.
 

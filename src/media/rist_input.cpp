@@ -28,6 +28,8 @@ constexpr Duration kReadTimeout = 20ms;
 constexpr Duration kReadInterval = 1ms;
 // How late librist's statistics may be.
 constexpr Duration kStatisticsTimeout = 500ms;
+// How late a flow's first packet may be, without shortening the measured intervals of those behind it.
+constexpr Duration kMaxReleaseLateness = 500ms;
 constexpr size_t kMaxFlowCount = 64;
 // The upper half of a timestamp of librist counts seconds.
 constexpr int kTickShift = 16;
@@ -191,8 +193,8 @@ class RistInput final : public Input, private RistReceiverListener {
     const bool is_discontinuous = std::exchange(flow.is_discontinuous, false);
     stamper_.stamp_packet(now, due_time, is_discontinuous, packet);
     // After a stall, librist releases the packets on both sides of a loss at once, so `now` does not show its length.
-    flow.due_time =
-        is_new || interval < 0s ? now : std::min(now, flow.due_time + std::chrono::ceil<Duration>(interval));
+    flow.due_time = is_new || interval < 0s ? now - kMaxReleaseLateness
+                                            : std::min(now, flow.due_time + std::chrono::ceil<Duration>(interval));
     const uint32_t outage_count = flow.outage_estimator.add_packet(flow.due_time, header);
     packet.lost_count = std::max(is_discontinuous ? outage_count : 0, std::exchange(flow.skipped_count, 0));
     packets_.push_back(std::move(packet));
