@@ -9,14 +9,15 @@ own certificate was at fault. The subscription also ended before its final repor
 And a final report omitted the span at the standby edge, which had already been recorded and so stayed open.
 
 **Fix.** A subscription that was silent ends at the rejection, and any other one with its final report or after 3 s. An edge checks the
-certificates of the clients that it has lost once a second, for an hour. A refusal discards only spans that were never sent.
+certificates of the clients that it has lost once a second, for an hour. A refusal discards only spans that were never sent on a link that the edge had confirmed. The independent test of that fix (model-run) showed a false
+`unreported` gap without the last condition, while a gateway was down.
 
 **Test.** `ARefusalWithdrawsNoSpanThatAnotherEdgeHasReceived`,
 `ARevocationEndsTheGapOfACutOffSubscriberWithoutErasingIt`, `ARevokedSubscriptionWaitsForItsFinalReportAndHasNoGapWithoutOne`,
 `ARejectionDoesNotEndASubscriptionThatKeepsReporting`, `ReportsTheEndOfALostClientsRightsOnceAndNotThatOfItsOwn`,
-`test_the_totals_include_the_last_packets_before_a_revocation`.
+`test_the_totals_include_the_last_packets_before_a_revocation`, `test_the_totals_are_complete_after_a_revocation_while_a_gateway_is_down`.
 
 **Cost.** An edge keeps up to 5,000 identities.
 
-**Not fixed.** An edge that restarts forgets them, and the gap then lasts up to an hour. The records would need the certificate's serial and expiry.
+**Not fixed.** An edge that restarts forgets them, and restarted gateways forget the connection that a rejection names. In both cases the gap then lasts up to an hour. The records would need the certificate's serial and expiry.
 `test_a_revocation_ends_a_silent_subscription_after_a_restart_of_its_edge` is an expected failure.

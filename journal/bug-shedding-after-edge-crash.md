@@ -8,4 +8,4 @@
 
 **Tried.** Limiting the first cut did not lower the rate of failures.
 
-**Not fixed.** `expected_failures/edge-crash-at-capacity.toml` shows it.
+**Not fixed.** `scenarios.expected_failures/edge-crash-at-capacity` shows it.

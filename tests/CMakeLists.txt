@@ -55,27 +55,24 @@ if(NOT FEEDRELAY_SANITIZERS)
   endforeach()
 
   # Open bugs of only some seeds. xargs stops at the first failure.
-  function(add_seed_search_test name path)
+  function(add_seed_search_test name path failure)
     add_test(NAME scenarios.expected_failures/${name}
              COMMAND sh -c [[seq 1000000 1000599 | xargs -n 1 sh -c '"$0" "$@" || exit 255' "$@"]] sh
                      $<TARGET_FILE:feedrelay-lab> simulate ${path} --jobs 1 --seed)
     set_tests_properties(scenarios.expected_failures/${name}
-                         PROPERTIES LABELS scenarios PASS_REGULAR_EXPRESSION "packets were missed")
+                         PROPERTIES LABELS scenarios PASS_REGULAR_EXPRESSION "${failure}")
   endfunction()
 
-  add_seed_search_test(join-before-cut
-                       ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/regressions/join-behind-restarted-gateway.toml)
+  set(regression_directory ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/regressions)
+  set(some_seeds_directory ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/expected_failures/some_seeds)
+  add_seed_search_test(join-before-cut ${regression_directory}/join-behind-restarted-gateway.toml "packets were missed")
+  add_seed_search_test(edge-crash-at-capacity ${regression_directory}/edge-crash-on-busy-edges.toml
+                       "max_suspended_percent is")
   foreach(name all-but-one-edge-fail cut-ends-on-narrow-uplink one-narrow-detour-left)
-    add_seed_search_test(${name} ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/expected_failures/some_seeds/${name}.toml)
+    add_seed_search_test(${name} ${some_seeds_directory}/${name}.toml "packets were missed")
   endforeach()
-
-  # An open bug of about a fifth of the seeds.
-  set(path ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/expected_failures/some_seeds/archive-pauses-during-live-outage.toml)
-  add_test(NAME scenarios.expected_failures/archive-pauses-during-live-outage
-           COMMAND sh -c [[seq 1 100 | xargs -n 1 sh -c '"$0" "$@" || exit 255' "$@"]] sh
-                   $<TARGET_FILE:feedrelay-lab> simulate ${path} --jobs 1 --seed)
-  set_tests_properties(scenarios.expected_failures/archive-pauses-during-live-outage
-                       PROPERTIES LABELS scenarios PASS_REGULAR_EXPRESSION "saved more than 5 s after publication")
+  add_seed_search_test(archive-pauses-during-live-outage ${some_seeds_directory}/archive-pauses-during-live-outage.toml
+                       "saved more than 5 s after publication")
 
   math(EXPR last_seed "${first_seed} + ${family_seed_count} - 1")
   foreach(seed RANGE ${first_seed} ${last_seed})

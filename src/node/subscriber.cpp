@@ -350,7 +350,8 @@ class Subscriber::State final : public SubscriberHost {
     if (target == nullptr) return;
     if (report) {
       target->send_message(*report);
-      reporter_.note_report_sent(now);
+      // An edge refuses a certificate only after the dial has completed, and reads no report before that.
+      if (target->is_confirmed()) reporter_.note_report_sent(now);
     }
     if (resender_.get_reports().empty()) return;
     for (const Buffer& message : resender_.poll(now, environment_.get_wall_time(now))) target->send_message(message);

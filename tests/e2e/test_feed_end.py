@@ -96,6 +96,23 @@ def test_the_totals_include_the_last_packets_before_a_revocation(network, live_f
     assert list_released_bytes(network) == [output_path.stat().st_size]
 
 
+def test_the_totals_are_complete_after_a_revocation_while_a_gateway_is_down(network, live_feed):
+    """The refusal then takes seconds, in which the subscriber dials its edges again."""
+    running_names = list(network.get_nodes())
+    with network.config_path.open("a") as config:
+        config.write('\n[[nodes]]\nname = "gateway-west-2"\nrole = "gateway"\nregion = "west"\n')
+        config.write(f'addresses = ["{network.host}:6998", "{network.host}:6999"]\n')
+    network.start_nodes(*running_names)
+    live_feed.start()
+    profile = network.grant_profile("site", "--region", "west", "--feeds", "*")
+    output_path = network.directory / "site.bin"
+    network.start_process("site", "subscribe", "--profile", profile, "--feed", "feed-0", "--output", output_path)
+    wait_until(lambda: any(list_released_bytes(network)), "the site has released packets")
+    run_feedrelay("revoke", "--config", network.config_path, "site")
+    network.processes.pop("site").wait(30)
+    wait_until(lambda: list_released_bytes(network) == [output_path.stat().st_size], "the report has every byte")
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="an edge that restarts forgets the clients that it has lost")
 def test_a_revocation_ends_a_silent_subscription_after_a_restart_of_its_edge(network, live_feed):
     network.start_nodes()
