@@ -87,7 +87,17 @@ Result<DeleteRequest> DeletionClient::make_request(Instant now) {
     epochs_.push_back(std::move(epoch));
   }
   DeleteRequest request;
-  order.scope = make_scope(now);
+  order.scope = make_scope();
+  // The order would end at the archives' time. If they are ahead it erases new packets, and this host's may spare old.
+  const WallTime host_time = environment_.get_wall_time(now);
+  if (order.scope && !order.scope->clock_readings.empty() && selection.to.value_or(WallTime::max()) > host_time) {
+    const Duration lead = order.scope->find_median_time() - host_time;
+    if (lead > ReferenceClock::kTolerance) {
+      return make_error(
+          "nothing was deleted: the archives' clocks are {:.0f} s ahead of this host's; correct the wrong one",
+          to_seconds(lead));
+    }
+  }
   order.sign(authority_);
   start_copy_search(order, request);
   if (!order.ranges.empty() || order.scope) request.orders.push_back(std::move(order));
@@ -109,7 +119,7 @@ Result<DeleteRequest> DeletionClient::make_request(Instant now) {
   return request;
 }
 
-std::optional<DeletionScope> DeletionClient::make_scope(Instant now) {
+std::optional<DeletionScope> DeletionClient::make_scope() {
   const Selection& selection = options_.selection;
   DeletionScope scope{
       selection.epoch,
@@ -119,12 +129,6 @@ std::optional<DeletionScope> DeletionClient::make_scope(Instant now) {
   if (selection.feed.empty() || (needs_epoch && !scope.epoch)) return std::nullopt;
   for (const auto& [name, reply] : survey_.get_replies())
     scope.clock_readings.push_back({hash_text(name), reply.wall_time});
-  // Archives that are ahead, and are corrected later, would erase new packets until that time has come.
-  const WallTime host_time = environment_.get_wall_time(now);
-  const Duration lead = scope.clock_readings.empty() ? Duration{} : scope.find_median_time() - host_time;
-  if (lead > ReferenceClock::kTolerance) {
-    for (ClockReading& reading : scope.clock_readings) reading.time -= lead;
-  }
   return scope;
 }
 

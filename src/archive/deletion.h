@@ -44,7 +44,7 @@ class DeletionClient final : public Node {
  private:
   size_t get_required_count() const { return std::min<size_t>(2, survey_.get_archive_count()); }
   Result<DeleteRequest> make_request(Instant now);
-  std::optional<DeletionScope> make_scope(Instant now);
+  std::optional<DeletionScope> make_scope();
   void start_copy_search(const DeletionOrder& order, DeleteRequest& request);
   Instant poll_copy_search(Instant now);
   void send_requests(Instant now);

@@ -99,7 +99,10 @@ TEST_F(DeletionClocks, ADeletionOfAllAppliesToASpoolAfterAReboot) {
 
 TEST_F(DeletionClocks, ArchivesThatWereAllAheadEraseNoLaterPacket) {
   for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 300s);
-  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  EXPECT_FALSE(cluster_.delete_packets({kFeed, {}, publisher_.get_time()}).error);
+  const DeletionResult deletion = cluster_.delete_packets({kFeed});
+  ASSERT_TRUE(deletion.error);
+  EXPECT_NE(deletion.error->message.find("ahead of this host's"), std::string::npos);
   for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 0s);
   publisher_.start();
   publish(400);
