@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 namespace feedrelay {
 namespace {
@@ -19,6 +20,27 @@ size_t hash_payload(Bytes payload) {
 }
 
 }  // namespace
+
+// Finds the unique payloads of a window that does not change meanwhile. It tests each position once: in a loop, one
+// search would otherwise cross thousands of recurring payloads for each of its candidates.
+class MergeWindow::UniqueIndex {
+ public:
+  UniqueIndex(const MergeWindow& window, Duration radius) : window_(window), radius_(radius) {}
+
+  const MergeWindow& get_window() const { return window_; }
+  // Returns the window's size if there is none from `begin` on.
+  size_t find_next(size_t begin) {
+    while (positions_.empty() || positions_.back() < begin)
+      positions_.push_back(
+          window_.find_unique(positions_.empty() ? 0 : positions_.back() + 1, window_.get_size(), radius_));
+    return *std::ranges::lower_bound(positions_, begin);
+  }
+
+ private:
+  const MergeWindow& window_;
+  Duration radius_;
+  std::vector<size_t> positions_;
+};
 
 void MergeWindow::add_run(PacketRun run) {
   for (const PacketRecord record : runs_.emplace_back(std::move(run))) {
@@ -74,10 +96,11 @@ bool MergeWindow::is_unique(size_t position, Duration radius) const {
 }
 
 bool MergeWindow::has_period(Duration period, Duration radius) const {
-  const size_t position = find_unique(0, get_size(), radius);
+  UniqueIndex index(*this, radius);
+  const size_t position = index.find_next(0);
   if (position == get_size()) return false;
   const std::optional<size_t> copy_position = find_copy(position, *this, {period, radius});
-  return copy_position > position && continues_alike(position, *this, *copy_position, radius);
+  return copy_position > position && continues_alike(index, position, index, *copy_position);
 }
 
 bool MergeWindow::has_same_payload(size_t position, const MergeWindow& other, size_t other_position) const {
@@ -113,13 +136,13 @@ size_t MergeWindow::find_unique(size_t begin, size_t end, Duration radius) const
 }
 
 // One payload suffices where one stream ends and the other one begins with it.
-bool MergeWindow::continues_alike(size_t position, const MergeWindow& other, size_t other_position,
-                                  Duration radius) const {
-  const bool is_first =
-      find_unique(0, position, radius) == position || other.find_unique(0, other_position, radius) == other_position;
+bool MergeWindow::continues_alike(UniqueIndex& index, size_t position, UniqueIndex& other_index,
+                                  size_t other_position) const {
+  const MergeWindow& other = other_index.get_window();
+  const bool is_first = index.find_next(0) >= position || other_index.find_next(0) >= other_position;
   for (size_t count = 1; count < kProofLength; ++count) {
-    position = find_unique(position + 1, get_size(), radius);
-    other_position = other.find_unique(other_position + 1, other.get_size(), radius);
+    position = index.find_next(position + 1);
+    other_position = other_index.find_next(other_position + 1);
     if (position == get_size() || other_position == other.get_size()) return count > 1 || is_first;
     if (!has_same_payload(position, other, other_position)) return false;
   }
@@ -128,9 +151,11 @@ bool MergeWindow::continues_alike(size_t position, const MergeWindow& other, siz
 
 std::optional<std::pair<size_t, size_t>> MergeWindow::find_common_position(const MergeWindow& other,
                                                                            Search search) const {
+  UniqueIndex index(*this, search.radius);
+  UniqueIndex other_index(other, search.radius);
   for (size_t position = 0; position < get_size(); ++position) {
     const std::optional<size_t> other_position = find_copy(position, other, search);
-    if (other_position && continues_alike(position, other, *other_position, search.radius))
+    if (other_position && continues_alike(index, position, other_index, *other_position))
       return std::pair(position, *other_position);
   }
   return {};

@@ -53,6 +53,7 @@ class MergeWindow {
                                               Duration radius) const;
 
  private:
+  class UniqueIndex;
   struct Entry {
     PacketRecord record;
     size_t hash = 0;
@@ -66,7 +67,8 @@ class MergeWindow {
   // The last element of the only key with `hash` within `radius` of `time`.
   std::optional<uint64_t> find_only_number(size_t hash, WallTime time, Duration radius) const;
   size_t find_unique(size_t begin, size_t end, Duration radius) const;
-  bool continues_alike(size_t position, const MergeWindow& other, size_t other_position, Duration radius) const;
+  // `index` is of this window.
+  bool continues_alike(UniqueIndex& index, size_t position, UniqueIndex& other_index, size_t other_position) const;
 
   std::deque<PacketRun> runs_;  // They own the payloads.
   std::deque<Entry> entries_;

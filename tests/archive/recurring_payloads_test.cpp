@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 #include "archive/stream_merger.h"
 #include "base/random.h"
 
@@ -186,6 +188,18 @@ TEST_P(RecurringPayloads, EqualTablesDoNotMixTwoEncoders) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecurringPayloads, testing::Range<uint64_t>(0, 20));
+
+// With a period of 6.1 s, only the middle of a window is unique. With one of 21.1 s, all of it is.
+TEST(MergeCost, DoesNotDependOnThePeriodOfALoop) {
+  const auto measure_cpu_time = [](size_t period_size) {
+    Random random(1);
+    const Stream stream = make_looped_stream(period_size);
+    const std::clock_t start_time = std::clock();
+    merge_takeover(random, {stream, {{0, 14'000}}}, 14'000, {stream, {{14'500, kStreamSize}}}, false);
+    return std::clock() - start_time;
+  };
+  EXPECT_LT(measure_cpu_time(6100), 15 * measure_cpu_time(21'100));
+}
 
 }  // namespace
 }  // namespace feedrelay
