@@ -1,5 +1,5 @@
 // Clients that do not follow the protocol, and the tickets that prove admission.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
@@ -51,6 +51,13 @@ TEST(AdmissionGuard, EdgeRefusesAGrantOfAnotherRegion) {
   holder.grant.region = "elsewhere";
   EXPECT_EQ(send_claim(fixture, fixture.connect_peer(holder), make_claim(1)).denial, Denial::kWrongRegion);
   EXPECT_TRUE(fixture.edge_host.permitted_feeds.empty());
+}
+
+// An open bug: a grant of release 0.1.0 does not say for which region it was issued.
+TEST(AdmissionGuard, EdgeRefusesAGrantThatDoesNotNameItsRegion) {
+  EdgeFixture fixture(100);
+  const ClaimReply reply = send_claim(fixture, fixture.connect_peer(make_holder("alice")), make_claim(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.denial, Denial::kWrongRegion), "denial");
 }
 
 TEST(AdmissionGuard, EdgeAdmitsOnceThePacketsFromBeforeTheGrantHaveExpired) {

@@ -1,5 +1,5 @@
 // Existing subscriptions in a full region: who is served, what the others report, and what the reserve covers.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/admission/subscriber_group.h"
 
@@ -262,6 +262,21 @@ TEST(Headers, SubscribersThatWaitForOneFeedLeaveTheRestOfTheUplinkToAnother) {
   EXPECT_EQ(count_accepted(waiting), 6);
   // A second one would need 104% of the uplink if feed-0 starts with small payloads.
   EXPECT_EQ(count_accepted(others), 1);
+}
+
+// An open bug: until its first packet, feed-0 counts with the headers of the smallest payloads.
+TEST(Headers, ALiveFeedGetsTheRestOfTheBudgetWhileSubscribersWaitForAnother) {
+  FakeRegion region({.edge_count = 1, .uplink_mbps = 100});
+  region.get_edge(0).off_air_feed = "feed-0";
+  add_group(region, 6);
+  for (int index = 0; index < 2; ++index) {
+    region.add_subscriber("feed-1");
+    region.run_for(1s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(region.count_accepted(), 8), "count_accepted");
+  region.get_edge(0).off_air_feed.clear();
+  settle_region(region);
+  EXPECT_EQ(region.count_accepted(), 8);
 }
 
 TEST(Headers, ABurstForAFeedThatIsOffTheAirFitsWhateverItsPayloads) {

@@ -1,4 +1,6 @@
 // What an operator waits for before removing an archive or its disk.
+#include <gtest/gtest-spi.h>
+
 #include "archive/manifest.h"
 #include "tests/archive/test_cluster.h"
 
@@ -28,12 +30,8 @@ void reload_archives(TestCluster& cluster, const std::function<void(NetworkConfi
   }
 }
 
-TEST(CatchUp, MoreDeletedEpochsThanOneMessageHoldsAreComparedAndListed) {
-  TestCluster cluster(2);
-  cluster.start_publisher();
-  cluster.publish_for(1s);
-  ASSERT_TRUE(cluster.wait_until_saved());
-  cluster.kill_publisher();
+// Restarts archive 0 with more deleted epochs of `feed` than one message holds.
+void add_deleted_epochs(TestCluster& cluster, const std::string& feed) {
   AirTime air_time;
   for (size_t index = 0; index < AirTime::kMaxRangeCount; ++index) {
     const WallTime time = WallTime{} + static_cast<int64_t>(index) * 1000h;
@@ -41,7 +39,7 @@ TEST(CatchUp, MoreDeletedEpochsThanOneMessageHoldsAreComparedAndListed) {
   }
   Manifest manifest;
   for (uint64_t id = 1; id <= 9000; ++id) {
-    const StreamKey stream{"removed", EpochId{id}};
+    const StreamKey stream{feed, EpochId{id}};
     manifest.unsigned_deletions.push_back({stream, {{0, 1}}});
     manifest.air_times.push_back({stream, air_time});
   }
@@ -51,6 +49,15 @@ TEST(CatchUp, MoreDeletedEpochsThanOneMessageHoldsAreComparedAndListed) {
   cluster.kill_archive(0);
   ASSERT_TRUE(save_manifest(*cluster.archives[0].file_system, manifest));
   cluster.start_archive(0);
+}
+
+TEST(CatchUp, MoreDeletedEpochsThanOneMessageHoldsAreComparedAndListed) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  cluster.publish_for(1s);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.kill_publisher();
+  ASSERT_NO_FATAL_FAILURE(add_deleted_epochs(cluster, "removed"));
   cluster.wipe_archive(1);
   cluster.start_archive(1);
   const auto is_caught_up = [&](size_t index) { return cluster.get_status(index).is_caught_up; };
@@ -60,6 +67,15 @@ TEST(CatchUp, MoreDeletedEpochsThanOneMessageHoldsAreComparedAndListed) {
   cluster.replay(record, {.is_listing_only = true});
   EXPECT_TRUE(record.is_complete());
   EXPECT_EQ(record.listing.epochs.size(), 1U);
+}
+
+// An open bug: the listing of one feed is one message.
+TEST(CatchUp, AFeedWithMoreDeletedEpochsThanOneMessageHoldsIsListed) {
+  TestCluster cluster(1);
+  ASSERT_NO_FATAL_FAILURE(add_deleted_epochs(cluster, TestCluster::kFeed));
+  ReplayRecord record;
+  cluster.replay(record, {.selection = {TestCluster::kFeed}, .is_listing_only = true, .timeout = 2s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record.is_complete()), "is_complete");
 }
 
 TEST(CatchUp, CopiesOnDrainingArchivesCountOnlyIfTooFewOthersRemain) {

@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "archive/backlog_limiter.h"
 #include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
@@ -192,6 +195,33 @@ TEST(Saving, SyncsTheSpoolWhileSavingLags) {
   cluster.start_publisher();
   ASSERT_TRUE(cluster.wait_until_saved());
   EXPECT_GE(cluster.saved[first_epoch].find_next(0)->get_size(), 1780U);
+}
+
+// An open bug: the spool is synced only once saving lags.
+TEST(Saving, APowerLossJustAfterACutKeepsTheInput) {
+  TestCluster cluster;
+  cluster.start_publisher();
+  cluster.publish_for(2s);
+  cluster.is_publisher_cut_off = true;
+  cluster.publish_for(1s);
+  cluster.run_for(100ms);
+  cluster.kill_publisher();
+  cluster.spool->lose_power();
+  cluster.is_publisher_cut_off = false;
+  cluster.start_publisher();
+  cluster.run_for(10s);
+  const uint64_t stored_count = cluster.count_stored_packets(0);
+  EXPECT_GE(stored_count, 400U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 600U), "stored_count");
+}
+
+// An open bug: for 15 s, the limiter assumes that the backlog has made the live path late.
+TEST(Saving, ABacklogResumesWithinFiveSecondsBesideALivePathThatStaysLate) {
+  const BacklogLimiter::Sample sample{
+      .has_backlog = true, .has_archives = true, .live_lag = 1s, .input_rate = DataRate::from_mbps(10)};
+  BacklogLimiter limiter;
+  for (Duration time{}; time <= 5s; time += 100ms) limiter.update(Instant{1h} + time, sample);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(limiter.is_paused()), "is_paused");
 }
 
 TEST(Saving, ReportsNothingWithOneArchive) {

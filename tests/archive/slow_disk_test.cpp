@@ -1,4 +1,6 @@
 // Saving while the disks of the spool or of the archives are slow or hang.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
@@ -87,6 +89,17 @@ TEST(SlowDisk, CommitsDoNotWaitForTheSyncsOfIndexAndManifest) {
   for (const TestCluster::ArchiveHost& host : cluster.archives) host.file_system->conditions.sync_latency = 1s;
   // A packet waits for two commits, of which one also syncs the name of a new segment.
   EXPECT_LT(measure_max_lag(cluster, 25s), 3s + 1s);
+}
+
+// An open bug: a packet waits for up to three syncs.
+TEST(SlowDisk, SavesWithinFiveSecondsIfASyncTakesTwo) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  cluster.publish_for(1s);
+  for (const TestCluster::ArchiveHost& host : cluster.archives) host.file_system->conditions.sync_latency = 2s;
+  const Duration max_lag = measure_max_lag(cluster, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag, 5s), "max_lag");
+  EXPECT_TRUE(cluster.wait_until_saved(15s));
 }
 
 TEST(SlowDisk, ARebuildLeavesASlowDiskToUnsavedPackets) {

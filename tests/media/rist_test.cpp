@@ -226,5 +226,22 @@ TEST_F(RistTest, AnOutputNoticesAtItsEndWhetherItsDecoderIsAlive) {
   }
 }
 
+// Known issue: librist sends what it holds when the process resumes. An attempt whose suspension begins only after the
+// queue has drained shows nothing, and is repeated.
+TEST_F(RistTest, ASenderSendsNoExpiredPacketAfterASuspension) {
+  constexpr Duration kSuspension = 400ms;
+  InputRecorder recorder(fmt::format("udp://127.0.0.1:{}", port_));
+  const std::unique_ptr<RistSender> sender = start_sender(port_, "profile=simple&buffer=200", 2);
+  uint64_t sequence = 0;
+  const bool has_expired_packet = recorder.run_until([&] {
+    for (int count = 0; count < 5000; ++count) sender->send_payload(sequence++, read_monotonic_clock(), kFirstPayload);
+    const Instant expiry = read_monotonic_clock() + kSuspension;
+    stall_process(kSuspension);
+    return recorder.run_until([&] { return !recorder.arrival_times.empty() && recorder.arrival_times.back() > expiry; },
+                              200ms);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_expired_packet), "has_expired_packet");
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -1,6 +1,6 @@
 #include "media/rtp_merger.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <map>
@@ -206,6 +206,15 @@ TEST(RtpNumbering, NeverStepsBackAtANewEpoch) {
   EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(500), 20}), 520);
   EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(100), 0}), 521);
   EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(100), 1}), 522);
+}
+
+// An open bug: a subscriber that starts in the new epoch does not know of the step back.
+TEST(RtpNumbering, AgreesWithALaterSubscriberAfterAStepBack) {
+  const PacketHeader header{make_epoch_with_base(100), 0};
+  RtpNumbering numbering;
+  numbering.assign_sequence({make_epoch_with_base(500), 20});
+  const uint16_t sequence = numbering.assign_sequence(header);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(RtpNumbering().assign_sequence(header), sequence), "521");
 }
 
 }  // namespace

@@ -104,6 +104,13 @@ TEST_F(RecordRetentionTest, AClientThatKeepsReconnectingStopsAddingRecords) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(added_count, 0), "added_count");
 }
 
+// Open bug: only the subscriber knows what it has released.
+TEST_F(RecordRetentionTest, AClientCannotChargeAHealthyNetworkWithAGap) {
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_causes("far"), IsEmpty()), "network");
+}
+
 TEST_F(RecordRetentionTest, ClientsWithManyRecentRecordsDisplaceOnlyTheirOwn) {
   Ledger& ledger = get_ledger("a-archive");
   const WallTime now = get_time().wall_time;

@@ -62,6 +62,20 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfThePublisherAndBothIngestsResta
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
 }
 
+// An open bug: no process that the publisher reaches knows the last number.
+TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheGatewayRestartsToo) {
+  encode_for(2s);
+  kill_publisher(main_);
+  restart_ingest(kIngest0);
+  restart_ingest(kIngest1);
+  restart_relay(kGateway);
+  encode_for(1s);
+  start_publisher(main_);
+  encode_for(4s);
+  const uint16_t rtp_step = get_rtp_step(find_takeover());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rtp_step, 1), "rtp_step");
+}
+
 TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheLastPacketsWereReordered) {
   main_.encoder.hold_packets = 2;
   encode_for(2s);

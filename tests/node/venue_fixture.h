@@ -133,12 +133,15 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     state.host->node = nullptr;
     state.publisher.reset();
   }
-  void restart_ingest(HostId id) {
+  void restart_relay(HostId id) {
     const size_t index = id - kIngest0;
     TestNetwork::Host& host = *relay_hosts_.at(index);
     const Environment environment = create_environment(host, make_node_identity(config_->nodes[index].name));
     host.node = &relays_.emplace_back(std::vector{environment}, config_, nullptr).get_worker(0);
-    ingest_indexes_.at(index) = relays_.size() - 1;
+  }
+  void restart_ingest(HostId id) {
+    restart_relay(id);
+    ingest_indexes_.at(id - kIngest0) = relays_.size() - 1;
   }
   NodeStatus get_ingest_status(HostId id) const {
     return relays_.at(ingest_indexes_.at(id - kIngest0)).get_status(network_.get_time(), 0);
