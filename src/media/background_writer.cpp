@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <condition_variable>
@@ -38,6 +39,7 @@ struct BackgroundWriter::State {
   FileDescriptor descriptor;
   bool must_truncate = false;
   bool retries_writes = false;
+  bool is_regular_file = false;
 
   std::mutex mutex;
   std::condition_variable has_changed;
@@ -136,6 +138,8 @@ BackgroundWriter::BackgroundWriter(std::string path, FileDescriptor descriptor, 
   state_->descriptor = std::move(descriptor);
   state_->must_truncate = mode == Mode::kReplace;
   state_->retries_writes = mode == Mode::kRetry;
+  struct stat status {};
+  state_->is_regular_file = fstat(state_->descriptor.get(), &status) == 0 && S_ISREG(status.st_mode);
   std::thread([state = state_] { state->write_queue(); }).detach();
 }
 
@@ -160,8 +164,10 @@ Result<bool> BackgroundWriter::append(std::span<const Bytes> parts) {
   return true;
 }
 
+// A write to a frozen file system blocks despite RWF_NOWAIT.
 Result<bool> BackgroundWriter::append_immediately(Bytes bytes) {
-  if (const std::lock_guard lock(state_->mutex); state_->unwritten_bytes == 0 && !state_->must_truncate) {
+  if (const std::lock_guard lock(state_->mutex);
+      state_->unwritten_bytes == 0 && !state_->must_truncate && !state_->is_regular_file) {
     const iovec vector{const_cast<uint8_t*>(bytes.data()), bytes.size()};
     const ssize_t size = pwritev2(state_->descriptor.get(), &vector, 1, -1, RWF_NOWAIT);
     bytes = bytes.subspan(static_cast<size_t>(std::max<ssize_t>(size, 0)));

@@ -5,6 +5,9 @@
 
 #include <array>
 #include <csignal>
+#include <fstream>
+
+#include "tests/media/scratch_file.h"
 
 namespace feedrelay {
 namespace {
@@ -13,6 +16,27 @@ int64_t count_page_faults() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   return usage.ru_minflt;
+}
+
+// Of the calling thread, including those that failed. Negative if the kernel does not count them.
+int64_t count_write_calls() {
+  std::ifstream file("/proc/thread-self/io");
+  std::string name;
+  for (int64_t count = 0; file >> name >> count;) {
+    if (name == "syscw:") return count;
+  }
+  return -1;
+}
+
+// No flag keeps a write from blocking while its file system is frozen.
+TEST(BackgroundWriter, TheCallerNeverWritesToARegularFile) {
+  const ScratchFile file;
+  BackgroundWriter writer("file", open_for_writing(file.path, 0).value(), BackgroundWriter::Mode::kRetry);
+  const int64_t previous_count = count_write_calls();
+  if (previous_count < 0) GTEST_SKIP() << "the kernel has no I/O accounting";
+  ASSERT_TRUE(writer.append_immediately(Buffer(100, 1)).value());
+  EXPECT_EQ(count_write_calls(), previous_count);
+  EXPECT_TRUE(writer.flush());
 }
 
 // A copy of the queue shows as page faults in its new memory.
