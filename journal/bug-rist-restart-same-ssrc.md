@@ -13,11 +13,11 @@ or 10 min forward). It gives librist another SSRC for that run, and restores the
 With encryption the proxy can neither read nor replace the SSRC. A receiver for each run was designed and not built: the routes of a
 bonding sender must move to it together, or both receivers release the same packets. librist's own sender draws a new SSRC at each start.
 
-**Open** for smaller steps in the simple profile, found by the independent rights check (model-run). An encoder that starts each run at
-timestamp 0 and restarted after 4 s lost 91 packets without a count. A lower threshold was not tried: it would take the packets of a
-slower bonded route for a new run, and publish them twice.
+**Smaller steps** in the simple profile were found by the independent rights check (model-run). An encoder that starts each run at
+timestamp 0 and restarted after 4 s lost 91 packets without a count. A lower threshold would take the packets of a slower bonded route for a
+new run, and publish them twice. `RtpRunHistory` therefore keeps the run's last 5 s. A packet that steps back by over 500 ms starts a run if the
+history has another timestamp or payload for its sequence number, or if its timestamp does not lie between those of its neighbours.
 
-**Test.** `RistTest.*SameSsrc` and `RistTest.*RestartsWithItsSsrc*`, of which the main profile's and `*SlightlyEarlierTimestamps` are
-expected to fail.
+**Test.** `RtpRunHistory.*`, `RistTest.*SameSsrc` and `RistTest.*RestartsWithItsSsrc*`, of which the main profile's is expected to fail.
 
-**Cost.** None.
+**Cost.** One hash of each payload, and up to 768 KiB for each flow.

@@ -22,13 +22,8 @@ constexpr Duration kIdleTimeout = 2s;
 constexpr std::array<uint8_t, 8> kTunnelHeader{
     0, 0x08, kReducedOverheadProtocol >> 8, kReducedOverheadProtocol & 0xff, 0x07, 0xb3, 0x07, 0xb0};
 constexpr size_t kMaxPacketBytes = 9000;
-// Timestamps of one run step back by the skew between bonded routes at most. They step forward by more than the elapsed
-// time if this process has stalled.
-constexpr Duration kMaxBackwardStep = 5s;
+// Timestamps of one run step forward by more than the elapsed time if this process has stalled.
 constexpr Duration kMaxForwardStep = 10min;
-// A run whose sequence numbers advance by this much at most continues, whatever its timestamps do.
-constexpr uint16_t kMaxContinuousStep = 100;
-using RtpTicks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
 
 // An empty receiver report, and a source description with an empty CNAME (RFC 3550).
 std::array<uint8_t, 20> build_source_description(uint32_t flow_id) {
@@ -57,12 +52,14 @@ bool RistSimpleProxy::Flow::add_packet(Instant now, Bytes packet) {
   const uint16_t next_sequence = ntohs(load_integer<uint16_t>(&packet[2]));
   const uint32_t next_timestamp = ntohl(load_integer<uint32_t>(&packet[4]));
   const auto sequence_step = static_cast<uint16_t>(next_sequence - std::exchange(sequence, next_sequence));
-  const RtpTicks timestamp_step(static_cast<int32_t>(next_timestamp - std::exchange(timestamp, next_timestamp)));
+  const RtpRunHistory::Ticks timestamp_step(
+      static_cast<int32_t>(next_timestamp - std::exchange(timestamp, next_timestamp)));
   const Instant previous_time = std::exchange(packet_time, now);
   // A slower route still brings the previous run for a moment.
-  if (previous_time == kLongAgo || now < restart_time + kIdleTimeout) return false;
-  return sequence_step > kMaxContinuousStep &&
-         (timestamp_step < -kMaxBackwardStep || timestamp_step > now - previous_time + kMaxForwardStep);
+  if (now < restart_time + kIdleTimeout) return false;
+  if (!history.add_packet(sequence, timestamp, packet.subspan(kMinRistPacketBytes))) return true;
+  return previous_time != kLongAgo && sequence_step > RtpRunHistory::kMaxContinuousStep &&
+         (timestamp_step < -RtpRunHistory::kMaxSkew || timestamp_step > now - previous_time + kMaxForwardStep);
 }
 
 RistSimpleProxy::RistSimpleProxy(UdpSocket rtp_socket, UdpSocket rtcp_socket, const SocketAddress& library_address)
@@ -131,6 +128,7 @@ Result<RistSimpleProxy::Flow*> RistSimpleProxy::open_flow(Instant now, Bytes pac
   if (flow.add_packet(now, packet)) {
     flow.library_flow_id = static_cast<uint32_t>(Random::draw_system_seed() << 2) | 2;
     flow.restart_time = now;
+    flow.history = {};
     flow.datagram_time = kLongAgo;
     flow.watcher.reset();
   }

@@ -10,6 +10,7 @@
 #include <optional>
 #include <thread>
 
+#include "media/rtp_run_history.h"
 #include "media/warning_limiter.h"
 #include "runtime/event_loop.h"
 #include "runtime/udp_socket.h"
@@ -36,6 +37,7 @@ class RistSimpleProxy {
     Instant packet_time = kLongAgo;
     uint16_t sequence = 0;
     uint32_t timestamp = 0;
+    RtpRunHistory history;
 
     // Returns true if `packet` is the first of a new run of the sender.
     bool add_packet(Instant now, Bytes packet);

@@ -85,9 +85,8 @@ TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestartsWithItsSsrcAndLate
   expect_lossless_restart_with_one_ssrc("profile=simple", 1h);
 }
 
-// Known issue: a step of less than 5 s can also be the skew between bonded routes.
 TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestartsWithItsSsrcAndSlightlyEarlierTimestamps) {
-  EXPECT_NONFATAL_FAILURE(expect_lossless_restart_with_one_ssrc("profile=simple", -4500ms), "packets arrived");
+  expect_lossless_restart_with_one_ssrc("profile=simple", -4500ms);
 }
 
 // Known issue: librist puts both runs into one flow.
