@@ -14,6 +14,4 @@ them. A publisher whose unverified clock is before the issue of its certificate 
 
 **Cost.** A backlog from an earlier profile stays in the spool, with an alarm that says why, until the publisher runs with a grant that covers it.
 
-**Still open.** A publisher whose clock is behind discards granted input until that clock reaches the start, or a node has corrected it
-(`PublisherGrant.InputIsKeptUntilANodeHasConfirmedTheHostClock`, expected to fail). The remedy is to spool all input while the clock is unconfirmed. It was not built:
-every publisher that starts early would then have packets that no archive accepts, and removing them leaves a hole at the start of the epoch, which replay reports as a gap.
+A clock that is behind then cost granted input: [bug-slow-clock-discards-granted-input.md](bug-slow-clock-discards-granted-input.md).

@@ -21,8 +21,6 @@ published twice, is no overlap. Tests: `HandoverTest.ASuccessorThatStartsAfterTh
 Such a successor is accepted at once, and replaces its epoch twice. Ingests allowed one change a second, so its packets waited that long, which the
 core test's random faults showed. They now allow two at once. Test: `ShortDelayHandoverTest`.
 
-**Still open.** A copy that is later by more than a tenth of the delay repeats the overlap live. Waiting longer would take the time for repair from
-every handover between different streams. A standby recognizes such a copy, because it compares the streams beforehand.
-An ingest could search its packets for the successor's first payloads. That is not built: it decrypts up to a delay of the feed on a media worker, and
-misses an input that starts only at the acceptance. `HandoverTest.ASuccessorWithAMuchLaterCopyRepeatsNoPayload` is expected to fail.
-A successor whose input ends before it is accepted keeps the time estimate, and can repeat a payload.
+A copy that is later by more than a tenth of the delay: [bug-successor-repeats-later-copy.md](bug-successor-repeats-later-copy.md).
+
+**Still open.** A successor whose input ends before it is accepted keeps the time estimate, and can repeat a payload.

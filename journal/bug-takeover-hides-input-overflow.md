@@ -11,4 +11,4 @@ gave the packets before and after it consecutive sequence numbers in one epoch.
 
 **Tests.** `StandbyTest.ATakeoverEndsItsEpochAtAnOverflowInTheHistory`, and the regression `takeover-after-input-overflow.toml`.
 
-**Cost.** None. Ingests permit two epochs at a time, so a second overflow within the same history still starts no epoch.
+**Cost.** None. For a second overflow, see [bug-second-input-overflow.md](bug-second-input-overflow.md).

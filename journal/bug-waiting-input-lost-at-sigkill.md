@@ -21,5 +21,6 @@ The log cannot replace a packet, so a PAT whose keyframe flag is undecided goes 
 
 **Cost.** A step of the clock waits for the packets that are written ahead. A recovered PAT may lack its keyframe flag.
 
-**Still open.** Nothing is written ahead before a node has confirmed the clock, or while a starting publisher waits for its first sequence number.
-Nor is the input that waits for a due change of encoder, or for the later leg of a merge. The lead is lost if the standby's spool is lost with it.
+A publisher's first second: [bug-first-second-lost-at-sigkill.md](bug-first-second-lost-at-sigkill.md).
+
+**Still open.** The input that waits for a due change of encoder, or for the later leg of a merge, is not written ahead. The lead is lost if the standby's spool is lost with it.

@@ -88,7 +88,9 @@ Result<std::vector<fs::path>> list_spool_directories(const fs::path& root, const
 bool has_leftovers(const fs::path& directory) {
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::end(entry); entry.increment(error)) {
-    if (entry->path().extension() == ".log" || entry->path().filename() == SpoolMarks::kFileName) return true;
+    if (entry->path().extension() == ".log" || entry->path().extension() == EpochBounds::kFileExtension ||
+        entry->path().filename() == SpoolMarks::kFileName)
+      return true;
   }
   return false;
 }

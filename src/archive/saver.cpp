@@ -47,7 +47,8 @@ class Saver::State {
  public:
   State(const Environment& environment, SaverOptions options, std::unique_ptr<Disk> disk)
       : endpoint(environment),
-        spool(options.feed, std::move(disk), options.max_spool_bytes, environment.seed, options.publication),
+        spool(options.feed, std::move(disk), options.max_spool_bytes, environment.seed, options.publication,
+              environment.credentials.get_identity().grant.not_before),
         environment_(environment),
         options_(std::move(options)),
         alarms_("saving " + options_.feed, options_.on_alarm),
@@ -340,6 +341,10 @@ void Saver::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
 
 void Saver::write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final) {
   state_->spool.write_ahead(header, payload, is_keyframe_final);
+}
+
+void Saver::add_tentative_packet(const PacketHeader& header, Bytes payload) {
+  state_->spool.add_tentative_packet(header, payload);
 }
 
 void Saver::finish() { state_->spool.finish(); }

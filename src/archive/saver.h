@@ -39,6 +39,9 @@ class Saver final : public Node {
   // Writes a packet that add_packet will get later, in that order, so that it survives a crash. Only then is it offered
   // before add_packet. It is discarded if another epoch starts first.
   void write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final);
+  // Takes the packets of PublisherOptions::on_tentative_packet. Those from the grant's start on are saved once their
+  // timestamps are final, unless their epoch is PublicationState::waiting_epoch or has left PublicationState::epochs.
+  void add_tentative_packet(const PacketHeader& header, Bytes payload);
   // No packet follows. Archives then record the end of the epoch, which proves a replay of it complete.
   void finish();
   // True when every packet, and the end of each epoch that has one, is saved and has left the spool. Exiting earlier

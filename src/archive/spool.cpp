@@ -47,14 +47,15 @@ RangeSet merge_closest_ranges(RangeSet packets) {
 }  // namespace
 
 Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed,
-             std::shared_ptr<const PublicationState> publication)
+             std::shared_ptr<const PublicationState> publication, WallTime not_before)
     : feed_(std::move(feed)),
       max_bytes_(max_bytes),
       publication_(std::move(publication)),
       disk_(std::move(disk)),
       record_file_(disk_),
       marks_(disk_, publication_),
-      log_(disk_, {std::min(kSegmentBytes, max_bytes / 4), kCommitInterval, Durability::kBuffered, max_bytes}, seed) {}
+      log_(disk_, {std::min(kSegmentBytes, max_bytes / 4), kCommitInterval, Durability::kBuffered, max_bytes}, seed),
+      tentative_(feed_, log_, not_before) {}
 
 void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   if (header.epoch != current_epoch_ || header.sequence != next_sequence_) append_batch(now);
@@ -169,6 +170,7 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
     update_provisional_clock(host_offset);
     if (has_adopted_) finalize_leftover_epochs(host_offset, wall_time);
   }
+  if (has_adopted_) adopt_tentative_epochs(now, wall_time);
   // A packet can be released while its write is still under way.
   for (const StreamKey& stream : log_.take_changed_streams()) {
     const bool is_written = added_epochs_.contains(stream.epoch) || restored_epochs_.contains(stream.epoch);
@@ -183,14 +185,44 @@ void Spool::adopt_recovered_epochs(Instant now, WallTime wall_time) {
     if (stream.feed != feed_ && stream.feed != provisional_feed_) continue;
     if (stream.feed == provisional_feed_) restore_provisional_packets(stream.epoch, packets);
     const StreamIndex& index = log_.get_index().get_stream(stream);
-    unsaved_[stream.epoch].add(packets);
-    marks_.add_leftover_epoch(stream.epoch, index, packets.get_bounds().end);
-    const IndexEntry* const first = index.find_entry(packets.get_bounds().begin);
-    const Duration age =
-        first != nullptr ? wall_time - first->first_timestamp - get_timestamp_correction(stream.epoch) : Duration{};
-    arrivals_.push_front({now - std::max(age, Duration{}), stream.epoch, packets.get_bounds()});
+    if (TentativeEpochs::is_tentative(index)) {
+      tentative_.add_leftover_epoch(stream.epoch);
+    } else {
+      marks_.add_leftover_epoch(stream.epoch, index, packets.get_bounds().end);
+      add_earlier_packets(now, stream, packets, wall_time);
+    }
   }
   std::ranges::stable_sort(arrivals_, {}, &Arrival::time);
+}
+
+// The caller sorts `arrivals_` afterwards.
+void Spool::add_earlier_packets(Instant now, const StreamKey& stream, const RangeSet& packets, WallTime wall_time) {
+  unsaved_[stream.epoch].add(packets);
+  const IndexEntry* const first = log_.get_index().get_stream(stream).find_entry(packets.get_bounds().begin);
+  const Duration age =
+      first != nullptr ? wall_time - first->first_timestamp - get_timestamp_correction(stream.epoch) : Duration{};
+  arrivals_.push_front({now - std::max(age, Duration{}), stream.epoch, packets.get_bounds()});
+}
+
+// Removed packets can reappear after a restart, so only its record shows that a tentative epoch was not discarded.
+void Spool::adopt_tentative_epochs(Instant now, WallTime wall_time) {
+  const auto find_record = [&](EpochId epoch, bool is_leftover) {
+    const bool has_record = is_leftover ? record_file_.get_records().contains(epoch) : is_own(epoch);
+    return has_record ? std::optional(get_record(epoch)) : std::nullopt;
+  };
+  const std::optional<EpochId> waiting_epoch = publication_ != nullptr ? publication_->waiting_epoch : std::nullopt;
+  for (const auto& [epoch, packets, marks] : tentative_.take_decisions(now, find_record, waiting_epoch)) {
+    if (packets.is_empty()) {
+      release_end(epoch);
+      continue;
+    }
+    std::optional<Duration> clock_offset;
+    if (is_own(epoch) && publication_->stamped_epoch)
+      clock_offset = publication_->stamped_epoch->clock_offset - get_timestamp_correction(epoch);
+    marks_.add_tentative_epoch(epoch, marks, clock_offset);
+    add_earlier_packets(now, {feed_, epoch}, packets, wall_time);
+    std::ranges::stable_sort(arrivals_, {}, &Arrival::time);
+  }
 }
 
 // An earlier publisher has exited before it knew the keyframe flags of those of `packets` that have no final copy.
@@ -206,13 +238,16 @@ void Spool::restore_provisional_packets(EpochId epoch, const RangeSet& packets) 
   }
 }
 
-// Until its timestamps are final, the publisher corrects them to follow the host's clock.
+// Until its timestamps are final, the publisher corrects them to follow the host's clock. That waits for the packets
+// that are written ahead.
 void Spool::update_provisional_clock(Duration host_offset) {
+  const bool has_ahead_epoch = publication_->stamped_epoch && publication_->stamped_epoch->id == ahead_epoch_;
+  const Duration offset = has_ahead_epoch ? publication_->stamped_epoch->clock_offset : host_offset;
   if (publication_->are_timestamps_final) {
     provisional_clock_.reset();
   } else if (!provisional_clock_ ||
-             std::chrono::abs(host_offset - Duration{provisional_clock_->offset_ns}) > kMinClockStep) {
-    provisional_clock_ = {publication_->monotonic_clock_id, host_offset.count()};
+             std::chrono::abs(offset - Duration{provisional_clock_->offset_ns}) > kMinClockStep) {
+    provisional_clock_ = {publication_->monotonic_clock_id, offset.count()};
   }
 }
 
@@ -234,8 +269,11 @@ void Spool::finalize_leftover_epochs(Duration host_offset, WallTime host_time) {
       // the packets to a routine deletion.
       step = std::max(clock.offset - host_offset, Duration{});
     }
-    if (!is_same_boot && unsaved_.contains(epoch))
+    if (!is_same_boot && (unsaved_.contains(epoch) || tentative_.contains(epoch)))
       marks_.set_latest_end_time(epoch, host_time - host_offset + clock.offset);
+    if (is_same_boot && tentative_.contains(epoch))
+      marks_.add_tentative_epoch(epoch, {},
+                                 Duration{stored.provisional_clock->offset_ns} - stored.timestamp_correction);
     EpochRecord& record = finalized_records_[epoch] = stored;
     record.provisional_clock.reset();
     if (std::chrono::abs(step) <= ReferenceClock::kTolerance) continue;
@@ -246,7 +284,7 @@ void Spool::finalize_leftover_epochs(Duration host_offset, WallTime host_time) {
 }
 
 EpochRecord Spool::get_record(EpochId epoch) const {
-  if (publication_ != nullptr && publication_->epochs.contains(epoch)) {
+  if (is_own(epoch)) {
     EpochRecord record = publication_->epochs.at(epoch);
     record.provisional_clock = provisional_clock_;
     return record;
@@ -264,18 +302,39 @@ void Spool::write_records(bool needs_air_time) {
   // A finalized record no longer shows that its timestamps were unconfirmed. Only the epoch's mark does.
   if (!has_adopted_ || (!finalized_records_.empty() && !marks_.is_stored())) return;
   const bool keeps_all = log_.has_incomplete_segments();  // They may hold packets of any recorded epoch.
-  const auto is_saved = [&](const auto& entry) { return !keeps_all && !unsaved_.contains(entry.first); };
-  const auto is_stale = [&](const auto& entry) { return !is_clock_stored(entry.first) || !is_cut_stored(entry.first); };
+  const std::vector<EpochId> epochs = list_recorded_epochs();
+  const auto is_saved = [&](const auto& entry) {
+    return !keeps_all && !std::ranges::binary_search(epochs, entry.first);
+  };
+  const auto is_stale = [&](EpochId epoch) {
+    return !is_clock_stored(epoch) || !is_cut_stored(epoch) ||
+           (is_tentative(epoch) && !record_file_.get_records().contains(epoch));
+  };
   if (!needs_air_time && std::ranges::none_of(record_file_.get_records(), is_saved) &&
-      std::ranges::none_of(unsaved_, is_stale)) {
+      std::ranges::none_of(epochs, is_stale)) {
     return;
   }
   EpochRecords records = keeps_all ? record_file_.get_records() : EpochRecords{};
-  for (const auto& [epoch, ranges] : unsaved_) {
+  for (const EpochId epoch : epochs) {
     records.erase(epoch);
-    if (get_record(epoch) != EpochRecord{}) records[epoch] = get_record(epoch);
+    if (get_record(epoch) != EpochRecord{} || is_tentative(epoch)) records[epoch] = get_record(epoch);
   }
   record_file_.start_write(std::move(records));
+}
+
+// Sorted.
+std::vector<EpochId> Spool::list_recorded_epochs() const {
+  std::vector<EpochId> epochs = tentative_.list_epochs();
+  std::erase_if(epochs,
+                [this](EpochId epoch) { return !is_own(epoch) && !record_file_.get_records().contains(epoch); });
+  for (const auto& [epoch, ranges] : unsaved_) epochs.push_back(epoch);
+  if (ahead_epoch_ && provisional_clock_) epochs.push_back(*ahead_epoch_);
+  std::ranges::sort(epochs);
+  return epochs;
+}
+
+bool Spool::is_tentative(EpochId epoch) const {
+  return tentative_.contains(epoch) || TentativeEpochs::is_tentative(get_stream(epoch));
 }
 
 bool Spool::is_clock_stored(EpochId epoch) const {
@@ -296,7 +355,7 @@ bool Spool::is_cut_stored(EpochId epoch) const {
 // A packet that only waits for the archives' disks survives this host's power loss without a sync. Where the spool
 // shares storage with an archive, a sync would take the bandwidth that saving lacks.
 bool Spool::needs_sync(Instant now) const {
-  if (get_save_lag(now) > kMaxUnsyncedLag) return true;
+  if (get_save_lag(now) > kMaxUnsyncedLag || tentative_.get_start_time() < now - kSyncLag) return true;
   if (ahead_epoch_ && ahead_timestamp_ > WallTime{now.time_since_epoch() + source_clock_offset_ + kSyncLag})
     return true;
   const auto oldest = std::ranges::find_if(arrivals_, [&](const Arrival& arrival) {
@@ -310,6 +369,8 @@ Instant Spool::poll(Instant now) {
   if (publication_ != nullptr && publication_->stamped_epoch && publication_->stamped_epoch->id != ahead_epoch_)
     discard_ahead_packets();
   append_ahead_batch();
+  // Packets that may never be saved leave room for the others.
+  tentative_.write_packets(now, log_.get_index().get_file_bytes() > max_bytes_ / 2 || log_.get_write_error());
   bool is_syncing = false;
   if (now >= sync_time_ + kSyncInterval) {
     sync_time_ = now;
@@ -317,12 +378,13 @@ Instant Spool::poll(Instant now) {
     if (is_syncing) log_.start_sync();
   }
   write_records(is_syncing);
+  if (std::exchange(recorded_unspooled_count_, get_unspooled_count()) != get_unspooled_count()) marks_.record_bounds();
   marks_.poll(now);
   if (now >= rotation_time_ + kRotationInterval) rotate_offered_epochs(now);
   if (now >= check_time_ + kAbandonInterval) abandon_lost_packets(now);
   const Instant record_deadline = record_file_.poll(now);
   const Instant log_deadline = std::min(record_deadline, log_.poll(now));
-  return std::min(log_deadline, disk_.get_deadline(now));
+  return std::min({log_deadline, disk_.get_deadline(now), tentative_.get_deadline(now)});
 }
 
 void Spool::abandon_lost_packets(Instant now) {
@@ -359,6 +421,7 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
                                         : epoch == current_epoch_ ? next_sequence_
                                                                   : kEndOfSequences,
                        .air_time = get_record(epoch).air_time};
+  if (is_tentative(epoch)) offered.epoch_start.reset();  // The marks have it.
   const bool awaits_record =
       unsaved != unsaved_.end() && !is_clock_stored(epoch) && disk_.get_max_job_age(now) < kStallTimeout;
   if (get_record(epoch).provisional_clock || awaits_record) return offered;
@@ -419,7 +482,7 @@ std::vector<EpochId> Spool::list_earlier_epochs() const {
     if (epoch != current_epoch_) epochs.push_back(epoch);
   }
   for (const EpochId epoch : has_adopted_ ? marks_.list_ended_epochs() : std::vector<EpochId>{}) {
-    if (epoch != current_epoch_ && !unsaved_.contains(epoch)) epochs.push_back(epoch);
+    if (epoch != current_epoch_ && !unsaved_.contains(epoch) && !tentative_.contains(epoch)) epochs.push_back(epoch);
   }
   return epochs;
 }
@@ -492,8 +555,9 @@ std::string Spool::describe_stall(Instant now) const {
 
 bool Spool::is_drained() const {
   return unsaved_.empty() && marks_.is_drained() &&
-         (log_.get_open_error() || (has_adopted_ && log_.is_idle() && !log_.has_incomplete_segments() &&
-                                    record_file_.is_idle() && record_file_.get_records().empty()));
+         (log_.get_open_error() ||
+          (has_adopted_ && tentative_.list_epochs().empty() && log_.is_idle() && !log_.has_incomplete_segments() &&
+           record_file_.is_idle() && record_file_.get_records().empty()));
 }
 
 std::string Spool::describe_failure(Instant now) const {

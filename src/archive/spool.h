@@ -9,6 +9,7 @@
 #include "archive/archive_messages.h"
 #include "archive/epoch_record_file.h"
 #include "archive/spool_marks.h"
+#include "archive/tentative_epochs.h"
 #include "storage/monitored_disk.h"
 #include "storage/segment_log.h"
 
@@ -18,13 +19,14 @@ namespace feedrelay {
 // their segment is removed before the kernel writes it out.
 class Spool {
  public:
-  // `publication` describes the epochs that add_packet gets, and may be null.
+  // `publication` describes the epochs that add_packet gets, and may be null. `not_before` is the grant's.
   Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed,
-        std::shared_ptr<const PublicationState> publication = nullptr);
+        std::shared_ptr<const PublicationState> publication = nullptr, WallTime not_before = {});
 
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
   // As in Saver.
   void write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final);
+  void add_tentative_packet(const PacketHeader& header, Bytes payload) { tentative_.add_packet(header, payload); }
   // No packet follows.
   void finish() { marks_.end_epoch(); }
   // Two archives have synced the end of `epoch`.
@@ -75,6 +77,7 @@ class Spool {
     SequenceRange range;
   };
 
+  bool is_own(EpochId epoch) const { return publication_ != nullptr && publication_->epochs.contains(epoch); }
   EpochRecord get_record(EpochId epoch) const;
   OfferedEpoch describe_epoch(Instant now, EpochId epoch, Sequence overdue_end) const;
   std::vector<EpochId> list_earlier_epochs() const;
@@ -83,6 +86,8 @@ class Spool {
   bool needs_sync(Instant now) const;
   bool is_clock_stored(EpochId epoch) const;
   bool is_cut_stored(EpochId epoch) const;
+  std::vector<EpochId> list_recorded_epochs() const;
+  bool is_tentative(EpochId epoch) const;
   void write_records(bool needs_air_time);
   const StreamIndex& get_stream(EpochId epoch) const { return log_.get_index().get_stream({feed_, epoch}); }
   // Holds the packets that were written ahead without a final keyframe flag. The log cannot replace a packet.
@@ -96,6 +101,8 @@ class Spool {
   void discard_ahead_packets();
   void restore_provisional_packets(EpochId epoch, const RangeSet& packets);
   void adopt_recovered_epochs(Instant now, WallTime wall_time);
+  void add_earlier_packets(Instant now, const StreamKey& stream, const RangeSet& packets, WallTime wall_time);
+  void adopt_tentative_epochs(Instant now, WallTime wall_time);
   void update_provisional_clock(Duration host_offset);
   void finalize_leftover_epochs(Duration host_offset, WallTime host_time);
   void append_batch(Instant now);
@@ -109,6 +116,7 @@ class Spool {
   EpochRecordFile record_file_;
   SpoolMarks marks_;
   SegmentLog log_;
+  TentativeEpochs tentative_;
   bool has_adopted_ = false;
   std::optional<ProvisionalClock> provisional_clock_;  // Of the epochs of `publication_`.
   EpochRecords finalized_records_;                     // Replace the provisional ones that the file held at first.
@@ -137,6 +145,7 @@ class Spool {
   bool has_released_earlier_epoch_ = false;  // Any packets or the end of one, since `rotation_time_`.
 
   uint64_t refused_count_ = 0;
+  uint64_t recorded_unspooled_count_ = 0;  // At the last SpoolMarks::record_bounds.
   Instant refusal_time_ = kLongAgo;
   uint64_t abandoned_count_ = 0;
   std::map<EpochId, RangeSet> unspooled_ranges_;  // Unsaved and not in the spool, at the last check.

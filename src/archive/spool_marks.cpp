@@ -27,9 +27,14 @@ void SpoolMarks::start_load() {
   load_time_ = kNever;
   disk_.submit(DiskQueue::kWrite, [this](FileSystem& file_system) {
     return [this, loaded = load_list_file<StoredEpoch>(file_system, kFileName),
-            clocks = load_list_file<StoredClock>(file_system, kClockFileName)](Instant now) {
-      if (loaded && clocks) return adopt_file(*loaded, *clocks);
-      load_time_ = now + kLoadRetryDelay;
+            clocks = load_list_file<StoredClock>(file_system, kClockFileName),
+            bounds = load_epoch_bounds(file_system)](Instant now) {
+      if (loaded && clocks && bounds) {
+        adopt_file(*loaded, *clocks);
+        adopt_bounds(*bounds);
+      } else {
+        load_time_ = now + kLoadRetryDelay;
+      }
     };
   });
 }
@@ -52,6 +57,45 @@ void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored, const std::v
         clock.monotonic_clock_id == publication_->monotonic_clock_id)
       entry->clock_offset = clock.offset;
   }
+}
+
+void SpoolMarks::adopt_bounds(const std::vector<EpochBounds>& epochs) {
+  stored_bounds_ = epochs;
+  for (const EpochBounds& bounds : epochs) {
+    Entry& entry = find_or_add_leftover(bounds.epoch);
+    entry.marks.merge({.first_sequence = bounds.sequences.begin,
+                       .published_end = bounds.sequences.end,
+                       .first_timestamp = bounds.first_timestamp,
+                       .last_timestamp = bounds.last_timestamp});
+    entry.bounds = bounds;
+  }
+}
+
+void SpoolMarks::record_bounds() {
+  for (Entry& entry : entries_) {
+    const EpochMarks& marks = entry.marks;
+    if (!entry.is_leftover && marks.first_sequence && marks.first_timestamp)
+      entry.bounds = {
+          entry.epoch, {*marks.first_sequence, marks.published_end}, *marks.first_timestamp, marks.last_timestamp};
+  }
+}
+
+std::vector<EpochBounds> SpoolMarks::list_bounds() const {
+  std::vector<EpochBounds> epochs;
+  for (const Entry& entry : entries_) {
+    if (entry.bounds) epochs.push_back(*entry.bounds);
+  }
+  return epochs;
+}
+
+void SpoolMarks::write_bounds() {
+  if (!is_loaded_ || is_writing_bounds_ || stored_bounds_ == list_bounds()) return;
+  is_writing_bounds_ = true;
+  stored_bounds_ = list_bounds();
+  disk_.submit(DiskQueue::kRead, [this, bounds = stored_bounds_](FileSystem& file_system) {
+    store_epoch_bounds(file_system, bounds);
+    return [this](Instant /*now*/) { is_writing_bounds_ = false; };
+  });
 }
 
 SpoolMarks::Entry& SpoolMarks::find_or_add_leftover(EpochId epoch) {
@@ -96,6 +140,12 @@ void SpoolMarks::add_leftover_epoch(EpochId epoch, const StreamIndex& index, Seq
   find_or_add_leftover(epoch).marks.merge(marks);
 }
 
+void SpoolMarks::add_tentative_epoch(EpochId epoch, const EpochMarks& marks, std::optional<Duration> clock_offset) {
+  Entry& entry = find_or_add_leftover(epoch);
+  entry.marks.merge(marks);
+  if (clock_offset) entry.clock_offset = clock_offset;
+}
+
 bool SpoolMarks::release_epoch(EpochId epoch) {
   return std::erase_if(entries_, [&](const Entry& entry) { return entry.epoch == epoch && entry.marks.has_ended; }) > 0;
 }
@@ -109,6 +159,7 @@ void SpoolMarks::poll(Instant now) {
   if (now >= update_time_ + kUpdateInterval) {
     update_time_ = now;
     for (Entry& entry : entries_) measure_clock_leads(entry);
+    write_bounds();
   }
   if (!is_loaded_ || is_writing_ || stored_ == list_stored_epochs()) return;
   // Uses the read queue, so that its sync does not delay the packets' writes. The log reports a failing disk.
@@ -175,6 +226,9 @@ std::vector<EpochId> SpoolMarks::list_ended_epochs() const {
   return epochs;
 }
 
-bool SpoolMarks::is_drained() const { return list_ended_epochs().empty() && (!is_loaded_ || is_stored()); }
+bool SpoolMarks::is_drained() const {
+  return list_ended_epochs().empty() && stored_bounds_ == list_bounds() && !is_writing_bounds_ &&
+         (!is_loaded_ || is_stored());
+}
 
 }  // namespace feedrelay

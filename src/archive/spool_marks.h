@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "archive/epoch_bounds.h"
 #include "archive/epoch_marks.h"
 #include "feed/publication_state.h"
 #include "storage/disk.h"
@@ -19,10 +20,14 @@ class SpoolMarks {
   SpoolMarks(Disk& disk, std::shared_ptr<const PublicationState> publication);
 
   void add_packet(Instant now, const PacketHeader& header);
+  // The log lacks a packet of add_packet, so a later publisher could not tell from it where the epochs begin and end.
+  void record_bounds();
   // No packet of the current epoch follows.
   void end_epoch();
   // An earlier publisher has left packets of `epoch` up to `end`. `index` has the readable ones.
   void add_leftover_epoch(EpochId epoch, const StreamIndex& index, Sequence end);
+  // The packets that `marks` describes are to be saved. `clock_offset` is their timestamps minus the monotonic clock.
+  void add_tentative_epoch(EpochId epoch, const EpochMarks& marks, std::optional<Duration> clock_offset);
   // Sets EpochMarks::latest_end_time of an earlier publisher's epoch.
   void set_latest_end_time(EpochId epoch, WallTime time) { find_or_add_leftover(epoch).marks.latest_end_time = time; }
   // Forgets `epoch`, if it has ended. Returns false if there was nothing to forget.
@@ -67,9 +72,13 @@ class SpoolMarks {
     EpochMarks marks;  // Before the correction of timestamps.
     bool is_leftover = false;
     std::optional<Duration> clock_offset;  // Its timestamps minus the monotonic clock. Unknown after a reboot.
+    std::optional<EpochBounds> bounds;
   };
 
   void start_load();
+  void adopt_bounds(const std::vector<EpochBounds>& epochs);
+  std::vector<EpochBounds> list_bounds() const;
+  void write_bounds();
   Entry& find_or_add_leftover(EpochId epoch);
   void adopt_file(const std::vector<StoredEpoch>& stored, const std::vector<StoredClock>& clocks);
   std::vector<StoredEpoch> list_stored_epochs() const;
@@ -88,6 +97,8 @@ class SpoolMarks {
   Instant load_time_ = kNever;  // Of the next attempt.
   bool is_writing_ = false;
   std::vector<StoredEpoch> stored_;
+  bool is_writing_bounds_ = false;
+  std::vector<EpochBounds> stored_bounds_;
   Instant update_time_ = kLongAgo;
 };
 

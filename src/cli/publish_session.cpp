@@ -79,7 +79,8 @@ PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, Cli
                   .is_standby = starts_as_standby,
                   .on_published = std::bind_front(&PublishSession::save_packet, this),
                   .continues_rtp_sequence = true,
-                  .on_write_ahead = std::bind_front(&PublishSession::write_packet_ahead, this)}),
+                  .on_write_ahead = std::bind_front(&PublishSession::write_packet_ahead, this),
+                  .on_tentative_packet = std::bind_front(&PublishSession::write_tentative_packet, this)}),
       input_start_timer_(loop_, [this](Instant) { return start_unaccepted_input(); }),
       drain_timer_(loop_, [this](Instant now) { return check_drain(now); }),
       inputs_(std::move(inputs), setup.events,
@@ -256,6 +257,10 @@ void PublishSession::write_held_packets(Instant now) {
 
 void PublishSession::write_packet_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final) {
   if (saver_) saver_->write_ahead(header, payload, is_keyframe_final);
+}
+
+void PublishSession::write_tentative_packet(const PacketHeader& header, Bytes payload) {
+  if (saver_) saver_->add_tentative_packet(header, payload);
 }
 
 void PublishSession::save_packet(Instant now, const PacketHeader& header, Bytes payload) {

@@ -43,6 +43,7 @@ class PublishSession {
   void end_input(Instant end_time);
   Instant publish_packets(Instant now);
   void write_held_packets(Instant now);
+  void write_tentative_packet(const PacketHeader& header, Bytes payload);
   void write_packet_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final);
   void save_packet(Instant now, const PacketHeader& header, Bytes payload);
   void warn_of_splitting(size_t payload_size);

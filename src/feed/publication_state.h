@@ -50,6 +50,8 @@ struct PublicationState {
   ReferenceClock clock;
   EpochRecords epochs;
   std::optional<StampedEpoch> stamped_epoch;
+  // The tentative epoch whose input still waits for its sequence numbers. Only a later publisher saves that.
+  std::optional<EpochId> waiting_epoch;
   // Until this is set no packet leaves the host, and afterwards no timestamp_correction changes.
   bool are_timestamps_final = false;
   Duration host_clock_error{};  // The host's wall clock minus the network's. Zero unless the host is outvoted.

@@ -427,7 +427,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
 // These values come from a publisher, through any number of nodes. They must not cost other feeds their progress.
 size_t LinkReceiver::remove_impossible_epochs(Instant now, FeedProgress& progress) const {
   const auto is_permitted = [&](EpochId id) {
-    return !permitted_epochs_ || id == permitted_epochs_->first || id == permitted_epochs_->second;
+    return permitted_epochs_.empty() || std::ranges::count(permitted_epochs_, id) > 0;
   };
   // A correct publisher may remember more of its epochs than are permitted.
   if (progress.history)

@@ -33,8 +33,9 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // A subscriber learns the delay and the bitrate from its edge; a relay has its own configuration.
   void adopt_feed_parameters() { adopts_feed_parameters_ = true; }
   // A publisher has one epoch. Each further one would cost every node and subscriber of the feed an extra message.
-  void set_permitted_epoch(EpochId epoch, std::optional<EpochId> previous = {}) {
-    permitted_epochs_ = {epoch, previous};
+  void set_permitted_epoch(EpochId epoch, std::optional<EpochId> previous = {}, std::vector<EpochId> earlier = {}) {
+    earlier.insert(earlier.end(), {epoch, previous.value_or(epoch)});
+    permitted_epochs_ = std::move(earlier);
   }
   void set_damping(bool damps) { damps_ = damps; }
   void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
@@ -136,7 +137,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Duration delay_;
   Duration idle_interval_;
   bool adopts_feed_parameters_ = false;
-  std::optional<std::pair<EpochId, std::optional<EpochId>>> permitted_epochs_;
+  std::vector<EpochId> permitted_epochs_;  // Empty if all are.
 
   absl::InlinedVector<FeedPull, 1> pulls_;
   std::vector<std::string> cancelled_feeds_;

@@ -42,6 +42,14 @@ FeedStamper::FeedStamper(const Environment& environment, const PublisherOptions&
   register_epoch(environment.start_time);
 }
 
+std::vector<EpochId> FeedStamper::list_earlier_epochs() const {
+  std::vector<EpochId> epochs;
+  for (const auto& epoch : feed_.get_epochs()) {
+    if (epoch->get_id() != epoch_.get_id() && epoch->get_id() != previous_epoch_) epochs.push_back(epoch->get_id());
+  }
+  return epochs;
+}
+
 Duration FeedStamper::get_delay() const { return has_parameters_ ? feed_.get_parameters().delay : kDefaultDelay; }
 
 void FeedStamper::set_parameters(const FeedParameters& parameters) {
@@ -135,9 +143,9 @@ bool FeedStamper::write_held_input(Instant now, const PublisherInput& input, boo
   return write_ahead(now, held, is_keyframe_final);
 }
 
-// An overflow may end the epoch, and so may the first correction of the clock.
+// An overflow may end the epoch.
 bool FeedStamper::write_ahead(Instant now, const PublisherInput& input, bool is_keyframe_final) {
-  if (!options_.on_write_ahead || input.follows_overflow || !publication_->are_timestamps_final || is_finished_ ||
+  if (!options_.on_write_ahead || input.follows_overflow || is_finished_ ||
       now < drain_request_time_ + kDrainRequestTimeout)
     return false;
   const Sequence sequence = epoch_.get_published_end() + ahead_times_.size();
@@ -223,6 +231,7 @@ EpochId FeedStamper::draw_epoch_id(std::optional<uint16_t> rtp_sequence) {
 
 void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
                               const std::optional<EpochCut>& cut) {
+  if (!feed_.get_epochs().empty()) epoch_limiter_.add_change(now);
   previous_epoch_ = epoch_.get_id();
   first_packet_.reset();
   ahead_times_.clear();
@@ -270,14 +279,16 @@ void FeedStamper::review_clock(Instant now) {
   publication_->host_clock_error = host_offset - clock.offset;
   const Duration step = clock.offset - epoch_.get_clock_offset();
   const Duration max_error = clock.is_host_clock ? kMaxTimestampError : ReferenceClock::kTolerance / 4;
-  if (std::chrono::abs(step) > max_error && can_step_clock(now, step) && drain_ahead_packets(now))
+  if (std::chrono::abs(step) > max_error && can_step_clock(now, step)) {
+    if (!drain_ahead_packets(now)) return;
     step_clock(now, step);
+  }
   publication_->are_timestamps_final |= clock.is_verified;
 }
 
-// The epoch's last heartbeat must follow its last packet, and ingests permit two epochs at a time.
-bool FeedStamper::can_end_epoch(Instant now) const {
-  return now > last_arrival_time_ && feed_.get_epochs().size() == 1 && !is_finished_;
+// The epoch's last heartbeat must follow its last packet.
+bool FeedStamper::can_end_epoch(Instant now, size_t max_epoch_count) const {
+  return now > last_arrival_time_ && feed_.get_epochs().size() < max_epoch_count && !is_finished_;
 }
 
 bool FeedStamper::can_step_clock(Instant now, Duration step) const {
@@ -323,7 +334,10 @@ void FeedStamper::step_clock(Instant now, Duration step) {
 // The heartbeats since the last packet have claimed that the encoder was silent, and no sequence number is left for a
 // gap. A cut retracts them, so that subscribers report a lost signal and a new epoch.
 void FeedStamper::end_epoch_at_overflow(Instant now, Instant resume_time) {
-  if (epoch_.get_first_arrival_time() == kLongAgo || !can_end_epoch(now)) return;
+  // Unlike the other changes of the epoch, this one cannot wait until the previous epoch is repaired.
+  const bool can_end = can_end_epoch(now) || (epoch_limiter_.permits_change(now) &&
+                                              can_end_epoch(now, 2 + PublishRequest::kMaxEarlierEpochCount));
+  if (epoch_.get_first_arrival_time() == kLongAgo || !can_end) return;
   spdlog::warn("{:.3f} s of the input of feed {} overflowed the receive buffer; it continues in a new epoch",
                to_seconds(resume_time - last_arrival_time_), options_.feed);
   update_feed(now);

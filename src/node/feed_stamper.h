@@ -3,6 +3,7 @@
 
 #include "base/random.h"
 #include "base/token_bucket.h"
+#include "node/epoch_limiter.h"
 #include "node/handover.h"
 #include "node/input_pacer.h"
 #include "node/publish_messages.h"
@@ -21,6 +22,8 @@ class FeedStamper {
   const SourceEpoch& get_epoch() const { return epoch_; }
   // The epoch before the current one, if this publisher may still repair its packets.
   std::optional<EpochId> get_previous_epoch() const { return previous_epoch_; }
+  // The epochs before that one whose packets it still repairs.
+  std::vector<EpochId> list_earlier_epochs() const;
   std::vector<Checkpoint> get_checkpoints() const { return {first_checkpoint_, checkpoint_}; }
   Instant get_last_arrival_time() const { return last_arrival_time_; }
   // The network's, or a default until set_parameters. Meanwhile the feed keeps its packets for longer.
@@ -89,7 +92,8 @@ class FeedStamper {
                    const std::optional<EpochCut>& cut);
   void register_epoch(Instant now);
   void reset_checkpoints(Instant time, uint64_t fingerprint);
-  bool can_end_epoch(Instant now) const;
+  // `max_epoch_count` includes the next epoch.
+  bool can_end_epoch(Instant now, size_t max_epoch_count = 2) const;
   bool can_step_clock(Instant now, Duration step) const;
   EpochCut cut_epoch(Instant now, Duration step);
   void step_clock(Instant now, Duration step);
@@ -103,6 +107,7 @@ class FeedStamper {
   SourceEpoch epoch_;
   uint64_t input_run_ = 0;  // As in StampedEpoch.
   std::optional<EpochId> previous_epoch_;
+  EpochLimiter epoch_limiter_;
   PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
   Instant last_arrival_time_ = kLongAgo;
   Instant live_start_time_ = kLongAgo;  // Packets that arrived earlier are not sent to the ingests.

@@ -36,25 +36,33 @@ std::optional<LastPacket> find_last_packet(const Feed& feed) {
 Duration get_max_copy_lag(Duration delay) { return std::min(delay / 10, kMaxCopySkew); }
 
 bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay) {
-  if (history.find_after(last.time + get_max_copy_lag(delay)) != history.end()) return true;
-  return now > last.time + delay / 3 && history.find_after(last.time) != history.end();
+  const Duration max_lag = std::max(get_max_copy_lag(delay), last.copy_lag + get_max_copy_lag(delay) / 2);
+  if (history.find_after(last.time + max_lag) != history.end()) return true;
+  return now > last.time + last.copy_lag + delay / 3 && history.find_after(last.time) != history.end();
+}
+
+bool has_payload(const InputHistory& history, const BoundaryPayload& payload) {
+  const Instant time = payload.time + payload.copy_lag;
+  return std::any_of(history.find_after(time - kMaxCopySkew), history.find_after(time + kMaxCopySkew),
+                     [&](const InputHistory::Entry& entry) { return hash_payload(entry.payload) == payload.hash; });
 }
 
 InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last) {
-  auto start = history.find_after(last.time);
+  const Instant time = last.time + last.copy_lag;
+  auto start = history.find_after(time);
   Duration best_distance = Duration::max();
-  const auto end = history.find_after(last.time + kMaxCopySkew);
+  const auto end = history.find_after(time + kMaxCopySkew);
   size_t match_count = 0;
-  for (auto entry = history.find_after(last.time - kMaxCopySkew); entry != end; ++entry) {
+  for (auto entry = history.find_after(time - kMaxCopySkew); entry != end; ++entry) {
     if (hash_payload(entry->payload) != last.hash) continue;
     ++match_count;
-    const Duration distance = std::chrono::abs(entry->arrival_time - last.time);
+    const Duration distance = std::chrono::abs(entry->arrival_time - time);
     if (distance > best_distance) continue;
     best_distance = distance;
     start = entry + 1;
   }
   // Input that begins after `last` may be another stream with equal stuffing, or the same short file again.
-  const bool has_overlap = history.find_after(last.time) != history.begin();
+  const bool has_overlap = history.find_after(time) != history.begin();
   return has_overlap || (match_count == 1 && start != history.end()) ? start : history.begin();
 }
 

@@ -15,6 +15,7 @@ namespace feedrelay {
 struct BoundaryPayload {
   Instant time;
   std::optional<uint64_t> hash;
+  Duration copy_lag{};  // How much later it arrives here, if that is measured.
 };
 
 // As hash_payload. Empty if `epoch` lacks the packet or its key.
@@ -23,10 +24,11 @@ std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence);
 // The newest one that a relay's `feed` has held, with its local arrival time at the publisher.
 std::optional<LastPacket> find_last_packet(const Feed& feed);
 
-// How much later a successor's copy of the stream may be. It waits that long for the predecessor's last payload.
+// How long a successor waits for the predecessor's last payload, unless it has measured a longer lag of its copy.
 Duration get_max_copy_lag(Duration delay);
 // True once `history` has the input around `last`, which may arrive later here and may be held back.
 bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay);
+bool has_payload(const InputHistory& history, const BoundaryPayload& payload);
 // The entry after `last`, the predecessor's last payload.
 InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last);
 

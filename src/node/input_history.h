@@ -28,12 +28,14 @@ uint64_t hash_payload(Bytes payload);
 // Covers the last runs of identical payloads and their lengths, so that null packets have distinct fingerprints too.
 class StreamFingerprint {
  public:
+  static constexpr size_t kRunCount = 4;
+
   // Returns the fingerprint of the position after `payload`.
   uint64_t add_payload(Bytes payload);
   uint64_t get_last_payload_hash() const { return payload_hash_; }
 
  private:
-  std::array<uint64_t, 4> run_hashes_{};  // The newest first.
+  std::array<uint64_t, kRunCount> run_hashes_{};  // The newest first.
   uint64_t payload_hash_ = 0;
 };
 

@@ -167,7 +167,30 @@ struct LastPacket {
   }
 };
 
+// A position in a successor's input, which the ingest looks for among the predecessor's packets.
+struct InputProbe {
+  Instant time;  // Of its arrival.
+  uint64_t fingerprint = 0;
+  uint64_t first_payload_hash = 0;  // Of the whole input.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(time, fingerprint, first_payload_hash);
+  }
+};
+
+struct ProbeResult {
+  Instant probe_time;
+  std::optional<Duration> time_to_end;  // From that position to the predecessor's last packet. Empty if not found.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(probe_time, time_to_end);
+  }
+};
+
 struct PublishRequest {
+  static constexpr size_t kMaxEarlierEpochCount = 3;
   static constexpr size_t kMaxCheckpointCount = 2;
   static constexpr uint8_t kType = kFirstPublishMessageType;
 
@@ -191,10 +214,14 @@ struct PublishRequest {
   // The send time of the last request that was accepted while `epoch`, or one before it, was on the air.
   std::optional<Instant> confirmation_time;
   bool is_replaced = false;  // The publisher has ended `epoch` before its successor's first packet, at `final_packet`.
-  bool needs_numbering = false;  // Its next epoch is to continue the RTP sequence numbers of the feed.
-  bool awaits_copy = false;      // The standby will continue the same stream once its input has reached the cut.
+  bool needs_numbering = false;         // Its next epoch is to continue the RTP sequence numbers of the feed.
+  bool awaits_copy = false;             // The standby will continue the same stream once its input has reached the cut.
+  std::vector<EpochId> earlier_epochs;  // As `previous_epoch`, and before that one.
+  std::optional<InputProbe> probe;
 
-  bool has_epoch(EpochId id) const { return id == epoch || id == previous_epoch; }
+  bool has_epoch(EpochId id) const {
+    return id == epoch || id == previous_epoch || std::ranges::count(earlier_epochs, id) > 0;
+  }
   bool is_from(const Term& other_term, EpochId other_epoch) const {
     return has_epoch(other_epoch) || (term.number > 0 && term.publisher_id == other_term.publisher_id);
   }
@@ -209,7 +236,7 @@ struct PublishRequest {
   void visit_fields(Visitor& visit) {
     visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
           replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity, first_packet,
-          confirmation_time, is_replaced, needs_numbering, awaits_copy);
+          confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probe);
   }
 };
 
@@ -230,11 +257,12 @@ struct PublishReply {
   std::optional<FirstPacket> successor_start;  // Set if another publisher has replaced this one during an outage.
   bool is_predecessor_pending = false;         // The ingest knows of no packet of the feed, and has asked the gateways.
   std::optional<PredecessorEnd> drained_end;  // Of the last publisher that has repaired its packets beside a successor.
+  std::optional<ProbeResult> probe_result;    // In an acceptance.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
-          highest_term, successor_start, is_predecessor_pending, drained_end);
+          highest_term, successor_start, is_predecessor_pending, drained_end, probe_result);
   }
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/rtp_sequence.h"
+#include "node/copy_detector.h"
 #include "node/dial_options.h"
 #include "node/feed_stamper.h"
 #include "node/narrow_uplink_detector.h"
@@ -12,6 +13,7 @@
 #include "node/publisher_refusal.h"
 #include "node/publisher_session.h"
 #include "node/standby_monitor.h"
+#include "node/tentative_input.h"
 
 namespace feedrelay {
 namespace {
@@ -45,15 +47,22 @@ class Publisher::State final : public FeedProvider {
         scheduler_(*this, random_.draw_bits()) {
     scheduler_.set_policy({.is_first_hop = true});
     if (options_.is_standby) standby_.emplace();
+    if (awaits_numbering_) copy_detector_.emplace();
     open_sessions();
     send_request();
   }
 
-  // The header is empty if the input waits, or precedes the grant and is discarded.
+  // The header is empty if the input waits, or precedes the grant.
   Result<std::optional<PacketHeader>> add_input(Instant now, PublisherInput input) {
+    const bool is_written = tentative_.release_held_input();
     const Result<uint64_t> fingerprint = stamper_.admit_input(now, input);
     if (!fingerprint) return tl::unexpected(fingerprint.error());
-    if (stamper_.is_before_grant(input.arrival_time)) return std::nullopt;
+    if (stamper_.is_before_grant(input.arrival_time)) {
+      if (!standby_) tentative_.add_early_input(input);
+      return std::nullopt;
+    }
+    if (is_waiting() && !is_written) tentative_.add_waiting_input(input);
+    if (copy_detector_) copy_detector_->add_input(now, input, *fingerprint);
     // The history has no holes. A publisher is replaced only by its standby, or after a silence.
     if (is_paired_ || awaits_handover_ || now - request_.acceptance_time > kPublisherTimeout * 3 / 4) {
       history_.add_packet(now, input, *fingerprint);
@@ -65,7 +74,11 @@ class Publisher::State final : public FeedProvider {
     return stamper_.stamp_input(now, input, *fingerprint, is_accepted_ && !request_.is_replaced);
   }
   bool write_ahead(Instant now, const PublisherInput& input, bool is_keyframe_final) {
+    if (is_waiting()) return !stamper_.is_before_grant(input.arrival_time) && tentative_.add_held_input(input);
     return is_stamping() && stamper_.write_held_input(now, input, is_keyframe_final);
+  }
+  size_t get_written_ahead_count() const {
+    return is_waiting() ? tentative_.get_held_count() : stamper_.get_written_held_count();
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
@@ -77,13 +90,16 @@ class Publisher::State final : public FeedProvider {
   }
 
   Instant poll(Instant now) {
-    if (awaits_handover_ && is_handover_due(now, history_, get_predecessor_payload(), stamper_.get_delay()))
+    if (copy_detector_) copy_detector_->review_replies(sessions_);
+    if (awaits_handover_ && (!copy_detector_ || !copy_detector_->is_pending(now, stamper_.get_delay())) &&
+        is_handover_due(now, history_, get_predecessor_payload(), stamper_.get_delay()))
       complete_handover(now);
     const Instant pacing_deadline = stamper_.stamp_paced_input(now);
     update_feed(now);
     Instant deadline = endpoint_.poll(now);
     if (now >= review_time_) {
-      review_time_ = align_deadline(now + (is_accepted_ ? 5 : 1) * kReviewInterval, kReviewInterval);
+      review_time_ =
+          align_deadline(now + (is_accepted_ && !awaits_handover_ ? 5 : 1) * kReviewInterval, kReviewInterval);
       if (now >= replacement_end_time_) restart_after_replacement();
       if (!claim_ && !request_.is_replaced) stamper_.review_clock(now);
       review_numbering(now);
@@ -156,7 +172,8 @@ class Publisher::State final : public FeedProvider {
   void set_demand(Instant /*now*/, Feed& feed, const Demand& demand) override { feed.demand = demand; }
   void close_feed(Instant /*now*/, Feed& feed) override { feed.demand = {}; }
 
-  bool is_stamping() const { return (!standby_ || is_recording_) && !awaits_numbering_ && !awaits_handover_; }
+  bool is_waiting() const { return awaits_numbering_ || awaits_handover_; }
+  bool is_stamping() const { return (!standby_ || is_recording_) && !is_waiting(); }
 
   void open_sessions() {
     ReferenceClock* const clock = options_.publication != nullptr ? &stamper_.get_publication().clock : nullptr;
@@ -182,6 +199,7 @@ class Publisher::State final : public FeedProvider {
     request_.feed = options_.feed;
     request_.epoch = stamper_.get_epoch().get_id();
     request_.previous_epoch = stamper_.get_previous_epoch();
+    request_.earlier_epochs = stamper_.list_earlier_epochs();
     request_.is_standby = standby_ && !claim_;
     request_.is_claim = claim_.has_value();
     request_.first_packet = stamper_.get_first_packet();
@@ -198,6 +216,7 @@ class Publisher::State final : public FeedProvider {
 
   void update_progress(Instant now) {
     request_.needs_numbering = options_.continues_rtp_sequence && !is_accepted_;
+    request_.probe = copy_detector_ ? copy_detector_->get_probe() : std::nullopt;
     request_.awaits_copy = standby_ && standby_->is_awaiting_copy(now, stamper_.get_delay());
     request_.checkpoints = stamper_.get_checkpoints();
     Duration round_trip = Duration::max();
@@ -282,6 +301,8 @@ class Publisher::State final : public FeedProvider {
   // The epoch can be replaced only while no ingest pulls it.
   void leave_air() {
     is_accepted_ = awaits_handover_ = false;
+    tentative_.discard_waiting_input();
+    copy_detector_.reset();
     request_.confirmation_time.reset();
     if (!scheduler_.is_draining()) {
       request_.is_replaced = false;
@@ -297,7 +318,10 @@ class Publisher::State final : public FeedProvider {
   void enter_air(Instant now, const FeedParameters& parameters) {
     stamper_.get_publication().are_timestamps_final = true;
     stamper_.set_parameters(parameters);
-    if (awaits_numbering_) start_numbering(now);
+    const bool needs_comparison =
+        awaits_numbering_ ? has_recent_predecessor(now) : copy_detector_ && copy_detector_->has_match();
+    if (awaits_numbering_ && !needs_comparison) start_numbering(now);
+    awaits_numbering_ = false;
     // The numbering may have timed out, or the predecessor has sent more packets since.
     const std::optional<uint16_t> rtp_sequence = predecessor_.find_next_rtp_sequence();
     const bool is_misnumbered = options_.continues_rtp_sequence && rtp_sequence && rtp_sequence != first_rtp_sequence_;
@@ -307,31 +331,51 @@ class Publisher::State final : public FeedProvider {
     if (last) stamper_.discard_superseded_packets(last->time);
     // Input that another publisher has aired must not use up sequence numbers of the epoch that airs.
     const bool has_overlap =
-        (options_.continues_rtp_sequence || needs_new_epoch_) &&
-        stamper_.get_live_start_time() + get_max_copy_lag(stamper_.get_delay()) > environment_.start_time;
+        needs_comparison || ((options_.continues_rtp_sequence || needs_new_epoch_) && has_run_beside_predecessor());
     if ((std::exchange(needs_new_epoch_, false) || is_misnumbered || has_overlap) && !scheduler_.is_draining()) {
       stamper_.restart_epoch(now, rtp_sequence);
       awaits_handover_ = has_overlap;
       if (!has_overlap) stamper_.stamp_remaining_input(now, history_);
       announce_epoch();
     }
+    if (!awaits_handover_) copy_detector_.reset();
     is_accepted_ = true;
     request_.confirmation_time = air_start_time_ = now;
   }
 
-  BoundaryPayload get_predecessor_payload() const { return predecessor_.get_boundary(stamper_.get_live_start_time()); }
+  bool has_run_beside_predecessor() const {
+    return stamper_.get_live_start_time() + get_max_copy_lag(stamper_.get_delay()) > environment_.start_time;
+  }
+
+  // An ingest that has accepted this publisher still holds packets that its input may repeat.
+  bool has_recent_predecessor(Instant now) const {
+    return std::ranges::any_of(sessions_, [&](const auto& session) {
+      const std::optional<PublishReply> reply = session->get_reply();
+      return reply && reply->verdict.decision == Decision::kAccepted && reply->predecessor &&
+             now - reply->predecessor->time < reply->parameters.delay;
+    });
+  }
+
+  BoundaryPayload get_predecessor_payload() const {
+    const BoundaryPayload last = predecessor_.get_boundary(stamper_.get_live_start_time());
+    if (const auto boundary = copy_detector_ ? copy_detector_->find_boundary(history_, last) : std::nullopt)
+      return *boundary;
+    return has_run_beside_predecessor() ? last : BoundaryPayload{last.time};
+  }
 
   void complete_handover(Instant now) {
     awaits_handover_ = false;
     stamper_.stamp_after_predecessor(now, history_, get_predecessor_payload());
+    tentative_.discard_waiting_input();
+    copy_detector_.reset();
   }
 
   bool is_numbering_due(Instant now) const {
-    return now - environment_.start_time >= kNumberingTimeout ||
-           std::ranges::all_of(sessions_, [](const auto& session) {
-             const std::optional<PublishReply> reply = session->get_reply();
-             return reply && !reply->is_predecessor_pending;
-           });
+    if (now - environment_.start_time >= kNumberingTimeout) return true;
+    return !has_recent_predecessor(now) && std::ranges::all_of(sessions_, [](const auto& session) {
+      const std::optional<PublishReply> reply = session->get_reply();
+      return reply && !reply->is_predecessor_pending;
+    });
   }
 
   // A predecessor that returns from an outage supplies packets whose RTP sequence numbers this epoch has used too.
@@ -347,6 +391,7 @@ class Publisher::State final : public FeedProvider {
     first_rtp_sequence_ = predecessor_.find_next_rtp_sequence();
     if (first_rtp_sequence_) stamper_.restart_epoch(now, first_rtp_sequence_);
     stamper_.stamp_remaining_input(now, history_);
+    tentative_.discard_waiting_input();
   }
 
   // Any ingest can make this publisher the standby, and any one can accept its claim. Two standbys whose claims cross
@@ -412,6 +457,8 @@ class Publisher::State final : public FeedProvider {
     claim_.reset();
     is_paired_ = true;
     awaits_numbering_ = needs_new_epoch_ = false;
+    tentative_.discard_waiting_input();
+    copy_detector_.reset();
     if (is_accepted_) {
       spdlog::warn("another publisher has taken over feed {}; this one is now its standby", options_.feed);
       leave_air();
@@ -464,11 +511,12 @@ class Publisher::State final : public FeedProvider {
     air_time.set_cut(cut);
     air_time.add(epoch.get_timestamp(claim.start_time), epoch.get_timestamp(now));
     stamper_.stamp_history(now, history_, history_.begin() + claim.first_index, claim.start_time, true);
-    // An overflow in the history has started a second epoch.
-    if (const std::optional<EpochCut>& last_cut = stamper_.get_epoch().get_cut();
-        last_cut && last_cut->epoch == claimed_epoch)
-      publication.epochs[stamper_.get_epoch().get_id()].air_time.add(last_cut->successor_start,
-                                                                     last_cut->takeover_time);
+    // Overflows in the history have started further epochs.
+    for (const auto& later : feed_.get_epochs()) {
+      if (const std::optional<EpochCut>& later_cut = later->get_info().cut;
+          later_cut && later->get_id() != claimed_epoch)
+        publication.epochs[later->get_id()].air_time.add(later_cut->successor_start, later_cut->takeover_time);
+    }
     // The next standby must cut this epoch, so the ingests need its checkpoints before its packets.
     send_request();
   }
@@ -527,6 +575,9 @@ class Publisher::State final : public FeedProvider {
       // A lone ingest disagrees with the host's clock. An archive's vote is worth a short wait.
       if (!stamper_.get_publication().are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout)
         return;
+      // Final timestamps would discard the input, although the grant has started by that ingest's clock.
+      if (!stamper_.get_publication().are_timestamps_final && stamper_.is_before_grant(now))
+        return report_verdict(now, {Decision::kRefused, "grant_not_started", kUnreachableTimeout});
       if (!is_accepted_) enter_air(now, acceptance->parameters);
       review_term(now);
       feed_.change_parameters(acceptance->parameters);
@@ -555,6 +606,8 @@ class Publisher::State final : public FeedProvider {
   Instant replacement_end_time_ = kNever;  // Until then, a replaced epoch is repaired.
   bool is_paired_ = options_.is_standby;   // The feed has had a standby.
   InputHistory history_;
+  TentativeInput tentative_{options_, random_};
+  std::optional<CopyDetector> copy_detector_;  // Until the first packet airs.
   std::optional<StandbyMonitor> standby_;
   bool is_recording_ = false;  // As the standby.
   std::optional<Claim> claim_;
@@ -593,7 +646,7 @@ Result<PacketHeader> Publisher::publish(Instant now, Instant arrival_time, Bytes
 bool Publisher::write_ahead(Instant now, const PublisherInput& input, bool is_keyframe_final) {
   return state_->write_ahead(now, input, is_keyframe_final);
 }
-size_t Publisher::get_written_ahead_count() const { return state_->get_stamper().get_written_held_count(); }
+size_t Publisher::get_written_ahead_count() const { return state_->get_written_ahead_count(); }
 void Publisher::set_content_time(Instant time) { state_->set_content_time(time); }
 EpochId Publisher::get_epoch() const { return state_->get_stamper().get_epoch().get_id(); }
 WallTime Publisher::get_timestamp(Instant arrival_time) const {

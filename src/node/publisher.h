@@ -32,6 +32,8 @@ struct PublisherOptions {
   bool continues_rtp_sequence = false;
   // Called for input that waits, in order. Unless the publisher is replaced, on_published gets the same packet later.
   std::function<void(const PacketHeader& header, Bytes payload, bool is_keyframe_final)> on_write_ahead;
+  // Called for input that has no sequence number in the current epoch. See TentativeInput.
+  std::function<void(const PacketHeader& header, Bytes payload)> on_tentative_packet;
 };
 
 // Within an epoch, timestamps advance with the monotonic clock. A step of the wall clock starts the next epoch.

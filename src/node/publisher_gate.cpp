@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "link/timing.h"
+#include "node/epoch_limiter.h"
 #include "node/handover.h"
+#include "node/predecessor_index.h"
 
 namespace feedrelay {
 namespace {
@@ -14,9 +16,6 @@ namespace {
 constexpr Duration kInFlightAllowance = 200ms;
 // The same for what another ingest has heard, and reports through a gateway.
 constexpr Duration kReportAllowance = 1s;
-
-// Each epoch costs every node memory. A publisher's own epochs last at least this long.
-constexpr Duration kMinEpochDuration = 1s;
 
 // An accepted publisher answers a pull within this time.
 constexpr Duration kSignalTimeout = 2s;
@@ -55,25 +54,41 @@ class PublisherGate::Session final : public ConnectionHandler {
   Instant drain_end_time;
 
   bool is_finished() const { return request.final_packet || link->get_condition() == LinkCondition::kDraining; }
-  void permit_epochs() { link->set_permitted_epoch(request.epoch, request.previous_epoch); }
+  void permit_epochs() { link->set_permitted_epoch(request.epoch, request.previous_epoch, request.earlier_epochs); }
 
  private:
   void update_request(Instant now, PublishRequest new_request) {
     if (new_request.feed != request.feed) return;
-    if (new_request.epoch != request.epoch && now >= epoch_change_time_ + kMinEpochDuration) {
-      // A starting publisher may need two changes at once: for its RTP sequence numbers, and for an overlap.
-      epoch_change_time_ = std::max(epoch_change_time_ + kMinEpochDuration, now - kMinEpochDuration);
+    if (new_request.epoch != request.epoch && epoch_limiter_.permits_change(now)) {
+      epoch_limiter_.add_change(now);
     } else {
       std::tie(new_request.epoch, new_request.previous_epoch) = std::tie(request.epoch, request.previous_epoch);
+      new_request.earlier_epochs = request.earlier_epochs;
     }
     request = std::move(new_request);
     permit_epochs();
   }
 
+  // Returns ProbeResult::time_to_end. An input that begins like the predecessor's is the same file again, and no copy.
+  std::optional<Duration> search_probe(const InputProbe& probe, const std::optional<LastPacket>& last) {
+    if (!last || gate_.views_.get_succession(request.feed).has_first_payload(probe.first_payload_hash)) return {};
+    if (!predecessor_index_) {
+      const Feed* const feed = gate_.views_.find_feed(request.feed);
+      const Epoch* const epoch = feed != nullptr ? feed->find_epoch(last->position.epoch) : nullptr;
+      if (epoch == nullptr) return {};
+      predecessor_index_.emplace(*epoch, last->position.end);
+    }
+    const std::optional<WallTime> timestamp = predecessor_index_->find_timestamp(probe.fingerprint);
+    // Both timestamps come from a publisher.
+    if (!timestamp || *timestamp < WallTime{} || *timestamp > last->position.timestamp) return {};
+    return last->position.timestamp - *timestamp;
+  }
+
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (link && link->receive_message(now, path_index, message)) return;
     auto new_request = decode_message<PublishRequest>(message);
-    if (!new_request || new_request->checkpoints.size() > PublishRequest::kMaxCheckpointCount) {
+    if (!new_request || new_request->checkpoints.size() > PublishRequest::kMaxCheckpointCount ||
+        new_request->earlier_epochs.size() > PublishRequest::kMaxEarlierEpochCount) {
       ++gate_.invalid_message_count_;
       return;
     }
@@ -124,6 +139,8 @@ class PublisherGate::Session final : public ConnectionHandler {
       if (const auto drained = gate_.drained_ends_.find(request.feed); drained != gate_.drained_ends_.end())
         reply.drained_end = drained->second;
       reply.view = {.has_standby = reply.view.has_standby};
+      if (new_request->probe)
+        reply.probe_result = {new_request->probe->time, search_probe(*new_request->probe, reply.predecessor)};
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
     } else if (reply.view.active) {
       reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
@@ -141,7 +158,8 @@ class PublisherGate::Session final : public ConnectionHandler {
   }
 
   PublisherGate& gate_;
-  Instant epoch_change_time_ = kLongAgo;
+  EpochLimiter epoch_limiter_;
+  std::optional<PredecessorIndex> predecessor_index_;
   Instant request_time_ = kLongAgo;
 };
 

@@ -24,6 +24,12 @@ void PublisherSession::set_request(PublishRequest request) {
   change_time_ = kNever;
 }
 
+void PublisherSession::set_progress(const PublishRequest& request) {
+  // The input waits for the answer to its first probe.
+  if (request.probe && !request_.probe) next_request_time_ = kLongAgo;
+  request_ = request;
+}
+
 std::optional<PublishReply> PublisherSession::get_reply() const {
   const std::optional<CloseReason> error = dialer_.get_dial_error();
   // An ingest may be upgraded while the publisher records.
@@ -99,7 +105,7 @@ Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
   if (!is_accepted && now - last_heard_time_ > (is_refused ? kReplyTimeout : kQueuedReplyTimeout)) reply_.reset();
   if (now >= next_request_time_) {
     change_time_ = std::min(change_time_, now);
-    const bool is_confirmed = is_accepted && is_reply_current();
+    const bool is_confirmed = is_accepted && is_reply_current() && !request_.probe;
     request_.send_time = now;
     dialer_.get_connection()->send_on_all_paths(encode_message(request_));
     next_request_time_ = now + (is_refused     ? kRefusedRequestInterval

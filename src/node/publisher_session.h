@@ -21,7 +21,7 @@ class PublisherSession final : public ConnectionHandler {
   // Precedes the first poll.
   void set_request(PublishRequest request);
   // As set_request, for a change that can wait for the next request and does not affect the verdict.
-  void set_progress(const PublishRequest& request) { request_ = request; }
+  void set_progress(const PublishRequest& request);
 
   // The ingest's latest answer. A certificate that it rejects counts as a final refusal.
   std::optional<PublishReply> get_reply() const;

@@ -33,6 +33,12 @@ std::optional<Instant> SuccessionLog::find_predecessor_end(const PublishRequest&
   return end_time;
 }
 
+bool SuccessionLog::has_first_payload(uint64_t hash) const {
+  return std::ranges::any_of(publishers_, [&](const ActivePublisher& publisher) {
+    return publisher.first_packet && publisher.first_packet->payload_hash == hash;
+  });
+}
+
 // Terms cannot decide this, because ingests that restart give out lower ones.
 std::optional<FirstPacket> SuccessionLog::find_successor_start(Instant now, const PublishRequest& request) const {
   if (!request.confirmation_time || request.send_time - *request.confirmation_time <

@@ -17,6 +17,8 @@ class SuccessionLog {
   // The first packet that another publisher has aired since that of `request` lost its ingests. Empty if there is none,
   // or if that one was a standby: its cut has ended the epoch.
   std::optional<FirstPacket> find_successor_start(Instant now, const PublishRequest& request) const;
+  // True if an epoch has begun with a payload of `hash`.
+  bool has_first_payload(uint64_t hash) const;
 
  private:
   std::vector<ActivePublisher> publishers_;  // One for each epoch with packets.

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "archive/backlog_limiter.h"
+#include "archive/epoch_bounds.h"
 #include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
@@ -259,6 +260,29 @@ TEST(Saving, AFullSpoolRaisesAnAlarmAndLivePacketsAreStillSaved) {
   EXPECT_TRUE(has_alarm(cluster.get_saver_status().alarms, "spool_full"));
   EXPECT_TRUE(cluster.wait_until_saved());
   EXPECT_EQ(cluster.saved, cluster.published);
+}
+
+TEST(Saving, PacketsThatAFullSpoolDroppedBeforeARestartAreReplayedAsAGap) {
+  constexpr uint64_t kUnlimited = 1'000'000'000;
+  for (const auto& [max_spool_bytes, capacity_bytes] :
+       std::vector<std::pair<uint64_t, uint64_t>>{{100'000, kUnlimited}, {kUnlimited, 100'000}, {kUnlimited, 0}}) {
+    TestCluster cluster;
+    cluster.spool->conditions.capacity_bytes = capacity_bytes;
+    cluster.is_publisher_cut_off = true;
+    cluster.start_publisher({{"*"}}, max_spool_bytes);
+    cluster.publish_for(4s);
+    cluster.run_for(1s);
+    const EpochId first_epoch = cluster.epoch;
+    cluster.kill_publisher();
+    cluster.spool->conditions.capacity_bytes = kUnlimited;
+    cluster.is_publisher_cut_off = false;
+    cluster.start_publisher();
+    cluster.publish_for(1s);
+    cluster.run_for(5s);
+    ReplayRecord replay = cluster.replay();
+    EXPECT_EQ(replay.gaps[first_epoch].get_bounds().end, 800) << max_spool_bytes << " " << capacity_bytes;
+    EXPECT_TRUE(load_epoch_bounds(*cluster.spool).value().empty());
+  }
 }
 
 TEST(Saving, PacketsBeyondTheSpoolLimitAreCountedAndReplayedAsAGap) {

@@ -170,6 +170,48 @@ def test_the_next_publisher_corrects_a_spool_that_never_learned_the_time(network
     assert venue.replay_numbers("--from", start_time) == list(range(100))
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_publisher_whose_clock_is_behind_saves_its_input_from_the_grants_start(network, venue, tmp_path, is_killed):
+    start_time = int(time.time()) + 6
+    with WallClock(tmp_path / "operator-clock", -DAY_S):
+        venue.profile = network.grant_profile("later-venue", "--venue", "stadium", "--not-before", start_time)
+    with WallClock(tmp_path / "clock", -3600):
+        venue.start_publisher("first", expected_event="queued")
+    early_count = 0
+    while time.time() < start_time + 0.2:
+        venue.send_packets(1, "first")
+        early_count += time.time() < start_time - 0.2
+    max_first_number = venue.sent_count
+    venue.send_packets(100, "first")
+    time.sleep(0.3)
+    name = "second" if is_killed else "first"
+    if is_killed:
+        network.stop_process("first", signal.SIGKILL)
+    network.start_nodes()
+    if is_killed:
+        venue.start_publisher(name)
+    wait_until(lambda: venue.read_events(name, "ready"), "the feed is accepted")
+    venue.send_packets(100, name)
+    wait_until(lambda: venue.count_saved_packets(name) >= 200, "the granted input is saved")
+    numbers = venue.replay_numbers()
+    assert early_count <= numbers[0] <= max_first_number
+    assert numbers == list(range(numbers[0], venue.sent_count))
+
+
+def test_a_lone_ingest_does_not_make_a_clock_final_that_is_before_the_grant(network, venue, tmp_path):
+    with WallClock(tmp_path / "operator-clock", -DAY_S):
+        venue.profile = network.grant_profile(
+            "later-venue", "--venue", "stadium", "--not-before", int(time.time()) - 60
+        )
+    network.start_nodes(INGESTS[0])
+    with WallClock(tmp_path / "clock", -3600):
+        venue.start_publisher("first", expected_event="refused")
+    venue.send_packets(100, "first")
+    network.start_nodes(*ARCHIVES)
+    venue.wait_until_saved("first", 100)
+    assert venue.replay_numbers() == list(range(100))
+
+
 def test_a_publisher_with_a_hung_spool_raises_an_alarm_and_obeys_a_signal(network, venue):
     venue.start_publisher("first", expected_event="queued")
     venue.send_packets(10, "first")

@@ -133,14 +133,91 @@ TEST_F(HandoverTest, ASuccessorThatStartsAfterTheEndKeepsItsStartBeforeEqualStuf
   EXPECT_EQ(releases_.at(find_takeover()).payload, 406);
 }
 
-// An open bug: the successor waits only for a tenth of the delay.
 TEST_F(HandoverTest, ASuccessorWithAMuchLaterCopyRepeatsNoPayload) {
   spare_.encoder.latency_packets = 200;
   encode_for(2s);
   finish_publisher(main_);
   start_publisher(spare_);
   encode_for(4s);
+  EXPECT_TRUE(are_payloads_ascending());
+}
+
+// An open bug: the ingests no longer hold the payloads that this input begins with.
+TEST_F(HandoverTest, ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload) {
+  spare_.encoder.latency_packets = 700;
+  encode_for(5s);
+  finish_publisher(main_);
+  start_publisher(spare_);
+  encode_for(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
+}
+
+struct LaterCopy {
+  Duration lag;
+  Duration start_offset;  // Of the successor, from its predecessor's end.
+  uint64_t hold_packets = 1;
+};
+
+class LaterCopyHandoverTest : public HandoverTest, public testing::WithParamInterface<LaterCopy> {
+ protected:
+  void expect_seamless_handover(const std::function<void()>& end_main) {
+    const auto [lag, start_offset, hold_packets] = GetParam();
+    spare_.encoder.latency_packets = lag / kPacketInterval;
+    spare_.encoder.hold_packets = hold_packets;
+    encode_for(4s + std::min(start_offset, Duration{}));
+    if (start_offset < 0s) start_publisher(spare_);
+    if (start_offset >= 0s) end_main();
+    encode_for(std::chrono::abs(start_offset));
+    if (start_offset < 0s) end_main();
+    if (start_offset >= 0s) start_publisher(spare_);
+    encode_for(4s - std::max(start_offset, Duration{}));
+    expect_whole_stream(lag + 20ms);
+    EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Inputs, LaterCopyHandoverTest,
+                         testing::Values(LaterCopy{300ms, 0ms}, LaterCopy{1s, -120ms}, LaterCopy{1s, 0ms, 40},
+                                         LaterCopy{1s, 400ms}, LaterCopy{1s, 950ms}, LaterCopy{1500ms, 100ms},
+                                         LaterCopy{2s, 1s}));
+
+TEST_P(LaterCopyHandoverTest, ContinuesAfterAStoppedPublisher) {
+  expect_seamless_handover([this] { finish_publisher(main_); });
+}
+
+TEST_P(LaterCopyHandoverTest, ContinuesAfterAKilledPublisher) {
+  expect_seamless_handover([this] { kill_publisher(main_); });
+}
+
+TEST_F(HandoverTest, AFileThatIsPublishedTwiceIsNoLaterCopy) {
+  encode_for(1s);
+  finish_publisher(main_);
+  spare_.encoder.latency_packets = 300;
+  encode_for(400ms);
+  start_publisher(spare_);
+  encode_for(2100ms);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(releases_.size(), 200 + 400);
+}
+
+TEST_F(HandoverTest, TheNextPassOfALoopIsNoLaterCopy) {
+  main_.encoder.get_payload = spare_.encoder.get_payload = [](uint64_t number) { return number % 350; };
+  encode_for(4s);
+  finish_publisher(main_);
+  start_publisher(spare_);
+  encode_for(4s);
+  expect_whole_stream();
+}
+
+TEST_F(HandoverTest, AnotherStreamWithAFewEqualPayloadsIsNoLaterCopy) {
+  constexpr uint64_t kOtherBase = 1'000'000;
+  spare_.encoder.get_payload = [](uint64_t number) { return number < 890 ? number - 380 : kOtherBase + number; };
+  encode_for(4s);
+  finish_publisher(main_);
+  encode_for(400ms);
+  start_publisher(spare_);
+  encode_for(4s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(releases_.size(), 800 + 800);
 }
 
 // An open bug: the subscriber has released the successor's packets before anyone can tell it of these.

@@ -1,0 +1,20 @@
+# A successor with a later copy repeated payloads live
+
+**Found by** the independent test of the publisher fixes (model-run).
+
+**Symptom.** Without a standby, and with a copy that was 1 s later, a subscriber got packets 0 to 5019, and then 4029 to 10999.
+
+**Cause.** The successor knew only the predecessor's last payload, and could wait for it for a tenth of the delay. A longer wait would take the time for repair from every handover.
+
+**Fix.** It waits for as long as its input is known to be a repeat, which costs no slot. Its requests carry a fingerprint of its input. The ingest looks for
+that among the predecessor's packets, and answers how far it is from their end. A match holds until a probe fails, or for good after three. An input that begins
+with an earlier epoch's first payload is a file that is published again, and a stream whose last position recurs is a loop. Neither matches.
+
+Comparing the predecessor's checkpoints was rejected: they are 250 ms apart, so every restart would wait that long.
+
+**Tests.** `LaterCopyHandoverTest`, `HandoverTest.ASuccessorWithAMuchLaterCopyRepeatsNoPayload` and `HandoverTest.*IsNoLaterCopy`.
+
+**Cost.** A successor that is accepted within one delay waits for one more round trip, at most a tenth of the delay. The ingest decrypts up to 8,400 packets once.
+
+**Still open.** A copy whose first payloads the ingests no longer hold at the acceptance: `ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload` is expected
+to fail. That needs fingerprints of every packet beyond its slot, and so a decryption of all feeds at all times. A standby recognizes such a copy.

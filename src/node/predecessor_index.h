@@ -1,0 +1,30 @@
+// The fingerprints of the last packets that an ingest has from a publisher, in which it looks for a successor's probes.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "feed/feed.h"
+
+namespace feedrelay {
+
+class PredecessorIndex {
+ public:
+  // Decrypts the packets of `epoch` before `end`.
+  PredecessorIndex(const Epoch& epoch, Sequence end);
+
+  // Of the only packet that has `fingerprint`. Empty also in a stream that loops: its next pass is no copy.
+  std::optional<WallTime> find_timestamp(uint64_t fingerprint) const;
+
+ private:
+  struct Entry {
+    uint64_t fingerprint = 0;
+    WallTime timestamp;
+  };
+
+  bool is_unique(uint64_t fingerprint) const;
+
+  std::vector<Entry> entries_;
+};
+
+}  // namespace feedrelay
