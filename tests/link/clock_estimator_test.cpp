@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "feed/source_clock.h"
 
 namespace feedrelay {
 namespace {
@@ -104,6 +105,45 @@ TEST(ClockEstimatorRouteTest, IgnoresAShorterDirectionOfAllPathsAfterASteadyRoun
 // The samples are those of the shorter direction above. Only the wall clocks differ.
 TEST(ClockEstimatorRouteTest, CorrectsTheOffsetOnceAConstantQueueOfAllPathsHasDrained) {
   EXPECT_EQ(estimate_offset_after_shortening(5s, 0ms, 1257ms), 1259ms);
+}
+
+// The local clock gains `shift` within `shift_duration`. Returns the largest error from `settling_time` after that.
+Duration measure_error_after_shift(Duration shift, Duration shift_duration, Duration settling_time, uint64_t seed) {
+  Random random(seed);
+  const Duration start_time = random.draw_duration(10s, 13s);
+  const auto get_offset = [&](Duration time) {
+    return scale_duration(shift, std::clamp(to_seconds(time - start_time) / to_seconds(shift_duration), 0.0, 1.0));
+  };
+  ClockEstimator estimator;
+  SourceClock clock(0s, 1s);
+  std::array<Duration, 2> outbound{};
+  Duration max_error{};
+  for (Duration time{}; time < 40s; time += 100ms) {
+    for (size_t path = 0; path <= seed % 2; ++path) {
+      if (time % 700ms == 0s) outbound[path] = random.draw_duration(75ms, 78ms) - get_offset(time);
+      estimator.add_sample(Instant{time}, path, random.draw_duration(75ms, 78ms) + get_offset(time), outbound[path]);
+    }
+    clock.update(Instant{time}, estimator.select_offset(1h), estimator.get_round_trip(), {.offset = 1h});
+    if (time > start_time + shift_duration + settling_time)
+      max_error = std::max(max_error, std::chrono::abs(clock.get_offset() - get_offset(time)));
+  }
+  return max_error;
+}
+
+TEST(ClockEstimatorShiftTest, RecoversFromASlewOrASuspend) {
+  for (const Duration shift : {-1000ms, -100ms, -30ms, 30ms, 100ms, 1000ms}) {
+    for (const Duration duration : {Duration{1ms}, 12 * std::chrono::abs(shift)}) {
+      for (uint64_t seed = 0; seed < 100; ++seed)
+        ASSERT_LT(to_milliseconds(measure_error_after_shift(shift, duration, 7s, seed)), 6)
+            << to_seconds(shift) << " s in " << to_seconds(duration) << " s, seed " << seed;
+    }
+  }
+}
+
+// An expected failure: until a whole window shows both directions, the samples are those of a shorter route.
+TEST(ClockEstimatorShiftTest, KnownFailureFollowsAFastSlewAtOnce) {
+  const Duration offset_error = measure_error_after_shift(100ms, 1200ms, 0s, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(offset_error, 20ms), "offset_error");
 }
 
 // An expected failure: a symmetric path with an offset of 1,284 ms gives the same samples.
