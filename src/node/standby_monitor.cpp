@@ -53,14 +53,22 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     view.merge(reply.view);
     highest_term = std::max(highest_term, reply.highest_term);
   }
+  // An ingest that has not answered the newest request has its reply in a queue, or has lost it.
+  Duration max_queue_delay{};
+  for (const StandbyReply& reply : replies)
+    max_queue_delay =
+        std::max({max_queue_delay, reply.round_trip - reply.min_round_trip, request_time - reply.request_time});
   if (request_time > view_time_ + 2 * timeout) {
     first_view_time_ = request_time;
     lag_ = {};
+    missing_time_ = kLongAgo;
     is_active_stale_ = true;
   }
   is_reserved_ = view.is_reserved;
   const Instant previous_view_time = std::exchange(view_time_, request_time);
-  measure_congestion(queue_delay, view_time_ - std::max(previous_view_time, view_time_ - timeout / 2), delay);
+  const Duration elapsed = view_time_ - std::max(previous_view_time, view_time_ - timeout / 2);
+  measure_congestion(uplink_queue_, queue_delay, elapsed, delay);
+  measure_congestion(ingest_queue_, max_queue_delay - queue_delay, elapsed, delay);
   const bool is_new_term = highest_term > term_;
   if (is_new_term) {
     term_ = highest_term;
@@ -78,17 +86,17 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   measure_lag(view, is_new_term, delay);
 }
 
-// `queue_delay` is the least among the ingests, so it arises on this publisher's uplink.
-void StandbyMonitor::measure_congestion(Duration queue_delay, Duration elapsed, Duration delay) {
+void StandbyMonitor::measure_congestion(QueueEstimate& queue, Duration queue_delay, Duration elapsed,
+                                        Duration delay) const {
   const Duration timeout = get_standby_timeout(delay);
   const auto update_mean = [&](Duration& mean, Duration time_constant) {
     mean += scale_duration(queue_delay - mean, to_seconds(elapsed) / to_seconds(elapsed + time_constant));
   };
-  update_mean(queue_delay_, timeout / 2);
+  update_mean(queue.delay, timeout / 2);
   if (lag_ < timeout / 2) {
-    update_mean(usual_queue_delay_, std::clamp<Duration>(view_time_ - first_view_time_, 1ms, 8 * timeout));
-  } else if (queue_delay_ > 2 * usual_queue_delay_ + kMinQueueGrowth) {
-    congestion_time_ = view_time_;
+    update_mean(queue.usual_delay, std::clamp<Duration>(view_time_ - first_view_time_, 1ms, 8 * timeout));
+  } else if (queue.delay > 2 * queue.usual_delay + kMinQueueGrowth) {
+    queue.congestion_time = view_time_;
   }
 }
 
@@ -101,7 +109,9 @@ void StandbyMonitor::measure_lag(const PublisherView& view, bool is_new_term, Du
     missing_time =
         std::max(missing_time, newest.time + std::clamp<Duration>(coverage_->end - newest.timestamp, -24h, 24h));
   const Duration previous_lag = std::exchange(lag_, view_time_ - missing_time);
-  if (is_new_term || lag_ > previous_lag + get_standby_timeout(delay)) {
+  // The lag also jumps once the replies of a choked ingest pass again, but the same packets are missing then.
+  const Duration shift = std::chrono::abs(missing_time - std::exchange(missing_time_, missing_time));
+  if (is_new_term || std::min(lag_ - previous_lag, shift) > get_standby_timeout(delay)) {
     backlog_ = lag_;
     backlog_end_ = view_time_ + delay;
   }
@@ -291,8 +301,13 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   const bool is_input_complete = !has_lost_match_ && view_time_ > own_loss_time_ + delay / 2;
   // A takeover adds a backlog to the load, which makes things worse if this uplink is congested too, or is the same
   // one.
-  const bool is_congested = view_time_ < congestion_time_ + 2 * delay;
-  const Duration stall = is_damped || is_congested || !is_input_complete ? Duration{} : stall_ / 2;
+  const bool is_congested = view_time_ < uplink_queue_.congestion_time + 2 * delay;
+  // A choked ingest explains the stall. Unlike a silent one, it takes a gateway up to two timeouts to leave.
+  const int timeout_count = view_time_ < ingest_queue_.congestion_time + timeout ? 3 : 2;
+  // A relay that opens the feed while the encoder is silent cannot tell that it lacks nothing.
+  const Duration stalled_time =
+      std::min(stall_, get_wait(history.find_after(view_time_ - lag_ - input_lead_ - timeout)));
+  const Duration stall = is_damped || is_congested || !is_input_complete ? Duration{} : stalled_time / timeout_count;
   const bool can_fill_loss = input_loss_ && !is_damped && view_time_ > own_loss_time_ + kInputLossMemory;
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
   if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};

@@ -55,11 +55,16 @@ class StandbyMonitor {
     Checkpoint checkpoint;
     uint64_t input_index = 0;
   };
+  struct QueueEstimate {
+    Duration delay{};        // Smoothed.
+    Duration usual_delay{};  // The same, over the times without a stall.
+    Instant congestion_time = kLongAgo;
+  };
 
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
   void compare_inputs(const InputHistory& history, Duration delay);
   void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
-  void measure_congestion(Duration queue_delay, Duration elapsed, Duration delay);
+  void measure_congestion(QueueEstimate& queue, Duration queue_delay, Duration elapsed, Duration delay) const;
   // True if a cut at `checkpoint` loses no packet.
   bool is_safe_cut(const Checkpoint& checkpoint) const;
   // How much later this publisher gets the stream than the active one. Empty for another stream.
@@ -98,13 +103,13 @@ class StandbyMonitor {
   std::deque<Checkpoint> checkpoints_;         // Of one epoch, in order.
   std::deque<Checkpoint> recent_checkpoints_;  // Of any epoch, for the longest input lag.
   std::optional<Coverage> coverage_;           // The newest one.
-  Duration lag_{};                  // The age of the first requested packet that an ingest and all gateways lack.
-  Duration backlog_{};              // The part of lag_ that a join or a takeover has caused.
-  Instant backlog_end_ = kLongAgo;  // By then its slots have passed.
-  Duration stall_{};                // The rest of lag_, while the feed is requested.
-  Duration queue_delay_{};          // On this publisher's own link, smoothed.
-  Duration usual_queue_delay_{};    // The same, over the times without a stall.
-  Instant congestion_time_ = kLongAgo;
+  Duration lag_{};                   // The age of the first requested packet that an ingest and all gateways lack.
+  Instant missing_time_ = kLongAgo;  // Of that packet.
+  Duration backlog_{};               // The part of lag_ that a join or a takeover has caused.
+  Instant backlog_end_ = kLongAgo;   // By then its slots have passed.
+  Duration stall_{};                 // The rest of lag_, while the feed is requested.
+  QueueEstimate uplink_queue_;       // The least among the ingests, which arises on this publisher's uplink.
+  QueueEstimate ingest_queue_;       // What the slowest ingest has in addition.
 
   Sequence compared_end_ = 0;
   std::optional<Match> last_match_;

@@ -19,18 +19,22 @@ class StandbyMonitorTest : public testing::Test {
     for (Sequence sequence = 0; sequence < 2 * failure_end; ++sequence) {
       const Instant now{static_cast<int64_t>(sequence) * kInterval};
       const Buffer payload{static_cast<uint8_t>(sequence)};
-      if (has_input(sequence)) history_.add_packet(now, {now, payload, true}, own_fingerprint.add_payload(payload));
-      if (sequence < failure_end) {
-        active.request_time = active.heard_time = now;
+      if (sequence < encoder_end_ && has_input(sequence))
+        history_.add_packet(now, {now, payload, true}, own_fingerprint.add_payload(payload));
+      if (sequence < failure_end) active.request_time = active.heard_time = now;
+      if (sequence < std::min(failure_end, encoder_end_)) {
         active.checkpoints = {{kActiveEpoch, sequence + 1, WallTime{now.time_since_epoch()}, now,
                                active_fingerprint.add_payload(payload)}};
       }
       StandbyReply reply{now, usual_queue_delay_, {}, {.active = active}, coverage_, 1};
-      if (now > stall_time_) {
-        reply.view.missing_time = stall_time_;
+      if (stall_report_delay_ > 0s && now <= stall_time_) reply.view.missing_time = now;
+      if (now > stall_time_ && now < stall_end_) {
+        if (now > stall_time_ + stall_report_delay_) reply.view.missing_time = stall_time_;
         reply.round_trip = stall_queue_delay_;
       }
-      monitor_.add_replies(std::array{reply}, kNetworkDelay);
+      std::array replies{reply, reply};
+      if (now > stall_time_) replies[0].round_trip += ingest_queue_delay_;
+      monitor_.add_replies(replies, kNetworkDelay);
       if (auto takeover = monitor_.find_takeover(now, history_, kNetworkDelay)) return takeover;
     }
     return {};
@@ -43,8 +47,12 @@ class StandbyMonitorTest : public testing::Test {
   }
 
   Instant stall_time_ = kNever;
+  Instant stall_end_ = kNever;
+  Sequence encoder_end_ = UINT64_MAX;
   Duration usual_queue_delay_{};  // On the standby's uplink, before `stall_time_` and after it.
   Duration stall_queue_delay_{};
+  Duration stall_report_delay_{};
+  Duration ingest_queue_delay_{};  // At one of two ingests, after `stall_time_`.
   std::optional<Coverage> coverage_;
   InputHistory history_;
   StandbyMonitor monitor_;
@@ -72,6 +80,33 @@ TEST_F(StandbyMonitorTest, IgnoresAStallThatCongestsItsOwnUplinkButNotAFailure) 
 TEST_F(StandbyMonitorTest, AnswersAStallIfItsOwnQueueHasNotGrown) {
   usual_queue_delay_ = stall_queue_delay_ = 40ms;
   EXPECT_EQ(find_reason_after_stall(), "delivery_stalled");
+}
+
+TEST_F(StandbyMonitorTest, AnswersAStallOfOneSecond) {
+  stall_end_ = Instant{6s};
+  EXPECT_EQ(find_reason_after_stall(), "delivery_stalled");
+}
+
+TEST_F(StandbyMonitorTest, LeavesAStallOfOneSecondAtAChokedIngestToTheGateways) {
+  stall_end_ = Instant{6s};
+  ingest_queue_delay_ = 40ms;
+  EXPECT_NE(find_reason_after_stall(), "delivery_stalled");
+}
+
+TEST_F(StandbyMonitorTest, AnswersALastingStallBesideAChokedIngest) {
+  ingest_queue_delay_ = 40ms;
+  EXPECT_EQ(find_reason_after_stall(), "delivery_stalled");
+}
+
+TEST_F(StandbyMonitorTest, AnswersAStallWhoseFirstReportsWereLost) {
+  stall_end_ = Instant{6s};
+  stall_report_delay_ = 600ms;
+  EXPECT_EQ(find_reason_after_stall(), "delivery_stalled");
+}
+
+TEST_F(StandbyMonitorTest, IgnoresAStallWhileTheEncoderIsSilent) {
+  encoder_end_ = 85;
+  EXPECT_NE(find_reason_after_stall(), "delivery_stalled");
 }
 
 }  // namespace
