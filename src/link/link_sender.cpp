@@ -165,10 +165,13 @@ SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
 }
 
 bool LinkSender::is_suspended(Instant now, const SendStream& stream) const {
-  // The feed has probably moved to another link, and the client's line may have no room for both.
   const LinkPolicy& policy = scheduler_.get_policy();
-  if ((policy.is_last_hop || policy.is_first_hop) && is_cut_off(now, stream.get_feed().get_parameters().delay))
-    return true;
+  const Duration delay = stream.get_feed().get_parameters().delay;
+  // A subscriber that moves loses its guarantee here. Until then, only its reports may be cut, so a running stream
+  // continues. An interrupted one would resume with a backlog.
+  const bool may_have_one_way_cut = policy.is_last_hop && is_guaranteed_ && now - last_batch_time_ < delay / 5;
+  // The feed has probably moved to another link, and the client's line may have no room for both.
+  if ((policy.is_last_hop || policy.is_first_hop) && !may_have_one_way_cut && is_cut_off(now, delay)) return true;
   // Once a gateway is silent, its siblings divide the capacity of the shared paths among themselves.
   return paths_.has_shared_rates() && now - last_report_time_ > kGatewaySilence * (paths_.get_count() > 1 ? 1 : 2);
 }

@@ -21,11 +21,13 @@ void Scheduler::extend_demand(Instant now, FeedOutput& output, const Demand& dem
 void Scheduler::review_demand(Instant now, Output& entry) {
   FeedOutput& output = *entry.output;
   Demand needed;
-  // A gateway that has lost this ingest cannot cancel its pull, and pulls from the other one. The publisher's uplink
-  // may have no room for both copies. The stream stays, so the gateway's next report restores the demand.
-  const bool is_ingest = !policy_.is_last_hop && output.get_feed().get_offer().path.empty();
+  // A gateway that has lost this ingest cannot cancel its pull, and pulls from the other one. Its demand ends once the
+  // publisher has no room for both copies. Until then, only its reports may be cut. The stream stays, so the gateway's
+  // next report restores the demand.
+  const Offer& offer = output.get_feed().get_offer();
+  const bool is_busy_ingest = !policy_.is_last_hop && offer.path.empty() && offer.is_busy;
   for (const FeedOutput::Reader& reader : output.get_readers()) {
-    if (!is_ingest || !reader.link->is_cut_off(now, output.get_feed().get_parameters().delay))
+    if (!is_busy_ingest || !reader.link->is_cut_off(now, output.get_feed().get_parameters().delay))
       needed = merge_demands(needed, reader.stream->get_demand());
   }
   Demand& held = output.demand;

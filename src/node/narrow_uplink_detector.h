@@ -2,22 +2,25 @@
 #pragma once
 
 #include <algorithm>
-#include <memory>
 #include <span>
 
-#include "node/publisher_session.h"
+#include "link/link_status.h"
 
 namespace feedrelay {
 
 class NarrowUplinkDetector {
  public:
   // Returns true while they count as narrow for a feed of `rate`.
-  bool review_links(Instant now, std::span<const std::unique_ptr<PublisherSession>> sessions, size_t uplink_count,
-                    DataRate rate, Duration delay) {
+  bool review_links(Instant now, std::span<const LinkStatus> links, size_t uplink_count, DataRate rate,
+                    Duration delay) {
     const auto narrow_count =
-        std::ranges::count_if(sessions, [&](const auto& session) { return is_narrow(session->get_status(now), rate); });
+        std::ranges::count_if(links, [&](const LinkStatus& link) { return is_narrow(link, rate); });
     // With one uplink, a single full link may be the fault of its ingest.
     if (narrow_count >= (uplink_count > 1 ? 1 : 2)) narrow_end_ = now + kNarrowMemoryDelays * delay;
+    // The backlog of an outage makes the feed late at every ingest, before any link can show that it is full.
+    const bool has_link = std::ranges::any_of(links, &LinkStatus::is_healthy);
+    has_had_link_ |= has_link;
+    if (has_had_link_ && !has_link) narrow_end_ = std::max(narrow_end_, now + delay);
     return now < narrow_end_;
   }
 
@@ -34,6 +37,7 @@ class NarrowUplinkDetector {
   }
 
   Instant narrow_end_ = kLongAgo;
+  bool has_had_link_ = false;
 };
 
 }  // namespace feedrelay

@@ -523,8 +523,11 @@ class Publisher::State final : public FeedProvider {
 
   // All ingests share the uplinks, so a request through another one would only add to a lag.
   void review_uplinks(Instant now) {
-    const bool is_narrow = narrow_uplinks_.review_links(now, sessions_, environment_.uplinks.size(),
-                                                        feed_.get_wire_rate(), stamper_.get_delay());
+    std::vector<LinkStatus> links;
+    links.reserve(sessions_.size());
+    for (const auto& session : sessions_) links.push_back(session->get_status(now));
+    const bool is_narrow = narrow_uplinks_.review_links(now, links, environment_.uplinks.size(), feed_.get_wire_rate(),
+                                                        stamper_.get_delay());
     feed_.set_offer(is_narrow ? Offer{.fetch_ms = Offer::kNoRoom, .is_busy = true} : Offer{});
   }
 

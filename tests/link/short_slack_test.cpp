@@ -61,6 +61,19 @@ TEST_F(ShortSlackEdgeTest, ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain
   EXPECT_EQ(subscriber.connection.packets.size(), 10);
 }
 
+TEST_F(ShortSlackEdgeTest, ARunningStreamContinuesWithoutReportsUntilTheClaimHasMoved) {
+  for (int frame = 0; frame < 15; ++frame) {
+    publish_frame(10);
+    run_for(20ms);
+  }
+  EXPECT_GE(subscriber.connection.packets.size(), 150);
+  subscriber.link.set_service_terms(now, {.feed = feed.get_name()});
+  subscriber.connection.packets.clear();
+  publish_frame(10);
+  run_for(10ms);
+  EXPECT_EQ(subscriber.connection.packets.size(), 0);
+}
+
 TEST_F(ShortSlackTest, APublisherSendsNoMediaToAnIngestThatIsCutOff) {
   scheduler.set_policy({.is_first_hop = true});
   run_for(200ms);
