@@ -14,8 +14,9 @@ constexpr Duration kRejectionBackoff = 2s;
 
 }  // namespace
 
-Dialer::Dialer(Endpoint& endpoint, DialOptions options, ConnectionHandler& handler)
-    : endpoint_(endpoint), options_(std::move(options)), handler_(handler) {
+Dialer::Dialer(Endpoint& endpoint, DialOptions options, ConnectionHandler& handler,
+               std::function<void(Instant)> on_dial_failed)
+    : endpoint_(endpoint), options_(std::move(options)), handler_(handler), on_dial_failed_(std::move(on_dial_failed)) {
   options_.is_failover = true;  // Only a redial has a ticket.
   for (Slot& slot : slots_) slot.dialer = this;
 }
@@ -71,7 +72,8 @@ void Dialer::Slot::on_closed(Instant now, CloseReason reason) {
   }
   if (reason == CloseReason::kVersionMismatch) dialer->next_dial_time_ = now + kRejectionBackoff;
   dialer->dial_error_ = reason;
-  if (this == dialer->current_) dialer->handler_.on_closed(now, reason);
+  if (this == dialer->current_) return dialer->handler_.on_closed(now, reason);
+  if (dialer->on_dial_failed_) dialer->on_dial_failed_(now);
 }
 
 }  // namespace feedrelay

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "connection/endpoint.h"
@@ -13,7 +14,10 @@ namespace feedrelay {
 class Dialer {
  public:
   // handler.on_connected is called for each connection that becomes current, and on_closed when there is none left.
-  Dialer(Endpoint& endpoint, DialOptions options, ConnectionHandler& handler);
+  // Only poll dials again, and it has no deadline while a dial is pending. An owner that does not poll periodically
+  // therefore needs `on_dial_failed`.
+  Dialer(Endpoint& endpoint, DialOptions options, ConnectionHandler& handler,
+         std::function<void(Instant)> on_dial_failed = {});
   Dialer(const Dialer&) = delete;
   Dialer& operator=(const Dialer&) = delete;
 
@@ -46,6 +50,7 @@ class Dialer {
   Endpoint& endpoint_;
   DialOptions options_;
   ConnectionHandler& handler_;
+  std::function<void(Instant)> on_dial_failed_;
   std::array<Slot, 2> slots_;
   Slot* current_ = slots_.data();
   Slot* pending_ = &slots_[1];

@@ -73,6 +73,28 @@ TEST(RelayTest, DisconnectsANodeHalfAMinuteAfterItsRemovalFromTheConfiguration) 
   EXPECT_EQ(handler.close_reason, CloseReason::kClosedByPeer);
 }
 
+TEST(RelayTest, AnIdleEdgeConnectsToAGatewayThatStartsAfterItsDialHasTimedOut) {
+  TestNetwork network;
+  const auto config = std::make_shared<const NetworkConfig>(
+      NetworkConfig{.nodes = {{"gateway", Role::kGateway, "region", "", {make_test_address(1)}},
+                              {"edge", Role::kEdge, "region", "", {make_test_address(2)}}}});
+  TestNetwork::Host& gateway_host = network.add_host({make_test_address(1)});
+  TestNetwork::Host& edge_host = network.add_host({make_test_address(2)});
+  Relay edge({make_environment(edge_host, issue_credentials(make_node_identity("edge")))}, config, nullptr);
+  edge_host.node = &edge.get_worker(0);
+  uint64_t seed = 1;
+  // The edge still has its silent connection after the second outage, and none after the third.
+  for (const Duration outage : {17s, 40s, 140s}) {
+    network.run_for(outage);
+    Relay gateway({make_environment(gateway_host, issue_credentials(make_node_identity("gateway")), ++seed)}, config,
+                  nullptr);
+    gateway_host.node = &gateway.get_worker(0);
+    network.run_for(2s);
+    EXPECT_EQ(gateway.get_status(network.get_time(), 0).links.size(), 1) << to_seconds(outage);
+    gateway_host.node = nullptr;
+  }
+}
+
 TEST(RelayTest, AnswersAQueuedRequestOnThePathsThatItTakes) {
   TestNetwork network;
   const std::vector addresses{make_test_address(2), make_test_address(3)};
