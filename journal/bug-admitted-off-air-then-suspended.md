@@ -22,3 +22,7 @@ more, admits 68.6% of its uplinks and not up to 80%, whatever the payloads turn 
 Exempting other feeds from the guess failed the independent check (model-run): their subscribers were suspended when the awaited feed started with small payloads.
 They are now admitted up to the 97.5% that an edge can send, in place of 94.5% (`SubscribersThatWaitForOneFeedLeaveTheRestOfTheUplinkToAnother`). Above that the two promises
 conflict, and the refusal stays. Cost: 10 bytes in an edge's report.
+
+**Those 97.5% leave no room for repairs** (found by the independent check, model-run; open). If the second feed is off the air too, and both start with 188-byte payloads, 3% of loss suspends its subscriber.
+The edges cannot tell a feed that they have never carried from one that is off the air, so a limit of 94.5% would bring back the refusal above, which needs neither small payloads nor loss.
+`Headers.ASecondFeedThatIsOffTheAirLeavesRoomForRepairs` is expected to fail.

@@ -279,6 +279,16 @@ TEST(Headers, ALiveFeedGetsTheRestOfTheBudgetWhileSubscribersWaitForAnother) {
   EXPECT_EQ(region.count_accepted(), 8);
 }
 
+// An open bug: the edge cannot tell feed-1 from the live feed above. With 96% of its uplink used, repairs do not fit.
+TEST(Headers, ASecondFeedThatIsOffTheAirLeavesRoomForRepairs) {
+  FakeRegion region({.edge_count = 1, .uplink_mbps = 100});
+  region.get_edge(0).payload_bytes.reset();
+  add_group(region, 6);
+  region.add_subscriber("feed-1");
+  settle_region(region);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(region.count_accepted(), 6), "count_accepted");
+}
+
 TEST(Headers, ABurstForAFeedThatIsOffTheAirFitsWhateverItsPayloads) {
   FakeRegion region({.edge_count = 1, .uplink_mbps = 100});
   region.get_edge(0).off_air_feed = "feed-0";
