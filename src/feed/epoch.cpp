@@ -42,7 +42,8 @@ Epoch::Epoch(const EpochInfo& info, const FeedParameters& parameters)
             .first_sequence = info.first_sequence,
             .published_end = info.first_sequence,
             .clock_offset = info.clock_offset,
-            .cut = info.cut},
+            .cut = info.cut,
+            .inherited_cut = info.inherited_cut},
       clock_(info.clock_offset, info.clock_round_trip),
       arrival_margin_(parameters.delay) {
   set_parameters(parameters);

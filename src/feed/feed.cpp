@@ -69,6 +69,8 @@ Instant Feed::find_missing_before_cut(Instant now) const {
     const std::optional<EpochCut>& cut = epoch->get_info().cut;
     if (!cut || !cut->is_seamless || first_slot >= epoch->get_slot(cut->successor_start) - kClockNoise) continue;
     const Epoch* replaced = find_epoch(cut->epoch);
+    if (const std::optional<EpochCut>& inherited = epoch->get_info().inherited_cut; replaced == nullptr && inherited)
+      replaced = find_epoch(inherited->epoch);
     slot = std::min(slot, replaced != nullptr ? replaced->find_first_missing_slot(first_slot) : first_slot);
   }
   return slot;
@@ -123,6 +125,9 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock, c
     // A successor that has ended keeps no publisher off the air.
     if (!cut || cut->epoch == successor->get_id() || successor->get_last_slot() < now) continue;
     if (Epoch* replaced = find_epoch(cut->epoch)) replaced->truncate(*cut);
+    const std::optional<EpochCut>& inherited = successor->get_info().inherited_cut;
+    if (!inherited || inherited->epoch == successor->get_id()) continue;
+    if (Epoch* replaced = find_epoch(inherited->epoch)) replaced->truncate(*inherited);
   }
   record_ended_epochs(now);
 }

@@ -101,7 +101,9 @@ ReleaseBuffer::Candidate ReleaseBuffer::find_first_packet(Instant now, Epoch& ep
 Sequence ReleaseBuffer::get_resume_sequence(const EpochSummary& epoch) const {
   const auto left = std::ranges::find(left_positions_, epoch.id, &Position::epoch);
   if (left != left_positions_.end()) return left->next;
-  const std::optional<EpochCut>& cut = epoch.cut;
+  const Epoch* held = feed_.find_epoch(epoch.id);
+  const bool cuts_other_epoch = current_ && epoch.cut && epoch.cut->epoch != current_->epoch;
+  const std::optional<EpochCut>& cut = cuts_other_epoch && held != nullptr ? held->get_info().inherited_cut : epoch.cut;
   const bool is_past_cut =
       current_ && cut && cut->is_seamless && cut->epoch == current_->epoch && current_->next > cut->end;
   return epoch.published.begin + (is_past_cut ? current_->next - cut->end : 0);

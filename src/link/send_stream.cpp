@@ -395,7 +395,10 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
                   info.heartbeat, info.clock_offset,   info.clock_round_trip};
     entry.info.clock_error = info.clock_error;
     entry.info.cut = info.cut;
-    if (!announcer_.is_known_to_peer(info.id)) entry.info.age_ms = info.age_ms;
+    if (!announcer_.is_known_to_peer(info.id)) {
+      entry.info.age_ms = info.age_ms;
+      entry.info.inherited_cut = info.inherited_cut;
+    }
     if (feed.get_epochs().size() == 1) entry.skipped = skipped_;
     for (const KeyGeneration& key : info.keys) {
       if (key.generation >= state.key_end && entry.info.keys.size() < kMaxKeysPerMessage)
@@ -423,7 +426,8 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
     entry.settled.begin =
         first != nullptr ? std::min(entry.settled.end, first->get_header().sequence) : entry.settled.end;
     if (first != nullptr) entry.first_settled_timestamp = first->get_header().timestamp;
-    if (advertises_holes) entry.holes = summary.holes[index];
+    // A message may have no room for both.
+    if (advertises_holes && !entry.info.inherited_cut) entry.holes = summary.holes[index];
   }
   announcer_.append_history(feed, progress);
   return progress;

@@ -230,13 +230,13 @@ EpochId FeedStamper::draw_epoch_id(std::optional<uint16_t> rtp_sequence) {
 }
 
 void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
-                              const std::optional<EpochCut>& cut) {
+                              const std::optional<EpochCut>& cut, const std::optional<EpochCut>& inherited_cut) {
   if (!feed_.get_epochs().empty()) epoch_limiter_.add_change(now);
   previous_epoch_ = epoch_.get_id();
   first_packet_.reset();
   ahead_times_.clear();
   drain_request_time_ = kLongAgo;
-  epoch_ = {draw_epoch_id(rtp_sequence), options_.first_sequence, clock_offset, cut};
+  epoch_ = {draw_epoch_id(rtp_sequence), options_.first_sequence, clock_offset, cut, inherited_cut};
   register_epoch(now);
 }
 
@@ -251,11 +251,12 @@ void FeedStamper::reset_checkpoints(Instant time, uint64_t fingerprint) {
   set_checkpoint({epoch_.get_id(), options_.first_sequence, epoch_.get_timestamp(time), time, fingerprint});
 }
 
-void FeedStamper::replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const std::optional<EpochCut>& cut) {
+void FeedStamper::replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const std::optional<EpochCut>& cut,
+                                const std::optional<EpochCut>& inherited_cut) {
   ++input_run_;
   pacer_.reset();
   feed_ = Feed(options_.feed, feed_.get_parameters());
-  start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), cut);
+  start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), cut, inherited_cut);
   reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
   previous_epoch_.reset();
 }

@@ -64,7 +64,8 @@ class FeedStamper {
   void finish() { is_finished_ = true; }
 
   // Starts an epoch in an empty feed, which no ingest may be pulling. `rtp_sequence` is the number of its first packet.
-  void replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence = {}, const std::optional<EpochCut>& cut = {});
+  void replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence = {}, const std::optional<EpochCut>& cut = {},
+                     const std::optional<EpochCut>& inherited_cut = {});
   // As replace_epoch, for an epoch that ingests may have accepted.
   void restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence);
   // Starts the empty current epoch with the entries of `history` that can still air, and those that no epoch has.
@@ -89,7 +90,7 @@ class FeedStamper {
   bool drain_ahead_packets(Instant now);
   EpochId draw_epoch_id(std::optional<uint16_t> rtp_sequence);
   void start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
-                   const std::optional<EpochCut>& cut);
+                   const std::optional<EpochCut>& cut, const std::optional<EpochCut>& inherited_cut = {});
   void register_epoch(Instant now);
   void reset_checkpoints(Instant time, uint64_t fingerprint);
   // `max_epoch_count` includes the next epoch.

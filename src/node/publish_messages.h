@@ -100,6 +100,7 @@ struct ActivePublisher {
   bool is_takeover = false;
   bool is_finished = false;
   std::optional<FirstPacket> first_packet;
+  std::optional<EpochCut> cut;
 
   bool is_newer_than(const ActivePublisher& other) const {
     return term.publisher_id == other.term.publisher_id ? request_time > other.request_time : term.outranks(other.term);
@@ -115,6 +116,7 @@ struct ActivePublisher {
   void visit_fields(Visitor& visit) {
     visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, is_finished,
           first_packet);
+    if (is_takeover) visit(cut);
   }
 };
 
@@ -218,6 +220,7 @@ struct PublishRequest {
   bool awaits_copy = false;             // The standby will continue the same stream once its input has reached the cut.
   std::vector<EpochId> earlier_epochs;  // As `previous_epoch`, and before that one.
   std::optional<InputProbe> probe;
+  std::optional<EpochCut> cut;  // Of `epoch`. It is sent only with `is_takeover`.
 
   bool has_epoch(EpochId id) const {
     return id == epoch || id == previous_epoch || std::ranges::count(earlier_epochs, id) > 0;
@@ -237,6 +240,7 @@ struct PublishRequest {
     visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
           replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity, first_packet,
           confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probe);
+    if (is_takeover) visit(cut);
   }
 };
 

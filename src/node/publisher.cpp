@@ -200,6 +200,7 @@ class Publisher::State final : public FeedProvider {
     request_.epoch = stamper_.get_epoch().get_id();
     request_.previous_epoch = stamper_.get_previous_epoch();
     request_.earlier_epochs = stamper_.list_earlier_epochs();
+    request_.cut = stamper_.get_epoch().get_cut();
     request_.is_standby = standby_ && !claim_;
     request_.is_claim = claim_.has_value();
     request_.first_packet = stamper_.get_first_packet();
@@ -489,7 +490,8 @@ class Publisher::State final : public FeedProvider {
       cut->successor_start = stamper_.get_epoch().get_timestamp(takeover.start_time);
       cut->takeover_time = stamper_.get_epoch().get_timestamp(now);
     }
-    stamper_.replace_epoch(now, choose_rtp_sequence(now, takeover), cut);
+    stamper_.replace_epoch(now, choose_rtp_sequence(now, takeover), cut,
+                           cut ? standby_->find_inherited_cut(*cut) : std::nullopt);
     // If this publisher fails before it airs, the next one cuts the same epoch.
     if (cut) stamper_.set_checkpoint(takeover.checkpoint);
     start_term(now, std::max(request_.term.number, standby_->get_term()) + 1);

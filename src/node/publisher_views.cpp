@@ -35,7 +35,8 @@ void PublisherViews::record_active(Instant now, const PublishRequest& request, I
       .round_trip = request.round_trip,
       .is_takeover = request.is_takeover,
       .is_finished = request.final_packet.has_value(),
-      .first_packet = request.first_packet};
+      .first_packet = request.first_packet,
+      .cut = request.cut};
   active.convert_times(request.send_time, now);
   active.heard_time = std::max(active.heard_time, acceptance_time);
   FeedViews& views = feeds_[request.feed];

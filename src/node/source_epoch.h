@@ -9,12 +9,14 @@ namespace feedrelay {
 class SourceEpoch {
  public:
   // Timestamps are the monotonic clock plus `clock_offset`.
-  SourceEpoch(EpochId id, Sequence first_sequence, Duration clock_offset, const std::optional<EpochCut>& cut = {})
+  SourceEpoch(EpochId id, Sequence first_sequence, Duration clock_offset, const std::optional<EpochCut>& cut = {},
+              const std::optional<EpochCut>& inherited_cut = {})
       : info_{.id = id,
               .first_sequence = first_sequence,
               .published_end = first_sequence,
               .clock_offset = clock_offset,
-              .cut = cut} {}
+              .cut = cut,
+              .inherited_cut = inherited_cut} {}
 
   EpochId get_id() const { return info_.id; }
   const std::optional<EpochCut>& get_cut() const { return info_.cut; }

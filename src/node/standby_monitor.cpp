@@ -268,6 +268,15 @@ Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const 
           find_keyframe(history, next.time + input_lag)};
 }
 
+std::optional<EpochCut> StandbyMonitor::find_inherited_cut(const EpochCut& cut) const {
+  const bool is_known_to_gateways = coverage_ && coverage_->epoch == cut.epoch;
+  if (!active_ || !active_->cut || active_->epoch != cut.epoch || is_known_to_gateways) return {};
+  EpochCut inherited = *active_->cut;
+  inherited.is_seamless &=
+      cut.is_seamless && !active_->checkpoints.empty() && cut.end == active_->checkpoints.front().end;
+  return inherited;
+}
+
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
   const Duration observation_time = view_time_ - first_view_time_;

@@ -40,6 +40,8 @@ class StandbyMonitor {
   void add_replies(std::span<const StandbyReply> replies, Duration delay);
   // The result is valid until `history` changes.
   std::optional<Takeover> find_takeover(Instant now, const InputHistory& history, Duration delay);
+  // As EpochInfo::inherited_cut, for a takeover with `cut`.
+  std::optional<EpochCut> find_inherited_cut(const EpochCut& cut) const;
   uint64_t get_term() const { return term_; }
   // As in PublishRequest.
   bool is_awaiting_copy(Instant now, Duration delay) const {

@@ -85,11 +85,15 @@ struct EpochInfo {
   std::optional<EpochCut> cut;                       // If its publisher has taken over as a standby.
   // From the start of the epoch to `heartbeat`. Saturates. 0 in a message to a peer that knows the epoch.
   uint32_t age_ms = 0;
+  // The cut of the epoch that `cut` names, if its publisher may have failed before any relay learned of it. Empty in a
+  // message to a peer that knows the epoch.
+  std::optional<EpochCut> inherited_cut;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys, clock_error);
     visit_packed(visit, age_ms, cut);
+    if (cut) visit(inherited_cut);
   }
 };
 
