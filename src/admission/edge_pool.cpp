@@ -231,6 +231,7 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.prefers_move = reply.prefers_move && !is_regional(reply.denial);
   session.is_saturated = reply.is_saturated;
   session.has_gateway = reply.has_gateway;
+  session.has_alternatives = !reply.edges.empty();
   update_suspension(now, session, reply);
   const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
   const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;

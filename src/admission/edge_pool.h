@@ -43,6 +43,7 @@ struct EdgeSession {
   bool prefers_move = false;
   bool is_saturated = false;
   bool has_gateway = false;
+  bool has_alternatives = false;  // It has named other edges.
 
   bool is_reachable() const { return stage == DialStage::kReachable; }
   bool is_usable() const { return is_connected && is_healthy && !is_silent && denial == Denial::kNone; }

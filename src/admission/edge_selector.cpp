@@ -354,9 +354,14 @@ class Selector final : public EdgeSelector {
     }
     const bool is_welcome = !lacks_primary_ && !sessions[0].prefers_move;
     const bool is_kept = is_welcome && host_.is_overloaded(now, sessions[0].peer);
-    const SearchPause::Status status{
-        host_.get_delay(), host_.get_margin(now), has_edge, is_kept,
-        is_welcome && !is_kept && !host_.is_down(now, sessions[0].peer) && !sessions[0].is_saturated};
+    const bool is_primary_up = !lacks_primary_ && !host_.is_down(now, sessions[0].peer);
+    const SearchPause::Status status{.delay = host_.get_delay(),
+                                     .margin = host_.get_margin(now),
+                                     .has_edge = has_edge,
+                                     .is_kept = is_kept,
+                                     .is_served = is_welcome && !is_kept && is_primary_up && !sessions[0].is_saturated,
+                                     .lacks_room = is_primary_up && pool_.get_suspension() == Denial::kCpuSaturated &&
+                                                   !sessions[0].has_alternatives};
     pool_.set_throttled(!is_backing_off && pause_.update(now, status, random_));
     if (pool_.is_throttled()) {
       pause_search(now);

@@ -37,7 +37,7 @@ bool SearchPause::update(Instant now, const Status& status, Random& random) {
   if (status.is_served && !is_late && now - kept_time_ >= kKeptMemory) end_time_ = std::min(end_time_, now);
   // The first reaction of all subscribers to late edges is the largest, so it must not wait for the margin to run out.
   const bool can_wait = status.has_edge && now - kept_time_ < kKeptMemory && status.margin > status.delay / 2;
-  if (can_wait && now - other_overload_time_ < 2 * kOverloadMemory) return true;
+  if ((can_wait || status.lacks_room) && now - other_overload_time_ < 2 * kOverloadMemory) return true;
   return now < end_time_ && now - overload_time_ < (status.has_edge ? kOverloadMemory : kSearchTime);
 }
 

@@ -11,8 +11,9 @@ namespace feedrelay {
 // When all edges are late, all subscribers search, and their probes, handshakes and queries keep the edges late. The
 // pauses double, so that load decays. A pause needs the word of two edges, and ends when that is outdated: silence may
 // mean failed edges, which only a search replaces, and a single slow edge has siblings with room. A subscription that
-// its late edge keeps serving pauses at once, for as long as it has half of the delay left. A subscription that
-// an edge without overload serves on time again ends its pause, so that it can answer the next failure.
+// its late edge keeps serving pauses at once, for as long as it has half of the delay left. So does a shed one, for as
+// long as its edge knows of no room. A subscription that an edge without overload serves on time again ends its pause,
+// so that it can answer the next failure.
 class SearchPause {
  public:
   struct Status {
@@ -21,6 +22,8 @@ class SearchPause {
     bool has_edge = true;    // Some connected edge is up.
     bool is_kept = false;    // The primary edge is short of CPU time, and goes on serving the subscription.
     bool is_served = false;  // The primary edge is up, reports no overload, and asks for no move.
+    // The primary edge is up, has shed the subscription for lack of CPU time, and knows no edge with room.
+    bool lacks_room = false;
   };
 
   // `edge` has said that it is short of CPU time.

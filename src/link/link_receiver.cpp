@@ -187,12 +187,21 @@ Instant LinkReceiver::get_overdue_time() const {
   return heard_time + progress_interval_ * (is_idle() ? 6 : 11) / 4;
 }
 
+// An edge that is short of CPU time announces a longer interval. Otherwise 0.
+Duration LinkReceiver::get_overload_interval() const {
+  const bool is_extended = adopts_feed_parameters_ && condition_ == LinkCondition::kOverloaded &&
+                           progress_interval_ > get_failure_timeout(delay_) && delay_ > kLongDelay;
+  return is_extended ? progress_interval_ : 0s;
+}
+
 // An upstream that is overloaded answers late, and would have to read every repetition. The first report after a change
 // of the pulls or an outage is none.
 Instant LinkReceiver::get_next_repetition_time() const {
   const Instant change_time = std::max(pull_change_time_, recovery_time_ == kNever ? kLongAgo : recovery_time_);
   const bool is_repetition = report_time_ >= change_time && cancelled_feeds_.empty();
   if (!is_repetition) return kLongAgo;
+  if (get_overload_interval() == kMaxProgressInterval && !has_unanswered_pull())
+    return report_time_ + kMaxProgressInterval * 3 / 4;
   if (is_throttled_ && std::ranges::none_of(pulls_, &FeedPull::is_live))
     return report_time_ + kThrottleFactor * get_failure_timeout(delay_);
   return condition_ == LinkCondition::kOverloaded ? report_time_ + get_failure_timeout(delay_) : kLongAgo;
@@ -220,7 +229,8 @@ Instant LinkReceiver::get_failure_time() const {
   const Duration read_timeout = timeout * (adopts_feed_parameters_ && delay_ > kLongDelay ? 3 : 1);
   const Duration echo_timeout =
       round_trip + read_timeout + (is_idle() ? 3 * get_keepalive_period() : progress_interval_);
-  const Duration extension = is_throttled_ ? kThrottleFactor * timeout : 0s;
+  const Duration extension =
+      std::max(is_throttled_ ? kThrottleFactor * timeout : 0s, is_idle() ? 0s : get_overload_interval() * 3 / 2);
   return std::min(std::min(silence_time, first_unechoed_time_ + echo_timeout + extension) + extension,
                   known_failure_time_);
 }
@@ -380,7 +390,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   if (path.last_progress && progress->send_time < path.last_progress->send_time) return true;
   const bool is_first_part = !path.last_progress || progress->send_time > path.last_progress->send_time;
   measure_path(now, path_index, *progress);
-  progress_interval_ = std::clamp<Duration>(progress->interval, 0s, 2s);
+  progress_interval_ = std::clamp<Duration>(progress->interval, 0s, kMaxProgressInterval);
   has_news_ |= std::exchange(condition_, progress->condition) != progress->condition;
   if (condition_ == LinkCondition::kOverloaded) overload_time_ = now;
   // After an outage, the upstream takes a while to learn the load of the other links again.

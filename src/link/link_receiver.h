@@ -129,6 +129,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Duration get_keepalive_period() const;
   Instant get_overdue_time() const;
   Duration get_requested_interval(Instant now) const;
+  Duration get_overload_interval() const;
   Instant get_next_repetition_time() const;
 
   std::string peer_name_;

@@ -64,7 +64,12 @@ LinkSender::~LinkSender() { scheduler_.remove_link(*this); }
 
 void LinkSender::set_service_terms(Instant now, const ServiceTerms& terms) {
   set_permitted_feed(terms.feed);
+  const bool was_guaranteed = is_guaranteed_;
   scheduler_.set_rank(now, *this, terms.rank, terms.is_guaranteed);
+  if (is_guaranteed_ && !was_guaranteed && overload_interval_ == kMaxProgressInterval) {
+    needs_progress_ = true;
+    scheduler_.wake_link(now, *this);
+  }
 }
 
 void LinkSender::prefetch_members() const {
@@ -101,6 +106,7 @@ void LinkSender::update_load(Instant now) {
   connection_.set_bundling(load_.slack > kShortSlack);
   // With one path, the peer answers only when it has something to say.
   LinkLoad probed_load = load_;
+  probed_load.interval = get_announced_interval();
   if (paths_.get_count() == 1) probed_load.interval += get_relaxed_keepalive_interval(load_.slack);
   const uint8_t previous_best = paths_.get_ranking().front();
   probed_load.input_wait = scheduler_.get_input_wait();
@@ -336,7 +342,8 @@ bool LinkSender::can_append_progress() const {
   // Split media would hide the small MTU, which only the padded messages of send_progress show to the peer.
   if (connection_.has_small_mtu(0)) return false;
   const Path& path = paths_.get_best_path();
-  const Duration echo_timeout = path.get_round_trip() + load_.interval + get_relaxed_keepalive_interval(load_.slack);
+  const Duration echo_timeout = path.get_round_trip() + get_announced_interval() +
+                                get_relaxed_keepalive_interval(load_.slack) + scheduler_.get_input_wait();
   return is_single_stream() && last_progress_time_ - path.get_confirmed_time() < echo_timeout &&
          last_progress_time_ - progress_loss_time_ > kProgressLossMemory;
 }
@@ -346,10 +353,22 @@ bool LinkSender::is_progress_due(Instant now) const {
 }
 
 Instant LinkSender::get_progress_time() const {
-  if (follows_ticks() && send_deadline_ == kNever) return last_progress_time_ + kTickTimeout;
+  if (follows_ticks() && send_deadline_ == kNever)
+    return last_progress_time_ + std::max(kTickTimeout, get_probe_delay());
   const bool expects_batch = can_append_progress() && last_batch_time_ >= last_progress_time_;
   const Duration batch_wait = load_.is_progress_in_batches ? load_.interval : get_hold_timeout(load_.slack);
-  return last_progress_time_ + load_.interval + (expects_batch ? batch_wait / 4 : 0ms);
+  return last_progress_time_ + std::max(get_probe_delay(), load_.interval + (expects_batch ? batch_wait / 4 : 0ms));
+}
+
+// With a slow feed, a message that only shows that the edge is alive costs as much CPU time as a batch. So a subscriber
+// that waits must get far fewer of them than one that is served gets batches, or shedding it would free nothing.
+Duration LinkSender::choose_overload_interval(Instant now) const {
+  if (connection_.get_peer().is_node || !scheduler_.has_long_delay() || scheduler_.is_pacing() ||
+      scheduler_.get_load().is_uplink_limited)
+    return 0s;
+  if (!is_guaranteed_ && scheduler_.is_short_of_cpu(now) && now - last_batch_time_ > scheduler_.get_max_lag())
+    return kMaxProgressInterval;
+  return scheduler_.is_late() || scheduler_.has_late_input(now) ? scheduler_.get_max_lag() : 0s;
 }
 
 Instant LinkSender::get_deadline() const {
@@ -374,12 +393,14 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
                                  ? scheduler_.lacks_capacity() || !scheduler_.has_time_for_another_stream()
                              : is_guaranteed_ ? scheduler_.is_overloaded() || now - lag_time_ < kLagMemory
                                               : scheduler_.lacks_capacity();
+  const LinkCondition condition = scheduler_.is_draining()                          ? LinkCondition::kDraining
+                                  : is_overloaded || scheduler_.has_late_input(now) ? LinkCondition::kOverloaded
+                                  : is_degraded                                     ? LinkCondition::kDegraded
+                                                                                    : LinkCondition::kGood;
+  overload_interval_ = condition == LinkCondition::kOverloaded ? choose_overload_interval(now) : 0s;
   return {.settle_time = paths_.get_settle_time(now, path_index, load_),
-          .interval = load_.interval,
-          .condition = scheduler_.is_draining()                          ? LinkCondition::kDraining
-                       : is_overloaded || scheduler_.has_late_input(now) ? LinkCondition::kOverloaded
-                       : is_degraded                                     ? LinkCondition::kDegraded
-                                                                         : LinkCondition::kGood,
+          .interval = get_announced_interval(),
+          .condition = condition,
           .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
           .is_narrow = paths_.is_narrow()};
 }
@@ -412,7 +433,8 @@ void LinkSender::send_progress(Instant now) {
     // traffic.
     const bool pads_rarely = load_.interval > kRareProbeInterval && connection_.get_peer().is_node &&
                              path.get_state() != PathState::kSmallMtu;
-    if (checks_mtu && path.is_padding_due(now, pads_rarely ? kProbesPerRarePadding * load_.interval : 0s)) {
+    if (checks_mtu && overload_interval_ == 0s &&
+        path.is_padding_due(now, pads_rarely ? kProbesPerRarePadding * load_.interval : 0s)) {
       progress.is_padded = true;
       send(progress);
       progress.is_padded = false;

@@ -81,6 +81,10 @@ class LinkSender {
   bool is_progress_due(Instant now) const;
   // When a progress message is sent by itself, unless a batch has carried one.
   Instant get_progress_time() const;
+  Duration choose_overload_interval(Instant now) const;
+  Duration get_announced_interval() const { return std::max(load_.interval, overload_interval_); }
+  // The least time from the last progress message to one that is sent by itself.
+  Duration get_probe_delay() const { return last_batch_time_ > last_progress_time_ ? 0s : overload_interval_; }
   SendStream* find_most_urgent_stream(Instant now, Instant& slot);
   bool is_suspended(Instant now, const SendStream& stream) const;
   // True if the peer's next report is overdue by more than the interruption of a healthy path at `delay`.
@@ -110,6 +114,7 @@ class LinkSender {
 
   Duration idle_interval_ = 1s;
   Duration usual_idle_interval_{};  // The longest one that the peer has asked for.
+  Duration overload_interval_{};    // As the last progress message has announced it, or 0 without an overload.
   Instant last_report_time_;
   Instant query_start_time_ = kNever;  // Since when the link has had queries, and no live stream.
   Instant last_progress_time_ = kLongAgo;

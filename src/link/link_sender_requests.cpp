@@ -94,7 +94,7 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   if (!report || !is_possible_report(*report, connection_.get_peer())) return false;
 
   last_report_time_ = now;
-  const Duration idle_interval = std::clamp<Duration>(report->idle_interval, 5ms, 2s);
+  const Duration idle_interval = std::clamp<Duration>(report->idle_interval, 5ms, kMaxProgressInterval);
   // Until the peer has echoed a progress message it has no clock offset, and this end no round trip. A worker that
   // limits its probes answers each request for frequent probes with a single one.
   needs_progress_ |=
@@ -113,7 +113,8 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   if (!had_round_trip || (!was_limited && is_limited())) update_load(now);
   const Path& path = paths_.get_path(path_index);
   if (had_round_trip && has_live_streams() &&
-      now - path.get_confirmed_time() > path.get_round_trip() + load_.interval * 5 / 2)
+      now - path.get_confirmed_time() >
+          path.get_round_trip() + get_announced_interval() * 5 / 2 + connection_.get_message_wait())
     progress_loss_time_ = now;
 
   // A report that was overtaken may still list holes, but must not undo a newer change of mode.

@@ -341,7 +341,9 @@ void Scheduler::probe_waiting_links(Instant now) {
   for (const LinkQueue* queue : {&overdue_queue_, &guaranteed_queue_, &excess_queue_, &best_effort_queue_}) {
     for (LinkSender* link : *queue) {
       if (detector_.is_late() && now - link->service_time_ > tick_period_) link->lag_time_ = now;
-      if (link->follows_ticks() && now - link->last_progress_time_ > tick_period_ * 9 / 8) link->send_progress(now);
+      if (link->follows_ticks() &&
+          now - link->last_progress_time_ > std::max(tick_period_ * 9 / 8, link->get_probe_delay()))
+        link->send_progress(now);
     }
   }
 }

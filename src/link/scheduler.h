@@ -121,6 +121,7 @@ class Scheduler {
   void wake_link(Instant now, LinkSender& link);
   void set_rank(Instant now, LinkSender& link, ServiceRank rank, bool is_guaranteed);
   void schedule_timer(LinkSender& link);
+  bool has_long_delay() const { return tick_period_ > get_edge_tick_period(kLongDelay); }
   FeedOutput* open_output(Instant now, const std::string& name);
   void extend_demand(Instant now, FeedOutput& output, const Demand& demand);
   void charge_uplink(size_t bytes, size_t packet_count = 0) {

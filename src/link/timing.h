@@ -53,6 +53,9 @@ constexpr Duration get_progress_interval(Duration slack, Duration round_trip, bo
   return std::clamp<Duration>(std::max(interval, minimum), 3ms, 80ms);
 }
 
+// The longest interval that a link announces or asks for.
+inline constexpr Duration kMaxProgressInterval = 2s;
+
 // How long a packet may be overtaken before it counts as lost.
 constexpr Duration get_reorder_allowance(Duration slack) {
   return slack > kShortSlack ? std::min<Duration>(slack / 128, 16ms) : 0ms;

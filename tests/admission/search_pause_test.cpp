@@ -49,6 +49,14 @@ TEST_F(SearchPauseTest, ASubscriptionThatALateEdgeKeepsPausesWhileItHasMargin) {
   EXPECT_EQ(run_for(kDelay, {"a", "b"}), 1);
 }
 
+TEST_F(SearchPauseTest, AShedSubscriptionPausesUntilItsEdgeKnowsOneWithRoom) {
+  status_ = {.delay = kDelay, .margin = kDelay * 3 / 4, .lacks_room = true};
+  EXPECT_EQ(run_for(kDelay, {"a"}), 1);
+  EXPECT_EQ(run_for(4 * kDelay, {"a", "b"}), 0);
+  status_.lacks_room = false;
+  EXPECT_EQ(run_for(kDelay, {"a", "b"}), 1);
+}
+
 TEST_F(SearchPauseTest, APauseEndsOnceAnEdgeWithoutOverloadHasRestoredTheMargin) {
   status_.is_served = true;
   // The last report of the idle standby "b" stays in force.

@@ -111,5 +111,15 @@ TEST(CollapseTest, SubscribersOfStarvedEdgesSendFewMessages) {
   expect_rates_below(edges.measure_rates(33s, 38s), healthy, 1.5, 1);
 }
 
+TEST(CollapseTest, SuspendedSubscriptionsLeaveTheEdgesTimeToServeTheOthers) {
+  TierMeter edges(load_small_scenario("many-slow-feeds"), Role::kEdge);
+  const WorkRates healthy = edges.measure_rates(4s, 6s);
+  expect_rates_below(edges.measure_rates(9s, 15s), healthy, 1.25, 5);
+  const Report report = edges.finish();
+  expect_pass(report);
+  EXPECT_GT(report["packets"]["suspended"], 0);
+  EXPECT_LT(report["packets"]["suspended"].get<double>(), 0.4 * report["packets"]["owed"].get<double>());
+}
+
 }  // namespace
 }  // namespace feedrelay::lab

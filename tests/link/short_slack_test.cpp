@@ -47,7 +47,9 @@ TEST_F(ShortSlackEdgeTest, ABacklogLeavesOnlyAsFastAsItsSlotsRequire) {
   receive_report(newcomer, make_report());
   run_for(10ms);
   EXPECT_LT(newcomer.connection.packets.size(), kPacketCount / 2);
-  run_for(70ms);
+  run_for(10ms);
+  EXPECT_LT(newcomer.connection.packets.size(), 190);
+  run_for(60ms);
   EXPECT_GE(newcomer.connection.packets.size(), kPacketCount);
 }
 
