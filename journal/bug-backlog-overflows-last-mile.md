@@ -12,6 +12,6 @@ full queue lowers the rate at once. An edge sends no media to a subscriber whose
 
 With 1.6 times the rate, `standby-fails-as-the-source` failed 8 of 48 seeds instead of 1: the margin grew too slowly for the next failure.
 
-**Tests.** `ShortSlackEdgeTest.ABacklogLeavesOnlyAsFastAsItsSlotsRequire` and `ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain`.
+**Tests.** `ShortSlackEdgeTest.ABacklogLeavesOnlyAsFastAsItsSlotsRequire` and `ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain`. With the higher rate, the first one permits 190 packets in 20 ms, and not 140; the independent check of the changed tests (model-run) chose that bound.
 
 **Still open.** `port-change-on-narrow-access-link` misses up to 5 packets with 2 of 108 seeds.

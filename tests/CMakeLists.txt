@@ -66,6 +66,8 @@ if(NOT FEEDRELAY_SANITIZERS)
   set(regression_directory ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/regressions)
   set(some_seeds_directory ${CMAKE_CURRENT_SOURCE_DIR}/lab_simulate/expected_failures/some_seeds)
   add_seed_search_test(join-before-cut ${regression_directory}/join-behind-restarted-gateway.toml "packets were missed")
+  add_seed_search_test(port-change-on-narrow-link ${regression_directory}/port-change-on-narrow-access-link.toml
+                       "packets were missed")
   add_seed_search_test(edge-crash-at-capacity ${regression_directory}/edge-crash-on-busy-edges.toml
                        "max_suspended_percent is")
   foreach(name all-but-one-edge-fail cut-ends-on-narrow-uplink one-narrow-detour-left slow-uplinks-with-short-delay)

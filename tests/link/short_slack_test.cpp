@@ -48,7 +48,8 @@ TEST_F(ShortSlackEdgeTest, ABacklogLeavesOnlyAsFastAsItsSlotsRequire) {
   run_for(10ms);
   EXPECT_LT(newcomer.connection.packets.size(), kPacketCount / 2);
   run_for(10ms);
-  EXPECT_LT(newcomer.connection.packets.size(), 190);
+  // 2.5 times the rate of the feed for 20 ms, and the first burst.
+  EXPECT_LE(newcomer.connection.packets.size(), 190);
   run_for(60ms);
   EXPECT_GE(newcomer.connection.packets.size(), kPacketCount);
 }
