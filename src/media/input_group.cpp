@@ -81,6 +81,7 @@ Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, In
     report_health(index);
     if (now >= ts_monitors_[index].next_report_time) report_ts_errors(now, index);
   }
+  if (merger_ && stall_duration > kInputReadTimeout) merger_->note_stall(now, stall_duration + kStallCheckInterval);
   const size_t previous_count = output.size();
   deadline = std::min(deadline, get_combiner().take_packets(now, delay, is_ending, output));
   losses_.add_packets(std::span(output).subspan(previous_count));

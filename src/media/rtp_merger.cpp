@@ -140,7 +140,8 @@ Instant RtpMerger::get_hole_deadline(size_t leg_index, Duration timeout, Duratio
   const Instant hole_time = std::max(leg.get_first_time(), output_time_);
   const Instant deadline = std::min(std::max(hole_time, leg.entries.front().read_time) + timeout, hole_time + max_lag);
   const Instant read_time =
-      std::max(leg.entries.front().read_time, other.arrival_time < deadline ? other.read_time : kLongAgo);
+      std::max({leg.entries.front().read_time, other.arrival_time < deadline ? other.read_time : kLongAgo,
+                stall_start_time_ < deadline ? stall_end_time_ : kLongAgo});
   return std::max(deadline, read_time + kInputReadTimeout);
 }
 

@@ -29,6 +29,11 @@ class RtpMerger final : public InputCombiner {
     return index < marker_.get_held_count() ? std::optional(marker_.get_held_packet(index)) : std::nullopt;
   }
 
+  // The process has not run for up to `duration`, so the packets that fill a hole may still be unread.
+  void note_stall(Instant now, Duration duration) {
+    stall_start_time_ = now - duration;
+    stall_end_time_ = now;
+  }
   // Returns how many packets were dropped since the last call, because they belong to another stream than the output's.
   uint64_t take_stray_count() { return std::exchange(stray_count_, 0); }
   // How much later leg 1 is than leg 0, while both deliver.
@@ -70,6 +75,8 @@ class RtpMerger final : public InputCombiner {
   std::vector<HistoryEntry> history_{size_t{UINT16_MAX} + 1};  // By sequence number.
   OutageEstimator outage_estimator_;
   Instant output_time_ = kLongAgo;
+  Instant stall_start_time_ = kLongAgo;
+  Instant stall_end_time_ = kLongAgo;
   uint64_t stray_count_ = 0;
   KeyframeMarker marker_;
 };

@@ -172,6 +172,39 @@ TEST(RtpMerger, RepairsFromTheLaterLegAfterAChangeOfSource) {
   EXPECT_EQ(count_merged_packets(get_delays, [](int index) { return index < 4000 ? 7 : 8; }), kPacketCount);
 }
 
+// Leg 0 lacks packet 1, and the deadline of that hole passes during a stall.
+class RtpMergerStallTest : public testing::Test {
+ protected:
+  RtpMergerStallTest() {
+    add_packet(0ms, 0, 0, 0ms);
+    add_packet(2ms, 0, 2, 2ms);
+    take_packets(300ms);
+    merger_.note_stall(kStartTime + 600ms, 300ms);
+    take_packets(600ms);
+  }
+  void add_packet(Duration read_time, size_t leg_index, uint16_t sequence, Duration arrival_time) {
+    InputPacket packet{kStartTime + arrival_time, Buffer(8)};
+    packet.rtp = {7, sequence, sequence};
+    merger_.add_packet(kStartTime + read_time, leg_index, std::move(packet));
+  }
+  void take_packets(Duration time) { merger_.take_packets(kStartTime + time, kDelay, false, output_); }
+
+  RtpMerger merger_;
+  InputPackets output_;
+};
+
+TEST_F(RtpMergerStallTest, RepairsFromWhatTheLaterLegHasQueued) {
+  for (uint16_t sequence = 0; sequence < 3; ++sequence) add_packet(601ms, 1, sequence, 400ms + sequence * 1ms);
+  take_packets(601ms);
+  EXPECT_EQ(output_.size(), 3);
+}
+
+TEST_F(RtpMergerStallTest, AFurtherStallDoesNotPostponeTheHoleAgain) {
+  merger_.note_stall(kStartTime + 700ms, 100ms);
+  take_packets(700ms);
+  EXPECT_EQ(output_.size(), 2);
+}
+
 EpochId make_epoch_with_base(uint16_t base) { return EpochId{uint64_t{base} << 48 | 1}; }
 
 TEST(RtpNumbering, DoesNotDependOnWhereASubscriberStarts) {
