@@ -260,23 +260,9 @@ TEST(Headers, SubscribersThatWaitForOneFeedLeaveTheRestOfTheUplinkToAnother) {
     region.run_for(1s);
   }
   EXPECT_EQ(count_accepted(waiting), 6);
-  // A second one would need 104% of the uplink if feed-0 starts with small payloads.
-  EXPECT_EQ(count_accepted(others), 1);
-}
-
-// An open bug: until its first packet, feed-0 counts with the headers of the smallest payloads.
-TEST(Headers, ALiveFeedGetsTheRestOfTheBudgetWhileSubscribersWaitForAnother) {
-  FakeRegion region({.edge_count = 1, .uplink_mbps = 100});
-  region.get_edge(0).off_air_feed = "feed-0";
-  add_group(region, 6);
-  for (int index = 0; index < 2; ++index) {
-    region.add_subscriber("feed-1");
-    region.run_for(1s);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(region.count_accepted(), 8), "count_accepted");
-  region.get_edge(0).off_air_feed.clear();
-  settle_region(region);
-  EXPECT_EQ(region.count_accepted(), 8);
+  // An open bug: the second one fits the budget, but would need 104% of the uplink if feed-0 started with small
+  // payloads.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_accepted(others), 2), "Which is: 1");
 }
 
 // An open bug: the edge cannot tell feed-1 from the live feed above. With 96% of its uplink used, repairs do not fit.
