@@ -36,7 +36,7 @@ constexpr int kTickShift = 16;
 using Ticks = std::chrono::duration<int64_t, std::ratio<1, 1 << kTickShift>>;
 
 // A packet's arrival time is when librist releases it from its recovery buffer.
-class RistInput final : public Input, private RistReceiverListener {
+class RistInput final : public Input {
  public:
   RistInput(const RistOptions& options, const Url& url, EventLoop& loop, InputListener& listener)
       : options_(options), remote_(url.host, url.port), poster_(loop, listener) {}
@@ -52,6 +52,19 @@ class RistInput final : public Input, private RistReceiverListener {
   Duration get_receive_delay() const override { return options_.get_receive_delay(); }
 
  private:
+  // A context of librist. A later one has a higher `number`.
+  struct Receiver final : RistReceiverListener {
+    explicit Receiver(RistInput& owner) : input(owner), number(++owner.receiver_count_) {}
+    void on_block(const rist_data_block& block) override { input.add_block(number, block); }
+    void on_statistics(const rist_stats_receiver_flow& /*statistics*/) override {
+      input.session_time_ = read_monotonic_clock();
+    }
+
+    RistInput& input;
+    const uint64_t number;
+    RistContext context;
+  };
+
   struct Flow {
     uint16_t last_sequence = 0;   // The streams of a flow share its numbers.
     uint32_t last_timestamp = 0;  // Of the selected stream.
@@ -59,7 +72,16 @@ class RistInput final : public Input, private RistReceiverListener {
     Instant due_time = kLongAgo;  // Of last_timestamp, by the sender's clock.
     bool is_discontinuous = false;
     OutageEstimator outage_estimator;
+    uint64_t receiver_number = 0;  // Of the last packet.
   };
+
+  Result<std::unique_ptr<Receiver>> start_receiver() {
+    auto receiver = std::make_unique<Receiver>(*this);
+    return start_rist_receiver(options_, *receiver).map([&](RistContext context) {
+      receiver->context = std::move(context);
+      return std::move(receiver);
+    });
+  }
 
   // librist cannot report the port that it has bound, so a socket reserves one until then.
   Result<> start_listening() {
@@ -68,14 +90,16 @@ class RistInput final : public Input, private RistReceiverListener {
       if (!interface) return tl::unexpected(interface.error());
       interface_ = std::move(*interface);
     }
-    Result<RistContext> context = start_rist_receiver(options_, *this);
-    if (!context) return tl::unexpected(context.error());
-    context_ = std::move(*context);
+    Result<std::unique_ptr<Receiver>> receiver = start_receiver();
+    if (!receiver) return tl::unexpected(receiver.error());
+    receiver_ = std::move(*receiver);
     const Result<UdpSocket> reservation = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0));
     if (!reservation) return tl::unexpected(reservation.error());
     reservation->set_address_reuse(true);
     library_address_ = reservation->get_address();
-    return add_rist_peer(context_.get(), options_, library_address_).and_then([this] { return open_proxy(); });
+    return add_rist_peer(receiver_->context.get(), options_, library_address_).and_then([this] {
+      return open_proxy();
+    });
   }
 
   Result<> open_proxy() {
@@ -122,12 +146,12 @@ class RistInput final : public Input, private RistReceiverListener {
 
   // The previous context stays until it has released what it holds.
   Result<> add_calling_context(const SocketAddress& address) {
-    Result<RistContext> context = start_rist_receiver(options_, *this);
-    if (!context) return tl::unexpected(context.error());
-    return add_rist_peer(context->get(), options_, address).map([&] {
+    Result<std::unique_ptr<Receiver>> receiver = start_receiver();
+    if (!receiver) return tl::unexpected(receiver.error());
+    return add_rist_peer((*receiver)->context.get(), options_, address).map([&] {
       const std::lock_guard lock(draining_mutex_);
       draining_contexts_.emplace(read_monotonic_clock() + 2 * options_.get_receive_delay(),
-                                 std::exchange(context_, std::move(*context)));
+                                 std::exchange(receiver_, std::move(*receiver)));
     });
   }
 
@@ -166,7 +190,7 @@ class RistInput final : public Input, private RistReceiverListener {
   }
 
   // Unlike librist's statistics, the sequence numbers also show what it dropped as too old or for a full queue.
-  void on_block(const rist_data_block& block) override {
+  void add_block(uint64_t receiver_number, const rist_data_block& block) {
     const auto* payload = static_cast<const uint8_t*>(block.payload);
     InputPacket packet{.payload = Buffer(payload, payload + block.payload_len), .source = {.stream_id = block.flow_id}};
     const RtpHeader header{block.flow_id, static_cast<uint16_t>(block.seq),
@@ -175,6 +199,9 @@ class RistInput final : public Input, private RistReceiverListener {
     if (flows_.size() > kMaxFlowCount) flows_.clear();
     const auto [entry, is_new] = flows_.try_emplace(block.flow_id, Flow{header.sequence, header.timestamp});
     Flow& flow = entry->second;
+    // The next receiver has passed this packet of a draining one, and has counted it as lost.
+    if (receiver_number < flow.receiver_number) return;
+    flow.receiver_number = receiver_number;
     const auto step = static_cast<uint16_t>(header.sequence - std::exchange(flow.last_sequence, header.sequence));
     flow.skipped_count += step > 1 && step <= kMaxRtpDropout ? step - 1U : 0U;
     flow.is_discontinuous |= step != 1;
@@ -201,10 +228,6 @@ class RistInput final : public Input, private RistReceiverListener {
     has_packets_.notify_one();
   }
 
-  void on_statistics(const rist_stats_receiver_flow& /*statistics*/) override {
-    session_time_ = read_monotonic_clock();
-  }
-
   RistOptions options_;
   RemoteAddress remote_;
   PacketPoster poster_;
@@ -219,8 +242,9 @@ class RistInput final : public Input, private RistReceiverListener {
   std::map<uint32_t, Flow> flows_;
   ReleaseStamper stamper_;
   std::mutex draining_mutex_;
-  std::multimap<Instant, RistContext> draining_contexts_;  // By the time of their removal.
-  RistContext context_;                                    // It belongs to the thread of caller_proxy_ while that runs.
+  std::atomic<uint64_t> receiver_count_ = 0;
+  std::multimap<Instant, std::unique_ptr<Receiver>> draining_contexts_;  // By the time of their removal.
+  std::unique_ptr<Receiver> receiver_;  // It belongs to the thread of caller_proxy_ while that runs.
   SocketAddress library_address_;
   std::optional<MulticastInterface> interface_;
   Instant interface_check_time_ = kLongAgo;

@@ -94,6 +94,27 @@ TEST_F(RistTest, AMainInputLosesNothingOfASenderThatRestartsWithItsSsrc) {
   EXPECT_NONFATAL_FAILURE(expect_lossless_restart_with_one_ssrc("profile=main", -1min), "packets arrived");
 }
 
+// A new session has a new nonce, like a restart. The first one's packets arrive at once, as after a stall of the input.
+// Every second packet is missing, so librist holds the others until their timestamps.
+TEST_F(RistTest, AnEncryptedCallerKeepsTheOrderWhenItsSenderRenewsTheSession) {
+  InputRecorder recorder(get_caller_url("secret=abc&buffer=1000"));
+  const std::vector<Buffer> payloads = create_numbered_payloads(200);
+  const Instant start_time = read_monotonic_clock();
+  for (const size_t first_index : {0, 100}) {
+    Url url = Url::parse(get_listener_url("secret=abc")).value();
+    const auto sender = RistSender::start(RistOptions::read(url, RistRole::kOutput).value(), 2).value();
+    ASSERT_TRUE(recorder.run_until([&] { return sender->get_response_time() != kLongAgo; }));
+    for (size_t index = first_index; index < first_index + 90; index += 2)
+      sender->send_payload(index, start_time + static_cast<int64_t>(index) * 10ms, payloads[index]);
+    recorder.run_until([] { return false; }, 50ms);
+  }
+  ASSERT_TRUE(recorder.run_until([&] { return count_payloads(recorder, payloads[170]) > 0; }));
+  const auto get_index = [&](const Buffer& payload) { return std::ranges::find(payloads, payload) - payloads.begin(); };
+  EXPECT_TRUE(std::ranges::is_sorted(recorder.payloads, {}, get_index));
+  EXPECT_EQ(recorder.payloads.size() + recorder.lost_count,
+            get_index(recorder.payloads.back()) + 1 - get_index(recorder.payloads.front()));
+}
+
 TEST_F(RistTest, ASimpleInputAsksForARetransmissionAfterARestartWithTheSameSsrc) {
   InputRecorder recorder(get_listener_url("profile=simple&buffer=2000"));
   const uint16_t forwarder_port = find_free_port();
