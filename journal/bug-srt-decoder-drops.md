@@ -27,3 +27,7 @@ A default latency of 1 s for replays was tried and removed: a decoder's default 
 
 **Cost.** The count errs upwards, by a factor of four or more. A replay whose repairs come late can be `incomplete` although its
 decoder has every packet, as after a cut of 300 ms at the default latency.
+
+**The first packets** were found by the independent check of the fixes (model-run). libsrt reports 100 ms until it has measured the round trip, and the
+jitter's mean started at 0, so their drop passed for a timely repair. Without a measurement, any loss that is acknowledged after the latency is a possible drop,
+and the mean starts with its first sample. Tests: `ReportsAPossibleDropBeforeTheRoundTripIsMeasured`, `ReportsAPossibleDropByTheFirstSampleOfTheJitter`.

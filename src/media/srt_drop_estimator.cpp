@@ -22,8 +22,10 @@ void SrtDropEstimator::add_messages(std::span<const Instant> timestamps) {
 void SrtDropEstimator::add_round_trip(Duration round_trip) {
   if (round_trip == kInitialRoundTrip || round_trip == last_round_trip_) return;
   min_round_trip_ = std::min(min_round_trip_, round_trip);
-  if (const std::optional<Duration> previous = std::exchange(last_round_trip_, round_trip))
-    mean_round_trip_change_ += (std::chrono::abs(round_trip - *previous) - mean_round_trip_change_) / kSmoothingDivisor;
+  if (const std::optional<Duration> previous = std::exchange(last_round_trip_, round_trip)) {
+    change_count_ = std::min(change_count_ + 1, kSmoothingDivisor);
+    mean_round_trip_change_ += (std::chrono::abs(round_trip - *previous) - mean_round_trip_change_) / change_count_;
+  }
 }
 
 void SrtDropEstimator::update_count(Instant now, const Statistics& statistics) {
@@ -32,8 +34,9 @@ void SrtDropEstimator::update_count(Instant now, const Statistics& statistics) {
   const Duration round_trip = std::min(min_round_trip_, statistics.round_trip);
   const Duration timeout = statistics.latency + round_trip;
   // round_trip is a mean. With jitter, the handshake that set the decoder's clock and the acknowledgement can be
-  // faster.
-  const Duration jitter_margin = std::min(kJitterFactor * mean_round_trip_change_, round_trip / 2);
+  // faster. Before its first measurement, the round trip can be anything.
+  const Duration jitter_margin =
+      last_round_trip_ ? std::min(kJitterFactor * mean_round_trip_change_, round_trip / 2) : round_trip;
   if (statistics.reported_loss_count > reported_loss_count_) {
     loss_reports_.push_back({first_index_ + timestamps_.size(), statistics.reported_loss_count - reported_loss_count_});
     reported_loss_count_ = statistics.reported_loss_count;

@@ -49,6 +49,7 @@ class SrtDropEstimator {
   Duration min_round_trip_ = Duration::max();
   std::optional<Duration> last_round_trip_;
   Duration mean_round_trip_change_{};
+  int change_count_ = 0;  // Until the mean has enough samples.
   uint64_t drop_count_ = 0;
   bool has_possible_drop_ = false;
 };

@@ -34,6 +34,18 @@ TEST_F(SrtDropEstimatorTest, ReportsAPossibleDropIfJitterCanExplainAnEarlyAcknow
   EXPECT_TRUE(estimator_.has_possible_drop());
 }
 
+TEST_F(SrtDropEstimatorTest, ReportsAPossibleDropBeforeTheRoundTripIsMeasured) {
+  estimator_.update_count(Instant(20ms), {10, 1, 0, 120ms, 100ms});
+  estimator_.update_count(Instant(135ms), {0, 1, 0, 120ms, 100ms});
+  EXPECT_TRUE(estimator_.has_possible_drop());
+}
+
+TEST_F(SrtDropEstimatorTest, ReportsAPossibleDropByTheFirstSampleOfTheJitter) {
+  estimator_.update_count(Instant(55ms), {10, 1, 0, 120ms, 52ms});
+  EXPECT_EQ(update_count(150ms, 0, 1), 0);
+  EXPECT_TRUE(estimator_.has_possible_drop());
+}
+
 TEST_F(SrtDropEstimatorTest, CountsNoLossThatIsRepairedInTime) {
   update_count(55ms, 6, 2);
   EXPECT_EQ(update_count(165ms, 0, 2), 0);
