@@ -57,6 +57,10 @@ void RtpReorderBuffer::add_packet(Instant arrival_time, const RtpPacket& packet,
     expire_holes(kNever, output);
     source_id_ = packet.source_id;
     next_sequence_ = packet.sequence;
+    if (timeout_ > 0s) start_deadline_ = arrival_time + timeout_;
+  } else if (start_deadline_) {
+    if (get_distance(entry.sequence) >= -kMaxRtpMisorder)
+      next_sequence_ += std::min<int64_t>(get_distance(entry.sequence), 0);
   } else if (const HistoryEntry* const previous = find_recent_history(entry)) {
     if (previous->fingerprint == entry.fingerprint) return;
     entry.is_straggler = !previous->fingerprint;
@@ -71,6 +75,8 @@ void RtpReorderBuffer::add_packet(Instant arrival_time, const RtpPacket& packet,
 }
 
 void RtpReorderBuffer::expire_holes(Instant now, InputPackets& output) {
+  if (start_deadline_ > now) return;
+  start_deadline_.reset();
   while (true) {
     while (!waiting_packets_.empty() &&
            (waiting_packets_.begin()->first == next_sequence_ || get_hole_deadline() <= now))
@@ -82,6 +88,7 @@ void RtpReorderBuffer::expire_holes(Instant now, InputPackets& output) {
 }
 
 Instant RtpReorderBuffer::get_deadline() const {
+  if (start_deadline_) return *start_deadline_;
   return std::min(get_hole_deadline(),
                   next_run_.empty() ? kNever : get_run_deadline(next_run_.front(), next_run_.size()));
 }
@@ -108,6 +115,7 @@ void RtpReorderBuffer::add_to_current_run(Entry entry, InputPackets& output) {
     other = is_stray ? waiting_packets_.erase(other) : std::next(other);
   }
   waiting_packets_.insert(std::pair<int64_t, Entry>(sequence, std::move(entry)));
+  if (start_deadline_) return;
   while (!waiting_packets_.empty() && waiting_packets_.begin()->first == next_sequence_) release_first_packet(output);
 }
 

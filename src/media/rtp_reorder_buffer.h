@@ -69,7 +69,8 @@ class RtpReorderBuffer {
 
   Duration timeout_;
   std::optional<uint32_t> source_id_;
-  int64_t next_sequence_ = 0;  // Extended to 64 bits, like the keys.
+  std::optional<Instant> start_deadline_;  // Until then, a new sender's first packets wait for earlier ones.
+  int64_t next_sequence_ = 0;              // Extended to 64 bits, like the keys.
   std::map<int64_t, Entry> waiting_packets_;
   std::vector<Entry> next_run_;        // Packets that do not continue the sequence, in the order of arrival.
   std::vector<HistoryEntry> history_;  // By sequence number.

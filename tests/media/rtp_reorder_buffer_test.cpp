@@ -30,7 +30,8 @@ class RtpReorderBufferTest : public testing::Test {
 };
 
 TEST_F(RtpReorderBufferTest, ReordersAndDropsDuplicatesAcrossTheWrap) {
-  add_packets(0ms, {65534, 1, 0, 0});
+  add_packets(-30ms, {65534});
+  add_packets(0ms, {1, 0, 0});
   add_packets(5ms, {65535, 65534, 2});
   EXPECT_THAT(get_sequences(), ElementsAre(65534, 65535, 0, 1, 2));
   EXPECT_EQ(output_[2].arrival_time, Instant(5ms));
@@ -53,6 +54,16 @@ TEST_F(RtpReorderBufferTest, FollowsARestartedSender) {
   add_packets(1s, {0, 1}, 2);
   buffer_.expire_holes(Instant(1030ms), output_);
   EXPECT_THAT(get_sequences(), ElementsAre(500, 502, 100, 101, 0, 1));
+}
+
+TEST_F(RtpReorderBufferTest, ReordersTheFirstPacketsOfEachSender) {
+  add_packets(0ms, {1, 65535, 0});
+  add_packets(40ms, {2});
+  add_packets(80ms, {402, 403, 400, 401}, 2);
+  EXPECT_EQ(buffer_.get_deadline(), Instant(110ms));
+  add_packets(120ms, {404}, 2);
+  EXPECT_THAT(get_sequences(), ElementsAre(65535, 0, 1, 2, 400, 401, 402, 403, 404));
+  EXPECT_EQ(buffer_.get_lost_count(), 0);
 }
 
 // Sends one packet per `interval`, each with its index as the payload. Returns the indexes that come out.
