@@ -103,6 +103,7 @@ class FileInput final : public Input {
       do {
         result = read_stream(stop, pacer);
         post_to_queue([result](DueQueue& queue) { queue.set_end(result); });
+        pacer.restart_schedule();
       } while (result && allows_restart_ && wait_for_writer(stop));
     });
   }

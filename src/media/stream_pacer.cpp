@@ -76,6 +76,12 @@ void StreamPacer::flush(Instant now, InputPackets& output) {
   schedule_chunks(now, duration, duration, output);
 }
 
+void StreamPacer::restart_schedule() {
+  const Instant scheduled_time = scheduled_time_;
+  *this = StreamPacer(declared_rate_);
+  scheduled_time_ = scheduled_time;
+}
+
 Duration StreamPacer::estimate_hold_time() const {
   return chunks_.empty() ? Duration{} : std::min(pcr_interval_, kMaxQueueTime) + estimate_queued_duration();
 }
@@ -137,8 +143,8 @@ bool StreamPacer::take_other_clock(uint16_t pid, uint64_t pcr) {
 // Spreads the queued chunks over `duration`. If they are late, they catch up as if they lasted `min_duration`.
 void StreamPacer::schedule_chunks(Instant now, Duration duration, Duration min_duration, InputPackets& output) {
   if (chunks_.empty()) return;
-  if (ideal_time_ == kLongAgo) ideal_time_ = now;
   scheduled_time_ = std::max(scheduled_time_, now);
+  if (ideal_time_ == kLongAgo) ideal_time_ = scheduled_time_;
   for (Buffer& chunk : chunks_) {
     const double share = static_cast<double>(chunk.size()) / static_cast<double>(queued_bytes_);
     ideal_time_ += scale_duration(duration, share);

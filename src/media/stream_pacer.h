@@ -23,6 +23,8 @@ class StreamPacer {
   void add_chunk(Instant now, Buffer chunk, InputPackets& output);
   void flush(Instant now, InputPackets& output);
 
+  // After a flush: the following chunks are of another source, which is not late by the time without one.
+  void restart_schedule();
   // Makes the following chunks due earlier by `duration`, for a live source whose clock is fast.
   void advance_schedule(Duration duration) {
     if (ideal_time_ != kLongAgo) ideal_time_ -= duration;

@@ -267,6 +267,21 @@ TEST(PipeInput, TakesTheNextWriterIfItMayRestart) {
   }
 }
 
+TEST(PipeInput, TheNextWriterDoesNotCatchUpWithTheTimeWithoutOne) {
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  InputRecorder recorder(file.path);
+  recorder.get_input().allow_restart();
+  recorder.get_input().start(DataRate{100 * 1316});
+  for (int count = 0; count < 2; ++count) {
+    recorder.run_until([] { return false; }, 300ms);
+    std::ofstream(file.path) << std::string(size_t{21} * 1316, 'a');
+    ASSERT_TRUE(recorder.run_until([&] { return std::exchange(recorder.end_result, {}).has_value(); }));
+  }
+  ASSERT_EQ(recorder.arrival_times.size(), 42);
+  EXPECT_GE(recorder.arrival_times[41] - recorder.arrival_times[21], 199ms);
+}
+
 TEST(PipeInput, WaitsForItsWriterAndPublishesAPartialChunk) {
   const ScratchFile file;
   ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
