@@ -1,6 +1,7 @@
 #include "media/srt_options.h"
 
 #include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
 
 #include "runtime/host_resolver.h"
 #include "runtime/native_address.h"
@@ -28,8 +29,10 @@ constexpr int64_t kMaxFlowWindowPackets = 1 << 21;
 constexpr int64_t kMinSendBufferBytes = int64_t{32} * kBufferBytesPerPacket;
 // libsrt multiplies a rate by its overhead in percent.
 constexpr int64_t kMaxBytesPerSecond = int64_t{1} << 40;
-// With fewer packets, libsrt uses a key before it has announced it.
 constexpr int64_t kMinKeyRefreshPackets = 16;
+// libsrt creates the next key only at an acknowledgement within this many packets before the switch. Without one, it
+// switches to a key that does not exist.
+constexpr int32_t kMinKeyAnnouncementPackets = kBufferPackets;
 
 // Moves URL options into a list of socket options.
 class SocketOptionReader {
@@ -46,6 +49,15 @@ class SocketOptionReader {
     const std::optional<int64_t> value = options_.take_integer(names, minimum, maximum);
     if (value) add_value(*names.begin(), id, static_cast<Integer>(*value));
     return value;
+  }
+  // Raises a positive value to `safe_count`. Returns the URL's value, or 0.
+  int64_t read_packet_count(std::string_view name, SRT_SOCKOPT id, int32_t safe_count, int64_t minimum = 0) {
+    const int64_t count = options_.take_integer({name}, minimum, INT32_MAX).value_or(0);
+    if (count <= 0) return 0;
+    if (count < safe_count)
+      spdlog::warn("URL option \"{}\" is raised from {} to {}, which libsrt needs", name, count, safe_count);
+    add_value(name, id, std::max(static_cast<int32_t>(count), safe_count));
+    return count;
   }
   void read_latency(UrlOptions::Names names, SRT_SOCKOPT id) {
     const std::optional<int64_t> value = options_.take_integer(names, -1, 60'000'000);
@@ -88,11 +100,12 @@ void read_socket_options(SocketOptionReader& reader, UrlOptions& options, size_t
   reader.read_text({"passphrase"}, SRTO_PASSPHRASE, kMinPassphraseBytes, kMaxPassphraseBytes);
   reader.read_integer({"pbkeylen"}, SRTO_PBKEYLEN);
   reader.read_boolean({"enforcedencryption", "enforced_encryption"}, SRTO_ENFORCEDENCRYPTION);
-  if (const int64_t rate = reader.read_integer({"kmrefreshrate"}, SRTO_KMREFRESHRATE, 0).value_or(0);
+  if (const int64_t rate =
+          reader.read_packet_count("kmrefreshrate", SRTO_KMREFRESHRATE, 2 * kMinKeyAnnouncementPackets + 1);
       rate > 0 && rate < kMinKeyRefreshPackets) {
     options.add_error(fmt::format("URL option \"kmrefreshrate\" must be 0 or at least {}", kMinKeyRefreshPackets));
   }
-  reader.read_integer({"kmpreannounce"}, SRTO_KMPREANNOUNCE);
+  reader.read_packet_count("kmpreannounce", SRTO_KMPREANNOUNCE, kMinKeyAnnouncementPackets, -1);
   reader.read_integer<int64_t>({"maxbw"}, SRTO_MAXBW, -1, kMaxBytesPerSecond);
   reader.read_integer<int64_t>({"inputbw"}, SRTO_INPUTBW, 0, kMaxBytesPerSecond);
   reader.read_integer<int64_t>({"mininputbw"}, SRTO_MININPUTBW, 0, kMaxBytesPerSecond);

@@ -292,6 +292,22 @@ TEST(RistInput, AListenerLosesNothingWhenAnEncryptingEncoderRestartsAtOneAddress
 
 TEST(RistInput, ACallerLosesNothingWhenItsEncoderRestarts) { expect_lossless_rist_restart(false, ""); }
 
+TEST(SrtOutput, ABurstThatIsLongerThanTheKeyRefreshRateArrivesIntact) {
+  for (const std::string options : {"kmrefreshrate=16", "kmrefreshrate=500&kmpreannounce=1"}) {
+    const uint16_t port = find_free_port();
+    InputRecorder recorder(format_srt_url(port, "mode=listener&latency=1000&passphrase=0123456789"));
+    const std::unique_ptr<Output> output = open_test_output(format_srt_url(port, "passphrase=0123456789&" + options));
+    ASSERT_TRUE(recorder.run_until([&] { return output->is_connected(read_monotonic_clock()); }));
+    const std::vector<Buffer> payloads = create_numbered_payloads(1000);
+    for (auto first = payloads.begin(); first != payloads.end(); first += 200) {
+      ASSERT_EQ(write_payloads(*output, {first, first + 200}), 200);
+      recorder.run_until([] { return false; }, 30ms);
+    }
+    ASSERT_TRUE(recorder.wait_for_packets(payloads.size())) << options;
+    EXPECT_TRUE(recorder.payloads == payloads) << options;
+  }
+}
+
 TEST(SrtOutput, CountsNoDropsForADeadConnectionOnceItsDecoderHasReconnected) {
   const uint16_t port = find_free_port();
   const std::unique_ptr<Output> output = open_test_output(format_srt_url(port, "mode=listener"));
