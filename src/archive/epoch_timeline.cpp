@@ -13,6 +13,9 @@ constexpr Duration kMaxClockDifference = 2 * ReferenceClock::kTolerance;
 constexpr Duration kMaxLostAirTime = 5s;
 // Air time reaches the archives this much after the packets.
 constexpr Duration kAirTimeLag = 1s;
+// A successor whose first packet is later than this after its cut has lacked input. Another stream needs a keyframe.
+constexpr Duration kMaxSeamlessPause = 500ms;
+constexpr Duration kMaxKeyframePause = 3s;
 
 SequenceRange shift_range(SequenceRange times, Duration shift) {
   return {AirTime::to_position(AirTime::to_time(times.begin) + shift),
@@ -158,6 +161,10 @@ void EpochTimeline::add_cut(Entry& replaced, Entry& successor, const EpochCut& c
   times.add(SequenceRange{std::min(cut_position, start_position), start_position});
   const WallTime end_time = std::max(replaced.get_end_time(), successor.get_start_time()) + kMaxClockDifference;
   replaced.replaced_time.add(clip_ranges(times, {cut_position, AirTime::to_position(end_time)}));
+  const bool is_late = cut.is_seamless
+                           ? successor.epoch->first_time > cut.successor_start + kMaxSeamlessPause
+                           : successor.get_start_time() > AirTime::to_time(cut_position) + kMaxKeyframePause;
+  if (is_late && cut_position < start_position) replaced.interruptions.add(SequenceRange{cut_position, start_position});
 }
 
 bool EpochTimeline::has_later_epoch(EpochId epoch) const {
@@ -185,14 +192,14 @@ SequenceRange EpochTimeline::find_owed_packets(EpochId epoch, SequenceRange pack
   // Neither bound is the time of a missing packet.
   RangeSet times{AirTime::make_range(first_time + 1ns, std::max(first_time + 1ns, last_time - kAirTimeLag))};
   times.remove(get_rival_air_time(epoch));
-  times.remove(shift_ranges(entry.replaced_time, -entry.shift));
+  times.remove(shift_ranges(entry.replaced_time.get_difference(entry.interruptions), -entry.shift));
   return times.is_empty() ? SequenceRange{packets.begin, aired_end} : packets;
 }
 
 std::optional<WallTime> EpochTimeline::find_next_start(EpochId epoch, WallTime time) const {
   const Entry& entry = entries_.at(epoch);
   const Sequence position = AirTime::to_position(time + entry.shift);
-  if (entry.replaced_time.contains(position + 1)) return time;
+  if (entry.replaced_time.contains(position + 1) && !entry.interruptions.contains(position + 1)) return time;
   std::optional<WallTime> next_time;
   auto start = starts_.lower_bound({time + entry.shift, EpochId{}});
   if (start != starts_.end() && start->second == epoch) ++start;

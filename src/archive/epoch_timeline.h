@@ -45,9 +45,10 @@ class EpochTimeline {
     size_t rank = 0;
     std::vector<EpochId> successors;  // By a cut, or as their predecessor.
     std::optional<EpochCut> cut;      // The earliest one that a successor has made in this epoch.
-    // All three are shifted.
+    // All four are shifted.
     RangeSet air_time;
     RangeSet replaced_time;  // From the cut on, while its successors were on air.
+    RangeSet interruptions;  // The parts of that in which they had no input.
     std::optional<WallTime> previous_end;
 
     WallTime get_start_time() const { return epoch->first_time + shift; }

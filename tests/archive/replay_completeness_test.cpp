@@ -57,6 +57,26 @@ TEST_F(ReplayCompleteness, ARangeThatEndsInTheSpoolOfAPublisherThatIsCutOffIsInc
   expect_replay({kFeed, times_[100], times_.back() + 1h}, true, "100-1199");
 }
 
+class LateTakeoverCompleteness : public ReplayCompleteness, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsSeamless, LateTakeoverCompleteness, testing::Bool());
+
+TEST_P(LateTakeoverCompleteness, TheTimeBeforeTheTakeoverMayStillBeInTheReplacedSpool) {
+  standby_.start();
+  publish(200);
+  EpochCut cut = main_.make_cut(standby_, GetParam());
+  set_connected(main_, false);
+  publish(500);
+  cut.takeover_time = standby_.get_time();
+  if (!cut.is_seamless) cut.successor_start = standby_.get_time();
+  standby_.start_epoch(cut);
+  publish({&main_, &standby_}, 500);
+  expect_replay({kFeed, times_[100], times_[800]}, false, "100-199 700-799");
+  expect_replay({kFeed, times_[700], times_[800]}, true, "700-799");
+  main_.has_bulk_path = true;
+  main_.stop();
+  expect_replay({kFeed, times_[100], times_[800]}, true, "100-799");
+}
+
 TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
   publish(200);
   cluster_.run_for(3s);
