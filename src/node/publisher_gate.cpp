@@ -110,9 +110,11 @@ class PublisherGate::Session final : public ConnectionHandler {
                        .send_time = now};
     is_standby = feedrelay::is_standby(reply.verdict);
     if (reply.verdict.decision != Decision::kRefused) {
-      reply.predecessor = gate_.find_predecessor(request);
+      // The gateways' answers to an earlier publisher are out of date.
+      if (request.needs_numbering && !std::exchange(has_queried_, true)) gate_.queries_.erase(request.feed);
       reply.successor_start = successor_start;
-      reply.is_predecessor_pending = request.needs_numbering && gate_.query_last_packet(now, request.feed);
+      reply.is_predecessor_pending = request.needs_numbering && gate_.query_last_packet(now, request);
+      if (!reply.is_predecessor_pending) reply.predecessor = gate_.find_predecessor(request);
     }
     if (link || is_standby) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
@@ -158,6 +160,7 @@ class PublisherGate::Session final : public ConnectionHandler {
   }
 
   PublisherGate& gate_;
+  bool has_queried_ = false;
   EpochLimiter epoch_limiter_;
   std::optional<PredecessorIndex> predecessor_index_;
   Instant request_time_ = kLongAgo;
@@ -208,11 +211,16 @@ void PublisherGate::receive_report(Instant now, const std::string& gateway, cons
     const auto query = queries_.find(report.feed);
     if (!report.needs_last_packet || query == queries_.end()) return;
     query->second.answered_gateways.insert(gateway);
-    if (report.last_packet)
-      last_packets_.try_emplace(
-          report.feed, LastPacket{report.last_packet->position, to_local_time(report.last_packet->time, now, now)});
+    if (!report.last_packet) return;
+    const LastPacket reported{report.last_packet->position, to_local_time(report.last_packet->time, now, now)};
+    LastPacket& last = last_packets_.try_emplace(report.feed, reported).first->second;
+    if (reported.position.epoch == last.position.epoch ? reported.position.end > last.position.end
+                                                       : reported.time > last.time)
+      last = reported;
     return;
   }
+  // A query is on behalf of a successor, and its view may still have the predecessor.
+  if (report.needs_last_packet) return;
   Session* const incumbent = find_publisher(report.feed);
   const std::optional<ActivePublisher>& active = report.view.active;
   if (incumbent == nullptr || !active || active->is_finished ||
@@ -223,8 +231,12 @@ void PublisherGate::receive_report(Instant now, const std::string& gateway, cons
   incumbent->close();
 }
 
-bool PublisherGate::query_last_packet(Instant now, const std::string& feed) {
-  if (last_packets_.contains(feed)) return false;
+bool PublisherGate::query_last_packet(Instant now, const PublishRequest& request) {
+  const std::string& feed = request.feed;
+  // Much later packets have aired through another ingest.
+  const auto last = last_packets_.find(feed);
+  if (last != last_packets_.end() && find_predecessor_end(request) <= last->second.time + kInFlightAllowance)
+    return false;
   const PacketQuery& query = queries_.try_emplace(feed, PacketQuery{now}).first->second;
   const NodeConfig* const self = config_->find_node(views_.get_ingest_name());
   const auto is_unanswered = [&](const NodeConfig& node) {

@@ -53,7 +53,7 @@ class PublisherGate {
   };
 
   // Returns true while the answers are worth waiting for.
-  bool query_last_packet(Instant now, const std::string& feed);
+  bool query_last_packet(Instant now, const PublishRequest& request);
   bool is_publisher_heard(Instant now, const std::string& feed_name, const std::vector<FeedStatus>& feeds) const;
   void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;

@@ -76,6 +76,27 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheGatewayRestartsToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rtp_step, 1), "rtp_step");
 }
 
+class OneIngestHandoverTest : public HandoverTest, public testing::WithParamInterface<std::tuple<HostId, bool>> {};
+INSTANTIATE_TEST_SUITE_P(FailedIngests, OneIngestHandoverTest,
+                         testing::Combine(testing::Values(kIngest0, kIngest1), testing::Bool()));
+
+TEST_P(OneIngestHandoverTest, RtpSequenceNumbersContinue) {
+  const auto [failed_ingest, has_other_carried_feed] = GetParam();
+  if (has_other_carried_feed) {
+    cut_links_ = {{kMain, failed_ingest}};
+    encode_for(3s);
+    cut_links_ = {{kMain, failed_ingest == kIngest0 ? kIngest1 : kIngest0}};
+  }
+  encode_for(4s);
+  kill_publisher(main_);
+  encode_for(100ms);
+  cut_links_ = {{kMain, failed_ingest}, {kGateway, failed_ingest}};
+  encode_for(1s);
+  start_publisher(main_);
+  encode_for(4s);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
 TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheLastPacketsWereReordered) {
   main_.encoder.hold_packets = 2;
   encode_for(2s);
