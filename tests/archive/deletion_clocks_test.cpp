@@ -110,5 +110,18 @@ TEST_F(DeletionClocks, ArchivesThatWereAllAheadEraseNoLaterPacket) {
   EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
 }
 
+// An open bug: no clock contradicts the others.
+TEST_F(DeletionClocks, ArchivesAndAnOperatorThatWereAllAheadEraseNoLaterPacket) {
+  for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 300s);
+  cluster_.operator_clock_error = 300s;
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 0s);
+  publisher_.start();
+  publish(400);
+  publisher_.stop();
+  const std::string runs = replay_payloads(cluster_).format_runs();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-399"), "runs");
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -192,7 +192,9 @@ DeletionResult TestCluster::delete_packets(const Selection& selection, const Aut
 DeletionResult TestCluster::run_deletion(DeletionOptions options, const Authority& authority,
                                          const Identity& identity) {
   options.archives = contacts_;
-  DeletionClient client(make_host_environment(client_host_, issue_credentials(identity)), authority, options);
+  Environment environment = make_host_environment(client_host_, issue_credentials(identity));
+  environment.start_wall_time += operator_clock_error;
+  DeletionClient client(environment, authority, options);
   client_host_.node = &client;
   EXPECT_TRUE(run_until([&] { return client.get_result().has_value(); }, 1min));
   client_host_.node = nullptr;

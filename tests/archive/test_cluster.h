@@ -102,6 +102,7 @@ class TestCluster {
   bool is_publisher_cut_off = false;  // From the archives and from the live path.
   double loss_fraction = 0;           // Of bulk datagrams.
   double live_loss_fraction = 0;      // For good.
+  Duration operator_clock_error{};    // During a deletion.
   uint64_t sent_bytes = 0;
   std::set<size_t> archives_hidden_from_client;
   size_t max_epochs_per_feed = ArchiveOptions{}.max_epochs_per_feed;  // For archives that start later.
