@@ -192,7 +192,12 @@ def test_a_publisher_whose_clock_is_behind_saves_its_input_from_the_grants_start
         venue.start_publisher(name)
     wait_until(lambda: venue.read_events(name, "ready"), "the feed is accepted")
     venue.send_packets(100, name)
-    wait_until(lambda: venue.count_saved_packets(name) >= 200, "the granted input is saved")
+    expected_ends = {venue.sent_count - 101, 99}  # Of the tentative epoch, and of the one on the air.
+    wait_until(
+        lambda: expected_ends <= {event["last_sequence"] for event in venue.read_events(name, "saved")},
+        "both epochs are saved",
+    )
+    network.stop_process(name, signal.SIGTERM)
     numbers = venue.replay_numbers()
     assert early_count <= numbers[0] <= max_first_number
     assert numbers == list(range(numbers[0], venue.sent_count))
