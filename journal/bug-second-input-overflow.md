@@ -11,4 +11,4 @@ and the publisher keeps to the same `EpochLimiter`.
 
 **Test.** `InputOverflowTest`.
 
-**Limit.** Overflows that recur more often than that start an epoch only once a second. All are counted in `discarded_packets`.
+**Limit.** Overflows that recur more often than that start an epoch only once a second (`OverflowsThatRecurWithinASecond*`, expected to fail). All are counted in `discarded_packets`.

@@ -31,3 +31,6 @@ decoder has every packet, as after a cut of 300 ms at the default latency.
 **The first packets** were found by the independent check of the fixes (model-run). libsrt reports 100 ms until it has measured the round trip, and the
 jitter's mean started at 0, so their drop passed for a timely repair. Without a measurement, any loss that is acknowledged after the latency is a possible drop,
 and the mean starts with its first sample. Tests: `ReportsAPossibleDropBeforeTheRoundTripIsMeasured`, `ReportsAPossibleDropByTheFirstSampleOfTheJitter`.
+
+**Still open.** A drop whose acknowledgement is early by jitter gives the same statistics as a late repair, so a live count misses it
+(`CountsADropWhoseAcknowledgementIsEarlyByJitter`, expected to fail).

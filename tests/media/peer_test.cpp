@@ -1,5 +1,6 @@
 // Several encoders and decoders at one endpoint, and peers that fail.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 #include <srt/access_control.h>
@@ -248,6 +249,19 @@ TEST(SrtInput, MarksAnOverflowIfItsConnectionBreaksAroundAStall) {
   ASSERT_TRUE(send_until_received(*open_test_output(format_srt_url(port, "")), kSecondPayload, recorder));
   EXPECT_EQ(recorder.payloads[0], kFirstPayload);
   EXPECT_THAT(recorder.overflow_indexes, testing::Contains(1));
+}
+
+// An open bug: each connection numbers its packets from a random start.
+TEST(SrtInput, CountsThePacketsThatAreLostBetweenTwoConnections) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener"));
+  LossyForwarder forwarder(port);
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), ""));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  forwarder.is_cut = true;
+  ASSERT_EQ(write_payloads(*output, std::vector(1000, kFirstPayload)), 1000);
+  ASSERT_TRUE(send_until_received(*open_test_output(format_srt_url(port, "")), kSecondPayload, recorder));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(recorder.lost_count, 1000), "lost_count");
 }
 
 TEST(SrtInput, CountsNoLossForAPacketThatFecRebuilds) {

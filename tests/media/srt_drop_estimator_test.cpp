@@ -1,5 +1,6 @@
 #include "media/srt_drop_estimator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <vector>
@@ -32,6 +33,12 @@ TEST_F(SrtDropEstimatorTest, ReportsAPossibleDropIfJitterCanExplainAnEarlyAcknow
   update_count(55ms, 6, 1);
   EXPECT_EQ(update_count(150ms, 0, 1), 0);
   EXPECT_TRUE(estimator_.has_possible_drop());
+}
+
+// An open bug. The decoder has dropped the packet, and its acknowledgement was 20 ms faster than the mean.
+TEST_F(SrtDropEstimatorTest, CountsADropWhoseAcknowledgementIsEarlyByJitter) {
+  update_count(55ms, 6, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(update_count(150ms, 0, 1), 1), "update_count");
 }
 
 TEST_F(SrtDropEstimatorTest, ReportsAPossibleDropBeforeTheRoundTripIsMeasured) {

@@ -1,4 +1,6 @@
 // A publisher whose host drops input, because a receive buffer is full.
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -41,6 +43,12 @@ TEST_F(InputOverflowTest, EachOverflowStartsAnEpochWhileThePreviousOnesAreRepair
   overflow_input(100ms);
   for (int count = 0; count < 8; ++count) overflow_input(500ms);
   expect_epoch_after_each_overflow();
+}
+
+// An open bug: ingests accept one change of the epoch a second, or two after a pause.
+TEST_F(InputOverflowTest, OverflowsThatRecurWithinASecondEachStartAnEpoch) {
+  for (int count = 0; count < 4; ++count) overflow_input(50ms);
+  EXPECT_NONFATAL_FAILURE(expect_epoch_after_each_overflow(), "header.epoch");
 }
 
 TEST_F(InputOverflowTest, RestartedIngestsGetThePacketsOfAllEpochs) {
