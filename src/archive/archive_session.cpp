@@ -173,7 +173,7 @@ void ArchiveSession::send_report(Instant now) {
     // The epoch's first packets may have been stored since the offer.
     merge_offered_knowledge(stream, offered);
     const SequenceRange unsaved{offered.first_unsaved, kEndOfSequences};
-    const RangeSet synced = store.confirm_packets(stream, unsaved);
+    const RangeSet synced = context_.replicas.select_acknowledgeable(stream, store.confirm_packets(stream, unsaved));
     const RangeSet verified = store.get_log().get_verified(now, stream);
     epochs.push_back(
         {offered.epoch, offered.marks && store.confirm_end(stream, *offered.marks), synced.get_intersection(verified),

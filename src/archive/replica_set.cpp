@@ -87,6 +87,26 @@ CopyRole ReplicaSet::get_copy_role(Instant now, const std::string& feed) const {
   return is_replica(feed) && !is_deferring(now, feed) ? CopyRole::kReplica : CopyRole::kSpare;
 }
 
+RangeSet ReplicaSet::Comparison::get_latest_held(const StreamKey& stream) const {
+  for (auto inventory = fresh_inventories.rbegin(); inventory != fresh_inventories.rend(); ++inventory) {
+    const auto summary = std::ranges::find(inventory->streams, stream, &StreamSummary::stream);
+    if (summary != inventory->streams.end()) return summary->held;
+  }
+  return held && held->contains(stream) ? held->at(stream) : RangeSet{};
+}
+
+RangeSet ReplicaSet::select_acknowledgeable(const StreamKey& stream, RangeSet packets) const {
+  const auto is_remaining = [this](const Peer& peer) { return !config_->find_node(peer.link.get_name())->is_draining; };
+  if (!candidates_.front()->is_draining || std::ranges::all_of(peers_, is_remaining) ||
+      std::ranges::none_of(peers_, is_remaining))
+    return packets;
+  RangeSet copied;
+  for (const Peer& peer : peers_) {
+    if (peer.comparison != nullptr && is_remaining(peer)) copied.add(peer.comparison->get_latest_held(stream));
+  }
+  return packets.get_intersection(copied);
+}
+
 bool ReplicaSet::holds_third_copy(const std::string& feed) const {
   const std::vector<const NodeConfig*> replicas = select_replicas(feed, serving_candidates_);
   return replicas.size() == kReplicaCount && replicas.back() == candidates_.front() &&

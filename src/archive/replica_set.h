@@ -32,6 +32,9 @@ class ReplicaSet {
   // True if it does, and its disk is congested.
   bool is_deferring(Instant now, const std::string& feed) const;
   CopyRole get_copy_role(Instant now, const std::string& feed) const;
+  // The part of `packets` that this archive may acknowledge. Two draining archives may be removed together at any
+  // time, so they acknowledge only what a peer that remains holds too.
+  RangeSet select_acknowledgeable(const StreamKey& stream, RangeSet packets) const;
   // Rises whenever is_replica may have changed.
   uint64_t get_placement_version() const { return placement_version_; }
   // Every peer has sent an inventory since start-up, so the archive knows of every saved packet that it may have
@@ -53,6 +56,9 @@ class ReplicaSet {
   // What lasts as long as a channel.
   struct Comparison {
     Comparison(ArchiveStore& store, BackfillLedger& ledger) : source(store, ledger) {}
+
+    // By the newest inventory that lists `stream`.
+    RangeSet get_latest_held(const StreamKey& stream) const;
 
     BackfillSource source;
     uint64_t known_version = 0;

@@ -95,6 +95,25 @@ TEST(CatchUp, CopiesOnDrainingArchivesCountOnlyIfTooFewOthersRemain) {
   EXPECT_TRUE(cluster.wait_until_saved());
 }
 
+TEST(CatchUp, AnArchiveThatRemainsHoldsWhatAVenueSavesThroughDrainingOnes) {
+  for (const bool has_live_path : {false, true}) {
+    TestCluster cluster(4);
+    reload_archives(cluster,
+                    [](NetworkConfig& config) { config.nodes[0].is_draining = config.nodes[1].is_draining = true; });
+    cluster.archives_hidden_from_publisher = {2, 3};
+    for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = has_live_path;
+    cluster.start_publisher();
+    for (int step = 0; step < 400; ++step) {
+      cluster.publish_for(20ms);
+      const SaverStatus status = cluster.get_saver_status();
+      ASSERT_LT(status.save_lag, 5s);
+      if (status.saved_packets == 0) continue;
+      ASSERT_GE(std::max(cluster.count_stored_packets(2), cluster.count_stored_packets(3)), status.saved_packets);
+    }
+    EXPECT_TRUE(cluster.wait_until_saved());
+  }
+}
+
 TEST(CatchUp, TheEndOfAnEpochOnDrainingArchivesDoesNotCount) {
   TestCluster cluster(4);
   reload_archives(cluster,

@@ -68,8 +68,9 @@ bool TestCluster::filter_datagram(const SentDatagram& datagram) {
     return host.addresses[0].ip == datagram.source.ip || host.addresses[0].ip == datagram.destination.ip;
   };
   const auto cuts = [&](const ArchiveHost& archive) { return archive.is_cut_off && touches(*archive.host); };
-  const auto is_hidden = [&](size_t index) { return touches(client_host_) && touches(*archives[index].host); };
-  return std::ranges::none_of(archives_hidden_from_client, is_hidden) &&
+  const auto touches_archive = [&](size_t index) { return touches(*archives[index].host); };
+  return !(touches(client_host_) && std::ranges::any_of(archives_hidden_from_client, touches_archive)) &&
+         !(touches(publisher_host_) && std::ranges::any_of(archives_hidden_from_publisher, touches_archive)) &&
          !(is_publisher_cut_off && touches(publisher_host_)) && std::ranges::none_of(archives, cuts) &&
          random.draw_fraction() >= loss_fraction;
 }

@@ -105,6 +105,7 @@ class TestCluster {
   Duration operator_clock_error{};    // During a deletion.
   uint64_t sent_bytes = 0;
   std::set<size_t> archives_hidden_from_client;
+  std::set<size_t> archives_hidden_from_publisher;
   size_t max_epochs_per_feed = ArchiveOptions{}.max_epochs_per_feed;  // For archives that start later.
 
  private:
