@@ -56,6 +56,7 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
   const NodeConfig& sender = *found->second;
   const bool is_local = sender.region == self_.region;
   detect_pause(time.now);
+  join_tracker_.record_contact(time.now, peer);
   // Their senders repeat them.
   const bool is_stale = time.now - pause_end_time_ < kQueueDrainTime;
   if ((sender.role == Role::kGateway || sender.role == Role::kArchive) &&
@@ -80,7 +81,7 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
     if (sender.role == Role::kGateway && edge != nodes_.end() && edge->second->role == Role::kEdge)
       events_.receive_relayed_heartbeat(time.now, *edge->second, std::move(relayed->heartbeat));
   } else if (decode_message<HeartbeatRequest>(message)) {
-    send_(peer, encode_heartbeat(time.now));
+    if (!is_hidden_from(peer)) send_(peer, encode_heartbeat(time.now));
   } else if (const auto feeds = decode_message<OffAirFeeds>(message); feeds && sender.role == Role::kGateway) {
     off_air_hashes_ = {feeds->feed_hashes.begin(), feeds->feed_hashes.end()};
     off_air_time_ = time.now;
@@ -101,6 +102,7 @@ void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Hear
       events_.mark_region_heard(now, region);
     }
   }
+  join_tracker_.record_run_age(heartbeat.run_age);
   events_.receive_heartbeat(now, sender, std::move(heartbeat));
 }
 
@@ -143,7 +145,9 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
     resume_time_ = time.now;
     subscriptions_.restart_timeouts(time.now);
   }
-  if (catch_up_time_ <= resume_time_ && has_caught_up(time.now)) catch_up_time_ = time.now;
+  join_tracker_.update(time.now, *config_, self_, is_isolated);
+  if (catch_up_time_ <= resume_time_ && !join_tracker_.is_joining() && has_caught_up(time.now))
+    catch_up_time_ = time.now;
   const bool is_leader = find_leader(time.now).name == self_.name && catch_up_time_ > resume_time_;
   events_.review(time, *config_, links, is_leader);
   subscriptions_.review(time, *config_, is_leader);
@@ -155,9 +159,17 @@ Buffer RecordKeeper::encode_heartbeat(Instant now) const {
   return encode_message(heartbeat);
 }
 
+// A gateway that hears an earlier one stops leading, and a joining one does not lead yet.
+bool RecordKeeper::is_hidden_from(const std::string& gateway) const {
+  if (!join_tracker_.is_joining()) return false;
+  const std::vector<const NodeConfig*>& gateways = gateways_.at(self_.region);
+  return std::ranges::find(gateways, self_.name, &NodeConfig::name) <
+         std::ranges::find(gateways, gateway, &NodeConfig::name);
+}
+
 void RecordKeeper::send_to_gateways(const Buffer& message) {
   for (const NodeConfig* gateway : gateways_.at(self_.region)) {
-    if (gateway->name != self_.name) send_(gateway->name, message);
+    if (gateway->name != self_.name && !is_hidden_from(gateway->name)) send_(gateway->name, message);
   }
 }
 
@@ -212,7 +224,8 @@ void RecordKeeper::request_changes(const ClockReading& time) {
   if (is_due) request_time_ = now;
   for (const auto& [region, gateways] : gateways_) {
     if (region == self_.region) continue;
-    if (leader != self_.name && (now - resume_time_ <= kNodeTimeout || events_.has_source_region(now, leader, region)))
+    if (leader != self_.name && !join_tracker_.is_joining() &&
+        (now - resume_time_ <= kNodeTimeout || events_.has_source_region(now, leader, region)))
       continue;
     size_t& index = source_indexes_[region];
     const auto is_overdue = [&, &gateways = gateways] {

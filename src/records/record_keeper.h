@@ -7,6 +7,7 @@
 #include <set>
 
 #include "records/event_recorder.h"
+#include "records/join_tracker.h"
 #include "records/replicator.h"
 #include "records/subscription_recorder.h"
 
@@ -42,6 +43,7 @@ class RecordKeeper {
   void relay_heartbeat(const RelayedHeartbeat& heartbeat);
   void detect_pause(Instant now);
   Buffer encode_heartbeat(Instant now) const;
+  bool is_hidden_from(const std::string& gateway) const;
   void send_to_gateways(const Buffer& message);
   void send_inputs(Instant now, const std::vector<PublisherStatus>& publishers);
   std::vector<uint32_t> list_source_regions(Instant now) const;
@@ -61,6 +63,7 @@ class RecordKeeper {
   Replicator replicator_;
   SubscriptionRecorder subscriptions_;
   EventRecorder events_;
+  JoinTracker join_tracker_;
 
   Heartbeat heartbeat_;
   Instant heartbeat_time_ = kLongAgo;

@@ -1,0 +1,29 @@
+// Detects that a gateway has been added to a running network whose nodes have not all reloaded their configuration.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "routing/network_config.h"
+
+namespace feedrelay {
+
+// Such a gateway hears nobody at first, and then one node after another. The silence of the rest proves no outage.
+class JoinTracker {
+ public:
+  void record_contact(Instant now, const std::string& node);
+  // Of each heartbeat. If the sender of the first one has just started, the whole network is starting.
+  void record_run_age(Duration run_age);
+  void update(Instant now, const NetworkConfig& config, const NodeConfig& self, bool is_isolated);
+  bool is_joining() const { return is_joining_; }
+
+ private:
+  bool has_heard_all_peers(const NetworkConfig& config, const NodeConfig& self) const;
+
+  std::set<std::string> heard_nodes_;
+  Instant first_contact_time_;  // With the node that was last added to heard_nodes_.
+  bool has_received_heartbeat_ = false;
+  bool is_joining_ = false;
+};
+
+}  // namespace feedrelay
