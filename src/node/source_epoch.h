@@ -38,7 +38,8 @@ class SourceEpoch {
   // are needed. With `is_finished`, the heartbeat stops once it has passed the last packet.
   void update_feed(Instant now, Feed& feed, const HostClock& host_clock, bool is_finished) {
     const WallTime wall_time = get_timestamp(now);
-    if (!is_finished || info_.heartbeat <= get_timestamp(last_arrival_time_)) info_.heartbeat = wall_time;
+    const WallTime heartbeat = get_timestamp(update_heartbeat_time(now));
+    if (!is_finished || info_.heartbeat <= get_timestamp(last_arrival_time_)) info_.heartbeat = heartbeat;
     key_end_ = std::max(key_end_, get_key_generation(wall_time - feed.get_parameters().delay));
     for (; key_end_ <= get_key_generation(wall_time) + 1; ++key_end_)
       info_.keys.push_back({key_end_, MediaKey::generate()});
@@ -48,10 +49,26 @@ class SourceEpoch {
   }
 
  private:
+  // An idle publisher updates its feed several times in this interval.
+  static constexpr Duration kMinStallDuration = 500ms;
+  // Enough to read the receive buffer, and for the next frame, whose first datagram tells of an overflow.
+  static constexpr Duration kInputDrainTime = 100ms;
+
+  // A heartbeat claims that no further input has arrived before it. After a stall of the process, some may be unread.
+  Instant update_heartbeat_time(Instant now) {
+    if (now - kMinStallDuration > update_time_) resume_time_ = now;
+    update_time_ = now;
+    heartbeat_time_ = now < resume_time_ + kInputDrainTime ? std::max(heartbeat_time_, last_arrival_time_) : now;
+    return heartbeat_time_;
+  }
+
   EpochInfo info_;
   uint64_t key_end_ = 0;
   Instant first_arrival_time_ = kLongAgo;
   Instant last_arrival_time_ = kLongAgo;
+  Instant update_time_ = kNever;
+  Instant resume_time_ = kLongAgo;  // The end of the last stall.
+  Instant heartbeat_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay
