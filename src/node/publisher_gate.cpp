@@ -451,6 +451,10 @@ bool PublisherGate::is_publisher_heard(Instant now, const std::string& feed_name
       now - session->link->get_last_heard_time() > kPublisherTimeout) {
     return false;
   }
+  // No packet is due. If the last ones have expired before they were pulled, the feed cannot tell that.
+  PublisherActivity activity = session->request.activity;
+  activity.convert_times(session->request.send_time, now);
+  if (activity.last_packet_time && now - *activity.last_packet_time > config_->delay) return true;
   // Its requests also arrive while it hears no pull.
   const auto feed = std::ranges::find(feeds, feed_name, &FeedStatus::name);
   return feed == feeds.end() || feed->has_signal || feed->margin > 0s ||

@@ -28,6 +28,17 @@ TEST_F(PublisherActivityTest, ARestartedIngestKnowsThatASilentEncoderHadStarted)
   EXPECT_EQ(get_publisher_state(), kEncoderSilent);
 }
 
+TEST_F(PublisherActivityTest, AnIngestThatHasMissedTheLastPacketsKnowsThatTheEncoderIsSilent) {
+  cut_links_ = {{kGateway, kIngest1}};
+  encode_for(2s);
+  cut_links_.emplace_back(kMain, kIngest0);
+  encode_for(1s);
+  network_.run_for(4s);
+  cut_links_.pop_back();
+  network_.run_for(8s);
+  EXPECT_EQ(get_publisher_state(), kEncoderSilent);
+}
+
 TEST_F(PublisherActivityTest, APublisherWithNothingToDrainWaitsForTheAcknowledgementOfItsEnd) {
   encode_for(1s);
   network_.run_for(5s);
