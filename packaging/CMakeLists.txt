@@ -15,8 +15,9 @@ install_unit(client subscribe " --append")
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME feedrelay.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME feedrelay.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-feedrelay.conf)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+# The layout is that of the repository, so that relative links resolve.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/feedrelay)
 
 set(CPACK_GENERATOR DEB)

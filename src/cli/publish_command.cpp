@@ -85,10 +85,12 @@ CommandAction define_command(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--standby", arguments->is_standby,
                    "Wait beside the feed's active publisher, and take over when it or its encoder fails");
+  // The last value counts, so that OPTIONS overrides that of the systemd unit.
   command
       .add_option("--spool-dir", arguments->spool_directory,
                   "Keeps packets until they are saved; the default is ~/.local/state/feedrelay/spool")
-      ->type_name("DIR");
+      ->type_name("DIR")
+      ->take_last();
   command.add_option("--spool-gb", arguments->spool_gigabytes, "The spool's size limit")
       ->check(make_range_check(0.001, 1e6))
       ->capture_default_str();

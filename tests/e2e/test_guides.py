@@ -146,3 +146,25 @@ def test_systemd_accepts_the_units(tmp_path):
         unit_path.write_text(re.sub(r"(Exec\w+=)feedrelay", rf"\1{tmp_path}/bin/feedrelay", unit_path.read_text()))
         result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True)
         assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_options_override_the_spool_directory_of_the_publishers_unit(network):
+    unit = (BIN_DIRECTORY.parent / "packaging/feedrelay-publish@.service").read_text()
+    command = re.search(r"^ExecStart=feedrelay (.*) \$OPTIONS$", unit, re.MULTILINE)[1]
+    arguments = command.replace("/var/lib/feedrelay", str(network.directory / "state")).split()
+    arguments += ["--profile", network.grant_profile("venue", "--venue", "stadium"), "--feed", "feed-0"]
+    arguments += ["--input", f"udp://{network.host}:7000", "--spool-dir", network.directory / "spool"]
+    network.start_process("publisher", *arguments)
+    wait_until((network.directory / "spool").exists, "the publisher has created its spool", timeout_s=10)
+    assert not (network.directory / "state").exists()
+
+
+def test_the_links_of_the_installed_documents_resolve(tmp_path):
+    subprocess.run(["cmake", "--install", BIN_DIRECTORY.parent, "--prefix", tmp_path], check=True)
+    links = [
+        path.parent / target
+        for path in (tmp_path / "share/doc/feedrelay").rglob("*.md")
+        for target in re.findall(r"\]\(([\w./-]+)(?:#[^)]*)?\)", path.read_text())
+        if path.parent.name != "journal"
+    ]
+    assert links and [link for link in links if not link.exists()] == []
