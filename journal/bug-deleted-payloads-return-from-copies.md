@@ -22,6 +22,4 @@ expects exactly the payloads with selected timestamps to go, and passed with 400
 
 **Cost.** Where epochs overlap near a time, `delete` has the archives read up to 65,536 packets of each, and waits for the slots of the newest ones.
 
-**Not fixed.** Copies in a spool cannot be compared, because the selected payloads are gone when they arrive. Without a seamless cut, or if one input has lacked datagrams since it,
-some can remain, for at most the difference between the two publishers' timestamps. Jitter can leave the first few. Repeating the command does not find them, and one with a wider range does.
-`DeletionOfSpooledCopies.ErasesThemAfterALossInOneInput` is expected to fail.
+A loss in one input is in [bug-deletion-misses-spooled-copies.md](bug-deletion-misses-spooled-copies.md).

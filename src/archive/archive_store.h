@@ -48,7 +48,7 @@ class ArchiveStore {
   // All packets of their ranges are deleted.
   std::vector<DeletedSpan> list_deleted_spans(const StreamKey& stream) const;
   // These may cover held packets, which are about to be deleted.
-  std::vector<DeletedSpan> find_deletion_rules(const StreamKey& stream) const {
+  std::vector<DeletionRule> find_deletion_rules(const StreamKey& stream) const {
     return scoped_deletions_.find_rules(stream, get_knowledge(stream));
   }
   // The epochs that have taken over from `stream` with the same input, by the end of their cuts.

@@ -12,16 +12,6 @@ constexpr Duration kSearchRadius = 2 * MergeWindow::kSpan;
 constexpr double kMinSearchCount = 1024;
 constexpr double kMaxSearchCount = 32'768;
 
-RangeSet select_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary) {
-  if (epoch.first_time - kSearchRadius > time || epoch.last_time + kSearchRadius < time) return {};
-  const double rate = static_cast<double>(epoch.published.get_size()) /
-                      to_seconds(std::max<Duration>(epoch.last_time - epoch.first_time, 1s));
-  const auto count =
-      static_cast<uint64_t>(std::clamp(rate * to_seconds(kSearchRadius), kMinSearchCount, kMaxSearchCount));
-  const Sequence center = std::clamp(boundary.earlier_end, epoch.published.begin, epoch.published.end);
-  return epoch.held.get_intersection({{center - std::min(center, count), center + count}});
-}
-
 bool has_concurrent_inputs(const ReplayPlan& plan) {
   for (size_t later_index = 1; later_index < plan.inputs.size(); ++later_index) {
     for (size_t index = 0; index < later_index; ++index) {
@@ -32,6 +22,16 @@ bool has_concurrent_inputs(const ReplayPlan& plan) {
 }
 
 }  // namespace
+
+RangeSet select_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary) {
+  if (epoch.first_time - kSearchRadius > time || epoch.last_time + kSearchRadius < time) return {};
+  const double rate = static_cast<double>(epoch.published.get_size()) /
+                      to_seconds(std::max<Duration>(epoch.last_time - epoch.first_time, 1s));
+  const auto count =
+      static_cast<uint64_t>(std::clamp(rate * to_seconds(kSearchRadius), kMinSearchCount, kMaxSearchCount));
+  const Sequence center = std::clamp(boundary.earlier_end, epoch.published.begin, epoch.published.end);
+  return epoch.held.get_intersection({{center - std::min(center, count), center + count}});
+}
 
 CopySearch::CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection,
                        const MergedEpochs& epochs, const std::vector<EpochRange>& selected)
@@ -105,34 +105,6 @@ void CopySearch::add_copy(const StreamMerger::Copy& copy) {
     last_copy_indexes_[epoch] = copies_.size();
     copies_.push_back({epoch, {copy.sequence, copy.sequence + 1}, copy.timestamp, copy.timestamp});
   }
-}
-
-// If one input has lacked datagrams since the cut, the sequence numbers are off by as many. The times then restrict the
-// order to payloads that the successor has had. They have no margin for jitter, which could erase an only copy.
-std::vector<DeletionOrder> order_unsaved_copies(const Selection& selection, const MergedEpochs& epochs,
-                                                const std::vector<EpochRange>& selected, const DeletionScope& scope) {
-  std::vector<DeletionOrder> orders;
-  for (const auto& [id, range] : selected) {
-    const MergedEpoch& successor = epochs.at({selection.feed, id});
-    const std::optional<EpochCut>& cut = successor.knowledge.air_time.get_cut();
-    if (!cut || !cut->is_seamless || cut->epoch == id || range.begin < successor.published.begin) continue;
-    RangeSet copies{{cut->end + (range.begin - successor.published.begin),
-                     std::min(cut->end + (range.end - successor.published.begin), kEndOfSequences)}};
-    if (const auto replaced = epochs.find({selection.feed, cut->epoch}); replaced != epochs.end()) {
-      const StreamKnowledge& knowledge = replaced->second.knowledge;
-      if (!knowledge.marks || knowledge.marks->is_settled()) continue;
-      copies.remove(knowledge.known);
-    }
-    if (copies.is_empty()) continue;
-    // A successor whose input is earlier plays faster, so the offset grows by up to that lead.
-    const Duration offset = cut->timestamp - cut->successor_start;
-    const WallTime end_time = std::min(selection.to.value_or(successor.last_time) + kMaxInputLag, successor.last_time);
-    orders.push_back({.feed = selection.feed,
-                      .from = std::max(selection.from.value_or(WallTime{}), successor.first_time) + offset,
-                      .to = end_time + offset + 1ns,
-                      .scope = DeletionScope{cut->epoch, copies.get_bounds(), scope.clock_readings}});
-  }
-  return orders;
 }
 
 }  // namespace feedrelay

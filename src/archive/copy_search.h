@@ -45,9 +45,7 @@ class CopySearch {
   std::optional<Result<std::vector<Copies>>> result_;
 };
 
-// Unsigned orders for the copies that a replaced publisher may still have in its spool. The seamless cut gives their
-// sequence numbers. `scope` is that of the deletion.
-std::vector<DeletionOrder> order_unsaved_copies(const Selection& selection, const MergedEpochs& epochs,
-                                                const std::vector<EpochRange>& selected, const DeletionScope& scope);
+// The held packets of `epoch` around `time`, among which a replay looks for copies. `boundary` is that of `time`.
+RangeSet select_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary);
 
 }  // namespace feedrelay

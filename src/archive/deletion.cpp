@@ -99,7 +99,7 @@ Result<DeleteRequest> DeletionClient::make_request(Instant now) {
     }
   }
   order.sign(authority_);
-  start_copy_search(order, request);
+  start_copy_search(order);
   if (!order.ranges.empty() || order.scope) request.orders.push_back(std::move(order));
   // Passing on the orders that too few archives have synced lets a second run finish the first.
   std::map<Signature, size_t> synced_counts;
@@ -133,15 +133,12 @@ std::optional<DeletionScope> DeletionClient::make_scope() {
 }
 
 // A selection of an epoch means only that epoch's packets, and the next run of a retention deletes the copies.
-void DeletionClient::start_copy_search(const DeletionOrder& order, DeleteRequest& request) {
+void DeletionClient::start_copy_search(const DeletionOrder& order) {
   const Selection& selection = options_.selection;
   if (!order.scope || order.scope->epoch || order.ranges.empty() || options_.min_age || !(order.from || order.to))
     return;
   const MergedEpochs epochs = merge_replies(survey_.get_replies());
-  for (DeletionOrder& copy_order : order_unsaved_copies(selection, epochs, order.ranges, *order.scope)) {
-    copy_order.sign(authority_);
-    request.orders.push_back(std::move(copy_order));
-  }
+  unsaved_copy_search_.emplace(selection, epochs, order.ranges, *order.scope, survey_.get_replies());
   copy_search_.emplace(survey_, options_.timeout, selection, epochs, order.ranges);
 }
 
@@ -149,11 +146,19 @@ Instant DeletionClient::poll_copy_search(Instant now) {
   const Instant deadline = copy_search_->poll(now);
   if (!copy_search_->get_result()) return deadline;
   const Result<std::vector<CopySearch::Copies>> found = *copy_search_->get_result();
+  if (found) {
+    const Instant unsaved_deadline = unsaved_copy_search_->poll(now, copy_search_->get_fetcher());
+    if (!unsaved_copy_search_->is_finished()) return unsaved_deadline;
+  }
   copy_search_.reset();
   expiry_time_ = now + options_.timeout;
   if (!found) {
     finish(Error{"nothing was deleted: " + found.error().message});
     return kNever;
+  }
+  for (DeletionOrder order : unsaved_copy_search_->get_orders()) {
+    order.sign(authority_);
+    request_->orders.push_back(std::move(order));
   }
   const std::string& feed = options_.selection.feed;
   for (const CopySearch::Copies& copies : *found) {

@@ -5,6 +5,7 @@
 
 #include "archive/copy_search.h"
 #include "archive/recording_survey.h"
+#include "archive/unsaved_copy_search.h"
 
 namespace feedrelay {
 
@@ -45,7 +46,7 @@ class DeletionClient final : public Node {
   size_t get_required_count() const { return std::min<size_t>(2, survey_.get_archive_count()); }
   Result<DeleteRequest> make_request(Instant now);
   std::optional<DeletionScope> make_scope();
-  void start_copy_search(const DeletionOrder& order, DeleteRequest& request);
+  void start_copy_search(const DeletionOrder& order);
   Instant poll_copy_search(Instant now);
   void send_requests(Instant now);
   void finish(std::optional<Error> error);
@@ -58,7 +59,8 @@ class DeletionClient final : public Node {
   std::set<std::string> unconfirmed_feeds_;
   std::vector<std::string> kept_epoch_warnings_;
   std::optional<DeleteRequest> request_;
-  std::optional<CopySearch> copy_search_;  // `request_` waits for it.
+  std::optional<CopySearch> copy_search_;                 // `request_` waits for it.
+  std::optional<UnsavedCopySearch> unsaved_copy_search_;  // Follows `copy_search_`, and uses its fetcher.
   Instant expiry_time_;
   std::set<size_t> asked_archives_;
   std::set<size_t> confirmed_archives_;

@@ -12,6 +12,7 @@ Buffer encode_signed_bytes(const DeletionOrder& order) {
   Buffer bytes;
   MessageWriter{bytes}(std::string("feedrelay deletion"), order.feed, order.from, order.to, order.ranges);
   if (order.scope) MessageWriter{bytes}(*order.scope);
+  if (!order.payload_digests.empty()) MessageWriter{bytes}(order.payload_digests);
   return bytes;
 }
 
@@ -26,7 +27,8 @@ WallTime DeletionScope::find_median_time() const {
 void DeletionOrder::sign(const Authority& authority) { signature = authority.sign_bytes(encode_signed_bytes(*this)); }
 
 bool DeletionOrder::verify_signature(const Credentials& credentials) const {
-  return credentials.verify_authority_signature(encode_signed_bytes(*this), signature);
+  return (scope || payload_digests.empty()) &&
+         credentials.verify_authority_signature(encode_signed_bytes(*this), signature);
 }
 
 }  // namespace feedrelay

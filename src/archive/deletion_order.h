@@ -26,9 +26,6 @@ struct DeletedSpan {
   std::optional<WallTime> from;
   std::optional<WallTime> to;
 
-  bool covers_packet(Sequence sequence, WallTime timestamp) const {
-    return range.contains(sequence) && (!from || timestamp >= *from) && (!to || timestamp < *to);
-  }
   bool operator==(const DeletedSpan&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
@@ -69,6 +66,8 @@ struct DeletionOrder {
   std::vector<EpochRange> ranges;
   Signature signature{};
   std::optional<DeletionScope> scope;  // Not set by version 0.2.0 and earlier.
+  // Ascending results of compute_short_digest. If there are any, `scope` covers only packets with these payloads.
+  std::vector<uint64_t> payload_digests{};
 
   void sign(const Authority& authority);
   // True if the trust anchor of `credentials` has signed the other fields.
@@ -76,7 +75,7 @@ struct DeletionOrder {
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, from, to, ranges, signature, scope);
+    visit(feed, from, to, ranges, signature, scope, payload_digests);
   }
 };
 

@@ -20,13 +20,11 @@ Buffer encode_reply(const FetchReply& reply) {
   return bytes;
 }
 
-void remove_packets(std::vector<PacketRun>& runs, const RangeSet& skipped, const std::vector<DeletedSpan>& rules) {
+void remove_packets(std::vector<PacketRun>& runs, const RangeSet& skipped, const std::vector<DeletionRule>& rules) {
   std::vector<PacketRun> parts;
   for (const PacketRun& run : runs) {
     for (const PacketRecord record : run) {
-      const auto is_covered = [&](const DeletedSpan& rule) {
-        return rule.covers_packet(record.sequence, record.timestamp);
-      };
+      const auto is_covered = [&](const DeletionRule& rule) { return rule.covers_packet(record); };
       if (skipped.contains(record.sequence) || std::ranges::any_of(rules, is_covered)) continue;
       if (parts.empty() || parts.back().get_range().end != record.sequence) parts.emplace_back();
       parts.back().append(record);

@@ -8,6 +8,7 @@
 
 #include "archive/archive_messages.h"
 #include "archive/bulk_channel.h"
+#include "archive/deletion_rule.h"
 #include "base/token_bucket.h"
 #include "storage/segment_log.h"
 
@@ -20,7 +21,7 @@ struct FetchLimits {
   WallTime not_before;                        // Earlier packets are left out.
   Sequence withheld_begin = kEndOfSequences;  // The peer may ask again for the packets from here on.
   Duration timestamp_correction{};            // Added to the stored timestamps.
-  std::vector<DeletedSpan> deletion_rules;    // The packets that they cover are left out.
+  std::vector<DeletionRule> deletion_rules;   // The packets that they cover are left out.
 };
 
 // Removes the packets up to the last one that is stamped before `not_before`. Returns the end of those, or 0.

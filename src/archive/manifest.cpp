@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kFileName = "manifest";
 constexpr const char* kTemporaryFileName = "manifest.new";
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
 constexpr int kReadAttempts = 4;
 
 // As format versions 2 and 3 have it.
@@ -17,6 +17,13 @@ struct UnscopedOrder : DeletionOrder {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(feed, from, to, ranges, signature);
+  }
+};
+
+struct Version4Order : DeletionOrder {
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(feed, from, to, ranges, signature, scope);
   }
 };
 
@@ -42,6 +49,13 @@ struct VersionedManifest {
       std::vector<Version3Marks> marks;
       if (version == 3) visit(marks, manifest.claimed_deletions);
       manifest.marks.assign(marks.begin(), marks.end());
+      return;
+    }
+    if (version == 4) {
+      std::vector<Version4Order> orders;
+      visit(manifest.unsigned_deletions, orders, manifest.air_times, manifest.marks, manifest.claimed_deletions,
+            manifest.derived_deletions);
+      manifest.orders.assign(orders.begin(), orders.end());
       return;
     }
     if (version != 1) return visit(manifest);

@@ -49,6 +49,10 @@ void replace_payloads_by_digests(std::vector<PacketRun>& runs) {
   }
 }
 
+uint64_t compute_short_digest(Bytes payload) {
+  return load_integer<uint64_t>(PayloadHasher().compute_digest(payload).data());
+}
+
 std::vector<PacketRun> restore_payloads(const std::vector<PacketRun>& digest_runs,
                                         const std::vector<PacketRun>& source_runs) {
   PayloadHasher hasher;

@@ -40,11 +40,13 @@ WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& mar
 }  // namespace
 
 void ScopedDeletions::add_order(const DeletionOrder& order) {
-  if (order.scope && !order.scope->clock_readings.empty())
-    orders_[order.feed].push_back({.from = order.from, .to = order.to, .scope = order.scope});
+  if (!order.scope || order.scope->clock_readings.empty()) return;
+  const auto digests =
+      order.payload_digests.empty() ? nullptr : std::make_shared<const std::vector<uint64_t>>(order.payload_digests);
+  orders_[order.feed].push_back({{{order.scope->sequences, order.from, order.to}, digests}, *order.scope});
 }
 
-std::vector<DeletedSpan> ScopedDeletions::find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const {
+std::vector<DeletionRule> ScopedDeletions::find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const {
   const auto orders = orders_.find(stream.feed);
   // Only an offer tells how far the timestamps can be trusted.
   if (orders == orders_.end() || !knowledge.marks) return {};
@@ -53,9 +55,9 @@ std::vector<DeletedSpan> ScopedDeletions::find_rules(const StreamKey& stream, co
   if (!is_clock_known && !marks.is_clock_lost) return {};
   const WallTime last_time = knowledge.get_last_published_time();
   const WallTime first_time = std::min(knowledge.first_timestamp, marks.first_timestamp.value_or(last_time));
-  std::vector<DeletedSpan> rules;
-  for (const DeletionOrder& order : orders->second) {
-    const DeletionScope& scope = *order.scope;
+  std::vector<DeletionRule> rules;
+  for (const ScopedOrder& order : orders->second) {
+    const DeletionScope& scope = order.scope;
     const WallTime selected_end = order.to.value_or(WallTime::max());
     if (selected_end <= first_time || order.from > last_time || scope.epoch.value_or(stream.epoch) != stream.epoch)
       continue;
@@ -64,31 +66,31 @@ std::vector<DeletedSpan> ScopedDeletions::find_rules(const StreamKey& stream, co
     const WallTime end =
         std::min(selected_end, is_clock_known ? convert_deletion_time(scope, marks) : scope.find_median_time());
     if (end > first_time && (scope.epoch || !marks.may_be_later_than(order.from, end)))
-      rules.push_back({scope.sequences, order.from, end});
+      rules.push_back({{order.range, order.from, end}, order.payload_digests});
   }
   return rules;
 }
 
 void ScopedDeletions::check_stream(const StreamKey& stream, const StreamKnowledge& knowledge) {
   const RangeSet& held = log_.get_index().get_stream(stream).get_held();
-  const std::vector<DeletedSpan> rules = held.is_empty() ? std::vector<DeletedSpan>{} : find_rules(stream, knowledge);
+  const std::vector<DeletionRule> rules = held.is_empty() ? std::vector<DeletionRule>{} : find_rules(stream, knowledge);
   if (rules.empty()) {
     states_.erase(stream);
     return;
   }
   const CheckState previous = std::exchange(states_[stream], {rules, held});
   const RangeSet unchecked = previous.rules == rules ? held.get_difference(previous.checked) : held;
-  for (const DeletedSpan& rule : rules) apply_rule(stream, rule, unchecked.get_intersection({rule.range}));
+  for (const DeletionRule& rule : rules) apply_rule(stream, rule, unchecked.get_intersection({rule.range}));
 }
 
-void ScopedDeletions::apply_rule(const StreamKey& stream, const DeletedSpan& rule, const RangeSet& unchecked) {
+void ScopedDeletions::apply_rule(const StreamKey& stream, const DeletionRule& rule, const RangeSet& unchecked) {
   const StreamIndex& index = log_.get_index().get_stream(stream);
   const WallTime from = rule.from.value_or(WallTime::min());
   RangeSet matches;
   for (const IndexEntry* entry = index.find_entry_at_time(from); entry != nullptr && entry->first_timestamp < *rule.to;
        entry = index.find_entry(entry->range.end)) {
     const RangeSet packets = unchecked.get_intersection({entry->range});
-    if (entry->first_timestamp >= from && entry->last_timestamp < *rule.to) {
+    if (rule.payload_digests == nullptr && entry->first_timestamp >= from && entry->last_timestamp < *rule.to) {
       matches.add(packets);
     } else if (!packets.is_empty()) {
       read_boundary(stream, rule, entry->range);
@@ -98,13 +100,12 @@ void ScopedDeletions::apply_rule(const StreamKey& stream, const DeletedSpan& rul
 }
 
 // A block that cannot be read leaves the held packets, and is checked again if it returns.
-void ScopedDeletions::read_boundary(const StreamKey& stream, const DeletedSpan& rule, SequenceRange range) {
+void ScopedDeletions::read_boundary(const StreamKey& stream, const DeletionRule& rule, SequenceRange range) {
   log_.read(stream, range, [this, stream, rule](Instant /*now*/, const std::vector<PacketRun>& runs) {
     RangeSet matches;
     for (const PacketRun& run : runs) {
       for (const PacketRecord record : run) {
-        if (rule.covers_packet(record.sequence, record.timestamp))
-          matches.add(SequenceRange{record.sequence, record.sequence + 1});
+        if (rule.covers_packet(record)) matches.add(SequenceRange{record.sequence, record.sequence + 1});
       }
     }
     for (const SequenceRange& match : matches.get_ranges()) on_match_(stream, {match, rule.from, rule.to});

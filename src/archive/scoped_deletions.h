@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "archive/archive_messages.h"
+#include "archive/deletion_rule.h"
 #include "storage/segment_log.h"
 
 namespace feedrelay {
@@ -21,23 +22,26 @@ class ScopedDeletions {
   // Ignores an order without a scope.
   void add_order(const DeletionOrder& order);
   // A packet of `stream` is deleted if one of these covers it. Each has a `to`.
-  std::vector<DeletedSpan> find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const;
+  std::vector<DeletionRule> find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const;
   // Reports the held packets that a rule covers, at once or after a read. Call it when they or the rules have changed.
   void check_stream(const StreamKey& stream, const StreamKnowledge& knowledge);
 
  private:
+  struct ScopedOrder : DeletionRule {
+    DeletionScope scope;
+  };
   struct CheckState {
-    std::vector<DeletedSpan> rules;
+    std::vector<DeletionRule> rules;
     RangeSet checked;
   };
 
-  void apply_rule(const StreamKey& stream, const DeletedSpan& rule, const RangeSet& unchecked);
-  void read_boundary(const StreamKey& stream, const DeletedSpan& rule, SequenceRange range);
+  void apply_rule(const StreamKey& stream, const DeletionRule& rule, const RangeSet& unchecked);
+  void read_boundary(const StreamKey& stream, const DeletionRule& rule, SequenceRange range);
 
   SegmentLog& log_;
   const MatchCallback on_match_;
-  std::map<std::string, std::vector<DeletionOrder>> orders_;  // By feed, and without their ranges.
-  std::map<StreamKey, CheckState> states_;                    // Of the streams that have rules and held packets.
+  std::map<std::string, std::vector<ScopedOrder>> orders_;  // By feed.
+  std::map<StreamKey, CheckState> states_;                  // Of the streams that have rules and held packets.
 };
 
 }  // namespace feedrelay

@@ -1,6 +1,4 @@
 // A deletion by time also erases the copies that another publisher has stamped differently.
-#include <gtest/gtest-spi.h>
-
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -68,7 +66,8 @@ TEST_P(DeletionOfCopies, ErasesThoseThatAreStillInASpool) {
 }
 
 // Deletes the times of the standby's payloads 700 to 1199, while the replaced publisher is cut off.
-std::string delete_after_dropout(SequenceRange dropout, Duration standby_clock_error) {
+std::string delete_after_dropout(SequenceRange dropout, Duration standby_clock_error, SequenceRange main_dropout = {},
+                                 Duration standby_lead = {}) {
   TestCluster cluster(2);
   TestPublisher main(cluster, 110);
   TestPublisher standby(cluster, 111, standby_clock_error);
@@ -77,15 +76,17 @@ std::string delete_after_dropout(SequenceRange dropout, Duration standby_clock_e
   cluster.run_for(1s);
   std::vector<WallTime> times;
   for (uint64_t index = 0; index < 1500; ++index) {
-    if (index == 200) standby.start_epoch(main.make_cut(standby, true));
+    if (index == 200) standby.start_epoch(main.make_cut(standby, true, 0, standby_lead));
     main.is_accepted = main.has_live_path = main.has_bulk_path = index < 200;
-    main.publish({0, index});
+    if (!main_dropout.contains(index)) main.publish({0, index});
     if (index >= 200 && !dropout.contains(index)) standby.publish({0, index});
     times.push_back(standby.get_time());
     cluster.run_for(kPacketInterval);
   }
   standby.stop();
   EXPECT_FALSE(cluster.delete_packets({kFeed, times[700], times[1200]}).error);
+  for (const size_t index : {0U, 1U}) cluster.kill_archive(index, true);
+  for (const size_t index : {0U, 1U}) cluster.start_archive(index);
   main.has_bulk_path = true;
   main.stop();
   return replay_payloads(cluster).format_runs();
@@ -96,11 +97,30 @@ TEST(DeletionOfSpooledCopies, KeepsEarlierPayloadsThatTheSuccessorLacks) {
   EXPECT_TRUE(runs.starts_with("0-699 ") && runs.ends_with("-1499")) << runs;
 }
 
-// An open bug: the cut does not tell that the standby's input has lacked datagrams.
 TEST(DeletionOfSpooledCopies, ErasesThemAfterALossInOneInput) {
-  const std::string runs = delete_after_dropout({400, 420}, -1s);
-  EXPECT_TRUE(runs.starts_with("0-699 ") && runs.ends_with("-1499")) << runs;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-699 1200-1499"), "runs");
+  EXPECT_EQ(delete_after_dropout({400, 420}, -1s), "0-699 1200-1499");
+  EXPECT_EQ(delete_after_dropout({}, 1s, {400, 420}), "0-699 1200-1499");
+}
+
+TEST(DeletionOfSpooledCopies, KeepsEarlierPayloadsIfTheOffsetHasGrownSinceTheCut) {
+  EXPECT_EQ(delete_after_dropout({660, 700}, 1s, {}, 300ms), "0-699 1200-1499");
+}
+
+TEST(DeletionOfSpooledCopies, KeepsLaterPayloadsThatTheSuccessorLacks) {
+  EXPECT_EQ(delete_after_dropout({1200, 1240}, -1s), "0-699 1200-1499");
+}
+
+TEST_P(DeletionOfCopies, KeepsSpooledRepetitionsOfASelectedPayload) {
+  const WallTime start_time = standby_.get_time();
+  for (uint64_t index = 0; index < 600; ++index) {
+    for (TestPublisher* publisher : {&main_, &standby_}) publisher->publish({1, index % 300});
+    cluster_.run_for(kPacketInterval);
+  }
+  standby_.stop();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time - 1s, start_time + 1s}).error);
+  save_backlog();
+  const std::vector<PayloadId> payloads = replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).payloads;
+  EXPECT_EQ(std::ranges::count(payloads, PayloadId{1, 50}), 1);
 }
 
 TEST_P(DeletionOfCopies, ADryRunErasesNone) {
