@@ -14,6 +14,7 @@ A's disk and all that C has ever received are the same in both, even if C never 
 | Option | Problem |
 |---|---|
 | A confirms nothing until C knows that it has started | Saving would need three archives |
+| The same, only if A stopped in order while B was down | An older snapshot lacks that state. And if B returns while C fails, nothing is saved although two archives work |
 | Tie the manifest to its inode and birth time | Detects `cp`, and no snapshot |
 | A counter outside the disk | A virtual machine's snapshot restores it too |
 
