@@ -21,5 +21,8 @@ packets that were published and not released. Also `ASilentEncoderBeforeTheEndIs
 **Cost.** Gateways' clocks that differ by more than 0.5 s now cause a gap of that difference at a feed's start or end. An encoder that stops more than
 a second before its publisher is a `venue` gap.
 
-**Not fixed.** An outage below 0.5 s whose packets the subscriber never learns of is still off air, and a longer break still ends a cut-off
-subscription until it returns. `AnOutageJustBeforeTheEndIsAGap` and `ACutOffSubscriberStaysAffectedThroughABreak` are expected failures.
+An outage below 0.5 s is in [bug-short-outage-at-feed-end.md](bug-short-outage-at-feed-end.md).
+
+**Not fixed.** A break of over 4 s ends a cut-off subscription until it returns; its own account then corrects the report. No fix is possible: a subscriber
+that is cut off and one whose host is dead send the same, which is nothing. `ACutOffSubscriberStaysAffectedThroughABreak`, an expected failure, gives the
+gateways the same messages as `ASubscriberThatDiedInOneMatchIsNotAffectedInTheNext`. Any rule that shows the first as affected bills the second a false gap.

@@ -14,10 +14,7 @@ certificates of the clients that it has lost once a second, for an hour. A refus
 
 **Test.** `ARefusalWithdrawsNoSpanThatAnotherEdgeHasReceived`,
 `ARevocationEndsTheGapOfACutOffSubscriberWithoutErasingIt`, `ARevokedSubscriptionWaitsForItsFinalReportAndHasNoGapWithoutOne`,
-`ARejectionDoesNotEndASubscriptionThatKeepsReporting`, `ReportsTheEndOfALostClientsRightsOnceAndNotThatOfItsOwn`,
+`ARejectionDoesNotEndASubscriptionThatKeepsReporting`, `ReportsTheEndOfAClientsRightsOnceAndNotThatOfItsOwn`,
 `test_the_totals_include_the_last_packets_before_a_revocation`, `test_the_totals_are_complete_after_a_revocation_while_a_gateway_is_down`.
 
-**Cost.** An edge keeps up to 5,000 identities.
-
-**Not fixed.** An edge that restarts forgets them, and restarted gateways forget the connection that a rejection names. In both cases the gap then lasts up to an hour. The records would need the certificate's serial and expiry.
-`test_a_revocation_ends_a_silent_subscription_after_a_restart_of_its_edge` is an expected failure.
+The edge's list of lost clients did not outlast restarts, and [has been replaced](bug-gap-outlasts-grant-after-restart.md).

@@ -8,6 +8,7 @@
 
 #include "monitoring/delivery_report.h"
 #include "runtime/clock.h"
+#include "security/revocation_list.h"
 
 namespace feedrelay {
 namespace {
@@ -36,7 +37,8 @@ RecordService::RecordService(const std::string& node_name, std::shared_ptr<const
       config_(std::move(config)),
       keeper_(node_name, config_, Random::draw_system_seed(), read_monotonic_clock(), std::move(send)) {}
 
-void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory) {
+void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory,
+                          const Credentials& credentials) {
   const auto review = [this, &monitor](Instant now) {
     const NodeSample sample = monitor.get_sample();
     const bool has_stalled_feeds =
@@ -49,6 +51,8 @@ void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const s
   {
     const std::lock_guard lock(mutex_);
     keeper_.set_loading(!directory.empty());
+    keeper_.set_revocation_check(
+        [credentials](const Identity& identity) { return credentials.get_revocations().is_denied(identity); });
   }
   review_timer_.emplace(control_loop, review, kLongAgo);
   if (directory.empty()) return;

@@ -14,6 +14,7 @@
 #include "records/file_copier.h"
 #include "records/record_keeper.h"
 #include "runtime/event_loop.h"
+#include "security/credentials.h"
 
 namespace feedrelay {
 
@@ -23,7 +24,8 @@ class RecordService {
   RecordService(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, SendToNode send);
 
   // Call it on the thread of `control_loop`, once `monitor` has its workers. `directory` is empty except on an archive.
-  void start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory);
+  void start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory,
+             const Credentials& credentials);
   void set_config(std::shared_ptr<const NetworkConfig> config);
   void receive_message(const std::string& peer, Bytes message);
 

@@ -116,7 +116,7 @@ Result<> RelayHost::run(RelayHooks hooks) {
         [this, index](Instant now) { return relay_.get_status(now, index); },
         [&tuner](const NodeSample& sample) { tuner.apply_sample(sample); });
   }
-  telemetry_.get_records().start(control_loop_, monitor_, hooks_.record_directory);
+  telemetry_.get_records().start(control_loop_, monitor_, hooks_.record_directory, setup_.credentials);
   const Result<std::unique_ptr<AdminServer>> admin_server = start_admin_server();
   if (!admin_server && setup_.node.admin_address) return tl::unexpected(admin_server.error());
   if (!admin_server) spdlog::warn("{}; set admin_address to monitor this node", admin_server.error().message);

@@ -1,10 +1,13 @@
 // What subscribers report about their delivery, and how edges pass that on to gateways.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
+#include "node/certificate_summary.h"
+#include "node/stream_position.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -39,10 +42,12 @@ struct DeliverySpan {
   uint64_t gap_packets = 0;
   // The first of those was due this long before `start`: a blackout's packets are counted only when it ends.
   Duration gap_lead{};
+  // Of the release at `start`, if the span is a gap and has no later release of that epoch.
+  std::optional<StreamPosition> position{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(index, state, start, end, edge, released_packets, released_bytes, gap_packets, gap_lead);
+    visit(index, state, start, end, edge, released_packets, released_bytes, gap_packets, gap_lead, position);
   }
 };
 
@@ -79,10 +84,11 @@ struct ForwardedReport {
   std::string client;  // From the certificate.
   Duration wait{};     // At the edge.
   Buffer message;      // A DeliveryReport, unchecked. Empty: the client's grant has expired or is revoked.
+  std::optional<CertificateSummary> certificate{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(peer, client, wait, message);
+    visit(peer, client, wait, message, certificate);
   }
 };
 

@@ -158,6 +158,8 @@ void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const
   released_packets_ += packets.size();
   for (const Packet* packet : packets) released_bytes_ += packet->get_payload_size();
   event_time_ = release_time_ = counted_slot_ = now;
+  release_position_ = {packets.back()->get_header().epoch, packets.back()->get_header().sequence + 1};
+  if (current_.position && current_.position->epoch == release_position_.epoch) current_.position.reset();
   listener_.on_release(now, deadline, packets, key);
 }
 
@@ -300,6 +302,7 @@ void DeliveryReporter::enter_gap(Instant now, DeliveryState cause, uint64_t pack
     const std::string edge = was_link_fault ? current_.edge : left_edges_.empty() ? edge_ : left_edges_.front().second;
     start_span(was_releasing ? release_time_ : now, cause);
     if (is_link_fault) current_.edge = edge;
+    if (was_releasing) current_.position = release_position_;
   }
   current_.gap_packets += packet_count;
 }

@@ -102,6 +102,7 @@ class DeliveryReporter final : public SuspensionListener {
   bool has_pending_releases_ = false;
   Instant first_pending_time_;
   Instant release_time_ = kLongAgo;
+  StreamPosition release_position_;
   uint32_t first_release_index_ = 0;  // Up to that span, missed packets are not reported as gaps.
   Instant counted_slot_ = kNever;     // The packets of earlier slots are released, or counted as missed.
   EpochId gap_epoch_{};               // Of the last gap.

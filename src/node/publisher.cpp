@@ -141,6 +141,8 @@ class Publisher::State final : public FeedProvider {
     // Without further input there is no new epoch, and the old one must not air again.
     request_.is_replaced |= needs_new_epoch_;
     if (!request_.is_replaced) request_.final_packet = stamper_.find_last_packet();
+    if (const std::optional<LastPacket>& last = request_.final_packet; last && !has_input_failed)
+      request_.activity.end_position = StreamPosition{last->position.epoch, last->position.end};
     send_request();
     review_time_ = kLongAgo;
   }

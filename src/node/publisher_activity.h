@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/units.h"
+#include "node/stream_position.h"
 
 namespace feedrelay {
 
@@ -15,7 +16,8 @@ struct PublisherActivity {
   uint64_t run_id = 0;  // The publisher_id of its term.
   std::optional<Instant> first_packet_time;
   std::optional<Instant> last_packet_time;
-  std::optional<Instant> end_time;  // When the publisher declared the feed off air.
+  std::optional<Instant> end_time;               // When the publisher declared the feed off air.
+  std::optional<StreamPosition> end_position{};  // Set with `end_time`, if its last epoch has packets.
 
   void note_packets(Instant first_time, Instant last_time) {
     first_packet_time = first_packet_time.value_or(first_time);
@@ -30,7 +32,7 @@ struct PublisherActivity {
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(run_id, first_packet_time, last_packet_time, end_time);
+    visit(run_id, first_packet_time, last_packet_time, end_time, end_position);
   }
 };
 

@@ -84,9 +84,8 @@ void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
     node_names_[peer] = identity.name;
     node_peers_[identity.name] = peer;
   } else if (role_ == Role::kEdge) {
-    report_forwarder_.add_client(peer, identity.name, [this, identity](Instant time) {
-      return endpoint_.is_revoked_or_expired(time, identity);
-    });
+    report_forwarder_.add_client(
+        peer, identity, [this, identity](Instant time) { return endpoint_.is_revoked_or_expired(time, identity); });
   }
   if (admission_) admission_->add_peer(now, peer, identity);
 }

@@ -10,12 +10,8 @@ constexpr Duration kMaxRepetitionAge = 10min;
 // The connection passes on no report that is later.
 constexpr Duration kLastReportTimeout = 10s;
 constexpr size_t kMaxFinalReportCount = 20'000;
-// As long as the gateways count a silent subscription.
-constexpr Duration kMaxLostClientAge = 1h;
-constexpr size_t kMaxLostClientCount = 5000;
-constexpr Duration kLostClientReviewInterval = 1s;
 // An upper bound for the integers of a ForwardedReport.
-constexpr size_t kEntryOverheadBytes = 22;
+constexpr size_t kEntryOverheadBytes = 52;
 constexpr size_t kMaxBatchBytes = kMaxMessageBytes - 3;
 
 size_t get_entry_bytes(const std::string& client, Bytes message) {
@@ -33,33 +29,19 @@ void ReportForwarder::remove_client(Instant now, PeerId peer, CloseReason reason
     rejected_clients_[peer] = {state.name, {}, now};
     rejection_time_ = now;
   }
-  const bool has_ended = repeat_final_report(now, peer, state);
-  if (state.last_report.empty() || !state.is_rejected) return;
-  if (state.is_rejected(now)) return add_entry(now, peer, {state.name, {}, now});
-  if (has_ended) return;
-  if (lost_clients_.size() == kMaxLostClientCount) lost_clients_.pop_front();
-  lost_clients_.emplace_back(peer, Client{state.name, {}, now, std::move(state.is_rejected)});
+  repeat_final_report(now, peer, state);
+  if (!state.last_report.empty() && state.is_rejected && state.is_rejected(now))
+    add_entry(now, peer, {state.name, {}, now});
 }
 
-// Returns false unless the last report of `client` is final.
-bool ReportForwarder::repeat_final_report(Instant now, PeerId peer, const Client& client) {
+// Does nothing unless the last report of `client` is final.
+void ReportForwarder::repeat_final_report(Instant now, PeerId peer, const Client& client) {
   const auto report = decode_message<DeliveryReport>(client.last_report);
-  if (!report || !report->is_final) return false;
+  if (!report || !report->is_final) return;
   if (final_reports_.size() < kMaxFinalReportCount) {
     final_reports_.emplace(now + kFirstRepetitionAge,
                            std::pair{peer, Client{client.name, client.last_report, client.report_time}});
   }
-  return true;
-}
-
-void ReportForwarder::review_lost_clients(Instant now) {
-  lost_client_review_time_ = now + kLostClientReviewInterval;
-  std::erase_if(lost_clients_, [&](const auto& entry) {
-    const auto& [peer, client] = entry;
-    if (!client.is_rejected(now)) return now - client.report_time > kMaxLostClientAge;
-    add_entry(now, peer, {client.name, {}, now});
-    return true;
-  });
 }
 
 bool ReportForwarder::add_last_report(Instant now, PeerId peer, Bytes message) {
@@ -89,14 +71,14 @@ bool ReportForwarder::add_report(Instant now, PeerId peer, Bytes message) {
 void ReportForwarder::add_entry(Instant now, PeerId peer, const Client& client) {
   const size_t entry_bytes = get_entry_bytes(client.name, client.last_report);
   if (batch_bytes_ + entry_bytes > kMaxBatchBytes) flush(now);
-  batch_.reports.push_back({peer, client.name, client.report_time.time_since_epoch(), client.last_report});
+  batch_.reports.push_back(
+      {peer, client.name, client.report_time.time_since_epoch(), client.last_report, client.certificate});
   batch_bytes_ += entry_bytes;
   flush_time_ = std::min(flush_time_, now + kMaxWait);
 }
 
 Instant ReportForwarder::poll(Instant now) {
   if (!rejected_clients_.empty() && now - rejection_time_ > kLastReportTimeout) rejected_clients_.clear();
-  if (now >= lost_client_review_time_) review_lost_clients(now);
   while (!final_reports_.empty() && final_reports_.begin()->first <= now) {
     auto entry = final_reports_.extract(final_reports_.begin());
     const auto& [peer, client] = entry.mapped();

@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -21,8 +20,10 @@ class ReportForwarder {
   // `send_batch` sends its argument to every gateway of the region.
   explicit ReportForwarder(std::function<void(Bytes message)> send_batch) : send_batch_(std::move(send_batch)) {}
 
-  void add_client(PeerId peer, const std::string& name, RejectionCheck is_rejected = {}) {
-    clients_[peer] = {.name = name, .is_rejected = std::move(is_rejected)};
+  void add_client(PeerId peer, const Identity& identity, RejectionCheck is_rejected = {}) {
+    clients_[peer] = {.name = identity.name,
+                      .certificate = CertificateSummary::from_identity(identity),
+                      .is_rejected = std::move(is_rejected)};
   }
   void remove_client(Instant now, PeerId peer, CloseReason reason);
   bool has_client(PeerId peer) const { return clients_.contains(peer); }
@@ -36,12 +37,12 @@ class ReportForwarder {
     std::string name;
     Buffer last_report{};
     Instant report_time{};
+    std::optional<CertificateSummary> certificate{};
     RejectionCheck is_rejected{};
   };
 
   void add_entry(Instant now, PeerId peer, const Client& client);
-  bool repeat_final_report(Instant now, PeerId peer, const Client& client);
-  void review_lost_clients(Instant now);
+  void repeat_final_report(Instant now, PeerId peer, const Client& client);
   bool add_last_report(Instant now, PeerId peer, Bytes message);
   void flush(Instant now);
 
@@ -51,11 +52,7 @@ class ReportForwarder {
   Instant rejection_time_ = kLongAgo;                     // Of the last one.
   // By the time of their next repetition. Their senders have left, and the gateways may be restarting.
   std::multimap<Instant, std::pair<PeerId, Client>> final_reports_;
-  // Those that have left without a final report, oldest first. The gateways count them as affected while they have
-  // rights.
-  std::deque<std::pair<PeerId, Client>> lost_clients_;
-  Instant lost_client_review_time_ = kLongAgo;  // Of the next review.
-  ReportBatch batch_;                           // Until the flush, each `wait` holds the time of arrival.
+  ReportBatch batch_;  // Until the flush, each `wait` holds the time of arrival.
   size_t batch_bytes_ = 0;
   Instant flush_time_ = kNever;
 };

@@ -128,11 +128,12 @@ std::vector<Attribution::Window> Attribution::find_windows(const Record& record,
 
 // No packet is owed between the last slot of one publisher and the first slot of the next. A span that exceeds this
 // interval by no more than the error of the times lies within it, unless the subscriber has counted missed packets
-// there.
+// there, or its last release was not the publisher's last packet.
 void Attribution::add_off_air_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
                                       std::vector<Window>& windows) const {
   const bool has_report = reported != Outcome::kUnreported;
   const bool has_no_gap_packets = has_report && record.gap_packets == 0;
+  const bool has_missed_end = record.position && events_.is_before_declared_end(record.subject, *record.position);
   for (const Event& event : events_.find_events(EventKind::kOffAir, record.subject)) {
     const Duration delay = get_delay(event.start);
     Window window{event.start + delay, event.end + get_delay(event.end), {Outcome::kOffAir, &event}};
@@ -143,8 +144,15 @@ void Attribution::add_off_air_windows(const Record& record, Outcome reported, Wa
     } else if (has_no_gap_packets || (has_report && end > window.end)) {
       // A subscriber closes its span at the end of an epoch of which it has missed packets.
       const Duration min_delay = events_.find_delay_range(event.start, delay).first;
-      if (start >= find_last_packet_time(event) + min_delay - kSlotTolerance)
+      const WallTime last_slot = find_last_packet_time(event) + min_delay;
+      const bool is_within_tolerance = start >= last_slot - kSlotTolerance;
+      if (is_within_tolerance && has_missed_end) {
+        window.start = std::max(last_slot, start + 1ns);
+        if (record.state == DeliveryState::kBetweenEpochs)
+          windows.push_back({start, window.start, {Outcome::kNetwork}});
+      } else if (is_within_tolerance) {
         window.start = std::min(window.start, start);
+      }
     }
     const bool is_end_exact = has_first_packet_time(event);
     const bool is_proven_empty = record.state == DeliveryState::kVenue && record.released_packets == 0;

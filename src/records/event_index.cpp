@@ -70,6 +70,8 @@ EventIndex::EventIndex(std::span<const Record> records) {
       activity_ends_[record.subject] = std::max(activity_ends_[record.subject], record.get_end());
     } else if (record.event == EventKind::kRegionUnreachable) {
       unreachable_ends_[record.subject] = std::max(unreachable_ends_[record.subject], record.get_end());
+    } else if (record.event == EventKind::kFeedEnded && record.position) {
+      declared_ends_[{record.subject, record.position->epoch}] = record.position->end;
     }
   }
   for (size_t index = 0; index < records.size(); ++index) {
@@ -120,6 +122,11 @@ std::vector<Event> EventIndex::remove_air_time(const std::vector<Event>& off_air
     }
   }
   return parts;
+}
+
+bool EventIndex::is_before_declared_end(const std::string& feed, const StreamPosition& position) const {
+  const auto end = declared_ends_.find({feed, position.epoch});
+  return end != declared_ends_.end() && position.end < end->second;
 }
 
 std::optional<Duration> EventIndex::find_delay(WallTime time) const {

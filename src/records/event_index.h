@@ -36,6 +36,8 @@ class EventIndex {
   std::span<const Event> find_events(EventKind kind, const std::string& subject) const;
   // By start.
   std::vector<Event> list_events() const;
+  // True if a publisher has ended `feed` at a later packet of the epoch of `position`.
+  bool is_before_declared_end(const std::string& feed, const StreamPosition& position) const;
   // The network's delay at `time`, unless the records are older than that evidence.
   std::optional<Duration> find_delay(WallTime time) const;
   // The least and the greatest delay with which a subscriber may release a packet stamped at `time`. It approaches a
@@ -60,6 +62,7 @@ class EventIndex {
 
   std::multimap<WallTime, Activity> activities_;  // By start.
   WallTime last_activity_time_;
+  std::map<std::pair<std::string, EpochId>, Sequence> declared_ends_;  // By feed and epoch.
   // By region: the latest ends of its activity, and of the records that say that it is unreachable.
   std::map<std::string, WallTime> activity_ends_;
   std::map<std::string, WallTime> unreachable_ends_;

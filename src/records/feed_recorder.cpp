@@ -111,6 +111,7 @@ void FeedRecorder::record_end(const ClockReading& time, const std::string& feed,
   }
   Record declaration = writer_.create_event(EventKind::kFeedEnded, feed, end_time);
   declaration.series = get_declaration_series(feed, activity);
+  declaration.position = activity.end_position;
   writer_.extend_event(declaration, end_time, true);
   note_record(declaration);
 }

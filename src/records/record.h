@@ -81,6 +81,10 @@ struct Record {
   uint64_t released_packets = 0;
   uint64_t released_bytes = 0;
   uint64_t gap_packets = 0;
+  std::optional<CertificateSummary>
+      certificate{};  // Of a subscription's last report, unless the record is closed or final.
+  // DeliverySpan::position, or the PublisherActivity::end_position of an EventKind::kFeedEnded.
+  std::optional<StreamPosition> position{};
 
   RecordKey get_key() const { return {series, index}; }
   WallTime get_end() const { return start + duration; }
@@ -101,8 +105,18 @@ struct Record {
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
+    visit_base_fields(visit);
+    visit_extension_fields(visit);
+  }
+  // Those that the files of release 0.2.0 have.
+  template <class Visitor>
+  void visit_base_fields(Visitor& visit) {
     visit(series.client, series.id, index, status, event, state, subject, region, node, start, duration, silence,
           released_packets, released_bytes, gap_packets);
+  }
+  template <class Visitor>
+  void visit_extension_fields(Visitor& visit) {
+    visit(certificate, position);
   }
 
  private:

@@ -26,6 +26,7 @@ class RecordKeeper {
                SendToNode send);
 
   void set_config(std::shared_ptr<const NetworkConfig> config);
+  void set_revocation_check(RevocationCheck is_revoked) { subscriptions_.set_revocation_check(std::move(is_revoked)); }
   // `peer` is the name of an authenticated node.
   void receive_message(const ClockReading& time, const std::string& peer, Bytes message);
   // Call it every kReviewInterval.

@@ -48,7 +48,7 @@ struct FeedInput {
 // From an ingest to the gateways of its region, which pass it on to their leader.
 struct FeedInputs {
   static constexpr uint8_t kType = kFirstRecordMessageType + 5;
-  static constexpr size_t kMaxInputCount = 20;  // These fit a datagram. Further ones follow in other messages.
+  static constexpr size_t kMaxInputCount = 18;  // These fit a datagram. Further ones follow in other messages.
   std::string ingest;
   Instant send_time;
   std::vector<FeedInput> inputs;

@@ -17,13 +17,38 @@ constexpr size_t kPartBytes = 1 << 20;
 // The unit in which a read fails.
 constexpr size_t kPageBytes = 4096;
 
+struct StoredRecord {
+  Record record;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    record.visit_base_fields(visit);
+  }
+};
+
+// The extension fields follow the list, where a reader of release 0.2.0 ignores them. Its frames end before them.
+struct FrameBody {
+  std::vector<StoredRecord> records;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(records);
+    if constexpr (std::is_same_v<Visitor, MessageReader>) {
+      if (visit.get_remaining().empty()) return;
+    }
+    for (StoredRecord& stored : records) stored.record.visit_extension_fields(visit);
+  }
+};
+
 }  // namespace
 
 Buffer encode_records(std::span<const Record> records, uint64_t offset) {
   Buffer bytes;
   for (size_t first = 0; first < records.size(); first += kRecordsPerFrame) {
     const auto part = records.subspan(first, std::min(kRecordsPerFrame, records.size() - first));
-    append_frame(bytes, std::vector(part.begin(), part.end()), {kSalt, offset + bytes.size()});
+    FrameBody body;
+    for (const Record& record : part) body.records.push_back({record});
+    append_frame(bytes, body, {kSalt, offset + bytes.size()});
   }
   return bytes;
 }
@@ -37,12 +62,12 @@ std::pair<size_t, size_t> decode_record_frames(Bytes bytes, uint64_t offset, siz
     const std::optional<Bytes> body = find_frame_body(bytes.subspan(position), {kSalt, offset + position});
     const size_t size = body ? kFrameHeaderBytes + body->size() : 1;
     position += size;
-    auto decoded = decode_frame_body<std::vector<Record>>(body);
+    auto decoded = decode_frame_body<FrameBody>(body);
     if (!decoded) {
       damaged_size += size;
       continue;
     }
-    for (Record& record : *decoded) {
+    for (auto& [record] : decoded->records) {
       if (record.is_valid() && query.matches(record)) records.push_back(std::move(record));
     }
   }

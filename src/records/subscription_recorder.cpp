@@ -67,7 +67,7 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
   const Duration duration = span.end - span.start;
   if (record == nullptr || record->status != RecordStatus::kOpen || record->index != span.index ||
       duration < record->duration || duration > kMaxRecordDuration || subscription.peer != forwarded.peer ||
-      is_checkpoint_due(now, subscription)) {
+      record->certificate != forwarded.certificate || is_checkpoint_due(now, subscription)) {
     return false;
   }
   record->duration = duration;
@@ -75,6 +75,7 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
   record->released_packets = span.released_packets;
   record->released_bytes = span.released_bytes;
   record->gap_packets = span.gap_packets;
+  record->position = span.position;
   subscription.heard_time = now;
   subscription.record_end = record->get_end();
   return true;
@@ -121,11 +122,14 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
   subscription.peer = forwarded.peer;
   subscription.heard_time = time.now;
 
+  const bool is_renewed =
+      subscription.record != nullptr && subscription.record->certificate != forwarded.certificate && !report.is_final;
   const RecordStatus last_status = report.is_final ? RecordStatus::kFinal : RecordStatus::kOpen;
   for (const DeliverySpan& span : report.spans) {
+    const RecordStatus status = &span == &report.spans.back() ? last_status : RecordStatus::kClosed;
     const Record record{.series = series,
                         .index = span.index,
-                        .status = &span == &report.spans.back() ? last_status : RecordStatus::kClosed,
+                        .status = status,
                         .state = span.state,
                         .subject = report.feed,
                         .region = region_,
@@ -135,11 +139,13 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
                         .silence = get_gap_lead(span),
                         .released_packets = span.released_packets,
                         .released_bytes = span.released_bytes,
-                        .gap_packets = span.gap_packets};
+                        .gap_packets = span.gap_packets,
+                        .certificate = status == RecordStatus::kOpen ? forwarded.certificate : std::nullopt,
+                        .position = span.position};
     ledger_.update(record);
   }
   // Every gateway writes checkpoints, because other regions copy from any of them.
-  if (publishes_all || is_checkpoint_due(time.now, subscription)) {
+  if (publishes_all || is_renewed || is_checkpoint_due(time.now, subscription)) {
     subscription.checkpoint_time = time.now;
     ledger_.publish({series, report.spans.back().index});
   }
@@ -191,16 +197,30 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
       subscription.rejection_time.reset();
     if (!rejected_clients_.empty() && rejected_clients_.contains({series.client, subscription.edge, subscription.peer}))
       subscription.rejection_time = time.now;
+    const bool is_overdue = is_leader && time.now - subscription.heard_time > kOverdueTime;
+    if (is_overdue && !subscription.rejection_time)
+      subscription.rejection_time = find_rights_end(time, config, *subscription.record);
     // Until the timeout, its final report may be under way.
     if (subscription.rejection_time && time.now - subscription.heard_time > kSilenceTimeout) {
       abandon_rejected(time, subscription);
-    } else if (is_leader && time.now - subscription.heard_time > kOverdueTime) {
+    } else if (is_overdue) {
       review_overdue(time.now, config, subscription);
       if (subscription.record->status == RecordStatus::kSilent) silent_records.push_back(subscription.record.get());
     }
   }
   rejected_clients_.clear();
   if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
+}
+
+// An edge reports a rejection only for an open connection. The certificate in `record` outlasts that, and any restart.
+std::optional<Instant> SubscriptionRecorder::find_rights_end(const ClockReading& time, const NetworkConfig& config,
+                                                             const Record& record) const {
+  if (!record.certificate) return std::nullopt;
+  const Identity identity = record.certificate->to_identity(record.series.client);
+  if (identity.expiry <= time.wall_time) return time.now - (time.wall_time - identity.expiry);
+  if (std::ranges::count(config.revoked_serials, identity.serial) > 0 || (is_revoked_ && is_revoked_(identity)))
+    return time.now;
+  return std::nullopt;
 }
 
 // A subscription that was silent before its rejection stays affected until then.

@@ -15,6 +15,9 @@
 
 namespace feedrelay {
 
+// Returns true if a signed revocation or suspension applies to `identity`.
+using RevocationCheck = std::function<bool(const Identity& identity)>;
+
 class SubscriptionRecorder {
  public:
   // Includes several requests for the overdue report, so that ordinary loss marks nobody.
@@ -31,6 +34,7 @@ class SubscriptionRecorder {
   void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
   // This node could not have received reports until now.
   void restart_timeouts(Instant now) { listen_time_ = now; }
+  void set_revocation_check(RevocationCheck is_revoked) { is_revoked_ = std::move(is_revoked); }
 
  private:
   struct Subscription {
@@ -44,7 +48,7 @@ class SubscriptionRecorder {
     // The spans before this index have been recorded since closed_time.
     uint32_t closed_end = 0;
     Instant closed_time;
-    std::optional<Instant> rejection_time;  // When its edge closed the connection, because the rights had ended.
+    std::optional<Instant> rejection_time;  // When its rights ended, by its edge or by its certificate.
     bool is_replacement = false;            // It has ended the silence of an earlier subscription.
   };
   struct RecordLimit {
@@ -60,6 +64,8 @@ class SubscriptionRecorder {
                      const DeliveryReport& report, bool publishes_all);
   void acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription);
   void apply_changes(Instant now);
+  std::optional<Instant> find_rights_end(const ClockReading& time, const NetworkConfig& config,
+                                         const Record& record) const;
   void abandon_rejected(const ClockReading& time, const Subscription& subscription);
   void review_overdue(Instant now, const NetworkConfig& config, const Subscription& subscription);
   void abandon_silent(WallTime now, const std::vector<const Record*>& silent_records);
@@ -67,6 +73,7 @@ class SubscriptionRecorder {
   Ledger& ledger_;
   std::string region_;
   SendToNode send_;
+  RevocationCheck is_revoked_;
   absl::flat_hash_map<SeriesKey, Subscription> subscriptions_;
   uint64_t applied_change_ = 0;
   std::set<std::tuple<std::string, std::string, PeerId>>

@@ -2,9 +2,11 @@
 
 import json
 import signal
+import socket
 import time
 
 import pytest
+from live_feed import PACKET_BYTES
 from local_network import read_events, run_feedrelay, wait_until
 
 
@@ -54,6 +56,40 @@ def test_an_orderly_end_outlasts_a_restart_of_all_nodes(network, live_feed):
     wait_for_stored_text(network, b"\x09\x00\x06feed-0")
     restart_all_nodes(network)
     wait_for_feed_state(network, "off_air")
+
+
+@pytest.mark.parametrize("missed_count", [0, 3])
+def test_packets_that_are_missed_just_before_the_end_are_a_gap(network, live_feed, missed_count):
+    """The edges die before the last packets, so the subscriber never hears of them."""
+    network.start_nodes()
+    live_feed.start()
+    live_feed.wait_for_packets(250)
+    edges = [name for name, node in network.get_nodes().items() if node["role"] == "edge"]
+    live_feed.is_silent = True
+    if missed_count > 0:
+        for name in edges:
+            network.processes[name].kill()
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            for _ in range(missed_count):
+                sender.sendto(b"0" * PACKET_BYTES, (network.host, live_feed.input_port))
+                time.sleep(0.05)
+    assert network.stop_process("publisher") == 0
+    wait_until(
+        lambda: read_events(live_feed.events_path, "signal_lost"), "the subscriber has released all that it held"
+    )
+    live_feed.assert_complete()
+    assert network.stop_process("subscriber") == 0
+    released_size = live_feed.output_path.stat().st_size
+    if missed_count > 0:
+        network.start_nodes(*edges)
+        live_feed.start_subscriber()
+
+    def read_totals():
+        result = run_feedrelay("report", "--config", network.config_path, "--format", "json")
+        return json.loads(result.stdout)["clients"][0]
+
+    wait_until(lambda: read_totals()["released_bytes"] == released_size, "the report has every byte")
+    wait_until(lambda: read_totals()["gaps"] == min(missed_count, 1), "only missed packets are a gap", timeout_s=5)
 
 
 def test_a_failed_output_is_an_ongoing_gap(network, live_feed):
@@ -113,17 +149,19 @@ def test_the_totals_are_complete_after_a_revocation_while_a_gateway_is_down(netw
     wait_until(lambda: list_released_bytes(network) == [output_path.stat().st_size], "the report has every byte")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an edge that restarts forgets the clients that it has lost")
-def test_a_revocation_ends_a_silent_subscription_after_a_restart_of_its_edge(network, live_feed):
+@pytest.mark.parametrize("role", ["edge", "gateway"])
+def test_a_revocation_ends_a_silent_subscription_after_a_restart(network, live_feed, role):
     network.start_nodes()
     live_feed.start()
     profile = network.grant_profile("site", "--region", "west", "--feeds", "*")
     network.start_process("site", "subscribe", "--profile", profile, "--feed", "feed-0", "--output", "/dev/null")
     wait_until(lambda: any(list_released_bytes(network)), "the site has released packets")
-    edges = [name for name, node in network.get_nodes().items() if node["role"] == "edge"]
-    for name in ["site", *edges]:
+    wait_for_stored_text(network, b"\x04site")
+    names = [name for name, node in network.get_nodes().items() if node["role"] == role]
+    for name in ["site", *names]:
         network.stop_process(name, signal.SIGKILL)
-    network.start_nodes(*edges)
+    network.start_nodes(*names)
+    wait_for_view(network, lambda view: view["subscriptions"] == 2, "the gateway has both subscriptions")
     run_feedrelay("revoke", "--config", network.config_path, "site")
     wait_for_view(network, lambda view: view["subscriptions"] == 1, "the subscription has ended", timeout_s=8)
 

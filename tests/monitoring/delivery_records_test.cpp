@@ -171,6 +171,51 @@ TEST_F(DeliveryRecordsTest, ARevocationEndsTheGapOfACutOffSubscriberWithoutErasi
   EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["gap_seconds_by_cause"]["unreported"], 10.5, 0.8);
 }
 
+// The subscriber is cut off, its edge and gateways restart, and 30 s have passed.
+class RightsEndTest : public DeliveryRecordsTest {
+ protected:
+  void cut_off_and_restart_region(Duration validity) {
+    subscribers_[1].certificate = {.serial = 0x4000'0000'0000'00ab, .expiry = get_time().wall_time + 2s + validity};
+    run_for(2s);
+    subscribers_[1].is_reporting = false;
+    run_for(10s);
+    for (const char* node : {"b-edge", "b-gateway-0", "b-gateway-1"}) start_node(node);
+    run_for(20s);
+    EXPECT_THAT(list_outages(), ElementsAre("unreported: far"));
+  }
+  void expect_ended_gap(double expected_seconds) {
+    run_for(20s);
+    EXPECT_THAT(list_outages(), IsEmpty());
+    EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["gap_seconds"], expected_seconds + 0.5, 0.8);
+  }
+};
+
+TEST_F(RightsEndTest, AnExpiryEndsTheGapAfterRestarts) {
+  cut_off_and_restart_region(35s);
+  expect_ended_gap(35);
+}
+
+TEST_F(RightsEndTest, ARevocationEndsTheGapAfterRestarts) {
+  cut_off_and_restart_region(1h);
+  for (auto& [name, keeper] : keepers_)
+    keeper.set_revocation_check([](const Identity& identity) { return identity.name == "far"; });
+  expect_ended_gap(30);
+}
+
+TEST_F(RightsEndTest, ARevokedSerialOfTheConfigurationEndsTheGapAfterRestarts) {
+  cut_off_and_restart_region(1h);
+  const auto config = std::make_shared<NetworkConfig>(*config_);
+  config->revoked_serials = {"40000000000000ab"};
+  for (auto& [name, keeper] : keepers_) keeper.set_config(config);
+  expect_ended_gap(30);
+}
+
+TEST_F(RightsEndTest, TheExpiryOfAReplacedCertificateEndsNoGap) {
+  subscribers_[1].certificate = {.expiry = get_time().wall_time + 10s};
+  run_for(5s);
+  cut_off_and_restart_region(1h);
+}
+
 TEST_F(DeliveryRecordsTest, ARevokedSubscriptionWaitsForItsFinalReportAndHasNoGapWithoutOne) {
   subscribers_[1].is_reporting = false;
   forward_report(subscribers_[1], {});

@@ -119,6 +119,7 @@ class FaultScheduleTest : public DeliveryRecordsTest,
       if (now_ < run.time.end) continue;
       publishers_[0].state = PublisherState::kStopped;
       publishers_[0].activity.end_time = run.time.end;
+      publishers_[0].activity.end_position = StreamPosition{run.epoch, run.get_end(now_)};
     }
   }
 
@@ -211,6 +212,29 @@ TEST_P(FaultScheduleTest, EachHalfHasTheGapOfItsMissedPackets) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScheduleTest, testing::Range<uint64_t>(0, 96));
+
+// The parameter is the number of packets that a backbone cut costs at the feed's end. The subscriber never hears of
+// them.
+using ShortFinalOutageTest = FaultScheduleTest;
+
+TEST_P(ShortFinalOutageTest, IsAGapOfItsSlots) {
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(10s);
+  runs_.push_back({EpochId{1}, {now_ + 1s, now_ + 11s}});
+  const Duration outage = static_cast<int64_t>(GetParam()) * kStep;
+  fault_ = Fault::kBackbone;
+  fault_time_.start = runs_[0].time.end - outage;
+  feed_.demand.first_slot = now_;
+  run_until(runs_[0].time.end + 10s);
+  forward_report(holder_, reporter_.finish().value());
+  run_for(5s);
+  const json totals = create_report({.client = "holder"})["clients"][0];
+  ASSERT_EQ(runs_[0].count_missed_packets(true), GetParam());
+  EXPECT_EQ(totals["gaps"], outage > 0s ? 1 : 0);
+  EXPECT_NEAR(totals["gap_seconds"], to_seconds(outage), 0.2);
+}
+
+INSTANTIATE_TEST_SUITE_P(PacketCounts, ShortFinalOutageTest, testing::Values(0, 1, 4, 9));
 
 // The subscriber exits 10 s into a cut of its access link, and a later process sends what it has stored.
 class CutOffExitTest : public FaultScheduleTest {

@@ -281,11 +281,23 @@ TEST_F(GapAttributionTest, ASilentEncoderBeforeTheEndIsNotOffAir) {
   EXPECT_NEAR(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2.5, 0.3);
 }
 
-// Open bug: a subscriber that hears nothing more cannot tell this from an error of the gateways' clocks.
+// The last slot is at about 12.5 s. The other times of the last release stand for errors of the gateways' clocks.
 TEST_F(GapAttributionTest, AnOutageJustBeforeTheEndIsAGap) {
+  publishers_[0].activity.end_position = StreamPosition{EpochId{1}, 1000};
   run_break();
-  add_span(kNetwork, 12s, 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_totals(*config_)["gaps"], 1), "gaps");
+  for (const Duration release_time : {12000ms, 12500ms, 12900ms}) {
+    for (const DeliveryState state : {kNetwork, kBetweenEpochs}) {
+      for (const Sequence release_end : {999U, 1000U}) {
+        spans_.clear();
+        add_span(state, release_time, 20s);
+        spans_.back().position = StreamPosition{EpochId{1}, release_end};
+        const json totals = create_totals(*config_);
+        EXPECT_EQ(totals["gaps"], 1000 - release_end);
+        EXPECT_EQ(totals["gap_seconds_by_cause"]["network"], totals["gap_seconds"]);
+        EXPECT_LE(totals["gap_seconds"], 0.5);
+      }
+    }
+  }
 }
 
 TEST_F(GapAttributionTest, AnEpochThatTheSubscriberNeverHeardOfIsTheNetworks) {

@@ -35,6 +35,7 @@ class DeliveryRecordsTest : public testing::Test {
     DeliveryState state = DeliveryState::kDelivering;
     bool is_reporting = true;
     std::vector<DeliverySpan> closed_spans;
+    std::optional<CertificateSummary> certificate{};
   };
   struct Message {
     std::string sender;
@@ -90,7 +91,8 @@ class DeliveryRecordsTest : public testing::Test {
     forward_report(subscriber, encode_message(report));
   }
   void forward_report(const Subscriber& subscriber, const Buffer& report) {
-    const Buffer batch = encode_message(ReportBatch{{{PeerId{subscriber.id}, subscriber.client, 0s, report}}});
+    const Buffer batch =
+        encode_message(ReportBatch{{{PeerId{subscriber.id}, subscriber.client, 0s, report, subscriber.certificate}}});
     for (const char* gateway : {"-gateway-0", "-gateway-1"})
       messages_.push_back({subscriber.edge, subscriber.edge.substr(0, 1) + gateway, batch});
   }

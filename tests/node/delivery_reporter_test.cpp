@@ -49,7 +49,10 @@ class DeliveryReporterTest : public testing::Test, public OutputListener, public
     return states;
   }
   void SetUp() override {
-    forwarder_.add_client(PeerId{UINT64_MAX}, std::string(kMaxNameBytes, 'c'));
+    forwarder_.add_client(PeerId{UINT64_MAX}, {.name = std::string(kMaxNameBytes, 'c'),
+                                               .serial = "7fffffffffffffff",
+                                               .expiry = WallTime::max(),
+                                               .issue_time = WallTime::max()});
     run_for(1s, false);
     run_for(5s);
   }
@@ -289,7 +292,7 @@ TEST(ReportForwarder, RepeatsOnlyAFinalReportAfterItsSenderHasLeft) {
   const Instant start{1h};
   for (const bool is_final : {false, true}) {
     const PeerId peer{is_final ? 2U : 1U};
-    forwarder.add_client(peer, "holder");
+    forwarder.add_client(peer, {.name = "holder"});
     forwarder.add_report(start, peer, encode_message(DeliveryReport{1, "feed", 1s, is_final, {{}}}));
     forwarder.remove_client(start, peer, CloseReason::kClosedByPeer);
   }
@@ -301,24 +304,31 @@ TEST(ReportForwarder, RepeatsOnlyAFinalReportAfterItsSenderHasLeft) {
   EXPECT_GT(reports[0].wait, 10min);
 }
 
-TEST(ReportForwarder, ReportsTheEndOfALostClientsRightsOnceAndNotThatOfItsOwn) {
-  // The second reason stands for the expiry of the edge's certificate.
-  for (const CloseReason reason : {CloseReason::kClosedByPeer, CloseReason::kExpired}) {
+TEST(ReportForwarder, ReportsTheEndOfAClientsRightsOnceAndNotThatOfItsOwn) {
+  for (const bool is_client_rejected : {false, true}) {
     const Instant start{1h};
-    std::vector<Instant> rejection_times;
-    Instant now = start;
+    ptrdiff_t rejection_count = 0;
     ReportForwarder forwarder([&](Bytes message) {
       const ReportBatch batch = decode_message<ReportBatch>(message).value();
-      for (const ForwardedReport& report : batch.reports) {
-        if (report.message.empty()) rejection_times.push_back(now - report.wait);
-      }
+      rejection_count += std::ranges::count(batch.reports, Buffer{}, &ForwardedReport::message);
     });
-    forwarder.add_client(PeerId{1}, "holder", [&](Instant time) { return time >= start + 30s; });
+    forwarder.add_client(PeerId{1}, {.name = "holder"}, [&](Instant) { return is_client_rejected; });
     forwarder.add_report(start, PeerId{1}, encode_message(DeliveryReport{1, "feed", 1s, false, {{}}}));
-    forwarder.remove_client(start, PeerId{1}, reason);
-    for (; now < start + 60s; now += 100ms) forwarder.poll(now);
-    EXPECT_THAT(rejection_times, ElementsAre(start + 30s));
+    forwarder.remove_client(start, PeerId{1}, CloseReason::kExpired);
+    for (Instant now = start; now < start + 60s; now += 100ms) forwarder.poll(now);
+    EXPECT_EQ(rejection_count, is_client_rejected ? 1 : 0);
   }
+}
+
+TEST(ReportForwarder, AddsACertificateWhoseExpiryExceedsTheRangeOfTheEncoding) {
+  std::vector<ForwardedReport> reports;
+  ReportForwarder forwarder([&](Bytes batch) { reports = decode_message<ReportBatch>(batch).value().reports; });
+  forwarder.add_client(PeerId{1}, {.name = "holder", .serial = "4000000000abcdef", .expiry = WallTime::max()});
+  forwarder.add_report(Instant{1h}, PeerId{1}, encode_message(DeliveryReport{1, "feed", 1s, false, {{}}}));
+  forwarder.poll(Instant{2h});
+  const Identity identity = reports.at(0).certificate.value().to_identity("holder");
+  EXPECT_EQ(identity.serial, "4000000000abcdef");
+  EXPECT_EQ(identity.expiry.time_since_epoch(), kNever.time_since_epoch());
 }
 
 TEST(OutputLossCounter, CountsTheWorstOutputOfEachEpisode) {

@@ -37,6 +37,18 @@ class RecordFilesTest : public testing::Test {
   std::string read_error_;
 };
 
+TEST_F(RecordFilesTest, StoresTheCertificateAndThePosition) {
+  Record record = make_record(2, kNoon, 1s);
+  record.certificate = {7, kNoon - 1h, kNoon + 1h};
+  record.position = {EpochId{8}, 9};
+  append_records({make_record(1, kNoon, 1s), record});
+  const std::vector<Record> records = read_records();
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_FALSE(records[0].certificate || records[0].position);
+  EXPECT_EQ(records[1].certificate, record.certificate);
+  EXPECT_EQ(records[1].position.value().end, 9);
+}
+
 TEST_F(RecordFilesTest, ATornWriteHidesNoOtherRecord) {
   append_records({make_record(1, kNoon, 1s)});
   append_records({make_record(2, kNoon, 1s)});
