@@ -38,12 +38,10 @@ std::string compute_network_id(std::string trust_anchor) {
   return fmt::format("{:016x}", hash_text(trust_anchor));
 }
 
-Result<std::unique_ptr<FileSystem>> open_first_unlocked_directory(std::vector<fs::path> directories,
-                                                                  bool* is_disk_failure) {
+Result<std::unique_ptr<FileSystem>> open_first_unlocked_directory(std::vector<fs::path> directories) {
   std::stable_partition(directories.begin(), directories.end(), has_leftovers);
   for (const fs::path& directory : directories) {
-    Result<std::unique_ptr<FileSystem>> file_system =
-        open_posix_file_system(directory, PageCache::kUse, is_disk_failure);
+    Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(directory, PageCache::kUse);
     if (!file_system || *file_system != nullptr) return file_system;
   }
   return make_error("all {} spools in {} are in use by other publishers", kSpoolsPerFeed,
@@ -52,10 +50,9 @@ Result<std::unique_ptr<FileSystem>> open_first_unlocked_directory(std::vector<fs
 
 // A full, read-only or failing disk must not keep the feed off the air, and may recover.
 Result<std::unique_ptr<FileSystem>> open_spool_file_system(const std::vector<fs::path>& directories) {
-  bool is_disk_failure = false;
-  Result<std::unique_ptr<FileSystem>> file_system = open_first_unlocked_directory(directories, &is_disk_failure);
-  if (file_system || !is_disk_failure) return file_system;
-  return make_reopening_file_system([=] { return open_first_unlocked_directory(directories, nullptr); });
+  Result<std::unique_ptr<FileSystem>> file_system = open_first_unlocked_directory(directories);
+  if (file_system || !file_system.error().is_transient) return file_system;
+  return make_reopening_file_system([=] { return open_first_unlocked_directory(directories); });
 }
 
 std::unique_ptr<Disk> make_spool_disk(std::unique_ptr<FileSystem> file_system) {
@@ -65,9 +62,8 @@ std::unique_ptr<Disk> make_spool_disk(std::unique_ptr<FileSystem> file_system) {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_archive_disk(const fs::path& directory, bool* is_disk_failure) {
-  Result<std::unique_ptr<FileSystem>> file_system =
-      open_posix_file_system(directory, PageCache::kBypass, is_disk_failure);
+Result<std::unique_ptr<Disk>> open_archive_disk(const fs::path& directory) {
+  Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(directory, PageCache::kBypass);
   if (!file_system) return tl::unexpected(file_system.error());
   if (*file_system == nullptr) return make_error("another process is using the data directory {}", directory.string());
   return make_threaded_disk(std::move(*file_system), kArchiveReaderCount);

@@ -10,9 +10,8 @@
 
 namespace feedrelay {
 
-// Fails if another process uses `directory`. `is_disk_failure` is that of open_posix_file_system.
-Result<std::unique_ptr<Disk>> open_archive_disk(const std::filesystem::path& directory,
-                                                bool* is_disk_failure = nullptr);
+// Fails if another process uses `directory`.
+Result<std::unique_ptr<Disk>> open_archive_disk(const std::filesystem::path& directory);
 
 // The directories ROOT/NETWORK/FEED/N, so that networks, feeds and concurrent publishers can share one `root`. An empty
 // `root` stands for $XDG_STATE_HOME/feedrelay/spool, by default under ~/.local/state. `trust_anchor` identifies the

@@ -13,6 +13,9 @@ namespace feedrelay {
 
 struct Error {
   std::string message;
+  bool is_transient = false;  // The cause is a state of the host that can end without a change of the arguments.
+
+  Error add_context(std::string_view context) const { return {fmt::format("{}: {}", context, message), is_transient}; }
 };
 
 template <class Value = void>
@@ -28,6 +31,8 @@ tl::unexpected<Error> make_error(fmt::format_string<Arguments...> format, Argume
 std::string quote_text(std::string_view text);
 
 std::string describe_errno(int error = errno);
+// `context` and ": ", followed by the description of errno, which also determines Error::is_transient.
+tl::unexpected<Error> make_system_error(std::string_view context);
 // "cannot OPERATION PATH: ", followed by the description of errno.
 tl::unexpected<Error> make_file_error(std::string_view operation, const std::string& path);
 

@@ -27,13 +27,8 @@ ExitStatus run_archive_command(const ArchiveArguments& arguments) {
                           {fmt::format("node \"{}\" has the role {}; run it with `feedrelay relay`", setup->node.name,
                                        get_role_name(setup->node.role))});
   }
-  bool is_disk_failure = false;
-  Result<std::unique_ptr<Disk>> disk = open_archive_disk(arguments.data_directory, &is_disk_failure);
-  if (!disk) {
-    // A disk may recover, and the service manager does not restart after kBadUsage.
-    return report_failure(is_disk_failure ? ExitStatus::kFailure : ExitStatus::kBadUsage,
-                          {"--data-dir: " + disk.error().message});
-  }
+  Result<std::unique_ptr<Disk>> disk = open_archive_disk(arguments.data_directory);
+  if (!disk) return report_setup_failure(disk.error().add_context("--data-dir"));
   const Result<DiskIds> disk_ids = read_disk_ids(arguments.data_directory);
   if (!disk_ids) return report_failure(ExitStatus::kFailure, disk_ids.error());
   const Result<> result =

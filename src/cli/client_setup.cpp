@@ -45,7 +45,7 @@ Result<ClientSetup> ClientSetup::load(const ClientArguments& arguments) {
   const Result<Profile> profile = load_profile(arguments.profile_path);
   if (!profile) return tl::unexpected(profile.error());
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
-  if (!events) return make_error("--events: {}", events.error().message);
+  if (!events) return tl::unexpected(events.error().add_context("--events"));
   return ClientSetup{
       arguments.feeds.front(), *profile,           open_client_credentials(*profile, arguments.profile_path),
       arguments.interfaces,    std::move(*events), *admin_address};

@@ -21,6 +21,10 @@ enum class ExitStatus : int {
 
 // Logs `error` and returns `status`.
 ExitStatus report_failure(ExitStatus status, const Error& error);
+// As report_failure, with kBadUsage unless `error` is transient: the units are not restarted after that status.
+inline ExitStatus report_setup_failure(const Error& error) {
+  return report_failure(error.is_transient ? ExitStatus::kFailure : ExitStatus::kBadUsage, error);
+}
 
 // Runs once the command line is parsed and logging is set up.
 using CommandAction = std::function<ExitStatus()>;

@@ -43,7 +43,7 @@ ExitStatus run_publish(const PublishArguments& arguments) {
   Result<ClientSetup> setup = ClientSetup::load(arguments);
   const Result<InputGroupOptions> inputs =
       setup.and_then([&](const ClientSetup& loaded) { return load_input_options(arguments, loaded); });
-  if (!inputs) return report_failure(ExitStatus::kBadUsage, inputs.error());
+  if (!inputs) return report_setup_failure(inputs.error());
   const Result<std::unique_ptr<ClientNetwork>> live_network = ClientNetwork::open(setup->interfaces);
   const Result<std::unique_ptr<ClientNetwork>> bulk_network = ClientNetwork::open(setup->interfaces);
   if (!live_network || !bulk_network) {
@@ -51,8 +51,7 @@ ExitStatus run_publish(const PublishArguments& arguments) {
   }
 
   PublishSession session(*setup, *inputs, **live_network, arguments.is_standby);
-  if (const Result<> opened = session.open_inputs(); !opened)
-    return report_failure(ExitStatus::kBadUsage, opened.error());
+  if (const Result<> opened = session.open_inputs(); !opened) return report_setup_failure(opened.error());
   if (!setup->profile.archives.empty()) {
     const Result<> started = session.start_saving(**bulk_network, arguments.spool_directory,
                                                   static_cast<uint64_t>(arguments.spool_gigabytes * 1e9));

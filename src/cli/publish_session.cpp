@@ -144,7 +144,7 @@ ExitStatus PublishSession::run() {
                             write_certificate_status(setup_.credentials.get_identity(), read_wall_clock(), report);
                             if (!spool_root_.empty()) write_disk_status(spool_root_, report);
                           }});
-  if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
+  if (!admin_server) return report_setup_failure(admin_server.error());
   loop_.run();
   const ExitStatus status = finish();
   schedule_exit(kSavingTimeout, static_cast<int>(status));  // What follows waits for the spool's disk, which may hang.

@@ -76,7 +76,7 @@ ExitStatus run_receivers(ClientSetup& setup, const std::string& profile_path, Re
          write_delivery_status(receivers, report);
          write_certificate_status(setup.credentials.get_identity(), read_wall_clock(), report);
        }});
-  if (!admin_server) return report_failure(ExitStatus::kBadUsage, admin_server.error());
+  if (!admin_server) return report_setup_failure(admin_server.error());
 
   std::map<std::string, UnsentReportFiles> report_files;
   for (auto& [feed, receiver] : receivers) {
@@ -124,7 +124,7 @@ Result<std::unique_ptr<Output>> open_distinct_output(const SubscribeArguments& a
   for (size_t other = 0; checked && other < index; ++other) checked = check_distinct_outputs(urls[other], urls[index]);
   return checked.and_then([&] {
     return open_feed_output(urls[index], feed, arguments.appends_to_files).map_error([&](const Error& error) {
-      return Error{fmt::format("--output {}: {}", urls[index].to_string(), error.message)};
+      return error.add_context("--output " + urls[index].to_string());
     });
   });
 }
@@ -134,7 +134,7 @@ ExitStatus run_subscribe(const SubscribeArguments& arguments) {
   const Result<std::vector<Url>> urls = parse_outputs(arguments);
   if (!urls) return report_failure(ExitStatus::kBadUsage, urls.error());
   Result<ClientSetup> setup = ClientSetup::load(arguments);
-  if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
+  if (!setup) return report_setup_failure(setup.error());
   if (setup->profile.gateways.empty()) {
     return report_failure(
         ExitStatus::kBadUsage,
@@ -145,7 +145,7 @@ ExitStatus run_subscribe(const SubscribeArguments& arguments) {
   for (size_t index = 0; index < urls->size(); ++index) {
     const std::string& feed = arguments.feeds.size() > 1 ? arguments.feeds[index] : setup->feed;
     Result<std::unique_ptr<Output>> output = open_distinct_output(arguments, *urls, index, feed);
-    if (!output) return report_failure(ExitStatus::kBadUsage, output.error());
+    if (!output) return report_setup_failure(output.error());
     if (!receivers.contains(feed)) {
       Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(setup->interfaces);
       if (!network) return report_failure(ExitStatus::kFailure, network.error());

@@ -120,7 +120,7 @@ Result<FileDescriptor> open_for_writing(const std::string& path, int flags) {
   }
   FileDescriptor descriptor(path == "-" ? dup(STDOUT_FILENO)
                                         : open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0666));
-  if (!descriptor.is_open()) return make_error("cannot open \"{}\" for writing: {}", path, describe_errno());
+  if (!descriptor.is_open()) return make_system_error(fmt::format("cannot open \"{}\" for writing", path));
   return descriptor;
 }
 

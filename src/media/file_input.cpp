@@ -222,7 +222,7 @@ class FileInput final : public Input {
 
 Result<std::unique_ptr<Input>> open_file_input(const std::string& path, EventLoop& loop, InputListener& listener) {
   FileDescriptor descriptor = open_for_reading(path);
-  if (!descriptor.is_open()) return make_error("cannot open \"{}\": {}", path, describe_errno());
+  if (!descriptor.is_open()) return make_system_error(fmt::format("cannot open \"{}\"", path));
   if (std::error_code error; std::filesystem::is_directory(path, error))
     return make_error("\"{}\" is a directory", path);
   return std::make_unique<FileInput>(path, std::move(descriptor), loop, listener);

@@ -48,7 +48,7 @@ Result<> InputGroup::open_inputs(EventLoop& loop) {
   for (const Url& url : options_.urls) {
     Member& member = members_.emplace_back(*this, members_.size());
     Result<std::unique_ptr<Input>> input = open_input(url, loop, member);
-    if (!input) return make_error("--input {}: {}", url.to_string(), input.error().message);
+    if (!input) return tl::unexpected(input.error().add_context("--input " + url.to_string()));
     member.input = std::move(*input);
     if (options_.urls.size() > 1) member.input->allow_restart();
   }

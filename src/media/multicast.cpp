@@ -23,9 +23,9 @@ sockaddr_storage to_storage(const SocketAddress& address) {
 template <class Value>
 Result<> set_group_option(int descriptor, const SocketAddress& group, int name, const Value& value) {
   if (setsockopt(descriptor, group.is_ipv4() ? SOL_IP : SOL_IPV6, name, &value, sizeof value) == 0) return {};
-  return make_error(
-      "cannot use multicast group {}: {}; name an interface with the URL option localaddr (for RIST, miface)",
-      group.to_string(), describe_errno());
+  tl::unexpected<Error> error = make_system_error("cannot use multicast group " + group.to_string());
+  error.value().message += "; name an interface with the URL option localaddr (for RIST, miface)";
+  return error;
 }
 
 Result<> join_multicast_group(int descriptor, const SocketAddress& group, unsigned interface_index,

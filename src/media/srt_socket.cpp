@@ -28,6 +28,8 @@ Result<SocketAddress> get_srt_local_address(SRTSOCKET socket) {
 Result<> bind_srt_socket(SRTSOCKET socket, const SocketAddress& address) {
   const NativeAddress local = NativeAddress::from_address(address);
   if (srt_bind(socket, &local.generic, static_cast<int>(local.get_size())) == 0) return {};
+  srt_getlasterror(&errno);
+  if (errno == EADDRNOTAVAIL) return make_system_error("cannot bind SRT address " + address.to_string());
   return make_error("cannot bind SRT address {}: {}", address.to_string(), srt_getlasterror_str());
 }
 
@@ -42,7 +44,7 @@ Result<> bind_with_send_timeout(SRTSOCKET socket, const SocketAddress& address, 
     return {};
   }
   const FileDescriptor unused_descriptor(descriptor);
-  return make_error("cannot bind SRT address {}: {}", address.to_string(), describe_errno());
+  return make_system_error(fmt::format("cannot bind SRT address {}", address.to_string()));
 }
 
 }  // namespace feedrelay

@@ -174,7 +174,7 @@ Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminOptions options) {
                                      MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                          //
                                      MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds, MHD_OPTION_END);
   if (server->daemon_ == nullptr) {
-    return make_error("cannot listen on the admin address {}: {}", address.to_string(), describe_errno());
+    return make_system_error(fmt::format("cannot listen on the admin address {}", address.to_string()));
   }
   address.port = MHD_get_daemon_info(server->daemon_, MHD_DAEMON_INFO_BIND_PORT)->port;
   spdlog::info("serving status at {}", server->get_url());

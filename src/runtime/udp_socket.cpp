@@ -177,7 +177,7 @@ Result<UdpSocket> UdpSocket::create(const SocketAddress& address, const UdpSocke
   if (!address.is_ipv4()) set_option(descriptor, SOL_IPV6, IPV6_V6ONLY, options.is_ipv6_only ? 1 : 0);
   if (options.interface_index != 0 &&
       !set_option(descriptor, SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(options.interface_index))) {
-    return make_error("cannot bind UDP address {} to its interface: {}", address.to_string(), describe_errno());
+    return make_system_error(fmt::format("cannot bind UDP address {} to its interface", address.to_string()));
   }
   if (result.is_wildcard_ && options.reports_local_address) {
     set_option(descriptor, address.is_ipv4() ? SOL_IP : SOL_IPV6, address.is_ipv4() ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
@@ -186,7 +186,7 @@ Result<UdpSocket> UdpSocket::create(const SocketAddress& address, const UdpSocke
   if (joins_group) set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
   socklen_t size = native.get_size();
   if (bind(descriptor, &native.generic, size) != 0 || getsockname(descriptor, &native.generic, &size) != 0) {
-    return make_error("cannot bind UDP address {}: {}", address.to_string(), describe_errno());
+    return make_system_error(fmt::format("cannot bind UDP address {}", address.to_string()));
   }
   result.address_ = native.to_address();
   return result;
@@ -226,7 +226,7 @@ Result<UdpSocket> UdpSocket::open_connected(const Route& route) const {
   result->set_type_of_service(read_option(get_descriptor(), SOL_IP, IP_TOS));
   const NativeAddress remote = NativeAddress::from_address(route.remote);
   if (connect(descriptor, &remote.generic, remote.get_size()) == 0) return result;
-  return make_error("cannot connect a UDP socket to {}: {}", route.remote.to_string(), describe_errno());
+  return make_system_error(fmt::format("cannot connect a UDP socket to {}", route.remote.to_string()));
 }
 
 void UdpSocket::set_address_reuse(bool is_allowed) const {

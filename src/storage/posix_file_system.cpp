@@ -42,19 +42,12 @@ uint8_t* get_aligned_buffer() {
 // A file system without O_DIRECT refuses the flag, and buffered I/O is as correct.
 void bypass_page_cache(const Descriptor& file) { ::fcntl(file.get(), F_SETFL, O_DIRECT); }
 
-tl::unexpected<Error> make_open_error(std::string_view operation, const fs::path& path, bool* is_disk_failure) {
-  if (is_disk_failure != nullptr)
-    *is_disk_failure = errno == ENOSPC || errno == EDQUOT || errno == EROFS || errno == EIO || errno == EUCLEAN;
-  return make_file_error(operation, path);
-}
-
-Result<> create_directory_durably(const fs::path& directory, bool* is_disk_failure) {
+Result<> create_directory_durably(const fs::path& directory) {
   if (::access(directory.c_str(), F_OK) == 0) return {};
-  if (auto created = create_directory_durably(directory.parent_path(), is_disk_failure); !created) return created;
-  if (::mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST)
-    return make_open_error("create", directory, is_disk_failure);
+  if (auto created = create_directory_durably(directory.parent_path()); !created) return created;
+  if (::mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) return make_file_error("create", directory);
   const Descriptor parent(directory.parent_path(), O_RDONLY | O_DIRECTORY);
-  if (!parent || ::fsync(parent.get()) != 0) return make_open_error("sync", directory.parent_path(), is_disk_failure);
+  if (!parent || ::fsync(parent.get()) != 0) return make_file_error("sync", directory.parent_path());
   return {};
 }
 
@@ -169,18 +162,17 @@ class PosixFileSystem final : public FileSystem {
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> open_posix_file_system(const fs::path& directory, PageCache cache,
-                                                           bool* is_disk_failure) {
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const fs::path& directory, PageCache cache) {
   std::error_code error;
   const fs::path path = fs::absolute(directory, error);
   if (error) return make_error("cannot resolve the directory \"{}\": {}", directory.string(), error.message());
-  if (auto created = create_directory_durably(path, is_disk_failure); !created) return tl::unexpected(created.error());
+  if (auto created = create_directory_durably(path); !created) return tl::unexpected(created.error());
   Descriptor descriptor(path, O_RDONLY | O_DIRECTORY);
-  if (!descriptor) return make_open_error("open the directory", path, is_disk_failure);
-  if (::access(path.c_str(), W_OK) != 0) return make_open_error("write to", path, is_disk_failure);
+  if (!descriptor) return make_file_error("open the directory", path);
+  if (::access(path.c_str(), W_OK) != 0) return make_file_error("write to", path);
   if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return nullptr;
-    return make_open_error("lock", path, is_disk_failure);
+    return make_file_error("lock", path);
   }
   return std::make_unique<PosixFileSystem>(path, std::move(descriptor), cache);
 }

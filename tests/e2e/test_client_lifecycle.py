@@ -87,3 +87,16 @@ def test_a_restart_with_the_options_of_the_unit_keeps_the_recording(network):
         network.stop_process("subscriber", signal.SIGKILL)
         assert path.read_bytes().startswith(contents)
         contents = path.read_bytes()
+
+
+@pytest.mark.parametrize("command,option", [("publish", "--input"), ("subscribe", "--output")])
+@pytest.mark.parametrize("url", ["srt://127.0.0.9:7000?mode=listener", "rist://@127.0.0.9:7000"])
+def test_an_address_that_is_not_assigned_yet_gives_a_status_that_the_units_restart(network, command, option, url):
+    grant = ["--venue", "stadium"] if command == "publish" else ["--region", "west", "--feeds", "*"]
+    arguments = [command, "--profile", network.grant_profile("client", *grant), "--feed", "feed-0", option, url]
+    script = "ip link set lo up && ip address del 127.0.0.1/8 dev lo && ip address add 127.0.0.1/32 dev lo"
+    in_namespace = ["unshare", "--map-root-user", "--net", "sh", "-c", script + ' && exec "$@"', "sh"]
+    if subprocess.run([*in_namespace, "true"]).returncode != 0:
+        pytest.skip("user namespaces are unavailable")
+    result = subprocess.run([*in_namespace, FEEDRELAY, *arguments], capture_output=True, text=True, timeout=10)
+    assert (result.returncode, "Cannot assign requested address" in result.stderr) == (1, True), result.stderr
