@@ -44,6 +44,7 @@ void ScopedDeletions::add_order(const DeletionOrder& order) {
   const auto digests =
       order.payload_digests.empty() ? nullptr : std::make_shared<const std::vector<uint64_t>>(order.payload_digests);
   orders_[order.feed].push_back({{{order.scope->sequences, order.from, order.to}, digests}, *order.scope});
+  for (const EpochRange& range : order.ranges) orders_[order.feed].back().known_epochs.insert(range.epoch);
 }
 
 std::vector<DeletionRule> ScopedDeletions::find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const {
@@ -61,8 +62,8 @@ std::vector<DeletionRule> ScopedDeletions::find_rules(const StreamKey& stream, c
     const WallTime selected_end = order.to.value_or(WallTime::max());
     if (selected_end <= first_time || order.from > last_time || scope.epoch.value_or(stream.epoch) != stream.epoch)
       continue;
-    // Such an epoch may be later than the order, with a clock that was behind.
-    if (!is_clock_known && !(order.from && order.to)) continue;
+    // Such an epoch may be later than the order, with a clock that was behind, unless the archives knew it then.
+    if (!is_clock_known && !(order.from && order.to) && !order.known_epochs.contains(stream.epoch)) continue;
     const WallTime end =
         std::min(selected_end, is_clock_known ? convert_deletion_time(scope, marks) : scope.find_median_time());
     if (end > first_time && (scope.epoch || !marks.may_be_later_than(order.from, end)))

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "archive/archive_messages.h"
@@ -29,6 +30,7 @@ class ScopedDeletions {
  private:
   struct ScopedOrder : DeletionRule {
     DeletionScope scope;
+    std::set<EpochId> known_epochs;  // Those of the order's ranges.
   };
   struct CheckState {
     std::vector<DeletionRule> rules;

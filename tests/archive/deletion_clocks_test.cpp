@@ -88,6 +88,20 @@ TEST_F(DeletionClocks, ARangeWithBothTimesAppliesToASpoolAfterAReboot) {
   EXPECT_EQ(save_and_replay(), "0-99 300-399");
 }
 
+// Like a spool of release 0.2.0, it has no record of its clock, and no archive has measured that.
+TEST_F(DeletionClocks, ADeletionOfAllAppliesToTheSpoolOfAKnownEpochAfterAReboot) {
+  publisher_.has_bulk_path = false;
+  publisher_.start();
+  publish(100);
+  publisher_.is_accepted = publisher_.has_live_path = false;
+  publish(300);
+  cluster_.run_for(1s);
+  publisher_.kill();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  ++publisher_.boot_id;
+  EXPECT_EQ(save_and_replay(), "");
+}
+
 // An open bug: the spool is the same as that of ALaterSpoolWhoseClockWasBehindIsKeptAfterAReboot.
 TEST_F(DeletionClocks, ADeletionOfAllAppliesToASpoolAfterAReboot) {
   record_offline();
