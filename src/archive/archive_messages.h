@@ -203,10 +203,11 @@ struct InventoryReply {
   bool is_writable = true;
   EmbargoState embargo;
   bool is_partial = false;  // The sender has later changes, for the next request.
+  bool is_draining = false;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial);
+    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining);
   }
 };
 

@@ -271,7 +271,8 @@ void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request
   const uint64_t version = store.limit_version(request.known_version, kMaxInventoryChanges);
   channel_.send(InventoryReply{version, store.summarize_changes(request.known_version, version),
                                store.list_orders(request.known_version, version), context_.disk_ids,
-                               store.is_writable(now), context_.embargo.get_state(now), version < store.get_version()});
+                               store.is_writable(now), context_.embargo.get_state(now), version < store.get_version(),
+                               context_.replicas.is_draining()});
 }
 
 }  // namespace feedrelay

@@ -83,7 +83,7 @@ bool ReplicaSet::is_deferring(Instant now, const std::string& feed) const {
 }
 
 CopyRole ReplicaSet::get_copy_role(Instant now, const std::string& feed) const {
-  if (candidates_.front()->is_draining) return CopyRole::kDraining;
+  if (is_draining()) return CopyRole::kDraining;
   return is_replica(feed) && !is_deferring(now, feed) ? CopyRole::kReplica : CopyRole::kSpare;
 }
 
@@ -181,6 +181,7 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
   if (!peer.has_replied || peer.is_lost) tracker_.reset();
   peer.has_replied |= !reply.is_partial;
   peer.contact_time = now;
+  peer.is_draining = reply.is_draining;
   if (reply.is_writable) peer.writable_time = now;
   peer.comparison->known_version = reply.version;
   peer.comparison->request_time = reply.is_partial ? now : now + kInventoryInterval;
@@ -216,7 +217,11 @@ void ReplicaSet::update_progress(Instant now) {
   const bool have_all_replied = std::ranges::all_of(peers_, &Peer::has_replied);
   has_compared_ |= have_all_replied;
   tracker_.update(now, [this](const std::string& feed) { return is_replica(feed); });
-  const bool is_caught_up = have_all_replied && tracker_.is_caught_up();
+  // After a rejected or omitted reload, this archive does not copy the feeds of a peer that is about to be removed.
+  const bool is_config_outdated = std::ranges::any_of(peers_, [this](const Peer& peer) {
+    return peer.is_draining && !config_->find_node(peer.link.get_name())->is_draining;
+  });
+  const bool is_caught_up = have_all_replied && !is_config_outdated && tracker_.is_caught_up();
   if (!std::exchange(is_caught_up_, is_caught_up) && is_caught_up)
     spdlog::info("{}: caught up with its peers; fetched {} packets", name_, ledger_.fetched_packet_count);
 }

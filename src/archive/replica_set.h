@@ -42,6 +42,7 @@ class ReplicaSet {
   bool has_compared() const { return has_compared_; }
   // Every peer has replied, and the archive holds all packets of its feeds that it knows of, but for the newest.
   bool is_caught_up() const { return is_caught_up_; }
+  bool is_draining() const { return candidates_.front()->is_draining; }
   // Those that are connected and not replaced.
   size_t count_working_peers() const;
   std::vector<ArchivePeerStatus> describe_peers() const;
@@ -73,6 +74,7 @@ class ReplicaSet {
     std::unique_ptr<Comparison> comparison;
     DiskIds disk_ids;
     bool has_replied = false;
+    bool is_draining = false;  // By its own configuration.
     bool is_lost = false;
     bool is_replaced = false;  // It is lost, or has been unable to write for as long.
   };

@@ -114,6 +114,19 @@ TEST(CatchUp, AnArchiveThatRemainsHoldsWhatAVenueSavesThroughDrainingOnes) {
   }
 }
 
+TEST(CatchUp, AnArchiveThatDoesNotKnowThatAPeerDrainsIsNotCaughtUp) {
+  TestCluster cluster(3);
+  cluster.run_for(5s);
+  const auto config = std::make_shared<NetworkConfig>(*cluster.config);
+  config->nodes[0].is_draining = true;
+  cluster.archives[0].archive->set_config(cluster.network.get_time(), config);
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.get_status(1).is_caught_up);
+  reload_archives(cluster, [](NetworkConfig& edited) { edited.nodes[0].is_draining = true; });
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.get_status(1).is_caught_up);
+}
+
 TEST(CatchUp, TheEndOfAnEpochOnDrainingArchivesDoesNotCount) {
   TestCluster cluster(4);
   reload_archives(cluster,
