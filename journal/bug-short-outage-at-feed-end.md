@@ -8,6 +8,7 @@
 
 **Fix.** The publisher's declaration of the end has its last epoch and sequence number, and a gap's span has those of the release before it. If the span's
 is earlier in the same epoch, the span is a gap until the last slot, and for at least 1 ms. The clocks now determine only its length.
+The new end-to-end test also showed that an exit directly after `signal_lost` reported no span for that loss. The final report now has it.
 
 **Tests.** `ShortFinalOutageTest`, `AnOutageJustBeforeTheEndIsAGap`, `test_packets_that_are_missed_just_before_the_end_are_a_gap`.
 

@@ -115,6 +115,9 @@ std::vector<Buffer> DeliveryReporter::take_backlog() {
 
 void DeliveryReporter::complete_last_span() {
   add_output_losses(event_time_);
+  // The signal may have been lost since the last poll.
+  if (!has_signal_ && current_.state == DeliveryState::kDelivering && end_time_ == kNever)
+    enter_gap(event_time_, find_cause(event_time_), 0);
   if (has_pending_releases_ && current_.state != DeliveryState::kDelivering)
     start_span(first_pending_time_, DeliveryState::kDelivering);
   add_pending_releases();

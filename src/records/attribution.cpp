@@ -194,8 +194,10 @@ void Attribution::add_venue_windows(const Record& record, Outcome reported, Wall
       const WallTime last_slot = event.end + get_delay(event.end);
       if (start >= last_slot) continue;
       if (reported <= Outcome::kNetwork && !(is_silence && has_missed_packets)) {
-        windows.push_back({event.start - kDetectionTime, last_slot + kRecoveryTime, {Outcome::kVenue, &event}});
+        const Window wide_window{event.start - kDetectionTime, last_slot + kRecoveryTime, {Outcome::kVenue, &event}};
         exact_windows.push_back({first_slot, last_slot, {Outcome::kVenue, &event}});
+        const bool is_in_blackout = is_silence && reported == Outcome::kNetwork && start < first_slot - kDetectionTime;
+        windows.push_back(is_in_blackout ? exact_windows.back() : wide_window);
         if (event.region != record.region) route_regions.insert({event.region, record.region});
       } else if (first_slot < event.end) {
         // No packet of a silence is repaired after its end.

@@ -244,6 +244,16 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromAGapOfSeveralSp
   EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
 }
 
+TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatTheSubscriberLeaves) {
+  run_for(6s);
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1500ms);
+  publishers_[0].state = PublisherState::kSending;
+  run_for(20s);
+  add_span(kNetwork, 12500ms, 27s);
+  EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
+}
+
 TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
   for (int second = 0; second < 8; ++second)
     add_span(second % 2 == 0 ? kOutput : kHost, second * 1s, (second + 1) * 1s, 1);

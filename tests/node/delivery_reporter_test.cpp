@@ -286,6 +286,12 @@ TEST_F(DeliveryReporterTest, AnOutageRightAfterTheAcceptanceIsAGap) {
   EXPECT_EQ(last_report_.spans.back().state, kNetwork);
 }
 
+TEST_F(DeliveryReporterTest, TheFinalReportHasALossOfTheSignalSinceTheLastPoll) {
+  reporter_.on_signal_changed(now_, false);
+  receive_report(reporter_.finish().value());
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork));
+}
+
 TEST(ReportForwarder, RepeatsOnlyAFinalReportAfterItsSenderHasLeft) {
   std::vector<ForwardedReport> reports;
   ReportForwarder forwarder([&](Bytes batch) { reports = decode_message<ReportBatch>(batch).value().reports; });
