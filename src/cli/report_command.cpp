@@ -98,7 +98,8 @@ std::vector<const NodeConfig*> collect_records(const NetworkConfig& config, cons
     sources.insert(sources.end(), copying_archives.begin(), copying_archives.end());
   } else {
     for (const NodeConfig* archive : copying_archives)
-      spdlog::warn("no complete records from {}: it has yet to copy past days from another archive", archive->name);
+      spdlog::warn("no complete records from {}: it has yet to copy some from another archive or from a gateway",
+                   archive->name);
   }
   return sources;
 }

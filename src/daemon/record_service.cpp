@@ -21,6 +21,10 @@ constexpr size_t kMaxReportRowCount = 200;
 constexpr size_t kRecordsPerPart = 4096;
 // Further ones are dropped while the disk is slow, and are requested again.
 constexpr size_t kMaxEnvelopeCount = 1024;
+// As for RecordKeeper::is_current.
+constexpr Duration kSynchronizationTimeout = 2 * kNodeTimeout;
+// After a shorter time without a gateway, such as its restart, the records come from that gateway.
+constexpr Duration kMinCopiedOutage = 1min;
 
 ClockReading read_clocks() {
   const ClockPair clocks = read_clock_pair();
@@ -32,10 +36,10 @@ ClockReading read_clocks() {
 RecordService::RecordService(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, SendToNode send)
     : node_name_(node_name),
       role_(config->find_node(node_name)->role),
-      start_time_(read_wall_clock()),
       send_(send),
       config_(std::move(config)),
-      keeper_(node_name, config_, Random::draw_system_seed(), read_monotonic_clock(), std::move(send)) {}
+      keeper_(node_name, config_, Random::draw_system_seed(), read_monotonic_clock(), std::move(send)),
+      resume_time_(read_wall_clock()) {}
 
 void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory,
                           const Credentials& credentials) {
@@ -45,6 +49,7 @@ void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const s
         std::ranges::any_of(sample.feed_flows, [](const auto& entry) { return !entry.second.is_flowing; });
     const std::lock_guard lock(mutex_);
     keeper_.review(read_clocks(), sample.status.publishers, has_stalled_feeds, sample.status.links);
+    if (role_ == Role::kArchive) review_synchronization(read_clocks());
     monitor.set_off_air_feeds(keeper_.find_off_air_feeds(now));
     return now + RecordKeeper::kReviewInterval;
   };
@@ -84,6 +89,25 @@ void RecordService::route_envelope(const std::string& sender, ArchiveEnvelope en
   }
 }
 
+// The caller holds the mutex. The wall clock also measures a suspension of the host.
+void RecordService::review_synchronization(const ClockReading& time) {
+  if (time.wall_time - synchronized_time_ > kMinCopiedOutage && !is_serving_backup_) {
+    outage_start_ = outage_start_.value_or(synchronized_time_);
+    resume_time_ = time.wall_time;
+  }
+  if (time.now - keeper_.get_synchronized_time() <= kHeartbeatInterval) synchronized_time_ = time.wall_time;
+}
+
+// Empty unless records of the period may be missing. The caller holds the mutex.
+std::string RecordService::find_copy_problem(const RecordQuery& query) const {
+  if (!copy_problem_.empty() && query.from < resume_time_ && format_record_file_name(query.to) >= first_pending_name_)
+    return copy_problem_;
+  const bool is_isolated = role_ == Role::kArchive && !is_serving_backup_ &&
+                           read_wall_clock() - synchronized_time_ > kSynchronizationTimeout;
+  if (!is_isolated || query.to + kMaxCheckpointInterval < synchronized_time_) return "";
+  return std::string(kPendingCopyPrefix) + "a gateway";
+}
+
 // The recent records go into the ledger, from which gateways that have restarted get them.
 void RecordService::load_records() {
   Ledger ledger;
@@ -115,12 +139,18 @@ void RecordService::run_writer(const std::stop_token& stop) {
   do {
     const Instant deadline = std::min(write_time, copier.poll(read_monotonic_clock(), *config));
     const std::string source = copier.find_pending_source();
+    const bool is_serving_backup = copier.is_serving_backup();
     lock.lock();
+    is_serving_backup_ = is_serving_backup;
+    first_pending_name_ = copier.find_first_pending_name();
     copy_problem_ = source.empty() ? "" : std::string(kPendingCopyPrefix) + source;
     wakeup_.wait_for(lock, stop, deadline - read_monotonic_clock(), [this] { return !envelopes_.empty(); });
     const std::vector<ArchiveEnvelope> envelopes = std::exchange(envelopes_, {});
     config = config_;
+    if (keeper_.get_synchronized_time() != kLongAgo) copier.note_gateway_contact();
+    const std::optional<WallTime> outage_start = std::exchange(outage_start_, {});
     lock.unlock();
+    if (outage_start) copier.add_outage(*config, *outage_start, read_wall_clock());
     for (const ArchiveEnvelope& envelope : envelopes) copier.receive_envelope(read_monotonic_clock(), envelope);
     if (read_monotonic_clock() < write_time) continue;
     write_changes();
@@ -171,7 +201,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
     }
   }
   std::unique_lock lock(mutex_);
-  if (!copy_problem_.empty() && query.from < start_time_) return tl::unexpected(Error{copy_problem_});
+  if (const std::string problem = find_copy_problem(query); !problem.empty()) return tl::unexpected(Error{problem});
   std::vector<Record> recent = keeper_.get_ledger().select_records(query);
   lock.unlock();
   if (!files_) return recent;
@@ -184,7 +214,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
 BodyReader RecordService::encode_records(const RecordQuery& query) {
   const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
   std::unique_lock problem_lock(mutex_);
-  const std::string copy_problem = query.from < start_time_ ? copy_problem_ : "";
+  const std::string copy_problem = find_copy_problem(query);
   problem_lock.unlock();
   return [this, query, reader, copy_problem, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
           has_ended = false]() mutable -> std::optional<Buffer> {

@@ -39,6 +39,8 @@ class RecordService {
  private:
   Result<std::vector<Record>> select_records(const RecordQuery& query);
   void route_envelope(const std::string& sender, ArchiveEnvelope envelope);
+  void review_synchronization(const ClockReading& time);
+  std::string find_copy_problem(const RecordQuery& query) const;
   void load_records();
   void record_read_error(const Error& error);
   void run_writer(const std::stop_token& stop);
@@ -46,14 +48,18 @@ class RecordService {
 
   std::string node_name_;
   Role role_;
-  WallTime start_time_;  // A period from this time on needs no other archive's files.
   SendToNode send_;
   std::mutex mutex_;  // Guards the members before report_mutex_.
   std::shared_ptr<const NetworkConfig> config_;
   RecordKeeper keeper_;
   std::string disk_problem_;
   std::string copy_problem_;
-  std::vector<ArchiveEnvelope> envelopes_;  // For the writer's thread.
+  std::string first_pending_name_;  // Of the files that are still to be copied.
+  bool is_serving_backup_ = false;
+  WallTime resume_time_;  // Of the start, or the end of the last outage. A later period needs no other archive's files.
+  WallTime synchronized_time_ = resume_time_;  // When the ledger last had all records of a gateway.
+  std::optional<WallTime> outage_start_;       // For the writer's thread.
+  std::vector<ArchiveEnvelope> envelopes_;     // For the writer's thread.
   std::condition_variable_any wakeup_;
   std::string read_error_;   // The last one that was logged.
   std::mutex report_mutex_;  // Only one /report at a time holds its records in memory.

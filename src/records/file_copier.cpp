@@ -35,16 +35,36 @@ FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::str
       random_(seed),
       send_(std::move(send)) {
   load_progress();
-  // Older files are not restored, because an operator may have deleted them.
-  std::string newest_name(kFirstFileName);
-  for (const std::string& name : files_.list_file_names().value_or(std::vector<std::string>{})) {
-    if (name <= first_current_name_) newest_name = name;
+  std::error_code error;
+  was_current_at_start_ = sources_.empty() && fs::exists(files_.get_directory() / first_current_name_, error);
+  add_sources(config, now);
+}
+
+void FileCopier::add_outage(const NetworkConfig& config, WallTime start, WallTime now) {
+  first_current_name_ = format_record_file_name(now);
+  add_sources(config, start);
+}
+
+// The copy starts with the newest file up to `complete_time`, or with that of the day before it, which has the records
+// that were open at midnight. Older files are not restored, because an operator may have deleted them.
+void FileCopier::add_sources(const NetworkConfig& config, WallTime complete_time) {
+  const std::vector<std::string> names = files_.list_file_names().value_or(std::vector<std::string>{});
+  const auto later = std::ranges::upper_bound(names, format_record_file_name(complete_time));
+  std::string first_name = later != names.begin() ? *std::prev(later) : std::string(kFirstFileName);
+  if (const std::optional<WallTime> day = parse_record_file_name(first_name)) {
+    if (const std::string name = format_record_file_name(*day - 24h); std::ranges::binary_search(names, name))
+      first_name = name;
   }
-  if (newest_name == first_current_name_) return;
+  bool has_changed = false;
   for (const NodeConfig& node : config.nodes) {
-    if (node.role == Role::kArchive && node.name != archive_name_) sources_.try_emplace(node.name, Source{newest_name});
+    if (node.role != Role::kArchive || node.name == archive_name_) continue;
+    const auto source = sources_.find(node.name);
+    if (source != sources_.end() && source->second.file_name <= first_name) continue;
+    // A late answer to an earlier request must not match the next one.
+    sources_[node.name] = {.file_name = first_name, .request_number = static_cast<uint32_t>(random_.draw_bits())};
+    has_changed = true;
   }
-  save_progress();
+  if (has_changed) save_progress();
 }
 
 // Each line has the first file that is still to be copied, and the archive.
@@ -96,10 +116,16 @@ std::string FileCopier::find_pending_source() const {
   return "";
 }
 
-// It has files, and no gateway has sent it a record since its start.
+std::string FileCopier::find_first_pending_name() const {
+  std::string name = first_current_name_;
+  for (const auto& [archive, source] : sources_) name = std::min(name, source.file_name);
+  return name;
+}
+
 bool FileCopier::is_serving_backup() const {
+  if (has_reached_gateway_) return false;
   const std::vector<std::string> names = files_.list_file_names().value_or(std::vector<std::string>{});
-  return !names.empty() && std::ranges::count(names, first_current_name_) == 0;
+  return !names.empty() && (was_current_at_start_ || std::ranges::count(names, first_current_name_) == 0);
 }
 
 void FileCopier::receive_envelope(Instant now, const ArchiveEnvelope& envelope) {

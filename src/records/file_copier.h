@@ -12,8 +12,8 @@
 
 namespace feedrelay {
 
-// Followed by an archive's name, it ends a body of /records that may lack files of that archive.
-inline constexpr std::string_view kPendingCopyPrefix = "delivery records of past days have yet to be copied from ";
+// Followed by the name of a source, it ends a body of /records that may lack records of that source.
+inline constexpr std::string_view kPendingCopyPrefix = "delivery records have yet to be copied from ";
 
 // It reads and writes files, so call it on the thread that appends to `files`.
 class FileCopier {
@@ -28,8 +28,15 @@ class FileCopier {
   void receive_envelope(Instant now, const ArchiveEnvelope& envelope);
   // Returns the next deadline.
   Instant poll(Instant now, const NetworkConfig& config);
-  // An archive that may have files of past days which are still to be copied, or an empty string.
+  // No gateway has answered from `start` to `now`, so the files of that time are to be copied.
+  void add_outage(const NetworkConfig& config, WallTime start, WallTime now);
+  // An archive that may have files which are still to be copied, or an empty string.
   std::string find_pending_source() const;
+  // No file with an earlier name is still to be copied.
+  std::string find_first_pending_name() const;
+  void note_gateway_contact() { has_reached_gateway_ = true; }
+  // True if this archive has files, and no gateway has answered since its start.
+  bool is_serving_backup() const;
 
  private:
   struct Source {
@@ -43,7 +50,7 @@ class FileCopier {
     Instant request_time = kLongAgo;  // Of the next request.
   };
 
-  bool is_serving_backup() const;
+  void add_sources(const NetworkConfig& config, WallTime complete_time);
   void load_progress();
   void save_progress() const;
   void send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request) const;
@@ -52,7 +59,9 @@ class FileCopier {
 
   RecordFiles& files_;
   std::string archive_name_;
-  std::string first_current_name_;  // Of the day on which this archive started.
+  std::string first_current_name_;  // Of the day on which this archive started, or of its last outage.
+  bool has_reached_gateway_ = false;
+  bool was_current_at_start_ = false;  // It had a file of that day, and no pending copy.
   Random random_;
   SendFunction send_;
   std::map<std::string, Source> sources_;  // By archive.

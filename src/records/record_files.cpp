@@ -12,6 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kFileNameFormat = "%Y-%m-%d.records";
 constexpr size_t kMaxUnwrittenCountPerFile = 250'000;
 // Checkpoints repeat records, so a file is rewritten once it has doubled and grown by this much.
 constexpr uint64_t kMinCompactionGain = 4 << 20;
@@ -19,7 +20,13 @@ constexpr uint64_t kMinCompactionGain = 4 << 20;
 }  // namespace
 
 std::string format_record_file_name(WallTime time) {
-  return absl::FormatTime("%Y-%m-%d.records", absl::FromChrono(time), absl::UTCTimeZone());
+  return absl::FormatTime(kFileNameFormat, absl::FromChrono(time), absl::UTCTimeZone());
+}
+
+std::optional<WallTime> parse_record_file_name(const std::string& name) {
+  absl::Time time;
+  if (!absl::ParseTime(kFileNameFormat, name, &time, nullptr) || time < absl::UnixEpoch()) return std::nullopt;
+  return absl::ToChronoTime(time);
 }
 
 bool decode_records(Bytes bytes, const RecordQuery& query, Ledger& ledger) {

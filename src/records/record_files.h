@@ -20,6 +20,8 @@ bool merge_records(RecordReader& reader, Ledger& ledger, size_t max_count = SIZE
 
 // Of the file that has the records which start at `time`.
 std::string format_record_file_name(WallTime time);
+// The start of that file's day.
+std::optional<WallTime> parse_record_file_name(const std::string& name);
 
 class RecordFiles {
  public:

@@ -272,6 +272,12 @@ bool RecordKeeper::is_current(Instant now) const {
   });
 }
 
+Instant RecordKeeper::get_synchronized_time() const {
+  Instant time = kLongAgo;
+  for (const NodeConfig* peer : ledger_peers_) time = std::max(time, replicator_.get_synchronized_time(peer->name));
+  return time;
+}
+
 std::set<std::string> RecordKeeper::find_off_air_feeds(Instant now) const {
   std::set<std::string> feeds;
   if (self_.role == Role::kGateway) {

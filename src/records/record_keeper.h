@@ -38,6 +38,8 @@ class RecordKeeper {
   void set_loading(bool is_loading) { replicator_.set_loading(is_loading); }
   // False while a gateway's ledger may lack the records of a region that is not known to be unreachable.
   bool is_current(Instant now) const;
+  // When this node last had all records of a peer in its region.
+  Instant get_synchronized_time() const;
   std::set<std::string> find_off_air_feeds(Instant now) const;
 
  private:

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import socket
 from pathlib import Path
 
@@ -58,6 +59,20 @@ def test_an_archive_with_a_new_disk_fails_the_report_while_the_other_is_down(net
     assert archives[1] not in read_report(network, expected_status=1)["sources"]
     run_feedrelay("report", "--config", network.config_path, "--from", "now-60s", expected_status=1)
     run_feedrelay("report", "--config", network.config_path, "--from", "now")
+
+
+def test_an_archive_that_reaches_no_gateway_fails_the_report_of_that_time(network):
+    network.start_nodes()
+    archive = next(name for name, node in network.get_nodes().items() if node["role"] == "archive")
+    directory = network.directory / f"{archive}.data" / "delivery"
+    wait_until(
+        lambda: {path.suffix for path in directory.glob("*")} == {".records"}, "the archive has copied all files"
+    )
+    for name in network.get_nodes().keys() - {archive}:
+        network.stop_process(name, signal.SIGKILL)
+    wait_until(lambda: not network.fetch_admin_page(archive, "/report"), "the archive notices its isolation", 15)
+    read_report(network, expected_status=1)
+    run_feedrelay("report", "--config", network.config_path, "--to", "now-10m")
 
 
 def test_archives_that_have_yet_to_copy_from_each_other_are_complete_together(network):

@@ -148,6 +148,41 @@ TEST_F(FileCopierTest, AnOldDiskIsIncompleteOnceTheNetworkIsKnownToRun) {
   EXPECT_EQ(find_pending_source(), "b");
 }
 
+TEST_F(FileCopierTest, AnArchiveThatWasDownEarlierThatDayIsIncompleteUntilItHasCopied) {
+  append_records("a", 0, 0, 1);
+  append_records("b", 0, 0, 2);
+  for (const char* name : {"a", "c"}) start_archive(name);
+  EXPECT_EQ(find_pending_source(), "");
+  archives_.at("a")->copier.value().note_gateway_contact();
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "b");
+  start_archive("b");
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "");
+  EXPECT_EQ(count_stored_versions("a"), 2);
+}
+
+TEST_F(FileCopierTest, AnArchiveGetsTheRecordsThatWereOpenAtTheMidnightBeforeItsOutage) {
+  for (const int age : {6, 5}) append_records("a", -age, static_cast<uint64_t>(age), 1);
+  append_records("b", -6, 100, 1);
+  for (const char* name : {"a", "b"}) start_archive(name);
+  run_for(10s);
+  EXPECT_EQ(count_stored_versions("a"), 3);
+}
+
+TEST_F(FileCopierTest, ARunningArchiveGetsTheDaysOnWhichItReachedNoGateway) {
+  for (const int age : {3, 0}) append_records("a", -age, static_cast<uint64_t>(age), 1);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(10s);
+  archives_.at("a")->copier.value().note_gateway_contact();
+  append_records("b", -2, 100, 1);
+  archives_.at("a")->copier.value().add_outage(config_, kNoon - 72h, kNoon);
+  EXPECT_EQ(find_pending_source(), "b");
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "");
+  EXPECT_EQ(count_stored_versions("a"), 3);
+}
+
 TEST_F(FileCopierTest, OnlyTheNodesOfItsRoutePassOnAnEnvelope) {
   const ArchiveEnvelope envelope{"a", "b"};
   for (const char* sender : {"a", "c", "c-gateway-0", "a-gateway-0", "a-gateway-1"})
