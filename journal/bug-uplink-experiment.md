@@ -27,5 +27,8 @@ The second is `uplink-shortage.toml` with a further fall to 50 Mbit/s after 1.6 
 
 On 90 other seeds of the first column, the chosen rule reduced 16,993 missed packets in 7 seeds to 1,390 in 2.
 
-**Still open.** The edge must shed before it can tell. Policed subscriptions, which miss packets anyway, then report `uplink_saturated`
+The independent check of that rule (model-run) found that it lifted a true limit if 40% of the sites were policed during a real shortage. It now needs loss at three quarters of the
+served sites (`LossAtLessThanHalfOfTheServedSitesKeeps…`). In 32 seeds of that case, healthy subscriptions miss 2,046 packets on average: 3,040 before, and 1,885 without the rule. 64 seeds of the first column are unchanged.
+
+**Still open.** Those misses (`expected_failures/some_seeds/policed-sites-during-shortage.toml`). The edge must shed before it can tell. Policed subscriptions, which miss packets anyway, then report `uplink_saturated`
 (`expected_failures/most-sites-policed.toml`, every seed). Loss that begins at all sites and ends by itself just after a cut still confirms it.

@@ -71,7 +71,8 @@ if(NOT FEEDRELAY_SANITIZERS)
   add_seed_search_test(edge-crash-at-capacity ${regression_directory}/edge-crash-on-busy-edges.toml
                        "max_suspended_percent is")
   foreach(name all-but-one-edge-fail choked-ingest-on-narrow-venue-links healthy-sites-beside-policed-ones
-               cut-ends-on-narrow-uplink one-narrow-detour-left slow-uplinks-with-short-delay)
+               cut-ends-on-narrow-uplink one-narrow-detour-left slow-uplinks-with-short-delay
+               policed-sites-during-shortage)
     add_seed_search_test(${name} ${some_seeds_directory}/${name}.toml "packets were missed")
   endforeach()
   add_seed_search_test(archive-pauses-during-live-outage ${some_seeds_directory}/archive-pauses-during-live-outage.toml

@@ -317,7 +317,9 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
   for (const LinkSender* link : links) {
     // The peers beyond the region may all share one path.
     const bool has_own_path = policy_.is_last_hop || link->is_regional_;
-    uplink_sample_.links.emplace_back(link->loss_).site = has_own_path ? hash_site(link->connection_) : 0;
+    LinkLoss& loss = uplink_sample_.links.emplace_back(link->loss_);
+    loss.site = has_own_path ? hash_site(link->connection_) : 0;
+    loss.is_guaranteed = link->is_guaranteed_;
   }
   if (lost_count <= uplink_sample_.demand.get_bytes(kReviewInterval) / kFullPacketBytes * kCongestionLoss / 2) {
     uplink_sample_.lossy_review_count = 0;

@@ -34,6 +34,7 @@ void add_packets(LinkLoss& sum, const LinkLoss& link) {
   sum.sent_packets += link.sent_packets;
   sum.lost_packets += link.lost_packets;
   sum.reported_packets += link.reported_packets;
+  sum.is_guaranteed |= link.is_guaranteed;
 }
 
 }  // namespace
@@ -48,14 +49,21 @@ SiteLossTracker::Summary SiteLossTracker::update(Instant now, std::span<const Li
   LinkLoss total;
   LinkLoss healthy;
   std::vector<double> losses;
+  size_t guaranteed_count = 0;
+  double loss_free_count = 0;
   for (const auto& [key, site] : sites_) {
     if (!site.has_evidence(now)) continue;
     add_packets(total, site.current);
     if (site.is_weak) continue;
     add_packets(healthy, site.current);
     losses.push_back(compute_loss(site.current));
+    if (!site.current.is_guaranteed) continue;
+    ++guaranteed_count;
+    if (losses.back() < kCongestionLoss / 2) ++loss_free_count;
   }
   Summary summary;
+  if (guaranteed_count >= kMinSiteCount)
+    summary.loss_free_fraction = loss_free_count / static_cast<double>(guaranteed_count);
   if (compute_loss(total) > 0)
     summary.healthy_loss_ratio = std::clamp(compute_loss(healthy) / compute_loss(total), 0.0, 1.0);
   if (losses.size() < kMinSiteCount) return summary;

@@ -32,6 +32,8 @@ constexpr double kForeignLossNoise = 1.5;
 constexpr Duration kPolicerDetectionTime = 2s;
 constexpr double kMinPolicerLoss = 0.15;
 constexpr double kMinPolicerLossRatio = 0.6;  // Of the loss before the experiment.
+// Policers start an experiment only if three quarters of the sites have one.
+constexpr double kMaxUnpolicedFraction = 0.25;
 // The rate of an edge at its limit varies by this factor between windows.
 constexpr double kSendRateNoise = 1.1;
 // Each further experiment would shed subscriptions again.
@@ -68,6 +70,7 @@ UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vec
       std::min(sum.lost_packets / std::max(sum.reported_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
   measurement.common_loss = std::min(measurement.loss, sites.common_loss);
   measurement.has_enough_sites = sites.has_enough_sites;
+  measurement.loss_free_fraction = sites.loss_free_fraction;
   measurement.is_lasting =
       sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && 2 * affected_links >= sum.reviewed_links;
   measurement.round_trip = from_seconds(sum.round_trip_seconds / std::max(sum.reviewed_links, 1.0));
@@ -129,7 +132,7 @@ bool UplinkMeter::has_policed_sites(Instant now, const Measurement& measurement)
   const DataRate safe_rate = confirmed_rate_ > DataRate{} ? confirmed_rate_ : limit_;
   return has_shed && measurement.send_rate < safe_rate * kSendRateNoise &&
          measurement.loss > std::max(kMinPolicerLoss, *steady_load_loss_ * kMinPolicerLossRatio) &&
-         measurement.common_loss < measurement.loss / 2;
+         measurement.common_loss < measurement.loss / 2 && measurement.loss_free_fraction < kMaxUnpolicedFraction;
 }
 
 void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {

@@ -52,9 +52,10 @@ class UplinkMeter {
   struct Measurement {
     DataRate send_rate;
     DataRate demand;
-    double loss = 0;          // Without the weak sites.
-    double common_loss = 0;   // The part that most sites share.
-    bool is_lasting = false;  // An interruption is reported all at once.
+    double loss = 0;                // Without the weak sites.
+    double common_loss = 0;         // The part that most sites share.
+    double loss_free_fraction = 0;  // Of the sites that get their full rate.
+    bool is_lasting = false;        // An interruption is reported all at once.
     bool has_enough_sites = false;
     bool has_waiting_subscriptions = false;
     Duration round_trip{};

@@ -91,7 +91,8 @@ class UplinkMeterTest : public testing::Test {
       sample_.links.clear();
       for (uint64_t index = 0; index < 40; ++index) {
         const double loss = index < lossy_link_count_ ? loss_ : other_loss_;
-        sample_.links.push_back({std::max(index, first_site_link_count_ - 1), 1000, 1000 * loss, 1000});
+        sample_.links.push_back(
+            {std::max(index, first_site_link_count_ - 1), 1000, 1000 * loss, 1000, index < guaranteed_link_count_});
       }
       for (uint64_t index = 0; index < unreported_link_count_; ++index) sample_.links.push_back({100 + index, 1000});
       sample_.lossy_review_count = loss_ > 0.04 ? sample_.lossy_review_count + 1 : 0;
@@ -107,6 +108,7 @@ class UplinkMeterTest : public testing::Test {
   DataRate uplink_rate_ = kUnlimitedRate;
   double random_loss_ = 0;
   size_t lossy_link_count_ = 40;
+  size_t guaranteed_link_count_ = 0;
   double other_loss_ = 0;               // Of the remaining links.
   uint64_t first_site_link_count_ = 1;  // Every other site has one.
   uint64_t unreported_link_count_ = 0;  // In addition to the 40.
@@ -254,6 +256,19 @@ TEST_F(UplinkMeterTest, LossThatReturnsOnlyAtTheServedSitesLiftsAConfirmedLimit)
   min_limit_ = kUnlimitedRate;
   run_for(10s);
   EXPECT_EQ(min_limit_, kUnlimitedRate);
+}
+
+TEST_F(UplinkMeterTest, LossAtLessThanHalfOfTheServedSitesKeepsAConfirmedLimit) {
+  guaranteed_link_count_ = 40;
+  run_for(1s);
+  uplink_rate_ = kDemand * 0.6;
+  run_for(1s);
+  ASSERT_TRUE(meter_.is_confirmed());
+  sample_.demand = kDemand * 0.5;
+  random_loss_ = 0.35;
+  lossy_link_count_ = 18;
+  run_for(700ms);
+  EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.1);
 }
 
 TEST_F(UplinkMeterTest, AnUplinkThatBecomesSlowerAgainKeepsItsLimit) {
