@@ -10,3 +10,6 @@ the pull, so the ingest never learnt their slots, and lacked them until the enco
 **Fix.** A publisher also counts as heard if its requests say that its last packet is older than the delay.
 
 **Test.** `PublisherActivityTest.AnIngestThatHasMissedTheLastPacketsKnowsThatTheEncoderIsSilent`.
+
+**Open.** The ingest's own status still says "no signal" until the encoder resumes. The same test expects that failure. A fix needs the last packet's
+timestamp in the heartbeat, and has not been tried.
