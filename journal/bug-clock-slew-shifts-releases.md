@@ -1,4 +1,4 @@
-# A slewed or suspended clock shifted releases permanently
+# A slewed or suspended clock shifts releases permanently (open)
 
 **Found by** the independent core test (model-run).
 
@@ -6,10 +6,14 @@
 
 **Cause.** A window's round trip is the sum of its minima in both directions. They came from before and after the shift, and the false minimum stayed for the life of the connection.
 
-**Fix.** A path saves its state while its windows are equal. A later window with that round trip and another midpoint shows a shift, and restores the state.
-Only the saved round trip is passed on, because `SourceClock` keeps a minimum too.
+**Tried, and undone** (`a188bdc`). A path saved its state while its windows were equal, and restored it after a window with that round trip and another midpoint.
+Releases recovered about 7 s after the shift. But the independent network test (model-run) found two new permanent shifts of 25 to 53 ms, with correct clocks:
 
-**Test.** `ClockEstimatorShiftTest.RecoversFromASlewOrASuspend`.
+| Trigger | Cause |
+|---|---|
+| A shorter route, and then a temporary delay of the other direction | The samples are those of a clock shift |
+| A shorter route with 8 ms of jitter | Only the saved round trip was passed on, since `SourceClock` keeps a minimum too. That followed the later small changes as drift |
 
-**Still open.** Releases are off until a whole window has followed the shift (`KnownFailureFollowsAFastSlewAtOnce`). Deciding sooner would take a shorter route with a brief queue in the other
-direction for a shift. A connection has no saved state in its first 6 s. `CLOCK_MONOTONIC_RAW` would avoid slews but not suspends, and was not tried.
+A next attempt needs evidence beyond the samples, such as `CLOCK_MONOTONIC_RAW` and `CLOCK_BOOTTIME` on the affected host.
+
+**Test.** `ClockEstimatorShiftTest.KnownFailureRecoversFromAFastSlew`.

@@ -43,28 +43,6 @@ bool ClockEstimator::Minima::is_steady() const {
   return has_enough_samples() && steady_count >= std::max(kMinSteadyCount, sample_count * 3 / 4);
 }
 
-bool ClockEstimator::PathWindows::undo_clock_shift() {
-  if (!stable_state || !current.has_enough_samples() || best_round_trip >= stable_state->best_round_trip) return false;
-  const Duration shift = std::chrono::abs(current.get_midpoint() - stable_state->minima.get_midpoint());
-  // A route or a queue changes the round trip by at least twice the shift.
-  if (shift < kMaxWindowDrift ||
-      std::chrono::abs(current.get_round_trip() - stable_state->minima.get_round_trip()) > shift / 2)
-    return false;
-  best_round_trip = stable_state->best_round_trip;
-  symmetric_round_trip = stable_state->symmetric_round_trip;
-  asymmetry = stable_state->asymmetry;
-  return true;
-}
-
-void ClockEstimator::PathWindows::save_stable_state() {
-  const bool is_stable = current.has_enough_samples() && previous.has_enough_samples() &&
-                         std::chrono::abs(current.inbound - previous.inbound) < kMaxWindowDrift &&
-                         std::chrono::abs(current.outbound - previous.outbound) < kMaxWindowDrift;
-  // An outbound sample is repeated until the next echo, so two windows in a row can mix both sides of one shift.
-  if ((std::exchange(was_stable, is_stable) || !stable_state) && is_stable)
-    stable_state = {current, best_round_trip, symmetric_round_trip, asymmetry};
-}
-
 void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound, bool is_lossy) {
   if (now >= window_end_) {
     close_window();
@@ -117,10 +95,7 @@ Duration ClockEstimator::select_offset(Duration host_offset) const {
 
 Duration ClockEstimator::get_round_trip() const {
   Duration round_trip = kNoSample;
-  // SourceClock keeps the minimum, so it must not get a value that undo_clock_shift may withdraw.
-  for (const PathWindows& path : paths_)
-    round_trip =
-        std::min(round_trip, path.stable_state ? path.stable_state->symmetric_round_trip : path.symmetric_round_trip);
+  for (const PathWindows& path : paths_) round_trip = std::min(round_trip, path.symmetric_round_trip);
   return std::clamp<Duration>(round_trip, 0s, 1h);
 }
 
@@ -140,15 +115,7 @@ void ClockEstimator::close_window() {
     if (*offset_ > lower && *offset_ < upper && std::chrono::abs(drift) < kMaxWindowDrift)
       offset_ = std::clamp(*offset_ + drift, lower, upper);
   }
-  for (PathWindows& path : paths_) {
-    if (path.undo_clock_shift()) {
-      if (&path == &best) offset_ = path.current.get_midpoint() - path.asymmetry;
-      // The window may include the end of the shift.
-      path.current = {};
-    }
-    path.save_stable_state();
-    path.previous = std::exchange(path.current, {});
-  }
+  for (PathWindows& path : paths_) path.previous = std::exchange(path.current, {});
 }
 
 }  // namespace feedrelay

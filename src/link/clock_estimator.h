@@ -16,9 +16,6 @@ namespace feedrelay {
 //
 // A round trip gets shorter because a queue has drained, or because one direction has a new route. It was no queue if
 // the round trip was steady before, or if another path still confirms the estimate. The path then keeps its asymmetry.
-//
-// A clock that is slewed or suspended shortens one direction as much as it lengthens the other. The minima from before
-// and after that add up to a round trip that never existed, so the path returns to what it knew before.
 class ClockEstimator {
  public:
   // `inbound` is the local arrival time of a message minus the peer's send time; `outbound` is the same for a message
@@ -52,25 +49,13 @@ class ClockEstimator {
     Duration get_round_trip() const { return inbound + outbound; }
     Duration get_midpoint() const { return (inbound - outbound) / 2; }
   };
-  // The state of a path after the last window whose minima equalled its predecessor's, but for drift.
-  struct StableState {
-    Minima minima;
-    Duration best_round_trip{};
-    Duration symmetric_round_trip{};
-    Duration asymmetry{};
-  };
   struct PathWindows {
     Minima current;
     Minima previous;
     Duration best_round_trip = kNever.time_since_epoch();
     Duration symmetric_round_trip = kNever.time_since_epoch();  // best_round_trip, until a route has changed.
     Duration asymmetry{};                                       // The midpoint at best_round_trip minus the offset.
-    std::optional<StableState> stable_state;
-    bool was_stable = false;  // At the end of the previous window.
 
-    // Both at the end of a window. The first returns true if it has restored `stable_state`.
-    bool undo_clock_shift();
-    void save_stable_state();
     Duration get_lower_bound() const { return best_round_trip / 2 - current.outbound - asymmetry; }
     Duration get_upper_bound() const { return current.inbound - best_round_trip / 2 - asymmetry; }
   };
