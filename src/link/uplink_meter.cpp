@@ -28,7 +28,8 @@ constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
 constexpr double kForeignLossNoise = 1.5;
-// Loss shows policers if it returns within this time of a cut, and reaches both of these.
+// Loss shows policers if it returns within this time of a limit's first cut, and reaches both of these. A limit that is
+// older has carried the served sites at their full rate.
 constexpr Duration kPolicerDetectionTime = 2s;
 constexpr double kMinPolicerLoss = 0.15;
 constexpr double kMinPolicerLossRatio = 0.6;  // Of the loss before the experiment.
@@ -127,7 +128,7 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
 // A cut slows every link, so it also ends the loss at policers. Shedding then gives some links their full rate again.
 // On a full uplink they lose nothing, and one that has become slower still loses packets on all links.
 bool UplinkMeter::has_policed_sites(Instant now, const Measurement& measurement) const {
-  if (!steady_load_loss_ || !is_confirmed() || now - cut_time_ >= kPolicerDetectionTime) return false;
+  if (!steady_load_loss_ || !is_confirmed() || now - first_cut_time_ >= kPolicerDetectionTime) return false;
   const bool has_shed = measurement.demand > DataRate{} && measurement.demand <= limit_;
   const DataRate safe_rate = confirmed_rate_ > DataRate{} ? confirmed_rate_ : limit_;
   return has_shed && measurement.send_rate < safe_rate * kSendRateNoise &&
@@ -138,8 +139,10 @@ bool UplinkMeter::has_policed_sites(Instant now, const Measurement& measurement)
 void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   const DataRate delivery_rate = measurement.get_delivery_rate();
   spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss, measurement.send_rate.to_mbps());
-  if (limit_ >= kUnlimitedRate)
+  if (limit_ >= kUnlimitedRate) {
+    first_cut_time_ = now;
     steady_load_loss_ = measurement.demand <= loss_free_rates_[0] ? std::optional(measurement.loss) : std::nullopt;
+  }
   max_loss_ = std::max(measurement.loss, cut_count_ > 0 ? max_loss_ : 0);
   has_responded_ = measurement.loss < max_loss_ / 2 && !has_recent_foreign_loss(now);
   // Loss is reported late, so the first measurement is too low for a comparison.

@@ -79,6 +79,7 @@ class UplinkMeter {
   bool has_common_loss_ = false;
   // The loss that began the current limit, unless it followed a rise of the load, which points to the uplink.
   std::optional<double> steady_load_loss_;
+  Instant first_cut_time_ = kLongAgo;  // Of the current limit.
   // In the current experiment.
   double max_loss_ = 0;
   DataRate delivery_rate_;      // After the previous cut. 0 if that is unknown.

@@ -271,6 +271,18 @@ TEST_F(UplinkMeterTest, LossAtLessThanHalfOfTheServedSitesKeepsAConfirmedLimit) 
   EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.1);
 }
 
+TEST_F(UplinkMeterTest, UnevenLossLiftsNoLimitThatHasStoodForSeconds) {
+  run_for(1s);
+  uplink_rate_ = kDemand * 0.6;
+  run_for(4s);
+  ASSERT_TRUE(meter_.is_confirmed());
+  sample_.demand = kDemand * 0.2;
+  random_loss_ = 0.35;
+  lossy_link_count_ = 22;
+  run_for(1s);
+  EXPECT_LT(meter_.get_limit(), kUnlimitedRate);
+}
+
 TEST_F(UplinkMeterTest, AnUplinkThatBecomesSlowerAgainKeepsItsLimit) {
   run_for(1s);
   uplink_rate_ = kDemand * 0.6;
