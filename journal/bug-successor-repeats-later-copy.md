@@ -10,11 +10,15 @@
 that among the predecessor's packets, and answers how far it is from their end. A match holds until a probe fails, or for good after three. An input that begins
 with an earlier epoch's first payload is a file that is published again, and a stream whose last position recurs is a loop. Neither matches.
 
+The independent check of this fix (model-run) found a regression. After a pause the ingest held less than one period of a 2 s loop, so a restarted publisher
+discarded the rest of a pass. A match now counts only if the held packets span its lag. It also found that a returning predecessor repeated a copy that was over
+1 s later, so the successor now dates its first packet back by the lag (`AReplacedPublisherEndsBeforeTheFirstPayloadOfALaterCopy`).
+
 Comparing the predecessor's checkpoints was rejected: they are 250 ms apart, so every restart would wait that long.
 
 **Tests.** `LaterCopyHandoverTest`, `HandoverTest.ASuccessorWithAMuchLaterCopyRepeatsNoPayload` and `HandoverTest.*IsNoLaterCopy`.
 
 **Cost.** A successor that is accepted within one delay waits for one more round trip, at most a tenth of the delay. The ingest decrypts up to 8,400 packets once.
 
-**Still open.** A copy whose first payloads the ingests no longer hold at the acceptance: `ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload` is expected
+**Still open.** A copy whose lag exceeds what the ingests still hold at the acceptance: `ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload` is expected
 to fail. That needs fingerprints of every packet beyond its slot, and so a decryption of all feeds at all times. A standby recognizes such a copy.

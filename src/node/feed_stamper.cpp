@@ -204,6 +204,8 @@ void FeedStamper::stamp_after_predecessor(Instant now, const InputHistory& histo
   live_start_time_ = last.time - kMaxBackdating;
   const Instant first_time = first != history.end() ? first->arrival_time - 1ns : last.time;
   stamp_history(now, history, first, std::max(first_time, live_start_time_), true);
+  // A predecessor that returns looks for this packet in its own, earlier input.
+  if (first_packet_) first_packet_->time -= last.copy_lag;
 }
 
 std::optional<LastPacket> FeedStamper::end_before_successor(Instant now, const BoundaryPayload& first) {

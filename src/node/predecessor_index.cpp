@@ -29,6 +29,12 @@ bool PredecessorIndex::is_unique(uint64_t fingerprint) const {
   return std::ranges::count(entries_, fingerprint, &Entry::fingerprint) == 1;
 }
 
+bool PredecessorIndex::spans_duration(Duration duration) const {
+  return !entries_.empty() && entries_.front().timestamp >= WallTime{} &&
+         entries_.back().timestamp >= entries_.front().timestamp &&
+         entries_.back().timestamp - entries_.front().timestamp >= duration;
+}
+
 std::optional<WallTime> PredecessorIndex::find_timestamp(uint64_t fingerprint) const {
   if (!is_unique(fingerprint) || !is_unique(entries_.back().fingerprint)) return {};
   return std::ranges::find(entries_, fingerprint, &Entry::fingerprint)->timestamp;

@@ -15,6 +15,8 @@ class PredecessorIndex {
 
   // Of the only packet that has `fingerprint`. Empty also in a stream that loops: its next pass is no copy.
   std::optional<WallTime> find_timestamp(uint64_t fingerprint) const;
+  // From the first packet to the last one. A loop with a longer period is not recognized.
+  bool spans_duration(Duration duration) const;
 
  private:
   struct Entry {

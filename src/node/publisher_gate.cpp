@@ -17,6 +17,9 @@ constexpr Duration kInFlightAllowance = 200ms;
 // The same for what another ingest has heard, and reports through a gateway.
 constexpr Duration kReportAllowance = 1s;
 
+// Of a copy's measured lag, by the jitter of inputs and links.
+constexpr Duration kMaxLagError = 100ms;
+
 // An accepted publisher answers a pull within this time.
 constexpr Duration kSignalTimeout = 2s;
 
@@ -70,7 +73,8 @@ class PublisherGate::Session final : public ConnectionHandler {
   }
 
   // Returns ProbeResult::time_to_end. An input that begins like the predecessor's is the same file again, and no copy.
-  std::optional<Duration> search_probe(const InputProbe& probe, const std::optional<LastPacket>& last) {
+  std::optional<Duration> search_probe(const InputProbe& probe, Instant local_time,
+                                       const std::optional<LastPacket>& last) {
     if (!last || gate_.views_.get_succession(request.feed).has_first_payload(probe.first_payload_hash)) return {};
     if (!predecessor_index_) {
       const Feed* const feed = gate_.views_.find_feed(request.feed);
@@ -81,7 +85,10 @@ class PublisherGate::Session final : public ConnectionHandler {
     const std::optional<WallTime> timestamp = predecessor_index_->find_timestamp(probe.fingerprint);
     // Both timestamps come from a publisher.
     if (!timestamp || *timestamp < WallTime{} || *timestamp > last->position.timestamp) return {};
-    return last->position.timestamp - *timestamp;
+    const Duration time_to_end = std::min(last->position.timestamp - *timestamp, kMaxInputLag);
+    // The next pass of a loop looks like a copy that is later by its period, so the index has to rule that period out.
+    const Duration copy_lag = local_time + time_to_end - last->time;
+    return predecessor_index_->spans_duration(copy_lag + kMaxLagError) ? std::optional(time_to_end) : std::nullopt;
   }
 
   void on_message(Instant now, size_t path_index, Bytes message) override {
@@ -142,7 +149,10 @@ class PublisherGate::Session final : public ConnectionHandler {
         reply.drained_end = drained->second;
       reply.view = {.has_standby = reply.view.has_standby};
       if (new_request->probe)
-        reply.probe_result = {new_request->probe->time, search_probe(*new_request->probe, reply.predecessor)};
+        reply.probe_result = {
+            new_request->probe->time,
+            search_probe(*new_request->probe, to_local_time(new_request->probe->time, new_request->send_time, now),
+                         reply.predecessor)};
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
     } else if (reply.view.active) {
       reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);

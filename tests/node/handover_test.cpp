@@ -199,7 +199,7 @@ class LaterCopyHandoverTest : public HandoverTest, public testing::WithParamInte
 INSTANTIATE_TEST_SUITE_P(Inputs, LaterCopyHandoverTest,
                          testing::Values(LaterCopy{300ms, 0ms}, LaterCopy{1s, -120ms}, LaterCopy{1s, 0ms, 40},
                                          LaterCopy{1s, 400ms}, LaterCopy{1s, 950ms}, LaterCopy{1500ms, 100ms},
-                                         LaterCopy{2s, 1s}));
+                                         LaterCopy{1300ms, 1s}));
 
 TEST_P(LaterCopyHandoverTest, ContinuesAfterAStoppedPublisher) {
   expect_seamless_handover([this] { finish_publisher(main_); });
@@ -227,6 +227,18 @@ TEST_F(HandoverTest, TheNextPassOfALoopIsNoLaterCopy) {
   start_publisher(spare_);
   encode_for(4s);
   expect_whole_stream();
+}
+
+// The ingests hold less than one period at the acceptance.
+TEST_F(HandoverTest, TheNextPassOfALoopAfterAPauseIsNoLaterCopy) {
+  main_.encoder.get_payload = spare_.encoder.get_payload = [](uint64_t number) { return number % 400; };
+  encode_for(4s);
+  finish_publisher(main_);
+  encode_for(900ms);
+  start_publisher(spare_);
+  encode_for(4s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(releases_.size(), 800 + 800);
 }
 
 TEST_F(HandoverTest, AnotherStreamWithAFewEqualPayloadsIsNoLaterCopy) {
@@ -328,6 +340,14 @@ TEST_F(OutageTest, AReplacedPublisherRepairsWhatPrecedesItsSuccessorBeforeItIsRe
   EXPECT_EQ(main_.verdict.reason, "feed_in_use");
   expect_whole_stream();
   expect_one_rtp_sequence_per_payload();
+}
+
+TEST_F(OutageTest, AReplacedPublisherEndsBeforeTheFirstPayloadOfALaterCopy) {
+  spare_.encoder.latency_packets = 300;
+  start_publisher(spare_);
+  encode_for(2s);
+  restore_main();
+  expect_whole_stream(1520ms);
 }
 
 TEST_F(OutageTest, APublisherThatReturnsAfterItsSuccessorHasFinishedDoesNotHideIt) {
