@@ -25,4 +25,5 @@ On real processes, 2,700 subscriptions that needed about 3.3 cores were limited 
 **Cost.** At the default delay, the crash of an edge that is late is noticed after 0.8 s, and not 0.3 s. A subscriber that it has shed and sends nothing notices it after up to 3.3 s.
 
 **Still open.** The first cuts are too deep, because they are measured while the edge tells the shed subscribers and denies their moves. In those real runs, delivery fell to 5% for 3 s.
-With 30% of the CPU time, the messages of the waiting subscribers still take all of it.
+With 30% of the CPU time, the messages of the waiting subscribers still take all of it. So they do on real edges that need 3.5% of a core and are throttled to 65% of that,
+as the independent check of this fix (model-run) found.
