@@ -328,6 +328,8 @@ void FeedStamper::step_clock(Instant now, Duration step) {
   } else {
     // Nothing has left the host. The saver corrects the spooled packets, and those in memory must not air.
     for (auto& [id, record] : publication_->epochs) record.timestamp_correction += step;
+    // Replay omits a packet that did not air if another epoch aired at its timestamp.
+    if (epoch_.get_first_arrival_time() != kLongAgo) last_arrival_time_ += 1ns;
     feed_ = Feed(options_.feed, feed_.get_parameters());
   }
   start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end()), epoch_.get_clock_offset() + step,

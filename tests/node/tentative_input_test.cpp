@@ -63,5 +63,17 @@ TEST_F(TentativeInputTest, HeldInputIsWrittenAheadBeforeTheClockIsConfirmedAndGe
   EXPECT_EQ(publication_->epochs.at(ahead_.at(0).epoch).timestamp_correction, 1h);
 }
 
+// Otherwise replay takes the last packets that did not air for a rival of the epoch that did.
+TEST_F(TentativeInputTest, TheEpochAfterTheFirstCorrectionSharesNoTimestampWithThePreviousOne) {
+  network_.run_for(600ms);
+  const Instant arrival_time = network_.get_time();
+  add_input();
+  for (const char* name : {"first", "second"})
+    publication_->clock.add_sample(arrival_time, name, arrival_time, publisher_.get_timestamp(arrival_time) + 1h);
+  network_.run_for(100ms);
+  ASSERT_TRUE(publisher_.add_input(network_.get_time(), {arrival_time, payload_}));
+  EXPECT_GT(published_.at(1).timestamp, published_.at(0).timestamp + 1h);
+}
+
 }  // namespace
 }  // namespace feedrelay
