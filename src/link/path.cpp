@@ -28,6 +28,8 @@ constexpr double kMinExpectedLossCount = 6;
 // A capacity of this multiple of the demand is enough for any catch-up.
 constexpr double kRecoveredFactor = 2.6;
 
+constexpr Duration kMinExcessiveQueueDelay = 1s;
+
 // The path is left for any better one.
 constexpr double kUnhealthyLoss = 0.16;
 
@@ -177,6 +179,10 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   lossy_since_ = is_recently_lossy() ? std::min(lossy_since_, now) : kNever;
   has_lasting_loss_ =
       has_overflowed() && (has_lasting_loss_ || now - lossy_since_ > round_trip_ + kRecentLossWindow * 3 / 2);
+  // A clock that has jumped shows a queue too, but no long round trip.
+  const Duration confirmed_queue_delay = std::min(queue_delay, round_trip_);
+  const Duration max_queue_delay = std::max(load.margin, kMinExcessiveQueueDelay);
+  has_excessive_queue_ = confirmed_queue_delay > (has_excessive_queue_ ? max_queue_delay / 2 : max_queue_delay);
   if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
     capacity_change_time_ = now;

@@ -10,6 +10,7 @@ namespace {
 // The rate, as a multiple of the demand, that a link may always use: enough for the repairs of a healthy path and for
 // slow catch-up. Below it, even damaged paths take load.
 constexpr double kMinimumRateFactor = 1.15;
+constexpr double kDrainingRateFactor = 0.5;
 // Healthy paths take load until together they offer this multiple.
 constexpr double kComfortableRateFactor = 2.2;
 // A path that has not carried the demand yet gets this multiple of it, less what the slower paths are known to carry,
@@ -139,6 +140,11 @@ void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
   is_narrow_ = shared_rate < (load.demand + other_demand_) * kComfortableRateFactor;
   has_configured_capacity_ = shared_rate >= load.demand + other_demand_;
   is_degraded_ = total_capacity < load.demand || !has_configured_capacity_ || get_tier(get_best_path().get_state()) > 1;
+  // At the minimum, the links of a site would keep that queue, and deliver nothing in time.
+  if (ranking_.size() == 1 && get_best_path().has_excessive_queue() && load.demand > DataRate{}) {
+    rates_[ranking_.front()] = std::min(get_rate_limit(ranking_.front()), load.demand * kDrainingRateFactor);
+    return;
+  }
   // Raises the estimated capacities towards the minimum. A path at its configured limit leaves the rest to the others.
   for (size_t round = 0; round < active_count_ && total < minimum; ++round) {
     DataRate adjustable;

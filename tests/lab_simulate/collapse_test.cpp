@@ -1,4 +1,6 @@
 // Lateness and silence raise a tier's work by a bounded factor, and the excess ends with its cause.
+#include <numeric>
+
 #include "lab/simulate/world.h"
 #include "tests/lab_simulate/test_simulation.h"
 
@@ -119,6 +121,16 @@ TEST(CollapseTest, SuspendedSubscriptionsLeaveTheEdgesTimeToServeTheOthers) {
   expect_pass(report);
   EXPECT_GT(report["packets"]["suspended"], 0);
   EXPECT_LT(report["packets"]["suspended"].get<double>(), 0.4 * report["packets"]["owed"].get<double>());
+}
+
+// The shortage ends at 11 s.
+TEST(CollapseTest, ASiteDrainsAQueueThatIsLongerThanTheDelay) {
+  Scenario scenario = load_scenario("tests/lab_simulate/expected_failures/site-stays-behind.toml").value();
+  scenario.duration = 36s;
+  const Plan plan = make_plan(scenario);
+  const auto counts = Simulation(plan).finish()["on_time_by_second"].get<std::vector<double>>();
+  ASSERT_GE(counts.size(), 35);
+  EXPECT_GT(std::accumulate(counts.begin() + 30, counts.begin() + 35, 0.0) / 5, 0.7 * counts[5]);
 }
 
 }  // namespace

@@ -1,0 +1,18 @@
+# A site stayed behind a queue that was longer than the delay
+
+**Found by** the audit of the known issues (model-run), in the simulator.
+
+**How it showed.** After a shortage of 5 s on an access link with a queue of 3 s, a site with eight feeds received nothing on time for half a minute and more, although the link had 1.29 times their rate.
+
+**Cause.** A congested link could always send 1.15 times its feeds' rate. With headers and the subscribers' searches, that filled the access link, so the queue never drained.
+
+**Fix.** A link whose only path queues for longer than the packets' margin sends half of their rate, until half of that queue has gone.
+
+| Of 18 seeds, those with 95% of the packets on time | Before | After |
+|---|---|---|
+| 19 to 24 s after the shortage | 2 | 17 |
+| 28 to 33 s after it | 8 | 17 |
+
+**Test.** `CollapseTest.ASiteDrainsAQueue…`.
+
+**Still open.** The reports that show the queue are as late as its packets, and new links start behind it without measuring it. So the site misses packets for about 20 s (`expected_failures/site-stays-behind.toml`).
