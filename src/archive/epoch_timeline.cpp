@@ -180,7 +180,15 @@ RangeSet EpochTimeline::get_air_time(EpochId epoch) const {
 
 RangeSet EpochTimeline::get_rival_air_time(EpochId epoch) const {
   const Entry& entry = entries_.at(epoch);
-  const RangeSet times = clip_ranges(air_time_, AirTime::make_range(entry.get_start_time(), entry.get_end_time()));
+  const SequenceRange bounds = AirTime::make_range(entry.get_start_time(), entry.get_end_time());
+  RangeSet times = clip_ranges(air_time_, bounds);
+  // Consecutive packets can have equal timestamps, so air time that starts at the last timestamp follows this epoch.
+  const Sequence last_position = bounds.end - 1;
+  if (!air_time_.contains(last_position - 1)) times.remove(SequenceRange{last_position, bounds.end});
+  // A predecessor's air time can extend past its last packet, but none of its packets overlaps this epoch.
+  if (const std::optional<EpochMarks>& marks = entry.epoch->knowledge.marks;
+      marks && marks->predecessor && entries_.contains(*marks->predecessor))
+    times.remove(entries_.at(*marks->predecessor).air_time);
   return shift_ranges(times.get_difference(entry.air_time), -entry.shift);
 }
 
