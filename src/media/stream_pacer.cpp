@@ -1,6 +1,7 @@
 #include "media/stream_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace feedrelay {
 namespace {
@@ -49,6 +50,8 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
   }
   const Duration interval = get_pcr_interval(previous_pcr_.value_or(*pcr), *pcr);
   if (is_continuous(interval)) {
+    is_restart_pending_ = false;
+    ideal_time_ -= restart_shift_;
     const Duration duration = std::max(interval - duration_since_pcr_, Duration{});
     // The PCR corrects an estimate that was too long, and the following chunks catch up.
     if (duration_since_pcr_ > interval) ideal_time_ -= duration_since_pcr_ - interval;
@@ -63,6 +66,7 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
   } else {
     flush(now, output);
   }
+  restart_shift_ = {};
   previous_pcr_ = pcr;
   previous_step_ = interval <= kMaxPcrInterval ? interval : Duration{};
   bytes_since_pcr_ = 0;
@@ -74,12 +78,6 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
 void StreamPacer::flush(Instant now, InputPackets& output) {
   const Duration duration = estimate_queued_duration();
   schedule_chunks(now, duration, duration, output);
-}
-
-void StreamPacer::restart_schedule() {
-  const Instant scheduled_time = scheduled_time_;
-  *this = StreamPacer(declared_rate_);
-  scheduled_time_ = scheduled_time;
 }
 
 Duration StreamPacer::estimate_hold_time() const {
@@ -145,6 +143,10 @@ void StreamPacer::schedule_chunks(Instant now, Duration duration, Duration min_d
   if (chunks_.empty()) return;
   scheduled_time_ = std::max(scheduled_time_, now);
   if (ideal_time_ == kLongAgo) ideal_time_ = scheduled_time_;
+  if (std::exchange(is_restart_pending_, false)) {
+    restart_shift_ += scheduled_time_ - ideal_time_;
+    ideal_time_ = scheduled_time_;
+  }
   for (Buffer& chunk : chunks_) {
     const double share = static_cast<double>(chunk.size()) / static_cast<double>(queued_bytes_);
     ideal_time_ += scale_duration(duration, share);

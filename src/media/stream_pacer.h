@@ -23,8 +23,8 @@ class StreamPacer {
   void add_chunk(Instant now, Buffer chunk, InputPackets& output);
   void flush(Instant now, InputPackets& output);
 
-  // After a flush: the following chunks are of another source, which is not late by the time without one.
-  void restart_schedule();
+  // After a flush: the following chunks are of another writer. They catch up only if they continue the PCR.
+  void restart_schedule() { is_restart_pending_ = true; }
   // Makes the following chunks due earlier by `duration`, for a live source whose clock is fast.
   void advance_schedule(Duration duration) {
     if (ideal_time_ != kLongAgo) ideal_time_ -= duration;
@@ -67,6 +67,8 @@ class StreamPacer {
   Duration duration_since_pcr_{};   // Already given to chunks.
   Instant ideal_time_ = kLongAgo;   // When the last chunk was due by the stream's own clock.
   Instant scheduled_time_ = kLongAgo;
+  bool is_restart_pending_ = false;
+  Duration restart_shift_{};  // What restarts have added to ideal_time_ since the last PCR.
 };
 
 }  // namespace feedrelay

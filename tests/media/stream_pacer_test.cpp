@@ -86,6 +86,24 @@ TEST_F(StreamPacerTest, CatchesUpGraduallyAfterAStall) {
   EXPECT_NEAR(get_time(0), start + 199 * 44, 0.01);
 }
 
+TEST_F(StreamPacerTest, CatchesUpAcrossRestartsThatContinueThePcr) {
+  const double start = add_interval(0ms, 0);
+  for (uint64_t index = 1; index < 200; ++index) {
+    pacer_.restart_schedule();
+    pacer_.add_chunk(Instant(500ms), build_ts_packet({}), packets_);
+    pacer_.flush(Instant(500ms), packets_);
+    add_interval(500ms, index * 44 * kTicksPerMillisecond);
+  }
+  EXPECT_NEAR(get_time(0), start + 199 * 44, 0.01);
+}
+
+TEST_F(StreamPacerTest, DoesNotCatchUpAfterARestartWithAnotherPcr) {
+  add_interval(0ms, 1000 * kTicksPerMillisecond);
+  pacer_.restart_schedule();
+  const double start = add_interval(5s, 0);
+  EXPECT_NEAR(add_interval(5s, 44 * kTicksPerMillisecond), start + 44, 0.01);
+}
+
 TEST_F(StreamPacerTest, CatchesUpCompletelyAfterALongStall) {
   const double start = add_interval(0ms, 0);
   for (uint64_t index = 1; index < 2000; ++index) add_interval(4s, index * 44 * kTicksPerMillisecond);
