@@ -82,7 +82,13 @@ Instant RtpMerger::start_stream(Instant now, Duration timeout) {
   next_ = legs_[reference_index_].get_first_header();
   if (const Leg& other = legs_[1 - reference_index_]; !other.entries.empty()) {
     const RtpHeader& header = other.get_first_header();
-    const uint16_t last_sequence = legs_[reference_index_].entries.back().packet.rtp->sequence;
+    // A reorder buffer releases its first packets at once, so the entries can span more than kStartTimeout.
+    const Leg& leg = legs_[reference_index_];
+    const Instant end_time = std::max(leg.get_first_time() + kStartTimeout, other.get_first_time());
+    uint16_t last_sequence = next_->sequence;
+    for (const Entry& entry : leg.entries) {
+      if (entry.packet.arrival_time <= end_time) last_sequence = entry.packet.rtp->sequence;
+    }
     if (header.source_id == next_->source_id && static_cast<int16_t>(header.sequence - last_sequence) > 0) {
       reference_index_ = 1 - reference_index_;
       next_ = header;

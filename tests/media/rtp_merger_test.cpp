@@ -172,6 +172,23 @@ TEST(RtpMerger, RepairsFromTheLaterLegAfterAChangeOfSource) {
   EXPECT_EQ(count_merged_packets(get_delays, [](int index) { return index < 4000 ? 7 : 8; }), kPacketCount);
 }
 
+// Leg 1 is 205 ms ahead. Each leg's RtpReorderBuffer holds its first packets for 200 ms.
+TEST(RtpMerger, FollowsTheEarlyLegWhenTheFirstPacketsWereBuffered) {
+  RtpMerger merger;
+  for (int index = 0; index < 250; ++index) {
+    for (const size_t leg : {0, 1}) {
+      InputPacket packet{kStartTime + index * 1ms, Buffer(8)};
+      const auto sequence = static_cast<uint16_t>(index + (leg == 1 ? 205 : 0));
+      packet.rtp = {7, sequence, sequence};
+      merger.add_packet(kStartTime + std::max(index, 200) * 1ms, leg, std::move(packet));
+    }
+  }
+  InputPackets output;
+  merger.take_packets(kStartTime + 2s, kDelay, false, output);
+  ASSERT_FALSE(output.empty());
+  EXPECT_EQ(output.back().arrival_time, kStartTime + 249ms);
+}
+
 // Leg 0 lacks packet 1, and the deadline of that hole passes during a stall.
 class RtpMergerStallTest : public testing::Test {
  protected:
