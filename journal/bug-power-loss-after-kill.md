@@ -1,0 +1,11 @@
+# Open: a power loss after a SIGKILL loses input that the spool had not synced
+
+**Found by** `feedrelay-lab sweep`, seed 5001386.
+
+**Symptom.** `unsaved`: 39 packets of the last 0.8 s before a publisher's SIGKILL. Its host loses power 9.5 s later.
+
+**Cause.** The spool is synced once a packet has not reached two archives for 2 s. These packets were younger at the SIGKILL, and the next publisher is paused from its start until the power loss. The seed passes if that pause is shorter, or without the power loss. Version 0.2.0 loses as much, but its checker excused 5 s before every SIGKILL.
+
+**Not fixed.** The loss is within the documented 3 s of a power loss. Only continuous syncs would prevent it, and they take disk bandwidth from saving. The checker is unchanged.
+
+**Test.** `Saving.APowerLossJustAfterACutKeepsTheInput` is the expected failure for unsynced input.
