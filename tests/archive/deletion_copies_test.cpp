@@ -123,6 +123,19 @@ TEST_P(DeletionOfCopies, KeepsSpooledRepetitionsOfASelectedPayload) {
   EXPECT_EQ(std::ranges::count(payloads, PayloadId{1, 50}), 1);
 }
 
+TEST_P(DeletionOfCopies, ErasesSpooledPayloadsThatRecurWithinTheSelection) {
+  const WallTime start_time = standby_.get_time();
+  for (uint64_t index = 0; index < 500; ++index) {
+    for (TestPublisher* publisher : {&main_, &standby_}) publisher->publish({1, index % 400});
+    cluster_.run_for(kPacketInterval);
+  }
+  publish({&main_, &standby_}, 200);
+  standby_.stop();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time, times_[2000]}).error);
+  save_backlog();
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-2199");
+}
+
 TEST_P(DeletionOfCopies, ADryRunErasesNone) {
   save_backlog();
   standby_.stop();
