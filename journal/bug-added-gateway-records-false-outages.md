@@ -14,5 +14,5 @@ first node that it hears has just started too.
 
 **Tests.** `AddedGatewayTest`.
 
-**Cost.** A new gateway that precedes the others in `network.toml` counts as unreachable until then. If a gateway starts while it is cut off and the
-other one is down, the region's records resume 30 s after the cut, and not 3 s.
+**Cost.** A new gateway that precedes the others in `network.toml` counts as unreachable until then. The wait also applied to
+[a restarted gateway](bug-restarted-gateway-records-false-outages.md).

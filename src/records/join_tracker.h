@@ -15,6 +15,7 @@ class JoinTracker {
   // Of each heartbeat. If the sender of the first one has just started, the whole network is starting.
   void record_run_age(Duration run_age);
   void update(Instant now, const NetworkConfig& config, const NodeConfig& self, bool is_isolated);
+  void end_join() { is_joining_ = false; }
   bool is_joining() const { return is_joining_; }
 
  private:

@@ -146,6 +146,7 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
     subscriptions_.restart_timeouts(time.now);
   }
   join_tracker_.update(time.now, *config_, self_, is_isolated);
+  if (join_tracker_.is_joining() && is_region_leaderless(time)) join_tracker_.end_join();
   if (catch_up_time_ <= resume_time_ && !join_tracker_.is_joining() && has_caught_up(time.now))
     catch_up_time_ = time.now;
   const bool is_leader = find_leader(time.now).name == self_.name && catch_up_time_ > resume_time_;
@@ -157,6 +158,21 @@ Buffer RecordKeeper::encode_heartbeat(Instant now) const {
   Heartbeat heartbeat = heartbeat_;
   heartbeat.run_age = now - run_start_time_;
   return encode_message(heartbeat);
+}
+
+// True if a peer's ledger has been copied, and has no recent kRegionActive record of another gateway of this region.
+bool RecordKeeper::is_region_leaderless(const ClockReading& time) const {
+  const auto is_copied = [&](const NodeConfig& node) {
+    return replicator_.get_synchronized_time(node.name) != kLongAgo;
+  };
+  if (std::ranges::none_of(config_->nodes, is_copied)) return false;
+  // Other regions send this region's records only up to resume_time_.
+  const WallTime copied_time = time.to_wall_time(get_synchronized_time() != kLongAgo ? time.now : resume_time_);
+  const WallTime min_end = copied_time - kRegionCheckpointInterval - kNodeTimeout;
+  return std::ranges::none_of(ledger_.select_events(min_end), [&](const Record& record) {
+    return record.event == EventKind::kRegionActive && record.subject == self_.region && record.node != self_.name &&
+           record.get_end() > min_end;
+  });
 }
 
 // A gateway that hears an earlier one stops leading, and a joining one does not lead yet.

@@ -46,6 +46,7 @@ class RecordKeeper {
   void relay_heartbeat(const RelayedHeartbeat& heartbeat);
   void detect_pause(Instant now);
   Buffer encode_heartbeat(Instant now) const;
+  bool is_region_leaderless(const ClockReading& time) const;
   bool is_hidden_from(const std::string& gateway) const;
   void send_to_gateways(const Buffer& message);
   void send_inputs(Instant now, const std::vector<PublisherStatus>& publishers);

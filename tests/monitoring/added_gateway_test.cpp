@@ -56,5 +56,38 @@ TEST_P(AddedGatewayTest, ANodeThatIsDownIsRecordedMeanwhile) {
   EXPECT_TRUE(keepers_.at(kNewGateway).is_current(now_));
 }
 
+// Both gateways of region a crash. The one with the parameter's index restarts 3 s before its link works.
+class RestartedGatewayTest : public DeliveryRecordsTest, public testing::WithParamInterface<int> {
+ protected:
+  RestartedGatewayTest() { extra_nodes_ = {{"a-archive", Role::kArchive, "a"}}; }
+
+  void expect_edge_restart_recorded(Duration gateway_downtime) {
+    const std::string gateway = fmt::format("a-gateway-{}", GetParam());
+    viewer_ = "b-gateway-0";
+    keepers_.erase("a-gateway-0");
+    keepers_.erase("a-gateway-1");
+    run_for(gateway_downtime);
+    start_node(gateway);
+    is_cut_ = [this, gateway, end = now_ + 3s](auto& sender, auto&) { return sender == gateway && now_ < end; };
+    run_for(10s);
+    const WallTime restart_time = get_time().wall_time;
+    start_node("a-edge");
+    run_for(3s);
+    std::vector<WallTime> start_times;
+    for (const Record& record : keepers_.at(viewer_).get_ledger().select_events({})) {
+      if (record.subject == "a-edge") start_times.push_back(record.start);
+    }
+    EXPECT_THAT(start_times, ElementsAre(testing::Gt(restart_time - 1s)));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(GatewayIndex, RestartedGatewayTest, testing::Values(0, 1));
+
+TEST_P(RestartedGatewayTest, LeadsIfAnArchiveHasNoRecordOfAnotherLeader) { expect_edge_restart_recorded(0s); }
+
+TEST_P(RestartedGatewayTest, LeadsIfAnotherRegionHasNoRecordOfAnotherLeader) {
+  keepers_.erase("a-archive");
+  expect_edge_restart_recorded(4s);
+}
+
 }  // namespace
 }  // namespace feedrelay::records_test
