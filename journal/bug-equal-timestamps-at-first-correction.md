@@ -10,4 +10,4 @@
 
 **Test.** `TentativeInputTest.TheEpochAfterTheFirstCorrectionSharesNoTimestampWithThePreviousOne`.
 
-**Limit.** Earlier recordings keep such timestamps. `--epoch` replays those packets.
+Earlier recordings keep such timestamps. The fix in `bug-replay-omits-packets-at-clock-correction.md` covers them.
