@@ -32,8 +32,11 @@ int64_t count_write_calls() {
 TEST(BackgroundWriter, TheCallerNeverWritesToARegularFile) {
   const ScratchFile file;
   BackgroundWriter writer("file", open_for_writing(file.path, 0).value(), BackgroundWriter::Mode::kRetry);
+  if (count_write_calls() < 0) GTEST_SKIP() << "the kernel has no I/O accounting";
+  // UBSan writes to a pipe when it first checks a dynamic type, so the second append is measured.
+  ASSERT_TRUE(writer.append_immediately(Buffer(100, 1)).value());
+  ASSERT_TRUE(writer.flush());
   const int64_t previous_count = count_write_calls();
-  if (previous_count < 0) GTEST_SKIP() << "the kernel has no I/O accounting";
   ASSERT_TRUE(writer.append_immediately(Buffer(100, 1)).value());
   EXPECT_EQ(count_write_calls(), previous_count);
   EXPECT_TRUE(writer.flush());
