@@ -5,8 +5,10 @@ import os
 import shutil
 import signal
 import socket
+import time
 from pathlib import Path
 
+import pytest
 from local_network import run_feedrelay, wait_until
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
@@ -21,6 +23,13 @@ def start_archive_with_sample(network):
         shutil.copy(path, directory)
     network.start_nodes(name)
     return name, directory
+
+
+def wait_for_file_copy(network, archive):
+    directory = network.directory / f"{archive}.data" / "delivery"
+    wait_until(
+        lambda: {path.suffix for path in directory.glob("*")} == {".records"}, "the archive has copied all files"
+    )
 
 
 def read_report(network, expected_status=0):
@@ -64,15 +73,23 @@ def test_an_archive_with_a_new_disk_fails_the_report_while_the_other_is_down(net
 def test_an_archive_that_reaches_no_gateway_fails_the_report_of_that_time(network):
     network.start_nodes()
     archive = next(name for name, node in network.get_nodes().items() if node["role"] == "archive")
-    directory = network.directory / f"{archive}.data" / "delivery"
-    wait_until(
-        lambda: {path.suffix for path in directory.glob("*")} == {".records"}, "the archive has copied all files"
-    )
+    wait_for_file_copy(network, archive)
     for name in network.get_nodes().keys() - {archive}:
         network.stop_process(name, signal.SIGKILL)
     wait_until(lambda: not network.fetch_admin_page(archive, "/report"), "the archive notices its isolation", 15)
     read_report(network, expected_status=1)
     run_feedrelay("report", "--config", network.config_path, "--to", "now-10m")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the archive is exempt like one that serves a backup")
+def test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report(network):
+    network.start_nodes()
+    wait_for_file_copy(network, "archive-west")
+    network.stop_process("gateway-west", signal.SIGKILL)
+    network.stop_process("archive-west")
+    network.start_nodes("archive-west")
+    time.sleep(8)  # An archive that keeps running is incomplete after 6 s.
+    assert network.fetch_admin_page("archive-west", "/report") is None
 
 
 def test_archives_that_have_yet_to_copy_from_each_other_are_complete_together(network):
