@@ -6,6 +6,6 @@
 
 **Cause.** The first arrival of an SSRC was released at once, so its predecessors looked like another run.
 
-**Fix.** A sender's first packets wait for `max_delay`, and the run starts at the lowest of them. They keep their arrival times.
+**Fix.** A sender's first packets wait for `max_delay`, at most 30 ms, and the run starts at the lowest of them. They keep their arrival times.
 
 **Test.** `RtpReorderBufferTest.ReordersTheFirstPacketsOfEachSender`. `ReordersAndDropsDuplicatesAcrossTheWrap` now sends its first packet 30 ms earlier.

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "media/source_selector.h"
+
 namespace feedrelay {
 namespace {
 
@@ -17,6 +19,15 @@ constexpr uint8_t kLastRtcpType = 95;
 constexpr Duration kConfirmationTimeout = 500ms;
 // How long duplicates and stragglers are recognized.
 constexpr Duration kHistoryTime = 500ms;
+// RtpMerger waits only 50 ms longer than the largest skew between its legs.
+constexpr Duration kMaxStartTimeout = 30ms;
+
+// An input that passes nothing on for kTakeoverTimeout is lost, so the wait must not extend a shorter pause beyond it.
+Instant get_start_deadline(Instant previous_arrival_time, Instant arrival_time, Duration timeout) {
+  const Instant deadline = arrival_time + std::min(timeout, kMaxStartTimeout);
+  const Instant takeover_time = previous_arrival_time + kTakeoverTimeout;
+  return arrival_time <= takeover_time ? std::min(deadline, takeover_time) : deadline;
+}
 
 size_t compute_fingerprint(const RtpPacket& packet) {
   return absl::HashOf(packet.source_id, packet.timestamp, absl::MakeConstSpan(packet.payload));
@@ -57,7 +68,7 @@ void RtpReorderBuffer::add_packet(Instant arrival_time, const RtpPacket& packet,
     expire_holes(kNever, output);
     source_id_ = packet.source_id;
     next_sequence_ = packet.sequence;
-    if (timeout_ > 0s) start_deadline_ = arrival_time + timeout_;
+    if (timeout_ > 0s) start_deadline_ = get_start_deadline(release_time_, arrival_time, timeout_);
   } else if (start_deadline_) {
     if (get_distance(entry.sequence) >= -kMaxRtpMisorder)
       next_sequence_ += std::min<int64_t>(get_distance(entry.sequence), 0);

@@ -66,6 +66,18 @@ TEST_F(RtpReorderBufferTest, ReordersTheFirstPacketsOfEachSender) {
   EXPECT_EQ(buffer_.get_lost_count(), 0);
 }
 
+TEST_F(RtpReorderBufferTest, TheStartTimeoutDoesNotExtendAPauseBeyondTheInputTimeout) {
+  add_packets(0ms, {1, 2});
+  add_packets(485ms, {400}, 2);
+  EXPECT_EQ(buffer_.get_deadline(), Instant(500ms));
+}
+
+TEST_F(RtpReorderBufferTest, TheStartTimeoutDoesNotGrowWithMaxDelay) {
+  buffer_ = RtpReorderBuffer(200ms);
+  add_packets(0ms, {1, 2});
+  EXPECT_EQ(buffer_.get_deadline(), Instant(30ms));
+}
+
 // Sends one packet per `interval`, each with its index as the payload. Returns the indexes that come out.
 std::vector<int> reorder_sequences(const std::vector<int>& sequences, Duration interval) {
   RtpReorderBuffer buffer(30ms);
