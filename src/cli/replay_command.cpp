@@ -183,7 +183,7 @@ Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
   // From here on, a signal is left to the session, which marks the events and the output as incomplete.
   for (const int number : {SIGINT, SIGTERM}) SignalWatcher::queue_signal(number);
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
-  if (!events) return make_error("--events: {}", events.error().message);
+  if (!events) return tl::unexpected(events.error().add_context("--events"));
   setup.events = std::move(*events);
   const Result<Url> url = arguments.is_listing_only ? Url{} : Url::parse(arguments.url);
   if (!url) return tl::unexpected(url.error());
@@ -192,7 +192,7 @@ Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
   if (arguments.is_listing_only) return {};
   Result<std::unique_ptr<ReplayOutput>> output =
       open_replay_output(*url, from_seconds(arguments.selection.timeout_seconds));
-  if (!output) return make_error("--output {}: {}", url->to_string(), output.error().message);
+  if (!output) return tl::unexpected(output.error().add_context("--output " + url->to_string()));
   setup.output = std::move(*output);
   return {};
 }
@@ -219,7 +219,7 @@ Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
 ExitStatus run_replay(const ReplayArguments& arguments) {
   exit_on_stop_signals();
   Result<ReplaySetup> setup = load_setup(arguments);
-  if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
+  if (!setup) return report_setup_failure(setup.error());
   const Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(arguments.interfaces);
   if (!network) return report_failure(ExitStatus::kFailure, network.error());
   retain_freed_buffers();

@@ -85,7 +85,9 @@ Result<MulticastInterface> MulticastInterface::find(const SocketAddress& group, 
     result.is_routed_ = is_wildcard(*address);
   }
   if (result.refresh() || result.is_routed_) return result;
-  return make_error("no network interface has the name or address \"{}\"", interface);
+  const bool is_transient = result.address_ ? !is_multicast(*result.address_) : interface.size() < IFNAMSIZ;
+  return tl::unexpected(
+      Error{fmt::format("no network interface has the name or address \"{}\"", interface), is_transient});
 }
 
 bool MulticastInterface::is_route_elsewhere() const {

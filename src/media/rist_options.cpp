@@ -92,10 +92,11 @@ void check_multicast_route(Url& url, const std::string& interface_name) {
   const std::optional<SocketAddress> host = parse_numeric_host(url.host);
   if (interface_name.empty() || !host || !is_multicast(*host)) return;
   const Result<MulticastInterface> interface = MulticastInterface::find({host->ip, url.port}, interface_name);
-  if (interface && !interface->is_route_elsewhere()) return;
-  url.options.add_error(interface ? "librist sends by the host's routes, and the route to the multicast group does not "
-                                    "lead over the interface of URL option \"miface\"; add such a route"
-                                  : interface.error().message);
+  if (!interface) return url.options.add_error(interface.error().message, interface.error().is_transient);
+  if (!interface->is_route_elsewhere()) return;
+  url.options.add_error(
+      "librist sends by the host's routes, and the route to the multicast group does not "
+      "lead over the interface of URL option \"miface\"; add such a route");
 }
 
 }  // namespace

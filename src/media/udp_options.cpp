@@ -15,7 +15,7 @@ std::vector<SocketAddress> take_addresses(UrlOptions& options, UrlOptions::Names
     if (address) {
       addresses.push_back(*address);
     } else {
-      options.add_error(address.error().message);
+      options.add_error(address.error().message, address.error().is_transient);
     }
   }
   return addresses;

@@ -118,8 +118,8 @@ void UrlOptions::ignore_options(Names names) {
   }
 }
 
-void UrlOptions::add_error(std::string message) {
-  if (!error_) error_ = Error{std::move(message)};
+void UrlOptions::add_error(std::string message, bool is_transient) {
+  if (!error_) error_ = Error{std::move(message), is_transient};
 }
 
 Result<> UrlOptions::finish() const {

@@ -26,7 +26,7 @@ class UrlOptions {
   std::optional<bool> take_boolean(Names names);
   // For options that tune what other programs do and this one does not. Logs each that is present.
   void ignore_options(Names names);
-  void add_error(std::string message);
+  void add_error(std::string message, bool is_transient = false);
   Result<> finish() const;
 
  private:

@@ -8,6 +8,7 @@
 
 #include "connection/connection.h"
 #include "runtime/host_environment.h"
+#include "runtime/host_resolver.h"
 
 namespace feedrelay {
 namespace {
@@ -41,9 +42,10 @@ Result<> check_interfaces(const std::vector<std::string>& interfaces) {
   if (interfaces.size() > kMaxPaths)
     return make_error("--interface is given {} times, and the limit is {}", interfaces.size(), kMaxPaths);
   for (const std::string& name : interfaces) {
-    if (if_nametoindex(name.c_str()) == 0)
-      return make_error("--interface: this host has no network interface {}", quote_text(name));
     if (std::ranges::count(interfaces, name) > 1) return make_error("--interface {} is given twice", quote_text(name));
+    if (if_nametoindex(name.c_str()) != 0) continue;
+    const bool is_transient = !name.empty() && name.size() < IFNAMSIZ && !parse_numeric_host(name);
+    return tl::unexpected(Error{"--interface: this host has no network interface " + quote_text(name), is_transient});
   }
   return {};
 }

@@ -13,7 +13,8 @@ Result<std::vector<SocketAddress>> list_addresses(const std::string& host, int f
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_DGRAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {
-    return make_error("cannot resolve host \"{}\": {}", host, gai_strerror(error));
+    return tl::unexpected(
+        Error{fmt::format("cannot resolve host \"{}\": {}", host, gai_strerror(error)), error == EAI_AGAIN});
   }
   std::vector<SocketAddress> addresses;
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {

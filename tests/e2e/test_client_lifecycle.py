@@ -89,14 +89,36 @@ def test_a_restart_with_the_options_of_the_unit_keeps_the_recording(network):
         contents = path.read_bytes()
 
 
-@pytest.mark.parametrize("command,option", [("publish", "--input"), ("subscribe", "--output")])
-@pytest.mark.parametrize("url", ["srt://127.0.0.9:7000?mode=listener", "rist://@127.0.0.9:7000"])
-def test_an_address_that_is_not_assigned_yet_gives_a_status_that_the_units_restart(network, command, option, url):
+def run_isolated_client(network, command, *options):
+    """Runs it in a network namespace whose only IPv4 address is 127.0.0.1."""
     grant = ["--venue", "stadium"] if command == "publish" else ["--region", "west", "--feeds", "*"]
-    arguments = [command, "--profile", network.grant_profile("client", *grant), "--feed", "feed-0", option, url]
+    arguments = [command, "--profile", network.grant_profile("client", *grant), "--feed", "feed-0", *options]
     script = "ip link set lo up && ip address del 127.0.0.1/8 dev lo && ip address add 127.0.0.1/32 dev lo"
     in_namespace = ["unshare", "--map-root-user", "--net", "sh", "-c", script + ' && exec "$@"', "sh"]
     if subprocess.run([*in_namespace, "true"]).returncode != 0:
         pytest.skip("user namespaces are unavailable")
-    result = subprocess.run([*in_namespace, FEEDRELAY, *arguments], capture_output=True, text=True, timeout=10)
+    return subprocess.run([*in_namespace, FEEDRELAY, *arguments], capture_output=True, text=True, timeout=10)
+
+
+@pytest.mark.parametrize("command,option", [("publish", "--input"), ("subscribe", "--output")])
+@pytest.mark.parametrize("url", ["srt://127.0.0.9:7000?mode=listener", "rist://@127.0.0.9:7000"])
+def test_an_address_that_is_not_assigned_yet_gives_a_status_that_the_units_restart(network, command, option, url):
+    result = run_isolated_client(network, command, option, url)
     assert (result.returncode, "Cannot assign requested address" in result.stderr) == (1, True), result.stderr
+
+
+@pytest.mark.parametrize(
+    "arguments,expected_status,message",
+    [
+        ("publish --input udp://239.1.1.1:7000?localaddr=127.0.0.9", 1, "no network interface"),
+        ("publish --input rist://@239.1.1.1:7000?miface=missing0", 1, "no network interface"),
+        ("subscribe --output rist://239.1.1.1:7000?miface=missing0", 1, "no network interface"),
+        ("publish --input - --interface missing0", 1, 'no network interface "missing0"'),
+        ("replay --output srt://127.0.0.9:7000?mode=listener", 1, "Cannot assign requested address"),
+        ("publish --input udp://239.1.1.1:7000?localaddr=239.1.1.1", 2, "no network interface"),
+        ("publish --input - --interface longer-than-15-bytes", 2, "no network interface"),
+    ],
+)
+def test_the_exit_status_tells_whether_a_restart_can_succeed(network, arguments, expected_status, message):
+    result = run_isolated_client(network, *arguments.split())
+    assert (result.returncode, message in result.stderr) == (expected_status, True), result.stderr

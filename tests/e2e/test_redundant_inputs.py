@@ -202,7 +202,7 @@ def test_a_subscriber_names_a_silent_encoder_as_the_cause(live_feed):
         (["--input", "-", "--input", "-"], "only one input can be the standard input"),
         (["--input", "a", "--input", "b", "--input", "c"], "--input is given 3 times"),
         (["--input", "rtp://127.0.0.1:1", "--input", "-", "--input-mode", "merge"], "needs two rtp:// inputs"),
-        (["--input", "-", "--interface", "missing0"], 'no network interface "missing0"'),
+        (["--input", "-", "--interface", "127.0.0.1"], 'no network interface "127.0.0.1"'),
         (["--input", "-", "--interface", "lo", "--interface", "lo"], "is given twice"),
     ],
 )
