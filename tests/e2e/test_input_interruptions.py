@@ -1,0 +1,79 @@
+"""Inputs across restarts of the encoder and stalls of the publisher."""
+
+import os
+import signal
+import socket
+import struct
+import subprocess
+import time
+
+import pytest
+from live_feed import Subscription
+from local_network import read_events, wait_until
+from test_archive import Recording
+
+
+def start_publisher(network, *input_options):
+    recording = Recording(network)
+    network.start_nodes()
+    options = ["--profile", recording.venue, "--feed", "feed-0", "--events", recording.events_path]
+    network.start_process("publisher", "publish", *options, "--spool-dir", network.directory / "spool", *input_options)
+    wait_until(lambda: read_events(recording.events_path, "ready"), "the feed is ready")
+    return recording
+
+
+def start_rist_encoder(recording, url):
+    command = ["ristsender", "-v", "3", "-i", "udp://%s:%d" % recording.input_address, "-o", url]
+    recording.network.processes["encoder"] = subprocess.Popen(command)
+
+
+def send_stream(recording, duration_s):
+    end_time = time.monotonic() + duration_s
+    while time.monotonic() < end_time:
+        recording.send_packets(1)
+        time.sleep(0.004)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the later leg holds a new source beyond the merge's timeout")
+def test_a_merge_with_a_short_delay_repairs_a_restarted_stream(network):
+    network.edit_config("delay_ms = 2500", "delay_ms = 1000")
+    legs = ["--input", f"rtp://{network.host}:7000", "--input", f"rtp://{network.host}:7002"]
+    recording = start_publisher(network, *legs, "--input-mode", "merge")
+    times = [index / 200 + 0.2 * (index // 300) for index in range(600)]
+    schedule = [(at, 7000, index) for index, at in enumerate(times) if index < 300 or index % 10 != 2]
+    schedule += [(at + 0.44, 7002, index) for index, at in enumerate(times)]
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        start_time = time.monotonic()
+        for at, port, index in sorted(schedule):
+            time.sleep(max(0, start_time + at - time.monotonic()))
+            header = struct.pack("!BBHII", 0x80, 33, index + 9000 * (index // 300), index, 7 + index // 300)
+            sender.sendto(header + b"%1316d" % index, (network.host, port))
+    assert network.stop_process("publisher") == 0
+    assert list(map(int, recording.replay_bytes().split())) == list(range(600))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="subscribers report source_silent")
+def test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source(network):
+    recording = start_publisher(network, "--input", f"rist://@{network.host}:7000")
+    start_rist_encoder(recording, f"rist://{network.host}:7000")
+    subscription = Subscription(network, "subscriber").start_subscriber()
+    send_stream(recording, 5)
+    event_count = len(read_events(subscription.events_path, "source_silent"))
+    network.processes["publisher"].send_signal(signal.SIGSTOP)
+    send_stream(recording, 3)
+    network.processes["publisher"].send_signal(signal.SIGCONT)
+    send_stream(recording, 4)
+    assert read_events(subscription.events_path, "source_silent")[event_count:] == []
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="some threads never end")
+def test_an_encrypted_rist_listener_ends_the_threads_of_past_encoders(network):
+    address = f"{network.host}:7000?secret=abcdefghijk&aes-type=128"
+    recording = start_publisher(network, "--input", f"rist://@{address}")
+    task_directory = f"/proc/{network.processes['publisher'].pid}/task"
+    initial_count = len(os.listdir(task_directory))
+    for duration_s in [0.02, 0.1, 0.3, 0.8] * 5:
+        start_rist_encoder(recording, f"rist://{address}")
+        send_stream(recording, duration_s)
+        network.stop_process("encoder", signal.SIGKILL)
+    wait_until(lambda: len(os.listdir(task_directory)) <= initial_count, "the threads have ended", timeout_s=12)
