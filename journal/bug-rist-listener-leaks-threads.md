@@ -9,4 +9,4 @@ Without `secret`, the thread count returns to 13.
 
 **Fix.** None was attempted.
 
-**Test.** `test_an_encrypted_rist_listener_ends_the_threads_of_past_encoders`, expected to fail.
+**Test.** `test_an_encrypted_rist_listener_ends_the_threads_of_past_encoders`, expected to fail. It showed the leak in 8 of 10 runs.

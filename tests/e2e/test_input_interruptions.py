@@ -59,10 +59,11 @@ def test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source(network):
     subscription = Subscription(network, "subscriber").start_subscriber()
     send_stream(recording, 5)
     event_count = len(read_events(subscription.events_path, "source_silent"))
-    network.processes["publisher"].send_signal(signal.SIGSTOP)
-    send_stream(recording, 3)
-    network.processes["publisher"].send_signal(signal.SIGCONT)
-    send_stream(recording, 4)
+    for _ in range(2):
+        network.processes["publisher"].send_signal(signal.SIGSTOP)
+        send_stream(recording, 3)
+        network.processes["publisher"].send_signal(signal.SIGCONT)
+        send_stream(recording, 5)
     assert read_events(subscription.events_path, "source_silent")[event_count:] == []
 
 
