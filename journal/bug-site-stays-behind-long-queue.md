@@ -6,13 +6,17 @@
 
 **Cause.** A congested link could always send 1.15 times its feeds' rate. With headers and the subscribers' searches, that filled the access link, so the queue never drained.
 
-**Fix.** A link whose only path queues for longer than the packets' margin sends half of their rate, until half of that queue has gone.
+**Fix.** A link whose only path queues for longer than the packets' margin sends half of their rate.
 
 | Of 18 seeds, those with 95% of the packets on time | Before | After |
 |---|---|---|
-| 19 to 24 s after the shortage | 2 | 17 |
-| 28 to 33 s after it | 8 | 17 |
+| 19 to 24 s after the shortage | 2 | 6 |
+| 28 to 33 s after it | 8 | 12 |
+
+They miss 152,000 packets on average, and no longer 262,000.
+
+**Tried.** Going on until half of the queue had gone gave 17 seeds in both rows. But the independent check (model-run) found that a link then stayed at half of its rate behind a shorter queue that it had not caused.
 
 **Test.** `CollapseTest.ASiteDrainsAQueue…`.
 
-**Still open.** The reports that show the queue are as late as its packets, and new links start behind it without measuring it. So the site misses packets for about 20 s (`expected_failures/site-stays-behind.toml`).
+**Still open.** The reports that show the queue are as late as its packets, and new links start behind it without measuring it. So the site misses packets for 20 s and more (`expected_failures/site-stays-behind.toml`).

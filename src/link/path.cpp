@@ -180,9 +180,7 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   has_lasting_loss_ =
       has_overflowed() && (has_lasting_loss_ || now - lossy_since_ > round_trip_ + kRecentLossWindow * 3 / 2);
   // A clock that has jumped shows a queue too, but no long round trip.
-  const Duration confirmed_queue_delay = std::min(queue_delay, round_trip_);
-  const Duration max_queue_delay = std::max(load.margin, kMinExcessiveQueueDelay);
-  has_excessive_queue_ = confirmed_queue_delay > (has_excessive_queue_ ? max_queue_delay / 2 : max_queue_delay);
+  has_excessive_queue_ = std::min(queue_delay, round_trip_) > std::max(load.margin, kMinExcessiveQueueDelay);
   if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
     capacity_change_time_ = now;

@@ -73,7 +73,7 @@ class Path {
   bool is_nearly_lossless() const { return recent_loss_.get_fraction() < 0.005; }
   // After an overflow: a burst that takes the path this long is expected to fit its queue.
   Duration get_safe_burst_duration() const { return has_lasting_loss_ ? 0s : peak_queue_delay_ / 2; }
-  // True from a queue that makes every packet late, until half of that has drained.
+  // True while its queue makes every packet late.
   bool has_excessive_queue() const { return has_excessive_queue_; }
   // True while it loses more than a healthy path can, and has a queue.
   bool is_overflowing() const;
