@@ -173,6 +173,17 @@ TEST_F(HandoverTest, ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
 }
 
+// An open bug: the ingests hold too little to tell this copy from the next pass of a loop.
+TEST_F(HandoverTest, ASuccessorWithACopyTwoSecondsLaterRepeatsNoPayloadAfterAPause) {
+  spare_.encoder.latency_packets = 2s / kPacketInterval;
+  encode_for(4s);
+  finish_publisher(main_);
+  encode_for(1s);
+  start_publisher(spare_);
+  encode_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
+}
+
 struct LaterCopy {
   Duration lag;
   Duration start_offset;  // Of the successor, from its predecessor's end.
