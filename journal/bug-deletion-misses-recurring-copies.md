@@ -1,4 +1,4 @@
-# A deletion missed spooled copies of recurring payloads
+# A deletion misses spooled copies of recurring payloads (open)
 
 **Found by** the independent storage test (model-run).
 
@@ -6,6 +6,7 @@
 
 **Cause.** The fix in `bug-deletion-misses-spooled-copies.md` starts the order by sequence numbers later, and covers the time before by digests. Recurring payloads had none.
 
-**Fix.** A further order covers that time. It needs both the sequence numbers from the cut and the digest of a selected, recurring payload.
+**Tried, and undone.** A further order covered that time, by the sequence numbers from the cut and the digests of the recurring payloads. The independent check of it (model-run) found that it erased the only copies
+of 200 packets before `--from` if the standby had dropped a backlog there. That loss is worse than a copy that remains.
 
-**Test.** `DeletionOfCopies.ErasesSpooledPayloadsThatRecurWithinTheSelection`.
+**Test.** `DeletionOfCopies.ErasesSpooledPayloadsThatRecurWithinTheSelection`, as an expected failure.

@@ -22,4 +22,4 @@ the selection and the successor lacked. Those are selected: a replay of the same
 
 **Cost.** Manifest version 5. Such a deletion adds up to 40 kB to each manifest, so a feed gets no more digests once it has 32,768.
 
-**Not fixed.** Copies can remain without a seamless cut, if their payloads recur and one input has lacked datagrams, if one input has lacked over 2,048 datagrams more than the other, or beyond that limit.
+**Not fixed.** Copies can remain without a seamless cut, if their payloads recur, if one input has lacked over 2,048 datagrams more than the other, or beyond that limit.

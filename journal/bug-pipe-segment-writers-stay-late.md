@@ -9,3 +9,5 @@
 **Fix.** The pacer keeps the PCR and the rate, and restores the lateness if the next writer continues the PCR. A stream without PCRs does not catch up across writers, because nothing shows that it continues.
 
 **Test.** `StreamPacerTest.CatchesUpAcrossRestartsThatContinueThePcr`.
+
+**Still open.** The independent check of this fix (model-run) found that an unrelated next writer inherits the rate if it has no PCR, and the schedule if its PCR is about 1 s ahead. 12 s of media then took 16 s and 11 s.

@@ -1,7 +1,6 @@
 #include "archive/unsaved_copy_search.h"
 
 #include <algorithm>
-#include <set>
 
 #include "archive/copy_search.h"
 #include "archive/payload_digest.h"
@@ -107,13 +106,8 @@ void UnsavedCopySearch::add_run(const PacketRun& digest_run) {
 // A payload that recurs does not identify a packet, so the order applies only to times in which it is known not to.
 void UnsavedCopySearch::finish_boundary() {
   DeletionOrder& order = boundaries_.front().order;
-  std::set<uint64_t> recurring_digests;
   for (const auto& [timestamp, digest] : named_digests_) {
-    if (occurrence_counts_.at(digest) == 1) {
-      order.payload_digests.push_back(digest);
-    } else {
-      recurring_digests.insert(digest);
-    }
+    if (occurrence_counts_.at(digest) == 1) order.payload_digests.push_back(digest);
   }
   if (!order.payload_digests.empty()) {
     std::ranges::sort(order.payload_digests);
@@ -121,14 +115,9 @@ void UnsavedCopySearch::finish_boundary() {
     order.from = std::max(named_digests_.front().first - kMaxJitter, first_read_time_) + offset;
     order.to = std::min(named_digests_.back().first + kMaxInputLag, last_read_time_) + offset + 1ns;
     // The offset may have grown, so the order by sequence numbers could erase only copies from before the selection. It
-    // now starts among the named payloads. Before that, it applies only to the recurring ones, which `order` lacks.
-    if (const std::optional<size_t> index = boundaries_.front().sequence_order_index) {
-      DeletionOrder recurring_order = orders_[*index];
-      recurring_order.to = orders_[*index].from = named_digests_[named_digests_.size() * 3 / 4].first + offset;
-      recurring_order.payload_digests.assign(recurring_digests.begin(), recurring_digests.end());
-      if (!recurring_digests.empty() && recurring_order.from < recurring_order.to)
-        orders_.push_back(std::move(recurring_order));
-    }
+    // now starts among the named payloads.
+    if (const std::optional<size_t> index = boundaries_.front().sequence_order_index)
+      orders_[*index].from = named_digests_[named_digests_.size() * 3 / 4].first + offset;
     orders_.push_back(std::move(order));
   }
   boundaries_.pop_front();
