@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/clock_corrections.h"
 #include "archive/deletion_order.h"
 #include "archive/epoch_marks.h"
 #include "base/air_time.h"
@@ -204,10 +205,11 @@ struct InventoryReply {
   EmbargoState embargo;
   bool is_partial = false;  // The sender has later changes, for the next request.
   bool is_draining = false;
+  std::vector<ClockCorrection> clock_corrections;  // All of them, if one has changed after known_version.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining);
+    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining, clock_corrections);
   }
 };
 

@@ -32,9 +32,8 @@ bool is_wholly_deleted(const StreamKnowledge& knowledge) {
 
 std::vector<ClockLead> measure_offered_leads(Instant now, const Environment& environment, const OfferedEpoch& epoch) {
   if (!epoch.clock_time) return {};
-  const Duration lead = std::clamp(*epoch.clock_time - environment.get_wall_time(now), kLongAgo.time_since_epoch(),
-                                   kNever.time_since_epoch());
-  return {{hash_text(environment.credentials.get_identity().name), lead, lead}};
+  return {measure_clock_lead(hash_text(environment.credentials.get_identity().name), *epoch.clock_time,
+                             environment.get_wall_time(now))};
 }
 
 }  // namespace
@@ -141,7 +140,10 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   if (!offer.epochs.empty()) source_.set_live_stream({offer.feed, offer.epochs.front().epoch});
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
-    if (epoch.marks) epoch.marks->offered_leads = measure_offered_leads(now, context_.environment, epoch);
+    if (epoch.marks) {
+      epoch.marks->offered_leads = measure_offered_leads(now, context_.environment, epoch);
+      epoch.marks->live_leads.clear();
+    }
     merge_offered_knowledge(stream, epoch);
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
@@ -272,7 +274,7 @@ void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request
   channel_.send(InventoryReply{version, store.summarize_changes(request.known_version, version),
                                store.list_orders(request.known_version, version), context_.disk_ids,
                                store.is_writable(now), context_.embargo.get_state(now), version < store.get_version(),
-                               context_.replicas.is_draining()});
+                               context_.replicas.is_draining(), store.list_clock_corrections(request.known_version)});
 }
 
 }  // namespace feedrelay

@@ -32,7 +32,7 @@ bool is_same_extent(const EpochMarks& marks, const EpochMarks& other) {
 }  // namespace
 
 ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed,
-                           size_t max_epochs_per_feed, WritePolicy write_policy)
+                           size_t max_epochs_per_feed, WritePolicy write_policy, std::optional<ArchiveClock> clock)
     : disk_(std::move(disk)),
       log_(*disk_,
            {.segment_bytes = segment_bytes,
@@ -40,6 +40,7 @@ ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, u
             .max_pending_bytes = kMaxPendingBytes,
             .write_policy = std::move(write_policy)},
            seed),
+      clock_(std::move(clock)),
       scoped_deletions_(log_, std::bind_front(&ArchiveStore::add_derived_deletion, this)),
       max_epochs_per_feed_(max_epochs_per_feed) {
   start_manifest_load();
@@ -77,6 +78,8 @@ void ArchiveStore::adopt_manifest(const LoadedManifest& loaded) {
   for (const Deletion& deletion : manifest_.unsigned_deletions) delete_packets(deletion.stream, deletion.ranges);
   for (const DeletionOrder& order : loaded.manifest->orders) apply_order(order);
   synced_order_count_ = manifest_.orders.size();
+  clock_corrections_.restore_state(loaded.manifest->clock_corrections);
+  clock_corrections_version_ = ++version_;
   for (const auto& [stream, span] : loaded.manifest->derived_deletions) add_derived_deletion(stream, span);
   for (const auto& [stream, air_time] : loaded.manifest->air_times) {
     StreamState& state = find_or_add_stream(stream);
@@ -102,8 +105,24 @@ void ArchiveStore::run_completions(Instant now) {
 }
 
 void ArchiveStore::check_scoped_deletions() {
+  if (clock_ && clock_corrections_.follow_clock(now_, *clock_)) note_clock_corrections();
   for (const StreamKey& stream : std::exchange(unchecked_streams_, {}))
-    scoped_deletions_.check_stream(stream, get_knowledge(stream));
+    scoped_deletions_.check_stream(stream, get_knowledge(stream), clock_corrections_);
+}
+
+void ArchiveStore::merge_clock_corrections(const std::vector<ClockCorrection>& corrections) {
+  if (clock_corrections_.merge_corrections(corrections)) note_clock_corrections();
+}
+
+std::vector<ClockCorrection> ArchiveStore::list_clock_corrections(uint64_t known_version) const {
+  if (clock_corrections_version_ <= known_version) return {};
+  return clock_corrections_.get_state().corrections;
+}
+
+void ArchiveStore::note_clock_corrections() {
+  clock_corrections_version_ = ++version_;
+  manifest_write_time_ = kLongAgo;
+  for (const auto& [stream, state] : streams_) unchecked_streams_.insert(stream);
 }
 
 ArchiveStore::StreamState& ArchiveStore::find_or_add_stream(const StreamKey& stream) {
@@ -145,9 +164,18 @@ bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, co
   StreamKnowledge knowledge;
   knowledge.air_time.add(first, last);
   knowledge.air_time.set_cut(cut);
-  if (epoch_start) knowledge.marks = {.first_sequence = epoch_start};
+  if (epoch_start) knowledge.marks = {.first_sequence = epoch_start, .live_leads = measure_live_leads(stream, last)};
   merge_knowledge(stream, std::move(knowledge));
   return store_packets(stream, std::move(run));
+}
+
+// Only the first sample counts, because a merge keeps the least one, and packets are late after an outage.
+std::vector<ClockLead> ArchiveStore::measure_live_leads(const StreamKey& stream, WallTime timestamp) const {
+  const std::optional<EpochMarks>& marks = get_knowledge(stream).marks;
+  if (!clock_ || (marks && (!marks->offered_leads.empty() ||
+                            std::ranges::count(marks->live_leads, clock_->node_id, &ClockLead::node_id) > 0)))
+    return {};
+  return {measure_clock_lead(clock_->node_id, timestamp, clock_->get_wall_time(now_))};
 }
 
 void ArchiveStore::index_cut(const StreamKey& stream) {
@@ -232,6 +260,7 @@ void ArchiveStore::apply_order(const DeletionOrder& order) {
     find_or_add_stream(stream).spans.push_back({range, order.from, order.to});
   }
   scoped_deletions_.add_order(order);
+  if (order.scope) clock_corrections_.add_readings(*order.scope);
   manifest_.orders.push_back(order);
   order_versions_.push_back(++version_);
   order_signatures_.insert(order.signature);
@@ -289,7 +318,9 @@ RangeSet ArchiveStore::select_credible_claims(const StreamKey& stream) const {
   const StreamState& state = get_state(stream);
   const RangeSet claims = state.claimed_deleted.get_difference(state.knowledge.deleted);
   if (claims.is_empty()) return {};
-  if (!find_deletion_rules(stream).empty()) return claims.get_difference(get_held(stream));
+  // The peer may have applied the order before a correction of its readings.
+  if (!scoped_deletions_.find_rules(stream, state.knowledge, {}).empty())
+    return claims.get_difference(get_held(stream));
   const RangeSet& known = state.knowledge.known;
   return claims.get_intersection({{0, known.get_bounds().end}}).get_difference(known);
 }
@@ -361,6 +392,7 @@ void ArchiveStore::start_manifest_write(Instant now) {
   is_writing_manifest_ = true;
   manifest_write_time_ = now + kManifestInterval;
   Manifest manifest = manifest_;
+  manifest.clock_corrections = clock_corrections_.get_state();
   for (const auto& [stream, state] : streams_) {
     if (state.knowledge.air_time != AirTime{}) manifest.air_times.push_back({stream, state.knowledge.air_time});
     if (state.knowledge.marks) manifest.marks.push_back({stream, *state.knowledge.marks});

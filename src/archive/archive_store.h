@@ -14,7 +14,8 @@ namespace feedrelay {
 class ArchiveStore {
  public:
   ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed,
-               size_t max_epochs_per_feed = std::numeric_limits<size_t>::max(), WritePolicy write_policy = {});
+               size_t max_epochs_per_feed = std::numeric_limits<size_t>::max(), WritePolicy write_policy = {},
+               std::optional<ArchiveClock> clock = {});
 
   // Call the first before using the store, and the second after.
   void run_completions(Instant now);
@@ -36,6 +37,9 @@ class ArchiveStore {
   // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced
   // soon after.
   bool add_order(const DeletionOrder& order, const Credentials& credentials);
+  void merge_clock_corrections(const std::vector<ClockCorrection>& corrections);
+  // Empty unless one has changed after `known_version`.
+  std::vector<ClockCorrection> list_clock_corrections(uint64_t known_version) const;
   size_t get_synced_order_count() const { return synced_order_count_; }
   bool are_deletions_synced() const { return synced_order_count_ == manifest_.orders.size(); }
 
@@ -49,7 +53,7 @@ class ArchiveStore {
   std::vector<DeletedSpan> list_deleted_spans(const StreamKey& stream) const;
   // These may cover held packets, which are about to be deleted.
   std::vector<DeletionRule> find_deletion_rules(const StreamKey& stream) const {
-    return scoped_deletions_.find_rules(stream, get_knowledge(stream));
+    return scoped_deletions_.find_rules(stream, get_knowledge(stream), clock_corrections_);
   }
   // The epochs that have taken over from `stream` with the same input, by the end of their cuts.
   const std::map<Sequence, EpochId>& get_seamless_successors(const StreamKey& stream) const;
@@ -103,12 +107,17 @@ class ArchiveStore {
   void note_held_packets(const StreamKey& stream);
   void index_cut(const StreamKey& stream);
   void check_scoped_deletions();
+  void note_clock_corrections();
+  std::vector<ClockLead> measure_live_leads(const StreamKey& stream, WallTime timestamp) const;
   RangeSet select_credible_claims(const StreamKey& stream) const;
   Sequence find_confirmable_end(const StreamKey& stream) const;
   void start_manifest_write(Instant now);
 
   const std::unique_ptr<Disk> disk_;
   SegmentLog log_;
+  const std::optional<ArchiveClock> clock_;
+  ClockCorrections clock_corrections_;
+  uint64_t clock_corrections_version_ = 0;
   ScopedDeletions scoped_deletions_;
   std::set<StreamKey> unchecked_streams_;  // By `scoped_deletions_`.
   const size_t max_epochs_per_feed_;

@@ -99,6 +99,7 @@ Result<DeleteRequest> DeletionClient::make_request(Instant now) {
     }
   }
   order.sign(authority_);
+  warn_of_unmeasured_clocks(order, epochs);
   start_copy_search(order);
   if (!order.ranges.empty() || order.scope) request.orders.push_back(std::move(order));
   // Passing on the orders that too few archives have synced lets a second run finish the first.
@@ -132,6 +133,20 @@ std::optional<DeletionScope> DeletionClient::make_scope() {
   return scope;
 }
 
+// Of the recordings of release 0.2.0, which have no marks, only the last one is likely to go on in a spool.
+void DeletionClient::warn_of_unmeasured_clocks(const DeletionOrder& order, const MergedEpochs& epochs) {
+  if (!order.scope || order.ranges.empty() || order.to.value_or(WallTime::max()) <= order.scope->find_median_time())
+    return;
+  const EpochTimeline timeline(epochs, order.feed);
+  for (const auto& [id, range] : order.ranges) {
+    const std::optional<EpochMarks>& marks = epochs.at({order.feed, id}).knowledge.marks;
+    if (marks ? marks->has_ended || !marks->get_archive_leads().empty() : timeline.has_later_epoch(id)) continue;
+    spool_warnings_.push_back(fmt::format(
+        "no archive has measured the clock of epoch {}, so any packets of the last {:.0f} s in its spool are kept",
+        static_cast<uint64_t>(id), to_seconds(ReferenceClock::kTolerance)));
+  }
+}
+
 // A selection of an epoch means only that epoch's packets, and the next run of a retention deletes the copies.
 void DeletionClient::start_copy_search(const DeletionOrder& order) {
   const Selection& selection = options_.selection;
@@ -159,6 +174,12 @@ Instant DeletionClient::poll_copy_search(Instant now) {
   for (DeletionOrder order : unsaved_copy_search_->get_orders()) {
     order.sign(authority_);
     request_->orders.push_back(std::move(order));
+  }
+  for (const EpochId id : unsaved_copy_search_->get_unresolved_epochs()) {
+    spool_warnings_.push_back(
+        fmt::format("the spool of the replaced epoch {} may have copies of selected payloads with timestamps just "
+                    "outside the range; check with replay once it is saved",
+                    static_cast<uint64_t>(id)));
   }
   const std::string& feed = options_.selection.feed;
   for (const CopySearch::Copies& copies : *found) {
@@ -193,8 +214,13 @@ void DeletionClient::send_requests(Instant now) {
 
 void DeletionClient::finish(std::optional<Error> error) {
   const Listing listing = survey_.get_listing().value_or(Listing{});
-  result_ = {
-      epochs_, std::move(error), listing.doubts, unconfirmed_feeds_, kept_epoch_warnings_, listing.unresolved_feeds};
+  result_ = {epochs_,
+             std::move(error),
+             listing.doubts,
+             unconfirmed_feeds_,
+             kept_epoch_warnings_,
+             listing.unresolved_feeds,
+             spool_warnings_};
   survey_.close();
 }
 

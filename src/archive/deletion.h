@@ -27,6 +27,7 @@ struct DeletionResult {
   std::set<std::string> unconfirmed_feeds;       // Too few archives had synced an earlier deletion of theirs.
   std::vector<std::string> kept_epoch_warnings;  // About selected epochs that may be newer than their timestamps.
   std::set<std::string> unresolved_feeds;        // As in Listing. They are not among `epochs`.
+  std::vector<std::string> spool_warnings;  // Why a publisher may still save packets that should have been deleted.
 };
 
 // Needs credentials that may replay the feed. It deletes only from a listing that the archives vouch for, so that no
@@ -46,6 +47,7 @@ class DeletionClient final : public Node {
   size_t get_required_count() const { return std::min<size_t>(2, survey_.get_archive_count()); }
   Result<DeleteRequest> make_request(Instant now);
   std::optional<DeletionScope> make_scope();
+  void warn_of_unmeasured_clocks(const DeletionOrder& order, const MergedEpochs& epochs);
   void start_copy_search(const DeletionOrder& order);
   Instant poll_copy_search(Instant now);
   void send_requests(Instant now);
@@ -58,6 +60,7 @@ class DeletionClient final : public Node {
   std::vector<RecordedEpoch> epochs_;
   std::set<std::string> unconfirmed_feeds_;
   std::vector<std::string> kept_epoch_warnings_;
+  std::vector<std::string> spool_warnings_;
   std::optional<DeleteRequest> request_;
   std::optional<CopySearch> copy_search_;                 // `request_` waits for it.
   std::optional<UnsavedCopySearch> unsaved_copy_search_;  // Follows `copy_search_`, and uses its fetcher.

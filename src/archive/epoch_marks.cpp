@@ -22,6 +22,11 @@ void merge_lead(const ClockLead& lead, std::vector<ClockLead>& leads) {
 
 }  // namespace
 
+ClockLead measure_clock_lead(uint64_t node_id, WallTime epoch_time, WallTime node_time) {
+  const Duration lead = std::clamp(epoch_time - node_time, kLongAgo.time_since_epoch(), kNever.time_since_epoch());
+  return {node_id, lead, lead};
+}
+
 bool EpochMarks::may_be_later_than(std::optional<WallTime> from, WallTime to) const {
   return latest_end_time > to &&
          (!from || first_timestamp.value_or(last_timestamp) < *latest_end_time - kMaxUnconfirmedAge);
@@ -40,6 +45,7 @@ void EpochMarks::merge(const EpochMarks& other) {
   if (!predecessor) predecessor = other.predecessor;
   latest_end_time = std::max(latest_end_time, other.latest_end_time);
   for (const ClockLead& lead : other.offered_leads) merge_lead(lead, offered_leads);
+  for (const ClockLead& lead : other.live_leads) merge_lead(lead, live_leads);
   for (const ClockLead& lead : other.clock_leads) add_clock_lead(lead);
 }
 

@@ -22,6 +22,9 @@ struct ClockLead {
   }
 };
 
+// One comparison: the epoch's clock read `epoch_time`, and the node's `node_time`.
+ClockLead measure_clock_lead(uint64_t node_id, WallTime epoch_time, WallTime node_time);
+
 // Only grows, so that copies can be merged in any order.
 struct EpochMarks {
   static constexpr size_t kMaxClockLeadCount = 8;
@@ -41,11 +44,15 @@ struct EpochMarks {
   // OfferedEpoch::clock_time minus the clock of each archive on receipt, by node ID. Archives set them.
   std::vector<ClockLead> offered_leads;
   bool is_clock_lost = false;  // Its host has rebooted, so no later offer has a clock time.
+  // A live packet's timestamp minus the clock of each archive on receipt, by node ID. Archives set them.
+  std::vector<ClockLead> live_leads;
 
   // True if the archives have all that they will ever get of the epoch.
   bool is_settled() const { return has_ended && first_unsaved >= published_end; }
   // True if a deletion of the times from `from` to `to` must keep the epoch, because it may really be later than `to`.
   bool may_be_later_than(std::optional<WallTime> from, WallTime to) const;
+  // Empty if no archive has compared its clock with the epoch's.
+  const std::vector<ClockLead>& get_archive_leads() const { return offered_leads.empty() ? live_leads : offered_leads; }
   void merge(const EpochMarks& other);
   void add_clock_lead(const ClockLead& lead);
   // The least difference, this epoch's clock minus that of `other`, that all common nodes agree on.
@@ -54,6 +61,12 @@ struct EpochMarks {
   bool operator==(const EpochMarks&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
+    visit_version5_fields(visit);
+    visit(live_leads);
+  }
+  // Those that versions 4 and 5 of the manifest have.
+  template <class Visitor>
+  void visit_version5_fields(Visitor& visit) {
     visit_version3_fields(visit);
     visit(offered_leads, is_clock_lost);
   }

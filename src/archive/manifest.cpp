@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kFileName = "manifest";
 constexpr const char* kTemporaryFileName = "manifest.new";
-constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFormatVersion = 6;
 constexpr int kReadAttempts = 4;
 
 // As format versions 2 and 3 have it.
@@ -35,6 +35,14 @@ struct Version3Marks : StreamMarks {
   }
 };
 
+struct Version5Marks : StreamMarks {
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(stream);
+    marks.visit_version5_fields(visit);
+  }
+};
+
 struct VersionedManifest {
   uint32_t version = 0;
   Manifest manifest;
@@ -51,11 +59,13 @@ struct VersionedManifest {
       manifest.marks.assign(marks.begin(), marks.end());
       return;
     }
-    if (version == 4) {
+    if (version == 4 || version == 5) {
       std::vector<Version4Order> orders;
-      visit(manifest.unsigned_deletions, orders, manifest.air_times, manifest.marks, manifest.claimed_deletions,
-            manifest.derived_deletions);
-      manifest.orders.assign(orders.begin(), orders.end());
+      version == 4 ? visit(manifest.unsigned_deletions, orders) : visit(manifest.unsigned_deletions, manifest.orders);
+      manifest.orders.insert(manifest.orders.end(), orders.begin(), orders.end());
+      std::vector<Version5Marks> marks;
+      visit(manifest.air_times, marks, manifest.claimed_deletions, manifest.derived_deletions);
+      manifest.marks.assign(marks.begin(), marks.end());
       return;
     }
     if (version != 1) return visit(manifest);

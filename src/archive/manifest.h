@@ -53,10 +53,11 @@ struct Manifest {
   std::vector<StreamMarks> marks;
   std::vector<Deletion> claimed_deletions;    // A peer's unsigned deletions. They only explain holes.
   std::vector<StreamSpan> derived_deletions;  // Packets that this archive has found in the scope of an order.
+  StoredClockCorrections clock_corrections;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions, derived_deletions);
+    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions, derived_deletions, clock_corrections);
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "feed/reference_clock.h"
+
 namespace feedrelay {
 namespace {
 
@@ -11,28 +13,38 @@ Value find_lower_median(std::vector<Value> values) {
   return values[(values.size() - 1) / 2];
 }
 
-// The publisher's own measurement allows for the transit time.
-std::optional<Duration> find_min_lead(const EpochMarks& marks, uint64_t node_id) {
-  for (const std::vector<ClockLead>* leads : {&marks.clock_leads, &marks.offered_leads}) {
-    const auto lead = std::ranges::find(*leads, node_id, &ClockLead::node_id);
-    if (lead != leads->end()) return lead->minimum;
-  }
-  return {};
+const ClockLead* find_lead(const std::vector<ClockLead>& leads, uint64_t node_id) {
+  const auto lead = std::ranges::find(leads, node_id, &ClockLead::node_id);
+  return lead != leads.end() ? &*lead : nullptr;
+}
+
+WallTime find_corrected_median_time(DeletionScope scope, const ClockCorrections& corrections) {
+  for (ClockReading& reading : scope.clock_readings) reading.time = corrections.correct_reading(reading);
+  return scope.find_median_time();
 }
 
 // The time of the deletion by the epoch's clock. An erasure is final, so whichever leads are known yet, one archive
-// whose clock is wrong or has been set since can only make the result early. `marks` has an offered lead.
-WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& marks) {
+// whose clock is wrong or has been set since can only make the result early. `marks` has an archive's lead.
+WallTime convert_deletion_time(const DeletionScope& scope, const EpochMarks& marks,
+                               const ClockCorrections& corrections) {
+  const std::vector<ClockLead>& archive_leads = marks.get_archive_leads();
   std::vector<WallTime> times;
   for (const ClockReading& reading : scope.clock_readings) {
-    if (const std::optional<Duration> lead = find_min_lead(marks, reading.node_id))
-      times.push_back(reading.time + *lead);
+    const ClockLead* const archive_lead = find_lead(archive_leads, reading.node_id);
+    // The publisher's own measurement allows for the transit time.
+    const ClockLead* lead = find_lead(marks.clock_leads, reading.node_id);
+    if (lead == nullptr) lead = archive_lead;
+    if (lead == nullptr) continue;
+    times.push_back(reading.time + lead->minimum);
+    // After a step back, the greatest lead is the one over the corrected clock.
+    if (const WallTime time = corrections.correct_reading(reading); time < reading.time)
+      times.back() = std::min(times.back(), time + (archive_lead != nullptr ? archive_lead->maximum : lead->minimum));
   }
   if (times.size() < 2) {
     std::vector<Duration> leads;
-    leads.reserve(marks.offered_leads.size());
-    for (const ClockLead& lead : marks.offered_leads) leads.push_back(std::min(lead.minimum, Duration{}));
-    times.push_back(scope.find_median_time() + find_lower_median(std::move(leads)));
+    leads.reserve(archive_leads.size());
+    for (const ClockLead& lead : archive_leads) leads.push_back(std::min(lead.minimum, Duration{}));
+    times.push_back(find_corrected_median_time(scope, corrections) + find_lower_median(std::move(leads)));
   }
   return find_lower_median(std::move(times));
 }
@@ -47,13 +59,14 @@ void ScopedDeletions::add_order(const DeletionOrder& order) {
   for (const EpochRange& range : order.ranges) orders_[order.feed].back().known_epochs.insert(range.epoch);
 }
 
-std::vector<DeletionRule> ScopedDeletions::find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const {
+std::vector<DeletionRule> ScopedDeletions::find_rules(const StreamKey& stream, const StreamKnowledge& knowledge,
+                                                      const ClockCorrections& corrections) const {
   const auto orders = orders_.find(stream.feed);
   // Only an offer tells how far the timestamps can be trusted.
   if (orders == orders_.end() || !knowledge.marks) return {};
   const EpochMarks& marks = *knowledge.marks;
-  const bool is_clock_known = !marks.offered_leads.empty();
-  if (!is_clock_known && !marks.is_clock_lost) return {};
+  if (marks.offered_leads.empty() && !marks.is_clock_lost) return {};
+  const bool is_clock_known = !marks.get_archive_leads().empty();
   const WallTime last_time = knowledge.get_last_published_time();
   const WallTime first_time = std::min(knowledge.first_timestamp, marks.first_timestamp.value_or(last_time));
   std::vector<DeletionRule> rules;
@@ -64,17 +77,23 @@ std::vector<DeletionRule> ScopedDeletions::find_rules(const StreamKey& stream, c
       continue;
     // Such an epoch may be later than the order, with a clock that was behind, unless the archives knew it then.
     if (!is_clock_known && !(order.from && order.to) && !order.known_epochs.contains(stream.epoch)) continue;
-    const WallTime end =
-        std::min(selected_end, is_clock_known ? convert_deletion_time(scope, marks) : scope.find_median_time());
+    WallTime end = selected_end;
+    if (is_clock_known) {
+      end = std::min(end, convert_deletion_time(scope, marks, corrections));
+    } else if (const WallTime time = find_corrected_median_time(scope, corrections); time < end) {
+      end = time - ReferenceClock::kTolerance;  // The nodes accept a clock that is behind by that much.
+    }
     if (end > first_time && (scope.epoch || !marks.may_be_later_than(order.from, end)))
       rules.push_back({{order.range, order.from, end}, order.payload_digests});
   }
   return rules;
 }
 
-void ScopedDeletions::check_stream(const StreamKey& stream, const StreamKnowledge& knowledge) {
+void ScopedDeletions::check_stream(const StreamKey& stream, const StreamKnowledge& knowledge,
+                                   const ClockCorrections& corrections) {
   const RangeSet& held = log_.get_index().get_stream(stream).get_held();
-  const std::vector<DeletionRule> rules = held.is_empty() ? std::vector<DeletionRule>{} : find_rules(stream, knowledge);
+  const std::vector<DeletionRule> rules =
+      held.is_empty() ? std::vector<DeletionRule>{} : find_rules(stream, knowledge, corrections);
   if (rules.empty()) {
     states_.erase(stream);
     return;

@@ -23,9 +23,10 @@ class ScopedDeletions {
   // Ignores an order without a scope.
   void add_order(const DeletionOrder& order);
   // A packet of `stream` is deleted if one of these covers it. Each has a `to`.
-  std::vector<DeletionRule> find_rules(const StreamKey& stream, const StreamKnowledge& knowledge) const;
+  std::vector<DeletionRule> find_rules(const StreamKey& stream, const StreamKnowledge& knowledge,
+                                       const ClockCorrections& corrections) const;
   // Reports the held packets that a rule covers, at once or after a read. Call it when they or the rules have changed.
-  void check_stream(const StreamKey& stream, const StreamKnowledge& knowledge);
+  void check_stream(const StreamKey& stream, const StreamKnowledge& knowledge, const ClockCorrections& corrections);
 
  private:
   struct ScopedOrder : DeletionRule {

@@ -44,8 +44,10 @@ UnsavedCopySearch::UnsavedCopySearch(const Selection& selection, const MergedEpo
   for (const auto& [id, range] : selected) {
     const MergedEpoch& successor = epochs.at({selection.feed, id});
     const std::optional<EpochCut>& cut = successor.knowledge.air_time.get_cut();
-    if (!cut || !cut->is_seamless || cut->epoch == id || range.begin < successor.published.begin) continue;
+    if (!cut || cut->epoch == id || range.begin < successor.published.begin) continue;
     const RangeSet unsaved = find_unsaved_packets(epochs, selection.feed, *cut);
+    if (!unsaved.is_empty() && !(cut->is_seamless && may_add_digests)) unresolved_epochs_.insert(cut->epoch);
+    if (!cut->is_seamless) continue;
     const RangeSet copies =
         unsaved.get_intersection({{cut->end + (range.begin - successor.published.begin),
                                    std::min(cut->end + (range.end - successor.published.begin), kEndOfSequences)}});
@@ -67,15 +69,17 @@ UnsavedCopySearch::UnsavedCopySearch(const Selection& selection, const MergedEpo
                              select_near_packets(successor, *selection.from, successor.from),
                              {range.begin, range.begin + count},
                              offset,
-                             order});
-      boundaries_.back().sequence_order_index = orders_.size() - 1;
+                             order,
+                             orders_.size() - 1,
+                             true});
     }
     if (selection.to) {
       boundaries_.push_back({{selection.feed, id},
                              select_near_packets(successor, *selection.to, successor.to),
                              {range.end - count, range.end},
                              offset,
-                             order});
+                             order,
+                             orders_.size() - 1});
     }
   }
 }
@@ -103,21 +107,36 @@ void UnsavedCopySearch::add_run(const PacketRun& digest_run) {
   }
 }
 
+// The offsets of times and sequence numbers may have changed since the cut, so the order by sequence numbers could
+// erase only copies outside the selection. It starts and ends among the named payloads instead.
+void UnsavedCopySearch::trim_sequence_order() {
+  const Boundary& boundary = boundaries_.front();
+  DeletionOrder& order = orders_[boundary.sequence_order_index];
+  if (boundary.is_start) {
+    order.from = named_digests_[named_digests_.size() * 3 / 4].first + boundary.offset;
+    return;
+  }
+  const auto last_recurring = std::find_if(named_digests_.rbegin(), named_digests_.rend(),
+                                           [&](const auto& named) { return occurrence_counts_.at(named.second) > 1; });
+  const auto unique_count = static_cast<uint64_t>(last_recurring - named_digests_.rbegin());
+  SequenceRange& sequences = order.scope->sequences;
+  sequences.end -= std::min({unique_count, kMaxDigestCountPerOrder / 2, sequences.get_size()});
+}
+
 // A payload that recurs does not identify a packet, so the order applies only to times in which it is known not to.
 void UnsavedCopySearch::finish_boundary() {
   DeletionOrder& order = boundaries_.front().order;
   for (const auto& [timestamp, digest] : named_digests_) {
     if (occurrence_counts_.at(digest) == 1) order.payload_digests.push_back(digest);
   }
+  if (order.payload_digests.size() < boundaries_.front().named_range.get_size())
+    unresolved_epochs_.insert(*order.scope->epoch);
   if (!order.payload_digests.empty()) {
     std::ranges::sort(order.payload_digests);
     const Duration offset = boundaries_.front().offset;
     order.from = std::max(named_digests_.front().first - kMaxJitter, first_read_time_) + offset;
     order.to = std::min(named_digests_.back().first + kMaxInputLag, last_read_time_) + offset + 1ns;
-    // The offset may have grown, so the order by sequence numbers could erase only copies from before the selection. It
-    // now starts among the named payloads.
-    if (const std::optional<size_t> index = boundaries_.front().sequence_order_index)
-      orders_[*index].from = named_digests_[named_digests_.size() * 3 / 4].first + offset;
+    trim_sequence_order();
     orders_.push_back(std::move(order));
   }
   boundaries_.pop_front();

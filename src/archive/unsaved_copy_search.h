@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <set>
 
 #include "archive/replay_fetcher.h"
 
@@ -22,19 +23,23 @@ class UnsavedCopySearch {
   bool is_finished() const { return boundaries_.empty(); }
   // They are unsigned.
   const std::vector<DeletionOrder>& get_orders() const { return orders_; }
+  // The replaced epochs whose copies next to a time of the selection the orders cannot name by their payloads.
+  const std::set<EpochId>& get_unresolved_epochs() const { return unresolved_epochs_; }
 
  private:
   // The successor's packets around one time of the selection.
   struct Boundary {
     StreamKey stream;
     RangeSet packets;
-    SequenceRange named_range;                     // The selected ones whose digests `order` gets.
-    Duration offset{};                             // The replaced epoch's timestamps minus the successor's, at the cut.
-    DeletionOrder order;                           // Without its times and digests.
-    std::optional<size_t> sequence_order_index{};  // Into `orders_`, for the start of the selection.
+    SequenceRange named_range;        // The selected ones whose digests `order` gets.
+    Duration offset{};                // The replaced epoch's timestamps minus the successor's, at the cut.
+    DeletionOrder order;              // Without its times and digests.
+    size_t sequence_order_index = 0;  // Into `orders_`.
+    bool is_start = false;            // Of the selection.
   };
 
   void add_run(const PacketRun& digest_run);
+  void trim_sequence_order();
   void finish_boundary();
 
   std::deque<Boundary> boundaries_;
@@ -45,6 +50,7 @@ class UnsavedCopySearch {
   WallTime last_read_time_;
 
   std::vector<DeletionOrder> orders_;
+  std::set<EpochId> unresolved_epochs_;
 };
 
 }  // namespace feedrelay

@@ -39,6 +39,9 @@ ExitStatus run_delete(const DeleteArguments& arguments) {
                arguments.is_confirmed ? "the rest of the selection is erased" : "repeat with --yes to erase the rest");
   } else if (result->epochs.empty()) {
     fmt::print("nothing of feed {} is recorded in the selected range\n", arguments.feed);
+  } else if (arguments.is_confirmed && !result->spool_warnings.empty()) {
+    fmt::print("{}these packets are erased, but a publisher may still save others; see the warnings\n",
+               format_epoch_table(result->epochs));
   } else {
     print_deletion(result->epochs, arguments.is_confirmed);
   }

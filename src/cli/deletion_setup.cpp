@@ -48,6 +48,7 @@ Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) cons
   for (const std::string& doubt : options.min_age ? std::vector<std::string>{} : client.get_result()->doubts)
     spdlog::warn("{}; the deletion also applies to selected packets that reach the archives later", doubt);
   for (const std::string& warning : client.get_result()->kept_epoch_warnings) spdlog::warn("{}", warning);
+  for (const std::string& warning : client.get_result()->spool_warnings) spdlog::warn("{}", warning);
   return *client.get_result();
 }
 

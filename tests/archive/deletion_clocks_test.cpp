@@ -88,7 +88,7 @@ TEST_F(DeletionClocks, ARangeWithBothTimesAppliesToASpoolAfterAReboot) {
   EXPECT_EQ(save_and_replay(), "0-99 300-399");
 }
 
-// Like a spool of release 0.2.0, it has no record of its clock, and no archive has measured that.
+// No archive has had an offer of the epoch.
 TEST_F(DeletionClocks, ADeletionOfAllAppliesToTheSpoolOfAKnownEpochAfterAReboot) {
   publisher_.has_bulk_path = false;
   publisher_.start();
@@ -100,6 +100,43 @@ TEST_F(DeletionClocks, ADeletionOfAllAppliesToTheSpoolOfAKnownEpochAfterAReboot)
   ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
   ++publisher_.boot_id;
   EXPECT_EQ(save_and_replay(), "");
+}
+
+TEST_F(DeletionClocks, AKnownEpochWhoseClockWasBehindKeepsItsLaterPacketsAfterAReboot) {
+  publisher_.clock_error = -8s;
+  publisher_.has_bulk_path = false;
+  publisher_.start();
+  publish(100);
+  publisher_.is_accepted = publisher_.has_live_path = false;
+  publish(100);
+  cluster_.run_for(1s);
+  const DeletionResult deletion = cluster_.delete_packets({kFeed});
+  EXPECT_TRUE(!deletion.error && deletion.spool_warnings.empty());
+  publish(400);
+  cluster_.run_for(1s);
+  publisher_.kill();
+  ++publisher_.boot_id;
+  EXPECT_EQ(save_and_replay(), "0-399");
+}
+
+// As after release 0.2.0, the archives have a packet of the epoch, and no marks.
+TEST_F(DeletionClocks, AKnownEpochWithAnUnmeasuredClockKeepsItsLastTenSecondsWithAWarning) {
+  publisher_.clock_error = -8s;
+  publisher_.is_accepted = publisher_.has_live_path = publisher_.has_bulk_path = false;
+  publisher_.start();
+  for (const TestCluster::ArchiveHost& host : cluster_.archives)
+    host.archive->get_tap().on_packet(cluster_.network.get_time(), kFeed, {publisher_.epoch, 0, publisher_.get_time()},
+                                      Buffer(16));
+  publish(100);
+  cluster_.run_for(2s);
+  const DeletionResult deletion = cluster_.delete_packets({kFeed});
+  ASSERT_FALSE(deletion.error);
+  EXPECT_EQ(deletion.spool_warnings.size(), 1U);
+  publish(400);
+  cluster_.run_for(1s);
+  publisher_.kill();
+  ++publisher_.boot_id;
+  EXPECT_EQ(save_and_replay(), "0-399");
 }
 
 // An open bug: the spool is the same as that of ALaterSpoolWhoseClockWasBehindIsKeptAfterAReboot.
@@ -124,17 +161,77 @@ TEST_F(DeletionClocks, ArchivesThatWereAllAheadEraseNoLaterPacket) {
   EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
 }
 
-// An open bug: no clock contradicts the others.
-TEST_F(DeletionClocks, ArchivesAndAnOperatorThatWereAllAheadEraseNoLaterPacket) {
-  for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 300s);
-  cluster_.operator_clock_error = 300s;
-  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+// No clock contradicts the others during the deletion.
+class DeletionWithClocksAhead : public DeletionClocks {
+ protected:
+  void delete_with_clocks_ahead() {
+    for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 300s);
+    cluster_.operator_clock_error = 300s;
+    ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  }
+  void correct_clocks() {
+    for (TestCluster::ArchiveHost& host : cluster_.archives) host.clock_error = 0s;
+    cluster_.run_for(2s);
+  }
+};
+
+TEST_F(DeletionWithClocksAhead, ErasesNoPacketAfterTheArchivesRebootWithRightClocks) {
+  delete_with_clocks_ahead();
+  for (TestCluster::ArchiveHost& host : cluster_.archives) ++host.boot_id;
   for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 0s);
   publisher_.start();
   publish(400);
   publisher_.stop();
-  const std::string runs = replay_payloads(cluster_).format_runs();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-399"), "runs");
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
+}
+
+TEST_F(DeletionWithClocksAhead, ErasesOnlyTheEarlierOfTwoSpools) {
+  record_offline();
+  delete_with_clocks_ahead();
+  const WallTime start_time = record_offline();
+  correct_clocks();
+  EXPECT_EQ(save_and_replay(), "0-399");
+  EXPECT_EQ(replay_payloads(cluster_, {kFeed, start_time}).format_runs(), "0-399");
+}
+
+TEST_F(DeletionWithClocksAhead, ErasesNoLaterSpoolIfTheClocksAreCorrectedDuringARestart) {
+  delete_with_clocks_ahead();
+  record_offline();
+  for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 0s);
+  EXPECT_EQ(save_and_replay(), "0-399");
+}
+
+TEST_F(DeletionWithClocksAhead, ErasesNoLaterPacketAtAnArchiveThatIsRebuiltAfterwards) {
+  delete_with_clocks_ahead();
+  correct_clocks();
+  record_offline();
+  ASSERT_EQ(save_and_replay(), "0-399");
+  cluster_.run_for(300s);
+  cluster_.wipe_archive(0);
+  cluster_.start_archive(0);
+  cluster_.run_for(10s);
+  EXPECT_EQ(cluster_.count_stored_packets(0), 400U);
+}
+
+TEST_F(DeletionWithClocksAhead, StillErasesTheSpoolOfAKnownEpoch) {
+  for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 300s);
+  publisher_.start();
+  publish(200);
+  publisher_.is_accepted = publisher_.has_live_path = publisher_.has_bulk_path = false;
+  publish(200);
+  delete_with_clocks_ahead();
+  correct_clocks();
+  publisher_.kill();
+  EXPECT_EQ(save_and_replay(), "");
+}
+
+TEST_F(DeletionClocks, ATemporaryStepBackOfTheArchivesDoesNotSpareASpool) {
+  record_offline();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  for (const Duration clock_error : {-300s, 0s}) {
+    for (size_t index = 0; index < 3; ++index) set_archive_clock(index, clock_error);
+  }
+  EXPECT_EQ(save_and_replay(), "");
 }
 
 }  // namespace

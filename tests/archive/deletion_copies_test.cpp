@@ -62,7 +62,9 @@ TEST_P(DeletionOfCopies, ErasesThoseOfARangeThatIsShorterThanTheDifferenceOfTheC
 
 TEST_P(DeletionOfCopies, ErasesThoseThatAreStillInASpool) {
   standby_.stop();
-  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[700], times_[1200]}).error);
+  const DeletionResult deletion = cluster_.delete_packets({kFeed, times_[700], times_[1200]});
+  ASSERT_FALSE(deletion.error);
+  EXPECT_TRUE(deletion.spool_warnings.empty());
   save_backlog();
   expect_payloads_deleted(700, 1200);
 }
@@ -112,6 +114,10 @@ TEST(DeletionOfSpooledCopies, KeepsLaterPayloadsThatTheSuccessorLacks) {
   EXPECT_EQ(delete_after_dropout({1200, 1240}, -1s), "0-699 1200-1499");
 }
 
+TEST(DeletionOfSpooledCopies, KeepsLaterPayloadsAfterALossInBothInputs) {
+  EXPECT_EQ(delete_after_dropout({1200, 1240}, -1s, {400, 420}), "0-699 1200-1499");
+}
+
 TEST_P(DeletionOfCopies, KeepsSpooledRepetitionsOfASelectedPayload) {
   const WallTime start_time = standby_.get_time();
   for (uint64_t index = 0; index < 600; ++index) {
@@ -134,7 +140,9 @@ TEST_P(DeletionOfCopies, ErasesSpooledPayloadsThatRecurWithinTheSelection) {
   }
   publish({&main_, &standby_}, 200);
   standby_.stop();
-  ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time, times_[2000]}).error);
+  const DeletionResult deletion = cluster_.delete_packets({kFeed, start_time, times_[2000]});
+  ASSERT_FALSE(deletion.error);
+  EXPECT_EQ(deletion.spool_warnings.size(), 1U);
   save_backlog();
   const std::string runs = replay_payloads(cluster_).format_runs();
   if (GetParam() < 0s) {

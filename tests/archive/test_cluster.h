@@ -52,7 +52,8 @@ class TestCluster {
     bool has_live_path = true;
     bool is_cut_off = false;
     DiskIds disk_ids;
-    Duration clock_error{};  // From its next start on.
+    Duration clock_error{};
+    uint64_t boot_id = 1;  // Change it before a start, for a reboot.
   };
 
   // Archives take turns among three regions, and have two paths each. All are running.
