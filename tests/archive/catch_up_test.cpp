@@ -95,6 +95,41 @@ TEST(CatchUp, CopiesOnDrainingArchivesCountOnlyIfTooFewOthersRemain) {
   EXPECT_TRUE(cluster.wait_until_saved());
 }
 
+// The parameter is true if the archives that remain are killed, and false if they are cut off.
+class DrainWithoutRemainingArchives : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(AreKilled, DrainWithoutRemainingArchives, testing::Bool());
+
+TEST_P(DrainWithoutRemainingArchives, SavesInTimeAndTheOthersAreCaughtUpOnlyWithThosePackets) {
+  TestCluster cluster(4);
+  reload_archives(cluster,
+                  [](NetworkConfig& config) { config.nodes[0].is_draining = config.nodes[1].is_draining = true; });
+  cluster.start_publisher();
+  const auto publish_and_check = [&](Duration duration) {
+    for (; duration > 0s; duration -= 20ms) {
+      cluster.publish_for(20ms);
+      const SaverStatus status = cluster.get_saver_status();
+      ASSERT_LT(status.save_lag, 5s);
+      if (cluster.archives[2].archive == nullptr || !cluster.get_status(2).is_caught_up ||
+          !cluster.get_status(3).is_caught_up)
+        continue;
+      ASSERT_GE(std::max(cluster.count_stored_packets(2), cluster.count_stored_packets(3)), status.saved_packets);
+    }
+  };
+  publish_and_check(4s);
+  cluster.archives_hidden_from_publisher = {2, 3};
+  for (const size_t index : {2U, 3U}) {
+    cluster.archives[index].is_cut_off = true;
+    if (GetParam()) cluster.kill_archive(index);
+  }
+  publish_and_check(10s);
+  for (const size_t index : {2U, 3U}) {
+    cluster.archives[index].is_cut_off = false;
+    if (GetParam()) cluster.start_archive(index);
+  }
+  publish_and_check(12s);
+  EXPECT_TRUE(cluster.get_status(2).is_caught_up && cluster.get_status(3).is_caught_up);
+}
+
 TEST(CatchUp, AnArchiveThatRemainsHoldsWhatAVenueSavesThroughDrainingOnes) {
   for (const bool has_live_path : {false, true}) {
     TestCluster cluster(4);
