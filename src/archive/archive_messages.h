@@ -286,10 +286,12 @@ struct ListReply {
   std::vector<DeletionOrder> orders;
   uint64_t synced_order_count = 0;  // So many at the start of `orders` would survive a restart.
   WallTime wall_time;
+  // So many messages answer the request, in any order. They differ only in `streams`, and one has `orders`.
+  uint64_t part_count = 1;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(has_compared, archive_names, streams, has_omitted_streams, orders, synced_order_count, wall_time);
+    visit(has_compared, archive_names, streams, has_omitted_streams, orders, synced_order_count, wall_time, part_count);
   }
 };
 

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxOfferedEpochs = 64;
 // Deleted epochs stay known, so their number has no limit. So many fit in a message with the longest air times.
 constexpr size_t kMaxInventoryChanges = 2048;
+constexpr size_t kMaxStreamsPerListReply = 2048;
 // Room for a fetch reply, or for the deletion of all epochs of a feed. Only a publisher sends many large messages at
 // once.
 constexpr size_t kMaxMessageBytesFromClient = size_t{2} << 20;
@@ -54,8 +55,7 @@ Instant ArchiveSession::poll(Instant now) {
     send_report(now);
     source_.send_requests(now, channel_);
   }
-  if (listing_ != nullptr && listing_->reply.streams.size() == listing_->stream_count)
-    channel_.send(std::exchange(listing_, nullptr)->reply);
+  if (listing_ != nullptr && listing_->reply.streams.size() == listing_->stream_count) send_listing_part();
   if (is_deleting_ && context_.store.are_deletions_synced()) {
     is_deleting_ = false;
     channel_.send(DeleteReply{});
@@ -233,6 +233,7 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
     return true;
   });
   if (request.needs_orders) add_orders(request, reply);
+  reply.part_count = std::max<size_t>((streams.size() + kMaxStreamsPerListReply - 1) / kMaxStreamsPerListReply, 1);
   listing_ = std::make_shared<PendingListing>(PendingListing{std::move(reply), streams.size()});
   for (const NodeConfig& node : context_.config->nodes) {
     if (node.role == Role::kArchive) listing_->reply.archive_names.push_back(node.name);
@@ -256,6 +257,19 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
       add_stream(std::move(listed));
     }
   }
+}
+
+void ArchiveSession::send_listing_part() {
+  ListReply& reply = listing_->reply;
+  if (reply.part_count > 1 && channel_.get_unsent_bytes() > kMaxBulkMessageBytes) return;
+  std::vector<ListedStream> streams = std::exchange(reply.streams, {});
+  listing_->stream_count -= std::min(streams.size(), kMaxStreamsPerListReply);
+  std::ranges::move(std::span(streams).subspan(listing_->stream_count), std::back_inserter(reply.streams));
+  channel_.send(reply);
+  streams.resize(listing_->stream_count);
+  reply.streams = std::move(streams);
+  reply.orders.clear();
+  if (reply.streams.empty()) listing_.reset();
 }
 
 void ArchiveSession::add_orders(const ListRequest& request, ListReply& reply) const {

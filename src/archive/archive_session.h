@@ -39,7 +39,7 @@ class ArchiveSession {
  private:
   struct PendingListing {
     ListReply reply;
-    size_t stream_count = 0;
+    size_t stream_count = 0;  // Of those that are still to be sent.
   };
 
   void process_message(Instant now, Bytes message);
@@ -54,6 +54,7 @@ class ArchiveSession {
   FetchLimits get_fetch_limits(Instant now, const StreamKey& stream) const;
   Sequence find_received_end(const OfferedEpoch& offered) const;
   void start_listing(Instant now, const ListRequest& request);
+  void send_listing_part();
   void add_orders(const ListRequest& request, ListReply& reply) const;
   void send_inventory(Instant now, const InventoryRequest& request);
   void send_report(Instant now);

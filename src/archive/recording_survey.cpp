@@ -38,14 +38,13 @@ void RecordingSurvey::process_archive(Instant now, size_t archive_index) {
   SurveyedArchive& archive = archives_[archive_index];
   if (archive.link.replace_closed_channel(now, endpoint_)) {
     archive.request_time = kLongAgo;
+    archive.received_part_count = 0;
     ++reply_version_;
     if (replies_.erase(archive.link.get_name()) > 0) callbacks_.on_disconnect(now, archive_index);
   }
   for (const Buffer& message : archive.link.take_messages()) {
     if (std::optional<ListReply> reply = decode_message<ListReply>(message)) {
-      replies_[archive.link.get_name()] = std::move(*reply);
-      ++reply_version_;
-      archive.request_time = now + kListInterval;
+      add_reply_part(now, archive, std::move(*reply));
     } else if (const auto refusal = decode_message<RequestRefusal>(message)) {
       refusal_ = fmt::format("{} refused the request: {}", archive.link.get_name(), refusal->reason);
     } else {
@@ -57,6 +56,21 @@ void RecordingSurvey::process_archive(Instant now, size_t archive_index) {
       (std::ranges::all_of(archives_, has_problem) || (replies_.empty() && now >= *start_time_ + timeout_))) {
     refusal_ = fmt::format("cannot connect to {}: {}", archive.link.get_name(), archive.link.get_certificate_problem());
   }
+}
+
+void RecordingSurvey::add_reply_part(Instant now, SurveyedArchive& archive, ListReply part) {
+  ListReply& reply = archive.partial_reply;
+  if (archive.received_part_count++ == 0) {
+    reply = std::move(part);
+  } else {
+    std::ranges::move(part.streams, std::back_inserter(reply.streams));
+    std::ranges::move(part.orders, std::back_inserter(reply.orders));
+  }
+  if (archive.received_part_count < reply.part_count) return;
+  archive.received_part_count = 0;
+  replies_[archive.link.get_name()] = std::exchange(reply, {});
+  ++reply_version_;
+  archive.request_time = now + kListInterval;
 }
 
 void RecordingSurvey::update_listing(Instant now) {

@@ -42,9 +42,12 @@ class RecordingSurvey {
   struct SurveyedArchive {
     ArchiveLink link;
     Instant request_time = kLongAgo;  // kNever while a request is outstanding.
+    ListReply partial_reply{};
+    uint64_t received_part_count = 0;
   };
 
   void process_archive(Instant now, size_t archive_index);
+  void add_reply_part(Instant now, SurveyedArchive& archive, ListReply part);
   void update_listing(Instant now);
   bool may_settle(const Listing& listing) const;
 

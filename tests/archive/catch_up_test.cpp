@@ -1,6 +1,4 @@
 // What an operator waits for before removing an archive or its disk.
-#include <gtest/gtest-spi.h>
-
 #include "archive/manifest.h"
 #include "tests/archive/test_cluster.h"
 
@@ -69,13 +67,12 @@ TEST(CatchUp, MoreDeletedEpochsThanOneMessageHoldsAreComparedAndListed) {
   EXPECT_EQ(record.listing.epochs.size(), 1U);
 }
 
-// An open bug: the listing of one feed is one message.
 TEST(CatchUp, AFeedWithMoreDeletedEpochsThanOneMessageHoldsIsListed) {
   TestCluster cluster(1);
   ASSERT_NO_FATAL_FAILURE(add_deleted_epochs(cluster, TestCluster::kFeed));
   ReplayRecord record;
   cluster.replay(record, {.selection = {TestCluster::kFeed}, .is_listing_only = true, .timeout = 2s});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record.is_complete()), "is_complete");
+  EXPECT_TRUE(record.is_complete());
 }
 
 TEST(CatchUp, CopiesOnDrainingArchivesCountOnlyIfTooFewOthersRemain) {
