@@ -13,9 +13,8 @@ constexpr Duration kMaxClockDifference = 2 * ReferenceClock::kTolerance;
 constexpr Duration kMaxLostAirTime = 5s;
 // Air time reaches the archives this much after the packets.
 constexpr Duration kAirTimeLag = 1s;
-// A successor whose first packet is later than this after its cut has lacked input. Another stream needs a keyframe.
+// A successor whose first packet is later than this after its seamless cut has lacked input.
 constexpr Duration kMaxSeamlessPause = 500ms;
-constexpr Duration kMaxKeyframePause = 3s;
 
 SequenceRange shift_range(SequenceRange times, Duration shift) {
   return {AirTime::to_position(AirTime::to_time(times.begin) + shift),
@@ -161,9 +160,8 @@ void EpochTimeline::add_cut(Entry& replaced, Entry& successor, const EpochCut& c
   times.add(SequenceRange{std::min(cut_position, start_position), start_position});
   const WallTime end_time = std::max(replaced.get_end_time(), successor.get_start_time()) + kMaxClockDifference;
   replaced.replaced_time.add(clip_ranges(times, {cut_position, AirTime::to_position(end_time)}));
-  const bool is_late = cut.is_seamless
-                           ? successor.epoch->first_time > cut.successor_start + kMaxSeamlessPause
-                           : successor.get_start_time() > AirTime::to_time(cut_position) + kMaxKeyframePause;
+  // Another stream supplies nothing before its keyframe.
+  const bool is_late = !cut.is_seamless || successor.epoch->first_time > cut.successor_start + kMaxSeamlessPause;
   if (is_late && cut_position < start_position) replaced.interruptions.add(SequenceRange{cut_position, start_position});
 }
 

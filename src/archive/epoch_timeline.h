@@ -48,7 +48,7 @@ class EpochTimeline {
     // All four are shifted.
     RangeSet air_time;
     RangeSet replaced_time;  // From the cut on, while its successors were on air.
-    RangeSet interruptions;  // The parts of that in which they had no input.
+    RangeSet interruptions;  // The parts of that in which they had no input, or waited for a keyframe.
     std::optional<WallTime> previous_end;
 
     WallTime get_start_time() const { return epoch->first_time + shift; }

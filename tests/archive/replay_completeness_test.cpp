@@ -77,6 +77,30 @@ TEST_P(LateTakeoverCompleteness, TheTimeBeforeTheTakeoverMayStillBeInTheReplaced
   expect_replay({kFeed, times_[100], times_[800]}, true, "100-799");
 }
 
+TEST_F(ReplayCompleteness, TheTimeBeforeTheKeyframeOfAnotherStreamMayStillBeInTheReplacedSpool) {
+  standby_.start();
+  publish(200);
+  EpochCut cut = main_.make_cut(standby_, false);
+  set_connected(main_, false);
+  publish(50);
+  cut.takeover_time = cut.successor_start = standby_.get_time();
+  standby_.start_epoch(cut);
+  publish({&standby_}, 200, 1);
+  expect_replay({kFeed, times_[100], times_[300]}, false, "100-199 1:250-299");
+  expect_replay({kFeed, times_[250], times_[300]}, true, "1:250-299");
+  // The publisher reports its packets, and cannot read them yet.
+  main_.spool->conditions.read_failure_fraction = 1;
+  main_.has_bulk_path = true;
+  main_.stand_by();
+  cluster_.run_for(5s);
+  expect_replay({kFeed, times_[100], times_[300]}, false, "100-199 1:250-299");
+  main_.kill();
+  main_.spool->conditions = {};
+  main_.start();
+  main_.stop();
+  expect_replay({kFeed, times_[100], times_[300]}, true, "100-249 1:250-299");
+}
+
 TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
   publish(200);
   cluster_.run_for(3s);
