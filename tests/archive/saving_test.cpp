@@ -198,6 +198,23 @@ TEST(Saving, SyncsTheSpoolWhileSavingLags) {
   EXPECT_GE(cluster.saved[first_epoch].find_next(0)->get_size(), 1780U);
 }
 
+TEST(Saving, ARestartedPublisherSyncsTheSpoolThatItFinds) {
+  TestCluster cluster;
+  cluster.is_publisher_cut_off = true;
+  cluster.start_publisher();
+  cluster.publish_for(500ms);
+  cluster.run_for(100ms);
+  cluster.kill_publisher();
+  cluster.start_publisher();
+  cluster.run_for(100ms);
+  cluster.kill_publisher();
+  cluster.spool->lose_power();
+  cluster.is_publisher_cut_off = false;
+  cluster.start_publisher();
+  ASSERT_TRUE(cluster.wait_until_saved());
+  EXPECT_EQ(cluster.get_saver_status().saved_packets, 100U);
+}
+
 // An open bug: the spool is synced only once saving lags.
 TEST(Saving, APowerLossJustAfterACutKeepsTheInput) {
   TestCluster cluster;
