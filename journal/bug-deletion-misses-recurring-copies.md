@@ -9,4 +9,6 @@
 **Tried, and undone.** A further order covered that time, by the sequence numbers from the cut and the digests of the recurring payloads. The independent check of it (model-run) found that it erased the only copies
 of 200 packets before `--from` if the standby had dropped a backlog there. That loss is worse than a copy that remains.
 
+A digest of several consecutive payloads does not help either: a repeated clip is longer than any such window. `delete` now warns in this case, and does not print "deleted".
+
 **Test.** `DeletionOfCopies.ErasesSpooledPayloadsThatRecurWithinTheSelection`, as an expected failure.

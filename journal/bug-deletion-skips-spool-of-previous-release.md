@@ -10,4 +10,4 @@
 
 **Test.** `DeletionClocks.ADeletionOfAllAppliesToTheSpoolOfAKnownEpochAfterAReboot`.
 
-**Cost.** If such an epoch went on after the command with a clock that was behind, its later packets are erased for as long as that error. Nodes correct an error of over 10 s.
+**Cost.** That [erased later packets](bug-deletion-after-reboot-erases-later-packets.md) of a clock that was behind, so the order now ends earlier.

@@ -17,4 +17,4 @@ An order ends at the time of its command, converted to each epoch's clock. What 
 With two archives of which one is wrong, the earlier conversion counts, so selected packets of a spool can be spared.
 
 **Not fixed.** No fix is possible for the reboot, which the same tester reported: an earlier spool with a right clock and a later one whose clock was behind are the same files.
-`ADeletionOfAllAppliesToASpoolAfterAReboot` is expected to fail. If the operator's host is as far ahead as most archives, later packets are still erased.
+`ADeletionOfAllAppliesToASpoolAfterAReboot` is expected to fail. For an operator's host that is as far ahead as the archives, see [bug-deletion-with-all-clocks-ahead.md](bug-deletion-with-all-clocks-ahead.md).

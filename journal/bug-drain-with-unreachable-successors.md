@@ -12,4 +12,4 @@ No check before the removal can close this window, because the venue goes on sav
 
 **Test.** `CatchUp.AnArchiveThatRemainsHoldsWhatAVenueSavesThroughDrainingOnes`.
 
-**Cost.** Such a venue's packets are saved later, by the time of one copy between archives. Two draining archives that reach no other archive acknowledge nothing.
+**Cost.** Such a venue's packets are saved later, by the time of one copy between archives. For draining archives that reach no other one, see [bug-draining-archives-save-nothing.md](bug-draining-archives-save-nothing.md).

@@ -9,4 +9,5 @@ No restarted archive would have caught up or vouched again. A listing of all fee
 
 **Test.** `CatchUp.MoreDeletedEpochsThanOneMessageHoldsAreComparedAndListed`.
 
-**Not fixed.** Listings are still one message. That allows about 70,000 epochs of one feed, and about 500,000 deleted ones of all feeds. Forgetting an epoch is not safe while a backup may hold it.
+The listing of one feed failed above about 70,000 epochs too. It now comes in parts of 2,048 (`CatchUp.AFeedWithMoreDeletedEpochsThanOneMessageHoldsIsListed`).
+Forgetting an epoch instead is not safe while a backup may hold it.

@@ -6,6 +6,8 @@
 
 **Cause.** The spool is synced once a packet has not reached two archives for 2 s. These packets were younger at the SIGKILL, and the next publisher is paused from its start until the power loss. The seed passes if that pause is shorter, or without the power loss. Version 0.2.0 loses as much, but its checker excused 5 s before every SIGKILL.
 
-**Not fixed.** The loss is within the documented 3 s of a power loss. Only continuous syncs would prevent it, and they take disk bandwidth from saving. The checker is unchanged.
+A restarted publisher syncs every segment that it finds before it uses it (`Saving.ARestartedPublisherSyncsTheSpoolThatItFinds`). In this seed no process runs between the two faults.
+
+**Not fixed.** The loss is within the documented 3 s of a power loss. Only continuous syncs would prevent it, and they take disk bandwidth from saving. Even they would lose the input of one sync. The checker is unchanged.
 
 **Test.** `Saving.APowerLossJustAfterACutKeepsTheInput` is the expected failure for unsynced input.

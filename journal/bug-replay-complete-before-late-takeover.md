@@ -6,11 +6,9 @@
 
 **Cause.** The time from a cut to the successor's first packet counted as supplied by the successor, however long it was.
 
-**Fix.** If that packet is late by over 0.5 s, or 3 s for a cut at a keyframe, the time is an interruption. The replaced epoch may have further packets there,
-and those that are known and missing are a gap.
+**Fix.** If that packet is late by over 0.5 s, or starts another stream, the time is an interruption. The replaced epoch may have further packets there,
+and those that are known and missing are a gap. A wait of up to 3 s for a keyframe was exempt at first, although a replay returns those packets once they are saved.
 
-**Test.** `LateTakeoverCompleteness`.
+**Tests.** `LateTakeoverCompleteness`, `ReplayCompleteness.TheTimeBeforeTheKeyframeOfAnotherStreamMayStillBeInTheReplacedSpool`.
 
-**Cost.** Such a range stays `incomplete` until the replaced publisher's spool is saved.
-
-**Limit.** A shorter wait for a keyframe still counts as supplied. Otherwise every takeover by another encoder would be `incomplete` for as long as the failed host is down.
+**Cost.** Such a range stays `incomplete` until the replaced publisher's spool is saved, as after a crash without a standby.

@@ -109,9 +109,32 @@ TEST(Manifest, SurvivesDamageToOneCopyAndRefusesALaterVersion) {
     EXPECT_EQ(load_manifest(file_system)->manifest.value().unsigned_deletions.at(0).ranges, (RangeSet{{4, 42}}));
   }
   Buffer later;
-  append_frame(later, uint32_t{6}, {});
+  append_frame(later, uint32_t{7}, {});
   ASSERT_TRUE(file_system.remove("manifest") && file_system.write("manifest", 0, later, Durability::kSynced));
-  EXPECT_NE(load_manifest(file_system).error().message.find("format version 6"), std::string::npos);
+  EXPECT_NE(load_manifest(file_system).error().message.find("format version 7"), std::string::npos);
+}
+
+TEST(Manifest, ReadsTheOrdersAndMarksOfVersion5) {
+  const DeletionOrder order{.feed = "feed", .scope = DeletionScope{}, .payload_digests = {7}};
+  struct Version5Manifest {
+    DeletionOrder order;
+    EpochMarks marks{.published_end = 42, .offered_leads = {{1, 2s, 3s}}, .is_clock_lost = true};
+
+    void visit_fields(MessageWriter& visit) {
+      const std::vector<Deletion> empty_list;
+      visit(uint32_t{5}, empty_list, std::vector{order}, empty_list, uint32_t{1}, kStream);
+      marks.visit_version5_fields(visit);
+      visit(empty_list, empty_list);
+    }
+  };
+  const Version5Manifest stored{order};
+  Buffer bytes;
+  append_frame(bytes, stored, {});
+  SimulatedFileSystem file_system(1);
+  ASSERT_TRUE(file_system.write("manifest", 0, bytes, Durability::kSynced));
+  const Manifest manifest = load_manifest(file_system)->manifest.value();
+  EXPECT_EQ(manifest.orders.at(0).payload_digests, order.payload_digests);
+  EXPECT_EQ(manifest.marks.at(0).marks, stored.marks);
 }
 
 TEST(SpoolDirectory, IsPrivateToItsNetworkFeedAndProcessAndPrefersLeftoverPackets) {
