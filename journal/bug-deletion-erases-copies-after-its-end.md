@@ -6,11 +6,15 @@
 
 **Cause.** The order by distance from the cut ended 20 packets late. Only its start had been moved in among the payloads that digests name.
 
-**Fix.** It ends before the last 1,024 named payloads, or directly after the last one that recurs. Where digests cannot name all copies, `delete` warns, and does not print "deleted".
+**Fix.** Of its last 1,024 packets, it erases only those with the digest of a selected payload. A feed that has reached its limit of digests gets no such order.
+Where digests cannot name all copies, `delete` warns, and does not print "deleted".
 
-**Test.** `DeletionOfSpooledCopies.KeepsLaterPayloadsAfterALossInBothInputs`.
+**Tests.** `DeletionOfSpooledCopies.KeepsLaterPayloadsAfterALossInBothInputs`, `DeletionAfterInputLosses`.
 
-**Cost.** Copies can remain if the successor has lacked 1,024 datagrams more than the other input, instead of 2,048. Among recurring payloads the distance from the cut still decides.
+**Cost.** Copies can remain if the successor has lacked 1,024 datagrams more than the other input, instead of 2,048.
+
+**Not fixed.** If the inputs' losses differ by over 1,024 datagrams, payloads in a dropout of the successor directly beside the range can still be erased (`KeepsThemAfterALongLoss`, an expected failure).
+Digests for all that the offset between the inputs can reach would be 15,000 per deletion at 27.5 Mbit/s, in a manifest that is rewritten every 2 s. Without the order by distance, every offset above 0.8 s would leave copies.
 
 ## The 112 payloads before `--from`
 

@@ -46,8 +46,10 @@ UnsavedCopySearch::UnsavedCopySearch(const Selection& selection, const MergedEpo
     const std::optional<EpochCut>& cut = successor.knowledge.air_time.get_cut();
     if (!cut || cut->epoch == id || range.begin < successor.published.begin) continue;
     const RangeSet unsaved = find_unsaved_packets(epochs, selection.feed, *cut);
-    if (!unsaved.is_empty() && !(cut->is_seamless && may_add_digests)) unresolved_epochs_.insert(cut->epoch);
-    if (!cut->is_seamless) continue;
+    if (!cut->is_seamless || !may_add_digests) {
+      if (!unsaved.is_empty()) unresolved_epochs_.insert(cut->epoch);
+      continue;
+    }
     const RangeSet copies =
         unsaved.get_intersection({{cut->end + (range.begin - successor.published.begin),
                                    std::min(cut->end + (range.end - successor.published.begin), kEndOfSequences)}});
@@ -60,7 +62,6 @@ UnsavedCopySearch::UnsavedCopySearch(const Selection& selection, const MergedEpo
                        .from = std::max(selection.from.value_or(WallTime{}), successor.first_time) + offset,
                        .to = end_time + offset + 1ns,
                        .scope = DeletionScope{cut->epoch, copies.get_bounds(), scope.clock_readings}});
-    if (!may_add_digests) continue;
     const DeletionOrder order{.feed = selection.feed,
                               .scope = DeletionScope{cut->epoch, unsaved.get_bounds(), scope.clock_readings}};
     const uint64_t count = std::min(range.get_size(), kMaxDigestCountPerOrder);
@@ -107,20 +108,20 @@ void UnsavedCopySearch::add_run(const PacketRun& digest_run) {
   }
 }
 
-// The offsets of times and sequence numbers may have changed since the cut, so the order by sequence numbers could
-// erase only copies outside the selection. It starts and ends among the named payloads instead.
-void UnsavedCopySearch::trim_sequence_order() {
-  const Boundary& boundary = boundaries_.front();
-  DeletionOrder& order = orders_[boundary.sequence_order_index];
-  if (boundary.is_start) {
-    order.from = named_digests_[named_digests_.size() * 3 / 4].first + boundary.offset;
-    return;
-  }
-  const auto last_recurring = std::find_if(named_digests_.rbegin(), named_digests_.rend(),
-                                           [&](const auto& named) { return occurrence_counts_.at(named.second) > 1; });
-  const auto unique_count = static_cast<uint64_t>(last_recurring - named_digests_.rbegin());
+// After a loss in the replaced publisher's input, the order by sequence numbers reaches past the selection. So its end
+// becomes another order, for those named payloads that the order by digests omits.
+void UnsavedCopySearch::restrict_sequence_order_end() {
+  DeletionOrder& order = orders_[boundaries_.front().sequence_order_index];
+  DeletionOrder end_order = order;
   SequenceRange& sequences = order.scope->sequences;
-  sequences.end -= std::min({unique_count, kMaxDigestCountPerOrder / 2, sequences.get_size()});
+  sequences.end -= std::min(kMaxDigestCountPerOrder / 2, sequences.get_size());
+  end_order.scope->sequences.begin = sequences.end;
+  std::set<uint64_t> digests;
+  for (const auto& [timestamp, digest] : named_digests_) {
+    if (occurrence_counts_.at(digest) > 1) digests.insert(digest);
+  }
+  end_order.payload_digests.assign(digests.begin(), digests.end());
+  if (!digests.empty()) orders_.push_back(std::move(end_order));
 }
 
 // A payload that recurs does not identify a packet, so the order applies only to times in which it is known not to.
@@ -129,16 +130,21 @@ void UnsavedCopySearch::finish_boundary() {
   for (const auto& [timestamp, digest] : named_digests_) {
     if (occurrence_counts_.at(digest) == 1) order.payload_digests.push_back(digest);
   }
-  if (order.payload_digests.size() < boundaries_.front().named_range.get_size())
+  if (!occurrence_counts_.empty() && order.payload_digests.size() < boundaries_.front().named_range.get_size())
     unresolved_epochs_.insert(*order.scope->epoch);
   if (!order.payload_digests.empty()) {
     std::ranges::sort(order.payload_digests);
     const Duration offset = boundaries_.front().offset;
     order.from = std::max(named_digests_.front().first - kMaxJitter, first_read_time_) + offset;
     order.to = std::min(named_digests_.back().first + kMaxInputLag, last_read_time_) + offset + 1ns;
-    trim_sequence_order();
+    // The offset may have grown, so the order by sequence numbers could erase only copies from before the selection. It
+    // now starts among the named payloads.
+    if (boundaries_.front().is_start)
+      orders_[boundaries_.front().sequence_order_index].from =
+          named_digests_[named_digests_.size() * 3 / 4].first + offset;
     orders_.push_back(std::move(order));
   }
+  if (!boundaries_.front().is_start) restrict_sequence_order_end();
   boundaries_.pop_front();
   occurrence_counts_.clear();
   named_digests_.clear();

@@ -39,7 +39,7 @@ class UnsavedCopySearch {
   };
 
   void add_run(const PacketRun& digest_run);
-  void trim_sequence_order();
+  void restrict_sequence_order_end();
   void finish_boundary();
 
   std::deque<Boundary> boundaries_;

@@ -118,6 +118,36 @@ TEST(DeletionOfSpooledCopies, KeepsLaterPayloadsAfterALossInBothInputs) {
   EXPECT_EQ(delete_after_dropout({1200, 1240}, -1s, {400, 420}), "0-699 1200-1499");
 }
 
+// The main publisher's input lacks `loss_count` datagrams, and the standby's the 20 that follow the selection, which
+// ends with stuffing. Its clock is 1 s behind.
+class DeletionAfterInputLosses : public DeletionOfCopies {
+ protected:
+  std::string delete_and_replay_rest(uint64_t loss_count) {
+    publish({&standby_}, loss_count);
+    publish({&main_, &standby_}, 100);
+    for (TestPublisher* publisher : {&main_, &standby_, &main_, &standby_}) publisher->publish({1, 1});
+    cluster_.run_for(kPacketInterval);
+    const WallTime end_time = standby_.get_time();
+    publish({&main_}, 20);
+    publish({&main_, &standby_}, 100);
+    standby_.stop();
+    EXPECT_FALSE(cluster_.delete_packets({kFeed, {}, end_time}).error);
+    save_backlog();
+    return replay_payloads(cluster_).format_runs();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(ClockErrors, DeletionAfterInputLosses, testing::Values(-1s));
+
+TEST_P(DeletionAfterInputLosses, KeepsTheOnlyCopiesOfLaterPayloads) {
+  EXPECT_EQ(delete_and_replay_rest(20), "2120-2239");
+}
+
+// An open bug: digests check only the last 1,024 packets of the order by sequence numbers.
+TEST_P(DeletionAfterInputLosses, KeepsThemAfterALongLoss) {
+  const std::string runs = delete_and_replay_rest(1100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "3200-3319"), "3220-3319");
+}
+
 TEST_P(DeletionOfCopies, KeepsSpooledRepetitionsOfASelectedPayload) {
   const WallTime start_time = standby_.get_time();
   for (uint64_t index = 0; index < 600; ++index) {
