@@ -16,9 +16,16 @@ discarded the rest of a pass. A match now counts only if the held packets span i
 
 Comparing the predecessor's checkpoints was rejected: they are 250 ms apart, so every restart would wait that long.
 
-**Tests.** `LaterCopyHandoverTest`, `HandoverTest.ASuccessorWithAMuchLaterCopyRepeatsNoPayload` and `HandoverTest.*IsNoLaterCopy`.
+The next check (model-run) found that this rule let copies repeat that were 1.4 to 2 s later. The ingest's packets cannot rule out such a loop, but the
+predecessor can: it compares each fingerprint with samples of its last 30 s (`LoopDetector`), and sends the shortest possible period with its requests.
+A request also carries the newest probe beside the first, whose packet may have expired by the acceptance.
+
+An overlap of one to four payloads has no fingerprint, and was repeated. The ingest now also looks for the input's first payload among its last four
+packets, if that payload is unique in at least 0.5 s. The successor then still has to find the predecessor's last payload in its input.
+
+**Tests.** `ShortOverlapTest`, `LoopDetectorTest`, `LaterCopyHandoverTest`, `HandoverTest.ASuccessorWithAMuchLaterCopyRepeatsNoPayload` and `HandoverTest.*IsNoLaterCopy`.
 
 **Cost.** A successor that is accepted within one delay waits for one more round trip, at most a tenth of the delay. The ingest decrypts up to 8,400 packets once.
 
-**Still open.** A copy whose lag exceeds what the ingests still hold at the acceptance: `ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload` is expected
+**Still open.** A copy that is later by about the delay or more: `ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload` is expected
 to fail. That needs fingerprints of every packet beyond its slot, and so a decryption of all feeds at all times. A standby recognizes such a copy.

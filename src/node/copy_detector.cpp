@@ -16,14 +16,19 @@ void CopyDetector::add_input(Instant now, const PublisherInput& input, uint64_t 
     const uint64_t hash = hash_payload(input.payload);
     if (!first_input_time_) {
       first_input_time_ = now;
-      first_payload_hash_ = hash;
+      first_payload_ = {input.arrival_time, hash};
     }
     run_count_ += hash != std::exchange(payload_hash_, hash) ? 1 : 0;
     // The input may have begun within its first run.
     if (run_count_ <= StreamFingerprint::kRunCount) return;
   }
-  newest_probe_ = {input.arrival_time, fingerprint, first_payload_hash_};
+  newest_probe_ = {input.arrival_time, fingerprint};
   if (!first_probe_) first_probe_ = newest_probe_;
+}
+
+std::optional<InputProbes> CopyDetector::get_probes() const {
+  if (!first_probe_) return {};
+  return InputProbes{first_payload_, newest_probe_, is_answered_ ? std::nullopt : first_probe_};
 }
 
 void CopyDetector::review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions) {

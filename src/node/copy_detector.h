@@ -15,8 +15,8 @@ class CopyDetector {
  public:
   // Takes all input from the publisher's start.
   void add_input(Instant now, const PublisherInput& input, uint64_t fingerprint);
-  // The first position of the input until that is answered, and then the newest one.
-  std::optional<InputProbe> get_probe() const { return is_answered_ ? newest_probe_ : first_probe_; }
+  // Empty until the input has a whole fingerprint.
+  std::optional<InputProbes> get_probes() const;
   void review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions);
 
   // True until the ingests have answered a probe, or have had the time to.
@@ -27,11 +27,11 @@ class CopyDetector {
 
  private:
   std::optional<Instant> first_input_time_;
-  uint64_t first_payload_hash_ = 0;
+  FirstPacket first_payload_;
   uint64_t payload_hash_ = 0;
   size_t run_count_ = 0;  // Of identical payloads, until the first probe.
   std::optional<InputProbe> first_probe_;
-  std::optional<InputProbe> newest_probe_;
+  InputProbe newest_probe_;
 
   bool is_answered_ = false;
   bool has_current_match_ = false;

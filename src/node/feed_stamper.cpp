@@ -98,6 +98,7 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
       std::exchange(has_overflow_, false) && input.arrival_time > input_time_ + kMaxUnreportedOverflow;
   input_time_ = input.arrival_time;
   input_fingerprint_ = fingerprint_.add_payload(payload);
+  loop_detector_.add_fingerprint(input.arrival_time, input_fingerprint_);
   return input_fingerprint_;
 }
 

@@ -32,6 +32,7 @@ class FeedStamper {
   // Empty without packets in the current epoch.
   std::optional<LastPacket> find_last_packet() const;
   const std::optional<FirstPacket>& get_first_packet() const { return first_packet_; }
+  LoopStatus get_loop_status() const { return loop_detector_.get_status(); }
   // Packets that arrived earlier do not air.
   Instant get_live_start_time() const { return live_start_time_; }
   PublicationState& get_publication() { return *publication_; }
@@ -126,6 +127,7 @@ class FeedStamper {
   Instant input_time_ = kLongAgo;  // Of the last packet, stamped or not.
   bool has_overflow_ = false;      // Since that packet.
   StreamFingerprint fingerprint_;
+  LoopDetector loop_detector_;
   uint64_t input_fingerprint_ = 0;
   uint64_t stamped_fingerprint_ = 0;
   Checkpoint first_checkpoint_;

@@ -51,7 +51,9 @@ InputHistory::Iterator find_handover_start(const InputHistory& history, const Bo
   const Instant time = last.time + last.copy_lag;
   auto start = history.find_after(time);
   Duration best_distance = Duration::max();
-  const auto end = history.find_after(time + kMaxCopySkew);
+  // From half of a period on, the next pass of an earlier copy is more likely than a later copy.
+  const Duration max_lag = std::clamp(last.loop_period.value_or(Duration::max()) / 2, Duration{}, kMaxCopySkew);
+  const auto end = history.find_after(time + max_lag);
   size_t match_count = 0;
   for (auto entry = history.find_after(time - kMaxCopySkew); entry != end; ++entry) {
     if (hash_payload(entry->payload) != last.hash) continue;

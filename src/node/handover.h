@@ -15,7 +15,8 @@ namespace feedrelay {
 struct BoundaryPayload {
   Instant time;
   std::optional<uint64_t> hash;
-  Duration copy_lag{};  // How much later it arrives here, if that is measured.
+  Duration copy_lag{};                  // How much later it arrives here, if that is measured.
+  std::optional<Duration> loop_period;  // After which it recurs, if the other publisher's input loops.
 };
 
 // As hash_payload. Empty if `epoch` lacks the packet or its key.

@@ -15,12 +15,15 @@ class PredecessorIndex {
 
   // Of the only packet that has `fingerprint`. Empty also in a stream that loops: its next pass is no copy.
   std::optional<WallTime> find_timestamp(uint64_t fingerprint) const;
+  // Of the only packet whose payload has `hash`, if too few follow it for a fingerprint.
+  std::optional<WallTime> find_tail_timestamp(uint64_t hash) const;
   // From the first packet to the last one. A loop with a longer period is not recognized.
   bool spans_duration(Duration duration) const;
 
  private:
   struct Entry {
     uint64_t fingerprint = 0;
+    uint64_t payload_hash = 0;
     WallTime timestamp;
   };
 

@@ -36,7 +36,14 @@ BoundaryPayload PredecessorTracker::get_boundary(Instant announced_time) const {
   if (!last || (followed_ && followed_->position.is_after(last->position))) last = followed_;
   // Much later packets than these ingests have received have aired through another one.
   if (!last || last->time < announced_time - kMaxUnsentInput) return {announced_time};
-  return {last->time, last->position.payload_hash};
+  BoundaryPayload boundary{last->time, last->position.payload_hash};
+  for (const auto& session : sessions_) {
+    const std::optional<PublishReply> reply = session->get_reply();
+    if (reply && reply->predecessor && reply->predecessor->position.epoch == last->position.epoch &&
+        reply->predecessor_loop_status.is_looping)
+      boundary.loop_period = reply->predecessor_loop_status.min_period;
+  }
+  return boundary;
 }
 
 uint64_t PredecessorTracker::count_drained_packets() const {

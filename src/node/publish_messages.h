@@ -11,6 +11,7 @@
 #include "admission/verdict.h"
 #include "connection/failure_timeout.h"
 #include "node/gateway_coverage.h"
+#include "node/loop_detector.h"
 #include "node/publisher_activity.h"
 #include "wire/link_messages.h"
 
@@ -101,6 +102,7 @@ struct ActivePublisher {
   bool is_finished = false;
   std::optional<FirstPacket> first_packet;
   std::optional<EpochCut> cut;
+  LoopStatus loop_status;
 
   bool is_newer_than(const ActivePublisher& other) const {
     return term.publisher_id == other.term.publisher_id ? request_time > other.request_time : term.outranks(other.term);
@@ -115,7 +117,7 @@ struct ActivePublisher {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, is_finished,
-          first_packet);
+          first_packet, loop_status);
     if (is_takeover) visit(cut);
   }
 };
@@ -173,11 +175,21 @@ struct LastPacket {
 struct InputProbe {
   Instant time;  // Of its arrival.
   uint64_t fingerprint = 0;
-  uint64_t first_payload_hash = 0;  // Of the whole input.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(time, fingerprint, first_payload_hash);
+    visit(time, fingerprint);
+  }
+};
+
+struct InputProbes {
+  FirstPacket first_payload;  // Of the whole input.
+  InputProbe newest;
+  std::optional<InputProbe> first;  // Until it is answered.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(first_payload, newest, first);
   }
 };
 
@@ -219,7 +231,8 @@ struct PublishRequest {
   bool needs_numbering = false;         // Its next epoch is to continue the RTP sequence numbers of the feed.
   bool awaits_copy = false;             // The standby will continue the same stream once its input has reached the cut.
   std::vector<EpochId> earlier_epochs;  // As `previous_epoch`, and before that one.
-  std::optional<InputProbe> probe;
+  std::optional<InputProbes> probes;
+  LoopStatus loop_status;
   std::optional<EpochCut> cut;  // Of `epoch`. It is sent only with `is_takeover`.
 
   bool has_epoch(EpochId id) const {
@@ -239,7 +252,7 @@ struct PublishRequest {
   void visit_fields(Visitor& visit) {
     visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
           replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity, first_packet,
-          confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probe);
+          confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probes, loop_status);
     if (is_takeover) visit(cut);
   }
 };
@@ -259,14 +272,16 @@ struct PublishReply {
   std::optional<Coverage> coverage;            // For a standby: of all gateways, in the epoch of the active publisher.
   Term highest_term;                           // That the ingest has ever known.
   std::optional<FirstPacket> successor_start;  // Set if another publisher has replaced this one during an outage.
-  bool is_predecessor_pending = false;         // The ingest knows of no packet of the feed, and has asked the gateways.
+  bool is_predecessor_pending = false;         // The ingest waits for the gateways to name the feed's last packet.
   std::optional<PredecessorEnd> drained_end;  // Of the last publisher that has repaired its packets beside a successor.
   std::optional<ProbeResult> probe_result;    // In an acceptance.
+  LoopStatus predecessor_loop_status;         // The last one that the publisher of `predecessor` has sent.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
           highest_term, successor_start, is_predecessor_pending, drained_end, probe_result);
+    if (predecessor) visit(predecessor_loop_status);
   }
 };
 

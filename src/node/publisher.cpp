@@ -219,7 +219,8 @@ class Publisher::State final : public FeedProvider {
 
   void update_progress(Instant now) {
     request_.needs_numbering = options_.continues_rtp_sequence && !is_accepted_;
-    request_.probe = copy_detector_ ? copy_detector_->get_probe() : std::nullopt;
+    request_.probes = copy_detector_ ? copy_detector_->get_probes() : std::nullopt;
+    request_.loop_status = stamper_.get_loop_status();
     request_.awaits_copy = standby_ && standby_->is_awaiting_copy(now, stamper_.get_delay());
     request_.checkpoints = stamper_.get_checkpoints();
     Duration round_trip = Duration::max();
@@ -563,7 +564,9 @@ class Publisher::State final : public FeedProvider {
         acceptance_time = std::max(acceptance_time, session->get_reply_time());
       }
       if (is_accepted_) continue;
-      is_predecessor_pending |= reply->is_predecessor_pending;
+      // An ingest that names a predecessor meanwhile waits only briefly.
+      is_predecessor_pending |=
+          reply->is_predecessor_pending && (reply->predecessor || !predecessor_.find_last_packet());
       // A queued request waits to see whether a rival is alive.
       if (verdict.decision == Decision::kQueued) return;
       // Any ingest can keep a newcomer out.
@@ -576,9 +579,7 @@ class Publisher::State final : public FeedProvider {
     } else if (acceptance) {
       first_acceptance_time_ = std::min(first_acceptance_time_, now);
       if (!is_accepted_ && is_awaiting_reply && now - first_acceptance_time_ < kSecondOpinionTimeout) return;
-      if (is_predecessor_pending && !predecessor_.find_last_packet() &&
-          now - first_acceptance_time_ < kNumberingTimeout)
-        return;
+      if (is_predecessor_pending && now - first_acceptance_time_ < kNumberingTimeout) return;
       // A lone ingest disagrees with the host's clock. An archive's vote is worth a short wait.
       if (!stamper_.get_publication().are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout)
         return;

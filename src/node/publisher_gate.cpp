@@ -72,23 +72,36 @@ class PublisherGate::Session final : public ConnectionHandler {
     permit_epochs();
   }
 
-  // Returns ProbeResult::time_to_end. An input that begins like the predecessor's is the same file again, and no copy.
-  std::optional<Duration> search_probe(const InputProbe& probe, Instant local_time,
-                                       const std::optional<LastPacket>& last) {
-    if (!last || gate_.views_.get_succession(request.feed).has_first_payload(probe.first_payload_hash)) return {};
+  // An input that begins like the predecessor's is the same file again, and no copy.
+  std::optional<ProbeResult> search_probes(Instant now, const InputProbes& probes, const PublishReply& reply) {
+    const std::optional<LastPacket>& last = reply.predecessor;
+    const FirstPacket& first_payload = probes.first_payload;
+    if (!last || gate_.views_.get_succession(request.feed).has_first_payload(first_payload.payload_hash)) return {};
     if (!predecessor_index_) {
       const Feed* const feed = gate_.views_.find_feed(request.feed);
       const Epoch* const epoch = feed != nullptr ? feed->find_epoch(last->position.epoch) : nullptr;
       if (epoch == nullptr) return {};
       predecessor_index_.emplace(*epoch, last->position.end);
     }
-    const std::optional<WallTime> timestamp = predecessor_index_->find_timestamp(probe.fingerprint);
-    // Both timestamps come from a publisher.
-    if (!timestamp || *timestamp < WallTime{} || *timestamp > last->position.timestamp) return {};
-    const Duration time_to_end = std::min(last->position.timestamp - *timestamp, kMaxInputLag);
-    // The next pass of a loop looks like a copy that is later by its period, so the index has to rule that period out.
-    const Duration copy_lag = local_time + time_to_end - last->time;
-    return predecessor_index_->spans_duration(copy_lag + kMaxLagError) ? std::optional(time_to_end) : std::nullopt;
+    const PredecessorIndex& index = *predecessor_index_;
+    const LoopStatus& loop = reply.predecessor_loop_status;
+    const InputProbe first = probes.first.value_or(probes.newest);
+    // An overlap that is shorter than a fingerprint shows only in the first payload.
+    const std::optional<WallTime> tail_timestamp =
+        probes.first ? index.find_tail_timestamp(first_payload.payload_hash) : std::nullopt;
+    for (const auto& [time, timestamp] :
+         {std::pair(first.time, index.find_timestamp(first.fingerprint)),
+          std::pair(probes.newest.time, index.find_timestamp(probes.newest.fingerprint)),
+          std::pair(first_payload.time, tail_timestamp)}) {
+      // Both timestamps come from a publisher.
+      if (!timestamp || *timestamp < WallTime{} || *timestamp > last->position.timestamp) continue;
+      const Duration time_to_end = std::min(last->position.timestamp - *timestamp, kMaxInputLag);
+      // The next pass of a loop looks like a copy that is later by its period, so that period has to be ruled out.
+      const Duration period = to_local_time(time, reply.request_time, now) + time_to_end - last->time + kMaxLagError;
+      if ((!loop.is_looping && period <= loop.min_period) || index.spans_duration(period))
+        return ProbeResult{time, time_to_end};
+    }
+    return {};
   }
 
   void on_message(Instant now, size_t path_index, Bytes message) override {
@@ -111,17 +124,23 @@ class PublisherGate::Session final : public ConnectionHandler {
     } else {
       request = *new_request;
     }
+    const bool was_accepted = link.has_value();
     PublishReply reply{.verdict = link ? Verdict{} : gate_.decide(now, *this, request),
                        .request_time = new_request->send_time,
                        .wall_time = connection->get_environment().get_wall_time(now),
                        .send_time = now};
     is_standby = feedrelay::is_standby(reply.verdict);
     if (reply.verdict.decision != Decision::kRefused) {
-      // The gateways' answers to an earlier publisher are out of date.
+      // The gateways' answers to an earlier publisher are out of date, and so are those from before a rival's end.
+      if (link && !was_accepted && !request.is_claim) has_queried_ = false;
       if (request.needs_numbering && !std::exchange(has_queried_, true)) gate_.queries_.erase(request.feed);
       reply.successor_start = successor_start;
       reply.is_predecessor_pending = request.needs_numbering && gate_.query_last_packet(now, request);
-      if (!reply.is_predecessor_pending) reply.predecessor = gate_.find_predecessor(request);
+      if (!reply.is_predecessor_pending || gate_.is_near_predecessor_end(request))
+        reply.predecessor = gate_.find_predecessor(request);
+      if (reply.predecessor)
+        reply.predecessor_loop_status =
+            gate_.views_.get_succession(request.feed).get_loop_status(reply.predecessor->position.epoch);
     }
     if (link || is_standby) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
@@ -148,11 +167,8 @@ class PublisherGate::Session final : public ConnectionHandler {
       if (const auto drained = gate_.drained_ends_.find(request.feed); drained != gate_.drained_ends_.end())
         reply.drained_end = drained->second;
       reply.view = {.has_standby = reply.view.has_standby};
-      if (new_request->probe)
-        reply.probe_result = {
-            new_request->probe->time,
-            search_probe(*new_request->probe, to_local_time(new_request->probe->time, new_request->send_time, now),
-                         reply.predecessor)};
+      if (const std::optional<InputProbes>& probes = new_request->probes)
+        reply.probe_result = search_probes(now, *probes, reply).value_or(ProbeResult{probes->newest.time});
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
     } else if (reply.view.active) {
       reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
@@ -241,12 +257,17 @@ void PublisherGate::receive_report(Instant now, const std::string& gateway, cons
   incumbent->close();
 }
 
+bool PublisherGate::is_near_predecessor_end(const PublishRequest& request) {
+  const auto last = last_packets_.find(request.feed);
+  return last != last_packets_.end() && find_predecessor_end(request) <= last->second.time + kInFlightAllowance;
+}
+
 bool PublisherGate::query_last_packet(Instant now, const PublishRequest& request) {
   const std::string& feed = request.feed;
-  // Much later packets have aired through another ingest.
-  const auto last = last_packets_.find(feed);
-  if (last != last_packets_.end() && find_predecessor_end(request) <= last->second.time + kInFlightAllowance)
-    return false;
+  const bool is_near_end = is_near_predecessor_end(request);
+  // A few more packets may have aired, unless their publisher has named its last one. A standby has the coverage.
+  const std::optional<ActivePublisher> active = views_.get_view(now, feed).active;
+  if (is_near_end && (request.is_standby || request.is_claim || (active && active->is_finished))) return false;
   const PacketQuery& query = queries_.try_emplace(feed, PacketQuery{now}).first->second;
   const NodeConfig* const self = config_->find_node(views_.get_ingest_name());
   const auto is_unanswered = [&](const NodeConfig& node) {
@@ -254,7 +275,7 @@ bool PublisherGate::query_last_packet(Instant now, const PublishRequest& request
   };
   if (self == nullptr || std::ranges::none_of(config_->nodes, is_unanswered)) return false;
   views_.request_last_packet(now, feed);
-  return now < query.start_time + std::min(kQueryTimeout, config_->delay / 5);
+  return now < query.start_time + std::min(kQueryTimeout, config_->delay / 5) / (is_near_end ? 5 : 1);
 }
 
 bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) const {

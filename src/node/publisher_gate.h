@@ -46,12 +46,14 @@ class PublisherGate {
     Instant time;
   };
 
-  // For the gateways' last packet of a feed, of which this ingest has had none since its start.
+  // For the gateways' last packet of a feed, which may have aired through another ingest.
   struct PacketQuery {
     Instant start_time;
     std::set<std::string> answered_gateways;
   };
 
+  // False if much later packets than this ingest knows have aired through another one.
+  bool is_near_predecessor_end(const PublishRequest& request);
   // Returns true while the answers are worth waiting for.
   bool query_last_packet(Instant now, const PublishRequest& request);
   bool is_publisher_heard(Instant now, const std::string& feed_name, const std::vector<FeedStatus>& feeds) const;

@@ -26,7 +26,7 @@ void PublisherSession::set_request(PublishRequest request) {
 
 void PublisherSession::set_progress(const PublishRequest& request) {
   // The input waits for the answer to its first probe.
-  if (request.probe && !request_.probe) next_request_time_ = kLongAgo;
+  if (request.probes && !request_.probes) next_request_time_ = kLongAgo;
   request_ = request;
 }
 
@@ -105,7 +105,7 @@ Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
   if (!is_accepted && now - last_heard_time_ > (is_refused ? kReplyTimeout : kQueuedReplyTimeout)) reply_.reset();
   if (now >= next_request_time_) {
     change_time_ = std::min(change_time_, now);
-    const bool is_confirmed = is_accepted && is_reply_current() && !request_.probe;
+    const bool is_confirmed = is_accepted && is_reply_current() && !request_.probes;
     request_.send_time = now;
     dialer_.get_connection()->send_on_all_paths(encode_message(request_));
     next_request_time_ = now + (is_refused     ? kRefusedRequestInterval

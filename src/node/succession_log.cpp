@@ -39,6 +39,11 @@ bool SuccessionLog::has_first_payload(uint64_t hash) const {
   });
 }
 
+LoopStatus SuccessionLog::get_loop_status(EpochId epoch) const {
+  const auto publisher = std::ranges::find(publishers_, epoch, &ActivePublisher::epoch);
+  return publisher != publishers_.end() ? publisher->loop_status : LoopStatus{};
+}
+
 // Terms cannot decide this, because ingests that restart give out lower ones.
 std::optional<FirstPacket> SuccessionLog::find_successor_start(Instant now, const PublishRequest& request) const {
   if (!request.confirmation_time || request.send_time - *request.confirmation_time <

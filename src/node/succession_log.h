@@ -19,6 +19,8 @@ class SuccessionLog {
   std::optional<FirstPacket> find_successor_start(Instant now, const PublishRequest& request) const;
   // True if an epoch has begun with a payload of `hash`.
   bool has_first_payload(uint64_t hash) const;
+  // The default rules out no period.
+  LoopStatus get_loop_status(EpochId epoch) const;
 
  private:
   std::vector<ActivePublisher> publishers_;  // One for each epoch with packets.

@@ -97,6 +97,30 @@ TEST_P(OneIngestHandoverTest, RtpSequenceNumbersContinue) {
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
 }
 
+// The parameters are the ingest that takes the feed over, for how long it is the only one, and the successor's overlap.
+class FailedIngestHandoverTest : public HandoverTest,
+                                 public testing::WithParamInterface<std::tuple<HostId, int, Duration>> {};
+INSTANTIATE_TEST_SUITE_P(Times, FailedIngestHandoverTest,
+                         testing::Combine(testing::Values(kIngest0, kIngest1), testing::Range(250, 700, 100),
+                                          testing::Values(120ms, -1s)));
+
+TEST_P(FailedIngestHandoverTest, ContinuesAfterThePacketsThatOnlyTheGatewayHas) {
+  const auto [failed_ingest, duration_ms, overlap] = GetParam();
+  encode_for(2s);
+  cut_links_ = {{kMain, failed_ingest == kIngest0 ? kIngest1 : kIngest0}};
+  encode_for(duration_ms * 1ms - std::max(overlap, Duration{}));
+  if (overlap > 0s) start_publisher(spare_);
+  encode_for(std::max(overlap, Duration{}));
+  kill_publisher(main_);
+  cut_links_ = {{kStandby, failed_ingest}, {kGateway, failed_ingest}};
+  encode_for(std::max(-overlap, Duration{}));
+  if (overlap <= 0s) start_publisher(spare_);
+  encode_for(4s);
+  EXPECT_TRUE(are_payloads_ascending());
+  EXPECT_GE(get_rtp_step(find_takeover()), 1);
+  EXPECT_LE(get_rtp_step(find_takeover()), 1 + gap_packet_count_);
+}
+
 TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheLastPacketsWereReordered) {
   main_.encoder.hold_packets = 2;
   encode_for(2s);
@@ -173,17 +197,6 @@ TEST_F(HandoverTest, ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
 }
 
-// An open bug: the ingests hold too little to tell this copy from the next pass of a loop.
-TEST_F(HandoverTest, ASuccessorWithACopyTwoSecondsLaterRepeatsNoPayloadAfterAPause) {
-  spare_.encoder.latency_packets = 2s / kPacketInterval;
-  encode_for(4s);
-  finish_publisher(main_);
-  encode_for(1s);
-  start_publisher(spare_);
-  encode_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
-}
-
 struct LaterCopy {
   Duration lag;
   Duration start_offset;  // Of the successor, from its predecessor's end.
@@ -210,7 +223,8 @@ class LaterCopyHandoverTest : public HandoverTest, public testing::WithParamInte
 INSTANTIATE_TEST_SUITE_P(Inputs, LaterCopyHandoverTest,
                          testing::Values(LaterCopy{300ms, 0ms}, LaterCopy{1s, -120ms}, LaterCopy{1s, 0ms, 40},
                                          LaterCopy{1s, 400ms}, LaterCopy{1s, 950ms}, LaterCopy{1500ms, 100ms},
-                                         LaterCopy{1300ms, 1s}));
+                                         LaterCopy{1300ms, 1s}, LaterCopy{2s, 1s}, LaterCopy{2s, 500ms},
+                                         LaterCopy{2s, 0ms}));
 
 TEST_P(LaterCopyHandoverTest, ContinuesAfterAStoppedPublisher) {
   expect_seamless_handover([this] { finish_publisher(main_); });
@@ -218,6 +232,20 @@ TEST_P(LaterCopyHandoverTest, ContinuesAfterAStoppedPublisher) {
 
 TEST_P(LaterCopyHandoverTest, ContinuesAfterAKilledPublisher) {
   expect_seamless_handover([this] { kill_publisher(main_); });
+}
+
+// The parameter is the number of payloads that both publishers get. It is too small for a fingerprint.
+class ShortOverlapTest : public HandoverTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(PayloadCounts, ShortOverlapTest, testing::Range(1, 5));
+
+TEST_P(ShortOverlapTest, ALaterCopyRepeatsNoPayload) {
+  spare_.encoder.latency_packets = 1s / kPacketInterval;
+  encode_for(4s);
+  finish_publisher(main_);
+  encode_for(1s - GetParam() * kPacketInterval);
+  start_publisher(spare_);
+  encode_for(2s);
+  expect_whole_stream(1020ms);
 }
 
 TEST_F(HandoverTest, AFileThatIsPublishedTwiceIsNoLaterCopy) {
@@ -250,6 +278,32 @@ TEST_F(HandoverTest, TheNextPassOfALoopAfterAPauseIsNoLaterCopy) {
   encode_for(4s);
   network_.run_for(kDelay + 1s);
   EXPECT_EQ(releases_.size(), 800 + 800);
+}
+
+// The parameters are the packets of a pass, and the time without a publisher.
+class ShortLoopHandoverTest : public HandoverTest, public testing::WithParamInterface<std::tuple<uint64_t, Duration>> {
+ protected:
+  void expect_all_input(const std::function<void()>& end_main) {
+    main_.encoder.get_payload =
+        spare_.encoder.get_payload = [](uint64_t number) { return number % std::get<0>(GetParam()); };
+    encode_for(4s);
+    end_main();
+    encode_for(std::get<1>(GetParam()));
+    start_publisher(spare_);
+    encode_for(2s);
+    network_.run_for(kDelay + 1s);
+    EXPECT_EQ(releases_.size() - find_takeover(), 400);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Inputs, ShortLoopHandoverTest,
+                         testing::Combine(testing::Values(43, 103, 131), testing::Values(0ms, 50ms, 200ms)));
+
+TEST_P(ShortLoopHandoverTest, AirsAllInputAfterAStoppedPublisher) {
+  expect_all_input([this] { finish_publisher(main_); });
+}
+
+TEST_P(ShortLoopHandoverTest, AirsAllInputAfterAKilledPublisher) {
+  expect_all_input([this] { kill_publisher(main_); });
 }
 
 TEST_F(HandoverTest, AnotherStreamWithAFewEqualPayloadsIsNoLaterCopy) {
