@@ -19,3 +19,7 @@ clock no longer makes it final: the publisher reports `grant_not_started` and sp
 
 **Cost.** A publisher that starts early and reaches no node fills up to half of its spool. Beyond that, or if a write fails, the oldest tentative packets
 are dropped, because they may never be needed. The next publisher applies its own grant's start.
+
+**After a restart,** such dropped input was no gap, and the replay's status was 0 (the independent test of the publisher fixes, model-run). The next publisher
+could not tell a dropped start from a saved one. But a publisher that never knew the time has saved nothing. The spool now records the lost start in the epoch's
+bounds. Test: `TentativeEpochsTest.TheNextPublisherReportsTheInputThatAFullSpoolHasDropped`.

@@ -220,6 +220,8 @@ void Spool::adopt_tentative_epochs(Instant now, WallTime wall_time) {
     if (is_own(epoch) && publication_->stamped_epoch)
       clock_offset = publication_->stamped_epoch->clock_offset - get_timestamp_correction(epoch);
     marks_.add_tentative_epoch(epoch, marks, clock_offset);
+    // An earlier publisher can have saved the start only if it knew the time.
+    if (!marks.first_sequence && (is_own(epoch) || finalized_records_.contains(epoch))) marks_.record_lost_start(epoch);
     add_earlier_packets(now, {feed_, epoch}, packets, wall_time);
     std::ranges::stable_sort(arrivals_, {}, &Arrival::time);
   }
@@ -242,7 +244,8 @@ void Spool::restore_provisional_packets(EpochId epoch, const RangeSet& packets) 
 // that are written ahead.
 void Spool::update_provisional_clock(Duration host_offset) {
   const bool has_ahead_epoch = publication_->stamped_epoch && publication_->stamped_epoch->id == ahead_epoch_;
-  const Duration offset = has_ahead_epoch ? publication_->stamped_epoch->clock_offset : host_offset;
+  const Duration offset =
+      (has_ahead_epoch ? publication_->stamped_epoch->clock_offset : host_offset) + publication_->read_clock_lead();
   if (publication_->are_timestamps_final) {
     provisional_clock_.reset();
   } else if (!provisional_clock_ ||
@@ -260,10 +263,11 @@ void Spool::finalize_leftover_epochs(Duration host_offset, WallTime host_time) {
     if (!clock.is_verified) return;
     const uint64_t clock_id = stored.provisional_clock->monotonic_clock_id;
     const IndexEntry* const first_entry = get_stream(epoch).find_entry(0);
+    const Duration stored_offset = Duration{stored.provisional_clock->offset_ns} - publication_->read_clock_lead();
     Duration step{};
     const bool is_same_boot = clock_id != 0 && clock_id == publication_->monotonic_clock_id;
     if (is_same_boot) {
-      step = clock.offset - Duration{stored.provisional_clock->offset_ns};
+      step = clock.offset - stored_offset;
     } else if (first_entry != nullptr && first_entry->first_timestamp + stored.timestamp_correction < host_time) {
       // After a reboot, the only evidence is a host clock that is still behind. A step back on a guess would expose
       // the packets to a routine deletion.
@@ -272,8 +276,7 @@ void Spool::finalize_leftover_epochs(Duration host_offset, WallTime host_time) {
     if (!is_same_boot && (unsaved_.contains(epoch) || tentative_.contains(epoch)))
       marks_.set_latest_end_time(epoch, host_time - host_offset + clock.offset);
     if (is_same_boot && tentative_.contains(epoch))
-      marks_.add_tentative_epoch(epoch, {},
-                                 Duration{stored.provisional_clock->offset_ns} - stored.timestamp_correction);
+      marks_.add_tentative_epoch(epoch, {}, stored_offset - stored.timestamp_correction);
     EpochRecord& record = finalized_records_[epoch] = stored;
     record.provisional_clock.reset();
     if (std::chrono::abs(step) <= ReferenceClock::kTolerance) continue;

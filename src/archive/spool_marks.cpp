@@ -15,6 +15,8 @@ constexpr Duration kLoadRetryDelay = 1s;
 constexpr Duration kUpdateInterval = 100ms;
 // The error of one comparison with a node's clock, on a path without a queue.
 constexpr Duration kClockLeadError = 20ms;
+constexpr Duration kMaxStoredClockError = 5ms;
+constexpr WallTime kUnknownTimestamp{};  // As EpochBounds::first_timestamp.
 
 }  // namespace
 
@@ -55,7 +57,7 @@ void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored, const std::v
     const auto entry = std::ranges::find(entries_, clock.epoch, &Entry::epoch);
     if (entry != entries_.end() && publication_ != nullptr &&
         clock.monotonic_clock_id == publication_->monotonic_clock_id)
-      entry->clock_offset = clock.offset;
+      entry->clock_offset = clock.offset - publication_->read_clock_lead();
   }
 }
 
@@ -65,8 +67,8 @@ void SpoolMarks::adopt_bounds(const std::vector<EpochBounds>& epochs) {
     Entry& entry = find_or_add_leftover(bounds.epoch);
     entry.marks.merge({.first_sequence = bounds.sequences.begin,
                        .published_end = bounds.sequences.end,
-                       .first_timestamp = bounds.first_timestamp,
                        .last_timestamp = bounds.last_timestamp});
+    if (bounds.first_timestamp != kUnknownTimestamp) entry.marks.merge({.first_timestamp = bounds.first_timestamp});
     entry.bounds = bounds;
   }
 }
@@ -146,6 +148,12 @@ void SpoolMarks::add_tentative_epoch(EpochId epoch, const EpochMarks& marks, std
   if (clock_offset) entry.clock_offset = clock_offset;
 }
 
+void SpoolMarks::record_lost_start(EpochId epoch) {
+  Entry& entry = find_or_add_leftover(epoch);
+  entry.marks.first_sequence = 0;
+  entry.bounds = {epoch, {0, entry.marks.published_end}, kUnknownTimestamp, entry.marks.last_timestamp};
+}
+
 bool SpoolMarks::release_epoch(EpochId epoch) {
   return std::erase_if(entries_, [&](const Entry& entry) { return entry.epoch == epoch && entry.marks.has_ended; }) > 0;
 }
@@ -161,10 +169,13 @@ void SpoolMarks::poll(Instant now) {
     for (Entry& entry : entries_) measure_clock_leads(entry);
     write_bounds();
   }
-  if (!is_loaded_ || is_writing_ || stored_ == list_stored_epochs()) return;
+  const Duration clock_lead = publication_ != nullptr ? publication_->read_clock_lead() : Duration{};
+  const bool are_clocks_stale = std::chrono::abs(clock_lead - stored_clock_lead_) > kMaxStoredClockError;
+  if (!is_loaded_ || is_writing_ || (stored_ == list_stored_epochs() && !are_clocks_stale)) return;
   // Uses the read queue, so that its sync does not delay the packets' writes. The log reports a failing disk.
   is_writing_ = true;
   stored_ = list_stored_epochs();
+  stored_clock_lead_ = clock_lead;
   disk_.submit(DiskQueue::kRead, [this, stored = stored_, clocks = list_stored_clocks()](FileSystem& file_system) {
     store_list_file(file_system, kClockFileName, kTemporaryFileName, clocks);
     store_list_file(file_system, kFileName, kTemporaryFileName, stored);
@@ -201,7 +212,7 @@ std::vector<SpoolMarks::StoredClock> SpoolMarks::list_stored_clocks() const {
   std::vector<StoredClock> clocks;
   for (const Entry& entry : entries_) {
     if (entry.clock_offset && publication_->monotonic_clock_id != 0)
-      clocks.push_back({entry.epoch, publication_->monotonic_clock_id, *entry.clock_offset});
+      clocks.push_back({entry.epoch, publication_->monotonic_clock_id, *entry.clock_offset + stored_clock_lead_});
   }
   return clocks;
 }

@@ -28,6 +28,8 @@ class SpoolMarks {
   void add_leftover_epoch(EpochId epoch, const StreamIndex& index, Sequence end);
   // The packets that `marks` describes are to be saved. `clock_offset` is their timestamps minus the monotonic clock.
   void add_tentative_epoch(EpochId epoch, const EpochMarks& marks, std::optional<Duration> clock_offset);
+  // The spool has dropped the first packets of an epoch of add_tentative_epoch. A replay reports them as a gap.
+  void record_lost_start(EpochId epoch);
   // Sets EpochMarks::latest_end_time of an earlier publisher's epoch.
   void set_latest_end_time(EpochId epoch, WallTime time) { find_or_add_leftover(epoch).marks.latest_end_time = time; }
   // Forgets `epoch`, if it has ended. Returns false if there was nothing to forget.
@@ -97,6 +99,7 @@ class SpoolMarks {
   Instant load_time_ = kNever;  // Of the next attempt.
   bool is_writing_ = false;
   std::vector<StoredEpoch> stored_;
+  Duration stored_clock_lead_{};  // PublicationState::read_clock_lead at the last write.
   bool is_writing_bounds_ = false;
   std::vector<EpochBounds> stored_bounds_;
   Instant update_time_ = kLongAgo;

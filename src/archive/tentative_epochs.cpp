@@ -93,8 +93,6 @@ std::optional<TentativeEpochs::Decision> TentativeEpochs::decide_epoch(EpochId e
   if (first.sequence > held.begin || first.sequence == 0) {
     decision.marks.first_sequence = first.sequence;
     decision.marks.first_timestamp = first.timestamp;
-  } else if (!entry.is_leftover) {
-    decision.marks.first_sequence = 0;  // The spool has lost the start. An earlier publisher may have saved its own.
   }
   return decision;
 }

@@ -18,7 +18,7 @@ class TentativeEpochs {
   struct Decision {
     EpochId epoch{};
     RangeSet packets;  // To be saved. The others are removed from the log.
-    EpochMarks marks;  // Of `packets`.
+    EpochMarks marks;  // Of `packets`. Without a first sequence number if the log no longer has the start.
   };
 
   // `log` outlives this. Packets whose corrected timestamps are before `not_before` are not saved.

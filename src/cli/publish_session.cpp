@@ -111,8 +111,10 @@ Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesys
     loop_.post([=](Instant now) { on_saved(now, epoch, range); });
   };
   publication_->monotonic_clock_id = read_monotonic_clock_id();
+  publication_->read_clock_lead = read_monotonic_clock_lead;
   // A copy, because it runs on another thread and collects the archives' clocks by itself.
-  const auto clock_state = std::make_shared<PublicationState>(PublicationState{publication_->monotonic_clock_id});
+  const auto clock_state = std::make_shared<PublicationState>(PublicationState{
+      .monotonic_clock_id = publication_->monotonic_clock_id, .read_clock_lead = read_monotonic_clock_lead});
   abandoned_spool_saver_.emplace(list_spool_directories(spool_root, trust_anchor, setup_.feed).value(),
                                  setup_.credentials, setup_.interfaces,
                                  SaverOptions{setup_.feed,

@@ -55,6 +55,8 @@ struct PublicationState {
   // Until this is set no packet leaves the host, and afterwards no timestamp_correction changes.
   bool are_timestamps_final = false;
   Duration host_clock_error{};  // The host's wall clock minus the network's. Zero unless the host is outvoted.
+  // This process's monotonic clock minus the kernel's. Stored offsets refer to the kernel's, which processes share.
+  Duration (*read_clock_lead)() = [] { return Duration{}; };
 };
 
 }  // namespace feedrelay

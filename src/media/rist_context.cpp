@@ -6,6 +6,7 @@
 #include <array>
 
 #include "media/warning_limiter.h"
+#include "runtime/clock.h"
 
 namespace feedrelay {
 namespace {
@@ -46,7 +47,7 @@ rist_logging_settings* get_logging_settings() {
 // librist's clock is CLOCK_MONOTONIC in the format of NTP, plus the 70 years from 1900 to 1970.
 uint64_t to_library_time(Instant time) {
   constexpr uint64_t kOffsetSeconds = 2'208'988'800;
-  const Duration elapsed = time.time_since_epoch();
+  const Duration elapsed = time.time_since_epoch() - read_monotonic_clock_lead();
   const uint64_t fraction = (static_cast<uint64_t>((elapsed % 1s).count()) << 32) / 1'000'000'000;
   return (kOffsetSeconds + static_cast<uint64_t>(elapsed / 1s)) << 32 | fraction;
 }

@@ -3,10 +3,13 @@
 #include <sys/timex.h>
 
 #include <algorithm>
+#include <atomic>
 #include <ctime>
 #include <fstream>
+#include <mutex>
 
 #include "base/random.h"
+#include "runtime/slew_filter.h"
 
 namespace feedrelay {
 namespace {
@@ -17,18 +20,71 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
 }
 
+// Reads again if the thread was preempted between two readings.
+SlewFilter::Sample read_filter_sample() {
+  constexpr int kMaxAttemptCount = 5;
+  constexpr Duration kMaxReadDuration = 5us;
+  for (int attempt = 1;; ++attempt) {
+    const SlewFilter::Sample sample{read_clock(CLOCK_MONOTONIC_RAW), read_clock(CLOCK_BOOTTIME),
+                                    read_clock(CLOCK_MONOTONIC)};
+    if (attempt == kMaxAttemptCount || read_clock(CLOCK_MONOTONIC_RAW) - sample.raw_time < kMaxReadDuration)
+      return sample;
+  }
+}
+
+class FilteredClock {
+ public:
+  Duration read_time() {
+    const Duration raw_time = read_clock(CLOCK_MONOTONIC_RAW);
+    if (const Duration age = raw_time - sample_time_.load(); age > kSampleInterval) update_offset(age);
+    return SlewFilter::scale_raw_time(raw_time) + offset_.load();
+  }
+  Duration get_lead() const { return lead_; }
+
+ private:
+  // The clock falls behind by a microsecond in the first interval, and by 0.1 ms in the second.
+  static constexpr Duration kSampleInterval = 1ms;
+  static constexpr Duration kMaxSampleAge = 100ms;
+  static constexpr Duration kMinLeadStep = 1ms;
+
+  void update_offset(Duration sample_age) {
+    std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock && sample_age < kMaxSampleAge) return;
+    if (!lock) lock.lock();
+    const SlewFilter::Sample sample = read_filter_sample();
+    filter_.add_sample(sample);
+    offset_ = filter_.get_offset();
+    const Duration lead = SlewFilter::scale_raw_time(sample.raw_time) + filter_.get_offset() - sample.monotonic_time;
+    if (std::chrono::abs(lead - get_lead()) > kMinLeadStep) lead_ = lead;
+    sample_time_ = sample.raw_time;
+  }
+
+  std::mutex mutex_;
+  SlewFilter filter_{read_filter_sample()};
+  std::atomic<Duration> offset_ = filter_.get_offset();
+  std::atomic<Duration> sample_time_ = Duration{};  // On the raw clock.
+  std::atomic<Duration> lead_ = Duration{};
+};
+
+FilteredClock& get_filtered_clock() {
+  static FilteredClock clock;
+  return clock;
+}
+
 HostClock read_kernel_clock() {
   timex state{};
   const int status = ntp_adjtime(&state);
   if (status < 0 || status == TIME_ERROR) return {};
   const Duration time =
       std::chrono::seconds{state.time.tv_sec} + state.time.tv_usec * ((state.status & STA_NANO) != 0 ? 1ns : 1000ns);
-  return {time - read_clock(CLOCK_MONOTONIC), state.maxerror * 1us};
+  return {time - read_monotonic_clock().time_since_epoch(), state.maxerror * 1us};
 }
 
 }  // namespace
 
-Instant read_monotonic_clock() { return Instant{read_clock(CLOCK_MONOTONIC)}; }
+Instant read_monotonic_clock() { return Instant{get_filtered_clock().read_time()}; }
+
+Duration read_monotonic_clock_lead() { return get_filtered_clock().get_lead(); }
 
 WallTime read_wall_clock() { return WallTime{read_clock(CLOCK_REALTIME)}; }
 

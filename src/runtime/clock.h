@@ -6,7 +6,10 @@
 
 namespace feedrelay {
 
+// CLOCK_MONOTONIC through a SlewFilter. They differ once the process has seen a fast slew or a suspend.
 Instant read_monotonic_clock();
+// read_monotonic_clock minus CLOCK_MONOTONIC. It changes only in steps of over a millisecond.
+Duration read_monotonic_clock_lead();
 WallTime read_wall_clock();
 // User plus system time of the calling thread.
 Duration read_thread_cpu_time();

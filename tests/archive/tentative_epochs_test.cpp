@@ -17,18 +17,19 @@ constexpr Duration kHostOffset = kTestStartWallTime.time_since_epoch();
 
 class TentativeEpochsTest : public testing::Test {
  protected:
-  void start_spool(WallTime not_before) {
+  void start_spool(WallTime not_before, EpochId stamped_epoch = kStampedEpoch) {
     publication_ = std::make_shared<PublicationState>(PublicationState{.monotonic_clock_id = 1});
-    publication_->epochs.try_emplace(kStampedEpoch);
-    publication_->stamped_epoch = {kStampedEpoch, kHostOffset};
+    publication_->epochs.try_emplace(stamped_epoch);
+    publication_->stamped_epoch = {stamped_epoch, kHostOffset};
     spool_.reset();
     spool_ =
         std::make_unique<Spool>("feed", make_simulated_disk(files_), kMaxSpoolBytes, ++seed_, publication_, not_before);
     run_for(100ms);
   }
+  WallTime get_wall_time() const { return kTestStartWallTime + now_.time_since_epoch() - monotonic_step_; }
   void run_for(Duration duration) {
     for (const Instant end = now_ + duration; now_ < end; now_ += kInterval) {
-      spool_->run_completions(now_, kTestStartWallTime + now_.time_since_epoch());
+      spool_->run_completions(now_, get_wall_time());
       spool_->poll(now_);
     }
   }
@@ -61,6 +62,7 @@ class TentativeEpochsTest : public testing::Test {
   }
 
   Instant now_;
+  Duration monotonic_step_{};
   uint64_t seed_ = 0;
   std::shared_ptr<SimulatedFileSystem> files_ = std::make_shared<SimulatedFileSystem>(1);
   std::shared_ptr<PublicationState> publication_;
@@ -97,6 +99,24 @@ TEST_F(TentativeEpochsTest, TheNextPublisherDecidesOnceItKnowsTheTime) {
   EXPECT_EQ(spool_->describe_epochs(now_).at(0).clock_time, kTestStartWallTime + now_.time_since_epoch() + 1h);
 }
 
+// The kernel's clock gains a minute on that of the first publisher, and the next one's clock starts at the kernel's.
+TEST_F(TentativeEpochsTest, StoredClockOffsetsReferToTheClockOfTheKernel) {
+  start_spool(get_timestamp(123));
+  add_tentative_packets(200);
+  spool_->add_packet(now_, {kStampedEpoch, 0, get_timestamp(200)}, Buffer(1000));
+  run_for(100ms);
+  publication_->read_clock_lead = [] { return Duration{-1min}; };
+  run_for(100ms);
+  now_ += 1min;
+  monotonic_step_ = 1min;
+  start_spool(get_timestamp(123), EpochId{3});
+  for (const char* name : {"first", "second"}) publication_->clock.add_sample(now_, name, now_, get_wall_time());
+  run_for(500ms);
+  const std::vector<OfferedEpoch> epochs = spool_->describe_epochs(now_);
+  ASSERT_EQ(epochs.size(), 2);
+  for (const OfferedEpoch& epoch : epochs) EXPECT_EQ(epoch.clock_time, get_wall_time());
+}
+
 TEST_F(TentativeEpochsTest, OnlyTheNextPublisherSavesInputThatWaits) {
   start_spool({});
   confirm_clock(0s);
@@ -129,6 +149,16 @@ TEST_F(TentativeEpochsTest, UndecidedInputTakesHalfOfTheSpoolAtMost) {
   const OfferedEpoch offered = spool_->describe_epochs(now_).at(0);
   EXPECT_TRUE(offered.overdue.contains(2800) && offered.overdue.contains(2999));
   EXPECT_EQ(offered.marks.value_or(EpochMarks{}).first_sequence, 0);  // A replay reports the others as a gap.
+}
+
+TEST_F(TentativeEpochsTest, TheNextPublisherReportsTheInputThatAFullSpoolHasDropped) {
+  start_spool(kTestStartWallTime + 1h);
+  add_tentative_packets(3000);
+  for (int count = 0; count < 2; ++count) {
+    start_spool(kTestStartWallTime + 1h);
+    confirm_clock(1h);
+    EXPECT_EQ(spool_->describe_epochs(now_).at(0).marks.value_or(EpochMarks{}).first_sequence, 0);
+  }
 }
 
 }  // namespace

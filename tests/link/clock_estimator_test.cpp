@@ -130,7 +130,8 @@ Duration measure_error_after_shift(Duration shift, Duration shift_duration, Dura
   return max_error;
 }
 
-// An expected failure: the minima from before and after the slew add up to a round trip that never existed.
+// An expected failure: the minima from before and after the slew add up to a round trip that never existed. SlewFilter
+// prevents such input, unless the raw clock shifts too.
 TEST(ClockEstimatorShiftTest, KnownFailureRecoversFromAFastSlew) {
   const Duration offset_error = measure_error_after_shift(100ms, 1200ms, 7s, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(offset_error, 20ms), "offset_error");
