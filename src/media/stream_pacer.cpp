@@ -49,9 +49,8 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
     return;
   }
   const Duration interval = get_pcr_interval(previous_pcr_.value_or(*pcr), *pcr);
-  if (is_continuous(interval)) {
-    is_restart_pending_ = false;
-    ideal_time_ -= restart_shift_;
+  if (boundary_) finish_boundary(continues_stream(interval));
+  if (previous_pcr_ && is_continuous(interval)) {
     const Duration duration = std::max(interval - duration_since_pcr_, Duration{});
     // The PCR corrects an estimate that was too long, and the following chunks catch up.
     if (duration_since_pcr_ > interval) ideal_time_ -= duration_since_pcr_ - interval;
@@ -66,9 +65,8 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
   } else {
     flush(now, output);
   }
-  restart_shift_ = {};
+  previous_step_ = previous_pcr_ && interval <= kMaxPcrInterval ? interval : Duration{};
   previous_pcr_ = pcr;
-  previous_step_ = interval <= kMaxPcrInterval ? interval : Duration{};
   bytes_since_pcr_ = 0;
   units_since_pcr_ = 0;
   other_clock_.reset();
@@ -76,6 +74,9 @@ void StreamPacer::add_chunk(Instant now, Buffer chunk, InputPackets& output) {
 }
 
 void StreamPacer::flush(Instant now, InputPackets& output) {
+  // Null packets show nothing.
+  if (boundary_ && (!framer_.is_synchronized() || !boundary_->pids.empty()))
+    finish_boundary(framer_.is_synchronized() && !boundary_->has_counter_step);
   const Duration duration = estimate_queued_duration();
   schedule_chunks(now, duration, duration, output);
 }
@@ -90,6 +91,30 @@ Duration StreamPacer::estimate_queued_duration() const {
   if (interval_unit_count_ == 0) return byte_duration;
   const double interval_count = static_cast<double>(queued_unit_count_) / static_cast<double>(interval_unit_count_);
   return std::min(byte_duration, scale_duration(pcr_interval_, std::max(interval_count, 1.0)));
+}
+
+void StreamPacer::check_counter(const TsPacket& packet) {
+  if (packet.pid == kNullPid || packet.payload.empty()) return;
+  const std::optional<uint8_t> previous = std::exchange(counters_[packet.pid], packet.continuity_counter);
+  if (boundary_ && boundary_->pids.insert(packet.pid).second)
+    boundary_->has_counter_step |= !previous || packet.continuity_counter != (*previous + 1) % 16;
+}
+
+// Some segmenters reset the continuity counters in each segment. Then the PCR must have its usual step.
+bool StreamPacer::continues_stream(Duration pcr_interval) const {
+  return is_continuous(pcr_interval) && (!boundary_->has_counter_step || !has_measured_rate_ ||
+                                         pcr_interval <= 2 * std::max(pcr_interval_, kStandardPcrInterval));
+}
+
+void StreamPacer::finish_boundary(bool is_same_stream) {
+  boundary_.reset();
+  if (is_same_stream) return;
+  rate_ = declared_rate_;
+  has_measured_rate_ = false;
+  interval_unit_count_ = 0;
+  pcr_interval_ = {};
+  previous_pcr_.reset();
+  ideal_time_ = kLongAgo;
 }
 
 bool StreamPacer::is_continuous(Duration pcr_interval) const {
@@ -107,6 +132,7 @@ bool StreamPacer::is_continuous(Duration pcr_interval) const {
 std::optional<uint64_t> StreamPacer::find_pcr(Bytes chunk) {
   std::optional<uint64_t> pcr;
   for (const FramedPacket& framed : framer_.add_datagram(chunk)) {
+    check_counter(framed.packet);
     if (framed.packet.is_unit_start || framed.packet.pid == kNullPid) {
       ++queued_unit_count_;
       ++units_since_pcr_;
@@ -131,6 +157,7 @@ bool StreamPacer::take_other_clock(uint16_t pid, uint64_t pcr) {
     return false;
   }
   if (interval < kMinTakeoverInterval || bytes_since_pcr_ <= other_clock_->first_offset) return false;
+  if (boundary_) finish_boundary(false);
   rate_ = {static_cast<double>(bytes_since_pcr_ - other_clock_->first_offset) / to_seconds(interval)};
   has_measured_rate_ = true;
   interval_unit_count_ = 0;
@@ -143,10 +170,6 @@ void StreamPacer::schedule_chunks(Instant now, Duration duration, Duration min_d
   if (chunks_.empty()) return;
   scheduled_time_ = std::max(scheduled_time_, now);
   if (ideal_time_ == kLongAgo) ideal_time_ = scheduled_time_;
-  if (std::exchange(is_restart_pending_, false)) {
-    restart_shift_ += scheduled_time_ - ideal_time_;
-    ideal_time_ = scheduled_time_;
-  }
   for (Buffer& chunk : chunks_) {
     const double share = static_cast<double>(chunk.size()) / static_cast<double>(queued_bytes_);
     ideal_time_ += scale_duration(duration, share);

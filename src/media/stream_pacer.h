@@ -1,8 +1,10 @@
 // Gives each chunk of a file or pipe the time at which it is published: by PCR for MPEG-TS, otherwise at a fixed rate.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "media/input_packet.h"
 #include "media/ts_framer.h"
@@ -23,8 +25,9 @@ class StreamPacer {
   void add_chunk(Instant now, Buffer chunk, InputPackets& output);
   void flush(Instant now, InputPackets& output);
 
-  // After a flush: the following chunks are of another writer. They catch up only if they continue the PCR.
-  void restart_schedule() { is_restart_pending_ = true; }
+  // After a flush: the following chunks are of another writer. The rate, the PCR and the lateness belong to the stream,
+  // so they are kept only if that writer continues its continuity counters or its PCR.
+  void restart_schedule() { boundary_ = WriterBoundary(); }
   // Makes the following chunks due earlier by `duration`, for a live source whose clock is fast.
   void advance_schedule(Duration duration) {
     if (ideal_time_ != kLongAgo) ideal_time_ -= duration;
@@ -41,6 +44,15 @@ class StreamPacer {
     size_t first_offset = 0;  // bytes_since_pcr_ at first_pcr.
   };
 
+  // From a change of the writer until it is decided whether the stream continues.
+  struct WriterBoundary {
+    std::set<uint16_t> pids;  // Of the new writer.
+    bool has_counter_step;    // The first packet of one of them does not continue its continuity counter.
+  };
+
+  void check_counter(const TsPacket& packet);
+  bool continues_stream(Duration pcr_interval) const;
+  void finish_boundary(bool is_same_stream);
   bool is_continuous(Duration pcr_interval) const;
   Duration estimate_queued_duration() const;
   std::optional<uint64_t> find_pcr(Bytes chunk);
@@ -67,8 +79,8 @@ class StreamPacer {
   Duration duration_since_pcr_{};   // Already given to chunks.
   Instant ideal_time_ = kLongAgo;   // When the last chunk was due by the stream's own clock.
   Instant scheduled_time_ = kLongAgo;
-  bool is_restart_pending_ = false;
-  Duration restart_shift_{};  // What restarts have added to ideal_time_ since the last PCR.
+  std::array<std::optional<uint8_t>, kNullPid> counters_;  // The last continuity counter of each PID.
+  std::optional<WriterBoundary> boundary_;
 };
 
 }  // namespace feedrelay

@@ -10,8 +10,10 @@ std::optional<TsPacket> TsPacket::parse(Bytes bytes) {
   FEEDRELAY_CHECK(bytes.size() == kTsPacketBytes);
   const uint8_t* data = bytes.data();
   if (!ts_validate(data) || ts_get_transporterror(data)) return std::nullopt;
-  TsPacket packet{
-      .pid = ts_get_pid(data), .is_unit_start = ts_get_unitstart(data), .is_scrambled = ts_get_scrambling(data) != 0};
+  TsPacket packet{.pid = ts_get_pid(data),
+                  .continuity_counter = ts_get_cc(data),
+                  .is_unit_start = ts_get_unitstart(data),
+                  .is_scrambled = ts_get_scrambling(data) != 0};
   size_t header_size = TS_HEADER_SIZE;
   if (ts_has_adaptation(data)) {
     header_size += 1 + ts_get_adaptation(data);

@@ -17,6 +17,7 @@ inline constexpr uint8_t kTsSyncByte = 0x47;
 
 struct TsPacket {
   uint16_t pid = 0;
+  uint8_t continuity_counter = 0;
   bool is_unit_start = false;
   bool is_scrambled = false;
   bool is_random_access = false;

@@ -139,6 +139,54 @@ TEST_F(StreamPacerTest, PacesOtherDataAtTheDeclaredRate) {
   EXPECT_NEAR(get_time(0), 20, 0.01);
 }
 
+// Each writer supplies one segment.
+class SegmentPacerTest : public StreamPacerTest {
+ protected:
+  // Adds 100 packets whose PCRs are 10 ms apart. Returns the milliseconds from the 50th to the last.
+  double add_segment(Duration now, std::optional<uint64_t> first_pcr_ms) {
+    for (uint64_t index = 0; index < 100; ++index) {
+      TsFields fields{.pid = kVideoPid};
+      if (first_pcr_ms) fields.pcr = (*first_pcr_ms + index * 10) * kTicksPerMillisecond;
+      Buffer packet = build_ts_packet(fields, Buffer(100));
+      ts_set_cc(packet.data(), counter_++);
+      pacer_.add_chunk(Instant(now), packet, packets_);
+    }
+    pacer_.flush(Instant(now), packets_);
+    pacer_.restart_schedule();
+    return get_time(0) - get_time(50);
+  }
+
+  uint8_t counter_ = 0;
+};
+
+TEST_F(SegmentPacerTest, PacesAnotherStreamWithoutPcrsAtTheDeclaredRate) {
+  add_segment(0s, 0);
+  counter_ = 0;
+  EXPECT_NEAR(add_segment(5s, std::nullopt), 50, 0.01);
+}
+
+TEST_F(SegmentPacerTest, DoesNotCatchUpWithAnotherStreamWhosePcrIsSlightlyAhead) {
+  add_segment(0s, 0);
+  counter_ = 0;
+  EXPECT_NEAR(add_segment(5s, 2000), 500, 0.01);
+}
+
+TEST_F(SegmentPacerTest, DoesNotCatchUpIfOnlyTheCountersContinueAndThePcrRestarts) {
+  add_segment(0s, 0);
+  EXPECT_NEAR(add_segment(5s, 0), 500, 0.01);
+}
+
+TEST_F(SegmentPacerTest, CatchesUpWithoutPcrsIfTheCountersContinue) {
+  add_segment(0s, std::nullopt);
+  EXPECT_NEAR(add_segment(5s, std::nullopt), 50 / 1.1, 0.01);
+}
+
+TEST_F(SegmentPacerTest, CatchesUpIfThePcrContinuesAndTheCountersRestart) {
+  add_segment(0s, 0);
+  counter_ = 0;
+  EXPECT_NEAR(add_segment(5s, 1000), 500 / 1.1, 0.01);
+}
+
 class VariableRatePacerTest : public StreamPacerTest {
  protected:
   // Frames are 40 ms apart.
