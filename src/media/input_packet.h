@@ -36,6 +36,9 @@ struct InputPacket {
   uint32_t lost_count = 0;  // The sender's packets directly before this one that never arrived, if the protocol tells.
   std::optional<RtpHeader> rtp;   // From an rtp:// input.
   bool follows_overflow = false;  // The kernel dropped datagrams before this one, because the socket's queue was full.
+  // KeyframeMarker sets these two.
+  bool starts_picture = false;
+  size_t picture_tail_size = 0;  // The length of the payload up to its last part of a picture that began before it.
 };
 
 using InputPackets = std::vector<InputPacket>;

@@ -41,8 +41,9 @@ Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending,
   }
   if (is_off_air_) fail_over();
   reservable_time_ = kLongAgo;
+  picture_deadline_ = kNever;
   if (!is_off_air_) {
-    const Instant latest_time = approach_preferred_input(now, output);
+    const Instant latest_time = approach_preferred_input(now, timeout, output);
     const Instant content_time = find_alternative() ? healths_[active_index_].get_content_time() : kNever;
     air_packets(is_ending ? kNever : std::min(latest_time, content_time), output);
     reservable_time_ = inputs_.size() > 1 ? std::min(latest_time, healths_[active_index_].get_content_time()) : kNever;
@@ -51,7 +52,7 @@ Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending,
   for (size_t index = 0; index < inputs_.size(); ++index) {
     if (index != active_index_ || is_off_air_) discard_packets(index, now - std::max(delay, 2 * timeout));
   }
-  return deadline;
+  return std::min(deadline, picture_deadline_);
 }
 
 std::optional<HeldPacket> InputSwitcher::reserve_held_packet(size_t index) {
@@ -117,7 +118,7 @@ void InputSwitcher::fail_over() {
 }
 
 // Switches to the preferred input if it is due and has a keyframe. Returns up to when the active input may air.
-Instant InputSwitcher::approach_preferred_input(Instant now, InputPackets& output) {
+Instant InputSwitcher::approach_preferred_input(Instant now, Duration timeout, InputPackets& output) {
   const InputBuffer& preferred = inputs_[preferred_index_];
   if (preferred_index_ == active_index_ || !healths_[preferred_index_].is_healthy()) return kNever;
   if (!has_command_ && preferred.damper.is_held_down(now)) return kNever;
@@ -127,8 +128,32 @@ Instant InputSwitcher::approach_preferred_input(Instant now, InputPackets& outpu
   if (inputs_[active_index_].marker.get_first_held_time() < *keyframe_time) return *keyframe_time - 1ns;
   air_reserved_packets(output);
   air_packets(*keyframe_time - 1ns, output);
+  if (!finish_picture(now, *keyframe_time, timeout, output)) return *keyframe_time - 1ns;
   activate_input(preferred_index_, *keyframe_time, has_command_ ? SwitchReason::kCommand : SwitchReason::kReturn);
   return kNever;
+}
+
+// Airs the rest of the active input's current picture at `switch_time`, so that the next input keeps its times. Returns
+// false while it waits for the start of the next picture, which alone shows the end of this one.
+bool InputSwitcher::finish_picture(Instant now, Instant switch_time, Duration timeout, InputPackets& output) {
+  InputBuffer& input = inputs_[active_index_];
+  if (!input.marker.has_video()) return true;
+  mark_keyframes(input, now, 0s);
+  auto end = std::ranges::find_if(input.packets, &InputPacket::starts_picture);
+  if (end != input.packets.end()) {
+    ++end;
+  } else if (now < switch_time + timeout) {
+    picture_deadline_ = switch_time + timeout;
+    return false;
+  }
+  while (end != input.packets.begin() && (end - 1)->picture_tail_size == 0) --end;
+  for (auto count = end - input.packets.begin(); count > 0; --count, input.packets.pop_front()) {
+    InputPacket& packet = output.emplace_back(std::move(input.packets.front()));
+    aired_time_ = packet.arrival_time = std::max(aired_time_, switch_time);
+    packet.is_keyframe = false;
+    if (count == 1) packet.payload.resize(packet.picture_tail_size);
+  }
+  return true;
 }
 
 void InputSwitcher::activate_input(size_t input_index, Instant keyframe_time, SwitchReason reason) {

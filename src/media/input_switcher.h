@@ -59,7 +59,8 @@ class InputSwitcher final : public InputCombiner {
   std::optional<size_t> find_alternative() const;
   std::optional<Instant> find_keyframe_time(size_t input_index, Instant earliest_time) const;
   void fail_over();
-  Instant approach_preferred_input(Instant now, InputPackets& output);
+  Instant approach_preferred_input(Instant now, Duration timeout, InputPackets& output);
+  bool finish_picture(Instant now, Instant switch_time, Duration timeout, InputPackets& output);
   void activate_input(size_t input_index, Instant keyframe_time, SwitchReason reason);
   void discard_packets(size_t input_index, Instant end_time);
   void air_packets(Instant latest_time, InputPackets& output);
@@ -79,6 +80,7 @@ class InputSwitcher final : public InputCombiner {
   Instant reservable_time_ = kLongAgo;  // No switch or failure will drop the active input's packets up to this.
   size_t reserved_count_ = 0;           // Of the active input's next packets.
   Instant reserved_time_ = kLongAgo;    // Of the last of them.
+  Instant picture_deadline_ = kNever;   // Until then, a switch waits for the end of the active input's picture.
   std::optional<InputSwitch> switch_;
 };
 

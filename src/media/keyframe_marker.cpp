@@ -79,6 +79,10 @@ void KeyframeMarker::read_packet(Instant arrival_time, const FramedPacket& frame
     read_pat(arrival_time, framed.datagram_index);
   } else if (video && packet.pid == video->pid) {
     read_video(arrival_time, packet, video->codec);
+    InputPacket& datagram = held_packets_.back();
+    datagram.starts_picture |= packet.is_unit_start;
+    if (!datagram.starts_picture && !packet.payload.empty())
+      datagram.picture_tail_size = std::min(framed.end_offset, datagram.payload.size());
   }
 }
 

@@ -25,6 +25,7 @@ class KeyframeMarker {
   Instant take_packets(Instant now, Duration hold_limit, InputPackets& output);
   // The arrival time of the first packet that take_packets has not returned, or kNever.
   Instant get_first_held_time() const { return held_packets_.empty() ? kNever : held_packets_.front().arrival_time; }
+  bool has_video() const { return programs_.get_video_stream().has_value(); }
   size_t get_held_count() const { return held_packets_.size(); }
   // `index` counts from the first held packet.
   HeldPacket get_held_packet(size_t index) const;

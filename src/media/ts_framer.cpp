@@ -61,7 +61,7 @@ std::span<const FramedPacket> TsFramer::add_datagram(Bytes datagram) {
   for (; sync_offset_ < datagram.size(); sync_offset_ += packet_size_) {
     const Bytes rest = datagram.subspan(sync_offset_);
     if (rest.size() >= kTsPacketBytes) {
-      add_packet(rest.first(kTsPacketBytes), datagram_index);
+      add_packet(rest.first(kTsPacketBytes), datagram_index, sync_offset_ + kTsPacketBytes);
     } else {
       partial_packet_.assign(rest.begin(), rest.end());
       partial_datagram_index_ = datagram_index;
@@ -103,13 +103,14 @@ void TsFramer::complete_partial_packet(Bytes datagram) {
   if (partial_packet_.size() == kTsPacketBytes) {
     completed_packet_.swap(partial_packet_);
     partial_packet_.clear();
-    add_packet(completed_packet_, partial_datagram_index_);
+    add_packet(completed_packet_, partial_datagram_index_, part.size());
   }
 }
 
-void TsFramer::add_packet(Bytes bytes, uint64_t datagram_index) {
+void TsFramer::add_packet(Bytes bytes, uint64_t datagram_index, size_t end_offset) {
+  const size_t parity_size = packet_size_ - kTsPacketBytes - get_prefix_size(packet_size_);
   const std::optional<TsPacket> packet = TsPacket::parse(bytes);
-  if (packet) packets_.push_back({*packet, datagram_index});
+  if (packet) packets_.push_back({*packet, datagram_index, end_offset + parity_size});
   has_damaged_packet_ |= !packet;
 }
 

@@ -16,6 +16,7 @@ inline constexpr std::array<size_t, 4> kTsPacketSizes{kTsPacketBytes, kM2tsPacke
 struct FramedPacket {
   TsPacket packet;
   uint64_t datagram_index = 0;  // Of the datagram that holds the packet's first byte, counted from 0.
+  size_t end_offset = 0;        // In the last datagram. Includes its parity bytes, which may exceed the datagram.
 };
 
 struct TsLayout {
@@ -43,7 +44,7 @@ class TsFramer {
  private:
   bool synchronize(Bytes datagram);
   void complete_partial_packet(Bytes datagram);
-  void add_packet(Bytes bytes, uint64_t datagram_index);
+  void add_packet(Bytes bytes, uint64_t datagram_index, size_t end_offset);
 
   uint64_t datagram_count_ = 0;
   bool is_synchronized_ = false;

@@ -136,9 +136,10 @@ def test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back(netw
         first_index = find_run(frames[:-1], source_frames)
         assert first_index % FRAME_RATE == 0
         expected_frames += frames
-        # The last frame before a switch may be truncated. Only then can ffmpeg's H.264 decoder corrupt the next
-        # keyframe interval, which the separate decoding of that run shows to be intact.
+        # Only an encoder that was killed within a picture truncates it. ffmpeg's H.264 decoder can then corrupt the
+        # next keyframe interval, which the separate decoding of that run shows to be intact.
         if frames[-1] != source_frames[first_index + len(frames) - 1]:
+            assert index != 1, "the commanded switch has truncated a picture"
             excused_indices.update(range(len(expected_frames) - 1, len(expected_frames) + FRAME_RATE))
     # The playing decoder lags behind the recording, but has reached the last run.
     assert len(expected_frames) - len(frames) < len(played_frames) <= len(expected_frames)

@@ -113,7 +113,33 @@ class InputSwitcherTest : public testing::Test {
   size_t reservation_count_ = 0;
 };
 
-// Open bug: after a truncated picture, ffmpeg's H.264 decoder can corrupt the next keyframe interval.
+// The main encoder's picture has its datagrams at 4280 and 4300 ms.
+TEST_F(InputSwitcherTest, ACommandedSwitchAirsTheRestOfThePicture) {
+  has_long_pictures_ = true;
+  backup_phase_ = 287ms;
+  run_until(3500ms);
+  switcher_.select_input(1);
+  run_until(6s);
+  EXPECT_EQ(std::ranges::count(aired_, 0, &AiredPacket::input_index), 4320ms / kFrameInterval);
+  EXPECT_EQ(list_cuts().at(0).second.arrival_time, 4287ms);
+  EXPECT_EQ(list_cuts().at(0).second.air_time, 4320ms);
+}
+
+TEST_F(InputSwitcherTest, ACommandedSwitchOmitsThePictureThatStartsInTheLastDatagram) {
+  run_until(3500ms);
+  switcher_.select_input(1);
+  run_until(4310ms);
+  const Buffer tail = build_ts_packet({.pid = kVideoPid}, Buffer(100));
+  const Instant now = kStartTime + time_;
+  switcher_.add_packet(now, 0, {now, concatenate({tail, build_ts_unit(kVideoPid, build_pes({kH264PredictedSlice}))})});
+  InputPackets packets;
+  switcher_.take_packets(now, delay_, false, packets);
+  ASSERT_EQ(packets.size(), 2);
+  EXPECT_EQ(packets[0].payload, tail);
+  EXPECT_TRUE(packets[1].is_keyframe);
+}
+
+// Open bug: the encoder fails within a picture, after which ffmpeg's H.264 decoder can corrupt a keyframe interval.
 TEST_F(InputSwitcherTest, ASwitchAirsNoTruncatedPicture) {
   has_long_pictures_ = true;
   run_until(3060ms);
