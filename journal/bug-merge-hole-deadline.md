@@ -6,8 +6,8 @@ and 7 to 10 in three restarts of the encoder with a new SSRC.
 **Cause.** The 500 ms ran on the output's timeline. That is earlier than the waiting leg's delivery if the original leg has
 failed, or if `SourceSelector` has held the packet.
 
-**Fix.** They run from the waiting leg's delivery, up to half the delay on the output's timeline. The bound in
-`RtpMergerTest` stated the old rule, and now states this one.
+**Fix.** They run from the waiting leg's delivery, up to half the delay on the output's timeline. `RtpMergerTest` keeps the bound of 500 ms
+on that timeline, and adds the skew only during the one outage of the early leg. No lossless merger can meet it there: it cannot know whether a silent leg is about to return as the later one.
 
 **Test.** `RtpMerger.RepairsFrom*`.
 

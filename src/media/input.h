@@ -32,6 +32,8 @@ class Input {
   virtual void start_before_acceptance(DataRate /*assumed_rate*/) {}
   // Called once, when the feed is accepted. A file is read only from then on; a network input is live from the start.
   virtual void start(DataRate /*declared_rate*/) {}
+  // The other leg of a merge has followed a restart of the sender, whose last packet there was `last_header`.
+  virtual void note_source_end(const RtpHeader& /*last_header*/) {}
   // How long it can take until the input has delivered what it has received by now.
   virtual Duration get_receive_delay() const { return {}; }
 };

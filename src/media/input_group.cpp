@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "media/rtp_reorder_buffer.h"
+
 namespace feedrelay {
 namespace {
 
@@ -164,9 +166,20 @@ void InputGroup::Member::on_packets(Instant now, InputPackets packets) {
       group.callbacks_.on_oversized_packet(now, packet.payload.size());
       continue;
     }
+    if (group.merger_) detect_restart(*packet.rtp);
     group.healths_[index].add_packet(packet);
     group.ts_monitors_[index].checker.add_datagram(packet.arrival_time, packet.payload);
     group.get_combiner().add_packet(now, index, std::move(packet));
+  }
+}
+
+// The later leg would otherwise hold the new source's packets until the merger has given up their holes.
+void InputGroup::Member::detect_restart(const RtpHeader& header) {
+  const RtpHeader previous = std::exchange(last_header, header).value_or(header);
+  const auto step = static_cast<uint16_t>(header.sequence - previous.sequence);
+  if (header.source_id == previous.source_id && step <= kMaxRtpMisorder) return;
+  for (Member& other : group.members_) {
+    if (&other != this) other.input->note_source_end(previous);
   }
 }
 

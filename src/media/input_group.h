@@ -78,10 +78,12 @@ class InputGroup {
     void on_discard(Instant now, uint64_t count, const std::string& reason) override;
     void on_loss(Instant /*now*/, uint64_t count) override { group.losses_.add_loss(count); }
     void on_end(Instant now, const Result<>& result) override;
+    void detect_restart(const RtpHeader& header);
 
     InputGroup& group;
     size_t index;
     bool has_ended = false;
+    std::optional<RtpHeader> last_header;  // Of a leg.
     std::unique_ptr<Input> input;
   };
 

@@ -36,6 +36,8 @@ class RtpInput final : public Input, public InputListener {
         .map([this](std::unique_ptr<Input> input) { udp_input_ = std::move(input); });
   }
 
+  void note_source_end(const RtpHeader& last_header) override { udp_input_->note_source_end(last_header); }
+
   void on_packets(Instant now, InputPackets datagrams) override {
     InputPackets packets;
     for (const InputPacket& datagram : datagrams) {
@@ -56,6 +58,7 @@ class RtpInput final : public Input, public InputListener {
     const std::optional<RtpPacket> packet = RtpPacket::parse(datagram.payload);
     if (packet) {
       datagram.source = sources_.identify_source(datagram.source.address, *packet);
+      datagram.rtp = {packet->source_id, packet->sequence, packet->timestamp};
     } else if (!is_rtcp_packet(datagram.payload)) {
       on_discard(now, 1, "the RTP input received datagrams that are not RTP; raw MPEG-TS needs udp://");
     }

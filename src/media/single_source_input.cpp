@@ -30,6 +30,10 @@ SingleSourceInput::SingleSourceInput(EventLoop& loop, InputListener& listener, S
         return deliver_packets(now, std::move(packets));
       }) {}
 
+void SingleSourceInput::note_source_end(const RtpHeader& last_header) {
+  if (selector_.note_source_end(last_header)) takeover_timer_.set_deadline(selector_.get_deadline());
+}
+
 void SingleSourceInput::on_packets(Instant now, InputPackets packets) {
   InputPackets selected_packets;
   selected_packets.reserve(packets.size());

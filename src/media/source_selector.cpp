@@ -8,6 +8,8 @@ namespace {
 
 // kTakeoverTimeout at 690 Mbit/s.
 constexpr size_t kMaxWaitingPackets = 32768;
+// How many of a source's last packets a leg may have lost.
+constexpr int kMaxEndDistance = 8;
 
 }  // namespace
 
@@ -20,16 +22,23 @@ void SourceSelector::add_packet(InputPacket packet, InputPackets& output) {
     return expire_source(arrival_time, output);
   }
   while (!waiting_packets_.empty()) discard_first_packet();
-  last_arrival_time_ = packet.arrival_time;
-  output.push_back(std::move(packet));
+  pass_packet(std::move(packet), output);
 }
 
 void SourceSelector::expire_source(Instant now, InputPackets& output) {
   while (!waiting_packets_.empty() && get_deadline() <= now) select_first_waiting_source(output);
 }
 
+bool SourceSelector::note_source_end(const RtpHeader& last_header) {
+  has_source_ended_ |= last_header_ && last_header_->source_id == last_header.source_id &&
+                       std::abs(static_cast<int16_t>(last_header_->sequence - last_header.sequence)) <= kMaxEndDistance;
+  return has_source_ended_;
+}
+
 Instant SourceSelector::get_deadline() const {
-  return waiting_packets_.empty() ? kNever : last_arrival_time_ + kTakeoverTimeout;
+  if (waiting_packets_.empty()) return kNever;
+  const bool is_successor = has_source_ended_ && waiting_packets_.front().source != last_discarded_source_;
+  return is_successor ? last_arrival_time_ : last_arrival_time_ + kTakeoverTimeout;
 }
 
 uint64_t SourceSelector::take_discard_count() { return std::exchange(discard_count_, 0); }
@@ -40,10 +49,16 @@ void SourceSelector::select_first_waiting_source(InputPackets& output) {
   const auto is_selected = [this](const InputPacket& packet) { return packet.source == source_; };
   for (auto count = std::count_if(waiting_packets_.begin(), waiting_packets_.end(), is_selected); count > 0; --count) {
     while (!is_selected(waiting_packets_.front())) discard_first_packet();
-    last_arrival_time_ = waiting_packets_.front().arrival_time;
-    output.push_back(std::move(waiting_packets_.front()));
+    pass_packet(std::move(waiting_packets_.front()), output);
     waiting_packets_.pop_front();
   }
+}
+
+void SourceSelector::pass_packet(InputPacket packet, InputPackets& output) {
+  last_arrival_time_ = packet.arrival_time;
+  last_header_ = packet.rtp;
+  has_source_ended_ = false;
+  output.push_back(std::move(packet));
 }
 
 void SourceSelector::discard_first_packet() {

@@ -20,6 +20,9 @@ class SourceSelector {
   // Both append the selected packets to `output`. Arrival times never decrease.
   void add_packet(InputPacket packet, InputPackets& output);
   void expire_source(Instant now, InputPackets& output);
+  // The other leg of a merge has had nothing of its source after `last_header`. If the selected source has stopped
+  // there too, this returns true, and a successor that has not overlapped it does not wait.
+  bool note_source_end(const RtpHeader& last_header);
 
   Instant get_deadline() const;
   const std::optional<SourceId>& get_source() const { return source_; }
@@ -29,10 +32,13 @@ class SourceSelector {
 
  private:
   void select_first_waiting_source(InputPackets& output);
+  void pass_packet(InputPacket packet, InputPackets& output);
   void discard_first_packet();
 
   std::optional<SourceId> source_;
   Instant last_arrival_time_ = kLongAgo;  // Of source_.
+  std::optional<RtpHeader> last_header_;  // Of source_.
+  bool has_source_ended_ = false;
   std::deque<InputPacket> waiting_packets_;
   uint64_t discard_count_ = 0;
   SourceId last_discarded_source_;

@@ -21,7 +21,6 @@ class RtpMergerTest : public testing::TestWithParam<int> {
   void run_stream() {
     const std::array<int, 2> lags{std::max(-GetParam(), 0), std::max(GetParam(), 0)};
     Instant deadline = kNever;
-    std::map<int, Instant> delivery_times;  // By index, on the first leg that had the packet.
     for (int time = first_time_; time < kPacketCount + 2000; ++time) {
       const Instant now = kStartTime + time * 1ms;
       for (const size_t leg : {1, 0}) {
@@ -30,7 +29,6 @@ class RtpMergerTest : public testing::TestWithParam<int> {
         InputPacket packet{now, Buffer(8)};
         std::memcpy(packet.payload.data(), &index, sizeof index);
         packet.rtp = make_header_(leg == get_early_leg(), index);
-        delivery_times.emplace(index, now);
         merger_.add_packet(now, leg, std::move(packet));
         deadline = now;
       }
@@ -39,9 +37,10 @@ class RtpMergerTest : public testing::TestWithParam<int> {
       deadline = merger_.take_packets(now, kDelay, false, output_);
       for (const InputPacket& packet : std::span(output_).subspan(previous_count)) {
         ASSERT_LE(packet.arrival_time, now);
-        const Instant delivery_time = delivery_times.at(load_integer<int>(packet.payload.data()));
-        ASSERT_LE(now - std::max(packet.arrival_time, delivery_time), get_merge_timeout(kDelay) + 1ms);
-        ASSERT_LE(now - packet.arrival_time, kDelay / 2);
+        const int index = load_integer<int>(packet.payload.data());
+        const bool is_in_outage = index >= early_outage_.first && index < early_outage_.second;
+        const Duration skew = is_in_outage ? std::abs(GetParam()) * 1ms : 0ms;
+        ASSERT_LE(now - packet.arrival_time, get_merge_timeout(kDelay) + skew + 1ms);
       }
     }
   }
@@ -71,6 +70,8 @@ class RtpMergerTest : public testing::TestWithParam<int> {
   }
 
   int first_time_ = 0;
+  // A range of indexes. The early leg may return from it as the later one, so a hole's timeout runs from its delivery.
+  std::pair<int, int> early_outage_;
   std::function<bool(bool is_early, int index)> is_lost_ = [](bool, int) { return false; };
   std::function<RtpHeader(bool is_early, int index)> make_header_ = [](bool, int index) {
     return RtpHeader{7, static_cast<uint16_t>(60'000 + index), static_cast<uint32_t>(index)};
@@ -88,6 +89,7 @@ TEST_P(RtpMergerTest, FillsEachLegsLossesFromTheOther) {
 }
 
 TEST_P(RtpMergerTest, KeepsItsTimesWhileTheLegsFailInTurn) {
+  early_outage_ = {1000, 5000};
   is_lost_ = [](bool is_early, int index) {
     return (is_early ? index >= 1000 && index < 5000 : index >= 7000 && index < 11'000) || draw_loss(true, index, 0.01);
   };

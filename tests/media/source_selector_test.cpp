@@ -38,5 +38,28 @@ TEST(SourceSelector, StaysWithTheSecondSenderWhenTheFirstReturns) {
 
 TEST(SourceSelector, SelectsOneOfTwoWaitingSenders) { EXPECT_EQ(select_packets("abcbcbcbcb"), "ab.b.b.b.b"); }
 
+// Source 7 has sent `last_sequence` on this leg, and 100 on the other. Returns whether source 8 is selected at once.
+bool follows_other_leg(uint16_t last_sequence, bool has_overlap) {
+  SourceSelector selector;
+  InputPackets output;
+  const auto add_packet = [&](Duration time, uint32_t source_id, uint16_t sequence) {
+    selector.add_packet(
+        {.arrival_time = Instant(time), .source = {.stream_id = source_id}, .rtp = {{source_id, sequence}}}, output);
+  };
+  add_packet(0ms, 7, 0);
+  if (has_overlap) add_packet(10ms, 8, 0);
+  add_packet(20ms, 7, last_sequence);
+  selector.note_source_end({7, 100});
+  add_packet(30ms, 8, 1);
+  return output.back().source.stream_id == 8;
+}
+
+TEST(SourceSelector, FollowsTheOtherLegOnlyIfItsSourceHasEndedOnBoth) {
+  EXPECT_TRUE(follows_other_leg(100, false));
+  EXPECT_TRUE(follows_other_leg(102, false));
+  EXPECT_FALSE(follows_other_leg(200, false));
+  EXPECT_FALSE(follows_other_leg(100, true));
+}
+
 }  // namespace
 }  // namespace feedrelay
