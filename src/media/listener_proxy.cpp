@@ -17,10 +17,10 @@ constexpr size_t kMaxIdleTickCount = 5;
 
 }  // namespace
 
-ListenerProxy::ListenerProxy(UdpSocket socket, const SocketAddress& library_address, RestartDetector detect_restart)
+ListenerProxy::ListenerProxy(UdpSocket socket, const SocketAddress& library_address, Router router)
     : socket_(std::move(socket)),
       library_route_{.remote = library_address},
-      detect_restart_(std::move(detect_restart)),
+      router_(std::move(router)),
       watcher_(loop_, socket_.get_descriptor(),
                [this](Instant) { socket_.receive(std::bind_front(&ListenerProxy::forward_to_library, this)); }),
       idle_timer_(loop_, std::bind_front(&ListenerProxy::remove_idle_sessions, this), kLongAgo),
@@ -46,7 +46,7 @@ std::optional<SocketAddress> ListenerProxy::find_caller(const SocketAddress& loo
   return std::nullopt;
 }
 
-void ListenerProxy::forward_to_library(Instant /*now*/, const Route& route, std::span<const Datagram> datagrams) {
+void ListenerProxy::forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   const auto entry = std::ranges::find(sessions_, route, &Session::route);
   const Result<Session*> session = entry != sessions_.end() ? &*entry : add_session(route);
   if (!session) {
@@ -58,21 +58,32 @@ void ListenerProxy::forward_to_library(Instant /*now*/, const Route& route, std:
   caller.idle_tick_count = 0;
   UdpSendCounters counters;
   size_t begin = 0;
-  for (size_t index = 0; caller.detect_restart && index < datagrams.size(); ++index) {
-    if (!caller.detect_restart(datagrams[index])) continue;
-    send_datagrams(caller.loopback_socket, library_route_, datagrams.subspan(begin, index - begin), counters);
-    begin = index;
-    if (Result<UdpSocket> socket = UdpSocket::open({library_route_.remote.ip, 0})) {
-      const std::lock_guard lock(mutex_);
-      set_loopback_socket(caller, std::move(*socket));
-    }
+  for (size_t index = 0; caller.router && index < datagrams.size(); ++index) {
+    const Routing routing = caller.router(now, route, datagrams[index]);
+    if (!routing.is_dropped && !routing.library_address) continue;
+    send_datagrams(caller.loopback_socket, caller.library_route, datagrams.subspan(begin, index - begin), counters);
+    begin = routing.is_dropped ? index + 1 : index;
+    if (routing.library_address) redirect_session(caller, *routing.library_address, routing.first_datagrams);
   }
-  send_datagrams(caller.loopback_socket, library_route_, datagrams.subspan(begin), counters);
+  send_datagrams(caller.loopback_socket, caller.library_route, datagrams.subspan(begin), counters);
+}
+
+void ListenerProxy::redirect_session(Session& session, const SocketAddress& library_address,
+                                     const std::vector<Buffer>& first_datagrams) {
+  session.library_route.remote = library_address;
+  if (Result<UdpSocket> socket = UdpSocket::open({library_route_.remote.ip, 0})) {
+    const std::lock_guard lock(mutex_);
+    set_loopback_socket(session, std::move(*socket));
+  }
+  for (const Buffer& bytes : first_datagrams) {
+    const Datagram datagram{bytes};
+    send_until_error(session.loopback_socket, session.library_route, {&datagram, 1});
+  }
 }
 
 void ListenerProxy::forward_to_caller(Session& session) const {
   session.loopback_socket.receive([&](Instant now, const Route& source, std::span<const Datagram> datagrams) {
-    if (source.remote != library_route_.remote) return;
+    if (source.remote != session.library_route.remote) return;
     session.reply_count += datagrams.size();
     session.idle_tick_count = 0;
     if (session.peer_socket) return session.peer_socket->send(now, datagrams);
@@ -91,7 +102,8 @@ Result<ListenerProxy::Session*> ListenerProxy::add_session(const Route& route) {
   const std::lock_guard lock(mutex_);
   Session& session = sessions_.emplace_back();
   session.route = route;
-  session.detect_restart = detect_restart_;
+  session.library_route = library_route_;
+  session.router = router_;
   set_loopback_socket(session, std::move(*loopback_socket));
   if (needs_peer_socket) {
     session.peer_socket.emplace(loop_, std::move(*peer_socket), route,

@@ -14,11 +14,17 @@ namespace feedrelay {
 
 class ListenerProxy {
  public:
-  // Each caller has a copy. If it returns true, the library gets that datagram and the later ones from a new address.
-  using RestartDetector = std::function<bool(const Datagram& datagram)>;
+  struct Routing {
+    bool is_dropped = false;
+    // If set, the datagram and the later ones go there from a new address, behind `first_datagrams`.
+    std::optional<SocketAddress> library_address;
+    std::vector<Buffer> first_datagrams;
+  };
+  // Each caller has a copy, which gets each of its datagrams.
+  using Router = std::function<Routing(Instant now, const Route& route, const Datagram& datagram)>;
 
   // The callers' sockets take their options from `socket`.
-  ListenerProxy(UdpSocket socket, const SocketAddress& library_address, RestartDetector detect_restart = {});
+  ListenerProxy(UdpSocket socket, const SocketAddress& library_address, Router router = {});
   ListenerProxy(const ListenerProxy&) = delete;
   ~ListenerProxy();
 
@@ -28,7 +34,8 @@ class ListenerProxy {
  private:
   struct Session {
     Route route;
-    RestartDetector detect_restart;
+    Route library_route;
+    Router router;
     UdpSocket loopback_socket;
     std::optional<Watcher> loopback_watcher;
     std::optional<PeerSocket> peer_socket;
@@ -39,13 +46,15 @@ class ListenerProxy {
   void forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams);
   void forward_to_caller(Session& session) const;
   Result<Session*> add_session(const Route& route);
+  void redirect_session(Session& session, const SocketAddress& library_address,
+                        const std::vector<Buffer>& first_datagrams);
   void set_loopback_socket(Session& session, UdpSocket socket);
   void remove_excess_sessions();
   Instant remove_idle_sessions(Instant now);
 
   const UdpSocket socket_;
   const Route library_route_;
-  const RestartDetector detect_restart_;
+  const Router router_;
   WarningLimiter warning_limiter_;
   EventLoop loop_;
   mutable std::mutex mutex_;     // For the changes of sessions_, and for find_caller.

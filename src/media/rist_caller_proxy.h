@@ -5,7 +5,10 @@
 #include <optional>
 #include <thread>
 
+#include "media/rist_receiver.h"
 #include "media/rist_restart_detector.h"
+#include "media/rist_run_tracker.h"
+#include "media/rist_tunnel_reader.h"
 #include "runtime/event_loop.h"
 #include "runtime/udp_socket.h"
 
@@ -13,18 +16,22 @@ namespace feedrelay {
 
 class RistCallerProxy {
  public:
-  // Starts a receiver that calls `loopback_address`.
-  using ReceiverStarter = std::function<Result<>(const SocketAddress& loopback_address)>;
+  // Starts a receiver that calls `loopback_address`. It exists at least until the next one has started.
+  using ReceiverStarter = std::function<Result<RistReceiver*>(const SocketAddress& loopback_address, uint32_t run_tag)>;
 
   // Calls `start_receiver` now, and on a thread of its own after each restart of the sender at `address`.
-  static Result<std::unique_ptr<RistCallerProxy>> open(const SocketAddress& address, ReceiverStarter start_receiver);
+  static Result<std::unique_ptr<RistCallerProxy>> open(const SocketAddress& address, const RistOptions& options,
+                                                       ReceiverStarter start_receiver);
   RistCallerProxy(const RistCallerProxy&) = delete;
   ~RistCallerProxy() { loop_.stop(); }
 
  private:
-  RistCallerProxy(UdpSocket socket, const SocketAddress& address, ReceiverStarter start_receiver);
+  RistCallerProxy(UdpSocket socket, const SocketAddress& address, const RistOptions& options,
+                  ReceiverStarter start_receiver);
 
   Result<> start_run();
+  bool admit_datagram(Instant now, const Datagram& datagram);
+  void send_to_receiver(const Datagram& datagram);
   void forward_to_receiver(Instant now, const Route& route, std::span<const Datagram> datagrams);
   void forward_to_sender(Instant now, const Route& route, std::span<const Datagram> datagrams);
 
@@ -32,6 +39,10 @@ class RistCallerProxy {
   const Route sender_route_;
   const ReceiverStarter start_receiver_;
   RistRestartDetector restart_detector_;
+  RistTunnelReader reader_;
+  RistRunTracker run_tracker_;
+  RistRunId run_;
+  RistReceiver* receiver_ = nullptr;
   UdpSocket loopback_socket_;
   std::optional<Route> receiver_route_;  // Known from its first datagram.
   std::vector<Buffer> early_datagrams_;  // Wait for receiver_route_.

@@ -1,6 +1,5 @@
 #include "media/rist_input.h"
 
-#include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
@@ -14,7 +13,7 @@
 #include "media/release_stamper.h"
 #include "media/remote_address.h"
 #include "media/rist_caller_proxy.h"
-#include "media/rist_context.h"
+#include "media/rist_receiver_pool.h"
 #include "media/rist_simple_proxy.h"
 #include "media/rtp_reorder_buffer.h"
 #include "media/silence_timer.h"
@@ -35,6 +34,24 @@ constexpr size_t kMaxFlowCount = 64;
 constexpr int kTickShift = 16;
 using Ticks = std::chrono::duration<int64_t, std::ratio<1, 1 << kTickShift>>;
 
+// A ListenerProxy::Router that sends a caller's datagrams to the receiver of their run.
+struct TunnelRouter {
+  ListenerProxy::Routing operator()(Instant now, const Route& route, const Datagram& datagram) {
+    const bool is_restart = restart_detector.add_datagram(datagram);
+    const Bytes packet = reader.read_packet(datagram);
+    const uint64_t previous_number = destination.receiver_number;
+    const auto next = packet.empty() ? destination : receivers->route_packet(now, route, packet);
+    destination = next.value_or(destination);
+    if (!is_restart && destination.receiver_number == previous_number) return {.is_dropped = !next};
+    return {!next, destination.address, packet.empty() ? std::vector<Buffer>() : reader.build_session_start()};
+  }
+
+  RistReceiverPool* receivers;
+  RistTunnelReader reader;
+  RistRestartDetector restart_detector{};
+  RistReceiverPool::Destination destination{receivers->get_shared_address()};
+};
+
 // A packet's arrival time is when librist releases it from its recovery buffer.
 class RistInput final : public Input {
  public:
@@ -52,19 +69,6 @@ class RistInput final : public Input {
   Duration get_receive_delay() const override { return options_.get_receive_delay(); }
 
  private:
-  // A context of librist. A later one has a higher `number`.
-  struct Receiver final : RistReceiverListener {
-    explicit Receiver(RistInput& owner) : input(owner), number(++owner.receiver_count_) {}
-    void on_block(const rist_data_block& block) override { input.add_block(number, block); }
-    void on_statistics(const rist_stats_receiver_flow& /*statistics*/) override {
-      input.session_time_ = read_monotonic_clock();
-    }
-
-    RistInput& input;
-    const uint64_t number;
-    RistContext context;
-  };
-
   struct Flow {
     uint16_t last_sequence = 0;   // The streams of a flow share its numbers.
     uint32_t last_timestamp = 0;  // Of the selected stream.
@@ -75,31 +79,20 @@ class RistInput final : public Input {
     uint64_t receiver_number = 0;  // Of the last packet.
   };
 
-  Result<std::unique_ptr<Receiver>> start_receiver() {
-    auto receiver = std::make_unique<Receiver>(*this);
-    return start_rist_receiver(options_, *receiver).map([&](RistContext context) {
-      receiver->context = std::move(context);
-      return std::move(receiver);
-    });
+  // Of the receivers that a caller starts for one run, a later one has a higher `receiver_number`.
+  RistReceiver::Callbacks create_callbacks(uint64_t receiver_number) {
+    return {std::bind_front(&RistInput::add_block, this, receiver_number),
+            [this] { session_time_ = read_monotonic_clock(); }};
   }
 
-  // librist cannot report the port that it has bound, so a socket reserves one until then.
   Result<> start_listening() {
     if (is_multicast(options_.address)) {
       Result<MulticastInterface> interface = MulticastInterface::find(options_.address, options_.interface);
       if (!interface) return tl::unexpected(interface.error());
       interface_ = std::move(*interface);
     }
-    Result<std::unique_ptr<Receiver>> receiver = start_receiver();
-    if (!receiver) return tl::unexpected(receiver.error());
-    receiver_ = std::move(*receiver);
-    const Result<UdpSocket> reservation = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0));
-    if (!reservation) return tl::unexpected(reservation.error());
-    reservation->set_address_reuse(true);
-    library_address_ = reservation->get_address();
-    return add_rist_peer(receiver_->context.get(), options_, library_address_).and_then([this] {
-      return open_proxy();
-    });
+    receivers_.emplace(options_, create_callbacks(0));
+    return receivers_->start_shared_receiver().and_then([this] { return open_proxy(); });
   }
 
   Result<> open_proxy() {
@@ -110,13 +103,11 @@ class RistInput final : public Input {
     if (options_.profile == RIST_PROFILE_SIMPLE) {
       return open_socket({options_.address.ip, static_cast<uint16_t>(options_.address.port + 1)})
           .map([&](UdpSocket rtcp_socket) {
-            simple_proxy_.emplace(std::move(*socket), std::move(rtcp_socket), library_address_);
+            simple_proxy_.emplace(std::move(*socket), std::move(rtcp_socket), *receivers_);
           });
     }
-    listener_proxy_.emplace(std::move(*socket), library_address_,
-                            [detector = RistRestartDetector()](const Datagram& datagram) mutable {
-                              return detector.add_datagram(datagram);
-                            });
+    listener_proxy_.emplace(std::move(*socket), receivers_->get_shared_address(),
+                            TunnelRouter{&*receivers_, RistTunnelReader(options_.peer.secret)});
     return {};
   }
 
@@ -140,18 +131,18 @@ class RistInput final : public Input {
     const std::optional<SocketAddress> address = remote_.get_address();
     if (!address) return {};
     caller_proxy_.reset();
-    return RistCallerProxy::open(*address, std::bind_front(&RistInput::add_calling_context, this))
+    return RistCallerProxy::open(*address, options_, std::bind_front(&RistInput::add_calling_context, this))
         .map([this](std::unique_ptr<RistCallerProxy> proxy) { caller_proxy_ = std::move(proxy); });
   }
 
   // The previous context stays until it has released what it holds.
-  Result<> add_calling_context(const SocketAddress& address) {
-    Result<std::unique_ptr<Receiver>> receiver = start_receiver();
-    if (!receiver) return tl::unexpected(receiver.error());
-    return add_rist_peer((*receiver)->context.get(), options_, address).map([&] {
+  Result<RistReceiver*> add_calling_context(const SocketAddress& address, uint32_t run_tag) {
+    auto receiver = std::make_unique<RistReceiver>(options_, run_tag, create_callbacks(++receiver_count_));
+    return receiver->start_receiving(address).map([&] {
       const std::lock_guard lock(draining_mutex_);
       draining_contexts_.emplace(read_monotonic_clock() + 2 * options_.get_receive_delay(),
-                                 std::exchange(receiver_, std::move(*receiver)));
+                                 std::exchange(receiver_, std::move(receiver)));
+      return receiver_.get();
     });
   }
 
@@ -164,6 +155,7 @@ class RistInput final : public Input {
                                               other_stream_port_.load(), options_.virtual_port));
     }
     if (interface_ && is_idle) follow_interface(read_monotonic_clock());
+    if (receivers_) receivers_->remove_idle_receivers(read_monotonic_clock());
     if (!options_.is_listener) follow_sender(read_monotonic_clock());
     std::this_thread::sleep_for(kReadInterval);
   }
@@ -190,18 +182,20 @@ class RistInput final : public Input {
   }
 
   // Unlike librist's statistics, the sequence numbers also show what it dropped as too old or for a full queue.
-  void add_block(uint64_t receiver_number, const rist_data_block& block) {
+  void add_block(uint64_t receiver_number, const RistReceiver& receiver, const rist_data_block& block) {
+    const uint32_t source_id = block.flow_id ^ receiver.get_run_tag();
     const auto* payload = static_cast<const uint8_t*>(block.payload);
-    InputPacket packet{.payload = Buffer(payload, payload + block.payload_len), .source = {.stream_id = block.flow_id}};
-    const RtpHeader header{block.flow_id, static_cast<uint16_t>(block.seq),
+    InputPacket packet{.payload = Buffer(payload, payload + block.payload_len), .source = {.stream_id = source_id}};
+    const RtpHeader header{source_id, static_cast<uint16_t>(block.seq),
                            static_cast<uint32_t>(block.ts_ntp >> kTickShift)};
     const std::lock_guard lock(mutex_);
     if (flows_.size() > kMaxFlowCount) flows_.clear();
-    const auto [entry, is_new] = flows_.try_emplace(block.flow_id, Flow{header.sequence, header.timestamp});
+    const auto [entry, is_new] = flows_.try_emplace(source_id, Flow{header.sequence, header.timestamp});
     Flow& flow = entry->second;
     // The next receiver has passed this packet of a draining one, and has counted it as lost.
     if (receiver_number < flow.receiver_number) return;
     flow.receiver_number = receiver_number;
+    if (is_new) flow.skipped_count = receiver.count_initial_losses(header.sequence);
     const auto step = static_cast<uint16_t>(header.sequence - std::exchange(flow.last_sequence, header.sequence));
     flow.skipped_count += step > 1 && step <= kMaxRtpDropout ? step - 1U : 0U;
     flow.is_discontinuous |= step != 1;
@@ -243,9 +237,9 @@ class RistInput final : public Input {
   ReleaseStamper stamper_;
   std::mutex draining_mutex_;
   std::atomic<uint64_t> receiver_count_ = 0;
-  std::multimap<Instant, std::unique_ptr<Receiver>> draining_contexts_;  // By the time of their removal.
-  std::unique_ptr<Receiver> receiver_;  // It belongs to the thread of caller_proxy_ while that runs.
-  SocketAddress library_address_;
+  std::multimap<Instant, std::unique_ptr<RistReceiver>> draining_contexts_;  // By the time of their removal.
+  std::unique_ptr<RistReceiver> receiver_;     // It belongs to the thread of caller_proxy_ while that runs.
+  std::optional<RistReceiverPool> receivers_;  // Of a listener.
   std::optional<MulticastInterface> interface_;
   Instant interface_check_time_ = kLongAgo;
   std::optional<RistSimpleProxy> simple_proxy_;

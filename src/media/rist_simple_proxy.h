@@ -2,15 +2,14 @@
 // in the tunnel of the main profile (VSF TR-06-2), from a loopback socket of its own.
 //
 // librist's own simple profile puts the packets of all senders into one flow, discards that flow when a sender
-// restarts, and discards the first packet of each sender. A sender that restarts with the same SSRC gets another one
-// towards librist.
+// restarts, and discards the first packet of each sender.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <thread>
 
-#include "media/rtp_run_history.h"
+#include "media/rist_receiver_pool.h"
 #include "media/warning_limiter.h"
 #include "runtime/event_loop.h"
 #include "runtime/udp_socket.h"
@@ -19,38 +18,33 @@ namespace feedrelay {
 
 class RistSimpleProxy {
  public:
-  RistSimpleProxy(UdpSocket rtp_socket, UdpSocket rtcp_socket, const SocketAddress& library_address);
+  RistSimpleProxy(UdpSocket rtp_socket, UdpSocket rtcp_socket, RistReceiverPool& receivers);
   RistSimpleProxy(const RistSimpleProxy&) = delete;
   ~RistSimpleProxy() { loop_.stop(); }
 
  private:
+  struct Session {
+    SocketAddress library_address;
+    Instant datagram_time = kLongAgo;
+  };
   struct Flow {
-    uint32_t sender_flow_id = 0;
-    uint32_t library_flow_id = 0;
     UdpSocket loopback_socket;
     std::optional<Watcher> watcher;
     std::map<Route, Instant> rtcp_times;  // A bonding sender has several routes.
     Instant datagram_time = kLongAgo;
     uint64_t datagram_count = 0;
-    Instant restart_time = kLongAgo;
-    // Of the last RTP packet that was no retransmission.
-    Instant packet_time = kLongAgo;
-    uint16_t sequence = 0;
-    uint32_t timestamp = 0;
-    RtpRunHistory history;
-
-    // Returns true if `packet` is the first of a new run of the sender.
-    bool add_packet(Instant now, Bytes packet);
+    std::map<uint64_t, Session> sessions;  // By receiver number. A slower route still brings a previous run.
   };
 
   void forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams);
   void forward_to_sender(const Flow& flow) const;
   Result<Flow*> open_flow(Instant now, Bytes packet);
-  void send_in_tunnel(const Flow& flow, Bytes packet);
+  void send_to_receiver(Instant now, Flow& flow, const RistReceiverPool::Destination& destination, Bytes packet);
+  void send_in_tunnel(const Flow& flow, const SocketAddress& address, Bytes packet);
 
   const UdpSocket rtp_socket_;
   const UdpSocket rtcp_socket_;
-  const Route library_route_;
+  RistReceiverPool& receivers_;
   WarningLimiter warning_limiter_;
   Buffer tunnel_packet_;
   EventLoop loop_;

@@ -3,6 +3,8 @@
 
 #include <netinet/in.h>
 
+#include <algorithm>
+#include <array>
 #include <bit>
 
 #include "base/bytes.h"
@@ -25,6 +27,12 @@ inline size_t get_tunnel_header_size(uint8_t gre_flags) {
   return 8 + 4 * static_cast<size_t>(std::popcount(field_flags));
 }
 
+// Returns nothing if `bytes` carries neither RTP nor RTCP.
+inline Bytes remove_tunnel_header(Bytes bytes) {
+  if (bytes.size() < 4 || ntohs(load_integer<uint16_t>(&bytes[2])) != kReducedOverheadProtocol) return {};
+  return bytes.subspan(std::min(bytes.size(), get_tunnel_header_size(bytes[0])));
+}
+
 // `packet` is RTP or RTCP, of at least kMinRistPacketBytes.
 inline bool is_rist_rtcp(Bytes packet) { return packet[1] >= 200; }
 
@@ -33,6 +41,22 @@ inline size_t get_ssrc_offset(Bytes packet) { return is_rist_rtcp(packet) ? 4 : 
 // The lowest bit of the SSRC marks a retransmission.
 inline uint32_t read_rist_flow_id(Bytes packet) {
   return ntohl(load_integer<uint32_t>(&packet[get_ssrc_offset(packet)])) & ~1U;
+}
+
+inline bool is_first_transmission(Bytes packet) { return !is_rist_rtcp(packet) && (packet[11] & 1) == 0; }
+
+// `packet` is RTP.
+inline uint16_t read_rist_sequence(Bytes packet) { return ntohs(load_integer<uint16_t>(&packet[2])); }
+inline uint32_t read_rist_timestamp(Bytes packet) { return ntohl(load_integer<uint32_t>(&packet[4])); }
+
+// librist ignores data until one RTCP packet has created its peer, and another its flow.
+inline constexpr size_t kSessionStartPacketCount = 2;
+
+// An empty receiver report, and a source description with an empty CNAME (RFC 3550).
+inline std::array<uint8_t, 20> build_source_description(uint32_t flow_id) {
+  std::array<uint8_t, 20> packet{0x80, 201, 0, 1, 0, 0, 0, 0, 0x81, 202, 0, 2, 0, 0, 0, 0, 1};
+  for (const size_t offset : {4, 12}) store_integer(&packet[offset], htonl(flow_id));
+  return packet;
 }
 
 }  // namespace feedrelay

@@ -31,8 +31,9 @@ class RistTest : public testing::Test {
   }
 
   // Two runs of a sender have one SSRC and ten packets each. The timestamps of the second have `clock_step`.
-  void expect_lossless_restart_with_one_ssrc(const std::string& query, Duration clock_step) const {
-    InputRecorder recorder(get_listener_url(query + "&buffer=3000"));
+  void expect_lossless_restart_with_one_ssrc(const std::string& query, Duration clock_step,
+                                             int buffer_ms = 3000) const {
+    InputRecorder recorder(get_listener_url(fmt::format("{}&buffer={}", query, buffer_ms)));
     const std::vector<Buffer> payloads = create_numbered_payloads(20);
     for (const size_t run : {0, 1}) {
       const std::unique_ptr<RistSender> sender = start_sender(port_, query, 2);
@@ -89,9 +90,73 @@ TEST_F(RistTest, ASimpleInputLosesNothingOfASenderThatRestartsWithItsSsrcAndSlig
   expect_lossless_restart_with_one_ssrc("profile=simple", -4500ms);
 }
 
-// Known issue: librist puts both runs into one flow.
 TEST_F(RistTest, AMainInputLosesNothingOfASenderThatRestartsWithItsSsrc) {
-  EXPECT_NONFATAL_FAILURE(expect_lossless_restart_with_one_ssrc("profile=main", -1min), "packets arrived");
+  expect_lossless_restart_with_one_ssrc("profile=main", -1min);
+}
+
+TEST_F(RistTest, AnEncryptedInputLosesNothingOfASenderThatRestartsWithItsSsrcAndItsClock) {
+  expect_lossless_restart_with_one_ssrc("secret=abc", 0s, 1200);
+}
+
+TEST_F(RistTest, AnInputWithRotatingLongKeysLosesNothingOfASenderThatRestartsWithItsSsrc) {
+  expect_lossless_restart_with_one_ssrc("secret=abc&aes-type=256&key-rotation=3", -1min, 1200);
+}
+
+TEST_F(RistTest, ACallerLosesNothingOfASenderThatRestartsWithItsSsrc) {
+  InputRecorder recorder(get_caller_url("buffer=1200"));
+  const std::vector<Buffer> payloads = create_numbered_payloads(20);
+  for (const size_t run : {0, 1}) {
+    Url url = Url::parse(get_listener_url("")).value();
+    const auto sender = RistSender::start(RistOptions::read(url, RistRole::kOutput).value(), 2).value();
+    ASSERT_TRUE(recorder.run_until([&] { return sender->get_response_time() != kLongAgo; }));
+    recorder.run_until([] { return false; }, 200ms);
+    for (size_t index = 0; index < 10; ++index)
+      sender->send_payload(index, read_monotonic_clock() + (run == 0 ? 1min : 0min), payloads[10 * run + index]);
+    recorder.run_until([] { return false; }, 200ms);
+  }
+  recorder.run_until([&] { return recorder.payloads.size() >= payloads.size(); }, 10s);
+  EXPECT_TRUE(recorder.payloads == payloads) << recorder.payloads.size() << " packets arrived";
+}
+
+// The second sender is a bonded route that is later than the buffer.
+TEST_F(RistTest, AnInputIgnoresTheCopiesOfReleasedPackets) {
+  InputRecorder recorder(get_listener_url("buffer=600"));
+  const std::array routes{start_sender(port_, "", 2), start_sender(port_, "", 2)};
+  for (const auto& route : routes)
+    ASSERT_TRUE(recorder.run_until([&] { return route->get_response_time() != kLongAgo; }));
+  const std::vector<Buffer> payloads = create_numbered_payloads(20);
+  const auto send_packets = [&](RistSender& route, size_t first_index, Instant timestamp) {
+    for (size_t index = first_index; index < first_index + 10; ++index)
+      route.send_payload(index, timestamp, payloads[index]);
+  };
+  const Instant start_time = read_monotonic_clock();
+  send_packets(*routes[0], 0, start_time);
+  ASSERT_TRUE(recorder.wait_for_packets(10));
+  send_packets(*routes[1], 0, start_time);
+  recorder.run_until([] { return false; }, 50ms);
+  send_packets(*routes[0], 10, read_monotonic_clock());
+  ASSERT_TRUE(recorder.wait_for_packets(20));
+  EXPECT_TRUE(recorder.payloads == payloads);
+}
+
+// librist discards what it has held for twice its buffer.
+TEST_F(RistTest, AnInputCountsTheFirstPacketsOfAFlowThatAreLostInAStall) {
+  InputRecorder recorder(get_listener_url("buffer=400"));
+  const std::unique_ptr<RistSender> sender = start_sender(port_, "", 2);
+  ASSERT_TRUE(recorder.run_until([&] { return sender->get_response_time() != kLongAgo; }));
+  uint64_t sequence = 0;
+  const auto send_packet = [&] {
+    Buffer payload(188);
+    store_integer(payload.data(), sequence);
+    sender->send_payload(sequence++, read_monotonic_clock(), payload);
+    return !recorder.payloads.empty();
+  };
+  for (int count = 0; count < 10; ++count) send_packet();
+  recorder.run_until([] { return false; }, 100ms);
+  stall_process(900ms);
+  ASSERT_TRUE(recorder.run_until(send_packet));
+  EXPECT_EQ(recorder.payloads.size() + recorder.lost_count,
+            load_integer<uint64_t>(recorder.payloads.back().data()) + 1);
 }
 
 // A new session has a new nonce, like a restart. The first one's packets arrive at once, as after a stall of the input.
