@@ -32,5 +32,7 @@ decoder has every packet, as after a cut of 300 ms at the default latency.
 jitter's mean started at 0, so their drop passed for a timely repair. Without a measurement, any loss that is acknowledged after the latency is a possible drop,
 and the mean starts with its first sample. Tests: `ReportsAPossibleDropBeforeTheRoundTripIsMeasured`, `ReportsAPossibleDropByTheFirstSampleOfTheJitter`.
 
-**Still open.** A drop whose acknowledgement is early by jitter gives the same statistics as a late repair, so a live count misses it
-(`CountsADropWhoseAcknowledgementIsEarlyByJitter`, expected to fail).
+**No exact count is possible.** A decoder that drops a packet only advances its acknowledgement number, as a repair does, and no SRT message carries its drop count.
+A retransmission that arrives just before the packet is due and one that arrives just after it give the sender the same datagrams, and with jitter at the same times.
+Any threshold therefore misses drops or counts repairs. A live count, which is billed, takes the first error (`CountsADropWhoseAcknowledgementIsEarlyByJitter`, expected to fail),
+and a replay's result takes the second.

@@ -29,7 +29,7 @@ restarted encoder would then be refused for 500 ms.
 
 The statistics are read at each wake-up instead of every 20 ms.
 
-## Still open
+## No fix is possible between connections
 
 Packets that are lost between two connections have no count (`SrtInput.CountsThePacketsThatAreLostBetweenTwoConnections`, expected to fail). The input
 receives the same datagrams as from an encoder that paused and reconnected: each connection starts at a random sequence number, and no handshake names the
