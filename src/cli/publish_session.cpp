@@ -15,6 +15,8 @@
 namespace feedrelay {
 namespace {
 
+// timeout(1) signals its child and then the child's process group. That is one request.
+constexpr Duration kMinSignalInterval = 100ms;
 // After a signal, saving gets this long. After the end of a file, it goes on until it has made no progress this long.
 constexpr Duration kSavingTimeout = 5s;
 // Then a pipe is read although the feed is not accepted. Its buffer of 1 MiB holds this much at 40 Mbit/s.
@@ -222,6 +224,8 @@ Instant PublishSession::start_unaccepted_input() {
 void PublishSession::handle_signal(Instant now, int signal_number) {
   if (signal_number == SIGUSR1 || signal_number == SIGUSR2)
     return inputs_.select_input(signal_number == SIGUSR1 ? 0 : 1);
+  if (now < signal_time_ + kMinSignalInterval) return;
+  signal_time_ = now;
   if (std::exchange(has_signal_arrived_, true)) return loop_.stop();
   spdlog::info("stopping once the published packets are delivered; a second signal stops at once");
   end_input(now + inputs_.get_receive_delay());

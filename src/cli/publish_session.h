@@ -67,6 +67,7 @@ class PublishSession {
   Sample sample_;
   bool was_accepted_ = false;  // As the active publisher or as the standby.
   bool has_signal_arrived_ = false;
+  Instant signal_time_ = kLongAgo;
   bool is_refused_ = false;  // Finally, and before any signal.
   bool has_warned_of_splitting_ = false;
   bool is_publisher_finished_ = false;

@@ -34,7 +34,6 @@ def send_stream(recording, duration_s):
         time.sleep(0.004)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the later leg holds a new source beyond the merge's timeout")
 def test_a_merge_with_a_short_delay_repairs_a_restarted_stream(network):
     network.edit_config("delay_ms = 2500", "delay_ms = 1000")
     legs = ["--input", f"rtp://{network.host}:7000", "--input", f"rtp://{network.host}:7002"]
@@ -67,7 +66,6 @@ def test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source(network):
     assert read_events(subscription.events_path, "source_silent")[event_count:] == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="some threads never end")
 def test_an_encrypted_rist_listener_ends_the_threads_of_past_encoders(network):
     address = f"{network.host}:7000?secret=abcdefghijk&aes-type=128"
     recording = start_publisher(network, "--input", f"rist://@{address}")
@@ -78,3 +76,18 @@ def test_an_encrypted_rist_listener_ends_the_threads_of_past_encoders(network):
         send_stream(recording, duration_s)
         network.stop_process("encoder", signal.SIGKILL)
     wait_until(lambda: len(os.listdir(task_directory)) <= initial_count, "the threads have ended", timeout_s=12)
+
+
+def test_a_publisher_drains_after_a_signal_that_is_repeated_at_once(network):
+    recording = start_publisher(network, "--input", f"udp://{network.host}:7990")
+    start_time = time.monotonic()
+    recording.send_packets(100)
+    publisher = network.processes["publisher"]
+    signal_time = time.monotonic()
+    publisher.terminate()
+    time.sleep(0.002)
+    publisher.terminate()
+    if time.monotonic() - signal_time > 0.02:
+        pytest.skip("the host has stalled between the two signals")
+    assert publisher.wait(timeout=30) == 0
+    assert time.monotonic() - start_time > 2
