@@ -501,7 +501,10 @@ class AdmissionControl final : public RelayAdmissionService {
 
   void send_reply(Instant now, Client& client, Denial denial) {
     ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now), node_.is_draining};
-    reply.is_saturated = shedder_.is_saturated();
+    const FeedConfig* feed = config_->find_feed(client.claim.feed);
+    reply.is_saturated =
+        shedder_.is_saturated() ||
+        (feed != nullptr && shedder_.get_bottleneck() == Denial::kCpuSaturated && shedder_.get_room() < feed->bitrate);
     reply.is_replaced = client.claim.kind == ClaimKind::kPrimary && !is_subscribed(client) &&
                         get_max_kind(now, client) != ClaimKind::kPrimary;
     const bool seeks_capacity =

@@ -88,6 +88,8 @@ class SubscriberHost : public AdmissionHost {
   virtual bool is_down(Instant now, PeerId edge) const = 0;
   // True if the edge's link is up, and has last reported kOverloaded.
   virtual bool is_overloaded(Instant now, PeerId edge) const = 0;
+  // True if the edge has last reported LinkProgress::has_gateway_shortage.
+  virtual bool reports_gateway_shortage(PeerId edge) const = 0;
   // Until the slot of the oldest missing packet.
   virtual Duration get_margin(Instant now) const = 0;
   // The network's delay, or a default until an edge has told it.

@@ -6,6 +6,7 @@
 #include <set>
 #include <tuple>
 
+#include "admission/admission_pacer.h"
 #include "admission/admission_service.h"
 #include "admission/claim_ledger.h"
 #include "admission/placement.h"
@@ -270,6 +271,8 @@ class Directory final : public RelayAdmissionService {
   void update_totals(Instant now) {
     totals_ = region_.compute_totals(now);
     totals_time_ = now;
+    pacer_.update(now, {!queue_.empty() && 2 * totals_.cpu_saturated_edge_count > totals_.live_edge_count,
+                        totals_.subscription_count, region_.get_gateway_count()});
     for (const FeedKey feed : ledger_.list_moving_feeds(now)) {
       if (const auto bitrate = bitrates_.find(feed); bitrate != bitrates_.end())
         totals_.unaccounted_load += bitrate->second;
@@ -317,7 +320,7 @@ class Directory final : public RelayAdmissionService {
     const bool is_behind_queue = !queue_.empty() && (may_fit || scan_time_ <= now);
     const Denial denial = is_behind_queue ? check_request(now, client) : place_request(now, client);
     // The subscribers of an edge whose failure has gone unnoticed are counted twice.
-    if (denial != Denial::kNone) schedule_.raise_alert(now);
+    if (denial != Denial::kNone && !pacer_.has_shortage()) schedule_.raise_alert(now);
     if (denial == Denial::kSubscriptionLimit) return refuse_request(client, denial);
     if (defers_to_other_gateways(now, denial)) return refuse_request(client, Denial::kNoEdgeAvailable);
     if (is_behind_queue || denial != Denial::kNone) enqueue_request(now, client, denial);
@@ -352,6 +355,7 @@ class Directory final : public RelayAdmissionService {
   // Sends the client its edges, or returns why there are none.
   Denial place_request(Instant now, Client& client) {
     if (const Denial denial = check_request(now, client); denial != Denial::kNone) return denial;
+    if (!pacer_.can_place()) return Denial::kCpuSaturated;
     PlacementQuery query{now, get_feed_key(client.request.feed), client.bitrate, client.request.excluded_edges};
     EdgeView* edge = select_primary_edge(region_, query);
     if (edge == nullptr && !query.excluded_edges.empty()) {
@@ -364,6 +368,7 @@ class Directory final : public RelayAdmissionService {
       edge->placements.push_back({now + kPlacementLifetime, query.feed, client.bitrate});
       schedule_.expect_report(*edge, now + kPlacementLifetime);
       totals_.placed_load += client.bitrate;
+      pacer_.record_placement();
       client.placement_time = now;
     }
     query.excluded_edges = {&edge->contact.name, 1};
@@ -402,9 +407,11 @@ class Directory final : public RelayAdmissionService {
   }
 
   void scan_queue(Instant now) {
-    // The reports carry the waiting priority to the other gateways, and the edges' room.
-    schedule_.raise_alert(now);
     update_totals(now);
+    // The reports carry the waiting priority to the other gateways, and the edges' room. A queue that waits for CPU
+    // time must not take that time for them.
+    const uint32_t priority = get_waiting_priority(now);
+    if (std::exchange(scanned_priority_, priority) != priority || !pacer_.has_shortage()) schedule_.raise_alert(now);
     for (auto entry = queue_.begin(); entry != queue_.end();) {
       Client& client = *(entry++)->second;
       const Denial denial = place_request(now, client);
@@ -457,6 +464,7 @@ class Directory final : public RelayAdmissionService {
   RegionView region_;
   ClaimLedger ledger_;
   ReportSchedule schedule_{region_, host_};
+  AdmissionPacer pacer_;
   RegionTotals totals_;
   Instant totals_time_ = kLongAgo;
   Instant partial_view_since_ = kNever;
@@ -465,6 +473,7 @@ class Directory final : public RelayAdmissionService {
   std::map<QueueKey, Client*> queue_;
   Instant scan_time_ = kLongAgo;
   Instant earliest_scan_time_ = kLongAgo;
+  uint32_t scanned_priority_ = 0;  // The waiting priority at the last scan.
   uint32_t held_priority_ = 0;
   Instant held_priority_expiry_ = kLongAgo;
   AdmissionStatus status_;

@@ -18,6 +18,7 @@ constexpr Duration kMinPause = 400ms;
 // Once a node has said that it has no CPU time.
 constexpr Duration kMinNewcomerPause = 2s;
 constexpr Duration kMaxPause = 8s;
+constexpr Duration kMaxRedialSpread = 6s;
 constexpr Duration kLingerTime = 1500ms;
 constexpr uint32_t kHandshakeRoundTrips = 2;
 // A gateway that has not answered for this long does not contradict another one's refusal. A restart is shorter.
@@ -203,11 +204,17 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
   }
   gateway->send_time = now + kQueuedRepeatInterval;
   gateway->has_queued = reply->verdict.decision == Decision::kQueued;
+  const bool was_queued = std::exchange(is_queued_, gateway->has_queued);
   hedge_time_ = is_blind ? now + kMinRedialInterval : gateway->send_time + 2 * get_gateway_hedge_delay();
+  // All requests in the queue of a gateway that fails, or loses sight of its edges, need a handshake with another one.
+  const bool is_in_queue = gateway->has_queued || was_queued;
+  const Duration spread =
+      is_in_queue && !is_failover_ && has_met_busy_node(now) ? random_.draw_duration(0s, kMaxRedialSpread) : 0s;
+  hedge_time_ += spread;
   if (is_blind) disconnect_gateway(*gateway);
   blind_reply_count_ = is_blind ? blind_reply_count_ + 1 : 0;
   if (is_blind && blind_reply_count_ < gateways_.size()) {
-    hedge_time_ = now;
+    hedge_time_ = now + spread;
     return std::nullopt;
   }
   if (reply->verdict.decision != Decision::kQueued) request_.reset();

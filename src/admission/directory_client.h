@@ -91,6 +91,7 @@ class DirectoryClient {
   Instant busy_time_ = kLongAgo;
   Instant pause_end_ = kLongAgo;
   std::optional<PlacementRequest> request_;
+  bool is_queued_ = false;  // By the last reply.
   bool is_failover_ = false;
   Instant close_time_ = kNever;
   bool is_gradual_ = false;

@@ -16,6 +16,8 @@ constexpr Duration kPromptAnswerDelay = kResumeSpread / 2;
 constexpr uint32_t kPromptAttemptCount = 6;
 constexpr Duration kMaxBackoff = 60s;
 constexpr Duration kRotationInterval = 1s;
+// The handshakes after the failure of a quarter of the edges then fit into the reserve of a shared host.
+constexpr Duration kBusyStandbySpread = 10s;
 
 }  // namespace
 
@@ -125,10 +127,14 @@ void EdgeSearch::search_first_edge(Instant now) {
 void EdgeSearch::search_standby(Instant now) {
   end_source_search(now);
   // The subscribers of a failed edge spread their handshakes over the time that a second failure would leave them.
-  const Duration spread = pool_.get_sessions()[0].prefers_move ? kResumeSpread
-                          : host_.get_delay() >= kAmpleDelay   ? host_.get_delay() / 2
-                                                               : host_.get_delay() / 8;
-  if (dial_time_ > now + kMaxBackoff * 2) dial_time_ = now + random_.draw_duration(spread / 4, spread);
+  const bool prefers_move = pool_.get_sessions()[0].prefers_move;
+  const bool was_deferred = std::exchange(is_standby_deferred_, is_region_busy_ && !prefers_move);
+  const Duration spread = prefers_move                       ? kResumeSpread
+                          : is_standby_deferred_             ? kBusyStandbySpread
+                          : host_.get_delay() >= kAmpleDelay ? host_.get_delay() / 2
+                                                             : host_.get_delay() / 8;
+  if (dial_time_ > now + kMaxBackoff * 2 || (was_deferred && !is_standby_deferred_))
+    dial_time_ = now + random_.draw_duration(spread / 4, spread);
   // One that is losing its margin has no such time. An edge that is saturated sheds load by itself.
   const Duration spare_margin = host_.get_margin(now) - host_.get_delay() / 4;
   if (now >= standby_attempts_.expiry && pool_.has_candidate(now, false) && !pool_.get_sessions()[0].is_saturated) {
@@ -161,6 +167,14 @@ void EdgeSearch::start_handshakes(Instant now) {
   }
 }
 
+bool EdgeSearch::defers_source_search(Instant now) {
+  // A search that starts a little before is_short_of_time needs no directory.
+  const Duration spare_margin = host_.get_margin(now) - host_.get_delay() * 11 / 20;
+  if (!is_region_busy_ || spare_margin <= 0s) return false;
+  wakeup_.schedule(now + std::max(spare_margin, kPromptAnswerDelay));
+  return true;
+}
+
 // A probe costs an edge one stateless reply, and is repeated until it is answered. So all remembered edges are probed
 // at once, and take turns only if there are more than kMaxProbes.
 void EdgeSearch::search_source(Instant now) {
@@ -169,7 +183,7 @@ void EdgeSearch::search_source(Instant now) {
   // An edge that has answered is waiting for its handshake.
   if (now < handshake_time_ - kRotationInterval) return wakeup_.schedule(handshake_time_ - kRotationInterval);
   while (pool_.has_candidate(now, true)) {
-    if (pool_.count_dials() >= kMaxProbes) {
+    if (pool_.count_dials() >= (is_region_busy_ ? kMaxProbes / 2 : kMaxProbes)) {
       const bool is_turn =
           pool_.has_candidate(now, false) || now >= std::max(rotation_time_, source_search_start_ + kRotationInterval);
       EdgeSession* probe = pool_.find_session(0, [&](const EdgeSession& held) { return is_dial_overdue(now, held); });

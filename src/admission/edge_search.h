@@ -15,10 +15,14 @@ class EdgeSearch {
   EdgeSearch(EdgePool& pool, DirectoryClient& directory, const SubscriberHost& host, Wakeup& wakeup, Random& random)
       : pool_(pool), directory_(directory), host_(host), wakeup_(wakeup), random_(random) {}
 
+  // See SearchPause::is_region_busy. Searches then cost less, and take longer.
+  void set_region_busy(bool is_busy) { is_region_busy_ = is_busy; }
   // Before the acceptance.
   void search_first_edge(Instant now);
   // While no connected edge can deliver, and then until there is a standby too.
   void search_source(Instant now);
+  // True while a search for a source in a busy region leaves the connected edges time to catch up.
+  bool defers_source_search(Instant now);
   // While only the primary edge can deliver.
   void search_standby(Instant now);
   void end_search(Instant now);
@@ -65,6 +69,8 @@ class EdgeSearch {
   Instant rotation_time_ = kLongAgo;
   Instant handshake_time_ = kLongAgo;  // No probe continues before this.
   bool has_second_handshake_ = false;  // The current attempt may start another one at once.
+  bool is_region_busy_ = false;
+  bool is_standby_deferred_ = false;  // `dial_time_` was drawn for a busy region.
   Attempts source_attempts_;
   Attempts standby_attempts_;
 };

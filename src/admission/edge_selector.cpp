@@ -340,13 +340,8 @@ class Selector final : public EdgeSelector {
            }) >= 2;
   }
 
-  void maintain_subscription(Instant now) {
-    std::vector<EdgeSession>& sessions = pool_.get_sessions();
-    // The next edge may refuse too, so the search goes on until one has accepted.
-    lacks_primary_ = is_primary_refused() || (lacks_primary_ && !sessions[0].is_confirmed);
-    follow_replies(now);
-    const bool is_backing_off = fallback_.update(now);
-    assign_claims(now);
+  SearchPause::Status review_overloads(Instant now) {
+    const std::vector<EdgeSession>& sessions = pool_.get_sessions();
     const bool has_edge =
         std::ranges::any_of(sessions, [&](const EdgeSession& session) { return !host_.is_down(now, session.peer); });
     for (const EdgeSession& session : sessions) {
@@ -355,13 +350,28 @@ class Selector final : public EdgeSelector {
     const bool is_welcome = !lacks_primary_ && !sessions[0].prefers_move;
     const bool is_kept = is_welcome && host_.is_overloaded(now, sessions[0].peer);
     const bool is_primary_up = !lacks_primary_ && !host_.is_down(now, sessions[0].peer);
-    const SearchPause::Status status{.delay = host_.get_delay(),
-                                     .margin = host_.get_margin(now),
-                                     .has_edge = has_edge,
-                                     .is_kept = is_kept,
-                                     .is_served = is_welcome && !is_kept && is_primary_up && !sessions[0].is_saturated,
-                                     .lacks_room = is_primary_up && pool_.get_suspension() == Denial::kCpuSaturated &&
-                                                   !sessions[0].has_alternatives};
+    SearchPause::Status status{.delay = host_.get_delay(),
+                               .margin = host_.get_margin(now),
+                               .has_edge = has_edge,
+                               .is_kept = is_kept,
+                               .is_served = is_welcome && !is_kept && is_primary_up && !sessions[0].is_saturated,
+                               .lacks_room = is_primary_up && pool_.get_suspension() == Denial::kCpuSaturated &&
+                                             !sessions[0].has_alternatives};
+    for (const EdgeSession& session : sessions) {
+      if (host_.is_down(now, session.peer) || session.denial != Denial::kNone) continue;
+      (host_.reports_gateway_shortage(session.peer) ? status.has_starved_edge : status.has_supplied_edge) = true;
+    }
+    return status;
+  }
+
+  void maintain_subscription(Instant now) {
+    std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    // The next edge may refuse too, so the search goes on until one has accepted.
+    lacks_primary_ = is_primary_refused() || (lacks_primary_ && !sessions[0].is_confirmed);
+    follow_replies(now);
+    const bool is_backing_off = fallback_.update(now);
+    assign_claims(now);
+    const SearchPause::Status status = review_overloads(now);
     pool_.set_throttled(!is_backing_off && pause_.update(now, status, random_));
     if (pool_.is_throttled()) {
       pause_search(now);
@@ -387,7 +397,13 @@ class Selector final : public EdgeSelector {
     // so a search is the last resort.
     const bool awaits_shedding = is_served && sessions[0].is_saturated && sessions[0].unanswered_count < 2 &&
                                  host_.get_margin(now) > host_.get_delay() / 4;
-    const bool lacks_source = !is_served || (host_.needs_candidates() && !awaits_shedding);
+    search_.set_region_busy(pause_.is_region_busy(now) && host_.get_delay() >= kAmpleDelay);
+    const bool needs_source = !is_served || (host_.needs_candidates() && !awaits_shedding);
+    need_start_ = needs_source ? std::min(need_start_, now) : kNever;
+    // The margin of a feed that is off the air does not shrink.
+    const bool may_wait =
+        needs_source && !lacks_primary_ && now >= search_end_ && now - need_start_ < host_.get_delay() / 4;
+    const bool lacks_source = needs_source && !(may_wait && search_.defers_source_search(now));
     if (lacks_source) search_end_ = now + host_.get_delay();
     // Edges that had to be replaced have spent the margin for another search, so this one goes on to find a standby.
     if (lacks_source || (now < search_end_ && !has_standby(now) &&
@@ -425,6 +441,7 @@ class Selector final : public EdgeSelector {
   std::vector<PeerId> edges_;
   std::optional<PeerId> source_;
   Instant search_end_ = kLongAgo;
+  Instant need_start_ = kNever;  // Since when no connected edge can deliver.
   std::optional<Verdict> verdict_;
   Denial edge_denial_ = Denial::kNone;  // The last one before acceptance.
   Denial suspension_ = Denial::kNone;

@@ -76,7 +76,8 @@ DataRate LoadShedder::get_room() const {
 
 DataRate LoadShedder::get_room_for_moves() const {
   const bool is_probing = sample_time_ - uplink_overload_time_ < kUplinkProbeTime;
-  return shed_count_ > 0 || is_probing ? DataRate{} : std::max(DataRate{}, capacity_ - served_load_);
+  return shed_count_ > 0 || is_probing || has_gateway_shortage_ ? DataRate{}
+                                                                : std::max(DataRate{}, capacity_ - served_load_);
 }
 
 std::vector<PeerId> LoadShedder::update(Instant now, const WorkerLoad& load) {
@@ -97,6 +98,7 @@ void LoadShedder::estimate_capacity(Instant now, const WorkerLoad& load) {
   const double elapsed = to_seconds(std::min<Duration>(now - std::exchange(sample_time_, now), kEdgeReportInterval));
   const double weight = 1 - std::exp(-elapsed / to_seconds(kAveragingTime));
   is_busy_ = load.cpu_utilization >= kSaturatedUtilization;
+  has_gateway_shortage_ = load.has_gateway_shortage;
   mean_utilization_ += (load.cpu_utilization - mean_utilization_) * weight;
   mean_load_ += (served_load_ - mean_load_) * weight;
   mean_sent_load_ += (served_load_ * load.send_ratio - mean_sent_load_) * weight;

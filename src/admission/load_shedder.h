@@ -45,7 +45,9 @@ class LoadShedder {
   // True if the latest sample alone shows no room. Siblings often lose their capacity together.
   bool is_busy() const { return is_busy_; }
   // kCpuSaturated or kUplinkSaturated: the resource that limits the room.
-  Denial get_bottleneck() const { return host_capacity_ < capacity_ ? Denial::kCpuSaturated : bottleneck_; }
+  Denial get_bottleneck() const {
+    return has_gateway_shortage_ || host_capacity_ < capacity_ ? Denial::kCpuSaturated : bottleneck_;
+  }
   // True if a subscription with `rank` would still be served after it has displaced later ones.
   bool can_displace(ServiceRank rank) const { return displaceable_rank_ && rank < *displaceable_rank_; }
 
@@ -74,6 +76,7 @@ class LoadShedder {
 
   Instant sample_time_ = kLongAgo;
   bool is_busy_ = false;
+  bool has_gateway_shortage_ = false;
   DataRate prior_load_;
   // Averages over the same time.
   double mean_utilization_ = 0;

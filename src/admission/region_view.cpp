@@ -138,6 +138,9 @@ RegionTotals RegionView::compute_totals(Instant now) const {
     }
     if (edge.is_live(now)) {
       ++totals.live_edge_count;
+      totals.subscription_count += edge.report.subscription_count;
+      const bool has_room = edge.report.room.bytes_per_second > static_cast<double>(edge.report.bitrates.maximum);
+      if (!has_room && edge.report.bottleneck == Denial::kCpuSaturated) ++totals.cpu_saturated_edge_count;
       totals.departing_load += edge.report.silent_load;
       if (now - edge.departure_time < kDepartureMemory) departed_load += edge.departed_load;
       totals.load += edge.get_load() + edge.report.waiting_load;

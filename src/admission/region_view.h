@@ -59,6 +59,8 @@ struct RegionTotals {
   DataRate min_uplink_rate = kUnlimitedRate;  // Of the edges that count for the reserve.
   DataRate departing_load;                    // An estimate of the part of `load` whose subscribers have left already.
   uint32_t live_edge_count = 0;
+  uint32_t cpu_saturated_edge_count = 0;
+  size_t subscription_count = 0;
   uint32_t waiting_priority = 0;    // The highest in the queues of the region's gateways.
   uint32_t known_edge_count = 0;    // The most live edges that any gateway of the region sees.
   BitrateSet bitrates;              // Of `load` and `unaccounted_load`.

@@ -12,6 +12,8 @@ namespace {
 constexpr int kMaxPause = 8;
 // Longer than the interval between the replies to a primary claim.
 constexpr Duration kOverloadMemory = 2500ms;
+// Two intervals between the replies to a standby claim.
+constexpr Duration kBusyMemory = 10s;
 // A search takes a probe, a handshake and a claim. An edge that is up reports its overload within as long.
 constexpr Duration kSearchTime = 500ms;
 // An edge that is late only now and then says so only now and then.
@@ -24,6 +26,21 @@ void SearchPause::record_overload(Instant now, const std::string& edge) {
   overload_time_ = now;
 }
 
+bool SearchPause::is_region_busy(Instant now) const {
+  return now - std::max(other_overload_time_, gateway_shortage_time_) < kBusyMemory;
+}
+
+bool SearchPause::awaits_gateways(Instant now, const Status& status, Random& random) {
+  // Searches that resume together would cause the next shortage.
+  if (status.has_starved_edge && now - std::exchange(gateway_shortage_time_, now) > resume_delay_)
+    resume_delay_ = random.draw_duration(kSearchTime, kSearchTime + kOverloadMemory);
+  // Edges learn of a shortage at different times. A lasting difference means that they reach different gateways.
+  disagreement_start_ =
+      status.has_starved_edge && status.has_supplied_edge ? std::min(disagreement_start_, now) : kNever;
+  if (status.has_starved_edge && disagreement_start_ > now - status.delay / 2) return true;
+  return now - gateway_shortage_time_ < resume_delay_ && status.has_supplied_edge && status.margin > status.delay / 2;
+}
+
 bool SearchPause::update(Instant now, const Status& status, Random& random) {
   const bool is_late = status.margin < status.delay / 4;
   if (is_late) late_time_ = now;
@@ -34,6 +51,7 @@ bool SearchPause::update(Instant now, const Status& status, Random& random) {
     end_time_ = now + random.draw_duration(pause / 2, pause);
   }
   if (status.is_kept) kept_time_ = now;
+  if (awaits_gateways(now, status, random)) return true;
   if (status.is_served && !is_late && now - kept_time_ >= kKeptMemory) end_time_ = std::min(end_time_, now);
   // The first reaction of all subscribers to late edges is the largest, so it must not wait for the margin to run out.
   const bool can_wait = status.has_edge && now - kept_time_ < kKeptMemory && status.margin > status.delay / 2;

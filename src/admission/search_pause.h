@@ -14,6 +14,8 @@ namespace feedrelay {
 // its late edge keeps serving pauses at once, for as long as it has half of the delay left. So does a shed one, for as
 // long as its edge knows of no room. A subscription that an edge without overload serves on time again ends its pause,
 // so that it can answer the next failure.
+//
+// No edge delivers more than its gateways do, so the search also pauses while the edges say that those lack CPU time.
 class SearchPause {
  public:
   struct Status {
@@ -24,17 +26,28 @@ class SearchPause {
     bool is_served = false;  // The primary edge is up, reports no overload, and asks for no move.
     // The primary edge is up, has shed the subscription for lack of CPU time, and knows no edge with room.
     bool lacks_room = false;
+    // Of the edges that are up and have not denied the subscription: some edge reports a shortage of its gateways, and
+    // some edge does not.
+    bool has_starved_edge = false;
+    bool has_supplied_edge = false;
   };
 
   // `edge` has said that it is short of CPU time.
   void record_overload(Instant now, const std::string& edge);
+  // True if the region has recently had no CPU time to spare. Silent edges may then only be late.
+  bool is_region_busy(Instant now) const;
   // Returns true during a pause.
   bool update(Instant now, const Status& status, Random& random);
 
  private:
+  bool awaits_gateways(Instant now, const Status& status, Random& random);
+
   std::string last_edge_;
   Instant overload_time_ = kLongAgo;        // Of `last_edge_`.
   Instant other_overload_time_ = kLongAgo;  // Of any other edge.
+  Instant gateway_shortage_time_ = kLongAgo;
+  Instant disagreement_start_ = kNever;  // Of the edges, about that shortage.
+  Duration resume_delay_{};              // After it.
   Instant kept_time_ = kLongAgo;
   Instant late_time_ = kLongAgo;
   Instant end_time_ = kLongAgo;

@@ -392,6 +392,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   measure_path(now, path_index, *progress);
   progress_interval_ = std::clamp<Duration>(progress->interval, 0s, kMaxProgressInterval);
   has_news_ |= std::exchange(condition_, progress->condition) != progress->condition;
+  has_news_ |= std::exchange(has_gateway_shortage_, progress->has_gateway_shortage) != progress->has_gateway_shortage;
   if (condition_ == LinkCondition::kOverloaded) overload_time_ = now;
   // After an outage, the upstream takes a while to learn the load of the other links again.
   if (progress->is_narrow) narrow_time_ = now;

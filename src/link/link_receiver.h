@@ -85,6 +85,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Instant get_last_heard_time() const { return last_heard_time_; }
   // How far the round trip exceeds the shortest one on this connection.
   Duration get_queue_delay() const { return round_trip_ - std::min(round_trip_, min_round_trip_); }
+  bool has_gateway_shortage() const { return has_gateway_shortage_; }
   LinkCondition get_condition() const { return condition_; }
   Duration get_delay() const { return delay_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.
@@ -156,6 +157,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   FlapDamper damper_;
   bool damps_ = true;
   bool is_in_large_mesh_ = false;
+  bool has_gateway_shortage_ = false;
   bool is_throttled_ = false;
   bool has_news_ = false;
   size_t pull_change_count_ = 0;

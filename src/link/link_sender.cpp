@@ -402,7 +402,8 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
           .interval = get_announced_interval(),
           .condition = condition,
           .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
-          .is_narrow = paths_.is_narrow()};
+          .is_narrow = paths_.is_narrow(),
+          .has_gateway_shortage = scheduler_.has_gateway_shortage(now)};
 }
 
 void LinkSender::send_progress(Instant now) {

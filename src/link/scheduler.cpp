@@ -135,6 +135,12 @@ void Scheduler::record_input_wait(Instant now, Duration wait) {
   if (is_input_late()) late_input_time_ = shortage_time_ = now;
 }
 
+bool Scheduler::has_gateway_shortage(Instant now) const {
+  if (policy_.is_last_hop) return has_gateway_shortage_;
+  return has_late_input(now) || !has_time_for_another_stream() ||
+         (is_late() && !is_pacing() && !(is_overloaded() && detector_.is_uplink_limited()));
+}
+
 Instant Scheduler::poll(Instant now, Input input) {
   if ((is_overloaded() && !detector_.is_uplink_limited()) || !has_time_for_another_stream()) shortage_time_ = now;
   const bool is_overdue = utilization_ >= kFullUtilization && now - deadline_ > kLongDelayBatchingInterval;

@@ -48,6 +48,7 @@ class Scheduler {
   // Call it before the worker acts on its input. `wait` is as from get_input_wait.
   void record_input_wait(Instant now, Duration wait);
   void set_probe_limit(bool is_enabled) { has_probe_limit_ = is_enabled; }
+  void set_gateway_shortage(bool has_shortage) { has_gateway_shortage_ = has_shortage; }
   void set_node_full(bool is_node_full) { is_node_full_ = is_node_full; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   // Ends every stream of the feed `name`.
@@ -87,6 +88,8 @@ class Scheduler {
     const auto count = static_cast<double>(stream_count_);
     return std::min(utilization_, previous_utilization_) * (count + 2) / (count + 1) < 1;
   }
+  // As in LinkProgress.
+  bool has_gateway_shortage(Instant now) const;
   // Without the utilizations.
   WorkerLoad get_load() const {
     return {.served_fraction = detector_.get_served_fraction(), .is_uplink_limited = detector_.is_uplink_limited()};
@@ -180,6 +183,7 @@ class Scheduler {
   LinkPolicy policy_;
   bool is_draining_ = false;
   bool is_node_full_ = false;
+  bool has_gateway_shortage_ = false;
   bool has_probe_limit_ = false;
   SendCounters counters_;
   uint64_t sent_packets_ = 0;

@@ -23,6 +23,7 @@ struct WorkerLoad {
   double send_ratio = 1;
   // The busy fraction of the cores that the node shares with other processes, or 0 if it does not compete for them.
   double host_utilization = 0;
+  bool has_gateway_shortage = false;  // As in the LinkProgress of an edge.
 
   bool is_overloaded() const { return served_fraction < 1; }
   // Keeps the worse of each value.

@@ -40,6 +40,8 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
 
     Instant poll(Instant now) override {
       worker.measure_input_wait(now);
+      if (!replicas) state_.has_gateway_shortage_.store(state_.core->has_gateway_shortage(), std::memory_order_relaxed);
+      worker.set_gateway_shortage(state_.has_gateway_shortage_.load(std::memory_order_relaxed));
       if (replicas) {
         apply_updates(now);
         const Instant deadline = worker.poll(now);
@@ -188,6 +190,7 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
   std::shared_ptr<const NetworkConfig> config_;
   TableFeedProvider table_provider_;
   bool is_stopping_ = false;
+  std::atomic<bool> has_gateway_shortage_ = false;
   Instant core_time_;  // Of the last call on worker 0.
   std::atomic<size_t> pending_message_count_ = 0;
 };

@@ -36,6 +36,8 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
     feeds_.set_short_of_cpu(is_short_of_cpu);
     router_.set_short_of_cpu(is_short_of_cpu);
   }
+  // As in LinkProgress.
+  bool has_gateway_shortage() const { return router_.has_gateway_shortage(); }
   bool is_in_large_mesh() const { return router_.is_in_large_mesh(); }
   Instant poll(Instant now);
   void append_status(Instant now, NodeStatus& status) const;
@@ -55,7 +57,11 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   void on_upstream_message(Instant now, Upstream& upstream, Bytes message) override;
   void send_message(PeerId peer, Bytes message) override;
   void set_service_terms(PeerId peer, const ServiceTerms& terms) override { peers_.set_service_terms(peer, terms); }
-  WorkerLoad get_load() const override { return peers_.get_load(); }
+  WorkerLoad get_load() const override {
+    WorkerLoad load = peers_.get_load();
+    load.has_gateway_shortage = has_gateway_shortage();
+    return load;
+  }
   std::optional<double> find_payload_bytes(const std::string& name) const override {
     const Feed* feed = feeds_.find_feed(name);
     const Epoch* epoch = feed != nullptr ? feed->find_newest_epoch() : nullptr;

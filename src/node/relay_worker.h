@@ -45,6 +45,7 @@ class RelayWorker {
   // True if late packets may be this worker's own fault.
   bool is_overloaded(Instant now) const { return scheduler_.is_overloaded() || scheduler_.has_late_input(now); }
   bool is_short_of_cpu(Instant now) const { return scheduler_.is_short_of_cpu(now); }
+  void set_gateway_shortage(bool has_shortage) { scheduler_.set_gateway_shortage(has_shortage); }
   void set_probe_limit(bool is_enabled) { scheduler_.set_probe_limit(is_enabled); }
   // Call it before poll, and before is_overloaded.
   void measure_input_wait(Instant now) { scheduler_.record_input_wait(now, get_input_wait(network_, now)); }

@@ -246,6 +246,11 @@ class Subscriber::State final : public SubscriberHost {
     return !is_down(now, edge) && find_peer(edge)->link->get_condition() == LinkCondition::kOverloaded;
   }
 
+  bool reports_gateway_shortage(PeerId edge) const override {
+    const Peer* peer = find_peer(edge);
+    return peer != nullptr && peer->link && peer->link->has_gateway_shortage();
+  }
+
   Duration get_margin(Instant now) const override { return feed_.get_first_missing_slot(now) - now; }
 
   Duration get_delay() const override { return feed_.get_parameters().delay; }
@@ -310,7 +315,7 @@ class Subscriber::State final : public SubscriberHost {
       if (needs_standby) peer->restart_count = std::max(peer->restart_count, 1);
       if (!is_paused) peer->restart_link(now);
       const bool is_peer_healthy = is_healthy(now, peer->id);
-      const bool is_peer_overloaded = is_overloaded(now, peer->id);
+      const bool is_peer_overloaded = is_overloaded(now, peer->id) || reports_gateway_shortage(peer->id);
       has_overload_changed |= std::exchange(peer->was_overloaded, is_peer_overloaded) != is_peer_overloaded;
       has_health_changed |= std::exchange(peer->was_healthy, is_peer_healthy) != is_peer_healthy;
     }

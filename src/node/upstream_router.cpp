@@ -23,8 +23,7 @@ constexpr size_t kMinLargeMeshFeedCount = 8;
 constexpr Duration kMinQueueDelay = 30ms;
 // In failure timeouts. What has queued during a brief stall is gone sooner.
 constexpr int kMinCongestionTime = 3;
-// From this many edges on, their searches are a considerable part of their gateways' load.
-constexpr ptrdiff_t kMinLargeRegionEdgeCount = 32;
+constexpr Duration kMaxShortageMemory = 2500ms;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
   return left.source == right.source && left.demand <= right.demand * 1.05 && right.demand <= left.demand * 1.05;
@@ -87,10 +86,7 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
     upstream->get_link().set_damping(config_->damps_paths);
     upstream->get_link().set_in_large_mesh(is_in_large_mesh());
   }
-  is_in_large_region_ =
-      self_->role == Role::kEdge && std::ranges::count_if(config_->nodes, [&](const NodeConfig& node) {
-                                      return node.role == Role::kEdge && node.region == self_->region;
-                                    }) >= kMinLargeRegionEdgeCount;
+  is_in_large_region_ = self_->role == Role::kEdge && config_->is_large_region(self_->region);
   rankings_.clear();
   node_ranking_ = NodeRanking(*config_);
   if (!is_gateway) return;
@@ -166,11 +162,11 @@ bool UpstreamRouter::is_in_large_mesh() const {
          config_->feeds.size() >= kMinLargeMeshFeedCount;
 }
 
-bool UpstreamRouter::are_upstreams_overloaded(Instant now) const {
+bool UpstreamRouter::has_majority(Instant now, bool (*predicate)(const LinkReceiver&)) const {
   int balance = 0;
   for (const auto& [name, upstream] : upstreams_) {
     const LinkReceiver& link = upstream->get_link();
-    if (link.is_healthy(now)) balance += link.get_condition() == LinkCondition::kOverloaded ? 1 : -1;
+    if (link.is_healthy(now)) balance += predicate(link) ? 1 : -1;
   }
   return balance > 0;
 }
@@ -185,7 +181,13 @@ void UpstreamRouter::review_churn(Instant now, size_t live_feed_count, bool is_l
     const bool is_congested = congestion_start_ <= now - kMinCongestionTime * get_failure_timeout(config_->delay);
     churn_limiter_.update(now, {change_count, live_feed_count, config_->delay, is_congested});
   }
-  if (is_in_large_region_ && are_upstreams_overloaded(now)) upstream_overload_time_ = now;
+  if (is_in_large_region_) {
+    if (has_majority(now, [](const LinkReceiver& link) { return link.get_condition() == LinkCondition::kOverloaded; }))
+      upstream_overload_time_ = now;
+    if (has_majority(now, [](const LinkReceiver& link) { return link.has_gateway_shortage(); }))
+      gateway_shortage_time_ = now;
+  }
+  has_gateway_shortage_ = now - gateway_shortage_time_ < std::min(config_->delay, kMaxShortageMemory);
   is_damped_ = churn_limiter_.is_damped(now) || now - upstream_overload_time_ < config_->delay;
   for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(is_damped_);
 }

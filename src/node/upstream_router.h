@@ -42,6 +42,8 @@ class UpstreamRouter {
   void review_churn(Instant now, size_t live_feed_count, bool is_late);
   // An edge of a large region is damped too, while most of its gateways say that they are overloaded.
   bool is_damped() const { return is_damped_; }
+  // As in the LinkProgress of an edge.
+  bool has_gateway_shortage() const { return has_gateway_shortage_; }
   // True for a gateway whose links to the others are probed at less than the full rate, if the network has enough feeds
   // for their searches to raise that rate on all of them.
   bool is_in_large_mesh() const;
@@ -67,7 +69,8 @@ class UpstreamRouter {
   };
 
   bool is_upstream(const NodeConfig& node) const;
-  bool are_upstreams_overloaded(Instant now) const;
+  // True if `predicate` holds for most of the links that are up.
+  bool has_majority(Instant now, bool (*predicate)(const LinkReceiver&)) const;
   void publish_link_state(Instant now);
   void publish_part(Instant now, OwnPart& part, LinkState state);
   void send_link_state(const LinkState& state, Bytes message);
@@ -95,6 +98,8 @@ class UpstreamRouter {
   bool is_in_large_region_ = false;  // Only for an edge.
   Instant upstream_overload_time_ = kLongAgo;
   bool is_damped_ = false;
+  Instant gateway_shortage_time_ = kLongAgo;
+  bool has_gateway_shortage_ = false;
   std::map<std::string, Ranking> rankings_;
 };
 

@@ -17,8 +17,9 @@ constexpr ptrdiff_t kMinLossySilenceCount = 5;
 
 }  // namespace
 
-void EdgeSilences::record_heartbeat(Instant now, const std::string& edge, Duration interval) {
-  if (interval > kEdgeHeartbeatInterval * 7 / 4 && interval < kMaxAge) silences_[edge].push_back({now - interval, now});
+void EdgeSilences::record_heartbeat(Instant now, const std::string& edge, Duration interval, uint8_t skipped_count) {
+  if (interval - skipped_count * kEdgeHeartbeatInterval > kEdgeHeartbeatInterval * 7 / 4 && interval < kMaxAge)
+    silences_[edge].push_back({now - interval, now});
 }
 
 void EdgeSilences::expire(Instant now) {

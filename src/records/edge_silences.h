@@ -20,8 +20,9 @@ class EdgeSilences {
     Instant end;
   };
 
-  // Two consecutive heartbeats that have arrived were sent `interval` apart. The second arrived at `now`.
-  void record_heartbeat(Instant now, const std::string& edge, Duration interval);
+  // Two consecutive heartbeats that have arrived were sent `interval` apart. The second arrived at `now`, and has
+  // `skipped_count` as in Heartbeat.
+  void record_heartbeat(Instant now, const std::string& edge, Duration interval, uint8_t skipped_count);
   // A subscriber's link to `edge` failed at about `time`.
   void record_link_fault(const std::string& edge, Instant time) { link_faults_[edge].insert(time); }
   // Call it several times a second.

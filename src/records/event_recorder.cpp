@@ -20,7 +20,8 @@ void EventRecorder::receive_heartbeat(Instant now, const NodeConfig& node, Heart
   heartbeat.run_age = std::max<Duration>(heartbeat.run_age, 0s);
   if (node.role == Role::kEdge) {
     if (state.direct_heard_time != kLongAgo && state.direct_heartbeat.run_id == heartbeat.run_id)
-      direct_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.direct_heartbeat.run_age);
+      direct_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.direct_heartbeat.run_age,
+                                        heartbeat.skipped_count);
     state.direct_heartbeat = heartbeat;
     state.direct_heard_time = now;
   }
@@ -45,7 +46,8 @@ void EventRecorder::update_node(Instant now, const NodeConfig& node, Heartbeat h
     // The relayed copy of a later heartbeat may have arrived first.
     heartbeat.run_age = std::max(heartbeat.run_age, state.heartbeat.run_age);
     // By the edge's clock, so that a late thread of this gateway causes no silence.
-    edge_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.heartbeat.run_age);
+    edge_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.heartbeat.run_age,
+                                    heartbeat.skipped_count);
   }
   state.run_start_time = now - std::min(heartbeat.run_age, kMaxRecordDuration);
   state.heartbeat = std::move(heartbeat);

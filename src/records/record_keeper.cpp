@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "connection/connection.h"
+#include "wire/link_messages.h"
+
 namespace feedrelay {
 namespace {
 
@@ -18,6 +21,8 @@ constexpr Duration kSourceTimeout = 1200ms;
 constexpr Duration kMaxCatchUpTime = 1min;
 // These fit a datagram.
 constexpr size_t kMaxListedFeedCount = 200;
+// The rest is for the type and the number of entries.
+constexpr size_t kMaxRelayedBytes = kMaxMessageBytes - 3;
 
 }  // namespace
 
@@ -38,6 +43,7 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
 void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
   config_ = std::move(config);
   events_.apply_config(review_time_, *config_);
+  is_large_region_ = config_->is_large_region(self_.region);
   nodes_.clear();
   gateways_ = {{self_.region, {}}};
   ledger_peers_.clear();
@@ -76,10 +82,12 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
   } else if (auto heartbeat = decode_message<Heartbeat>(message); heartbeat && is_local) {
     if (sender.role == Role::kEdge && !is_stale) relay_heartbeat({peer, *heartbeat});
     receive_heartbeat(time.now, sender, std::move(*heartbeat));
-  } else if (auto relayed = decode_message<RelayedHeartbeat>(message); relayed && is_local) {
-    const auto edge = nodes_.find(relayed->edge);
-    if (sender.role == Role::kGateway && edge != nodes_.end() && edge->second->role == Role::kEdge)
-      events_.receive_relayed_heartbeat(time.now, *edge->second, std::move(relayed->heartbeat));
+  } else if (auto relayed = decode_message<RelayedHeartbeats>(message); relayed && is_local) {
+    for (RelayedHeartbeat& entry : relayed->entries) {
+      const auto edge = nodes_.find(entry.edge);
+      if (sender.role == Role::kGateway && edge != nodes_.end() && edge->second->role == Role::kEdge)
+        events_.receive_relayed_heartbeat(time.now, *edge->second, std::move(entry.heartbeat));
+    }
   } else if (decode_message<HeartbeatRequest>(message)) {
     if (!is_hidden_from(peer)) send_(peer, encode_heartbeat(time.now));
   } else if (const auto feeds = decode_message<OffAirFeeds>(message); feeds && sender.role == Role::kGateway) {
@@ -108,9 +116,34 @@ void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Hear
 
 void RecordKeeper::relay_heartbeat(const RelayedHeartbeat& heartbeat) {
   if (self_.role != Role::kGateway) return;
+  relayed_heartbeats_.push_back(heartbeat);
+  if (!is_large_region_) send_relayed_heartbeats();
+}
+
+void RecordKeeper::send_relayed_heartbeats() {
+  if (relayed_heartbeats_.empty()) return;
+  RelayedHeartbeats message;
+  send_in_parts(message, std::exchange(relayed_heartbeats_, {}), kMaxRelayedBytes, [&](const RelayedHeartbeats& part) {
+    for (const NodeConfig* gateway : gateways_.at(self_.region)) {
+      if (gateway->name == self_.name) return;
+      send_(gateway->name, encode_message(part));
+    }
+  });
+}
+
+// In a large region, only the first gateway that the edge hears gets every heartbeat. The others take turns.
+void RecordKeeper::send_edge_heartbeats(Instant now, std::span<const LinkStatus> links) {
+  bool has_leader = false;
+  size_t turn_index = ++heartbeat_count_;
   for (const NodeConfig* gateway : gateways_.at(self_.region)) {
-    if (gateway->name == self_.name) return;
-    send_(gateway->name, encode_message(heartbeat));
+    uint8_t& skipped_count = skipped_heartbeat_counts_[gateway->name];
+    if (turn_index++ % (kHeartbeatInterval / kEdgeHeartbeatInterval) != 0 && is_large_region_ && has_leader) {
+      ++skipped_count;
+      continue;
+    }
+    send_(gateway->name, encode_heartbeat(now, std::exchange(skipped_count, 0)));
+    has_leader |= std::ranges::any_of(
+        links, [&](const LinkStatus& link) { return link.peer == gateway->name && link.is_healthy; });
   }
 }
 
@@ -118,6 +151,7 @@ void RecordKeeper::detect_pause(Instant now) {
   if (now - review_time_ <= kPauseThreshold) return;
   ++heartbeat_.run_id;
   run_start_time_ = pause_end_time_ = resume_time_ = review_time_ = now;
+  relayed_heartbeats_.clear();
   events_.restart_timeouts(now);
   subscriptions_.restart_timeouts(now);
 }
@@ -128,8 +162,11 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   review_time_ = time.now;
   const Heartbeat previous =
       std::exchange(heartbeat_, {heartbeat_.run_id, has_stalled_feeds, list_source_regions(time.now)});
-  if (previous.has_stalled_feeds != has_stalled_feeds || previous.source_regions != heartbeat_.source_regions ||
-      self_.role == Role::kEdge || time.now - heartbeat_time_ >= kHeartbeatInterval) {
+  send_relayed_heartbeats();
+  if (self_.role == Role::kEdge) {
+    send_edge_heartbeats(time.now, links);
+  } else if (previous.has_stalled_feeds != has_stalled_feeds || previous.source_regions != heartbeat_.source_regions ||
+             time.now - heartbeat_time_ >= kHeartbeatInterval) {
     heartbeat_time_ = time.now;
     send_to_gateways(encode_heartbeat(time.now));
   }
@@ -154,8 +191,9 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   subscriptions_.review(time, *config_, is_leader);
 }
 
-Buffer RecordKeeper::encode_heartbeat(Instant now) const {
+Buffer RecordKeeper::encode_heartbeat(Instant now, uint8_t skipped_count) const {
   Heartbeat heartbeat = heartbeat_;
+  heartbeat.skipped_count = skipped_count;
   heartbeat.run_age = now - run_start_time_;
   return encode_message(heartbeat);
 }

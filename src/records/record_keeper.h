@@ -44,8 +44,10 @@ class RecordKeeper {
 
  private:
   void relay_heartbeat(const RelayedHeartbeat& heartbeat);
+  void send_relayed_heartbeats();
+  void send_edge_heartbeats(Instant now, std::span<const LinkStatus> links);
   void detect_pause(Instant now);
-  Buffer encode_heartbeat(Instant now) const;
+  Buffer encode_heartbeat(Instant now, uint8_t skipped_count = 0) const;
   bool is_region_leaderless(const ClockReading& time) const;
   bool is_hidden_from(const std::string& gateway) const;
   void send_to_gateways(const Buffer& message);
@@ -69,6 +71,10 @@ class RecordKeeper {
   EventRecorder events_;
   JoinTracker join_tracker_;
 
+  bool is_large_region_ = false;
+  std::vector<RelayedHeartbeat> relayed_heartbeats_;         // In a large region they wait for the next review.
+  std::map<std::string, uint8_t> skipped_heartbeat_counts_;  // By gateway.
+  size_t heartbeat_count_ = 0;
   Heartbeat heartbeat_;
   Instant heartbeat_time_ = kLongAgo;
   Instant review_time_;

@@ -66,22 +66,32 @@ struct Heartbeat {
   bool has_stalled_feeds = false;        // Requests OffAirFeeds.
   std::vector<uint32_t> source_regions;  // Gateways only: the hashes of the regions that answer its requests.
   Duration run_age{};
+  uint8_t skipped_count = 0;  // Edges only: the heartbeats since the last one that were not sent to this gateway.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(run_id, has_stalled_feeds, source_regions, run_age);
+    visit(run_id, has_stalled_feeds, source_regions, run_age, skipped_count);
   }
 };
 
-// An edge's Heartbeat, from a gateway to those of its region that precede it as leader.
 struct RelayedHeartbeat {
-  static constexpr uint8_t kType = kFirstRecordMessageType + 9;
   std::string edge;
   Heartbeat heartbeat;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(edge, heartbeat);
+  }
+};
+
+// From a gateway to those of its region that precede it as leader.
+struct RelayedHeartbeats {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 9;
+  std::vector<RelayedHeartbeat> entries;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(entries);
   }
 };
 

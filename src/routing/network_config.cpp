@@ -60,6 +60,12 @@ const AddressList& NodeConfig::get_bulk_listen_addresses() const {
   return bulk_listen_addresses.empty() ? bulk_addresses : bulk_listen_addresses;
 }
 
+bool NetworkConfig::is_large_region(std::string_view region) const {
+  constexpr ptrdiff_t kMinEdgeCount = 32;
+  const auto is_edge = [&](const NodeConfig& node) { return node.role == Role::kEdge && node.region == region; };
+  return std::ranges::count_if(nodes, is_edge) >= kMinEdgeCount;
+}
+
 const NodeConfig* NetworkConfig::find_node(std::string_view name) const { return find_by_name(nodes, name); }
 
 const FeedConfig* NetworkConfig::find_feed(std::string_view name) const { return find_by_name(feeds, name); }

@@ -69,6 +69,8 @@ struct NetworkConfig {
   // Linear searches, of a few microseconds at 1,000 nodes. Null if there is no such name.
   const NodeConfig* find_node(std::string_view name) const;
   const FeedConfig* find_feed(std::string_view name) const;
+  // True if `region` has so many edges that their control messages are a considerable part of its gateways' load.
+  bool is_large_region(std::string_view region) const;
   // The paths from `from` to `to`. Between regions there is one per address of the end with more addresses, and the
   // other end reuses its addresses in turn. Within a region there is one per address of the end with fewer, but two
   // gateways use path 0 only. A route override sets the remote addresses and with them the number of paths.

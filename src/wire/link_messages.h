@@ -32,6 +32,19 @@ void visit_packed(MessageReader& reader, Number& number, std::optional<Value>& v
   if (bits % 2 == 1) reader(value.emplace());
 }
 
+// Encodes two flags in one byte.
+inline void visit_flags(MessageWriter& writer, bool first, bool second) {
+  writer(static_cast<uint8_t>((first ? 1U : 0U) | (second ? 2U : 0U)));
+}
+
+inline void visit_flags(MessageReader& reader, bool& first, bool& second) {
+  uint8_t bits = 0;
+  reader(bits);
+  if (bits > 3) reader.reject();
+  first = (bits & 1U) != 0;
+  second = (bits & 2U) != 0;
+}
+
 // A hash of a node's name, which keeps lists of nodes within one message.
 enum class NodeKey : uint32_t {};
 constexpr NodeKey make_node_key(std::string_view name) { return static_cast<NodeKey>(hash_text(name)); }
@@ -241,12 +254,17 @@ struct LinkProgress {
   bool is_narrow = false;  // The paths, which other links share, have no room for duplicates.
   uint32_t train_id = 0;   // Of the last train that was sent.
   bool is_train = false;   // Part of that train: it has full size, sent_count is its index, and no other field counts.
+  // From a gateway: it is short of CPU time. From an edge of a large region: most of its gateways are, so no sibling
+  // would deliver more.
+  bool has_gateway_shortage = false;
   std::vector<FeedProgress> entries;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(send_time, echo, sent_count, settle_time, interval, condition, path_state, loss_permille, is_padded,
-          requests_report, is_narrow, train_id, is_train, entries);
+          requests_report);
+    visit_flags(visit, is_narrow, has_gateway_shortage);
+    visit(train_id, is_train, entries);
   }
 };
 

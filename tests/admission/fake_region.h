@@ -45,6 +45,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   void disconnect(PeerId peer) override;
   bool is_healthy(Instant now, PeerId edge) const override { return !is_down(now, edge); }
   bool is_down(Instant now, PeerId edge) const override;
+  bool reports_gateway_shortage(PeerId /*edge*/) const override { return false; }
   bool is_overloaded(Instant /*now*/, PeerId /*edge*/) const override { return false; }
   Duration get_margin(Instant /*now*/) const override { return get_delay(); }
   Duration get_delay() const override;

@@ -57,6 +57,16 @@ TEST_F(SearchPauseTest, AShedSubscriptionPausesUntilItsEdgeKnowsOneWithRoom) {
   EXPECT_EQ(run_for(kDelay, {"a", "b"}), 1);
 }
 
+TEST_F(SearchPauseTest, TheSearchPausesWhileAllEdgesReportAShortageOfTheirGateways) {
+  status_.has_starved_edge = true;
+  EXPECT_EQ(run_for(20 * kDelay, {}), 0);
+  status_.has_supplied_edge = true;
+  EXPECT_NEAR(run_for(kDelay, {}), 0.5, 0.05);
+  status_ = {.delay = kDelay, .margin = kDelay * 3 / 4, .has_supplied_edge = true};
+  EXPECT_LT(run_for(2 * kDelay, {}), 0.95);
+  EXPECT_EQ(run_for(kDelay, {}), 1);
+}
+
 TEST_F(SearchPauseTest, APauseEndsOnceAnEdgeWithoutOverloadHasRestoredTheMargin) {
   status_.is_served = true;
   // The last report of the idle standby "b" stays in force.

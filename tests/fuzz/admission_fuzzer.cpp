@@ -19,6 +19,7 @@ class SelectorHost final : public SubscriberHost {
   void disconnect(PeerId peer) override { std::erase(dialled_peers, peer); }
   bool is_healthy(Instant /*now*/, PeerId /*edge*/) const override { return are_edges_healthy; }
   bool is_down(Instant /*now*/, PeerId /*edge*/) const override { return false; }
+  bool reports_gateway_shortage(PeerId /*edge*/) const override { return false; }
   bool is_overloaded(Instant /*now*/, PeerId /*edge*/) const override { return false; }
   Duration get_margin(Instant /*now*/) const override { return are_edges_healthy ? 1s : 0s; }
   Duration get_delay() const override { return 1s; }

@@ -91,6 +91,16 @@ TEST(CollapseTest, TheCostOfEdgesWithoutSupplyDecays) {
   expect_pass(edges.finish());
 }
 
+TEST(CollapseTest, SubscribersDoNotSearchWhileTheGatewaysOfALargeRegionLackCpuTime) {
+  Scenario scenario = load_scenario("tests/lab_simulate/regressions/gateway-pause-in-large-region.toml").value();
+  scenario.events = parse_events(R"({at_s = 8, action = "throttle_cpu", target = "gateway:*:*", duration_s = 8, )"
+                                 R"(percent = 25, gaps_allowed = true})");
+  TierMeter edges(scenario, Role::kEdge);
+  const WorkRates healthy = edges.measure_rates(5s, 8s);
+  expect_rates_below(edges.measure_rates(11s, 16s), healthy, 2.5, 0.2);
+  expect_pass(edges.finish());
+}
+
 // The gateways have CPU time to spare, so only their links' failures tell them that more messages do not help.
 TEST(CollapseTest, GatewaysOnFloodedPathsSendNoMoreThanHealthyOnes) {
   Scenario scenario = load_small_scenario("collapse-review-gateways");
