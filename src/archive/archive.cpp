@@ -45,7 +45,7 @@ class Archive::State {
             [this](const StreamKey& stream) { return get_write_priority(stream); },
             ArchiveClock{hash_text(environment.credentials.get_identity().name),
                          options.monotonic_clock_id != 0 ? options.monotonic_clock_id : environment.seed | 1,
-                         [this](Instant now) { return environment_.get_wall_time(now); }}),
+                         [this](Instant now) { return environment_.get_wall_time(now); }, options.read_clock_lead}),
         environment_(environment),
         name_(environment.credentials.get_identity().name),
         options_(std::move(options)),

@@ -18,7 +18,7 @@ void ClockCorrections::restore_state(const StoredClockCorrections& stored) {
 }
 
 StoredClockCorrections ClockCorrections::get_state() const {
-  StoredClockCorrections stored{monotonic_clock_id_, offset_.count()};
+  StoredClockCorrections stored{monotonic_clock_id_, (offset_ + clock_lead_).count()};
   for (const auto& [key, correction] : corrections_) {
     if (correction.serial > 0) stored.corrections.push_back(correction);
   }
@@ -52,6 +52,7 @@ bool ClockCorrections::follow_clock(Instant now, const ArchiveClock& clock) {
   if (has_rebooted) offset_ = offset;
   const Duration step = std::chrono::abs(offset - offset_) > kMinClockStep ? offset - offset_ : Duration{};
   offset_ += step;
+  clock_lead_ = clock.read_clock_lead();
   if (!std::exchange(has_new_readings_, false) && step == 0s) return false;
   bool has_changed = has_rebooted && !corrections_.empty();
   for (auto& [key, correction] : corrections_) {

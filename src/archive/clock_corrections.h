@@ -13,6 +13,7 @@ struct ArchiveClock {
   uint64_t node_id = 0;             // As in ClockReading.
   uint64_t monotonic_clock_id = 0;  // Not zero. Equal in processes whose monotonic clocks are comparable.
   std::function<WallTime(Instant now)> get_wall_time;
+  std::function<Duration()> read_clock_lead;  // As in PublicationState.
 };
 
 struct ClockCorrection {
@@ -54,6 +55,7 @@ class ClockCorrections {
   std::map<std::pair<uint64_t, WallTime>, ClockCorrection> corrections_;  // By reading. Serial 0: unchanged.
   uint64_t monotonic_clock_id_ = 0;
   Duration offset_{};
+  Duration clock_lead_{};
   bool has_new_readings_ = false;  // Since follow_clock.
 };
 

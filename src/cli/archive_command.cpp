@@ -35,7 +35,8 @@ ExitStatus run_archive_command(const ArchiveArguments& arguments) {
   const Result<> result = run_archive(*setup,
                                       {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps),
                                        .disk_ids = *disk_ids,
-                                       .monotonic_clock_id = read_monotonic_clock_id()},
+                                       .monotonic_clock_id = read_monotonic_clock_id(),
+                                       .read_clock_lead = read_monotonic_clock_lead},
                                       std::move(*disk), std::filesystem::path(arguments.data_directory) / "delivery");
   return result ? ExitStatus::kSuccess : report_failure(ExitStatus::kFailure, result.error());
 }

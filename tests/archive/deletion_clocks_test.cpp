@@ -225,6 +225,26 @@ TEST_F(DeletionWithClocksAhead, StillErasesTheSpoolOfAKnownEpoch) {
   EXPECT_EQ(save_and_replay(), "");
 }
 
+// A fast slew moves the kernel's monotonic clock too, and the next process starts from that clock.
+TEST(ClockCorrectionsTest, ARestartDoesNotUndoTheCorrectionOfASlew) {
+  Duration slew{};
+  Duration clock_lead{};
+  const ArchiveClock clock{1, 1, [&](Instant now) { return kTestStartWallTime + now.time_since_epoch() + slew; },
+                           [&] { return clock_lead; }};
+  const ClockReading reading{1, kTestStartWallTime};
+  ClockCorrections corrections;
+  corrections.add_readings({.clock_readings = {reading}});
+  corrections.follow_clock(Instant{1s}, clock);
+  slew = -5s;
+  clock_lead = 5s;
+  corrections.follow_clock(Instant{100s}, clock);
+  ClockCorrections restored;
+  restored.restore_state(corrections.get_state());
+  slew = clock_lead = 0s;
+  restored.follow_clock(Instant{96s}, clock);
+  EXPECT_EQ(restored.correct_reading(reading), reading.time - 5s);
+}
+
 TEST_F(DeletionClocks, ATemporaryStepBackOfTheArchivesDoesNotSpareASpool) {
   record_offline();
   ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
