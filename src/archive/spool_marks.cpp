@@ -45,8 +45,10 @@ void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored, const std::v
   is_loaded_ = true;
   stored_ = stored;
   if (stored.empty()) return;
-  const auto first = std::ranges::find(entries_, first_epoch_, &Entry::epoch);
-  if (first != entries_.end()) first->marks.predecessor = stored.back().epoch;
+  last_stored_epoch_ = stored.back().epoch;
+  for (Entry& entry : entries_) {
+    if (!entry.is_leftover && !entry.marks.predecessor) entry.marks.predecessor = last_stored_epoch_;
+  }
   if (!last_epoch_) last_epoch_ = stored.back().epoch;
   for (const StoredEpoch& epoch : stored) {
     EpochMarks& marks = find_or_add_leftover(epoch.epoch).marks;
@@ -122,9 +124,8 @@ void SpoolMarks::start_epoch(const PacketHeader& header) {
               {.is_offered = true, .first_sequence = header.sequence, .first_timestamp = header.timestamp}};
   if (stamped) entry.clock_offset = stamped->clock_offset;
   const uint64_t input_run = stamped ? stamped->input_run : 0;
-  if (!first_epoch_ || input_run == input_run_) entry.marks.predecessor = last_epoch_;
+  entry.marks.predecessor = input_run == input_run_ ? last_epoch_ : last_stored_epoch_;
   entries_.push_back(std::move(entry));
-  first_epoch_ = first_epoch_.value_or(header.epoch);
   last_epoch_ = header.epoch;
   input_run_ = input_run;
 }

@@ -90,11 +90,11 @@ class SpoolMarks {
 
   Disk& disk_;
   const std::shared_ptr<const PublicationState> publication_;
-  std::vector<Entry> entries_;  // The oldest first. Only the last one can be open.
-  std::optional<EpochId> first_epoch_;
-  std::optional<EpochId> last_epoch_;  // Of this process, or else of the file.
-  uint64_t input_run_ = 0;             // Of `last_epoch_`.
-  Duration stamping_offset_{};         // The last packet's timestamp minus the time at which it was added.
+  std::vector<Entry> entries_;                // The oldest first. Only the last one can be open.
+  std::optional<EpochId> last_stored_epoch_;  // As loaded. It has ended before all input of this process.
+  std::optional<EpochId> last_epoch_;         // Of this process, or else of the file.
+  uint64_t input_run_ = 0;                    // Of `last_epoch_`.
+  Duration stamping_offset_{};                // The last packet's timestamp minus the time at which it was added.
   bool is_loaded_ = false;
   Instant load_time_ = kNever;  // Of the next attempt.
   bool is_writing_ = false;

@@ -436,6 +436,22 @@ TEST_F(ReplayCompleteness, AShortStreamThatTwoHostsPublishInTurnIsReplayedTwice)
   expect_replay({kFeed}, true, "0-79 0-79");
 }
 
+TEST_F(ReplayCompleteness, AFileThatIsRewoundAtARestartOnTheSameSpoolIsReplayedTwice) {
+  publish(130);
+  main_.kill();
+  main_.start();
+  times_.resize(5);
+  // The ingest accepts the new process only after a timeout, in a further epoch.
+  main_.is_accepted = main_.has_live_path = false;
+  publish(50);
+  main_.stand_by();
+  set_connected(main_, true);
+  for (uint64_t index = 5; index < 55; ++index) main_.publish({0, index}, main_.get_time() - times_[index]);
+  publish(200);
+  main_.stop();
+  expect_replay({kFeed}, true, "0-129 5-254");
+}
+
 TEST_F(ReplayCompleteness, AStreamThatIsPublishedTwiceIsReplayedTwice) {
   for (const Duration clock_error : {0s, -5s}) {
     main_.clock_error = clock_error;
