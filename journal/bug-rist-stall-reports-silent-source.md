@@ -1,11 +1,18 @@
-# A stall of `publish` with a RIST input is reported as a silent encoder (open)
+# A stall of `publish` with a RIST input is reported as a silent encoder (partly fixed)
 
 **Found by** the independent connector test (model-run).
 
 **Symptom.** After each stop of `publish` for 3 s, subscribers report `source_silent`, although the encoder kept sending.
 
-**Cause.** Not traced. `SourceEpoch` holds the heartbeat for 100 ms after a stall, and librist may need longer to deliver its backlog.
+**Cause.** After a stall of more than twice `buffer`, librist resets the flow and holds the backlog for another `buffer`. `SourceEpoch` held the heartbeat for only 100 ms,
+and the next one claimed that no input had arrived.
 
-**Fix.** None was attempted.
+**Fix.** After a stall that is longer than the input's receive delay, the heartbeat follows the packets for that delay too.
 
-**Test.** `test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source`, expected to fail.
+**Test.** `SourceEpoch.TheHeartbeatWaitsForAnInputThatBuffersAgainAfterAStall`.
+
+**Cost.** An encoder that falls silent in such a stall is reported up to that delay later, and can count as `signal_lost` until then.
+
+**Still open** after a stall of over twice `buffer` (`test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source`, expected to fail). librist takes its clock offset from the backlog's
+oldest packet, and then passes a hole only after twice `buffer`. The input pauses for about 1 s, of which 0.5 s are reported. A new receiver would need a made-up first packet with
+the current timestamp, and the backlog marked as retransmissions, which `recalculate_clock_offset` ignores. That was designed and not built.

@@ -170,7 +170,7 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
     last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
   }
   if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_)))
-    epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_);
+    epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.get_input_delay);
   const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe);
   // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
   const MediaKey* key = feed_.find_epoch(header.epoch)->find_key(header.timestamp);
@@ -223,7 +223,7 @@ std::optional<LastPacket> FeedStamper::end_before_successor(Instant now, const B
 void FeedStamper::update_feed(Instant now) {
   for (const PacketRef& packet : new_packets_.finish_packets()) feed_.insert(now, *packet);
   new_packets_.clear();
-  epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_);
+  epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.get_input_delay);
 }
 
 EpochId FeedStamper::draw_epoch_id(std::optional<uint16_t> rtp_sequence) {

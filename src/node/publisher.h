@@ -34,6 +34,8 @@ struct PublisherOptions {
   std::function<void(const PacketHeader& header, Bytes payload, bool is_keyframe_final)> on_write_ahead;
   // Called for input that has no sequence number in the current epoch. See TentativeInput.
   std::function<void(const PacketHeader& header, Bytes payload)> on_tentative_packet;
+  // How long the input can hold a packet that it has received.
+  std::function<Duration()> get_input_delay;
 };
 
 // Within an epoch, timestamps advance with the monotonic clock. A step of the wall clock starts the next epoch.

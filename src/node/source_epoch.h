@@ -1,6 +1,8 @@
 // The publisher's current epoch: its sequence numbers, timestamps, heartbeat and keys.
 #pragma once
 
+#include <functional>
+
 #include "base/host_clock.h"
 #include "feed/feed.h"
 
@@ -36,9 +38,11 @@ class SourceEpoch {
 
   // Advances the heartbeat in `feed`, and generates keys one period ahead so that they reach subscribers before they
   // are needed. With `is_finished`, the heartbeat stops once it has passed the last packet.
-  void update_feed(Instant now, Feed& feed, const HostClock& host_clock, bool is_finished) {
+  // `get_input_delay` is that of PublisherOptions.
+  void update_feed(Instant now, Feed& feed, const HostClock& host_clock, bool is_finished,
+                   const std::function<Duration()>& get_input_delay = {}) {
     const WallTime wall_time = get_timestamp(now);
-    const WallTime heartbeat = get_timestamp(update_heartbeat_time(now));
+    const WallTime heartbeat = get_timestamp(update_heartbeat_time(now, get_input_delay));
     if (!is_finished || info_.heartbeat <= get_timestamp(last_arrival_time_)) info_.heartbeat = heartbeat;
     key_end_ = std::max(key_end_, get_key_generation(wall_time - feed.get_parameters().delay));
     for (; key_end_ <= get_key_generation(wall_time) + 1; ++key_end_)
@@ -55,10 +59,14 @@ class SourceEpoch {
   static constexpr Duration kInputDrainTime = 100ms;
 
   // A heartbeat claims that no further input has arrived before it. After a stall of the process, some may be unread.
-  Instant update_heartbeat_time(Instant now) {
-    if (now - kMinStallDuration > update_time_) resume_time_ = now;
+  // An input whose buffer has run empty in the stall may hold those packets for its whole delay.
+  Instant update_heartbeat_time(Instant now, const std::function<Duration()>& get_input_delay) {
+    if (now - kMinStallDuration > update_time_) {
+      const Duration input_delay = get_input_delay ? get_input_delay() : Duration{};
+      drain_time_ = now + kInputDrainTime + (now - input_delay > update_time_ ? input_delay : Duration{});
+    }
     update_time_ = now;
-    heartbeat_time_ = now < resume_time_ + kInputDrainTime ? std::max(heartbeat_time_, last_arrival_time_) : now;
+    heartbeat_time_ = now < drain_time_ ? std::max(heartbeat_time_, last_arrival_time_) : now;
     return heartbeat_time_;
   }
 
@@ -67,7 +75,7 @@ class SourceEpoch {
   Instant first_arrival_time_ = kLongAgo;
   Instant last_arrival_time_ = kLongAgo;
   Instant update_time_ = kNever;
-  Instant resume_time_ = kLongAgo;  // The end of the last stall.
+  Instant drain_time_ = kLongAgo;  // By then, the input of the last stall has been read.
   Instant heartbeat_time_ = kLongAgo;
 };
 

@@ -22,5 +22,20 @@ TEST(SourceEpoch, TheHeartbeatDoesNotPassUnreadInputAfterAStall) {
   EXPECT_EQ(advance_heartbeat(13200ms), 13200ms);
 }
 
+TEST(SourceEpoch, TheHeartbeatWaitsForAnInputThatBuffersAgainAfterAStall) {
+  Feed feed("feed", {2500ms, DataRate::from_mbps(1)});
+  SourceEpoch epoch(make_epoch_id("feed", 1), 0, 0s);
+  const auto advance_heartbeat = [&](Duration elapsed) {
+    epoch.update_feed(Instant{elapsed}, feed, {}, false, [] { return 1s; });
+    return feed.find_epoch(epoch.get_id())->get_info().heartbeat.time_since_epoch();
+  };
+  advance_heartbeat(10s);
+  for (Duration time = 13s; time <= 14s; time += 200ms) EXPECT_EQ(advance_heartbeat(time), 10s);
+  EXPECT_EQ(advance_heartbeat(14200ms), 14200ms);
+  // The input's buffer outlasts this stall.
+  advance_heartbeat(15s);
+  EXPECT_EQ(advance_heartbeat(15200ms), 15200ms);
+}
+
 }  // namespace
 }  // namespace feedrelay
