@@ -34,6 +34,8 @@ class Input {
   virtual void start(DataRate /*declared_rate*/) {}
   // The other leg of a merge has followed a restart of the sender, whose last packet there was `last_header`.
   virtual void note_source_end(const RtpHeader& /*last_header*/) {}
+  // While received packets wait for a missing one: the timeout of that wait.
+  virtual Duration get_hold_time() const { return {}; }
   // How long it can take until the input has delivered what it has received by now.
   virtual Duration get_receive_delay() const { return {}; }
 };

@@ -79,7 +79,10 @@ Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, In
   Instant deadline = poll_time_;
   for (size_t index = 0; index < healths_.size() && !is_ending; ++index) {
     if (stall_duration > kInputReadTimeout) healths_[index].note_stall(now, stall_duration + kStallCheckInterval);
-    deadline = std::min(deadline, healths_[index].poll(now, get_input_timeout(delay)));
+    // Packets that wait for a missing one are no silence.
+    const Duration hold_time =
+        is_open() ? std::next(members_.begin(), static_cast<ptrdiff_t>(index))->input->get_hold_time() : Duration{};
+    deadline = std::min(deadline, healths_[index].poll(now, get_input_timeout(delay) + hold_time));
     report_health(index);
     if (now >= ts_monitors_[index].next_report_time) report_ts_errors(now, index);
   }

@@ -36,6 +36,7 @@ class RtpInput final : public Input, public InputListener {
         .map([this](std::unique_ptr<Input> input) { udp_input_ = std::move(input); });
   }
 
+  Duration get_hold_time() const override { return buffer_.get_hold_time(); }
   void note_source_end(const RtpHeader& last_header) override { udp_input_->note_source_end(last_header); }
 
   void on_packets(Instant now, InputPackets datagrams) override {

@@ -41,6 +41,8 @@ class RtpReorderBuffer {
   void expire_holes(Instant now, InputPackets& output);
 
   Instant get_deadline() const;
+  // The timeout while packets wait, and otherwise 0.
+  Duration get_hold_time() const { return get_deadline() != kNever ? timeout_ : Duration{}; }
   uint64_t get_lost_count() const { return lost_count_; }
   // Returns how many packets were dropped since the last call for a sequence number that the stream did not follow.
   uint64_t take_stray_count();

@@ -91,3 +91,18 @@ def test_a_publisher_drains_after_a_signal_that_is_repeated_at_once(network):
         pytest.skip("the host has stalled between the two signals")
     assert publisher.wait(timeout=30) == 0
     assert time.monotonic() - start_time > 2
+
+
+def test_the_wait_for_a_lost_rtp_packet_is_no_failure_of_the_main_encoder(network):
+    network.edit_config("delay_ms = 2500", "delay_ms = 2000")
+    urls = [f"rtp://{network.host}:{port}?max_delay=500000" for port in (7000, 7002)]
+    recording = start_publisher(network, "--input", urls[0], "--input", urls[1])
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for index in range(300):
+            header = struct.pack("!BBHII", 0x80, 33, index, index, 7)
+            if index != 100:
+                sender.sendto(header + b"%1316d" % index, (network.host, 7000))
+            sender.sendto(header + b"%1316d" % -1, (network.host, 7002))
+            time.sleep(0.005)
+    assert network.stop_process("publisher") == 0
+    assert list(map(int, recording.replay_bytes().split()))[:249] == [*range(100), *range(101, 250)]
