@@ -121,7 +121,8 @@ Result<RistOptions> RistOptions::read(Url& url, RistRole role) {
   read_number(options, {"virt-dst-port"}, 0, UINT16_MAX - 1, result.virtual_port);
   if (result.virtual_port != 0) result.peer.virt_dst_port = result.virtual_port;
   if (result.profile == RIST_PROFILE_SIMPLE) result.virtual_port = 0;
-  read_number(options, {"weight"}, 0, INT32_MAX, result.peer.weight);
+  // A context has one peer, so there is nothing to balance. With a weight, librist omits the first packet.
+  options.take_integer({"weight"}, 0, INT32_MAX);
   options.ignore_options(
       {"verbose-level", "log_level", "fifo_size", "overrun_nonfatal", "pkt_size", "return-bandwidth"});
   result.is_listener = url.has_at_sign || url.host.empty();

@@ -223,7 +223,11 @@ Result<> SrtConnector::reserve_port(Instant now, const SocketAddress& remote) {
   close_socket(port_socket_);
   port_expiry_time_ = now + Random(Random::draw_system_seed()).draw_duration(kMinPortLifetime, kMaxPortLifetime);
   return create_socket(port_socket_)
-      .and_then([&] { return bind_with_send_timeout(port_socket_, local, false); })
+      .and_then([&] {
+        // libsrt shares the UDP socket if another URL of this process has the port.
+        const Result<> bound = bind_with_send_timeout(port_socket_, local, false);
+        return !bound && bind_srt_socket(port_socket_, local) ? Result<>() : bound;
+      })
       .and_then([&] { return get_srt_local_address(port_socket_); })
       .map([this](const SocketAddress& address) { port_address_ = address; })
       .or_else([this](const Error&) { close_socket(port_socket_); });

@@ -206,6 +206,19 @@ std::string format_srt_url(uint16_t port, std::string_view query) {
   return fmt::format("srt://127.0.0.1:{}?{}", port, query);
 }
 
+TEST(SrtOutput, TwoCallersShareALocalPort) {
+  const std::string query = fmt::format("port={}", find_free_port());
+  std::list<InputRecorder> recorders;
+  std::vector<std::unique_ptr<Output>> outputs;
+  for (int count = 0; count < 2; ++count) {
+    const uint16_t port = find_free_port();
+    recorders.emplace_back(format_srt_url(port, "mode=listener"));
+    outputs.push_back(open_test_output(format_srt_url(port, query)));
+  }
+  EXPECT_TRUE(send_until_received(*outputs[0], kFirstPayload, recorders.front()));
+  EXPECT_TRUE(send_until_received(*outputs[1], kSecondPayload, recorders.back()));
+}
+
 TEST(SrtInput, ReleasesWhatItHoldsWhenTheEncoderDisconnects) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(format_srt_url(port, "mode=listener&latency=1500"));

@@ -271,6 +271,14 @@ TEST_F(RistTest, ASimpleOutputSendsItsFirstPacketTwice) {
   EXPECT_EQ(recorder.payloads[0], recorder.payloads[1]);
 }
 
+TEST_F(RistTest, AnOutputWithAWeightSendsItsFirstPacket) {
+  InputRecorder recorder(get_listener_url("buffer=500"));
+  const std::unique_ptr<Output> output = open_test_output(get_caller_url("weight=5"));
+  ASSERT_TRUE(recorder.run_until([&] { return write_if_connected(*output, kFirstPayload) == 1; }));
+  ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+  EXPECT_EQ(recorder.payloads[0], kFirstPayload);
+}
+
 TEST_F(RistTest, AnInputTakesOnlyTheStreamOfItsVirtualPort) {
   InputRecorder recorder(get_listener_url("buffer=200&virt-dst-port=1000"));
   const std::unique_ptr<Output> other = open_test_output(get_caller_url("virt-dst-port=2000"));
