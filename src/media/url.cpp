@@ -55,8 +55,17 @@ Result<Url> parse_path(const std::string& text) {
   if (std::any_of(kSchemeNames.begin(), kSchemeNames.end(), is_scheme_prefix)) {
     return make_error("the URL's scheme must be followed by \"://\"");
   }
-  if (const Result<SocketAddress> address = SocketAddress::parse(text.substr(0, text.find('?')))) {
+  const std::string authority = text.substr(0, text.find('?'));
+  if (const Result<SocketAddress> address = SocketAddress::parse(authority)) {
     return make_error("the URL has no scheme; write udp://{0}, for example, or ./{0} for a file", address->to_string());
+  }
+  const std::pair<std::string, std::string> parts = absl::StrSplit(authority, absl::MaxSplits(':', 1));
+  const std::string& host = parts.first;
+  if (uint32_t port = 0; !absl::StrContains(host, '/') && absl::SimpleAtoi(parts.second, &port)) {
+    if (host.empty() || host == "localhost" || authority != text)
+      return make_error("the URL has no scheme; write srt://{0}, for example, or ./{0} for a file", authority);
+    // A name may end with a time of day.
+    spdlog::warn("\"{}\" is taken as a file name; a URL needs a scheme, and a standard stream is \"-\"", text);
   }
   return Url{.path = text};
 }

@@ -85,6 +85,16 @@ TEST(Url, KeepsSecretsOutOfErrors) {
   }
 }
 
+TEST(Url, AHostNameWithoutASchemeIsNoFile) {
+  for (const char* text : {"localhost:6000", ":6000", "decoder.lan:9000?passphrase=hidden"}) {
+    const Result<Url> url = Url::parse(text);
+    ASSERT_FALSE(url) << text;
+    EXPECT_THAT(url.error().message, testing::AllOf(HasSubstr("no scheme"), Not(HasSubstr("hidden"))));
+  }
+  for (const char* text : {"./localhost:6000", "match-20:30", "match-20:30.ts"})
+    EXPECT_EQ(Url::parse(text).value().path, text);
+}
+
 TEST(RistOptions, RefusesWhatAReceiverCannotServe) {
   for (const char* text : {"rist://@:2?timing-mode=1", "rist://@:2?timing-mode=2", "rist://127.0.0.1:2?profile=0"}) {
     Url url = Url::parse(text).value();
