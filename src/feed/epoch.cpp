@@ -255,6 +255,19 @@ void Epoch::truncate(const EpochCut& cut) {
   ring_.remove_from(cut.end);
 }
 
+void Epoch::truncate_late(Instant now, const EpochCut& cut) {
+  if (cut_end_ != kNoCut) return;
+  EpochCut late_cut = cut;
+  if (const Packet* start = find_start(now)) {
+    const Sequence end = ring_.find_missing(std::max(start->get_header().sequence, cut.end));
+    if (const Packet* last = ring_.find(end - 1); last != nullptr && end > cut.end) {
+      late_cut.end = end;
+      late_cut.timestamp = std::max(last->get_header().timestamp, std::min(info_.heartbeat, get_timestamp(now)));
+    }
+  }
+  truncate(late_cut);
+}
+
 void Epoch::expire(Instant now) {
   const WallTime oldest_timestamp = get_timestamp(now);
   ring_.expire(oldest_timestamp);

@@ -80,6 +80,9 @@ class Epoch {
   void expire(Instant now);
   // A standby has taken over. The epoch ends at `cut`, whatever its publisher has sent or still sends.
   void truncate(const EpochCut& cut);
+  // The same for a cut that arrives long after its takeover. The epoch keeps its held packets
+  // up to the first missing one whose slot has not passed.
+  void truncate_late(Instant now, const EpochCut& cut);
   // Unlike expire, keeps no packet with a timestamp before `time`.
   void discard_before(WallTime time) {
     if (const Packet* last = ring_.find_last_before(time))

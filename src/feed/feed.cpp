@@ -124,7 +124,14 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock, c
     const std::optional<EpochCut>& cut = successor->get_info().cut;
     // A successor that has ended keeps no publisher off the air.
     if (!cut || cut->epoch == successor->get_id() || successor->get_last_slot() < now) continue;
-    if (Epoch* replaced = find_epoch(cut->epoch)) replaced->truncate(*cut);
+    if (Epoch* replaced = find_epoch(cut->epoch)) {
+      if (keeps_late_cut_packets && cut->is_seamless &&
+          successor->get_info().heartbeat > cut->takeover_time + parameters_.delay / 3) {
+        replaced->truncate_late(now, *cut);
+      } else {
+        replaced->truncate(*cut);
+      }
+    }
     const std::optional<EpochCut>& inherited = successor->get_info().inherited_cut;
     if (!inherited || inherited->epoch == successor->get_id()) continue;
     if (Epoch* replaced = find_epoch(inherited->epoch)) replaced->truncate(*inherited);

@@ -87,6 +87,8 @@ class Feed {
   void count_duplicate() { ++counters_.duplicate_packets; }
   void expire(Instant now);
 
+  // For a subscriber. See Epoch::truncate_late.
+  bool keeps_late_cut_packets = false;
   Demand demand;
   // Has every epoch whose last slot has passed, except the newest, and every epoch that was evicted.
   EpochHistory history;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "feed/takeover_overlap.h"
+
 namespace feedrelay {
 namespace {
 
@@ -106,7 +108,11 @@ Sequence ReleaseBuffer::get_resume_sequence(const EpochSummary& epoch) const {
   const std::optional<EpochCut>& cut = cuts_other_epoch && held != nullptr ? held->get_info().inherited_cut : epoch.cut;
   const bool is_past_cut =
       current_ && cut && cut->is_seamless && cut->epoch == current_->epoch && current_->next > cut->end;
-  return epoch.published.begin + (is_past_cut ? current_->next - cut->end : 0);
+  if (!is_past_cut) return epoch.published.begin;
+  const Sequence counted = epoch.published.begin + current_->next - cut->end;
+  const Epoch* replaced = find_current_epoch();
+  if (cuts_other_epoch || held == nullptr || replaced == nullptr) return counted;
+  return find_continuation(*replaced, current_->next, *held, counted);
 }
 
 // The first epoch that has ended since the current one did, and has packets that are neither released nor reported.

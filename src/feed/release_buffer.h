@@ -20,7 +20,9 @@ class ReleaseBuffer {
         listener_(listener),
         lead_(lead),
         lookahead_(lead + granularity),
-        signal_(feed, listener, lookahead_) {}
+        signal_(feed, listener, lookahead_) {
+    feed.keeps_late_cut_packets = true;
+  }
 
   // Returns the next deadline.
   Instant poll(Instant now);

@@ -3,6 +3,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "base/error.h"
 #include "tests/support/test_feed.h"
 
@@ -330,6 +332,73 @@ TEST_F(TakeoverTest, ALateSuccessorRepeatsNoPayload) {
   run_until(1700ms);
   EXPECT_EQ(log, (Log{"1050 packet 0", "1150 packet 1", "1358 gap 2-2", "1358 packet 3", "1450 epoch", "1450 packet 2",
                       "1550 packet 3", "1650 packet 4"}));
+}
+
+// Both publishers air payload N at N * 20 ms. The standby has cut after payload 9, and that arrives 1.4 s later.
+class LateTakeoverTest : public ReleaseBufferTest {
+ protected:
+  static constexpr int kPayloadCount = 99;
+
+  // Each range has the payloads that one input lacks. Returns the released payloads.
+  std::vector<int> run_takeover(SequenceRange active_loss, SequenceRange standby_loss, Duration lag = 0s) {
+    const EpochCut cut{kFirstEpoch, 10, WallTime{180ms}, true, WallTime{180ms + lag}, WallTime{400ms}};
+    for (int index = 0; index < 80; ++index) {
+      run_until(index * 20ms);
+      if (!active_loss.contains(index)) publish(kFirstEpoch, index, 0s);
+      merge_test_heartbeat(feed, kFirstEpoch, index * 20ms, ends_[kFirstEpoch]);
+    }
+    feed.merge_epoch(now, {.id = kSecondEpoch, .heartbeat = WallTime{1980ms + lag}, .keys = {{0}, {1}}, .cut = cut},
+                     true);
+    // The packets of the next 200 ms arrive too late.
+    for (int index = 10; index < kPayloadCount; ++index) {
+      if (!standby_loss.contains(index)) publish(kSecondEpoch, index, lag, index >= 40);
+    }
+    run_until(2970ms + lag);
+    EXPECT_EQ(std::ranges::count_if(log, [](const std::string& line) { return line.find("gap") != std::string::npos; }),
+              0);
+    return payloads_;
+  }
+  static std::vector<int> list_payloads(SequenceRange loss = {}) {
+    std::vector<int> payloads;
+    for (int index = 0; index < kPayloadCount; ++index) {
+      if (!loss.contains(index)) payloads.push_back(index);
+    }
+    return payloads;
+  }
+
+ private:
+  void publish(EpochId epoch, int index, Duration lag, bool arrives = true) {
+    const PacketHeader header{epoch, ends_[epoch]++, WallTime{index * 20ms + lag}, index == 0};
+    if (arrives) feed.insert(now, *Packet::seal(header, Buffer(8, static_cast<uint8_t>(index)), MediaKey{}));
+  }
+  void on_release(Instant /*time*/, Instant /*deadline*/, std::span<const Packet* const> packets,
+                  const MediaKey& key) override {
+    std::array<uint8_t, kMaxPayloadBytes> payload;
+    for (const Packet* packet : packets) payloads_.push_back(packet->decrypt(key, payload)[0]);
+  }
+
+  std::map<EpochId, Sequence> ends_;
+  std::vector<int> payloads_;
+};
+
+TEST_F(LateTakeoverTest, TheHeldPacketsBridgeTheTimeUntilTheSuccessorArrives) {
+  EXPECT_EQ(run_takeover({}, {}), list_payloads());
+}
+
+TEST_F(LateTakeoverTest, ALossInTheStandbysInputSkipsNoLaterPayload) {
+  EXPECT_EQ(run_takeover({}, {10, 50}), list_payloads());
+}
+
+TEST_F(LateTakeoverTest, OneLostDatagramOfALaterCopySkipsNoPayload) {
+  EXPECT_EQ(run_takeover({}, {20, 21}, 300ms), list_payloads());
+}
+
+TEST_F(LateTakeoverTest, TheSlotsDecideIfTheStandbyLacksTheLastReleasedPayload) {
+  EXPECT_EQ(run_takeover({}, {10, 80}), list_payloads());
+}
+
+TEST_F(LateTakeoverTest, ALossInTheActiveInputRepeatsNoPayload) {
+  EXPECT_EQ(run_takeover({20, 25}, {}, 150ms), list_payloads({20, 25}));
 }
 
 }  // namespace
