@@ -19,3 +19,7 @@ no message about them could reach it before. It has reported `signal_lost` for t
 **Held packets.** Random handovers on real processes lost 21 packets without a gap although the publisher returned in time. It had held them behind a PAT
 at its last heartbeat, so the truncated epoch's heartbeat was older than that one, and nodes ignored its end. They now take a later end from an older heartbeat too.
 Test: `HandoverTest.AReplacedPublisherRepairsThePacketsThatItHeldAtItsOutage`.
+
+**No gap is possible after the successor's first slot.** A gap is an exact range, reported before the next release. Take two runs in which the cut-off
+publisher's encoder stops at different times before the successor's start. Until that publisher returns, every node receives the same messages in both, so one
+of the two ranges would be wrong. Waiting for it would make the successor's packets late.

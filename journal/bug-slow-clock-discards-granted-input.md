@@ -23,3 +23,8 @@ are dropped, because they may never be needed. The next publisher applies its ow
 **After a restart,** such dropped input was no gap, and the replay's status was 0 (the independent test of the publisher fixes, model-run). The next publisher
 could not tell a dropped start from a saved one. But a publisher that never knew the time has saved nothing. The spool now records the lost start in the epoch's
 bounds. Test: `TentativeEpochsTest.TheNextPublisherReportsTheInputThatAFullSpoolHasDropped`.
+
+**Still open.** A clock that is behind by under 10 s agrees with the nodes, so it stamps that much granted input before `--not-before`. Nodes refuse such
+timestamps, and the publisher discards the input. Two options were considered, and neither was built. A smaller tolerance lets nodes whose clocks are wrong by seconds,
+which is a normal fault, misdate a correct host. Stamping the input at the grant's start gives seconds of packets one slot.
+`TentativeEpochsTest.GrantedInputIsSavedIfTheClockIsSlightlyBehind` is expected to fail.

@@ -172,13 +172,35 @@ bool StandbyMonitor::is_safe_cut(const Checkpoint& checkpoint) const {
          (!input_loss_ || checkpoint.end <= input_loss_->end);
 }
 
-std::optional<Duration> StandbyMonitor::measure_input_lag(const InputHistory& history) const {
+bool StandbyMonitor::Alignment::is_preferred_to(const Alignment& other, Duration expected_offset) const {
+  if (arrival_time == other.arrival_time) return false;
+  const bool is_reordered = arrival_time < other.arrival_time ? checkpoint_time >= other.checkpoint_time
+                                                              : checkpoint_time <= other.checkpoint_time;
+  return is_reordered &&
+         std::chrono::abs(get_offset() - expected_offset) < std::chrono::abs(other.get_offset() - expected_offset);
+}
+
+std::optional<StandbyMonitor::Alignment> StandbyMonitor::find_alignment(const InputHistory& history) const {
   absl::flat_hash_map<uint64_t, Instant> times;
   for (const Checkpoint& checkpoint : recent_checkpoints_) times[checkpoint.fingerprint] = checkpoint.time;
+  std::optional<Alignment> best;
   for (auto entry = history.end(); entry != history.begin();) {
     const auto match = times.find((--entry)->fingerprint);
-    if (entry->is_content && match != times.end()) return std::max(entry->arrival_time - match->second, Duration{});
+    if (!entry->is_content || match == times.end()) continue;
+    if (const Alignment alignment{entry->arrival_time, match->second};
+        !best || alignment.is_preferred_to(*best, offset_before_loop_))
+      best = alignment;
   }
+  return best;
+}
+
+bool StandbyMonitor::is_other_pass(const InputHistory& history, Instant arrival_time) const {
+  const std::optional<Alignment> best = find_alignment(history);
+  return best && best->is_preferred_to({arrival_time, checkpoints_.back().time}, offset_before_loop_);
+}
+
+std::optional<Duration> StandbyMonitor::measure_input_lag(const InputHistory& history) const {
+  if (const std::optional<Alignment> best = find_alignment(history)) return std::max(best->get_offset(), Duration{});
   // After an outage, a later copy is still at a time of which there are no checkpoints.
   if (has_same_stream_ && view_time_ < first_view_time_ + input_lag_ + kInputTimeout) return input_lag_;
   return {};
@@ -187,11 +209,13 @@ std::optional<Duration> StandbyMonitor::measure_input_lag(const InputHistory& hi
 void StandbyMonitor::compare_streams(const InputHistory& history) {
   if (checkpoints_.empty() || view_time_ < lead_measurement_time_ + kLeadMeasurementInterval) return;
   lead_measurement_time_ = view_time_;
-  const std::optional<Instant> time = history.find_last_arrival_time(checkpoints_.back().fingerprint);
+  std::optional<Instant> time = history.find_last_arrival_time(checkpoints_.back().fingerprint);
+  if (time && is_other_pass(history, *time)) time.reset();
   if (time) input_lead_ = std::clamp<Duration>(checkpoints_.back().time - *time, 0s, kMaxInputLag);
   const std::optional<Duration> lag =
       time ? std::max(*time - checkpoints_.back().time, Duration{}) : measure_input_lag(history);
   if (lag) input_lag_ = std::min(*lag, kMaxInputLag);
+  if (lag && !active_->loop_status.is_looping) offset_before_loop_ = time ? *time - checkpoints_.back().time : *lag;
   if (!is_active_stale_) has_same_stream_ = lag.has_value();
 }
 
@@ -320,7 +344,8 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   const bool can_fill_loss = input_loss_ && !is_damped && view_time_ > own_loss_time_ + kInputLossMemory;
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
   if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};
-  const auto position = history.find_position(newest.fingerprint, newest.time);
+  auto position = history.find_position(newest.fingerprint, newest.time);
+  if (position && is_other_pass(history, (*position - 1)->arrival_time)) position.reset();
   const Duration input_lag = position ? Duration{} : measure_input_lag(history).value_or(0s);
   // Until then, this input is a late copy of what the network has. A publisher that only sends has later checkpoints.
   const Instant copy_time =

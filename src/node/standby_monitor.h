@@ -62,7 +62,20 @@ class StandbyMonitor {
     Duration usual_delay{};  // The same, over the times without a stall.
     Instant congestion_time = kLongAgo;
   };
+  // The times of one position of the stream, in this input and at the active publisher.
+  struct Alignment {
+    Instant arrival_time;
+    Instant checkpoint_time;
 
+    Duration get_offset() const { return arrival_time - checkpoint_time; }
+    // Only in a loop can two positions have another order in each input. The nearer pass is then the likelier copy.
+    bool is_preferred_to(const Alignment& other, Duration expected_offset) const;
+  };
+
+  // That of the newest input that matches a checkpoint, in the nearest pass.
+  std::optional<Alignment> find_alignment(const InputHistory& history) const;
+  // True if the input of `arrival_time` matches the newest checkpoint, but is not of the nearest pass.
+  bool is_other_pass(const InputHistory& history, Instant arrival_time) const;
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
   void compare_inputs(const InputHistory& history, Duration delay);
   void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
@@ -100,7 +113,8 @@ class StandbyMonitor {
   bool is_reserved_ = false;
   Instant copy_wait_time_ = kLongAgo;
   Duration input_lead_{};
-  Duration input_lag_{};  // As measure_input_lag, at the last match.
+  Duration input_lag_{};           // As measure_input_lag, at the last match.
+  Duration offset_before_loop_{};  // As Alignment::get_offset, when the active publisher last reported no loop.
   Instant lead_measurement_time_ = kLongAgo;
   std::deque<Checkpoint> checkpoints_;         // Of one epoch, in order.
   std::deque<Checkpoint> recent_checkpoints_;  // Of any epoch, for the longest input lag.

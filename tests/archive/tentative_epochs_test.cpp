@@ -1,5 +1,5 @@
 // Input that a spool holds before it is known whether it is to be saved.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "archive/spool.h"
 #include "storage/simulated_disk.h"
@@ -115,6 +115,15 @@ TEST_F(TentativeEpochsTest, StoredClockOffsetsReferToTheClockOfTheKernel) {
   const std::vector<OfferedEpoch> epochs = spool_->describe_epochs(now_);
   ASSERT_EQ(epochs.size(), 2);
   for (const OfferedEpoch& epoch : epochs) EXPECT_EQ(epoch.clock_time, get_wall_time());
+}
+
+// An open bug: clocks that differ by less than ReferenceClock::kTolerance are not corrected.
+TEST_F(TentativeEpochsTest, GrantedInputIsSavedIfTheClockIsSlightlyBehind) {
+  start_spool(get_timestamp(123) + 5s);
+  add_tentative_packets(200);
+  start_spool(get_timestamp(123) + 5s);
+  confirm_clock(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spool_->count_unsaved_packets(), 77), "count_unsaved_packets");
 }
 
 TEST_F(TentativeEpochsTest, OnlyTheNextPublisherSavesInputThatWaits) {

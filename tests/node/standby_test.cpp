@@ -326,6 +326,49 @@ TEST_P(LaterCopyTest, CausesNoTakeoverWhileBothInputsAreComplete) {
   EXPECT_EQ(standby_.acceptance_count, 0);
 }
 
+// The parameters are the packets of a pass, and how much later the standby gets them.
+class LoopedCopyTest : public testing::WithParamInterface<std::tuple<uint64_t, Duration>>, public StandbyTest {
+ protected:
+  LoopedCopyTest() {
+    main_.encoder.get_payload =
+        standby_.encoder.get_payload = [](uint64_t number) { return number % std::get<0>(GetParam()); };
+    (lag_ > 0s ? standby_ : main_).encoder.latency_packets = std::chrono::abs(lag_) / kPacketInterval;
+    encode_for(13s);
+  }
+
+  const Duration lag_ = std::get<1>(GetParam());
+};
+INSTANTIATE_TEST_SUITE_P(Inputs, LoopedCopyTest,
+                         testing::Combine(testing::Values(403, 607, 1000), testing::Values(-300ms, 0ms, 500ms, 900ms)));
+
+TEST_P(LoopedCopyTest, TakesOverInTheSamePass) {
+  kill_publisher(main_);
+  encode_for(5s);
+  expect_whole_stream(std::chrono::abs(lag_) + 20ms);
+}
+
+TEST_P(LoopedCopyTest, DoesNotTakeOverAtTheEndOfTheStream) {
+  const uint64_t end = 13s / kPacketInterval;
+  main_.encoder.get_payload =
+      standby_.encoder.get_payload = [&, get_payload = main_.encoder.get_payload](uint64_t number) {
+        return number < end ? get_payload(number) : std::nullopt;
+      };
+  encode_for(4s);
+  EXPECT_EQ(standby_.acceptance_count, 0);
+}
+
+TEST_F(StandbyTest, KeepsALeadOfOverHalfOfALaterLoop) {
+  main_.encoder.latency_packets = 1200ms / kPacketInterval;
+  main_.encoder.get_payload = [](uint64_t number) { return number < 1000 ? number : 1000 + number % 403; };
+  standby_.encoder.get_payload = [](uint64_t) { return std::nullopt; };
+  encode_for(1500ms);
+  standby_.encoder.get_payload = main_.encoder.get_payload;
+  encode_for(12s);
+  kill_publisher(main_);
+  encode_for(12s);
+  expect_whole_stream(1220ms);
+}
+
 TEST_F(StandbyTest, RemembersTheLagOfItsCopyOverAnOutage) {
   standby_.encoder.latency_packets = 7s / kPacketInterval;
   encode_for(8s);
