@@ -24,3 +24,8 @@ ingest waits for the gateways' answers, at most 500 ms.
 **After reordering.** The independent core test (model-run) restarted a publisher whose uplink reordered packets, and the numbers stepped back by one or
 two. The ingest took the last packet of a batch for the newest. It now takes the highest.
 `HandoverTest.RtpSequenceNumbersContinueIfTheLastPacketsWereReordered` shows it.
+
+**With one ingest and one gateway.** The independent core test (model-run) restarted the publisher with the two nodes that carried the feed. The others knew
+only an older packet, so the numbers stepped back. Every ingest has the publisher's checkpoints, though. If they are over 200 ms newer than all known packets,
+the numbers continue one second of the mean packet rate after the last checkpoint. They skip some, and all subscribers agree.
+`HandoverTest.RtpSequenceNumbersAdvanceIfOnlyAnIdleIngestRemains` shows it.

@@ -45,10 +45,10 @@ std::optional<Coverage> GatewayCoverage::merge_reports(EpochId epoch, Duration t
   std::erase_if(reports, [&](const Coverage& coverage) { return coverage.report_time + timeout < report_time; });
   Coverage merged = std::ranges::min(reports, {}, &Coverage::end);
   merged.report_time = report_time;
-  // A gateway that lags can copy from a sibling.
+  // A gateway that lags can copy from a sibling, unless that may have failed together with the publisher.
   std::ranges::sort(reports, {}, &Coverage::begin);
   for (const Coverage& coverage : reports) {
-    if (coverage.begin > merged.end) continue;
+    if (coverage.begin > merged.end || coverage.report_time + timeout / 2 < report_time) continue;
     merged.end = std::max(merged.end, coverage.end);
     merged.sequence_end = std::max(merged.sequence_end, coverage.sequence_end);
   }

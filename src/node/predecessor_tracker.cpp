@@ -24,7 +24,14 @@ std::optional<LastPacket> PredecessorTracker::find_last_packet() const {
 
 std::optional<uint16_t> PredecessorTracker::find_next_rtp_sequence() const {
   const std::optional<LastPacket> last = find_last_packet();
-  return last ? std::optional(get_rtp_sequence(last->position.epoch, last->position.end)) : std::nullopt;
+  std::optional<PredecessorEnd> end = last ? std::optional(last->position) : std::nullopt;
+  // If the nodes that had the last packets have failed, the numbers skip some, and use none twice.
+  for (const auto& session : sessions_) {
+    const std::optional<PublishReply> reply = session->get_reply();
+    if (reply && reply->estimated_end && (!end || reply->estimated_end->timestamp > end->timestamp + kMaxUnsentInput))
+      end = reply->estimated_end;
+  }
+  return end ? std::optional(get_rtp_sequence(end->epoch, end->end)) : std::nullopt;
 }
 
 bool PredecessorTracker::has_later_end(const PublishReply& reply) const {

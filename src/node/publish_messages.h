@@ -275,12 +275,14 @@ struct PublishReply {
   bool is_predecessor_pending = false;         // The ingest waits for the gateways to name the feed's last packet.
   std::optional<PredecessorEnd> drained_end;  // Of the last publisher that has repaired its packets beside a successor.
   std::optional<ProbeResult> probe_result;    // In an acceptance.
-  LoopStatus predecessor_loop_status;         // The last one that the publisher of `predecessor` has sent.
+  // An upper estimate of the predecessor's end from its last checkpoint, whose timestamp it has.
+  std::optional<PredecessorEnd> estimated_end;
+  LoopStatus predecessor_loop_status;  // The last one that the publisher of `predecessor` has sent.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
-          highest_term, successor_start, is_predecessor_pending, drained_end, probe_result);
+          highest_term, successor_start, is_predecessor_pending, drained_end, probe_result, estimated_end);
     if (predecessor) visit(predecessor_loop_status);
   }
 };

@@ -138,6 +138,8 @@ class PublisherGate::Session final : public ConnectionHandler {
       reply.is_predecessor_pending = request.needs_numbering && gate_.query_last_packet(now, request);
       if (!reply.is_predecessor_pending || gate_.is_near_predecessor_end(request))
         reply.predecessor = gate_.find_predecessor(request);
+      if (request.needs_numbering)
+        reply.estimated_end = gate_.views_.get_succession(request.feed).estimate_predecessor_end(request);
       if (reply.predecessor)
         reply.predecessor_loop_status =
             gate_.views_.get_succession(request.feed).get_loop_status(reply.predecessor->position.epoch);

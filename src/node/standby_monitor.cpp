@@ -25,9 +25,31 @@ bool is_timely(const StandbyReply& reply, Duration timeout) {
   return reply.round_trip <= std::max(timeout, reply.min_round_trip + timeout / 2);
 }
 
+InputHistory::Iterator find_content(const InputHistory& history, const InputHistory::Iterator& begin) {
+  return std::find_if(begin, history.end(), [](const InputHistory::Entry& entry) { return entry.is_content; });
+}
+
 InputHistory::Iterator find_keyframe(const InputHistory& history, Instant time) {
   return std::find_if(history.find_after(time), history.end(),
                       [](const InputHistory::Entry& entry) { return entry.is_keyframe && entry.is_content; });
+}
+
+struct InputPause {
+  Instant start_time;
+  Instant end_time;
+};
+
+// The interval between two arrivals that contains `time`. It ends at `now` if no input has followed.
+InputPause find_pause(Instant now, const InputHistory& history, Instant time) {
+  const auto next = history.find_after(time);
+  if (next == history.begin()) return {time, time};
+  return {(next - 1)->arrival_time, next != history.end() ? next->arrival_time : now};
+}
+
+// Until the inputs are compared again, the pause may have been a dropout.
+bool has_just_resumed(Instant now, const InputHistory& history, Duration timeout) {
+  const InputPause pause = find_pause(now, history, now - timeout);
+  return pause.end_time < now && pause.end_time - pause.start_time >= timeout;
 }
 
 }  // namespace
@@ -48,8 +70,10 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     round_trip_ = std::min(round_trip_, reply.round_trip);
     queue_delay = std::min(queue_delay, reply.round_trip - reply.min_round_trip);
     if (reply.coverage && (!coverage_ || reply.coverage->epoch != coverage_->epoch ||
-                           reply.coverage->report_time > coverage_->report_time))
+                           reply.coverage->report_time > coverage_->report_time)) {
       coverage_ = reply.coverage;
+      coverage_time_ = request_time;
+    }
     view.merge(reply.view);
     highest_term = std::max(highest_term, reply.highest_term);
   }
@@ -75,6 +99,10 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     term_time_ = view_time_;
   }
   if (!view.active) return;
+  // Ingests that have restarted accept a publisher although this one has the input since the previous one's end.
+  has_unaired_input_ |= active_ && !view.active->is_takeover &&
+                        view.active->term.publisher_id != active_->term.publisher_id &&
+                        (is_active_stale_ || view.active->is_newer_than(*active_));
   if (std::exchange(is_active_stale_, false)) {
     active_.reset();
     checkpoints_.clear();
@@ -166,8 +194,15 @@ void StandbyMonitor::compare_inputs(const InputHistory& history, Duration delay)
 }
 
 // Without coverage no gateway has any packet, and a subscription may still start with an old keyframe.
-bool StandbyMonitor::is_safe_cut(const Checkpoint& checkpoint) const {
-  return coverage_ && coverage_->epoch == checkpoint.epoch && checkpoint.timestamp < coverage_->end &&
+bool StandbyMonitor::is_safe_cut(const Checkpoint& checkpoint, Duration delay) const {
+  if (!coverage_ || coverage_->epoch != checkpoint.epoch) return false;
+  // Gateways that have fallen silent with the publisher may not have passed on their last packets. Later, an earlier
+  // cut would leave too little time to send those again.
+  const Duration timeout = get_standby_timeout(delay);
+  const Duration report_age = view_time_ - coverage_time_;
+  const Duration margin =
+      report_age > timeout * 5 / 8 && report_age < 2 * timeout ? std::min(delay / 8, timeout) : Duration{};
+  return checkpoint.timestamp + margin < coverage_->end &&
          checkpoint.end <= coverage_->sequence_end.value_or(checkpoint.end) &&
          (!input_loss_ || checkpoint.end <= input_loss_->end);
 }
@@ -221,10 +256,11 @@ void StandbyMonitor::compare_streams(const InputHistory& history) {
 
 // A replay can merge two recordings of one stream, but would return both of two different streams.
 bool StandbyMonitor::needs_recording(Instant now, Duration delay) {
+  has_unaired_input_ &= has_same_stream_;
   if (!has_same_stream_ || !active_) return false;
   if (now - active_->heard_time < round_trip_ + get_standby_timeout(delay)) needs_recording_ = false;
   needs_recording_ |= now - view_time_ > delay;
-  return needs_recording_;
+  return std::exchange(has_unaired_input_, false) || needs_recording_;
 }
 
 Duration StandbyMonitor::estimate_transit(Duration delay) const {
@@ -263,9 +299,13 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
                     std::max((*position - 1)->arrival_time, checkpoint.time - transit - kMaxBackdating)};
   };
   auto chosen = checkpoints_.rbegin();
-  while (chosen + 1 != checkpoints_.rend() && !is_safe_cut(*chosen)) ++chosen;
+  while (chosen + 1 != checkpoints_.rend() && !is_safe_cut(*chosen, delay)) ++chosen;
   // A datagram that only one publisher has received spoils the fingerprints after it.
-  const Instant oldest_time = chosen->time - get_standby_timeout(delay) - input_lag;
+  // A cut before a dropout of this input would retract the packets of that time.
+  const Duration timeout = get_standby_timeout(delay);
+  const InputPause pause = find_pause(view_time_, history, chosen->time - transit + input_lag);
+  const bool has_dropout = pause.end_time - pause.start_time >= timeout;
+  const Instant oldest_time = chosen->time - (has_dropout ? Duration{} : timeout + input_lag);
   for (auto checkpoint = chosen; checkpoint != checkpoints_.rend() && checkpoint->time >= oldest_time; ++checkpoint) {
     if (auto takeover = find_seamless_cut(*checkpoint, own_loss_time_ < view_time_ - delay)) return *takeover;
   }
@@ -301,6 +341,27 @@ std::optional<EpochCut> StandbyMonitor::find_inherited_cut(const EpochCut& cut) 
   return inherited;
 }
 
+std::optional<InputHistory::Iterator> StandbyMonitor::find_newest_position(const InputHistory& history) const {
+  const auto position = history.find_position(checkpoints_.back().fingerprint, checkpoints_.back().time);
+  return position && is_other_pass(history, (*position - 1)->arrival_time) ? std::nullopt : position;
+}
+
+// A cut would retract what the active publisher has aired during the pause, and this input cannot replace that.
+bool StandbyMonitor::is_own_fault_likely(Instant now, const InputHistory& history, Duration delay,
+                                         std::optional<Instant> missing_copy_time) const {
+  if (active_->is_finished) return false;
+  const Duration timeout = get_standby_timeout(delay);
+  const auto is_recent = [&](const InputPause& pause, Duration max_wait) {
+    const Duration duration = pause.end_time - pause.start_time;
+    return duration >= timeout / 2 && now < pause.end_time + std::min(duration, max_wait);
+  };
+  if (missing_copy_time && is_recent(find_pause(now, history, *missing_copy_time), timeout * 3 / 2)) return true;
+  // An earlier pause is the encoder's. After a long partition, the active publisher is heard only once it has
+  // redialled.
+  const InputPause pause = find_pause(now, history, active_->heard_time + timeout / 2);
+  return pause.start_time >= active_->heard_time - timeout / 2 && is_recent(pause, std::min(kRedialTimeout, delay / 2));
+}
+
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
   const Duration observation_time = view_time_ - first_view_time_;
@@ -309,9 +370,6 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
     return {};
   // Another standby has just claimed the feed, and is about to cover the same input.
   if (view_time_ < term_time_ + timeout) return {};
-  const auto find_content = [&](const InputHistory::Iterator& begin) {
-    return std::find_if(begin, history.end(), [](const InputHistory::Entry& entry) { return entry.is_content; });
-  };
   if (checkpoints_.empty()) return find_first_takeover(now, history, delay);
   if (is_active_stale_) {
     // The ingests have restarted. Subscribers may still have the packets up to the last checkpoint to release.
@@ -321,7 +379,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   }
 
   const auto get_wait = [&](const InputHistory::Iterator& begin) {
-    const auto content = find_content(begin);
+    const auto content = find_content(history, begin);
     return content != history.end() ? view_time_ - content->add_time : Duration{};
   };
   const Checkpoint& newest = checkpoints_.back();
@@ -331,7 +389,8 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   compare_inputs(history, delay);
   // A publisher's small messages may pass a link that its packets do not. A gateway needs half of this time to try
   // another ingest, and that is the only remedy if this input lacks packets.
-  const bool is_input_complete = !has_lost_match_ && view_time_ > own_loss_time_ + delay / 2;
+  const bool is_input_complete =
+      !has_lost_match_ && view_time_ > own_loss_time_ + delay / 2 && !has_just_resumed(now, history, timeout);
   // A takeover adds a backlog to the load, which makes things worse if this uplink is congested too, or is the same
   // one.
   const bool is_congested = view_time_ < uplink_queue_.congestion_time + 2 * delay;
@@ -344,8 +403,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   const bool can_fill_loss = input_loss_ && !is_damped && view_time_ > own_loss_time_ + kInputLossMemory;
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
   if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};
-  auto position = history.find_position(newest.fingerprint, newest.time);
-  if (position && is_other_pass(history, (*position - 1)->arrival_time)) position.reset();
+  const auto position = find_newest_position(history);
   const Duration input_lag = position ? Duration{} : measure_input_lag(history).value_or(0s);
   // Until then, this input is a late copy of what the network has. A publisher that only sends has later checkpoints.
   const Instant copy_time =
@@ -355,8 +413,10 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
     if (now - (history.end() - 1)->add_time < kInputTimeout) copy_wait_time_ = now;
     return {};
   }
+  if (is_own_fault_likely(now, history, delay, position ? std::nullopt : std::optional(copy_time))) return {};
   // This publisher's input has failed too, and earlier.
-  if (!position && find_content(is_copy_due ? history.find_after(copy_time) : later_input) == history.end()) return {};
+  if (!position && find_content(history, is_copy_due ? history.find_after(copy_time) : later_input) == history.end())
+    return {};
 
   Takeover takeover = choose_cut(history, delay, input_lag);
   takeover.reason = "input_incomplete";

@@ -76,12 +76,18 @@ class StandbyMonitor {
   std::optional<Alignment> find_alignment(const InputHistory& history) const;
   // True if the input of `arrival_time` matches the newest checkpoint, but is not of the nearest pass.
   bool is_other_pass(const InputHistory& history, Instant arrival_time) const;
+  // After the newest checkpoint.
+  std::optional<InputHistory::Iterator> find_newest_position(const InputHistory& history) const;
+  // True during and shortly after a pause of this input that began with the active publisher's silence, or that
+  // contains `missing_copy_time`, when the newest checkpoint was due here.
+  bool is_own_fault_likely(Instant now, const InputHistory& history, Duration delay,
+                           std::optional<Instant> missing_copy_time) const;
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
   void compare_inputs(const InputHistory& history, Duration delay);
   void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
   void measure_congestion(QueueEstimate& queue, Duration queue_delay, Duration elapsed, Duration delay) const;
   // True if a cut at `checkpoint` loses no packet.
-  bool is_safe_cut(const Checkpoint& checkpoint) const;
+  bool is_safe_cut(const Checkpoint& checkpoint, Duration delay) const;
   // How much later this publisher gets the stream than the active one. Empty for another stream.
   std::optional<Duration> measure_input_lag(const InputHistory& history) const;
   // Updates `input_lead_`, `input_lag_` and `has_same_stream_`.
@@ -110,6 +116,7 @@ class StandbyMonitor {
   bool is_active_stale_ = false;
   bool has_same_stream_ = false;  // As the last publisher that was compared.
   bool needs_recording_ = false;
+  bool has_unaired_input_ = false;  // The history is to be recorded once.
   bool is_reserved_ = false;
   Instant copy_wait_time_ = kLongAgo;
   Duration input_lead_{};
@@ -119,6 +126,7 @@ class StandbyMonitor {
   std::deque<Checkpoint> checkpoints_;         // Of one epoch, in order.
   std::deque<Checkpoint> recent_checkpoints_;  // Of any epoch, for the longest input lag.
   std::optional<Coverage> coverage_;           // The newest one.
+  Instant coverage_time_ = kLongAgo;           // The view time at which it was new.
   Duration lag_{};                   // The age of the first requested packet that an ingest and all gateways lack.
   Instant missing_time_ = kLongAgo;  // Of that packet.
   Duration backlog_{};               // The part of lag_ that a join or a takeover has caused.

@@ -6,6 +6,10 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxEpochCount = 32;
+// Four intervals between checkpoints, because the packet rate varies.
+constexpr Duration kMaxUnannouncedInput = 1s;
+// A step of 2^15 RTP sequence numbers would be one back.
+constexpr double kMaxUnannouncedCount = 30'000;
 
 }  // namespace
 
@@ -24,13 +28,30 @@ void SuccessionLog::record_publisher(const ActivePublisher& publisher) {
   known->first_packet = {first_time, publisher.first_packet->payload_hash};
 }
 
-std::optional<Instant> SuccessionLog::find_predecessor_end(const PublishRequest& request) const {
-  std::optional<Instant> end_time;
+const ActivePublisher* SuccessionLog::find_predecessor(const PublishRequest& request) const {
+  const ActivePublisher* last = nullptr;
   for (const ActivePublisher& publisher : publishers_) {
-    if (!request.is_from(publisher.term, publisher.epoch))
-      end_time = std::max(end_time.value_or(kLongAgo), publisher.checkpoints.back().time);
+    if (!request.is_from(publisher.term, publisher.epoch) &&
+        (last == nullptr || publisher.checkpoints.back().time > last->checkpoints.back().time))
+      last = &publisher;
   }
-  return end_time;
+  return last;
+}
+
+std::optional<Instant> SuccessionLog::find_predecessor_end(const PublishRequest& request) const {
+  const ActivePublisher* const publisher = find_predecessor(request);
+  return publisher != nullptr ? std::optional(publisher->checkpoints.back().time) : std::nullopt;
+}
+
+std::optional<PredecessorEnd> SuccessionLog::estimate_predecessor_end(const PublishRequest& request) const {
+  const ActivePublisher* const publisher = find_predecessor(request);
+  if (publisher == nullptr) return {};
+  const Checkpoint& first = publisher->checkpoints.front();
+  const Checkpoint& last = publisher->checkpoints.back();
+  const double count = static_cast<double>(last.end - first.end) * to_seconds(kMaxUnannouncedInput) /
+                       to_seconds(std::max(last.timestamp - first.timestamp, kMaxUnannouncedInput / 4));
+  return PredecessorEnd{last.epoch, last.end + static_cast<uint64_t>(std::min(count, kMaxUnannouncedCount)),
+                        last.timestamp};
 }
 
 bool SuccessionLog::has_first_payload(uint64_t hash) const {

@@ -32,6 +32,10 @@ TEST(GatewayCoverage, IgnoresAGatewayThatHasStoppedReporting) {
   EXPECT_EQ(merge_ends(make_coverage(7s, 8s, 10s - 2 * kTimeout), make_coverage(9s, 9900ms)), WallTime{9900ms});
 }
 
+TEST(GatewayCoverage, DoesNotRelyOnASiblingThatMayHaveFailedWithThePublisher) {
+  EXPECT_EQ(merge_ends(make_coverage(7s, 8s), make_coverage(7s, 9s, 10s - kTimeout * 3 / 5)), WallTime{8s});
+}
+
 TEST(GatewayCoverage, IgnoresOtherEpochsAndOvertakenReports) {
   GatewayCoverage coverage;
   coverage.add_report("gateway", make_coverage(7s, 8s));

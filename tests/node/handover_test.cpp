@@ -76,6 +76,20 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheGatewayRestartsToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rtp_step, 1), "rtp_step");
 }
 
+TEST_F(HandoverTest, RtpSequenceNumbersAdvanceIfOnlyAnIdleIngestRemains) {
+  cut_links_ = {{kGateway, kIngest1}};
+  encode_for(4s);
+  kill_publisher(main_);
+  restart_ingest(kIngest0);
+  restart_relay(kGateway);
+  cut_links_.clear();
+  encode_for(1s);
+  start_publisher(main_);
+  encode_for(5s);
+  EXPECT_GE(get_rtp_step(find_takeover()), 1);
+  EXPECT_LE(get_rtp_step(find_takeover()), 1s / kPacketInterval + 1);
+}
+
 class OneIngestHandoverTest : public HandoverTest, public testing::WithParamInterface<std::tuple<HostId, bool>> {};
 INSTANTIATE_TEST_SUITE_P(FailedIngests, OneIngestHandoverTest,
                          testing::Combine(testing::Values(kIngest0, kIngest1), testing::Bool()));
