@@ -8,7 +8,7 @@
 
 | Load | Fix |
 |---|---|
-| Each edge sent four heartbeats a second to every gateway, and each was relayed alone: 12,700 messages a second. That came with [an earlier fix](bug-short-edge-outage-blamed-on-holder.md) | In a large region only the leader gets all four, and relayed ones travel in batches: 2,300 messages |
+| Each edge sent four heartbeats a second to every gateway, and each was relayed alone: 12,700 messages a second, and 31,000 in `weak-subscribers.toml`. That came with [an earlier fix](bug-short-edge-outage-blamed-on-holder.md) | In a large region only the leader gets all four, and relayed ones travel in batches: 2,300 messages |
 | Edges that had CPU time but no supply told their subscribers nothing, so each pause of the search ended with 4,000 probes a second | A gateway says that it lacks CPU time, and its edges pass that on. Subscribers pause meanwhile, and resume at random times. The edges take no newcomers or moves |
 | Edges that had restarted reported room before they had measured the host, and got the whole queue: 4,300 handshakes a second | `AdmissionPacer` |
 | A queue kept all edges at the report rate of an alert | A queue that waits for CPU time raises none |

@@ -21,6 +21,8 @@ constexpr Duration kSourceTimeout = 1200ms;
 constexpr Duration kMaxCatchUpTime = 1min;
 // These fit a datagram.
 constexpr size_t kMaxListedFeedCount = 200;
+// Between edges and gateways.
+constexpr size_t kMinLargeRegionLinkCount = 64;
 // The rest is for the type and the number of entries.
 constexpr size_t kMaxRelayedBytes = kMaxMessageBytes - 3;
 
@@ -43,7 +45,7 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
 void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
   config_ = std::move(config);
   events_.apply_config(review_time_, *config_);
-  is_large_region_ = config_->is_large_region(self_.region);
+  size_t edge_count = 0;
   nodes_.clear();
   gateways_ = {{self_.region, {}}};
   ledger_peers_.clear();
@@ -53,7 +55,9 @@ void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
     const bool is_peer = self_.role == Role::kGateway ? node.role == Role::kGateway || node.role == Role::kArchive
                                                       : self_.role == Role::kArchive && node.role == Role::kGateway;
     if (is_peer && node.region == self_.region && node.name != self_.name) ledger_peers_.push_back(&node);
+    edge_count += node.role == Role::kEdge && node.region == self_.region ? 1 : 0;
   }
+  is_large_region_ = edge_count * gateways_.at(self_.region).size() >= kMinLargeRegionLinkCount;
 }
 
 void RecordKeeper::receive_message(const ClockReading& time, const std::string& peer, Bytes message) {

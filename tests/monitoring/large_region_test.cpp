@@ -1,11 +1,11 @@
-// The heartbeats of a region with many edges cost its gateways few messages, and explain the same gaps.
+// The heartbeats of a region with many edges and gateways cost its gateways few messages, and explain the same gaps.
 #include "tests/monitoring/record_network.h"
 
 namespace feedrelay::records_test {
 namespace {
 
-constexpr size_t kEdgeCount = 64;
-constexpr size_t kGatewayCount = 4;
+constexpr size_t kEdgeCount = 25;
+constexpr size_t kGatewayCount = 5;
 
 class LargeRegionRecordsTest : public DeliveryRecordsTest {
  protected:
