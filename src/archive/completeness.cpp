@@ -21,8 +21,7 @@ bool is_selected(const Selection& selection, std::optional<WallTime> begin, std:
 bool may_continue(const Selection& selection, SurveyPurpose purpose, const MergedEpoch& epoch,
                   const EpochTimeline& timeline, EpochId id) {
   const EpochMarks& marks = *epoch.knowledge.marks;
-  const bool is_deleted = RangeSet{epoch.published}.get_difference(epoch.knowledge.deleted).is_empty();
-  if (marks.has_ended || (is_deleted && timeline.has_later_epoch(id))) return false;
+  if (marks.has_ended || (epoch.is_deleted() && timeline.has_later_epoch(id))) return false;
   if (!selection.to && (selection.epoch || !timeline.has_later_epoch(id))) return false;
   const WallTime begin = std::max(epoch.last_time, marks.published_time - kMaxInputHoldTime);
   const bool is_unbounded = selection.epoch || purpose == SurveyPurpose::kDeletion;

@@ -13,8 +13,6 @@ constexpr Duration kMaxClockDifference = 2 * ReferenceClock::kTolerance;
 constexpr Duration kMaxLostAirTime = 5s;
 // Air time reaches the archives this much after the packets.
 constexpr Duration kAirTimeLag = 1s;
-// A successor whose first packet is later than this after its seamless cut has lacked input.
-constexpr Duration kMaxSeamlessPause = 500ms;
 
 SequenceRange shift_range(SequenceRange times, Duration shift) {
   return {AirTime::to_position(AirTime::to_time(times.begin) + shift),

@@ -10,6 +10,9 @@
 
 namespace feedrelay {
 
+// A successor that has no packet for longer, after its seamless cut or later, has lacked input.
+inline constexpr Duration kMaxSeamlessPause = 500ms;
+
 class EpochTimeline {
  public:
   // `epochs` outlives the timeline.

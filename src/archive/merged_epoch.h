@@ -29,6 +29,7 @@ struct MergedEpoch {
   WallTime last_time;
 
   RangeSet get_undeleted() const { return knowledge.known.get_difference(knowledge.deleted); }
+  bool is_deleted() const { return RangeSet{published}.get_difference(knowledge.deleted).is_empty(); }
   // The published packets after the last one that an archive has ever held. They may be in a spool.
   RangeSet get_unstored_tail() const;
   // Bounds of the timestamps of `packets`.

@@ -103,11 +103,26 @@ class ReplayClient::State {
       gaps_[index].add(gap->range);
     } else if (auto* run = std::get_if<PacketRun>(&item)) {
       trim_run(*run);
+      if (!parts_[index].replaced_spool_times.is_empty()) {
+        for (const PacketRecord record : *run) check_pause(parts_[index], AirTime::to_position(record.timestamp));
+      }
       merger_->add_run(index, std::move(*run));
     } else {
+      check_pause(parts_[index], kEndOfSequences);
       merger_->end_input(index);
     }
     return now;
+  }
+
+  // The next packet of `part` is at `position`. A replay fills a pause from the replaced epoch, once that is saved.
+  void check_pause(ReplayPart& part, Sequence position) {
+    SequenceRange& times = part.replaced_spool_times;
+    const Sequence pause_begin = std::exchange(times.begin, std::clamp(position, times.begin, times.end));
+    if (AirTime::to_time(times.begin) - AirTime::to_time(pause_begin) <= kMaxSeamlessPause) return;
+    result_.problems.push_back(fmt::format(
+        "epoch {} of feed {} has a pause, for which the publisher that it replaced may have packets in its spool",
+        static_cast<uint64_t>(part.stream.epoch), part.stream.feed));
+    times = {};
   }
 
   // A hole at either end of the range may have been filled with packets that lie outside the time range.

@@ -47,6 +47,26 @@ RangeSet select_owed_packets(const MergedEpoch& epoch, const EpochTimeline& time
   return packets;
 }
 
+SequenceRange find_replaced_spool_times(const Selection& selection, const MergedEpochs& epochs,
+                                        const EpochTimeline& timeline, const RecordedEpoch& recorded) {
+  const std::optional<EpochCut>& cut = epochs.at({recorded.feed, recorded.epoch}).knowledge.air_time.get_cut();
+  const auto found = cut ? epochs.find({recorded.feed, cut->epoch}) : epochs.end();
+  if (found == epochs.end() || cut->epoch == recorded.epoch || !found->second.knowledge.marks) return {};
+  const MergedEpoch& replaced = found->second;
+  const EpochMarks& marks = *replaced.knowledge.marks;
+  RangeSet unsaved{{0, marks.has_ended ? marks.published_end : kEndOfSequences}};
+  unsaved.remove(SequenceRange{0, std::max(cut->end, marks.first_unsaved)});
+  unsaved.remove(replaced.knowledge.known);
+  if (unsaved.is_empty() || replaced.is_deleted()) return {};
+  const Duration offset = timeline.get_shift(cut->epoch) - timeline.get_shift(recorded.epoch);
+  const auto [first_time, last_time] = replaced.find_time_bounds(unsaved.get_bounds());
+  const WallTime begin = std::max({first_time + offset, recorded.first_timestamp, selection.from.value_or(WallTime{})});
+  WallTime end = selection.to.value_or(recorded.last_timestamp);
+  if (!recorded.is_recording) end = std::min(end, recorded.last_timestamp);
+  if (marks.has_ended) end = std::min(end, last_time + offset);
+  return begin < end ? AirTime::make_range(begin, end) : SequenceRange{};
+}
+
 MergeInput describe_input(const MergedEpoch& epoch, const EpochTimeline& timeline, EpochId id, SequenceRange range,
                           const std::map<EpochId, size_t>& indexes) {
   const auto find_index = [&](EpochId other) {
@@ -101,7 +121,12 @@ ReplayPlan plan_replay(const Selection& selection, const Listing& listing, const
   std::map<EpochId, RangeSet> packets;
   for (const auto& [id, range] : extend_over_deletions(listing, epochs, timeline))
     packets[id] = select_owed_packets(epochs.at({selection.feed, id}), timeline, id, range);
-  return plan_merge(selection.feed, epochs, timeline, packets);
+  ReplayPlan plan = plan_merge(selection.feed, epochs, timeline, packets);
+  std::map<EpochId, SequenceRange> spool_times;
+  for (const RecordedEpoch& recorded : listing.epochs)
+    spool_times[recorded.epoch] = find_replaced_spool_times(selection, epochs, timeline, recorded);
+  for (ReplayPart& part : plan.parts) part.replaced_spool_times = spool_times[part.stream.epoch];
+  return plan;
 }
 
 }  // namespace feedrelay

@@ -10,6 +10,8 @@ namespace feedrelay {
 struct ReplayPart {
   StreamKey stream;
   RangeSet packets;  // Each is returned, left out by the merger, or reported as a gap.
+  // The selected times, as in AirTime, at which the epoch that this one has replaced may have unsaved packets.
+  SequenceRange replaced_spool_times{};
 };
 
 // Both have one element per epoch, in the order in which the epochs started.

@@ -101,6 +101,23 @@ TEST_F(ReplayCompleteness, TheTimeBeforeTheKeyframeOfAnotherStreamMayStillBeInTh
   expect_replay({kFeed, times_[100], times_[300]}, true, "100-249 1:250-299");
 }
 
+TEST_F(ReplayCompleteness, APauseOfTheSuccessorMayStillBeInTheReplacedSpool) {
+  standby_.start();
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  set_connected(main_, false);
+  publish({&main_, &standby_}, 10);
+  publish(190);
+  publish({&main_, &standby_}, 200);
+  expect_replay({kFeed, times_[100], times_[500]}, false, "100-209 400-499");
+  expect_replay({kFeed, times_[100], times_[300]}, false, "100-209");
+  expect_replay({kFeed, times_[300], times_[500]}, false, "400-499");
+  expect_replay({kFeed, times_[400], times_[500]}, true, "400-499");
+  main_.has_bulk_path = true;
+  main_.stop();
+  expect_replay({kFeed, times_[100], times_[500]}, true, "100-499");
+}
+
 TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
   publish(200);
   cluster_.run_for(3s);
