@@ -14,6 +14,8 @@
 | A queue kept all edges at the report rate of an alert | A queue that waits for CPU time raises none |
 | A failed gateway's queue, and the subscribers of failed edges, made their handshakes within a second | In a busy region they take 6 s and 10 s. A search for a source starts later there, with four probes |
 
+**Tried.** The same pause and damping in a region of 18 edges delivered less during a shortage of the whole host, in one run. Giving spare capacity to shed subscriptions by rank changed nothing.
+
 **Tests.** `BusyRegionTest.*`, `LargeRegionRecordsTest.*`, `SearchPauseTest.TheSearchPausesWhileAllEdges…` and `CollapseTest.SubscribersDoNotSearchWhile…`.
 
 **Cost.** After a shortage of 3 s or more, the queue takes up to 5 s longer. In a region without spare CPU time, a subscriber lacks a standby for up to 10 s, and starts a search up to a quarter
