@@ -231,7 +231,7 @@ void SubscriptionChecker::on_epoch_changed(Duration now) {
   const std::span epochs = record_.get_epochs();
   const PublishedEpoch* const current = epoch_ != nullptr ? epoch_ : epochs.data();
   if (static_cast<size_t>(current - epochs.data()) + ++unmatched_epoch_changes_ >=
-      std::max({epochs.size(), record_.count_runs(), record_.count_acceptances()})) {
+      std::max({epochs.size(), record_.count_runs(), record_.count_accepted_epochs()})) {
     add_failure("epoch", now, {}, "epoch_changed without a publisher restart");
   }
 }

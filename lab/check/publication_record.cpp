@@ -1,6 +1,7 @@
 #include "lab/check/publication_record.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace feedrelay::lab {
 namespace {
@@ -69,6 +70,10 @@ void FeedRecord::add_stamp(size_t position, const PacketHeader& header, PacketIn
     }
   }
   append_item(runs_[position], counts_->runs[position], {header.epoch, header.sequence, index, zero_timestamp, 1});
+}
+
+void FeedRecord::add_acceptance(size_t position, EpochId epoch) {
+  if (std::exchange(counts_->last_accepted_epochs[position], epoch) != epoch) ++counts_->accepted_epochs;
 }
 
 const PublishedRun* FeedRecord::find_run(EpochId epoch, Sequence sequence) const {

@@ -50,8 +50,9 @@ class FeedRecord {
 
   // Publisher `position` of a feed with a standby has stamped packet `index`.
   void add_stamp(size_t position, const PacketHeader& header, PacketIndex index);
-  // A publisher of a feed with a standby has gone on the air. Its epoch need not get a packet.
-  void add_acceptance() { ++counts_->acceptances; }
+  // Publisher `position` of a feed with a standby was accepted with `epoch`, which need not get a packet. An epoch
+  // that is accepted again counts once.
+  void add_acceptance(size_t position, EpochId epoch);
 
   bool has_standby() const { return !runs_.front().empty(); }
   // Empty if that packet was never published.
@@ -63,7 +64,7 @@ class FeedRecord {
   // With a standby: whether either publisher has given packet `index` a sequence number.
   bool is_stamped(PacketIndex index) const;
   size_t count_runs() const { return counts_->runs[0] + counts_->runs[1]; }
-  size_t count_acceptances() const { return counts_->acceptances; }
+  size_t count_accepted_epochs() const { return counts_->accepted_epochs; }
 
   std::span<const PublishedPacket> get_packets() const {
     return packets_.first(counts_->packets.load(std::memory_order_acquire));
@@ -89,7 +90,8 @@ class FeedRecord {
     std::atomic<uint64_t> packets;
     std::atomic<uint64_t> epochs;
     std::array<std::atomic<uint64_t>, 2> runs;
-    std::atomic<uint64_t> acceptances;
+    std::atomic<uint64_t> accepted_epochs;
+    std::array<EpochId, 2> last_accepted_epochs;  // By publisher.
   };
 
   std::span<const PublishedRun> get_runs(size_t position) const {

@@ -21,7 +21,9 @@ void PublisherProcess::start() {
   environment_.read_host_clock = [clock = environment_.get_host_clock(environment_.start_time)] { return clock; };
   const auto check_verdict = [this](Instant, const Verdict& verdict) {
     if (verdict.is_final_refusal()) machine_.add_failure("publisher_refused", verdict.reason);
-    if (tap_ && verdict.decision == Decision::kAccepted) world_.record.get_feed(feed_index_).add_acceptance();
+    if (tap_ && verdict.decision == Decision::kAccepted)
+      world_.record.get_feed(feed_index_)
+          .add_acceptance(publisher_index_ == feed_index_ ? 0 : 1, publisher_->get_epoch());
   };
   if (world_.plan.has_standbys()) publication_ = std::make_shared<PublicationState>();
   publisher_ = std::make_unique<Publisher>(

@@ -156,7 +156,9 @@ def test_a_revocation_ends_a_silent_subscription_after_a_restart(network, live_f
     profile = network.grant_profile("site", "--region", "west", "--feeds", "*")
     network.start_process("site", "subscribe", "--profile", profile, "--feed", "feed-0", "--output", "/dev/null")
     wait_until(lambda: any(list_released_bytes(network)), "the site has released packets")
-    wait_for_stored_text(network, b"\x04site")
+    if role == "gateway":
+        # A restarted gateway knows a dead subscriber only from stored records.
+        wait_for_stored_text(network, b"\x04site")
     names = [name for name, node in network.get_nodes().items() if node["role"] == role]
     for name in ["site", *names]:
         network.stop_process(name, signal.SIGKILL)

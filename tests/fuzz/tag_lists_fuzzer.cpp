@@ -1,5 +1,6 @@
 // The receiver of tag lists, with any sequence of frames and untagged packets. It accepts exactly the packets whose tag
-// is in the last two valid lists, each at most once, and holds a bounded number of the others.
+// is in the last two valid lists, each at most once, and holds a bounded number of the others. It requests a pause
+// only after the packets of more than three sends have missed their list since the previous pause.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <algorithm>
@@ -41,8 +42,9 @@ class CheckedTagList {
     for (const PacketRef& packet : list_.take_listed_packets()) {
       const auto entry = rejected_tags_.extract(packet->get_header().sequence);
       FEEDRELAY_CHECK(!entry.empty() && is_listed(entry.mapped()));
+      count_overtaken_packet(entry.mapped());
     }
-    if (list_.take_pause_request()) FEEDRELAY_CHECK(sequence_ > 0 && !list_.take_pause_request());
+    if (list_.take_pause_request()) check_pause_request();
     check_waiting_count();
   }
 
@@ -51,17 +53,29 @@ class CheckedTagList {
     const PacketRef packet = Packet::seal({.sequence = ++sequence_}, tag, key);
     FEEDRELAY_CHECK(list_.verify_packet(*packet, tag) == is_listed(tag));
     if (!is_listed(tag)) rejected_tags_[sequence_] = tag;
+    count_overtaken_packet(tag);
     check_waiting_count();
   }
 
  private:
-  bool is_listed(const Block& tag) const {
-    for (const Buffer& frame : frames_) {
-      for (size_t index = 0; index < frame[1]; ++index) {
-        if (std::equal(tag.begin(), tag.begin() + kListedTagBytes, &frame[2 + index * kListedTagBytes])) return true;
-      }
+  static bool has_tag(const Buffer& frame, const Block& tag) {
+    for (size_t index = 0; index < frame[1]; ++index) {
+      if (std::equal(tag.begin(), tag.begin() + kListedTagBytes, &frame[2 + index * kListedTagBytes])) return true;
     }
     return false;
+  }
+
+  bool is_listed(const Block& tag) const { return has_tag(frames_[0], tag) || has_tag(frames_[1], tag); }
+
+  void count_overtaken_packet(const Block& tag) {
+    if (has_tag(frames_[0], tag) && !has_tag(frames_[1], tag)) ++overtaken_count_;
+  }
+
+  void check_pause_request() {
+    const uint64_t miss_count = unlisted_count_ + overtaken_count_;
+    FEEDRELAY_CHECK(miss_count - miss_count_at_pause_ > 3 * kPacketsPerSend);
+    FEEDRELAY_CHECK(!list_.take_pause_request());
+    miss_count_at_pause_ = miss_count;
   }
 
   void check_waiting_count() const {
@@ -70,6 +84,8 @@ class CheckedTagList {
   }
 
   uint64_t unlisted_count_ = 0;
+  uint64_t overtaken_count_ = 0;  // Of packets that only the older list has.
+  uint64_t miss_count_at_pause_ = 0;
   TagList list_{unlisted_count_};
   std::array<Buffer, 2> frames_{Buffer{kTagListFrameType, 0}, Buffer{kTagListFrameType, 0}};
   std::map<Sequence, Block> rejected_tags_;

@@ -32,6 +32,7 @@ class StandbyFeed {
       record_.get_feed(0).add_stamp(position, headers_[index], index);
     }
   }
+  void accept_epoch(size_t position, EpochId epoch) { record_.get_feed(0).add_acceptance(position, epoch); }
   void release_packets(Duration begin, Duration end) {
     for (PacketIndex index = find_index(begin); index < find_index(end); ++index) {
       const PublishedPacket& published = record_.get_feed(0).get_packets()[index];
@@ -108,6 +109,17 @@ TEST(StandbyCheckTest, FailsOnAnEpochChangeWithinOneEpoch) {
   feed.subscription.on_epoch_changed(5s);
   feed.release_packets(3s, kForever);
   expect_failure(feed.finish(), "epoch_changed without a new epoch");
+}
+
+TEST(StandbyCheckTest, ARepeatedAcceptanceExcusesNoEpochChange) {
+  StandbyFeed feed("");
+  for (int count = 0; count < 3; ++count) feed.accept_epoch(0, kFirstEpoch);
+  feed.publish_epoch(0, kFirstEpoch, 0s, kForever);
+  feed.release_packets(0s, 3s);
+  feed.subscription.on_epoch_changed(5s);
+  feed.subscription.on_epoch_changed(5s);
+  feed.release_packets(3s, kForever);
+  expect_failure(feed.finish(), "epoch_changed without a publisher restart");
 }
 
 TEST(StandbyCheckTest, TheSuccessorOfAPublisherThatNeverReturnsMustSave) {
