@@ -11,6 +11,12 @@ could show the queue. The edge that the subscriber had left still sent into the 
 full queue lowers the rate at once. An edge sends no media to a subscriber whose report is overdue by a fifth of the delay.
 
 With 1.6 times the rate, `standby-fails-as-the-source` failed 8 of 48 seeds instead of 1: the margin grew too slowly for the next failure.
+Seeds 7000000 to 7000079 confirm that:
+
+| `kMinRateFactor` | Failures of `standby-fails-as-the-source` | Of `port-change-on-narrow-access-link` |
+|---|---|---|
+| 1.6 | 16 | 2 |
+| **2.5** | 2 | 5 |
 
 **Tests.** `ShortSlackEdgeTest.ABacklogLeavesOnlyAsFastAsItsSlotsRequire` and `ASubscriberThatIsCutOffGetsNoMediaUntilItReportsAgain`. With the higher rate, the first one permits 190 packets in 20 ms, and not 140; the independent check of the changed tests (model-run) chose that bound.
 
