@@ -27,8 +27,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is unhealthy; its /health names the cause"
 
+      # A region that is cut off cannot tell that a feed is off air. The gateways of the other regions can.
       - alert: FeedrelayFeedNotFlowing
-        expr: count by (feed) (feedrelay_feed_flowing == 0 unless on (feed) feedrelay_feed_off_air == 1)
+        expr: >
+          count by (feed) (
+            feedrelay_feed_flowing == 0
+            unless on (feed) (feedrelay_feed_off_air == 1 or feedrelay_network_feed_off_air == 1)
+          )
         for: 15s
         labels: { severity: critical }
         annotations:

@@ -9,6 +9,7 @@
 #include "archive/deletion_order.h"
 #include "archive/epoch_marks.h"
 #include "base/air_time.h"
+#include "feed/publication_state.h"
 #include "storage/disk_ids.h"
 #include "storage/packet_run.h"
 #include "wire/codec.h"
@@ -85,10 +86,11 @@ struct SaveOffer {
   std::string feed;
   Duration save_lag{};
   std::vector<OfferedEpoch> epochs;  // The current one first.
+  std::optional<UnairedInput> unaired_input{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(send_time, feed, save_lag, epochs);
+    visit(send_time, feed, save_lag, epochs, unaired_input);
   }
 };
 

@@ -8,6 +8,7 @@
 #include "archive/packet_verifier.h"
 #include "archive/replay_embargo.h"
 #include "archive/replica_set.h"
+#include "archive/status.h"
 
 namespace feedrelay {
 
@@ -24,6 +25,7 @@ struct SessionContext {
   const LiveRecorder* recorder = nullptr;
   uint64_t served_packet_count = 0;
   uint64_t refused_request_count = 0;
+  std::map<std::string, OfferedInput> unaired_inputs{};  // By feed.
 };
 
 class ArchiveSession {

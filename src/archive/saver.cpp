@@ -257,6 +257,7 @@ class Saver::State {
     BulkChannel* const channel = archives_[archive_index].link.find_channel();
     if (channel == nullptr || !is_revocation_checked(archives_[archive_index])) return;
     SaveOffer offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
+    if (options_.publication != nullptr) offer.unaired_input = options_.publication->unaired_input;
     std::vector<size_t> fetchers = get_usable_archives(now);
     if (fetchers.size() > kRequiredCopies) fetchers.resize(kRequiredCopies);
     if (now < trust_time_ || (fetchers.size() == kRequiredCopies && std::ranges::count(fetchers, archive_index) == 0)) {

@@ -113,7 +113,11 @@ Result<> RelayHost::run(RelayHooks hooks) {
         tuners_.emplace_back(relay_, index, workers_->get_loop(index), workers_->get_network(index), setup_.node.role);
     monitor_.add_worker(
         workers_->get_loop(index), workers_->get_network(index),
-        [this, index](Instant now) { return relay_.get_status(now, index); },
+        [this, index](Instant now) {
+          NodeStatus status = relay_.get_status(now, index);
+          if (index == 0 && hooks_.list_publishers) status.publishers = hooks_.list_publishers(now);
+          return status;
+        },
         [&tuner](const NodeSample& sample) { tuner.apply_sample(sample); });
   }
   telemetry_.get_records().start(control_loop_, monitor_, hooks_.record_directory, setup_.credentials);
@@ -151,6 +155,7 @@ void RelayHost::write_status(StatusReport& report) {
   root.add_flag("config_current", "Whether the last reload of the configuration succeeded.", is_config_current_);
   if (is_draining) report.add_problem("the node is draining");
   monitor_.write_status(report);
+  if (setup_.node.role == Role::kGateway) monitor_.write_off_air_feeds(root.add_section("network"));
   telemetry_.get_records().write_status(report);
   if (hooks_.write_status) hooks_.write_status(report);
 }

@@ -44,12 +44,26 @@ struct StampedEpoch {
   uint64_t input_run = 0;   // Epochs with the same number have consecutive parts of the input.
 };
 
+// The input of a publisher that no ingest accepts. Archives pass it to the gateways, for the delivery records.
+struct UnairedInput {
+  uint64_t run_id = 0;
+  Instant first_packet_time;
+  Instant last_packet_time;
+  std::optional<Instant> end_time;  // When the publisher declared the feed off air.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(run_id, first_packet_time, last_packet_time, end_time);
+  }
+};
+
 // Both add samples to `clock`. Only the Publisher writes the rest.
 struct PublicationState {
   uint64_t monotonic_clock_id = 0;  // Equal in processes whose monotonic clocks are comparable. Zero if unknown.
   ReferenceClock clock;
   EpochRecords epochs;
   std::optional<StampedEpoch> stamped_epoch;
+  std::optional<UnairedInput> unaired_input;
   // The tentative epoch whose input still waits for its sequence numbers. Only a later publisher saves that.
   std::optional<EpochId> waiting_epoch;
   // Until this is set no packet leaves the host, and afterwards no timestamp_correction changes.

@@ -155,6 +155,12 @@ void NodeMonitor::set_off_air_feeds(std::set<std::string> feeds) {
   off_air_feeds_ = std::move(feeds);
 }
 
+void NodeMonitor::write_off_air_feeds(const StatusSection& section) const {
+  const std::lock_guard lock(off_air_mutex_);
+  for (const std::string& feed : off_air_feeds_)
+    section.add_item("feed", feed).add_flag("off_air", "Set while this gateway knows that the feed is off air.", true);
+}
+
 void NodeMonitor::write_status(StatusReport& report) const {
   const NodeSample sample = get_sample();
   write_node_sample(report.get_root(), sample);

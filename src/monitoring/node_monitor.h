@@ -52,6 +52,8 @@ class NodeMonitor {
 
   // These three are callable from any thread.
   void set_off_air_feeds(std::set<std::string> feeds);
+  // Also those that this node does not carry.
+  void write_off_air_feeds(const StatusSection& section) const;
   NodeSample get_sample() const;
   // Adds the feeds, links, counters and problems.
   void write_status(StatusReport& report) const;

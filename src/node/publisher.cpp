@@ -113,6 +113,7 @@ class Publisher::State final : public FeedProvider {
       }
       review_replies(now);
       if (is_accepted_) record_air_time();
+      update_unaired_input(now);
       review_uplinks(now);
       feed_.expire(now);
       deadline = endpoint_.poll(now);
@@ -143,6 +144,7 @@ class Publisher::State final : public FeedProvider {
     if (!request_.is_replaced) request_.final_packet = stamper_.find_last_packet();
     if (const std::optional<LastPacket>& last = request_.final_packet; last && !has_input_failed)
       request_.activity.end_position = StreamPosition{last->position.epoch, last->position.end};
+    update_unaired_input(now);
     send_request();
     review_time_ = kLongAgo;
   }
@@ -226,6 +228,20 @@ class Publisher::State final : public FeedProvider {
     Duration round_trip = Duration::max();
     for (const auto& session : sessions_) round_trip = std::min(round_trip, session->get_min_round_trip());
     if (round_trip != Duration::max()) request_.round_trip = round_trip;
+  }
+
+  // After this timeout, packets miss their slots, and only the archives can tell that the feed is not off air.
+  void update_unaired_input(Instant now) {
+    const Duration timeout = std::max(kUnreachableTimeout, stamper_.get_delay());
+    const PublisherActivity& activity = request_.activity;
+    std::optional<UnairedInput>& input = stamper_.get_publication().unaired_input;
+    const bool is_overdue = now - std::max(request_.acceptance_time, environment_.start_time) > timeout;
+    const bool is_refused = verdict_ && verdict_->is_final_refusal();
+    if (!is_overdue || is_refused || standby_ || !activity.first_packet_time || !activity.last_packet_time)
+      return input.reset();
+    // Without an acceptance there is no term, whose ID would name the run.
+    const uint64_t run_id = activity.run_id != 0 ? activity.run_id : mix_bits(environment_.seed);
+    input = UnairedInput{run_id, *activity.first_packet_time, *activity.last_packet_time, activity.end_time};
   }
 
   void start_term(Instant now, uint64_t number) {

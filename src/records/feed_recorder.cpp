@@ -135,6 +135,18 @@ PublisherState FeedRecorder::record_inputs(const ClockReading& time, const std::
   return state;
 }
 
+std::map<uint32_t, std::vector<FeedInput>> FeedRecorder::collect_archive_inputs(Instant now,
+                                                                                const NetworkConfig& config) const {
+  std::map<uint32_t, std::vector<FeedInput>> inputs;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kArchive || !ingests_.contains(node.name)) continue;
+    for (const auto& [key, heard] : ingests_.at(node.name).inputs) {
+      if (now - heard.heard_time <= kNodeTimeout) inputs[key.first].push_back(heard.input);
+    }
+  }
+  return inputs;
+}
+
 std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockReading& time,
                                                                     const NetworkConfig& config,
                                                                     const ConfigTimes& config_times,
@@ -165,12 +177,21 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
     }
   }
 
+  std::map<uint32_t, std::vector<FeedInput>> archive_inputs = collect_archive_inputs(time.now, config);
   std::map<std::string, Condition> conditions;
   for (const FeedConfig& feed : config.feeds) {
     const auto venue = venue_times.find(feed.venue);
     if (venue == venue_times.end()) continue;
     if (time.now - venue->second > venue_timeout) unreachable_times_[feed.venue] = time.now;
-    const std::vector<FeedInput>& feed_inputs = inputs[{feed.venue, hash_feed_name(feed.name)}];
+    const uint32_t feed_hash = hash_feed_name(feed.name);
+    std::vector<FeedInput>& feed_inputs = inputs[{feed.venue, feed_hash}];
+    // A publisher that reaches only the archives neither starts nor ends a feed that another one airs.
+    const auto is_on_air = [](const FeedInput& input) { return input.state >= PublisherState::kEncoderSilent; };
+    Instant& publisher_time = histories_[feed.name].publisher_time;
+    if (std::ranges::any_of(feed_inputs, is_on_air)) publisher_time = time.now;
+    std::ranges::copy_if(archive_inputs[feed_hash], std::back_inserter(feed_inputs), [&](const FeedInput& input) {
+      return std::max(input.activity.last_packet_time, input.activity.end_time) > publisher_time;
+    });
     record_unheard_start(time, feed, feed_inputs, config.delay);
     const PublisherState state = record_inputs(time, feed.name, feed_inputs);
     const History& history = histories_[feed.name];
@@ -184,7 +205,8 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
       conditions[feed.name] = {state == PublisherState::kSending ? EventKind::kNone : failure, time.wall_time};
     } else if (const Instant start = std::max(feed_time, ingest_times.at(feed.venue));
                time.now - start > kNodeTimeout) {
-      conditions[feed.name] = {EventKind::kVenueUnreachable, time.to_wall_time(std::max(venue->second, start))};
+      const WallTime silence_start = time.to_wall_time(std::max(venue->second, start));
+      conditions[feed.name] = {EventKind::kVenueUnreachable, std::max(silence_start, history.off_air_end)};
     } else {
       conditions[feed.name] = {.is_unknown = true};
     }

@@ -48,12 +48,15 @@ class FeedRecorder {
     bool has_off_air_ended = false;       // The record with off_air_end is final.
     std::optional<Record> on_air_record;  // This gateway's own, of the publisher `run_id`.
     uint64_t run_id = 0;
+    Instant publisher_time = kLongAgo;  // When an ingest last had a publisher that had sent packets.
 
     bool is_off_air() const;
     // Up to when the current break is recorded, or zero.
     WallTime get_break_end() const;
   };
 
+  // By feed hash.
+  std::map<uint32_t, std::vector<FeedInput>> collect_archive_inputs(Instant now, const NetworkConfig& config) const;
   void note_record(const Record& record);
   void record_packets(const ClockReading& time, const std::string& feed, const PublisherActivity& activity);
   void record_unheard_start(const ClockReading& time, const FeedConfig& feed, const std::vector<FeedInput>& inputs,
@@ -65,7 +68,7 @@ class FeedRecorder {
   Ledger& ledger_;
   EventWriter& writer_;
   std::string region_;
-  std::map<std::string, Ingest> ingests_;
+  std::map<std::string, Ingest> ingests_;  // And archives.
   std::map<std::string, History> histories_;
   std::map<std::string, Instant> unreachable_times_;  // By venue: when none of its ingests was last heard.
   Instant review_time_ = kLongAgo;

@@ -77,12 +77,8 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
     const bool publishes_all = has_event(EventKind::kNodeUnreachable, peer) ||
                                has_event(EventKind::kPathDown, get_link_name(peer, find_leader(time.now).name));
     if (!is_stale) subscriptions_.receive_batch(time, *config_, peer, *batch, publishes_all);
-  } else if (const auto inputs = decode_message<FeedInputs>(message); inputs && is_local && !is_stale) {
-    const bool is_direct = inputs->ingest == peer;
-    if (!is_direct && (sender.role != Role::kGateway || !nodes_.contains(inputs->ingest))) return;
-    events_.receive_inputs(time.now, *inputs);
-    const NodeConfig& leader = find_leader(time.now);
-    if (is_direct && leader.name != self_.name) send_(leader.name, Buffer(message.begin(), message.end()));
+  } else if (const auto inputs = decode_message<FeedInputs>(message); inputs && !is_stale) {
+    receive_inputs(time.now, sender, *inputs);
   } else if (auto heartbeat = decode_message<Heartbeat>(message); heartbeat && is_local) {
     if (sender.role == Role::kEdge && !is_stale) relay_heartbeat({peer, *heartbeat});
     receive_heartbeat(time.now, sender, std::move(*heartbeat));
@@ -97,6 +93,22 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
   } else if (const auto feeds = decode_message<OffAirFeeds>(message); feeds && sender.role == Role::kGateway) {
     off_air_hashes_ = {feeds->feed_hashes.begin(), feeds->feed_hashes.end()};
     off_air_time_ = time.now;
+  }
+}
+
+void RecordKeeper::receive_inputs(Instant now, const NodeConfig& sender, const FeedInputs& inputs) {
+  const auto origin = nodes_.find(inputs.ingest);
+  const bool is_direct = inputs.ingest == sender.name;
+  if (origin == nodes_.end() || (!is_direct && sender.role != Role::kGateway)) return;
+  const bool is_from_archive = origin->second->role == Role::kArchive;
+  if (sender.region != self_.region && !is_from_archive) return;
+  events_.receive_inputs(now, inputs);
+  if (!is_direct) return;
+  if (const NodeConfig& leader = find_leader(now); leader.name != self_.name)
+    send_(leader.name, encode_message(inputs));
+  if (!is_from_archive) return;
+  for (const NodeConfig& node : config_->nodes) {
+    if (node.role == Role::kGateway && node.region != self_.region) send_(node.name, encode_message(inputs));
   }
 }
 
@@ -174,7 +186,7 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
     heartbeat_time_ = time.now;
     send_to_gateways(encode_heartbeat(time.now));
   }
-  if (self_.role == Role::kIngest) send_inputs(time.now, publishers);
+  if (self_.role == Role::kIngest || !publishers.empty()) send_inputs(time.now, publishers);
   request_changes(time);
   ledger_.limit_client_share(kMaxRecordCount);
   ledger_.expire(time.wall_time - kMaxRecordAge, kMaxRecordCount);
@@ -339,9 +351,16 @@ Instant RecordKeeper::get_synchronized_time() const {
 std::set<std::string> RecordKeeper::find_off_air_feeds(Instant now) const {
   std::set<std::string> feeds;
   if (self_.role == Role::kGateway) {
+    if (events_.is_isolated(now)) return feeds;
+    // An event of an unreachable region stays open here when its feed goes on air.
+    std::set<std::string_view> reachable_regions;
+    for (const auto& [region, gateways] : gateways_) {
+      if (!has_event(EventKind::kRegionUnreachable, region)) reachable_regions.insert(region);
+    }
     for (const auto& [series, record] : ledger_.get_current_records()) {
       if (!record->is_event()) break;
-      if (record->event == EventKind::kOffAir) feeds.insert(record->subject);
+      if (record->event == EventKind::kOffAir && reachable_regions.contains(record->region))
+        feeds.insert(record->subject);
     }
   } else if (now - off_air_time_ <= 2 * kNodeTimeout) {
     for (const FeedConfig& feed : config_->feeds) {

@@ -40,6 +40,7 @@ class RecordKeeper {
   bool is_current(Instant now) const;
   // When this node last had all records of a peer in its region.
   Instant get_synchronized_time() const;
+  // Omits the feeds of which this node has no current records.
   std::set<std::string> find_off_air_feeds(Instant now) const;
 
  private:
@@ -53,6 +54,7 @@ class RecordKeeper {
   void send_to_gateways(const Buffer& message);
   void send_inputs(Instant now, const std::vector<PublisherStatus>& publishers);
   std::vector<uint32_t> list_source_regions(Instant now) const;
+  void receive_inputs(Instant now, const NodeConfig& sender, const FeedInputs& inputs);
   void receive_heartbeat(Instant now, const NodeConfig& sender, Heartbeat heartbeat);
   void request_changes(const ClockReading& time);
   bool has_caught_up(Instant now) const;

@@ -45,7 +45,9 @@ struct FeedInput {
   }
 };
 
-// From an ingest to the gateways of its region, which pass it on to their leader.
+// From an ingest to the gateways of its region, which pass it on to their leader. An archive sends it for the
+// publishers that reach no ingest, with its own name as `ingest`, and its gateways also pass that on to all other
+// regions.
 struct FeedInputs {
   static constexpr uint8_t kType = kFirstRecordMessageType + 5;
   static constexpr size_t kMaxInputCount = 18;  // These fit a datagram. Further ones follow in other messages.

@@ -35,6 +35,18 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 4m, exp_samples: [] }
 
+  - name: a region that is cut off lacks a feed only once that is on air
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_feed_flowing{instance="edge", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_feed_off_air{instance="edge", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_network_feed_off_air{instance="gateway", feed="match"}', values: 1x8 stale }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 2m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="FeedrelayFeedNotFlowing"}', value: 1 }]
+
   - name: a feed that is off air hides no other problem of its subscriber
     interval: 15s
     input_series:

@@ -133,8 +133,11 @@ class DeliveryRecordsTest : public testing::Test {
       for (const Message& message : std::exchange(messages_, {})) deliver_message(message);
       if (now_.time_since_epoch() % RecordKeeper::kReviewInterval != 0s) continue;
       for (auto& [name, keeper] : keepers_)
-        keeper.review(get_time(), name == "a-ingest" ? update_publishers() : std::vector<PublisherStatus>{}, false,
-                      links_[name]);
+        keeper.review(get_time(),
+                      name == "a-ingest"    ? update_publishers()
+                      : name == "c-archive" ? archive_publishers_
+                                            : std::vector<PublisherStatus>{},
+                      false, links_[name]);
       for (const std::string& outage : list_outages()) seen_outages_.insert(outage);
     }
   }
@@ -172,6 +175,7 @@ class DeliveryRecordsTest : public testing::Test {
   std::vector<Message> messages_;
   double loss_fraction_ = 0;
   std::function<bool(const std::string&, const std::string&)> is_cut_ = [](auto&, auto&) { return false; };
+  std::vector<PublisherStatus> archive_publishers_;  // Of the extra node c-archive.
   std::set<std::string> seen_outages_;
   size_t backbone_bytes_ = 0;
 };

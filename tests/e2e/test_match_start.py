@@ -1,0 +1,38 @@
+"""A match that starts during a fault is an outage, and a feed without a match is none."""
+
+import threading
+import time
+
+from live_feed import LiveFeed
+from local_network import LocalNetwork, wait_until
+from test_feed_end import wait_for_feed_state, wait_for_view
+
+
+def find_gateway(network: LocalNetwork, region: str) -> str:
+    nodes = network.get_nodes()
+    return next(name for name in nodes if nodes[name]["role"] == "gateway" and nodes[name]["region"] == region)
+
+
+def test_a_publisher_that_reaches_only_the_archives_is_an_outage(network: LocalNetwork, live_feed: LiveFeed) -> None:
+    network.start_nodes(*(name for name, node in network.get_nodes().items() if node["role"] != "ingest"))
+    live_feed.start_subscriber()
+    options = ["--profile", network.grant_profile("venue", "--venue", "stadium"), "--feed", "feed-0"]
+    options += ["--input", f"udp://{network.host}:{live_feed.input_port}", "--spool-dir", network.directory / "spool"]
+    network.start_process("publisher", "publish", *options)
+    time.sleep(4)
+    wait_for_feed_state(network, "off_air")
+
+    threading.Thread(target=live_feed.send_packets, daemon=True).start()
+    wait_for_feed_state(network, "venue_unreachable")
+    wait_for_view(network, lambda view: view["problems"][0].get("cause") == "venue", "the holder has a venue gap")
+    live_feed.is_silent = True
+    time.sleep(2)
+    assert network.stop_process("publisher") == 0
+    wait_for_feed_state(network, "off_air")
+
+
+def test_a_gateway_exports_that_an_unrequested_feed_is_off_air(network: LocalNetwork) -> None:
+    network.start_nodes(*(name for name, node in network.get_nodes().items() if node["role"] != "archive"))
+    gateway = find_gateway(network, "west")
+    sample = 'feedrelay_network_feed_off_air{feed="feed-0"} 1'
+    wait_until(lambda: sample in network.fetch_admin_page(gateway, "/metrics"), f"{gateway} exports {sample}")
