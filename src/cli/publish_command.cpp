@@ -51,7 +51,7 @@ ExitStatus run_publish(const PublishArguments& arguments) {
   }
 
   PublishSession session(*setup, *inputs, **live_network, arguments.is_standby);
-  if (const Result<> opened = session.open_inputs(); !opened) return report_setup_failure(opened.error());
+  if (const Result<>& opened = session.get_open_result(); !opened) return report_setup_failure(opened.error());
   if (!setup->profile.archives.empty()) {
     const Result<> started = session.start_saving(**bulk_network, arguments.spool_directory,
                                                   static_cast<uint64_t>(arguments.spool_gigabytes * 1e9));

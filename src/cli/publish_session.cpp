@@ -73,6 +73,10 @@ PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, Cli
                                bool starts_as_standby)
     : setup_(setup),
       network_(network.get_udp_network()),
+      inputs_(std::move(inputs), setup.events,
+              {[this](Instant now, const Result<>& result) { handle_input_end(now, result); },
+               [this](Instant now, size_t size) { reject_oversized_packet(now, size); }}),
+      open_result_(inputs_.open_inputs(loop_)),
       publisher_(network.create_environment(setup.credentials),
                  {.feed = setup.feed,
                   .ingests = setup.profile.ingests,
@@ -85,10 +89,7 @@ PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, Cli
                   .on_tentative_packet = std::bind_front(&PublishSession::write_tentative_packet, this),
                   .get_input_delay = [this] { return inputs_.get_receive_delay(); }}),
       input_start_timer_(loop_, [this](Instant) { return start_unaccepted_input(); }),
-      drain_timer_(loop_, [this](Instant now) { return check_drain(now); }),
-      inputs_(std::move(inputs), setup.events,
-              {[this](Instant now, const Result<>& result) { handle_input_end(now, result); },
-               [this](Instant now, size_t size) { reject_oversized_packet(now, size); }}) {}
+      drain_timer_(loop_, [this](Instant now) { return check_drain(now); }) {}
 
 Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesystem::path& spool_root,
                                       uint64_t max_spool_bytes) {
@@ -234,6 +235,7 @@ void PublishSession::handle_signal(Instant now, int signal_number) {
 
 void PublishSession::end_input(Instant end_time) {
   if (!end_time_) end_time_ = end_time;
+  publisher_.announce_stop();
   drain_timer_.set_deadline(kLongAgo);
 }
 

@@ -18,8 +18,9 @@ class PublishSession {
  public:
   PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network, bool starts_as_standby);
 
-  // Both precede run. The saver needs a network of its own.
-  Result<> open_inputs() { return inputs_.open_inputs(loop_); }
+  // Of opening the inputs. After an error, call nothing else.
+  const Result<>& get_open_result() const { return open_result_; }
+  // Precedes run. The saver needs a network of its own.
   Result<> start_saving(ClientNetwork& network, const std::filesystem::path& spool_root, uint64_t max_spool_bytes);
   // Returns once the input has ended or a signal has arrived, and what was published is delivered and saved.
   ExitStatus run();
@@ -56,6 +57,8 @@ class PublishSession {
   ClientSetup& setup_;
   UdpNetwork& network_;
   EventLoop loop_;
+  InputGroup inputs_;
+  const Result<> open_result_;  // Before `publisher_`, whose timeouts must not include the wait for a port.
   const std::shared_ptr<PublicationState> publication_ = std::make_shared<PublicationState>();
   Publisher publisher_;
   Timer input_start_timer_;
@@ -77,7 +80,6 @@ class PublishSession {
   Instant next_rejection_log_time_ = kLongAgo;
   Result<> input_result_;
   Timer drain_timer_;
-  InputGroup inputs_;
 };
 
 }  // namespace feedrelay

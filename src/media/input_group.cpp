@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "media/rtp_reorder_buffer.h"
+#include "runtime/clock.h"
 
 namespace feedrelay {
 namespace {
@@ -13,6 +15,9 @@ constexpr Duration kTsReportInterval = 5s;
 constexpr Duration kStallCheckInterval = 20ms;
 // A library holds a packet longer if it has travelled faster than the first one of its connection.
 constexpr Duration kReceiveDelayMargin = 100ms;
+// A stopped publisher keeps its ports for its receive delay.
+constexpr Duration kPortTimeout = 10s;
+constexpr Duration kPortRetryInterval = 20ms;
 
 Result<> check_options(const InputGroupOptions& options) {
   const std::vector<Url>& urls = options.urls;
@@ -23,6 +28,17 @@ Result<> check_options(const InputGroupOptions& options) {
   if (options.mode == InputMode::kMerge && rtp_count != RtpMerger::kLegCount)
     return make_error("--input-mode merge needs two rtp:// inputs, and has {}", rtp_count);
   return {};
+}
+
+Result<std::unique_ptr<Input>> open_input_with_retries(const Url& url, EventLoop& loop, InputListener& listener) {
+  const Instant deadline = read_monotonic_clock() + kPortTimeout;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Result<std::unique_ptr<Input>> input = open_input(url, loop, listener);
+    if (input || !input.error().message.ends_with(describe_errno(EADDRINUSE)) || read_monotonic_clock() >= deadline)
+      return input;
+    if (is_first_attempt) spdlog::warn("{}; retrying for {} s", input.error().message, kPortTimeout / 1s);
+    std::this_thread::sleep_for(kPortRetryInterval);
+  }
 }
 
 const char* get_reason_name(SwitchReason reason) {
@@ -49,7 +65,7 @@ Result<> InputGroup::open_inputs(EventLoop& loop) {
   if (Result<> checked = check_options(options_); !checked) return checked;
   for (const Url& url : options_.urls) {
     Member& member = members_.emplace_back(*this, members_.size());
-    Result<std::unique_ptr<Input>> input = open_input(url, loop, member);
+    Result<std::unique_ptr<Input>> input = open_input_with_retries(url, loop, member);
     if (!input) return tl::unexpected(input.error().add_context("--input " + url.to_string()));
     member.input = std::move(*input);
     if (options_.urls.size() > 1) member.input->allow_restart();

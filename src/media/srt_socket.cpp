@@ -29,7 +29,8 @@ Result<> bind_srt_socket(SRTSOCKET socket, const SocketAddress& address) {
   const NativeAddress local = NativeAddress::from_address(address);
   if (srt_bind(socket, &local.generic, static_cast<int>(local.get_size())) == 0) return {};
   srt_getlasterror(&errno);
-  if (errno == EADDRNOTAVAIL) return make_system_error("cannot bind SRT address " + address.to_string());
+  if (errno == EADDRNOTAVAIL || errno == EADDRINUSE)
+    return make_system_error("cannot bind SRT address " + address.to_string());
   return make_error("cannot bind SRT address {}: {}", address.to_string(), srt_getlasterror_str());
 }
 

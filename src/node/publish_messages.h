@@ -103,6 +103,7 @@ struct ActivePublisher {
   std::optional<FirstPacket> first_packet;
   std::optional<EpochCut> cut;
   LoopStatus loop_status;
+  bool is_stopping = false;
 
   bool is_newer_than(const ActivePublisher& other) const {
     return term.publisher_id == other.term.publisher_id ? request_time > other.request_time : term.outranks(other.term);
@@ -117,7 +118,7 @@ struct ActivePublisher {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, is_finished,
-          first_packet, loop_status);
+          first_packet, loop_status, is_stopping);
     if (is_takeover) visit(cut);
   }
 };
@@ -234,6 +235,7 @@ struct PublishRequest {
   std::optional<InputProbes> probes;
   LoopStatus loop_status;
   std::optional<EpochCut> cut;  // Of `epoch`. It is sent only with `is_takeover`.
+  bool is_stopping = false;  // It publishes only what its input has received, so a successor waits and is not refused.
 
   bool has_epoch(EpochId id) const {
     return id == epoch || id == previous_epoch || std::ranges::count(earlier_epochs, id) > 0;
@@ -252,7 +254,8 @@ struct PublishRequest {
   void visit_fields(Visitor& visit) {
     visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
           replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity, first_packet,
-          confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probes, loop_status);
+          confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probes, loop_status,
+          is_stopping);
     if (is_takeover) visit(cut);
   }
 };

@@ -131,6 +131,11 @@ class Publisher::State final : public FeedProvider {
                         ? *end_time + kEndAcknowledgementTimeout
                         : kLongAgo);
   }
+  void announce_stop() {
+    request_.is_stopping = true;
+    send_request();
+    review_time_ = kLongAgo;
+  }
   void finish(Instant now, bool has_input_failed) {
     if (awaits_numbering_) start_numbering(now);
     if (awaits_handover_) complete_handover(now);
@@ -679,6 +684,7 @@ WallTime Publisher::get_timestamp(Instant arrival_time) const {
 Duration Publisher::get_delay() const { return state_->get_stamper().get_delay(); }
 DataRate Publisher::get_bitrate() const { return state_->get_stamper().get_feed().get_parameters().bitrate; }
 bool Publisher::has_paced_input() const { return state_->get_stamper().has_paced_input(); }
+void Publisher::announce_stop() { state_->announce_stop(); }
 void Publisher::finish(Instant now, bool has_input_failed) { state_->finish(now, has_input_failed); }
 Instant Publisher::get_drain_time() const { return state_->get_drain_time(); }
 void Publisher::close() { state_->close(); }

@@ -67,6 +67,8 @@ class Publisher final : public Node {
   DataRate get_bitrate() const;
   // True while input waits, because it has arrived earlier than at the previous publisher. Call finish only afterwards.
   bool has_paced_input() const;
+  // Announces that finish follows shortly. A successor is then queued instead of refused.
+  void announce_stop();
   // Announces that no packet follows, so that a successor is accepted at once. Repairs go on. The feed goes off air,
   // unless `has_input_failed`: that is an outage.
   void finish(Instant now, bool has_input_failed = false);

@@ -302,17 +302,18 @@ bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) co
 
 std::optional<Verdict> PublisherGate::check_rivals(Instant now, const Session& session) const {
   const PublishRequest& request = session.request;
-  const auto check_rival = [&](const Term& term, EpochId epoch, Instant heard_time,
-                               Duration allowance) -> std::optional<Verdict> {
+  const auto check_rival = [&](const Term& term, EpochId epoch, Instant heard_time, Duration allowance,
+                               bool is_stopping) -> std::optional<Verdict> {
     if (request.is_from(term, epoch) || request.displaces(term, epoch) || now - heard_time >= kPublisherTimeout)
       return {};
     const bool is_alive = heard_time > session.first_request_time + allowance;
-    return Verdict{is_alive ? Decision::kRefused : Decision::kQueued, "feed_in_use"};
+    return Verdict{is_alive && !is_stopping ? Decision::kRefused : Decision::kQueued, "feed_in_use"};
   };
   if (const Session* incumbent = find_publisher(request.feed)) {
     if (incumbent->is_finished()) return {};
-    if (auto verdict = check_rival(incumbent->request.term, incumbent->request.epoch,
-                                   incumbent->link->get_last_heard_time(), kInFlightAllowance))
+    if (auto verdict =
+            check_rival(incumbent->request.term, incumbent->request.epoch, incumbent->link->get_last_heard_time(),
+                        kInFlightAllowance, incumbent->request.is_stopping))
       return verdict;
   }
   const std::optional<ActivePublisher> active = views_.get_view(now, request.feed).active;
@@ -321,7 +322,7 @@ std::optional<Verdict> PublisherGate::check_rivals(Instant now, const Session& s
   if (departure != departures_.end() && departure->second.is_orderly &&
       active->heard_time < departure->second.time + kInFlightAllowance)
     return {};
-  return check_rival(active->term, active->epoch, active->heard_time, kReportAllowance);
+  return check_rival(active->term, active->epoch, active->heard_time, kReportAllowance, active->is_stopping);
 }
 
 void PublisherGate::remove_standby(const Session& session) {

@@ -37,7 +37,8 @@ void PublisherViews::record_active(Instant now, const PublishRequest& request, I
       .is_finished = request.final_packet.has_value(),
       .first_packet = request.first_packet,
       .cut = request.cut,
-      .loop_status = request.loop_status};
+      .loop_status = request.loop_status,
+      .is_stopping = request.is_stopping};
   active.convert_times(request.send_time, now);
   active.heard_time = std::max(active.heard_time, acceptance_time);
   FeedViews& views = feeds_[request.feed];

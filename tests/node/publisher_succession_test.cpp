@@ -48,6 +48,19 @@ TEST_F(SuccessionTest, ARivalAtAnotherIngestIsRefused) {
   expect_whole_stream();
 }
 
+TEST_F(SuccessionTest, ASuccessorAtAnotherIngestWaitsForAStoppingPublisher) {
+  cut_links_ = {{kMain, kIngest1}, {kStandby, kIngest0}};
+  encode_for(2s);
+  main_.publisher->announce_stop();
+  start_publisher(spare_);
+  encode_for(8s);
+  EXPECT_EQ(spare_.verdict.decision, Decision::kQueued);
+  finish_publisher(main_);
+  encode_for(2s);
+  EXPECT_EQ(spare_.verdict.decision, Decision::kAccepted);
+  expect_whole_stream();
+}
+
 TEST_F(SuccessionTest, ANewcomerAtARestartedIngestDoesNotDisplaceThePublisher) {
   encode_for(2s);
   cut_links_ = {{kMain, kIngest1}, {kStandby, kIngest0}, {kGateway, kIngest1}};
