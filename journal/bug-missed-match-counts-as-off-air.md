@@ -20,7 +20,7 @@
 
 **Cause.** Gateways learned of packets only from ingests.
 
-**Fix.** A publisher that has input, is no standby, and has had no acceptance for one delay puts the times of its first packet, last
+**Fix.** A publisher that is no standby, and has had input but no acceptance for one delay, puts the times of its first packet, last
 packet and end into its offers. Archives of any region pass them to the gateways, which record them like those of a lost publisher,
 unless an ingest has had a publisher on air since.
 

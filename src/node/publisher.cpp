@@ -240,10 +240,10 @@ class Publisher::State final : public FeedProvider {
     const Duration timeout = std::max(kUnreachableTimeout, stamper_.get_delay());
     const PublisherActivity& activity = request_.activity;
     std::optional<UnairedInput>& input = stamper_.get_publication().unaired_input;
-    const bool is_overdue = now - std::max(request_.acceptance_time, environment_.start_time) > timeout;
+    const bool is_overdue = activity.first_packet_time && activity.last_packet_time &&
+                            now - std::max(request_.acceptance_time, *activity.first_packet_time) > timeout;
     const bool is_refused = verdict_ && verdict_->is_final_refusal();
-    if (!is_overdue || is_refused || standby_ || !activity.first_packet_time || !activity.last_packet_time)
-      return input.reset();
+    if (!is_overdue || is_refused || standby_) return input.reset();
     // Without an acceptance there is no term, whose ID would name the run.
     const uint64_t run_id = activity.run_id != 0 ? activity.run_id : mix_bits(environment_.seed);
     input = UnairedInput{run_id, *activity.first_packet_time, *activity.last_packet_time, activity.end_time};
