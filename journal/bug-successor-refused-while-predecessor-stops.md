@@ -11,7 +11,7 @@ its port, and its ingests took it for a publisher that continues.
 **Fix.** A refusal is final only if its cause is. A publisher announces at once that it stops, and ingests queue its successor.
 An input whose port is in use is opened again for up to 10 s, before the publisher's timeouts start.
 
-**Tests.** `tests/e2e/test_successor.py`, `SuccessionTest.ASuccessorAtAnotherIngestWaitsForAStoppingPublisher`.
+**Tests.** `tests/e2e/test_successor.py`, `StoppingPublisherTest`.
 
 **Cost.** A port that stays in use is logged at once, but ends `publish` only after 10 s. With a longer receive delay than that,
 a successor on the same port still has to start after its predecessor's exit.

@@ -155,7 +155,8 @@ void RelayHost::write_status(StatusReport& report) {
   root.add_flag("config_current", "Whether the last reload of the configuration succeeded.", is_config_current_);
   if (is_draining) report.add_problem("the node is draining");
   monitor_.write_status(report);
-  if (setup_.node.role == Role::kGateway) monitor_.write_off_air_feeds(root.add_section("network"));
+  if (setup_.node.role == Role::kGateway)
+    monitor_.write_off_air_feeds(*telemetry_.get_config(), root.add_section("network"));
   telemetry_.get_records().write_status(report);
   if (hooks_.write_status) hooks_.write_status(report);
 }

@@ -47,6 +47,11 @@ void TelemetryService::set_config(std::shared_ptr<const NetworkConfig> config) {
   records_.set_config(config_);
 }
 
+std::shared_ptr<const NetworkConfig> TelemetryService::get_config() {
+  const std::lock_guard lock(mutex_);
+  return config_;
+}
+
 std::string TelemetryService::format_network_view() {
   const DeliveryView delivery = records_.create_view();
   const std::lock_guard lock(mutex_);

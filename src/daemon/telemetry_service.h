@@ -20,6 +20,8 @@ class TelemetryService {
                    EventLoop& control_loop, std::function<NodeSummary()> summarize);
 
   void set_config(std::shared_ptr<const NetworkConfig> config);
+  // Callable from any thread.
+  std::shared_ptr<const NetworkConfig> get_config();
   // Returns the latest view as JSON, and requests the next. Callable from any thread.
   std::string format_network_view();
   RecordService& get_records() { return records_; }

@@ -155,10 +155,13 @@ void NodeMonitor::set_off_air_feeds(std::set<std::string> feeds) {
   off_air_feeds_ = std::move(feeds);
 }
 
-void NodeMonitor::write_off_air_feeds(const StatusSection& section) const {
+void NodeMonitor::write_off_air_feeds(const NetworkConfig& config, const StatusSection& section) const {
   const std::lock_guard lock(off_air_mutex_);
-  for (const std::string& feed : off_air_feeds_)
-    section.add_item("feed", feed).add_flag("off_air", "Set while this gateway knows that the feed is off air.", true);
+  for (const FeedConfig& feed : config.feeds) {
+    section.add_item("feed", feed.name)
+        .add_flag("off_air", "Whether this gateway knows that the feed is off air.",
+                  off_air_feeds_.contains(feed.name));
+  }
 }
 
 void NodeMonitor::write_status(StatusReport& report) const {

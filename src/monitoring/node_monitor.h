@@ -11,6 +11,7 @@
 
 #include "monitoring/status_report.h"
 #include "node/status.h"
+#include "routing/network_config.h"
 #include "runtime/sampler.h"
 #include "runtime/udp_network.h"
 
@@ -52,8 +53,8 @@ class NodeMonitor {
 
   // These three are callable from any thread.
   void set_off_air_feeds(std::set<std::string> feeds);
-  // Also those that this node does not carry.
-  void write_off_air_feeds(const StatusSection& section) const;
+  // A flag for each feed of `config`, also for those that this node does not carry.
+  void write_off_air_feeds(const NetworkConfig& config, const StatusSection& section) const;
   NodeSample get_sample() const;
   // Adds the feeds, links, counters and problems.
   void write_status(StatusReport& report) const;

@@ -1,0 +1,13 @@
+# Open: a handover between publishers without a common ingest repeats packets
+
+**Found by** a unit test for [the refused successor](bug-successor-refused-while-predecessor-stops.md). It does not depend on that
+fix, and has been seen only in virtual time.
+
+**Symptom.** Each publisher reaches a different ingest, and the successor has input before its predecessor finishes. Subscribers got
+25 ms of payloads twice, and in most runs a reported gap of 2 to 15 packets. With a common ingest, the handover is exact.
+
+**Likely cause.** The successor's ingest learns that the predecessor has finished, but not its final packet.
+
+**Attempt.** None yet.
+
+**Test.** `StoppingPublisherTest.ASuccessorAtAnotherIngestWaits` has the expected failure.
