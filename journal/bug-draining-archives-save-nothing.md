@@ -1,14 +1,12 @@
-# Two draining archives saved nothing while all others were down
+# Open: two draining archives save nothing while all others are down
 
-**Found by** the independent storage test (model-run). It was a regression of [waiting for an archive that remains](bug-drain-with-unreachable-successors.md).
+**Found by** the independent storage test (model-run). It is a cost of [waiting for an archive that remains](bug-drain-with-unreachable-successors.md).
 
-**Symptom.** 236 of 1,509 packets were saved, none after the fault. Now all are, within 2.8 s.
+**Symptom.** 236 of 1,509 packets were saved, none after the fault. The rest stay in the spool.
 
-**Cause.** The wait had no end. Its purpose is that the guide's check never passes while only draining archives hold a saved packet, and that check fails anyway while the others are down.
+**Tried, and undone** (`911ede2`). Draining archives saved alone after 2 s without another one, and the others were not caught up until they held those packets. All were saved within 2.8 s.
+But the independent check of it (model-run) cut off the new archives after the guide's check had passed, and then removed the draining ones. That lost about 490 saved packets.
 
-**Fix.** Draining archives wait only while one that remains has answered with a working disk in the last 2 s. Otherwise they say so in their inventories. An archive that remains is not caught up
-while such a peer says so or is silent for 2 s, and afterwards until it has fetched what it lacks.
+The guide permits that removal at any time after its check, so copies on draining archives alone cannot count as saved. Late saving is the lesser fault.
 
-**Test.** `DrainWithoutRemainingArchives`.
-
-**Cost.** If all remaining archives fail between the check and the removal, the operator has to repeat the check. While several archives drain, 2 s of silence from one fails the others' `/health`.
+**Test.** `CatchUp.DrainingArchivesSaveWhileAllOthersAreDown` is expected to fail.

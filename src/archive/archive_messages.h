@@ -208,12 +208,10 @@ struct InventoryReply {
   bool is_partial = false;  // The sender has later changes, for the next request.
   bool is_draining = false;
   std::vector<ClockCorrection> clock_corrections;  // All of them, if one has changed after known_version.
-  bool has_unreplicated_packets = false;           // As in ReplicaSet.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining, clock_corrections,
-          has_unreplicated_packets);
+    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining, clock_corrections);
   }
 };
 

@@ -289,8 +289,7 @@ void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request
   channel_.send(InventoryReply{version, store.summarize_changes(request.known_version, version),
                                store.list_orders(request.known_version, version), context_.disk_ids,
                                store.is_writable(now), context_.embargo.get_state(now), version < store.get_version(),
-                               context_.replicas.is_draining(), store.list_clock_corrections(request.known_version),
-                               context_.replicas.has_unreplicated_packets(now)});
+                               context_.replicas.is_draining(), store.list_clock_corrections(request.known_version)});
 }
 
 }  // namespace feedrelay

@@ -14,8 +14,6 @@ constexpr Duration kInventoryInterval = 400ms;
 constexpr Duration kInventoryAging = 1500ms;
 // Longer than a restart. Then the peer's feeds are copied to other archives, if there are any.
 constexpr Duration kLostPeerTimeout = 15s;
-// Several inventories, and short enough that draining archives still save within 5 s when all others fail.
-constexpr Duration kSilentPeerTimeout = 2s;
 // An I/O error may be transient, and another copy of each block that it hides would only fill the disk.
 constexpr Duration kUnreadableRefetchDelay = 5s;
 
@@ -53,10 +51,6 @@ void ReplicaSet::set_config(Instant now, const NetworkConfig& config) {
   }
   for (Peer& removed : peers_) removed.link.close();
   peers_ = std::move(peers);
-  const auto remaining_count =
-      static_cast<size_t>(std::ranges::count_if(peers_, std::bind_front(&ReplicaSet::is_remaining, this))) +
-      (self->is_draining ? 0 : 1);
-  are_several_draining_ = remaining_count > 0 && remaining_count < peers_.size();
   update_placement();
   update_progress(now);
 }
@@ -102,20 +96,15 @@ RangeSet ReplicaSet::Comparison::get_latest_held(const StreamKey& stream) const 
 }
 
 RangeSet ReplicaSet::select_acknowledgeable(const StreamKey& stream, RangeSet packets) const {
-  if (!awaits_remaining_copy_) return packets;
+  const auto is_remaining = [this](const Peer& peer) { return !config_->find_node(peer.link.get_name())->is_draining; };
+  if (!candidates_.front()->is_draining || std::ranges::all_of(peers_, is_remaining) ||
+      std::ranges::none_of(peers_, is_remaining))
+    return packets;
   RangeSet copied;
   for (const Peer& peer : peers_) {
     if (peer.comparison != nullptr && is_remaining(peer)) copied.add(peer.comparison->get_latest_held(stream));
   }
   return packets.get_intersection(copied);
-}
-
-bool ReplicaSet::has_unreplicated_packets(Instant now) const { return now - unreplicated_time_ < kSilentPeerTimeout; }
-
-// A draining peer that this archive does not reach probably does not reach it either.
-bool ReplicaSet::may_have_unreplicated_packets(Instant now, const Peer& peer) const {
-  return are_several_draining_ && !is_draining() && !is_remaining(peer) &&
-         (peer.has_unreplicated_packets || now - peer.contact_time > kSilentPeerTimeout);
 }
 
 bool ReplicaSet::holds_third_copy(const std::string& feed) const {
@@ -190,11 +179,10 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
   store_.merge_clock_corrections(reply.clock_corrections);
   embargo_.merge_peer_state(now, reply.embargo);
   peer.disk_ids = std::move(reply.disk_ids);
-  if (!peer.has_replied || peer.is_lost || may_have_unreplicated_packets(now, peer)) tracker_.reset();
+  if (!peer.has_replied || peer.is_lost) tracker_.reset();
   peer.has_replied |= !reply.is_partial;
   peer.contact_time = now;
   peer.is_draining = reply.is_draining;
-  peer.has_unreplicated_packets = reply.has_unreplicated_packets;
   if (reply.is_writable) peer.writable_time = now;
   peer.comparison->known_version = reply.version;
   peer.comparison->request_time = reply.is_partial ? now : now + kInventoryInterval;
@@ -234,14 +222,7 @@ void ReplicaSet::update_progress(Instant now) {
   const bool is_config_outdated = std::ranges::any_of(peers_, [this](const Peer& peer) {
     return peer.is_draining && !config_->find_node(peer.link.get_name())->is_draining;
   });
-  const bool is_one_of_several = are_several_draining_ && is_draining();
-  awaits_remaining_copy_ = is_one_of_several && std::ranges::any_of(peers_, [&](const Peer& peer) {
-                             return is_remaining(peer) && now - peer.writable_time <= kSilentPeerTimeout;
-                           });
-  if (is_one_of_several && !awaits_remaining_copy_) unreplicated_time_ = now;
-  const bool may_lack_packets =
-      std::ranges::any_of(peers_, [&](const Peer& peer) { return may_have_unreplicated_packets(now, peer); });
-  const bool is_caught_up = have_all_replied && !is_config_outdated && !may_lack_packets && tracker_.is_caught_up();
+  const bool is_caught_up = have_all_replied && !is_config_outdated && tracker_.is_caught_up();
   if (!std::exchange(is_caught_up_, is_caught_up) && is_caught_up)
     spdlog::info("{}: caught up with its peers; fetched {} packets", name_, ledger_.fetched_packet_count);
 }

@@ -33,11 +33,8 @@ class ReplicaSet {
   bool is_deferring(Instant now, const std::string& feed) const;
   CopyRole get_copy_role(Instant now, const std::string& feed) const;
   // The part of `packets` that this archive may acknowledge. Two draining archives may be removed together at any
-  // time, so they acknowledge only what a peer that remains holds too, unless no such peer works.
+  // time, so they acknowledge only what a peer that remains holds too.
   RangeSet select_acknowledgeable(const StreamKey& stream, RangeSet packets) const;
-  // True if this archive drains, and may lately have acknowledged packets that no peer that remains holds. Those peers
-  // are then not caught up.
-  bool has_unreplicated_packets(Instant now) const;
   // Rises whenever is_replica may have changed.
   uint64_t get_placement_version() const { return placement_version_; }
   // Every peer has sent an inventory since start-up, so the archive knows of every saved packet that it may have
@@ -78,7 +75,6 @@ class ReplicaSet {
     DiskIds disk_ids;
     bool has_replied = false;
     bool is_draining = false;  // By its own configuration.
-    bool has_unreplicated_packets = false;
     bool is_lost = false;
     bool is_replaced = false;  // It is lost, or has been unable to write for as long.
   };
@@ -87,8 +83,6 @@ class ReplicaSet {
   void process_inventory(Instant now, Peer& peer, InventoryReply reply);
   void apply_summary(Comparison& comparison, StreamSummary summary) const;
   void apply_aged_inventories(Instant now, Comparison& comparison);
-  bool is_remaining(const Peer& peer) const { return !config_->find_node(peer.link.get_name())->is_draining; }
-  bool may_have_unreplicated_packets(Instant now, const Peer& peer) const;
   void update_placement();
   void reconsider_inventories();
   void refetch_quarantined_packets(Instant now);
@@ -110,9 +104,6 @@ class ReplicaSet {
   uint64_t damaged_block_count_ = 0;
   uint64_t read_failure_count_ = 0;
   Instant refetch_time_ = kNever;
-  bool are_several_draining_ = false;     // And at least one archive remains.
-  bool awaits_remaining_copy_ = false;    // Before it acknowledges a packet.
-  Instant unreplicated_time_ = kLongAgo;  // When it last could not wait for one.
   CatchUpTracker tracker_;
   bool has_compared_ = false;
   bool is_caught_up_ = false;
