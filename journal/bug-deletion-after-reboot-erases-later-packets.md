@@ -7,7 +7,7 @@
 **Cause.** Without an offer, the archives' time of the command stood in for the epoch's.
 
 **Fix.** A live packet is stamped before it arrives, so each archive stores that bound of the epoch's clock, and uses it if no offer ever has one. Without any bound, as for a spool of 0.2.0,
-the order ends 10 s before the command, which is the largest error that nodes accept. `delete` then warns, and does not print "deleted". A `--to` in the past still selects by timestamps.
+the order ends 10 s before the command, which is the largest error that nodes accept. `delete` then warns, and does not print "deleted". A `--to` in the past, or both times, still select by timestamps.
 
 **Tests.** `DeletionClocks.AKnownEpoch*`.
 

@@ -15,6 +15,9 @@ are stored and passed on, because an archive that is rebuilt later applies the o
 | Corrections that only decrease | One boot with a slow clock would void that archive's readings for good |
 | One step for the whole order | The correction of a single archive would spare selected packets on all |
 
+The independent check of this fix (model-run) found two ways in which it spared selected packets. The stored offset referred to the process's filtered clock, so a restart after a slew looked like a step.
+And a rebooted publisher gave no lead over the corrected clock, so the step counted twice. The archive now computes that lead itself, unless it has restarted since the last offer too.
+
 **Tests.** `DeletionWithClocksAhead.*`, `DeletionClocks.ATemporaryStepBackOfTheArchivesDoesNotSpareASpool`.
 
 **Cost.** Manifest version 6, and one write of it per step of over 100 ms. Two reboots, with a slow clock in between, leave an archive's readings too early, which can spare packets of a spool.

@@ -146,6 +146,7 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
       epoch.marks->live_leads.clear();
     }
     merge_offered_knowledge(stream, epoch);
+    if (epoch.clock_time) context_.store.note_epoch_clock(stream, *epoch.clock_time);
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }

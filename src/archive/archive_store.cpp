@@ -105,7 +105,10 @@ void ArchiveStore::run_completions(Instant now) {
 }
 
 void ArchiveStore::check_scoped_deletions() {
-  if (clock_ && clock_corrections_.follow_clock(now_, *clock_)) note_clock_corrections();
+  if (clock_ && clock_corrections_.follow_clock(now_, *clock_)) {
+    raise_offered_leads();
+    note_clock_corrections();
+  }
   for (const StreamKey& stream : std::exchange(unchecked_streams_, {}))
     scoped_deletions_.check_stream(stream, get_knowledge(stream), clock_corrections_);
 }
@@ -117,6 +120,26 @@ void ArchiveStore::merge_clock_corrections(const std::vector<ClockCorrection>& c
 std::vector<ClockCorrection> ArchiveStore::list_clock_corrections(uint64_t known_version) const {
   if (clock_corrections_version_ <= known_version) return {};
   return clock_corrections_.get_state().corrections;
+}
+
+void ArchiveStore::note_epoch_clock(const StreamKey& stream, WallTime time) {
+  if (const auto found = streams_.find(stream); found != streams_.end())
+    found->second.clock_offset = time.time_since_epoch() - now_.time_since_epoch();
+}
+
+// A corrected reading needs the lead over the corrected clock, which no offer gives after a reboot of the publisher.
+void ArchiveStore::raise_offered_leads() {
+  const WallTime wall_time = clock_->get_wall_time(now_);
+  for (auto& [stream, state] : streams_) {
+    if (!state.clock_offset || !state.knowledge.marks) continue;
+    const WallTime epoch_time{now_.time_since_epoch() + *state.clock_offset};
+    const ClockLead current = measure_clock_lead(clock_->node_id, epoch_time, wall_time);
+    for (ClockLead& lead : state.knowledge.marks->offered_leads) {
+      if (lead.node_id != current.node_id || lead.maximum >= current.maximum) continue;
+      lead.maximum = current.maximum;
+      state.version = ++version_;
+    }
+  }
 }
 
 void ArchiveStore::note_clock_corrections() {

@@ -37,6 +37,8 @@ class ArchiveStore {
   // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced
   // soon after.
   bool add_order(const DeletionOrder& order, const Credentials& credentials);
+  // The clock of `stream` has just read `time`.
+  void note_epoch_clock(const StreamKey& stream, WallTime time);
   void merge_clock_corrections(const std::vector<ClockCorrection>& corrections);
   // Empty unless one has changed after `known_version`.
   std::vector<ClockCorrection> list_clock_corrections(uint64_t known_version) const;
@@ -88,6 +90,7 @@ class ArchiveStore {
     // The epoch's clock had passed `source_time` at `source_read_time`.
     WallTime source_time;
     Instant source_read_time;
+    std::optional<Duration> clock_offset;  // The time of note_epoch_clock minus the monotonic clock.
     std::vector<DeletedSpan> spans;
     std::vector<DeletedSpan> derived_spans;
     RangeSet claimed_deleted;  // By peers.
@@ -108,6 +111,7 @@ class ArchiveStore {
   void index_cut(const StreamKey& stream);
   void check_scoped_deletions();
   void note_clock_corrections();
+  void raise_offered_leads();
   std::vector<ClockLead> measure_live_leads(const StreamKey& stream, WallTime timestamp) const;
   RangeSet select_credible_claims(const StreamKey& stream) const;
   Sequence find_confirmable_end(const StreamKey& stream) const;

@@ -81,7 +81,8 @@ std::vector<DeletionRule> ScopedDeletions::find_rules(const StreamKey& stream, c
     if (is_clock_known) {
       end = std::min(end, convert_deletion_time(scope, marks, corrections));
     } else if (const WallTime time = find_corrected_median_time(scope, corrections); time < end) {
-      end = time - ReferenceClock::kTolerance;  // The nodes accept a clock that is behind by that much.
+      // The nodes accept a clock that is behind by kTolerance.
+      end = order.from && order.to ? time : time - ReferenceClock::kTolerance;
     }
     if (end > first_time && (scope.epoch || !marks.may_be_later_than(order.from, end)))
       rules.push_back({{order.range, order.from, end}, order.payload_digests});

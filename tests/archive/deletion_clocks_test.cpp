@@ -245,6 +245,28 @@ TEST(ClockCorrectionsTest, ARestartDoesNotUndoTheCorrectionOfASlew) {
   EXPECT_EQ(restored.correct_reading(reading), reading.time - 5s);
 }
 
+TEST_F(DeletionWithClocksAhead, ErasesExactlyTheEarlierPacketsOfAKnownEpochAfterAReboot) {
+  for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 5s);
+  publisher_.start();
+  publish(200);
+  publisher_.is_accepted = publisher_.has_live_path = publisher_.has_bulk_path = false;
+  publish(200);
+  cluster_.run_for(1s);
+  ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
+  publish(50);
+  correct_clocks();
+  publisher_.kill();
+  ++publisher_.boot_id;
+  EXPECT_EQ(save_and_replay(), "0-49");
+}
+
+TEST_F(DeletionClocks, ARangeThatEndsInTheFutureAppliesToASpoolAfterAReboot) {
+  const WallTime start_time = record_offline();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time + 1s, start_time + 1h}).error);
+  ++publisher_.boot_id;
+  EXPECT_EQ(save_and_replay(), "0-99");
+}
+
 TEST_F(DeletionClocks, ATemporaryStepBackOfTheArchivesDoesNotSpareASpool) {
   record_offline();
   ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
