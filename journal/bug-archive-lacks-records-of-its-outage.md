@@ -18,5 +18,4 @@ archives, from the day before on. After 6 s without a gateway its answers about 
 
 **Cost.** A restarted archive is unhealthy until it has copied up to two days' files, at 36 kB per round trip. While another archive is down, its reports of those days fail.
 
-**Limits.** An archive that starts and reaches no gateway is taken to serve a backup, and counts as complete.
-A region whose gateways run, and are cut off from the others for over 24 hours, starts no copy. If all archives answer and none reaches a gateway, they count as complete together.
+**Limits.** Two cases remained, and have [their own fix](bug-restarted-archive-reports-complete.md).

@@ -1,15 +1,23 @@
-# An archive that restarts while its gateway is down reports as complete (open)
+# `report` called totals complete for times that no archive covered
 
 **Found by** the independent check of the fixes (model-run). It is the remainder of [an earlier fix](bug-archive-lacks-records-of-its-outage.md).
 
-**How it shows.** `report` reaches only that archive. It exits with 1 before the restart. After it, it exits with 0 and shows an availability of 1 instead of 0.71.
+| Trigger | `report` on that archive's host |
+|---|---|
+| An archive restarts while its gateway is down | Exit status 1 before the restart. After it 0, with an availability of 1 instead of 0.71 |
+| An archive serves a backup of the same day | Exit status 1 from its second start, a regression |
+| Its region is cut off (the independent test of the operator's tools, model-run) | Exit status 0, with 213 of 1,360 packets and a false gap |
+| Its region is cut off for over 24 hours | Exit status 0 without the other regions' older records, for good |
 
-**Cause.** `FileCopier::is_serving_backup` exempts an archive that has reached no gateway since its start. The archive cannot tell a
-stopped network from one that runs behind a failed gateway. The same condition fails the report of a same-day backup from its second start, because the first writes `pending-copies`.
+**Cause.** Completeness was a flag, guessed from how the archive had started. An archive cannot tell a stopped network from one that runs behind a failed
+gateway, so either guess is wrong in one case. Serving a backup wrote `pending-copies`, which changed the next guess. Only the archive's own gateways were watched.
 
-**Attempt.** Without `was_current_at_start_`, the restarted archive is incomplete. But so is one that is started alone after all nodes have stopped, which fails
-`test_the_report_has_every_byte_after_all_nodes_have_restarted`. A fix needs the operator to say that the archive serves a backup.
+**Fix.** Completeness is a time: the earliest of the regions' last `kRegionActive` records. The report states it, and a backup fails a period that is
+explicitly later. So does an archive that lacks most regions. Serving a backup writes nothing, and an archive that loses its gateways stores that. A hole in a region's activity that began over 23 hours ago
+starts a copy of the files. Queries also wait for the first scan of the files; before it, every archive counted as complete.
 
-**Workaround.** Run `report` on a host that reaches the other archives too, and read its warnings.
+**Tests.** `CoverageTrackerTest`, `FileCopierTest.ABackupOfTheSameDay*`, `AnArchiveIsNoBackupAfter*`,
+`test_an_archive_that_restarts_while_its_gateway_is_down_is_complete_only_until_then`. The last replaces an expected failure that demanded a failure for a period without
+an end. `test_the_report_has_every_byte_after_all_nodes_have_restarted` demands success of an archive with the same inputs.
 
-**Test.** `test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report` is expected to fail.
+**Cost.** A start reads the newest file once more, and one more for each day on which a region has been unreachable.

@@ -8,4 +8,4 @@
 
 **Fix.** A silence explains only its own slots of a `network` span that began over 3 s before them. One that starts sooner in a blackout still takes up to 5 s after its slots.
 
-**Test.** `ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatTheSubscriberLeaves`.
+**Test.** `ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatTheSubscriberLeaves`. `ASilentEncoderTakesOnlyItsOwnSlotsFromTheStartOfABlackout` is expected to fail.

@@ -12,7 +12,7 @@
 #include "monitoring/admin_server.h"
 #include "monitoring/delivery_report.h"
 #include "monitoring/report_text.h"
-#include "records/file_copier.h"
+#include "records/record_coverage.h"
 #include "records/record_files.h"
 #include "runtime/clock.h"
 
@@ -66,14 +66,13 @@ Result<std::string> fetch_records(const NodeConfig& node, const RecordQuery& que
   });
 }
 
-// The size of `body` without the text of a pending copy.
-size_t get_record_bytes(std::string_view body) {
-  const size_t max_text_bytes = std::min(body.size(), kPendingCopyPrefix.size() + kMaxNameBytes);
-  return std::min(body.find(kPendingCopyPrefix, body.size() - max_text_bytes), body.size());
-}
+struct RecordSources {
+  std::vector<const NodeConfig*> nodes;  // Those that answered completely.
+  WallTime covered_time;
+};
 
-// Archives have the history, and each region's gateways the newest counts. Returns the nodes that answered.
-std::vector<const NodeConfig*> collect_records(const NetworkConfig& config, const RecordQuery& query, Ledger& ledger) {
+// Archives have the history, and each region's gateways the newest counts.
+RecordSources collect_records(const NetworkConfig& config, const RecordQuery& query, Ledger& ledger) {
   std::vector<std::pair<const NodeConfig*, std::future<Result<std::string>>>> requests;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::kArchive || node.role == Role::kGateway)
@@ -81,27 +80,35 @@ std::vector<const NodeConfig*> collect_records(const NetworkConfig& config, cons
   }
   std::vector<const NodeConfig*> sources;
   std::vector<const NodeConfig*> copying_archives;
+  WallTime received_time;
+  WallTime covered_time;
   for (auto& [node, request] : requests) {
     const Result<std::string> body = request.get();
-    const size_t size = body ? get_record_bytes(*body) : 0;
-    if (body && decode_records({reinterpret_cast<const uint8_t*>(body->data()), size}, query, ledger)) {
-      (size == body->size() ? sources : copying_archives).push_back(node);
+    std::string_view frames;
+    if (body) frames = *body;
+    const RecordCoverage coverage = take_coverage_trailer(frames);
+    if (body && decode_records({reinterpret_cast<const uint8_t*>(frames.data()), frames.size()}, query, ledger)) {
+      (coverage.pending_source.empty() ? sources : copying_archives).push_back(node);
+      if (node->role != Role::kArchive) continue;
+      received_time = std::max(received_time, coverage.received_time);
+      covered_time = std::max(covered_time, coverage.get_complete_time());
     } else {
       spdlog::warn("no complete records from {}: {}", node->name,
                    body ? "it cannot read a record file, which its log names, or the response is malformed"
                         : body.error().message);
     }
   }
+  const auto archive_count = std::ranges::count(config.nodes, Role::kArchive, &NodeConfig::role);
   // All archives together have whatever they have yet to copy from each other.
-  if (std::ranges::count(sources, Role::kArchive, &NodeConfig::role) + std::ssize(copying_archives) ==
-      std::ranges::count(config.nodes, Role::kArchive, &NodeConfig::role)) {
+  if (std::ranges::count(sources, Role::kArchive, &NodeConfig::role) + std::ssize(copying_archives) == archive_count) {
+    covered_time = archive_count > 0 ? received_time : kOngoing;
     sources.insert(sources.end(), copying_archives.begin(), copying_archives.end());
   } else {
     for (const NodeConfig* archive : copying_archives)
       spdlog::warn("no complete records from {}: it has yet to copy some from another archive or from a gateway",
                    archive->name);
   }
-  return sources;
+  return {sources, covered_time};
 }
 
 ExitStatus run_report(const ReportArguments& arguments) {
@@ -110,14 +117,16 @@ ExitStatus run_report(const ReportArguments& arguments) {
   const Result<NetworkConfig> config = load_network_config(arguments.config_path);
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
   Ledger ledger;
-  const std::vector<const NodeConfig*> sources = collect_records(*config, *query, ledger);
+  const auto [sources, covered_time] = collect_records(*config, *query, ledger);
   if (sources.empty() && ledger.get_size() == 0) {
     return report_failure(ExitStatus::kFailure,
                           {"no archive or gateway answers; run this command on the host of an archive"});
   }
   const bool lacks_archive = std::ranges::count(sources, Role::kArchive, &NodeConfig::role) == 0 &&
                              std::ranges::count(config->nodes, Role::kArchive, &NodeConfig::role) > 0;
-  json report = create_delivery_report(*config, ledger.select_records(*query), *query, read_wall_clock());
+  const std::vector<Record> records = ledger.select_records(*query);
+  json report = create_delivery_report(*config, records, *query, read_wall_clock());
+  add_complete_time(report, records, *query, covered_time);
   report["sources"] = json::array();
   for (const NodeConfig* source : sources) report["sources"].push_back(source->name);
   if (arguments.format == "json") {
@@ -125,6 +134,8 @@ ExitStatus run_report(const ReportArguments& arguments) {
   } else {
     fmt::print("{}", arguments.format == "csv" ? format_report_csv(report) : format_report_text(report));
   }
+  if (const std::string warning = describe_incomplete_period(report); !warning.empty() && arguments.format != "text")
+    spdlog::warn("{}", warning);
   if (!lacks_archive) return ExitStatus::kSuccess;
   return report_failure(
       ExitStatus::kFailure,
@@ -145,7 +156,9 @@ CommandAction define_command(CLI::App& command) {
       ->capture_default_str();
   command.footer(
       "Asks the admin addresses of all archives and gateways. They are on loopback by default, so run this on an\n"
-      "archive's host. The exit status is 1 if no archive answers.");
+      "archive's host. The exit status is 1 if no archive answers completely. A warning says if the totals are known "
+      "to\n"
+      "be complete only until an earlier time than the end of the period.");
   return [arguments] { return run_report(*arguments); };
 }
 

@@ -23,8 +23,16 @@ constexpr size_t kRecordsPerPart = 4096;
 constexpr size_t kMaxEnvelopeCount = 1024;
 // As for RecordKeeper::is_current.
 constexpr Duration kSynchronizationTimeout = 2 * kNodeTimeout;
+// The last activity of a reachable region is at most this old, also across a change of its leader.
+constexpr Duration kMaxActivityAge = kSynchronizationTimeout + 2 * kRegionCheckpointInterval;
 // After a shorter time without a gateway, such as its restart, the records come from that gateway.
 constexpr Duration kMinCopiedOutage = 1min;
+// A query waits this long for an archive that is reading its newest files after its start.
+constexpr Duration kLoadTimeout = 5s;
+
+std::string describe_pending_copy(const std::string& source) {
+  return "delivery records have yet to be copied from " + source;
+}
 
 ClockReading read_clocks() {
   const ClockPair clocks = read_clock_pair();
@@ -98,14 +106,39 @@ void RecordService::review_synchronization(const ClockReading& time) {
   if (time.now - keeper_.get_synchronized_time() <= kHeartbeatInterval) synchronized_time_ = time.wall_time;
 }
 
-// Empty unless records of the period may be missing. The caller holds the mutex.
-std::string RecordService::find_copy_problem(const RecordQuery& query) const {
-  if (!copy_problem_.empty() && query.from < resume_time_ && format_record_file_name(query.to) >= first_pending_name_)
-    return copy_problem_;
-  const bool is_isolated = role_ == Role::kArchive && !is_serving_backup_ &&
-                           read_wall_clock() - synchronized_time_ > kSynchronizationTimeout;
-  if (!is_isolated || query.to + kMaxCheckpointInterval < synchronized_time_) return "";
-  return std::string(kPendingCopyPrefix) + "a gateway";
+// The caller holds the mutex.
+bool RecordService::is_isolated() const {
+  return !is_serving_backup_ && read_wall_clock() - synchronized_time_ > kSynchronizationTimeout;
+}
+
+// Call it before the records are read.
+RecordCoverage RecordService::find_coverage(const RecordQuery& query) {
+  if (!files_) return {};
+  std::unique_lock lock(mutex_);
+  if (!coverage_wakeup_.wait_for(lock, kLoadTimeout, [this] { return is_coverage_known_; }))
+    return {{}, {}, "its disk"};
+  RecordCoverage coverage;
+  const WallTime covered_time = covered_times_.empty() ? synchronized_time_ : covered_times_.front();
+  if (is_serving_backup_ || read_wall_clock() - covered_time > kMaxActivityAge) coverage.received_time = covered_time;
+  if (is_isolated()) coverage.received_time = std::min(covered_time, synchronized_time_ - kMaxCheckpointInterval);
+  // A period without an end ends where the backup does. The times of a query are rounded up to seconds.
+  const WallTime required_time = (query.to < kOngoing ? query.to : query.from) - 1s;
+  if (is_serving_backup_ ? required_time > covered_time
+                         : is_isolated() && query.to + kMaxCheckpointInterval >= synchronized_time_) {
+    coverage.pending_source = "a gateway";
+  }
+  // One silent region may be down. If most are silent, this one is cut off, and they go on recording.
+  const WallTime median_time = covered_times_.empty() ? kOngoing : covered_times_[covered_times_.size() / 2];
+  if (!is_serving_backup_ && !covered_times_.empty() && query.to - 1s > median_time &&
+      std::min(covered_times_.back(), read_wall_clock()) - median_time > kMaxActivityAge) {
+    coverage.pending_source = "the other regions";
+  }
+  if (!pending_source_.empty() && query.from < resume_time_ &&
+      format_record_file_name(query.to) >= first_pending_name_) {
+    coverage.pending_source = pending_source_;
+    coverage.copied_time = parse_record_file_name(first_pending_name_).value_or(WallTime{});
+  }
+  return coverage;
 }
 
 // The recent records go into the ledger, from which gateways that have restarted get them.
@@ -135,6 +168,7 @@ void RecordService::run_writer(const std::stop_token& stop) {
   lock.unlock();
   FileCopier copier(*files_, *config, node_name_, read_wall_clock(), Random::draw_system_seed(),
                     [this](const ArchiveEnvelope& envelope) { route_envelope(node_name_, envelope); });
+  coverage_tracker_.read_files(*files_, *config);
   Instant write_time = read_monotonic_clock() + kWriteInterval;
   do {
     const Instant deadline = std::min(write_time, copier.poll(read_monotonic_clock(), *config));
@@ -143,23 +177,29 @@ void RecordService::run_writer(const std::stop_token& stop) {
     lock.lock();
     is_serving_backup_ = is_serving_backup;
     first_pending_name_ = copier.find_first_pending_name();
-    copy_problem_ = source.empty() ? "" : std::string(kPendingCopyPrefix) + source;
+    pending_source_ = source;
+    covered_times_ = coverage_tracker_.list_covered_times(*config);
+    is_coverage_known_ = true;
+    coverage_wakeup_.notify_all();
     wakeup_.wait_for(lock, stop, deadline - read_monotonic_clock(), [this] { return !envelopes_.empty(); });
     const std::vector<ArchiveEnvelope> envelopes = std::exchange(envelopes_, {});
     config = config_;
-    if (keeper_.get_synchronized_time() != kLongAgo) copier.note_gateway_contact();
+    const bool has_reached_gateway = keeper_.get_synchronized_time() != kLongAgo;
+    const bool has_lost_gateways = is_isolated();
     const std::optional<WallTime> outage_start = std::exchange(outage_start_, {});
     lock.unlock();
+    if (has_reached_gateway) copier.note_gateway_contact();
     if (outage_start) copier.add_outage(*config, *outage_start, read_wall_clock());
+    copier.set_isolated(has_lost_gateways);
     for (const ArchiveEnvelope& envelope : envelopes) copier.receive_envelope(read_monotonic_clock(), envelope);
     if (read_monotonic_clock() < write_time) continue;
-    write_changes();
+    write_changes(*config, copier);
     write_time = read_monotonic_clock() + kWriteInterval;
   } while (!stop.stop_requested());
-  write_changes();
+  write_changes(*config, copier);
 }
 
-void RecordService::write_changes() {
+void RecordService::write_changes(const NetworkConfig& config, FileCopier& copier) {
   std::vector<Record> records;
   std::unique_lock lock(mutex_);
   const uint64_t last_change = keeper_.get_ledger().get_last_change();
@@ -168,9 +208,15 @@ void RecordService::write_changes() {
     return true;
   });
   lock.unlock();
+  // The copier stores what is missing before the files get later records.
+  if (!records.empty()) copier.note_gateway_contact();
+  const WallTime now = read_wall_clock();
+  const std::optional<WallTime> interruption_start = coverage_tracker_.add_records(records, now);
+  if (interruption_start) copier.add_outage(config, *interruption_start, now);
   const Result<> written = files_->append_records(records);
   written_change_ = last_change;
   lock.lock();
+  if (interruption_start) resume_time_ = now;
   disk_problem_ = written ? "" : "delivery records are not saved: " + written.error().message;
 }
 
@@ -184,7 +230,7 @@ void RecordService::write_status(StatusReport& report) {
   if (role_ == Role::kGateway) return write_delivery_status(create_view(), report);
   const std::lock_guard lock(mutex_);
   if (!disk_problem_.empty()) report.add_problem(disk_problem_);
-  if (!copy_problem_.empty()) report.add_problem(copy_problem_);
+  if (!pending_source_.empty()) report.add_problem(describe_pending_copy(pending_source_));
 }
 
 Result<std::vector<Record>> RecordService::select_records(const RecordQuery& query) {
@@ -201,7 +247,6 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
     }
   }
   std::unique_lock lock(mutex_);
-  if (const std::string problem = find_copy_problem(query); !problem.empty()) return tl::unexpected(Error{problem});
   std::vector<Record> recent = keeper_.get_ledger().select_records(query);
   lock.unlock();
   if (!files_) return recent;
@@ -209,14 +254,12 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
   return merged.select_records(query);
 }
 
-// The files, then the ledger, and last the text of a read error or an unfinished copy, which makes the response
-// malformed.
+// The files, then the ledger, and last the text of a read error or the trailer of the coverage.
 BodyReader RecordService::encode_records(const RecordQuery& query) {
+  const RecordCoverage coverage = find_coverage(query);
   const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
-  std::unique_lock problem_lock(mutex_);
-  const std::string copy_problem = find_copy_problem(query);
-  problem_lock.unlock();
-  return [this, query, reader, copy_problem, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
+  const std::string trailer = format_coverage_trailer(coverage);
+  return [this, query, reader, trailer, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
           has_ended = false]() mutable -> std::optional<Buffer> {
     if (has_ended) return std::nullopt;
     std::optional<std::vector<Record>> records = reader->read_part();
@@ -230,7 +273,7 @@ BodyReader RecordService::encode_records(const RecordQuery& query) {
       record_read_error(*error);
       return Buffer(error->message.begin(), error->message.end());
     }
-    if (has_ended && !copy_problem.empty()) return Buffer(copy_problem.begin(), copy_problem.end());
+    if (has_ended && !trailer.empty()) return Buffer(trailer.begin(), trailer.end());
     Buffer bytes = feedrelay::encode_records(*records, offset);
     offset += bytes.size();
     return bytes;
@@ -238,12 +281,15 @@ BodyReader RecordService::encode_records(const RecordQuery& query) {
 }
 
 Result<std::string> RecordService::format_report(const RecordQuery& query) {
+  const RecordCoverage coverage = find_coverage(query);
+  if (!coverage.pending_source.empty()) return tl::unexpected(Error{describe_pending_copy(coverage.pending_source)});
   const std::lock_guard report_lock(report_mutex_);
   std::unique_lock lock(mutex_);
   const std::shared_ptr<const NetworkConfig> config = config_;
   lock.unlock();
   Result<std::string> text = select_records(query).map([&](const std::vector<Record>& records) {
     nlohmann::json report = create_delivery_report(*config, records, query, read_wall_clock(), kMaxReportRowCount);
+    if (files_) add_complete_time(report, records, query, coverage.get_complete_time());
     // A row for each client and feed would take megabytes.
     if (query.client.empty() && query.feed.empty()) {
       for (nlohmann::json& client : report.at("clients")) client.erase("feeds");

@@ -11,7 +11,9 @@
 #include "monitoring/admin_server.h"
 #include "monitoring/delivery_view.h"
 #include "monitoring/node_monitor.h"
+#include "records/coverage_tracker.h"
 #include "records/file_copier.h"
+#include "records/record_coverage.h"
 #include "records/record_keeper.h"
 #include "runtime/event_loop.h"
 #include "security/credentials.h"
@@ -40,11 +42,12 @@ class RecordService {
   Result<std::vector<Record>> select_records(const RecordQuery& query);
   void route_envelope(const std::string& sender, ArchiveEnvelope envelope);
   void review_synchronization(const ClockReading& time);
-  std::string find_copy_problem(const RecordQuery& query) const;
+  bool is_isolated() const;
+  RecordCoverage find_coverage(const RecordQuery& query);
   void load_records();
   void record_read_error(const Error& error);
   void run_writer(const std::stop_token& stop);
-  void write_changes();
+  void write_changes(const NetworkConfig& config, FileCopier& copier);
 
   std::string node_name_;
   Role role_;
@@ -53,7 +56,9 @@ class RecordService {
   std::shared_ptr<const NetworkConfig> config_;
   RecordKeeper keeper_;
   std::string disk_problem_;
-  std::string copy_problem_;
+  bool is_coverage_known_ = false;  // The writer's thread has set the next four members.
+  std::vector<WallTime> covered_times_;
+  std::string pending_source_;
   std::string first_pending_name_;  // Of the files that are still to be copied.
   bool is_serving_backup_ = false;
   WallTime resume_time_;  // Of the start, or the end of the last outage. A later period needs no other archive's files.
@@ -61,11 +66,13 @@ class RecordService {
   std::optional<WallTime> outage_start_;       // For the writer's thread.
   std::vector<ArchiveEnvelope> envelopes_;     // For the writer's thread.
   std::condition_variable_any wakeup_;
+  std::condition_variable coverage_wakeup_;
   std::string read_error_;   // The last one that was logged.
   std::mutex report_mutex_;  // Only one /report at a time holds its records in memory.
   std::optional<Timer> review_timer_;
   std::optional<RecordFiles> files_;
-  uint64_t written_change_ = 0;  // Of the writer's thread.
+  uint64_t written_change_ = 0;       // Of the writer's thread.
+  CoverageTracker coverage_tracker_;  // Of the writer's thread.
   std::jthread writer_;
 };
 

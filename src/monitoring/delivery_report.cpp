@@ -185,4 +185,18 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
           {"events", create_newest(events, max_row_count, create_event)}};
 }
 
+void add_complete_time(json& report, std::span<const Record> records, const RecordQuery& query, WallTime covered_time) {
+  WallTime time = covered_time;
+  // The totals of a subscription that was running then are those of its last checkpoint.
+  for (const Record& record : records) {
+    if (!record.is_event() && record.status == RecordStatus::kOpen &&
+        record.get_end() + 2 * kMaxCheckpointInterval > covered_time) {
+      time = std::min(time, record.get_end());
+    }
+  }
+  report["complete_until"] = time >= query.to    ? report.at("to")
+                             : time > query.from ? json(format_utc_time(time))
+                                                 : json();
+}
+
 }  // namespace feedrelay

@@ -37,10 +37,19 @@ std::string format_csv_field(const json& value) {
 
 }  // namespace
 
+std::string describe_incomplete_period(const json& report) {
+  const json time = report.value("complete_until", report.at("to"));
+  if (time == report.at("to")) return "";
+  if (time.is_null()) return "the totals are not known to be complete for any part of the period";
+  return fmt::format("the totals are known to be complete only until {}", format_cell(time));
+}
+
 std::string format_report_text(const json& report) {
   const json& from = report.at("from");
   std::string text = fmt::format("Delivery from {} to {}\n", from.is_null() ? "the first record" : format_cell(from),
                                  format_cell(report.at("to")));
+  if (const std::string warning = describe_incomplete_period(report); !warning.empty())
+    text += fmt::format("Warning: {}\n", warning);
   if (report.at("clients").empty()) text += "\nNo subscription is recorded.\n";
   text += format_table({{"CLIENT", "client"},
                         {"FEED", "feed"},

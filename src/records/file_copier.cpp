@@ -36,8 +36,17 @@ FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::str
       send_(std::move(send)) {
   load_progress();
   std::error_code error;
-  was_current_at_start_ = sources_.empty() && fs::exists(files_.get_directory() / first_current_name_, error);
+  was_complete_at_start_ = !fs::exists(files_.get_directory() / kProgressFileName, error);
+  had_current_file_ = fs::exists(files_.get_directory() / first_current_name_, error);
   add_sources(config, now);
+}
+
+void FileCopier::note_gateway_contact() {
+  if (!std::exchange(has_reached_gateway_, true)) save_progress();
+}
+
+void FileCopier::set_isolated(bool is_isolated) {
+  if (has_reached_gateway_ && std::exchange(is_isolated_, is_isolated) != is_isolated) save_progress();
 }
 
 void FileCopier::add_outage(const NetworkConfig& config, WallTime start, WallTime now) {
@@ -71,15 +80,17 @@ void FileCopier::add_sources(const NetworkConfig& config, WallTime complete_time
 void FileCopier::load_progress() {
   std::istringstream text(read_text_file(files_.get_directory() / kProgressFileName).value_or(""));
   for (std::string file_name, archive; text >> file_name && text.ignore() && std::getline(text, archive);)
-    sources_[archive] = {file_name, file_name.ends_with(kNextFileSuffix)};
+    sources_[archive] = {file_name};
 }
 
 void FileCopier::save_progress() const {
+  // The files of a backup do not change, so its next start finds the same sources.
+  if (is_serving_backup()) return;
   const fs::path path = files_.get_directory() / kProgressFileName;
   std::string text;
   for (const auto& [archive, source] : sources_) text += fmt::format("{} {}\n", source.file_name, archive);
   std::error_code error;
-  if (text.empty()) {
+  if (text.empty() && !is_isolated_) {
     fs::remove(path, error);
     return;
   }
@@ -111,7 +122,7 @@ Instant FileCopier::poll(Instant now, const NetworkConfig& config) {
 
 std::string FileCopier::find_pending_source() const {
   for (const auto& [archive, source] : sources_) {
-    if (source.file_name <= first_current_name_ && (source.has_answered || !is_serving_backup())) return archive;
+    if (source.file_name <= first_current_name_ && !is_serving_backup()) return archive;
   }
   return "";
 }
@@ -123,9 +134,9 @@ std::string FileCopier::find_first_pending_name() const {
 }
 
 bool FileCopier::is_serving_backup() const {
-  if (has_reached_gateway_) return false;
+  if (has_reached_gateway_ || !was_complete_at_start_) return false;
   const std::vector<std::string> names = files_.list_file_names().value_or(std::vector<std::string>{});
-  return !names.empty() && (was_current_at_start_ || std::ranges::count(names, first_current_name_) == 0);
+  return !names.empty() && (had_current_file_ || std::ranges::count(names, first_current_name_) == 0);
 }
 
 void FileCopier::receive_envelope(Instant now, const ArchiveEnvelope& envelope) {
@@ -168,6 +179,7 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
   if (position == sources_.end()) return;
   Source& source = position->second;
   if (part.request_number != source.request_number || !source.is_request_pending) return;
+  note_gateway_contact();
   if (part.file_name.empty()) {
     sources_.erase(position);
     return save_progress();
@@ -177,7 +189,6 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
     source.file_version = part.file_version;
     source.bytes.clear();
   }
-  source.has_answered = true;
   if (part.offset == source.bytes.size()) source.bytes.insert(source.bytes.end(), part.bytes.begin(), part.bytes.end());
   if (!part.is_last) return;
   source.is_request_pending = false;

@@ -12,9 +12,6 @@
 
 namespace feedrelay {
 
-// Followed by the name of a source, it ends a body of /records that may lack records of that source.
-inline constexpr std::string_view kPendingCopyPrefix = "delivery records have yet to be copied from ";
-
 // It reads and writes files, so call it on the thread that appends to `files`.
 class FileCopier {
  public:
@@ -34,14 +31,16 @@ class FileCopier {
   std::string find_pending_source() const;
   // No file with an earlier name is still to be copied.
   std::string find_first_pending_name() const;
-  void note_gateway_contact() { has_reached_gateway_ = true; }
-  // True if this archive has files, and no gateway has answered since its start.
+  // Call it before records of a gateway are appended to the files.
+  void note_gateway_contact();
+  // Whether the gateways have stopped answering. A restart does not turn such an archive into a backup.
+  void set_isolated(bool is_isolated);
+  // True if this archive has files that were complete when it stopped, and no gateway has answered since its start.
   bool is_serving_backup() const;
 
  private:
   struct Source {
     std::string file_name;  // The files from this name on are to be copied.
-    bool has_answered = false;
     uint64_t file_version = 0;
     Buffer bytes;  // Of that file.
     uint32_t route = 0;
@@ -61,7 +60,9 @@ class FileCopier {
   std::string archive_name_;
   std::string first_current_name_;  // Of the day on which this archive started, or of its last outage.
   bool has_reached_gateway_ = false;
-  bool was_current_at_start_ = false;  // It had a file of that day, and no pending copy.
+  bool is_isolated_ = false;
+  bool was_complete_at_start_ = false;
+  bool had_current_file_ = false;  // At its start.
   Random random_;
   SendFunction send_;
   std::map<std::string, Source> sources_;  // By archive.

@@ -6,9 +6,9 @@ import shutil
 import signal
 import socket
 import time
+from datetime import datetime
 from pathlib import Path
 
-import pytest
 from local_network import run_feedrelay, wait_until
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
@@ -79,17 +79,35 @@ def test_an_archive_that_reaches_no_gateway_fails_the_report_of_that_time(networ
     wait_until(lambda: not network.fetch_admin_page(archive, "/report"), "the archive notices its isolation", 15)
     read_report(network, expected_status=1)
     run_feedrelay("report", "--config", network.config_path, "--to", "now-10m")
+    marker_path = network.directory / f"{archive}.data" / "delivery" / "pending-copies"
+    wait_until(marker_path.exists, "the archive has stored that it lacks records")
+    network.stop_process(archive)
+    network.start_nodes(archive)
+    read_report(network, expected_status=1)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the archive is exempt like one that serves a backup")
-def test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report(network):
+def test_an_archive_that_restarts_while_its_gateway_is_down_is_complete_only_until_then(network):
     network.start_nodes()
     wait_for_file_copy(network, "archive-west")
-    network.stop_process("gateway-west", signal.SIGKILL)
+    report = read_report(network)
+    assert report["complete_until"] == report["to"]
     network.stop_process("archive-west")
-    network.start_nodes("archive-west")
-    time.sleep(8)  # An archive that keeps running is incomplete after 6 s.
-    assert network.fetch_admin_page("archive-west", "/report") is None
+    stop_time = time.time()
+    for name in ["gateway-west", "archive-east"]:
+        network.stop_process(name, signal.SIGKILL)
+    time.sleep(2)  # The times of a query are rounded to seconds.
+    arguments = ["report", "--config", network.config_path]
+    for _ in range(2):
+        network.start_nodes("archive-west")
+        complete_time = read_report(network)["complete_until"]
+        assert datetime.fromisoformat(complete_time).timestamp() <= stop_time
+        assert json.loads(network.fetch_admin_page("archive-west", "/report"))["complete_until"] == complete_time
+        assert f"only until {complete_time}" in run_feedrelay(*arguments).stdout
+        assert f"only until {complete_time}" in run_feedrelay(*arguments, "--format", "csv").stderr
+        assert "only until" not in run_feedrelay(*arguments, "--to", complete_time).stdout
+        for option in ["--from", "--to"]:
+            run_feedrelay(*arguments, option, "now", expected_status=1)
+        network.stop_process("archive-west")
 
 
 def test_archives_that_have_yet_to_copy_from_each_other_are_complete_together(network):

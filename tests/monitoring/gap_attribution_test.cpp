@@ -254,6 +254,30 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatTh
   EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
 }
 
+// Open bug: the span counts no missed packet, and begins as if the silence had caused it.
+TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromTheStartOfABlackout) {
+  run_for(2s);
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1500ms);
+  publishers_[0].state = PublisherState::kSending;
+  run_for(20s);
+  add_span(kNetwork, 12500ms, 27s);
+  const double venue_seconds = create_totals(*config_)["gap_seconds_by_cause"]["venue"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(venue_seconds, 2), "venue_seconds");
+}
+
+// Open bug: only the leader records a feed's events, and only for the feeds of its own configuration.
+TEST_F(GapAttributionTest, AFeedThatTheLeaderLacksIsOffAirBeforeItsFirstPacket) {
+  NetworkConfig config = *config_;
+  config.feeds.push_back({"new-feed", "stadium"});
+  for (auto& [name, keeper] : keepers_) {
+    if (name != "a-gateway-0") keeper.set_config(std::make_shared<const NetworkConfig>(config));
+  }
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(keepers_.at(viewer_).find_off_air_feeds(now_), ElementsAre("new-feed")),
+                          "new-feed");
+}
+
 TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
   for (int second = 0; second < 8; ++second)
     add_span(second % 2 == 0 ? kOutput : kHost, second * 1s, (second + 1) * 1s, 1);

@@ -183,6 +183,25 @@ TEST_F(FileCopierTest, ARunningArchiveGetsTheDaysOnWhichItReachedNoGateway) {
   EXPECT_EQ(count_stored_versions("a"), 3);
 }
 
+TEST_F(FileCopierTest, ABackupOfTheSameDayIsServedAtEveryStart) {
+  append_records("a", 0, 0, 1);
+  start_archive("a");
+  start_archive("a");
+  EXPECT_EQ(find_pending_source(), "");
+}
+
+TEST_F(FileCopierTest, AnArchiveIsNoBackupAfterItHasStoppedWhileIsolated) {
+  append_records("a", -1, 0, 1);
+  for (const bool is_isolated : {false, true}) {
+    for (const char* name : {"a", "b", "c"}) start_archive(name);
+    run_for(10s);
+    archives_.at("a")->copier.value().set_isolated(true);
+    archives_.at("a")->copier.value().set_isolated(is_isolated);
+    start_archive("a");
+    EXPECT_EQ(find_pending_source(), is_isolated ? "b" : "");
+  }
+}
+
 TEST_F(FileCopierTest, OnlyTheNodesOfItsRoutePassOnAnEnvelope) {
   const ArchiveEnvelope envelope{"a", "b"};
   for (const char* sender : {"a", "c", "c-gateway-0", "a-gateway-0", "a-gateway-1"})

@@ -1,0 +1,60 @@
+#include "records/coverage_tracker.h"
+
+#include "records/record_keeper.h"
+
+namespace feedrelay {
+namespace {
+
+// The margin covers the transfer of a backlog.
+constexpr Duration kMaxReplicatedAge = RecordKeeper::kMaxRecordAge - 1h;
+
+}  // namespace
+
+void CoverageTracker::read_files(const RecordFiles& files, const NetworkConfig& config) {
+  const std::vector<std::string> names = files.list_file_names().value_or(std::vector<std::string>{});
+  for (auto name = names.rbegin(); name != names.rend(); ++name) {
+    RecordReader reader({files.get_directory() / *name}, {});
+    while (const std::optional<std::vector<Record>> records = reader.read_part()) add_records(*records, {});
+    const auto needs_earlier_file = [&](const NodeConfig& node) {
+      const auto start = unreachable_starts_.find(node.region);
+      // An activity that was open at midnight is in the previous day's file.
+      return !activity_ends_.contains(node.region) &&
+             (name == names.rbegin() ||
+              (start != unreachable_starts_.end() && format_record_file_name(start->second) == *name));
+    };
+    if (last_record_end_ && (activity_ends_.empty() || std::ranges::none_of(config.nodes, needs_earlier_file))) return;
+  }
+}
+
+std::optional<WallTime> CoverageTracker::add_records(std::span<const Record> records, WallTime now) {
+  std::optional<WallTime> interruption_start;
+  for (const Record& record : records) {
+    last_record_end_ = std::max(last_record_end_.value_or(WallTime{}), record.get_end());
+    if (record.event == EventKind::kRegionUnreachable) {
+      WallTime& start = unreachable_starts_.try_emplace(record.subject, record.start).first->second;
+      start = std::min(start, record.start);
+    } else if (record.event == EventKind::kRegionActive) {
+      WallTime& end = activity_ends_.try_emplace(record.subject, record.start).first->second;
+      if (record.start > end && now - end > kMaxReplicatedAge)
+        interruption_start = std::min(interruption_start.value_or(end), end);
+      end = std::max(end, record.get_end());
+    }
+  }
+  return interruption_start;
+}
+
+std::vector<WallTime> CoverageTracker::list_covered_times(const NetworkConfig& config) const {
+  std::vector<WallTime> covered_times;
+  std::set<std::string_view> regions;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kGateway || !regions.insert(node.region).second) continue;
+    const auto& times = activity_ends_.contains(node.region) ? activity_ends_ : unreachable_starts_;
+    if (const auto found = times.find(node.region); found != times.end()) covered_times.push_back(found->second);
+  }
+  // Release 0.2.0 recorded no activity.
+  if (last_record_end_ && (activity_ends_.empty() || covered_times.empty())) return {*last_record_end_};
+  std::ranges::sort(covered_times);
+  return covered_times;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,31 @@
+// Finds up to which time an archive has the records of every region, from the EventKind::kRegionActive records of
+// their leaders.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "records/record_files.h"
+#include "routing/network_config.h"
+
+namespace feedrelay {
+
+class CoverageTracker {
+ public:
+  // Reads the newest files, back to the last activity of each region that they show as unreachable.
+  void read_files(const RecordFiles& files, const NetworkConfig& config);
+  // `records` are in the order of their changes. If a region's continue after an interruption whose first records the
+  // gateways may no longer hold, returns the start of that interruption.
+  std::optional<WallTime> add_records(std::span<const Record> records, WallTime now);
+  // In ascending order: the time up to which each known region's records are here. Empty if there is no record.
+  std::vector<WallTime> list_covered_times(const NetworkConfig& config) const;
+
+ private:
+  std::optional<WallTime> last_record_end_;
+  std::map<std::string, WallTime> activity_ends_;       // By region.
+  std::map<std::string, WallTime> unreachable_starts_;  // By region: of its first EventKind::kRegionUnreachable.
+};
+
+}  // namespace feedrelay
