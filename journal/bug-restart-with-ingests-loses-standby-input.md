@@ -4,11 +4,20 @@
 
 **Cause.** Restarted ingests know of no standby, and accept the restarted publisher at once. The standby waits 1.5 s for a publisher to redial, and recorded only after a whole delay without an ingest.
 
-**Fix.** A standby with the same stream records its history whenever the active publisher changes without a takeover.
+**Fix.** An ingest must not lose the roles of a feed's publishers by restarting.
 
-**Test.** `StandbyTest.RecordsTheDowntimeOfAPublisherThatRestartsWithBothIngests`.
+- Gateways keep each ingest's last view of a feed with a standby, and return it in their answer to its query for the last packet.
+- A new publisher waits for the first answer, until the ingest has run for 1 s, and then becomes the standby.
+- A standby redials as early as an active publisher. With the same stream, it reserves the feed during its first 0.6 s of contact.
+- A standby with the same stream records its history whenever the active publisher changes without a takeover.
 
-**Cost.** Up to 1.5 delays of input are uploaded twice.
+**Test.** `ActiveRestartTest`, `LongDowntimeTest`, `StandbyTest.RecordsTheDowntimeOfAPublisherThatRestartsWithItsIngestsAndGateway`.
 
-**Still open.** That time does not air, and subscribers report `signal_lost`: the test's last check is expected to fail. Restarted ingests would have to hold
-back every new publisher until a standby has had the time to redial, which is not built.
+With real processes at a delay of 2.5 s, six restarts after 1 s missed 6 packets live in total, instead of about 100 each. Two restarts after 2 s missed 292,
+because the redial and the 0.6 s of contact exceed the rest of the delay. All were recorded.
+
+**Cost.** If both publishers restart with the ingests, the feed resumes at a keyframe, as it does without a restart of the ingests.
+After a change without a takeover, up to 1.5 delays of input are uploaded twice.
+
+**Still open.** If the gateways restart too, that time is saved but does not air: the last test's last check is expected to fail. Ingests would have to hold
+back every new publisher until a standby has had the time to redial. That is not built, because feeds without a standby would lose input at short delays.

@@ -245,8 +245,10 @@ struct PublishRequest {
   }
   // True if the publisher may take the feed from another one that is still heard. A publisher that returns from an
   // outage may not, whatever its term: ingests that have restarted meanwhile have given out lower ones.
-  bool displaces(const Term& other_term, EpochId other_epoch) const {
-    const bool is_on_air = acceptance_time > send_time - kPublisherTimeout;
+  // After an outage of `delay`, subscribers may have entered `other_epoch`.
+  bool displaces(const Term& other_term, EpochId other_epoch, Duration delay) const {
+    constexpr Duration kMaxAcceptanceInterval = 400ms;  // Without an outage.
+    const bool is_on_air = acceptance_time > send_time - std::clamp(delay, kMaxAcceptanceInterval, kPublisherTimeout);
     return is_claim || (term.outranks(other_term) && (is_on_air || replaced_epoch == other_epoch));
   }
 

@@ -440,7 +440,7 @@ class Publisher::State final : public FeedProvider {
       standby_reply = reply;
       standby_replies.push_back({reply->request_time, session->get_reply_time() - reply->request_time,
                                  session->get_min_round_trip(), reply->view, reply->coverage,
-                                 reply->highest_term.number});
+                                 reply->highest_term.number, session->get_connection_time()});
     }
     const Duration timeout = get_standby_timeout(stamper_.get_delay());
     if (standby_reply) {
@@ -574,6 +574,7 @@ class Publisher::State final : public FeedProvider {
         find_refusal(now, sessions_, std::max(kUnreachableTimeout, stamper_.get_delay() / 4));
     bool is_awaiting_reply = false;
     bool is_predecessor_pending = false;
+    bool has_final_answer = false;
     for (const auto& session : sessions_) {
       const std::optional<PublishReply> reply = session->get_reply();
       is_awaiting_reply |= !reply;
@@ -588,6 +589,7 @@ class Publisher::State final : public FeedProvider {
       // An ingest that names a predecessor meanwhile waits only briefly.
       is_predecessor_pending |=
           reply->is_predecessor_pending && (reply->predecessor || !predecessor_.find_last_packet());
+      has_final_answer |= !reply->is_predecessor_pending;
       // A queued request waits to see whether a rival is alive.
       if (verdict.decision == Decision::kQueued) return;
       // Any ingest can keep a newcomer out.
@@ -600,7 +602,10 @@ class Publisher::State final : public FeedProvider {
     } else if (acceptance) {
       first_acceptance_time_ = std::min(first_acceptance_time_, now);
       if (!is_accepted_ && is_awaiting_reply && now - first_acceptance_time_ < kSecondOpinionTimeout) return;
-      if (is_predecessor_pending && now - first_acceptance_time_ < kNumberingTimeout) return;
+      // An ingest with a final answer would know of a rival, so the others only have to improve the numbering.
+      const Duration pending_timeout =
+          has_final_answer ? std::min(kNumberingTimeout, acceptance->parameters.delay / 5) : kUnreachableTimeout;
+      if (is_predecessor_pending && now - first_acceptance_time_ < pending_timeout) return;
       // A lone ingest disagrees with the host's clock. An archive's vote is worth a short wait.
       if (!stamper_.get_publication().are_timestamps_final && now - first_acceptance_time_ < kUnreachableTimeout)
         return;

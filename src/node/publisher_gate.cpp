@@ -24,6 +24,8 @@ constexpr Duration kMaxLagError = 100ms;
 constexpr Duration kSignalTimeout = 2s;
 
 // Gateways redial an ingest that has restarted within this time.
+constexpr Duration kGatewayRedialTimeout = 1s;
+// For the answers of all gateways.
 constexpr Duration kQueryTimeout = 500ms;
 
 // Of one feed. It bounds the epochs that its publishers can send at a time.
@@ -129,13 +131,16 @@ class PublisherGate::Session final : public ConnectionHandler {
                        .request_time = new_request->send_time,
                        .wall_time = connection->get_environment().get_wall_time(now),
                        .send_time = now};
+    // A publisher without a term has not aired, and the gateways may have restored the view since its acceptance.
+    if (was_accepted && request.term.number == 0 && gate_.must_stand_by(now, request))
+      reply.verdict = {Decision::kQueued, kStandbyReason};
     is_standby = feedrelay::is_standby(reply.verdict);
     if (reply.verdict.decision != Decision::kRefused) {
       // The gateways' answers to an earlier publisher are out of date, and so are those from before a rival's end.
       if (link && !was_accepted && !request.is_claim) has_queried_ = false;
       if (request.needs_numbering && !std::exchange(has_queried_, true)) gate_.queries_.erase(request.feed);
       reply.successor_start = successor_start;
-      reply.is_predecessor_pending = request.needs_numbering && gate_.query_last_packet(now, request);
+      reply.is_predecessor_pending = request.needs_numbering && gate_.query_last_packet(now, *this);
       if (!reply.is_predecessor_pending || gate_.is_near_predecessor_end(request))
         reply.predecessor = gate_.find_predecessor(request);
       if (request.needs_numbering)
@@ -264,7 +269,8 @@ bool PublisherGate::is_near_predecessor_end(const PublishRequest& request) {
   return last != last_packets_.end() && find_predecessor_end(request) <= last->second.time + kInFlightAllowance;
 }
 
-bool PublisherGate::query_last_packet(Instant now, const PublishRequest& request) {
+bool PublisherGate::query_last_packet(Instant now, const Session& session) {
+  const PublishRequest& request = session.request;
   const std::string& feed = request.feed;
   const bool is_near_end = is_near_predecessor_end(request);
   // A few more packets may have aired, unless their publisher has named its last one. A standby has the coverage.
@@ -277,6 +283,10 @@ bool PublisherGate::query_last_packet(Instant now, const PublishRequest& request
   };
   if (self == nullptr || std::ranges::none_of(config_->nodes, is_unanswered)) return false;
   views_.request_last_packet(now, feed);
+  // Only a gateway knows whether the feed has another publisher. No packet can leave before one has redialled.
+  if (query.answered_gateways.empty() && !active &&
+      now < session.connection->get_environment().start_time + kGatewayRedialTimeout)
+    return true;
   return now < query.start_time + std::min(kQueryTimeout, config_->delay / 5) / (is_near_end ? 5 : 1);
 }
 
@@ -297,14 +307,15 @@ bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) co
   if (!is_paired) return false;
   // Only a standby can continue where a failed publisher ended, so a restarted one must not take the feed from it.
   if (active->term.outranks(request.term)) return true;
-  return silence < kPublisherTimeout && !request.displaces(active->term, active->epoch);
+  return silence < kPublisherTimeout && !request.displaces(active->term, active->epoch, config_->delay);
 }
 
 std::optional<Verdict> PublisherGate::check_rivals(Instant now, const Session& session) const {
   const PublishRequest& request = session.request;
   const auto check_rival = [&](const Term& term, EpochId epoch, Instant heard_time, Duration allowance,
                                bool is_stopping) -> std::optional<Verdict> {
-    if (request.is_from(term, epoch) || request.displaces(term, epoch) || now - heard_time >= kPublisherTimeout)
+    if (request.is_from(term, epoch) || request.displaces(term, epoch, config_->delay) ||
+        now - heard_time >= kPublisherTimeout)
       return {};
     const bool is_alive = heard_time > session.first_request_time + allowance;
     return Verdict{is_alive && !is_stopping ? Decision::kRefused : Decision::kQueued, "feed_in_use"};

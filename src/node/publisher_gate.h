@@ -55,7 +55,7 @@ class PublisherGate {
   // False if much later packets than this ingest knows have aired through another one.
   bool is_near_predecessor_end(const PublishRequest& request);
   // Returns true while the answers are worth waiting for.
-  bool query_last_packet(Instant now, const PublishRequest& request);
+  bool query_last_packet(Instant now, const Session& session);
   bool is_publisher_heard(Instant now, const std::string& feed_name, const std::vector<FeedStatus>& feeds) const;
   void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;

@@ -46,7 +46,7 @@ void PublisherSession::on_connected(Instant now) {
   reply_.reset();
   acceptance_time_ = kNever;
   min_round_trip_ = Duration::max();
-  response_time_ = now;
+  connection_time_ = response_time_ = now;
   path_reply_times_.assign(dialer_.get_options().routes.size(), kLongAgo);
   next_request_time_ = now;
   last_heard_time_ = now + 1s;  // The first reply may take the rest of a handshake over a slow path.
@@ -93,8 +93,11 @@ void PublisherSession::on_closed(Instant /*now*/, CloseReason /*reason*/) {
 Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
   const bool is_accepted = reply_ && reply_->verdict.decision == Decision::kAccepted;
   const bool is_refused = reply_ && reply_->verdict.decision == Decision::kRefused;
-  failure_time_ = last_heard_time_ + 2 * (is_accepted ? get_keepalive_interval(delay) : kRefusedRequestInterval);
-  const Instant deadline = dialer_.poll(now, failure_time_, delay);
+  const Instant keepalive_deadline = last_heard_time_ + 2 * get_keepalive_interval(delay);
+  failure_time_ = is_accepted ? keepalive_deadline : last_heard_time_ + 2 * kRefusedRequestInterval;
+  // A standby has to reach a restarted ingest before a publisher that has restarted with it takes over.
+  const Instant deadline =
+      dialer_.poll(now, request_.is_standby && !is_refused ? keepalive_deadline : failure_time_, delay);
   response_time_ = std::min(response_time_, now);
   if (const std::optional<PublishReply> reply = get_reply(); reply && reply->verdict.decision == Decision::kRefused) {
     refusal_time_ = std::min(refusal_time_, now);

@@ -27,6 +27,7 @@ class PublisherSession final : public ConnectionHandler {
   std::optional<PublishReply> get_reply() const;
   // Whether the reply answers the request that was set last.
   bool is_reply_current() const { return reply_ && reply_->request_time >= change_time_; }
+  Instant get_connection_time() const { return connection_time_; }
   Instant get_reply_time() const { return reply_time_; }
   // While the reply is an acceptance: the send time of the first request that was accepted on this connection.
   Instant get_acceptance_time() const { return acceptance_time_; }
@@ -60,6 +61,7 @@ class PublisherSession final : public ConnectionHandler {
   Instant acceptance_time_ = kNever;
   std::optional<PublishReply> reply_;
   Instant reply_time_;
+  Instant connection_time_ = kLongAgo;
   Instant next_request_time_;
   Instant failure_time_ = kLongAgo;
   Instant last_heard_time_ = kLongAgo;

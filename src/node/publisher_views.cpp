@@ -53,10 +53,25 @@ void PublisherViews::record_standby(Instant now, const PublishRequest& request) 
   if (request.awaits_copy) views.reservation_time = now;
 }
 
+void PublisherViews::FeedViews::restore_view(Instant now, PublisherView view) {
+  if (!view.active) return;
+  // A second gateway may have a later copy than the first.
+  const bool is_update =
+      active && active->term.publisher_id == view.active->term.publisher_id && view.active->is_newer_than(*active);
+  if (highest_term.number > 0 && !is_update) return;
+  view.active->convert_times(now, now);
+  record_publisher(*view.active);
+  active = std::move(view.active);
+  if (view.has_standby) standby_time = now;
+}
+
 void PublisherViews::record_report(Instant now, const std::string& gateway, const IngestReport& report) {
   FeedViews& views = feeds_[report.feed];
   if (report.coverage) views.coverage.add_report(gateway, *report.coverage);
-  if (report.ingest_name == host_.ingest_name) return;
+  if (report.ingest_name == host_.ingest_name) {
+    if (report.needs_last_packet) views.restore_view(now, report.view);
+    return;
+  }
   // Each gateway delivers a copy. The first one has the most exact times.
   PeerView& peer = views.peers[report.ingest_name];
   if (report.send_time <= peer.send_time && now - peer.receive_time < kPairTimeout) return;

@@ -62,6 +62,8 @@ class PublisherViews {
     Term highest_term;
     Instant report_time = kLongAgo;
 
+    // `view` is this ingest's own, from a gateway's IngestViewCache.
+    void restore_view(Instant now, PublisherView view);
     void record_publisher(const ActivePublisher& publisher) {
       if (publisher.term.outranks(highest_term)) highest_term = publisher.term;
       succession.record_publisher(publisher);

@@ -158,9 +158,16 @@ void RelayCore::route_ingest_report(Instant now, const std::string& sender, Byte
       report->last_packet->time = to_local_time(report->last_packet->time, now, report->send_time);
     const bool is_returned = is_paired || report->needs_last_packet;
     const Buffer forwarded = encode_message(*report);
+    if (config_->find_feed(report->feed) != nullptr) ingest_views_.add_report(now, *report, config_->delay);
+    std::optional<Buffer> answer;
+    if (report->needs_last_packet) {
+      report->view = ingest_views_.find_view(now, *report).value_or(PublisherView{});
+      answer = encode_message(*report);
+    }
     for (const NodeConfig& node : config_->nodes) {
       if (node.role != Role::kIngest || node.venue != ingest->venue || (&node == ingest && !is_returned)) continue;
-      if (Upstream* upstream = router_.find_upstream(node.name)) upstream->get_link().send_message(forwarded);
+      if (Upstream* upstream = router_.find_upstream(node.name))
+        upstream->get_link().send_message(&node == ingest && answer ? *answer : forwarded);
     }
   }
 }

@@ -8,6 +8,7 @@
 
 #include "admission/admission_service.h"
 #include "node/feed_table.h"
+#include "node/ingest_view_cache.h"
 #include "node/publisher_gate.h"
 #include "node/relay_worker.h"
 #include "node/report_forwarder.h"
@@ -82,6 +83,7 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   const Endpoint& endpoint_;
   UpstreamRouter router_;
   std::optional<PublisherGate> gate_;
+  IngestViewCache ingest_views_;
   std::unique_ptr<RelayAdmissionService> admission_;
   Relay::TelemetryHandler telemetry_handler_;
   std::vector<std::string> gateway_names_;  // Of the region.

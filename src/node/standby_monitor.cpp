@@ -82,12 +82,19 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   for (const StandbyReply& reply : replies)
     max_queue_delay =
         std::max({max_queue_delay, reply.round_trip - reply.min_round_trip, request_time - reply.request_time});
-  if (request_time > view_time_ + 2 * timeout) {
+  // The active publisher may have to redial too.
+  const bool has_redialled = std::ranges::all_of(replies, [&](const StandbyReply& reply) {
+    return reply.connection_time > view_time_ || reply.request_time <= view_time_;
+  });
+  if (request_time > view_time_ + (has_redialled ? 1 : 2) * timeout) {
     first_view_time_ = request_time;
     lag_ = {};
     missing_time_ = kLongAgo;
     is_active_stale_ = true;
   }
+  // A publisher that has restarted meanwhile may have reached the ingests first, and lacks the input of its downtime.
+  if (has_same_stream_ && request_time < first_view_time_ + kMinObservationTime)
+    copy_wait_time_ = request_time + round_trip_;
   is_reserved_ = view.is_reserved;
   const Instant previous_view_time = std::exchange(view_time_, request_time);
   const Duration elapsed = view_time_ - std::max(previous_view_time, view_time_ - timeout / 2);

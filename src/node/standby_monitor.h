@@ -18,6 +18,7 @@ struct StandbyReply {
   PublisherView view;         // With local times.
   std::optional<Coverage> coverage;
   uint64_t highest_term = 0;
+  Instant connection_time = kLongAgo;
 };
 
 struct Takeover {

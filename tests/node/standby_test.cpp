@@ -419,18 +419,19 @@ TEST_F(StandbyTest, CutsEarlierIfTheGatewayFailsWithThePublisher) {
   EXPECT_TRUE(standby_.saved_payloads.contains(800));
 }
 
-TEST_F(StandbyTest, RecordsTheDowntimeOfAPublisherThatRestartsWithBothIngests) {
+TEST_F(StandbyTest, RecordsTheDowntimeOfAPublisherThatRestartsWithItsIngestsAndGateway) {
   encode_for(4s);
   kill_publisher(main_);
   cut_off(kStandby);
   encode_for(1s);
   restart_ingest(kIngest0);
   restart_ingest(kIngest1);
+  restart_relay(kGateway);
   cut_links_.clear();
   start_publisher(main_);
   encode_for(3s);
   for (uint64_t number = 800; number < 1000; ++number) ASSERT_TRUE(standby_.saved_payloads.contains(number)) << number;
-  // An open bug: the ingests know of no standby, so they accept the restarted publisher at once.
+  // An open bug: no relay knows of the standby, so the ingests accept the restarted publisher.
   network_.run_for(kDelay + 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1600), "releases_");
 }
