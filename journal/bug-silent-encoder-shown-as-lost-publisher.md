@@ -11,5 +11,5 @@ the pull, so the ingest never learnt their slots, and lacked them until the enco
 
 **Test.** `PublisherActivityTest.AnIngestThatHasMissedTheLastPacketsKnowsThatTheEncoderIsSilent`.
 
-**Open.** The ingest's own status still says "no signal" until the encoder resumes. The same test expects that failure. A fix needs the last packet's
-timestamp in the heartbeat, and has not been tried.
+**A relay's own status** said "no signal" for the same reason. The first heartbeat that names the last packet is not older than that packet, so once its slot has
+passed, nothing is due and heartbeats suffice. That takes one delay from the first pull. The same test checks it.

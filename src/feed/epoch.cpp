@@ -82,6 +82,7 @@ void Epoch::discard_after_clock_setback(Instant now) {
 
 void Epoch::merge_info(Instant now, const EpochInfo& info) {
   discard_after_clock_setback(now);
+  const Sequence previous_end = info_.published_end;
   if (cut_end_ == kNoCut && info.heartbeat > info_.heartbeat &&
       get_slot(info.heartbeat) <= now + parameters_.delay + kMaxClockError) {
     info_.heartbeat = info.heartbeat;
@@ -96,6 +97,8 @@ void Epoch::merge_info(Instant now, const EpochInfo& info) {
     // A replaced publisher ends its epoch with packets that it still held at a later heartbeat.
     info_.published_end = std::max(info_.published_end, info.published_end);
   }
+  if (info_.published_end != previous_end || publication_heartbeat_ == WallTime{})
+    publication_heartbeat_ = info_.heartbeat;
   for (const KeyGeneration& key : info.keys) {
     const auto position = std::partition_point(info_.keys.begin(), info_.keys.end(), [&](const KeyGeneration& held) {
       return held.generation < key.generation;

@@ -78,6 +78,8 @@ class Epoch {
   // As insert, but faster, for the prefix of `packets` that continues the ring without a hole. Returns that prefix.
   std::span<const Packet* const> append_run(Instant now, std::span<const Packet* const> packets);
   void expire(Instant now);
+  // True if a heartbeat whose slot has passed followed the last packet, so that none is due, held or not.
+  bool is_source_silent(Instant now) const { return get_slot(publication_heartbeat_) < now; }
   // A standby has taken over. The epoch ends at `cut`, whatever its publisher has sent or still sends.
   void truncate(const EpochCut& cut);
   // The same for a cut that arrives long after its takeover. The epoch keeps its held packets
@@ -111,6 +113,7 @@ class Epoch {
   Sequence cut_end_ = kNoCut;
   WallTime start_{kNever.time_since_epoch()};
   WallTime skip_end_;
+  WallTime publication_heartbeat_;  // The first with the current published_end.
   Duration slot_offset_{};
   Duration arrival_margin_{};
   uint64_t max_payload_bytes_ = 0;

@@ -14,7 +14,8 @@ FeedStatus describe_feed(Instant now, const Feed& feed, const RangeScheduler* sc
   if (const Epoch* epoch = feed.find_newest_epoch()) {
     status.epoch = epoch->get_id();
     // Heartbeats alone are not enough: they also pass a path that drops every full-size packet.
-    status.has_signal = epoch->get_last_slot() - now > epoch->get_arrival_margin() - 1s && status.margin > 0s;
+    status.has_signal = epoch->get_last_slot() - now > epoch->get_arrival_margin() - 1s &&
+                        (status.margin > 0s || epoch->is_source_silent(now));
   }
   if (scheduler != nullptr) {
     if (const FeedSource* source = scheduler->get_current_source()) status.upstream = source->get_peer_name();

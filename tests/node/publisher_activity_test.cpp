@@ -1,6 +1,4 @@
 // What an ingest knows of a real publisher after exits, cuts and restarts.
-#include <gtest/gtest-spi.h>
-
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -39,8 +37,7 @@ TEST_F(PublisherActivityTest, AnIngestThatHasMissedTheLastPacketsKnowsThatTheEnc
   cut_links_.pop_back();
   network_.run_for(8s);
   EXPECT_EQ(get_publisher_state(), kEncoderSilent);
-  // An open bug: the feed cannot tell that the slots of the packets that it lacks have passed.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_ingest_status(kIngest0).feeds.at(0).has_signal), "has_signal");
+  EXPECT_TRUE(get_ingest_status(kIngest0).feeds.at(0).has_signal);
 }
 
 TEST_F(PublisherActivityTest, APublisherWithNothingToDrainWaitsForTheAcknowledgementOfItsEnd) {
