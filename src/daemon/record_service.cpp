@@ -146,7 +146,7 @@ void RecordService::load_records() {
   Ledger ledger;
   RecordReader reader = files_->create_reader({read_wall_clock() - RecordKeeper::kMaxRecordAge});
   merge_records(reader, ledger);
-  if (reader.get_error()) record_read_error(*reader.get_error());
+  if (reader.get_error()) record_read_error(reader);
   std::vector<Record> stored = ledger.select_records({});
   std::ranges::sort(stored, {}, &Record::get_end);
   const std::lock_guard lock(mutex_);
@@ -154,8 +154,10 @@ void RecordService::load_records() {
   keeper_.set_loading(false);
 }
 
-void RecordService::record_read_error(const Error& error) {
+void RecordService::record_read_error(const RecordReader& reader) {
+  const Error& error = *reader.get_error();
   const std::lock_guard lock(mutex_);
+  if (!reader.get_damaged_file_name().empty()) damaged_file_name_ = reader.get_damaged_file_name();
   if (std::exchange(read_error_, error.message) != error.message)
     spdlog::error("delivery records are incomplete: {}", error.message);
 }
@@ -183,6 +185,7 @@ void RecordService::run_writer(const std::stop_token& stop) {
     coverage_wakeup_.notify_all();
     wakeup_.wait_for(lock, stop, deadline - read_monotonic_clock(), [this] { return !envelopes_.empty(); });
     const std::vector<ArchiveEnvelope> envelopes = std::exchange(envelopes_, {});
+    const std::string damaged_name = is_serving_backup ? "" : std::exchange(damaged_file_name_, {});
     config = config_;
     const bool has_reached_gateway = keeper_.get_synchronized_time() != kLongAgo;
     const bool has_lost_gateways = is_isolated();
@@ -191,6 +194,7 @@ void RecordService::run_writer(const std::stop_token& stop) {
     if (has_reached_gateway) copier.note_gateway_contact();
     if (outage_start) copier.add_outage(*config, *outage_start, read_wall_clock());
     copier.set_isolated(has_lost_gateways);
+    if (!damaged_name.empty()) copier.repair_file(*config, damaged_name);
     for (const ArchiveEnvelope& envelope : envelopes) copier.receive_envelope(read_monotonic_clock(), envelope);
     if (read_monotonic_clock() < write_time) continue;
     write_changes(*config, copier);
@@ -242,7 +246,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
                         RecordKeeper::kMaxRecordCount);
     }
     if (reader.get_error()) {
-      record_read_error(*reader.get_error());
+      record_read_error(reader);
       return tl::unexpected(*reader.get_error());
     }
   }
@@ -270,7 +274,7 @@ BodyReader RecordService::encode_records(const RecordQuery& query) {
       if (!has_ended) last_key = records->back().get_key();
     }
     if (const std::optional<Error>& error = reader->get_error(); has_ended && error) {
-      record_read_error(*error);
+      record_read_error(*reader);
       return Buffer(error->message.begin(), error->message.end());
     }
     if (has_ended && !trailer.empty()) return Buffer(trailer.begin(), trailer.end());

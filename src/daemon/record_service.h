@@ -45,7 +45,7 @@ class RecordService {
   bool is_isolated() const;
   RecordCoverage find_coverage(const RecordQuery& query);
   void load_records();
-  void record_read_error(const Error& error);
+  void record_read_error(const RecordReader& reader);
   void run_writer(const std::stop_token& stop);
   void write_changes(const NetworkConfig& config, FileCopier& copier);
 
@@ -67,8 +67,9 @@ class RecordService {
   std::vector<ArchiveEnvelope> envelopes_;     // For the writer's thread.
   std::condition_variable_any wakeup_;
   std::condition_variable coverage_wakeup_;
-  std::string read_error_;   // The last one that was logged.
-  std::mutex report_mutex_;  // Only one /report at a time holds its records in memory.
+  std::string damaged_file_name_;  // For the writer to repair.
+  std::string read_error_;         // The last one that was logged.
+  std::mutex report_mutex_;        // Only one /report at a time holds its records in memory.
   std::optional<Timer> review_timer_;
   std::optional<RecordFiles> files_;
   uint64_t written_change_ = 0;       // Of the writer's thread.

@@ -57,13 +57,36 @@ void FileCopier::add_outage(const NetworkConfig& config, WallTime start, WallTim
 // The copy starts with the newest file up to `complete_time`, or with that of the day before it, which has the records
 // that were open at midnight. Older files are not restored, because an operator may have deleted them.
 void FileCopier::add_sources(const NetworkConfig& config, WallTime complete_time) {
-  const std::vector<std::string> names = files_.list_file_names().value_or(std::vector<std::string>{});
+  std::vector<std::string> names = files_.list_file_names().value_or(std::vector<std::string>{});
+  // A full disk gets an empty file for each day.
+  std::erase_if(names, [this](const std::string& name) {
+    std::error_code error;
+    return fs::file_size(files_.get_directory() / name, error) == 0;
+  });
   const auto later = std::ranges::upper_bound(names, format_record_file_name(complete_time));
   std::string first_name = later != names.begin() ? *std::prev(later) : std::string(kFirstFileName);
   if (const std::optional<WallTime> day = parse_record_file_name(first_name)) {
     if (const std::string name = format_record_file_name(*day - 24h); std::ranges::binary_search(names, name))
       first_name = name;
   }
+  start_copy(config, first_name);
+}
+
+void FileCopier::repair_file(const NetworkConfig& config, const std::string& name) {
+  if (damaged_names_.insert(name).second) start_copy(config, name);
+}
+
+void FileCopier::finish_repairs() {
+  std::erase_if(damaged_names_, [this](const std::string& name) {
+    if (std::ranges::any_of(sources_, [&](const auto& entry) { return entry.second.file_name <= name; })) return false;
+    const Result<> removed = files_.remove_damage(name);
+    spdlog::warn("the damaged file {} has got the records of all other archives{}", name,
+                 removed ? "" : "; " + removed.error().message);
+    return true;
+  });
+}
+
+void FileCopier::start_copy(const NetworkConfig& config, const std::string& first_name) {
   bool has_changed = false;
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kArchive || node.name == archive_name_) continue;
@@ -102,6 +125,7 @@ void FileCopier::save_progress() const {
 Instant FileCopier::poll(Instant now, const NetworkConfig& config) {
   if (std::erase_if(sources_, [&](const auto& entry) { return config.find_node(entry.first) == nullptr; }) > 0)
     save_progress();
+  finish_repairs();
   Instant deadline = kNever;
   for (auto& [archive, source] : sources_) {
     if (now >= source.request_time) {
@@ -147,8 +171,14 @@ void FileCopier::receive_envelope(Instant now, const ArchiveEnvelope& envelope) 
   }
 }
 
-// Bytes that cannot be read are sent as zeros, which a reader skips as damage.
-void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request) const {
+void FileCopier::log_read_error(const std::string& name) {
+  const Error error = make_file_error("read", files_.get_directory() / name).value();
+  if (std::exchange(unreadable_name_, name) != name)
+    spdlog::error("{}; other archives wait for its delivery records until it is readable or removed", error.message);
+}
+
+// After a read error, the answer has no last part, so the request is repeated.
+void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request) {
   Result<std::vector<std::string>> names = files_.list_file_names();
   if (!names) return;
   std::erase_if(*names, [](const std::string& name) {
@@ -159,6 +189,7 @@ void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequ
   if (const auto name = std::ranges::lower_bound(*names, request.file_name); name != names->end()) {
     part.file_name = *name;
     file.emplace(::open((files_.get_directory() / *name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    if (file->get() < 0 && errno != ENOENT) return log_read_error(*name);
     if (struct stat status{}; ::fstat(file->get(), &status) == 0 && S_ISREG(status.st_mode)) {
       part.file_version = status.st_ino;
       part.file_size = static_cast<uint64_t>(status.st_size);
@@ -167,8 +198,9 @@ void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequ
   }
   for (uint64_t count = 1; !part.is_last; ++count, part.offset += part.bytes.size()) {
     part.bytes.assign(std::min<uint64_t>(FilePart::kMaxBytes, part.file_size - part.offset), 0);
-    if (!part.bytes.empty())
-      std::ignore = ::pread(file->get(), part.bytes.data(), part.bytes.size(), static_cast<off_t>(part.offset));
+    if (!part.bytes.empty() && ::pread(file->get(), part.bytes.data(), part.bytes.size(),
+                                       static_cast<off_t>(part.offset)) != std::ssize(part.bytes))
+      return log_read_error(part.file_name);
     part.is_last = count == kPartsPerRequest || part.offset + part.bytes.size() == part.file_size;
     send_({archive_name_, envelope.source, envelope.route, encode_message(part)});
   }

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/random.h"
@@ -27,6 +28,8 @@ class FileCopier {
   Instant poll(Instant now, const NetworkConfig& config);
   // No gateway has answered from `start` to `now`, so the files of that time are to be copied.
   void add_outage(const NetworkConfig& config, WallTime start, WallTime now);
+  // Copies the files from `name` on, and then removes the damage from that one.
+  void repair_file(const NetworkConfig& config, const std::string& name);
   // An archive that may have files which are still to be copied, or an empty string.
   std::string find_pending_source() const;
   // No file with an earlier name is still to be copied.
@@ -50,9 +53,12 @@ class FileCopier {
   };
 
   void add_sources(const NetworkConfig& config, WallTime complete_time);
+  void start_copy(const NetworkConfig& config, const std::string& first_name);
+  void finish_repairs();
   void load_progress();
   void save_progress() const;
-  void send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request) const;
+  void send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request);
+  void log_read_error(const std::string& name);
   void receive_file_part(Instant now, const std::string& archive, const FilePart& part);
   Result<> store_file(const Source& source);
 
@@ -66,6 +72,8 @@ class FileCopier {
   Random random_;
   SendFunction send_;
   std::map<std::string, Source> sources_;  // By archive.
+  std::set<std::string> damaged_names_;
+  std::string unreadable_name_;  // The last one that was logged.
 };
 
 }  // namespace feedrelay

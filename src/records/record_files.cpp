@@ -80,15 +80,16 @@ Result<> RecordFiles::append_to_file(const fs::path& path, std::span<const Recor
   if (::write(file.get(), frames.data(), frames.size()) != std::ssize(frames) || ::fdatasync(file.get()) != 0)
     return make_file_error("write", path);
   if (static_cast<uint64_t>(size) < 2 * compacted_sizes_[path] + kMinCompactionGain) return {};
+  compacted_sizes_[path] = static_cast<uint64_t>(size);
+  return compact_file(path, false);
+}
 
+Result<> RecordFiles::compact_file(const fs::path& path, bool removes_damage) {
   Ledger ledger;
   RecordReader reader({path}, {});
   merge_records(reader, ledger);
-  // A page that cannot be read now may be readable later, so the file stays.
-  if (reader.get_error()) {
-    compacted_sizes_[path] = static_cast<uint64_t>(size);
-    return {};
-  }
+  // A page that cannot be read now may be readable later, and only the damage shows that records are missing.
+  if (reader.has_read_error() || (reader.get_error() && !removes_damage)) return {};
   const Buffer compacted = encode_records(ledger.select_records({}));
   compacted_sizes_[path] = compacted.size();
   return replace_text_file(path, {reinterpret_cast<const char*>(compacted.data()), compacted.size()});

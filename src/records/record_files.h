@@ -30,6 +30,8 @@ class RecordFiles {
   // Syncs them. Records that a file does not take are written again by the next call, and hold up no other file.
   // One thread at a time may call it.
   Result<> append_records(std::span<const Record> records);
+  // Rewrites the file without its damaged bytes. Call it on the thread of append_records.
+  Result<> remove_damage(const std::string& name) { return compact_file(directory_ / name, true); }
   // Callable from any thread.
   RecordReader create_reader(const RecordQuery& query) const;
   // Sorted, and so by day.
@@ -38,6 +40,7 @@ class RecordFiles {
 
  private:
   Result<> append_to_file(const std::filesystem::path& path, std::span<const Record> records);
+  Result<> compact_file(const std::filesystem::path& path, bool removes_damage);
 
   std::filesystem::path directory_;
   std::map<std::filesystem::path, uint64_t> compacted_sizes_;

@@ -80,14 +80,31 @@ std::optional<std::vector<Record>> RecordReader::read_part() {
   if (file_->get() < 0) record_error("open");
   const Buffer bytes = file_->get() < 0 ? Buffer{} : read_bytes(kPartBytes + kMaxFrameBytes);
   std::vector<Record> records;
-  const size_t consumed_size = decode_record_frames(bytes, offset_, kPartBytes, query_, records).first;
-  offset_ += consumed_size;
+  size_t consumed_size = 0;
+  while (consumed_size < std::min(kPartBytes, bytes.size())) {
+    const Bytes rest = Bytes(bytes).subspan(consumed_size);
+    const auto [size, damaged_size] = decode_record_frames(rest, offset_, 1, query_, records);
+    check_damage(rest, damaged_size);
+    consumed_size += size;
+    offset_ += size;
+  }
   if (consumed_size == bytes.size() && bytes.size() < kPartBytes + kMaxFrameBytes) {
     file_.reset();
     offset_ = 0;
+    torn_frame_end_.reset();
     ++path_index_;
   }
   return records;
+}
+
+// `bytes` are at `offset_`. The records of a torn write are written again, or come from the gateways after a restart.
+void RecordReader::check_damage(Bytes bytes, size_t damaged_size) {
+  if (damaged_size == 0) return torn_frame_end_.reset();
+  if (!torn_frame_end_)
+    torn_frame_end_ = offset_ + kFrameHeaderBytes + find_frame_body_size(bytes, {kSalt, offset_}).value_or(0);
+  if (error_ || offset_ + damaged_size < *torn_frame_end_) return;
+  damaged_file_name_ = paths_[path_index_].filename();
+  error_ = Error{fmt::format("{} is damaged at offset {}", paths_[path_index_].string(), offset_)};
 }
 
 // Returns fewer than `size` bytes only at the end of the file. Unreadable pages are zeros.
@@ -112,6 +129,7 @@ Buffer RecordReader::read_bytes(size_t size) {
 }
 
 void RecordReader::record_error(std::string_view operation) {
+  has_read_error_ = true;
   if (!error_) error_ = make_file_error(operation, paths_[path_index_]).value();
 }
 

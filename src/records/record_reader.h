@@ -26,19 +26,26 @@ class RecordReader {
 
   // Every stored version of the matching records in the next part, which may have none. Null after the last part.
   std::optional<std::vector<Record>> read_part();
-  // The first failure to open or read a file. Records may then be missing.
+  // The first failure to open or read a file, or damage. Records may then be missing.
   const std::optional<Error>& get_error() const { return error_; }
+  bool has_read_error() const { return has_read_error_; }
+  // The first file that is readable and has damage other than a torn write. Empty if there is none.
+  const std::string& get_damaged_file_name() const { return damaged_file_name_; }
 
  private:
   Buffer read_bytes(size_t size);
+  void check_damage(Bytes bytes, size_t damaged_size);
   void record_error(std::string_view operation);
 
   std::vector<std::filesystem::path> paths_;
   RecordQuery query_;
   std::optional<Error> error_;
+  bool has_read_error_ = false;
   size_t path_index_ = 0;
   std::optional<FileDescriptor> file_;
   uint64_t offset_ = 0;
+  std::optional<uint64_t> torn_frame_end_;  // The invalid bytes before `offset_` are a torn write if they end earlier.
+  std::string damaged_file_name_;
 };
 
 }  // namespace feedrelay

@@ -40,14 +40,18 @@ void seal_frame(MutableBytes frame, FramePosition position) {
   store_integer(&frame[kHeaderChecksumOffset], compute_header_checksum(frame.data(), position));
 }
 
-std::optional<Bytes> find_frame_body(Bytes bytes, FramePosition position) {
+std::optional<size_t> find_frame_body_size(Bytes bytes, FramePosition position) {
   if (bytes.size() < kFrameHeaderBytes || load_integer<uint32_t>(bytes.data()) != kFrameMagic ||
       load_integer<uint32_t>(&bytes[kHeaderChecksumOffset]) != compute_header_checksum(bytes.data(), position)) {
     return std::nullopt;
   }
-  const size_t body_size = load_integer<uint32_t>(&bytes[kBodySizeOffset]);
-  if (body_size > bytes.size() - kFrameHeaderBytes) return std::nullopt;
-  const Bytes body = bytes.subspan(kFrameHeaderBytes, body_size);
+  return load_integer<uint32_t>(&bytes[kBodySizeOffset]);
+}
+
+std::optional<Bytes> find_frame_body(Bytes bytes, FramePosition position) {
+  const std::optional<size_t> body_size = find_frame_body_size(bytes, position);
+  if (!body_size || *body_size > bytes.size() - kFrameHeaderBytes) return std::nullopt;
+  const Bytes body = bytes.subspan(kFrameHeaderBytes, *body_size);
   if (compute_crc32c(body) != load_integer<uint32_t>(&bytes[kBodyChecksumOffset])) return std::nullopt;
   return body;
 }

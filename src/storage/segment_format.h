@@ -27,6 +27,8 @@ struct FramePosition {
 
 // Fills in the header at the start of `frame`.
 void seal_frame(MutableBytes frame, FramePosition position);
+// Of the frame whose intact header is at the start of `bytes`.
+std::optional<size_t> find_frame_body_size(Bytes bytes, FramePosition position);
 // Returns the body of the intact frame at the start of `bytes`.
 std::optional<Bytes> find_frame_body(Bytes bytes, FramePosition position);
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <cstdlib>
+#include <fstream>
 
 namespace feedrelay {
 namespace {
@@ -114,6 +115,53 @@ TEST_F(FileCopierTest, AnArchiveGetsTheDaysOfItsOutageAndNotThoseThatWereDeleted
   for (const char* name : {"a", "b"}) start_archive(name);
   run_for(10s);
   EXPECT_EQ(count_stored_versions("a"), 3);
+}
+
+TEST_F(FileCopierTest, TheEmptyFilesOfAFullDiskDoNotCountAsComplete) {
+  for (const int age : {4, 3, 2, 1}) append_records("b", -age, static_cast<uint64_t>(age), 1);
+  append_records("a", -4, 4, 1);
+  for (const int age : {3, 2, 1, 0})
+    std::ofstream(directory_ / "a" / format_record_file_name(kNoon - age * 24h)).flush();
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(10s);
+  EXPECT_EQ(count_stored_versions("a"), 4);
+}
+
+TEST_F(FileCopierTest, ACopyWaitsWhileItsSourceCannotReadAFile) {
+  append_records("b", -2, 0, 10);
+  const fs::path path = directory_ / "b" / "2027-01-13.records";
+  fs::rename(path, directory_ / "moved");
+  fs::create_symlink(path, path);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "b");
+  fs::rename(directory_ / "moved", path);
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "");
+  EXPECT_EQ(count_stored_versions("a"), 10);
+}
+
+TEST_F(FileCopierTest, ADamagedFileIsAnErrorUntilEveryArchiveHasSuppliedItsRecords) {
+  const std::string file_name = "2027-01-12.records";
+  for (const char* name : {"a", "c"}) {
+    for (uint64_t id = 0; id < 40; ++id) append_records(name, -3, id, 1);
+    append_records(name, 0, 100, 1);
+  }
+  std::fstream(directory_ / "a" / file_name).seekp(512) << std::string(512, '\0');
+  const auto find_damaged_name = [&] {
+    Ledger ledger;
+    RecordReader reader = archives_.at("a")->files.create_reader({});
+    merge_records(reader, ledger);
+    return reader.get_error() ? reader.get_damaged_file_name() : "";
+  };
+  for (const char* name : {"a", "b"}) start_archive(name);
+  archives_.at("a")->copier.value().repair_file(config_, file_name);
+  run_for(10s);
+  EXPECT_EQ(find_damaged_name(), file_name);
+  start_archive("c");
+  run_for(10s);
+  EXPECT_EQ(find_damaged_name(), "");
+  EXPECT_EQ(count_stored_versions("a"), 41);
 }
 
 TEST_F(FileCopierTest, ANewDiskIsIncompleteUntilEveryArchiveHasAnswered) {

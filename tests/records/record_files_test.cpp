@@ -59,6 +59,7 @@ TEST_F(RecordFilesTest, ATornWriteHidesNoOtherRecord) {
   ASSERT_EQ(records.size(), 2);
   EXPECT_EQ(records[0].series.id, 1);
   EXPECT_EQ(records[1].series.id, 3);
+  EXPECT_EQ(read_error_, "");
 }
 
 TEST_F(RecordFilesTest, KeepsTheNewestVersionAndDropsTheOthersFromTheDisk) {
