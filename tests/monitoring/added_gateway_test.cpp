@@ -1,4 +1,6 @@
 // A gateway that is added to a running network is heard by one node after another, as they reload.
+#include <gtest/gtest-spi.h>
+
 #include "tests/monitoring/record_network.h"
 
 namespace feedrelay::records_test {
@@ -63,7 +65,7 @@ class RestartedGatewayTest : public DeliveryRecordsTest, public testing::WithPar
 
   void expect_edge_restart_recorded(Duration gateway_downtime) {
     const std::string gateway = fmt::format("a-gateway-{}", GetParam());
-    viewer_ = "b-gateway-0";
+    viewer_ = keepers_.contains("b-gateway-0") ? "b-gateway-0" : gateway;
     keepers_.erase("a-gateway-0");
     keepers_.erase("a-gateway-1");
     run_for(gateway_downtime);
@@ -87,6 +89,12 @@ TEST_P(RestartedGatewayTest, LeadsIfAnArchiveHasNoRecordOfAnotherLeader) { expec
 TEST_P(RestartedGatewayTest, LeadsIfAnotherRegionHasNoRecordOfAnotherLeader) {
   keepers_.erase("a-archive");
   expect_edge_restart_recorded(4s);
+}
+
+// Open bug: without a copied ledger, it waits as if it had been added.
+TEST_P(RestartedGatewayTest, LeadsIfNoOtherGatewayOrArchiveAnswers) {
+  std::erase_if(keepers_, [](const auto& entry) { return entry.first[0] != 'a' || entry.first == "a-archive"; });
+  EXPECT_NONFATAL_FAILURE(expect_edge_restart_recorded(0s), "start_times");
 }
 
 }  // namespace

@@ -346,6 +346,17 @@ TEST_F(GapAttributionTest, AnEpochThatTheSubscriberNeverHeardOfIsTheNetworks) {
   EXPECT_LT(totals["gap_seconds_by_cause"]["venue"], 0.5);
 }
 
+// Open bug: the epoch lies within the tolerance of the previous one's last slot.
+TEST_F(GapAttributionTest, AShortEpochThatTheSubscriberNeverHeardOfIsAGap) {
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(250ms);
+  publishers_ = {{"feed", PublisherState::kStopped, {.run_id = 1}}};
+  publishers_[0].activity.note_packets(now_ - 200ms, now_);
+  run_for(30s);
+  add_span(kNetwork, 12500ms, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_totals(*config_)["gaps"], 1), "gaps");
+}
+
 TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeBelowItsTimeoutExplainsAGap) {
   set_delay(600ms);
   is_cut_ = [](const std::string& from, const std::string&) { return from == "b-edge"; };
