@@ -250,7 +250,7 @@ class AdmissionControl final : public RelayAdmissionService {
     // Sending has the lowest priority under a repair claim, but receiving the feed would have the highest. A
     // subscriber that is leaving still needs the repairs of what it was sent.
     const bool is_postponed = kind == ClaimKind::kRepair && client.held_kind == ClaimKind::kStandby &&
-                              opens_feed(client) && shedder_.is_saturated();
+                              opens_feed(client) && shedder_.get_own_room() == DataRate{};
     if (kind == ClaimKind::kStandby || is_postponed) {
       release_claim(client);
       // A suspended subscriber would otherwise alternate between edges that cannot serve it.
@@ -502,9 +502,9 @@ class AdmissionControl final : public RelayAdmissionService {
   void send_reply(Instant now, Client& client, Denial denial) {
     ClaimReply reply{client.claim.sequence, denial, true, reporter_.has_gateway(now), node_.is_draining};
     const FeedConfig* feed = config_->find_feed(client.claim.feed);
-    reply.is_saturated =
-        shedder_.is_saturated() ||
-        (feed != nullptr && shedder_.get_bottleneck() == Denial::kCpuSaturated && shedder_.get_room() < feed->bitrate);
+    const DataRate room = shedder_.get_own_room();
+    reply.is_saturated = room == DataRate{} || (feed != nullptr && room < feed->bitrate &&
+                                                shedder_.get_bottleneck() == Denial::kCpuSaturated);
     reply.is_replaced = client.claim.kind == ClaimKind::kPrimary && !is_subscribed(client) &&
                         get_max_kind(now, client) != ClaimKind::kPrimary;
     const bool seeks_capacity =

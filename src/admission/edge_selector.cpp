@@ -360,6 +360,7 @@ class Selector final : public EdgeSelector {
     for (const EdgeSession& session : sessions) {
       if (host_.is_down(now, session.peer) || session.denial != Denial::kNone) continue;
       (host_.reports_gateway_shortage(session.peer) ? status.has_starved_edge : status.has_supplied_edge) = true;
+      if (&session == sessions.data()) status.is_primary_supplied = status.has_supplied_edge;
     }
     return status;
   }

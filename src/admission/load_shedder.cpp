@@ -70,14 +70,13 @@ DataRate LoadShedder::get_cost(FeedKey feed, DataRate bitrate) const {
   return bitrate * (bottleneck_ == Denial::kCpuSaturated && !served_counts_.contains(feed) ? kFeedStartCost : 1);
 }
 
-DataRate LoadShedder::get_room() const {
+DataRate LoadShedder::get_own_room() const {
   return std::min(get_room_for_moves(), std::max(DataRate{}, host_capacity_ - served_load_));
 }
 
 DataRate LoadShedder::get_room_for_moves() const {
   const bool is_probing = sample_time_ - uplink_overload_time_ < kUplinkProbeTime;
-  return shed_count_ > 0 || is_probing || has_gateway_shortage_ ? DataRate{}
-                                                                : std::max(DataRate{}, capacity_ - served_load_);
+  return shed_count_ > 0 || is_probing ? DataRate{} : std::max(DataRate{}, capacity_ - served_load_);
 }
 
 std::vector<PeerId> LoadShedder::update(Instant now, const WorkerLoad& load) {

@@ -38,7 +38,9 @@ class LoadShedder {
   // The declared bitrate that the edge can add before its next measurement.
   DataRate get_room_for_moves() const;
   // The part of that for new subscriptions. The rest is the reserve of a shared host.
-  DataRate get_room() const;
+  DataRate get_own_room() const;
+  // The same, unless the gateways have no CPU time for new subscriptions.
+  DataRate get_room() const { return has_gateway_shortage_ ? DataRate{} : get_own_room(); }
   // What serving another subscription takes of the room. Where CPU time is short, that includes opening its feed.
   DataRate get_cost(FeedKey feed, DataRate bitrate) const;
   bool is_saturated() const { return get_room() == DataRate{}; }

@@ -30,6 +30,7 @@ class SearchPause {
     // some edge does not.
     bool has_starved_edge = false;
     bool has_supplied_edge = false;
+    bool is_primary_supplied = false;  // It is one of the latter.
   };
 
   // `edge` has said that it is short of CPU time.
@@ -48,6 +49,7 @@ class SearchPause {
   Instant gateway_shortage_time_ = kLongAgo;
   Instant disagreement_start_ = kNever;  // Of the edges, about that shortage.
   Duration resume_delay_{};              // After it.
+  Instant retry_time_ = kNever;          // Of a search during it.
   Instant kept_time_ = kLongAgo;
   Instant late_time_ = kLongAgo;
   Instant end_time_ = kLongAgo;

@@ -187,7 +187,12 @@ void UpstreamRouter::review_churn(Instant now, size_t live_feed_count, bool is_l
     if (has_majority(now, [](const LinkReceiver& link) { return link.has_gateway_shortage(); }))
       gateway_shortage_time_ = now;
   }
-  has_gateway_shortage_ = now - gateway_shortage_time_ < std::min(config_->delay, kMaxShortageMemory);
+  // An edge whose gateways fall silent may be cut off from them, and its subscribers then have to leave it in time.
+  const auto is_heard = [&](const auto& named) {
+    return now - named.second->get_link().get_last_heard_time() < 3 * get_failure_timeout(config_->delay);
+  };
+  has_gateway_shortage_ = now - gateway_shortage_time_ < std::min(config_->delay, kMaxShortageMemory) &&
+                          (live_feed_count == 0 || std::ranges::any_of(upstreams_, is_heard));
   is_damped_ = churn_limiter_.is_damped(now) || now - upstream_overload_time_ < config_->delay;
   for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(is_damped_);
 }

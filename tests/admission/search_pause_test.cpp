@@ -59,6 +59,11 @@ TEST_F(SearchPauseTest, AShedSubscriptionPausesUntilItsEdgeKnowsOneWithRoom) {
 
 TEST_F(SearchPauseTest, TheSearchPausesWhileAllEdgesReportAShortageOfTheirGateways) {
   status_.has_starved_edge = true;
+  EXPECT_EQ(run_for(kDelay, {}), 0);
+  const double late_share = run_for(80 * kDelay, {});
+  EXPECT_LT(late_share, 0.06);
+  EXPECT_GT(late_share, 0);
+  status_.margin = kDelay / 3;
   EXPECT_EQ(run_for(20 * kDelay, {}), 0);
   status_.has_supplied_edge = true;
   EXPECT_NEAR(run_for(kDelay, {}), 0.5, 0.05);
