@@ -7,6 +7,6 @@
 **Cause.** librist 0.2.7 stores a packet whose turn has passed, and releases it at the next hole. It also resets the flow, with all that it holds, if a late packet is the first of
 a statistics interval (`receiver_enqueue`). After a step back of more than `buffer`, it takes every packet for late.
 
-**Fix.** `RistReceiver` passes librist neither a second copy nor a packet whose turn has passed. Such a step of the timestamps starts a run (`bug-rist-restart-same-ssrc.md`).
+**Fix.** `RistReceiver` passes librist neither a second copy nor a packet whose turn has passed. The loss at such a step is open (`bug-rist-timestamp-step.md`).
 
-**Test.** `RistTest.AnInputIgnoresTheCopiesOfReleasedPackets` and `RistRunTrackerTest.AStepBackOfTheTimestampsAloneStartsARunIfItExceedsTheBuffer`.
+**Test.** `RistTest.AnInputIgnoresTheCopiesOfReleasedPackets`.

@@ -6,7 +6,7 @@
 
 **Cause.** `InputHealth` did not see the packets that waited behind the hole, and its timeout is 100 to 500 ms.
 
-**Fix.** While an input holds packets behind a hole, its timeout is longer by `max_delay`.
+**Fix.** While an input holds packets behind a hole, its timeout is longer by `max_delay`, if the delay covers that (`bug-rtp-reorder-wait-delays-failover.md`).
 
 **Test.** `test_the_wait_for_a_lost_rtp_packet_is_no_failure_of_the_main_encoder`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A return or a command ended the active input at the time of the other one's keyframe, also within a picture.
 
-**Fix.** The switch waits for the start of the active input's next picture, for the input timeout at most. The rest of the current one airs at the keyframe's time,
+**Fix.** The switch waits for the start of the active input's next picture, within the limits of `bug-switch-wait-is-not-spooled.md`. The rest of the current one airs at the keyframe's time,
 and its last datagram ends with its last MPEG-TS packet.
 
 **Test.** `InputSwitcherTest.ACommandedSwitch*`, and the return in `test_a_decoder_plays_on_through_a_switch_to_the_backup_encoder_and_back`.

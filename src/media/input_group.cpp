@@ -18,6 +18,8 @@ constexpr Duration kReceiveDelayMargin = 100ms;
 // A stopped publisher keeps its ports for its receive delay.
 constexpr Duration kPortTimeout = 10s;
 constexpr Duration kPortRetryInterval = 20ms;
+// The part of the delay that is reserved for the input timeout and the delivery of the backup's packets.
+constexpr Duration kFailoverMargin = 500ms;
 
 Result<> check_options(const InputGroupOptions& options) {
   const std::vector<Url>& urls = options.urls;
@@ -93,12 +95,14 @@ Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, In
   const Duration stall_duration = now - std::min(now, poll_time_);
   poll_time_ = has_healthy_input() ? now + kStallCheckInterval : kNever;
   Instant deadline = poll_time_;
+  const Duration max_hold_time = std::max(delay - kFailoverMargin, Duration{});
   for (size_t index = 0; index < healths_.size() && !is_ending; ++index) {
     if (stall_duration > kInputReadTimeout) healths_[index].note_stall(now, stall_duration + kStallCheckInterval);
-    // Packets that wait for a missing one are no silence.
+    // Packets that wait for a missing one are no silence, as long as the delay still covers a failover.
     const Duration hold_time =
         is_open() ? std::next(members_.begin(), static_cast<ptrdiff_t>(index))->input->get_hold_time() : Duration{};
-    deadline = std::min(deadline, healths_[index].poll(now, get_input_timeout(delay) + hold_time));
+    const Duration timeout = get_input_timeout(delay) + std::min(hold_time, max_hold_time);
+    deadline = std::min(deadline, healths_[index].poll(now, timeout));
     report_health(index);
     if (now >= ts_monitors_[index].next_report_time) report_ts_errors(now, index);
   }

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaxRestamping = 5ms;
 // A start point is a PAT, which precedes its keyframe by up to this much (ETSI TR 101 290).
 constexpr Duration kMaxTableLead = 500ms;
+// A picture has ended if no video has followed for this long.
+constexpr Duration kPictureEndTimeout = 100ms;
 
 }  // namespace
 
@@ -43,7 +45,7 @@ Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending,
   reservable_time_ = kLongAgo;
   picture_deadline_ = kNever;
   if (!is_off_air_) {
-    const Instant latest_time = approach_preferred_input(now, timeout, output);
+    const Instant latest_time = approach_preferred_input(now, get_hold_limit(delay), output);
     const Instant content_time = find_alternative() ? healths_[active_index_].get_content_time() : kNever;
     air_packets(is_ending ? kNever : std::min(latest_time, content_time), output);
     reservable_time_ = inputs_.size() > 1 ? std::min(latest_time, healths_[active_index_].get_content_time()) : kNever;
@@ -118,7 +120,7 @@ void InputSwitcher::fail_over() {
 }
 
 // Switches to the preferred input if it is due and has a keyframe. Returns up to when the active input may air.
-Instant InputSwitcher::approach_preferred_input(Instant now, Duration timeout, InputPackets& output) {
+Instant InputSwitcher::approach_preferred_input(Instant now, Duration hold_limit, InputPackets& output) {
   const InputBuffer& preferred = inputs_[preferred_index_];
   if (preferred_index_ == active_index_ || !healths_[preferred_index_].is_healthy()) return kNever;
   if (!has_command_ && preferred.damper.is_held_down(now)) return kNever;
@@ -128,32 +130,35 @@ Instant InputSwitcher::approach_preferred_input(Instant now, Duration timeout, I
   if (inputs_[active_index_].marker.get_first_held_time() < *keyframe_time) return *keyframe_time - 1ns;
   air_reserved_packets(output);
   air_packets(*keyframe_time - 1ns, output);
-  if (!finish_picture(now, *keyframe_time, timeout, output)) return *keyframe_time - 1ns;
+  if (!finish_picture(now, *keyframe_time, hold_limit, output)) return *keyframe_time - 1ns;
   activate_input(preferred_index_, *keyframe_time, has_command_ ? SwitchReason::kCommand : SwitchReason::kReturn);
   return kNever;
 }
 
 // Airs the rest of the active input's current picture at `switch_time`, so that the next input keeps its times. Returns
-// false while it waits for the start of the next picture, which alone shows the end of this one.
-bool InputSwitcher::finish_picture(Instant now, Instant switch_time, Duration timeout, InputPackets& output) {
+// false while it waits for the end of the picture. It withholds no packet meanwhile, because the spool would lack it.
+bool InputSwitcher::finish_picture(Instant now, Instant switch_time, Duration hold_limit, InputPackets& output) {
   InputBuffer& input = inputs_[active_index_];
-  if (!input.marker.has_video()) return true;
+  const Instant video_deadline = input.marker.get_video_time() + kPictureEndTimeout;
+  if (video_deadline <= switch_time) return true;
   mark_keyframes(input, now, 0s);
-  auto end = std::ranges::find_if(input.packets, &InputPacket::starts_picture);
-  if (end != input.packets.end()) {
-    ++end;
-  } else if (now < switch_time + timeout) {
-    picture_deadline_ = switch_time + timeout;
-    return false;
-  }
-  while (end != input.packets.begin() && (end - 1)->picture_tail_size == 0) --end;
-  for (auto count = end - input.packets.begin(); count > 0; --count, input.packets.pop_front()) {
-    InputPacket& packet = output.emplace_back(std::move(input.packets.front()));
+  for (; !input.packets.empty(); input.packets.pop_front()) {
+    InputPacket& packet = input.packets.front();
+    const bool is_last = packet.starts_picture;
+    if (is_last && packet.picture_tail_size == 0) return true;
+    if (is_last) packet.payload.resize(packet.picture_tail_size);
     aired_time_ = packet.arrival_time = std::max(aired_time_, switch_time);
     packet.is_keyframe = false;
-    if (count == 1) packet.payload.resize(packet.picture_tail_size);
+    output.push_back(std::move(packet));
+    if (is_last) {
+      input.packets.pop_front();
+      return true;
+    }
   }
-  return true;
+  const Instant deadline = std::min(video_deadline, switch_time + hold_limit);
+  if (now >= deadline) return true;
+  picture_deadline_ = deadline;
+  return false;
 }
 
 void InputSwitcher::activate_input(size_t input_index, Instant keyframe_time, SwitchReason reason) {

@@ -59,8 +59,8 @@ class InputSwitcher final : public InputCombiner {
   std::optional<size_t> find_alternative() const;
   std::optional<Instant> find_keyframe_time(size_t input_index, Instant earliest_time) const;
   void fail_over();
-  Instant approach_preferred_input(Instant now, Duration timeout, InputPackets& output);
-  bool finish_picture(Instant now, Instant switch_time, Duration timeout, InputPackets& output);
+  Instant approach_preferred_input(Instant now, Duration hold_limit, InputPackets& output);
+  bool finish_picture(Instant now, Instant switch_time, Duration hold_limit, InputPackets& output);
   void activate_input(size_t input_index, Instant keyframe_time, SwitchReason reason);
   void discard_packets(size_t input_index, Instant end_time);
   void air_packets(Instant latest_time, InputPackets& output);

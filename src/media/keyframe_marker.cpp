@@ -79,6 +79,7 @@ void KeyframeMarker::read_packet(Instant arrival_time, const FramedPacket& frame
     read_pat(arrival_time, framed.datagram_index);
   } else if (video && packet.pid == video->pid) {
     read_video(arrival_time, packet, video->codec);
+    if (!packet.payload.empty()) video_time_ = arrival_time;
     InputPacket& datagram = held_packets_.back();
     datagram.starts_picture |= packet.is_unit_start;
     if (!datagram.starts_picture && !packet.payload.empty())

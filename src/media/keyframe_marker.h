@@ -25,7 +25,8 @@ class KeyframeMarker {
   Instant take_packets(Instant now, Duration hold_limit, InputPackets& output);
   // The arrival time of the first packet that take_packets has not returned, or kNever.
   Instant get_first_held_time() const { return held_packets_.empty() ? kNever : held_packets_.front().arrival_time; }
-  bool has_video() const { return programs_.get_video_stream().has_value(); }
+  // The arrival time of the last part of a picture, or kLongAgo.
+  Instant get_video_time() const { return video_time_; }
   size_t get_held_count() const { return held_packets_.size(); }
   // `index` counts from the first held packet.
   HeldPacket get_held_packet(size_t index) const;
@@ -74,6 +75,7 @@ class KeyframeMarker {
   Instant pmt_time_ = kLongAgo;
   Duration pmt_interval_{};
   bool has_pes_packets_ = false;
+  Instant video_time_ = kLongAgo;
   Instant keyframe_time_ = kLongAgo;
   Duration keyframe_interval_{};
   Instant mark_time_ = kLongAgo;

@@ -31,7 +31,6 @@ RistCallerProxy::RistCallerProxy(UdpSocket socket, const SocketAddress& address,
       sender_route_{.remote = address},
       start_receiver_(std::move(start_receiver)),
       reader_(options.peer.secret),
-      run_tracker_(options.get_receive_delay()),
       watcher_(loop_, socket_.get_descriptor(),
                [this](Instant) { socket_.receive(std::bind_front(&RistCallerProxy::forward_to_receiver, this)); }) {}
 

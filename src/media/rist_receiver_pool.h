@@ -22,10 +22,7 @@ class RistReceiverPool {
 
   // `options` must outlive it.
   RistReceiverPool(const RistOptions& options, const RistReceiver::Callbacks& callbacks)
-      : options_(options),
-        callbacks_(callbacks),
-        shared_receiver_(options, 0, callbacks),
-        tracker_(options.get_receive_delay()) {}
+      : options_(options), callbacks_(callbacks), shared_receiver_(options, 0, callbacks) {}
 
   // The shared receiver takes the datagrams of no known run, and the runs for which no other receiver can be started.
   Result<> start_shared_receiver();

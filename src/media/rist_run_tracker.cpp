@@ -37,12 +37,11 @@ RistRunId RistRunTracker::add_packet(Instant now, const Route& route, Bytes pack
   const RtpRunHistory::Ticks timestamp_step(is_known ? static_cast<int32_t>(timestamp - position->second.timestamp)
                                                      : 0);
   const auto sequence_step = static_cast<int16_t>(is_known ? sequence - position->second.sequence : 0);
-  const std::shared_ptr<Run> ended_run = sequence_step > 0 && timestamp_step < -max_step_back_ ? run : nullptr;
   const auto add_to_run = [&](Run& target) {
-    return &target != ended_run.get() && !target.history.is_premature(now, sequence, timestamp) &&
+    return !target.history.is_premature(now, sequence, timestamp) &&
            target.history.add_packet(sequence, timestamp, packet.subspan(kMinRistPacketBytes));
   };
-  if (is_known && !ended_run && is_continuous(sequence_step, timestamp_step)) {
+  if (is_known && is_continuous(sequence_step, timestamp_step)) {
     run->history.add_packet(sequence, timestamp, packet.subspan(kMinRistPacketBytes));
   } else if (add_to_run(*flow.newest_run)) {
     run = flow.newest_run;

@@ -5,7 +5,6 @@
 // run that can have such a packet, or starts a new one.
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <memory>
 
@@ -23,9 +22,6 @@ struct RistRunId {
 
 class RistRunTracker {
  public:
-  // `receive_delay` is that of RistOptions.
-  explicit RistRunTracker(Duration receive_delay) : max_step_back_(std::max<Duration>(receive_delay, 1s)) {}
-
   // `packet` is RTP or RTCP, of at least kMinRistPacketBytes.
   RistRunId add_packet(Instant now, const Route& route, Bytes packet);
 
@@ -50,8 +46,6 @@ class RistRunTracker {
 
   Flow& open_flow(Instant now, uint32_t flow_id);
 
-  // After a longer step back of the timestamps, librist takes every packet for late, and resets the flow.
-  Duration max_step_back_;
   std::map<uint32_t, Flow> flows_;
 };
 

@@ -106,3 +106,19 @@ def test_the_wait_for_a_lost_rtp_packet_is_no_failure_of_the_main_encoder(networ
             time.sleep(0.005)
     assert network.stop_process("publisher") == 0
     assert list(map(int, recording.replay_bytes().split()))[:249] == [*range(100), *range(101, 250)]
+
+
+def test_the_wait_for_a_lost_rtp_packet_postpones_no_failover_beyond_the_delay(network):
+    network.edit_config("delay_ms = 2500", "delay_ms = 300")
+    urls = [f"rtp://{network.host}:{port}?max_delay=500000" for port in (7000, 7002)]
+    recording = start_publisher(network, "--input", urls[0], "--input", urls[1])
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for index in range(400):
+            header = struct.pack("!BBHII", 0x80, 33, index, index, 7)
+            if index != 100 and index < 103:
+                sender.sendto(header + b"%1316d" % -1, (network.host, 7000))
+            sender.sendto(header + b"%1316d" % index, (network.host, 7002))
+            time.sleep(0.005)
+    assert network.stop_process("publisher") == 0
+    # The backup has a start point every 200 ms, which is 40 packets at most.
+    assert set(range(145, 300)) <= set(map(int, recording.replay_bytes().split()))

@@ -139,6 +139,32 @@ TEST_F(InputSwitcherTest, ACommandedSwitchOmitsThePictureThatStartsInTheLastData
   EXPECT_TRUE(packets[1].is_keyframe);
 }
 
+TEST_F(InputSwitcherTest, ACommandedSwitchDoesNotWaitForVideoThatHasStopped) {
+  run_until(4200ms);
+  switcher_.select_input(1);
+  faults_[0] = Fault::kNullPackets;
+  run_until(6s);
+  EXPECT_EQ(list_cuts().at(0).second.air_time, 4307ms);
+}
+
+TEST_F(InputSwitcherTest, ACommandedSwitchWithholdsNothingOfTheActiveInputWhileItWaits) {
+  run_until(4301ms);
+  switcher_.select_input(1);
+  faults_[0] = Fault::kNullPackets;
+  run_until(4341ms);
+  EXPECT_EQ(aired_.back().air_time, 4340ms);
+  run_until(6s);
+  EXPECT_EQ(list_cuts().at(0).second.air_time, 4400ms);
+}
+
+TEST_F(InputSwitcherTest, ACommandedSwitchWaitsForTheHoldLimitAtMost) {
+  delay_ = 128ms;
+  run_until(3500ms);
+  switcher_.select_input(1);
+  run_until(6s);
+  EXPECT_EQ(list_cuts().at(0).second.air_time, 4307ms + get_hold_limit(delay_));
+}
+
 // Open bug: the encoder fails within a picture, after which ffmpeg's H.264 decoder can corrupt a keyframe interval.
 TEST_F(InputSwitcherTest, ASwitchAirsNoTruncatedPicture) {
   has_long_pictures_ = true;

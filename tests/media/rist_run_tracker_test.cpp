@@ -18,11 +18,11 @@ class RistRunTrackerTest : public testing::Test {
     return tracker_.add_packet(Instant(1h + now_ms * 1ms), route, packet).tag;
   }
   void start_first_run() {
-    tracker_ = RistRunTracker(1s);
+    tracker_ = RistRunTracker();
     for (int index = 0; index < 8000; ++index) ASSERT_EQ(add_packet(index, 1, index, index), 0);
   }
 
-  RistRunTracker tracker_{1s};
+  RistRunTracker tracker_;
 };
 
 TEST_F(RistRunTrackerTest, RecognizesARestartWithASmallTimestampStep) {
@@ -35,10 +35,12 @@ TEST_F(RistRunTrackerTest, RecognizesARestartWithASmallTimestampStep) {
   }
 }
 
-TEST_F(RistRunTrackerTest, AStepBackOfTheTimestampsAloneStartsARunIfItExceedsTheBuffer) {
+TEST_F(RistRunTrackerTest, AStepBackOfTheTimestampsAloneStartsNoRun) {
   start_first_run();
   EXPECT_EQ(add_packet(8000, 1, 8000, 7300), 0);
-  EXPECT_NE(add_packet(8001, 1, 8001, 5300), 0);
+  EXPECT_EQ(add_packet(8001, 1, 8001, 5300), 0);
+  EXPECT_EQ(add_packet(8002, 1, 8002, 38'000), 0);
+  EXPECT_EQ(add_packet(8013, 1, 8013, 8013), 0);
 }
 
 TEST_F(RistRunTrackerTest, AnOutageOrAPauseIsNoRestart) {

@@ -139,6 +139,18 @@ TEST_F(RistTest, AnInputIgnoresTheCopiesOfReleasedPackets) {
   EXPECT_TRUE(recorder.payloads == payloads);
 }
 
+// Open bug: librist takes the packets after the step for late ones.
+TEST_F(RistTest, AnInputLosesNothingAtAStepBackOfTheTimestampsAlone) {
+  InputRecorder recorder(get_listener_url("buffer=600"));
+  const std::unique_ptr<RistSender> sender = start_sender(port_, "", 2);
+  ASSERT_TRUE(recorder.run_until([&] { return sender->get_response_time() != kLongAgo; }));
+  const std::vector<Buffer> payloads = create_numbered_payloads(20);
+  for (size_t index = 0; index < payloads.size(); ++index)
+    sender->send_payload(index, read_monotonic_clock() + (index < 10 ? 30s : 0s), payloads[index]);
+  recorder.run_until([&] { return recorder.payloads.size() == payloads.size(); }, 1500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorder.payloads.size(), payloads.size()), "payloads.size()");
+}
+
 // librist discards what it has held for twice its buffer.
 TEST_F(RistTest, AnInputCountsTheFirstPacketsOfAFlowThatAreLostInAStall) {
   InputRecorder recorder(get_listener_url("buffer=400"));
